@@ -1,0 +1,15 @@
+cmake_minimum_required(VERSION 3.25)
+project(rankscan VERSION 0.1.0 LANGUAGES C CXX
+        DESCRIPTION "Round-optimal scans and reductions with an all-or-nothing outcome")
+
+option(RANKSCAN_BUILD_TESTS "Build the tests, examples and benchmarks" ${PROJECT_IS_TOP_LEVEL})
+
+include(GNUInstallDirs)
+include(cmake/build_settings.cmake)
+include(cmake/dependencies.cmake)
+
+add_subdirectory(src)
+if(RANKSCAN_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

@@ -1,0 +1,49 @@
+// The type-erased description of one collective call. The typed methods of Communicator and the language bindings
+// all build one of these.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "rankscan/operator.hpp"
+
+namespace rankscan {
+
+enum class Collective : std::uint8_t {
+  kExclusiveScan,
+  kExclusiveScanWithTotal,
+  kInclusiveScan,
+  kReduce,
+  kAllReduce,
+  kBroadcast,
+  kBarrier,
+};
+
+enum class Commit : std::uint8_t {
+  kBlocking,  // The call runs its own agreement.
+  kDeferred,  // The next call carries the agreement; Request::wait_provisional exposes the value before it.
+};
+
+// The largest vector of one call.
+inline constexpr std::uint64_t kMaxCallBytes = std::uint64_t{1} << 36U;
+// The largest element, and the largest vector of an operator that is not element-wise.
+inline constexpr std::uint64_t kMaxSegmentBytes = std::uint64_t{1} << 20U;
+inline constexpr std::size_t kMaxElementAlignment = 4096;
+
+// An output may be the input buffer itself; any other overlap is refused. Outputs are written only on success.
+// With Commit::kDeferred an output may be null, if the caller reads only the provisional view.
+struct Call {
+  Collective collective = Collective::kBarrier;
+  Commit commit = Commit::kBlocking;
+  int root = 0;                   // kReduce and kBroadcast.
+  std::uint64_t count = 0;        // Elements in each buffer.
+  const void* input = nullptr;    // kBroadcast reads it on the root only.
+  void* prefix = nullptr;         // Output of the three scans.
+  void* total = nullptr;          // Output of kExclusiveScanWithTotal, kAllReduce, kBroadcast, and kReduce on the root.
+  const void* initial = nullptr;  // Optional; read on rank 0 only. It precedes rank 0's input, in totals too.
+  OperatorView operation;         // kBroadcast reads only element_bytes.
+  // If set, the call fails on all ranks with kInvalidArgument and this text. For checks that a binding makes.
+  const char* argument_error = nullptr;
+};
+
+}  // namespace rankscan

@@ -1,0 +1,142 @@
+// An ordered group of processes, and its collectives.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <ranges>
+#include <string>
+
+#include "rankscan/call.hpp"
+#include "rankscan/export.h"
+#include "rankscan/options.hpp"
+#include "rankscan/request.hpp"
+#include "rankscan/statistics.hpp"
+#include "rankscan/status.hpp"
+#include "rankscan/typed_call.hpp"
+
+namespace rankscan {
+
+// All ranks make the same calls in the same order. After a failure every call returns that failure until recover().
+// One thread at a time may use a communicator and its requests; different communicators are independent.
+// Destroying a communicator closes it; a rank that then exits with status 0 is not a failure.
+class RANKSCAN_EXPORT Communicator {
+ public:
+  // Joins the job that the launcher's environment describes, or a job of one rank. Throws Error.
+  static Communicator connect(const ConnectOptions& options = {});
+
+  Communicator(Communicator&&) noexcept = default;
+  Communicator& operator=(Communicator&&) noexcept = default;
+  Communicator(const Communicator&) = delete;
+  Communicator& operator=(const Communicator&) = delete;
+  ~Communicator() = default;
+
+  [[nodiscard]] int rank() const noexcept;
+  [[nodiscard]] int size() const noexcept;
+  // The number of recoveries so far; equal on all ranks, restarted ones included.
+  [[nodiscard]] std::uint64_t get_recovery_count() const noexcept;
+  // The index of this rank's host, and the number of hosts.
+  [[nodiscard]] int get_host_index() const noexcept;
+  [[nodiscard]] int get_host_count() const noexcept;
+  [[nodiscard]] Statistics get_statistics() const noexcept;
+  void reset_statistics() noexcept;
+  // The algorithm of the latest call, as `--algorithm` spells it.
+  [[nodiscard]] std::string get_algorithm_name() const;
+
+  // Waits until all ranks are present again; it pairs with connect() in restarted ranks. Incomplete requests get
+  // their outcome first.
+  Status recover();
+
+  // Collective: ranks with the same `color` form a communicator, ordered by `key` and then by rank. A negative color
+  // gives nullopt. Throws Error.
+  std::optional<Communicator> split(int color, int key = 0);
+
+  Status run(const Call& call);
+  [[nodiscard]] Request start(const Call& call);
+
+  // prefix = the inputs of all lower ranks, combined in rank order. Rank 0 gets the identity.
+  template <typename Operation>
+  Status exclusive_scan(detail::Input<Operation> input, detail::Output<Operation> prefix, const Operation& operation,
+                        const detail::Options<Operation>& options = {}) {
+    return run(detail::make_call(Collective::kExclusiveScan, input, prefix, {}, operation, options));
+  }
+  template <typename Operation>
+  [[nodiscard]] Request start_exclusive_scan(detail::Input<Operation> input, detail::Output<Operation> prefix,
+                                             const Operation& operation,
+                                             const detail::Options<Operation>& options = {}) {
+    return start(detail::make_call(Collective::kExclusiveScan, input, prefix, {}, operation, options));
+  }
+
+  // Also gives every rank the combination of all inputs.
+  template <typename Operation>
+  Status exclusive_scan_with_total(detail::Input<Operation> input, detail::Output<Operation> prefix,
+                                   detail::Output<Operation> total, const Operation& operation,
+                                   const detail::Options<Operation>& options = {}) {
+    return run(detail::make_call(Collective::kExclusiveScanWithTotal, input, prefix, total, operation, options));
+  }
+  template <typename Operation>
+  [[nodiscard]] Request start_exclusive_scan_with_total(detail::Input<Operation> input,
+                                                        detail::Output<Operation> prefix,
+                                                        detail::Output<Operation> total, const Operation& operation,
+                                                        const detail::Options<Operation>& options = {}) {
+    return start(detail::make_call(Collective::kExclusiveScanWithTotal, input, prefix, total, operation, options));
+  }
+
+  // prefix includes this rank's input.
+  template <typename Operation>
+  Status inclusive_scan(detail::Input<Operation> input, detail::Output<Operation> prefix, const Operation& operation,
+                        const detail::Options<Operation>& options = {}) {
+    return run(detail::make_call(Collective::kInclusiveScan, input, prefix, {}, operation, options));
+  }
+  template <typename Operation>
+  [[nodiscard]] Request start_inclusive_scan(detail::Input<Operation> input, detail::Output<Operation> prefix,
+                                             const Operation& operation,
+                                             const detail::Options<Operation>& options = {}) {
+    return start(detail::make_call(Collective::kInclusiveScan, input, prefix, {}, operation, options));
+  }
+
+  // Only `root` gets the total; on other ranks `total` may be empty.
+  template <typename Operation>
+  Status reduce(detail::Input<Operation> input, detail::Output<Operation> total, const Operation& operation, int root,
+                const detail::Options<Operation>& options = {}) {
+    return run(detail::make_call(Collective::kReduce, input, {}, total, operation, options, root));
+  }
+  template <typename Operation>
+  [[nodiscard]] Request start_reduce(detail::Input<Operation> input, detail::Output<Operation> total,
+                                     const Operation& operation, int root,
+                                     const detail::Options<Operation>& options = {}) {
+    return start(detail::make_call(Collective::kReduce, input, {}, total, operation, options, root));
+  }
+
+  // Every rank gets the total, with the same bits.
+  template <typename Operation>
+  Status all_reduce(detail::Input<Operation> input, detail::Output<Operation> total, const Operation& operation,
+                    const detail::Options<Operation>& options = {}) {
+    return run(detail::make_call(Collective::kAllReduce, input, {}, total, operation, options));
+  }
+  template <typename Operation>
+  [[nodiscard]] Request start_all_reduce(detail::Input<Operation> input, detail::Output<Operation> total,
+                                         const Operation& operation, const detail::Options<Operation>& options = {}) {
+    return start(detail::make_call(Collective::kAllReduce, input, {}, total, operation, options));
+  }
+
+  // Copies the root's buffer to every rank's.
+  template <std::ranges::contiguous_range Range>
+  Status broadcast(Range&& buffer, int root) {
+    return run(detail::make_broadcast(buffer, root, Commit::kBlocking));
+  }
+  template <std::ranges::contiguous_range Range>
+  [[nodiscard]] Request start_broadcast(Range&& buffer, int root, Commit commit = Commit::kBlocking) {
+    return start(detail::make_broadcast(buffer, root, commit));
+  }
+
+  Status barrier() { return run({}); }
+  [[nodiscard]] Request start_barrier(Commit commit = Commit::kBlocking) { return start({.commit = commit}); }
+
+ private:
+  explicit Communicator(std::shared_ptr<runtime::CommunicatorState> state) noexcept;
+
+  std::shared_ptr<runtime::CommunicatorState> state_;
+};
+
+}  // namespace rankscan

@@ -1,0 +1,40 @@
+// Options of Communicator::connect.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace rankscan {
+
+enum class Agreement : std::uint8_t {
+  kUniform,    // A rank returns success once every host has the result.
+  kSurvivors,  // One outcome on the hosts that take part in recovery, in ceil(log2 p) one-ported rounds.
+  kNone,       // MPI's semantics: outcomes can differ between ranks after a fault.
+};
+
+inline constexpr std::chrono::nanoseconds kNoTimeout = std::chrono::nanoseconds::max();
+
+// Lets a program that already has a communication layer, such as MPI, supply what a launcher would.
+struct Bootstrap {
+  int rank = 0;
+  int size = 1;
+  // Collective: returns every rank's `contribution`, in rank order. Called only during connect().
+  std::function<std::vector<std::string>(const std::string& contribution)> all_gather;
+};
+
+struct ConnectOptions {
+  // Defaults for settings that neither the launcher nor the RANKSCAN_* environment gives. Equal on all ranks.
+  std::optional<std::chrono::nanoseconds> timeout;
+  std::optional<Agreement> agreement;
+  std::optional<Bootstrap> bootstrap;
+  // Called on the waiting thread about every `idle_interval` while a call, connect() or recover() waits. Returning
+  // false interrupts the wait: a call then fails on all ranks with kInterrupted.
+  std::function<bool()> on_idle;
+  std::chrono::nanoseconds idle_interval = std::chrono::milliseconds(20);
+};
+
+}  // namespace rankscan

@@ -1,0 +1,70 @@
+// Builds a Call from typed ranges.
+#pragma once
+
+#include <ranges>
+#include <span>
+#include <type_traits>
+
+#include "rankscan/call.hpp"
+
+namespace rankscan {
+
+template <typename T>
+struct CallOptions {
+  Commit commit = Commit::kBlocking;
+  std::span<const T> initial;  // See Call::initial. Empty for none.
+
+  CallOptions() = default;
+  CallOptions(Commit commit_mode, std::span<const T> initial_value = {})  // NOLINT(google-explicit-constructor)
+      : commit(commit_mode), initial(initial_value) {}
+};
+
+// Returns the options of a call whose result starts from `initial`.
+template <std::ranges::contiguous_range Range>
+CallOptions<std::ranges::range_value_t<Range>> with_initial(const Range& initial, Commit commit = Commit::kBlocking) {
+  return {commit, initial};
+}
+
+namespace detail {
+
+template <typename Operation>
+using Input = std::span<const typename Operation::ElementType>;
+template <typename Operation>
+using Output = std::span<typename Operation::ElementType>;
+template <typename Operation>
+using Options = CallOptions<typename Operation::ElementType>;
+
+// An empty output becomes a null pointer, which the engine accepts only where that output is optional.
+template <typename Operation>
+Call make_call(Collective collective, Input<Operation> input, Output<Operation> prefix, Output<Operation> total,
+               const Operation& operation, const Options<Operation>& options, int root = 0) noexcept {
+  const auto has_other_size = [&](auto range) { return !range.empty() && range.size() != input.size(); };
+  const auto get_address = [](auto range) { return range.empty() ? nullptr : range.data(); };
+  const bool is_invalid = has_other_size(prefix) || has_other_size(total) || has_other_size(options.initial);
+  return {.collective = collective,
+          .commit = options.commit,
+          .root = root,
+          .count = input.size(),
+          .input = input.data(),
+          .prefix = get_address(prefix),
+          .total = get_address(total),
+          .initial = get_address(options.initial),
+          .operation = operation.get_view(),
+          .argument_error = is_invalid ? "an output or the initial value differs in size from the input" : nullptr};
+}
+
+template <std::ranges::contiguous_range Range>
+Call make_broadcast(Range& buffer, int root, Commit commit) noexcept {
+  using T = std::ranges::range_value_t<Range>;
+  static_assert(Element<T>);
+  return {.collective = Collective::kBroadcast,
+          .commit = commit,
+          .root = root,
+          .count = std::ranges::size(buffer),
+          .input = std::ranges::data(buffer),
+          .total = std::ranges::data(buffer),
+          .operation = {.element_bytes = sizeof(T), .element_alignment = alignof(T)}};
+}
+
+}  // namespace detail
+}  // namespace rankscan

@@ -1,0 +1,19 @@
+# rankscan_core holds every layer with internal symbols visible; the command and the tests link it.
+# The shared library that users link exports the public API only.
+file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS
+     plan/*.cpp protocol/*.cpp transport/*.cpp runtime/*.cpp operators/*.cpp)
+add_library(rankscan_objects OBJECT ${core_sources})
+target_include_directories(rankscan_objects PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(rankscan_objects PUBLIC fmt::fmt nlohmann_json::nlohmann_json PkgConfig::sodium
+                                              PkgConfig::xxhash Threads::Threads)
+
+add_library(rankscan_core STATIC)
+target_link_libraries(rankscan_core PUBLIC rankscan_objects)
+
+add_library(rankscan SHARED)
+add_library(rankscan::rankscan ALIAS rankscan)
+target_link_libraries(rankscan PRIVATE $<BUILD_INTERFACE:rankscan_objects>)
+target_include_directories(rankscan PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+                                           $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+target_compile_features(rankscan PUBLIC cxx_std_20)
+set_target_properties(rankscan PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})

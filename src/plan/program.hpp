@@ -1,0 +1,64 @@
+// A lane's part of a plan, as data. One executor runs every program, and one verifier proves them.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "rankscan/call.hpp"
+
+namespace rankscan::plan {
+
+// Only this lane of an endpoint sends and receives.
+inline constexpr int kNetworkLane = 0;
+inline constexpr int kMaxSignalCount = 255;   // kSignal instructions in one program.
+inline constexpr int kMaxReceiveCount = 256;  // kReceive instructions in one program.
+inline constexpr int kMaxWindow = 16;         // Segments of one call in flight.
+// A lane of n ranks has room for 2n * kMaxSegmentBytes + kSpareLaneBytes of slots beside its n inputs, and an endpoint
+// can receive kSpareLaneBytes in one program. A slot takes the segment size, rounded up to max(64, element alignment).
+inline constexpr std::uint64_t kSpareLaneBytes = 32 * kMaxSegmentBytes;
+
+// A vector in the endpoint's shared memory. Slots 0 to n - 1 of a lane of n ranks hold their inputs and are read-only.
+// A lane writes only its own slots. It reads another lane's slot only if a chain of kAwait instructions orders the
+// read after the write. A slot that is sent, is an output, or is read by another lane is not written again.
+struct ValueRef {
+  static constexpr int kAbsent = -1;    // The rank has no such output.
+  static constexpr int kIdentity = -2;  // Rank 0's exclusive prefix.
+
+  int lane = 0;
+  int slot = kAbsent;
+
+  bool operator==(const ValueRef&) const = default;
+};
+
+enum class Opcode : std::uint8_t {
+  kCombine,  // result = lower·upper. result differs from both operands.
+  kCopy,     // result = lower.
+  kSignal,   // Increments this lane's signal count, which publishes its earlier writes.
+  kAwait,    // Blocks until lane `peer` has signalled `signal_count` times. A lane signals only after all its inputs.
+  kSend,     // Sends `values` to endpoint `peer`. At most one message for each (round, peer).
+  kReceive,  // Blocks for the message of endpoint `peer` in `round`, and stores it in `values`.
+  kPrepare,  // The lane has its outputs and has done its part of all others'. Only payload-free steps follow.
+};
+
+struct Instruction {
+  Opcode opcode = Opcode::kPrepare;
+  int peer = 0;
+  int round = 0;  // From 0, and non-decreasing within a program. The confirm barrier continues the count.
+  int signal_count = 0;
+  ValueRef result;
+  ValueRef lower;
+  ValueRef upper;
+  int first_value = 0;  // `values` is message_values[first_value, first_value + value_count). It may be empty.
+  int value_count = 0;
+};
+
+struct LaneProgram {
+  std::vector<Instruction> instructions;
+  std::vector<ValueRef> message_values;
+  // Outputs are slots of this lane that are not inputs, so they stay intact while the next call's inputs arrive.
+  std::vector<ValueRef> prefixes;  // One for each rank of the lane, or empty.
+  ValueRef total;                  // For kReduce, only in the root's lane.
+  int slot_count = 0;
+};
+
+}  // namespace rankscan::plan

@@ -1,0 +1,53 @@
+// The input and the output of a view change.
+//
+// A step is one execution of a plan: a call, a segment of a pipelined call, or an inserted barrier. Steps count from 1
+// in each epoch.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "rankscan/status.hpp"
+
+namespace rankscan::protocol {
+
+using Step = std::uint64_t;
+using Nanoseconds = std::int64_t;
+
+inline constexpr Step kNoStep = UINT64_MAX;
+inline constexpr Nanoseconds kNever = INT64_MAX;
+inline constexpr std::size_t kMaxMessageBytes = 1000;  // Longer error messages are truncated.
+
+// Why a host asks for a view change.
+struct Cause {
+  StatusCode code = StatusCode::kOk;  // kOk if the host froze because a peer asked.
+  std::string message;                // Empty for kTimeout, whose message the coordinator composes from all reports.
+  std::vector<int> ranks;             // The ranks at fault, if this host knows them.
+  // A step that no rank can ever commit, as after a mismatch. The cut stays below it.
+  Step invalid_step = kNoStep;
+};
+
+// A host's state at the instant at which it froze.
+struct HostReport {
+  Step prepared = 0;  // The least over the host's lanes.
+  Cause cause;
+  Step least_entered = 0;  // The least and the greatest step that a rank of the host has entered.
+  Step greatest_entered = 0;
+  std::vector<int> least_entered_ranks;
+  std::vector<int> leader_ranks;   // Ranks that were executing a lane program.
+  std::vector<int> stopped_ranks;  // The agent fills this in: leaders that the kernel reports as stopped.
+};
+
+// Steps up to `cut` succeed. Later steps fail with `code`, `message` and `failed_ranks`.
+// A host that is not live publishes kNoQuorum to its own ranks instead, with the highest cut that it knows to be safe.
+struct Decision {
+  Step cut = 0;
+  StatusCode code = StatusCode::kOk;
+  std::string message;
+  std::vector<int> failed_ranks;
+
+  bool operator==(const Decision&) const = default;
+};
+
+}  // namespace rankscan::protocol

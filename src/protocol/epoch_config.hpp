@@ -1,0 +1,60 @@
+// What the hosts of a communicator agree on when they begin an epoch.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "plan/planner.hpp"
+#include "protocol/decision.hpp"
+
+namespace rankscan::protocol {
+
+// A UDP address, opaque to the protocol. IPv4 addresses are IPv4-mapped.
+struct Address {
+  std::array<std::uint8_t, 16> ip{};
+  std::uint16_t port = 0;
+
+  bool operator==(const Address&) const = default;
+};
+
+struct LinkEmulation {
+  Nanoseconds delay_ns = 0;
+  Nanoseconds jitter_ns = 0;
+  double loss_probability = 0;
+
+  bool operator==(const LinkEmulation&) const = default;
+};
+
+enum class Cipher : std::uint8_t { kChaCha20Poly1305, kAes256Gcm };
+using Key = std::array<std::uint8_t, 32>;
+
+// Trivially copyable; the ranks read it from shared memory.
+struct EpochSettings {
+  std::uint64_t epoch_id = 0;  // Random. It identifies the job and the communicator too.
+  std::uint64_t recovery_count = 0;
+  Key key{};  // Derived from the job key and epoch_id.
+  Cipher cipher = Cipher::kChaCha20Poly1305;
+  int host = 0;  // This host's index among the communicator's hosts.
+  int host_count = 1;
+  Nanoseconds timeout_ns = 2'000'000'000;  // Or kNever.
+  // The end of the timeout that is reserved for the view change. A call's deadline is timeout_ns - allowance_ns.
+  // A rank returns kNoQuorum by itself if its agent publishes nothing within the allowance.
+  Nanoseconds allowance_ns = 500'000'000;
+  std::uint32_t max_datagram_bytes = 1400;  // Plaintext bytes that fit the least path MTU.
+  bool has_exclusive_cores = false;         // Each lane of this host has a core of its own, so it may spin.
+  plan::PlanSettings plan;
+  plan::CostParameters costs;
+  LinkEmulation link;
+  // The simulator lowers this, to shrink the shared memory. Production keeps it.
+  std::uint64_t max_segment_bytes = kMaxSegmentBytes;
+};
+
+struct EpochConfig {
+  EpochSettings settings;
+  std::vector<plan::EndpointLayout> endpoints;
+  std::vector<Address> endpoint_addresses;  // One for each endpoint.
+  std::vector<Address> agent_addresses;     // One for each host. Retransmission requests go there.
+};
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,34 @@
+// The agent's side of one epoch's shared memory: freeze, publish, and retransmit on behalf of the ranks.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <vector>
+
+#include "protocol/decision.hpp"
+#include "protocol/epoch_config.hpp"
+#include "protocol/platform.hpp"
+
+namespace rankscan::protocol {
+
+// The size of the host's shared memory. Nearly all of it is never touched, so the mapping must be sparse.
+std::size_t get_segment_bytes(const EpochConfig& config);
+
+class HostControl {
+ public:
+  // Initializes `memory`: get_segment_bytes(config) zero bytes, page-aligned. Ranks may map it afterwards.
+  HostControl(std::byte* memory, const EpochConfig& config, Platform& platform, Network& network);
+
+  // After this no lane of the host prepares a step until a decision covers it. The report has the first cause that a
+  // rank has written, if any. Call it once.
+  HostReport freeze();
+
+  // Makes `decision` visible to the ranks and wakes them, those in a socket wait too. Only the first call has effect.
+  void publish(const Decision& decision);
+
+  // Answers a retransmission request that arrived at the agent's address; also after a freeze or a decision.
+  // Returns a cause if the request shows mismatched calls; the agent then starts a view change with it.
+  std::optional<Cause> on_datagram(Bytes datagram);
+};
+
+}  // namespace rankscan::protocol

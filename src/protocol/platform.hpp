@@ -1,0 +1,43 @@
+// Everything that the call protocol needs from the operating system. The runtime and the simulator implement it.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "protocol/epoch_config.hpp"
+
+namespace rankscan::protocol {
+
+using Bytes = std::span<const std::byte>;
+
+// An authenticated plaintext of this epoch, valid until the next receive.
+struct Datagram {
+  Bytes bytes;
+  Nanoseconds delivery_time = 0;  // With an emulated link delay, the receiver acts on it no earlier. Otherwise 0.
+};
+
+// Datagrams may be lost, duplicated, delayed and reordered.
+class Network {
+ public:
+  virtual ~Network() = default;
+  // Copies and queues one datagram: the concatenation of `parts`, at most max_datagram_bytes.
+  virtual void send(const Address& destination, std::span<const Bytes> parts) = 0;
+  virtual void flush() = 0;
+  // Does not block.
+  virtual std::optional<Datagram> receive() = 0;
+};
+
+class Platform {
+ public:
+  virtual ~Platform() = default;
+  virtual Nanoseconds get_time() = 0;
+  // Wakes all processes that sleep on `word`.
+  virtual void wake_all(std::atomic<std::uint32_t>& word) = 0;
+  // Ranks only: asks the agent to freeze the host, after the rank has written a cause to shared memory.
+  virtual void notify_agent() = 0;
+};
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,35 @@
+// Authenticated, encrypted UDP datagrams of one epoch, with link emulation.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "protocol/platform.hpp"
+
+namespace rankscan::transport {
+
+// Bytes that sealing adds to a plaintext.
+inline constexpr std::uint32_t kEpochOverheadBytes = 48;
+
+// The sender identifier of a host's agent. A rank's is its rank. It is part of the nonce, so each is used by one
+// EpochLink in an epoch; a restarted process begins a new epoch, with a new key.
+constexpr std::uint32_t get_agent_sender_id(int host) { return 0x8000'0000U | static_cast<std::uint32_t>(host); }
+
+// The unauthenticated epoch identifier of a sealed datagram, by which an agent selects the link that opens it.
+std::optional<std::uint64_t> peek_epoch_id(protocol::Bytes sealed);
+
+class EpochLink final : public protocol::Network {
+ public:
+  // `socket` is a bound, non-blocking UDP socket that outlives the link. Buffers are allocated on first use.
+  EpochLink(int socket, const protocol::EpochSettings& settings, std::uint32_t sender_id);
+
+  void send(const protocol::Address& destination, std::span<const protocol::Bytes> parts) override;
+  void flush() override;
+  // Skips datagrams that do not authenticate. Returns nullopt only once it holds no received datagram.
+  std::optional<protocol::Datagram> receive() override;
+  // For a socket that the caller reads itself.
+  std::optional<protocol::Datagram> open(protocol::Bytes sealed);
+};
+
+}  // namespace rankscan::transport
