@@ -34,7 +34,7 @@ enum class StatusCode : std::int32_t {
 // Returns a lower-case name such as "rank-failed".
 RANKSCAN_EXPORT std::string_view get_code_name(StatusCode code) noexcept;
 
-class RANKSCAN_EXPORT [[nodiscard]] Status {
+class [[nodiscard, gnu::visibility("default")]] Status {
  public:
   Status() noexcept = default;
   Status(StatusCode code, std::string message, std::uint64_t sequence = 0, std::vector<int> failed_ranks = {});
