@@ -1,0 +1,32 @@
+// The PLAN and LAUNCH options that the subcommands share, and the entry point of the launcher.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <string>
+#include <vector>
+
+#include "runtime/job_options.hpp"
+
+namespace rankscan::cli {
+
+using runtime::LaunchOptions;
+using runtime::PlanOptions;
+
+// Adds --algorithm, --agreement, --max-ports and --flat. `options` must outlive `command`.
+void add_plan_options(CLI::App& command, PlanOptions& options);
+
+// Adds -n, the PLAN options and the LAUNCH options. The current values of `options` are the defaults.
+void add_launch_options(CLI::App& command, LaunchOptions& options);
+
+// Adds an option whose value is a duration with a unit, such as 500us, 2s or 5min.
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, protocol::Nanoseconds& duration_ns,
+                                 const std::string& description);
+
+// The path of this executable, for a subcommand whose ranks run a hidden worker subcommand.
+std::string get_executable_path();
+
+// Runs `arguments` (the program, then its arguments) as this machine's ranks, and returns the job's exit status.
+// Reports errors on standard error and never writes to standard output itself. The caller must have no other thread.
+int launch_job(const LaunchOptions& options, const std::vector<std::string>& arguments);
+
+}  // namespace rankscan::cli

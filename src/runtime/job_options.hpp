@@ -1,0 +1,52 @@
+// The settings of a job, as the command line or the RANKSCAN_* environment gives them.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "plan/planner.hpp"
+#include "protocol/epoch_config.hpp"
+
+namespace rankscan::runtime {
+
+struct PlanOptions {
+  plan::PlanSettings settings;
+  bool is_flat = false;  // Each rank is an endpoint.
+};
+
+struct LaunchOptions {
+  int rank_count = 1;
+  PlanOptions plan;
+  protocol::Nanoseconds timeout_ns = 0;  // Of one call. 0 selects ConnectOptions::timeout, or else 2 s.
+  // Of connect(), split() and recover(). 0 selects a default: 1 minute on one machine, 10 minutes on real nodes.
+  protocol::Nanoseconds recover_timeout_ns = 0;
+  bool has_agreement = false;  // The user chose plan.settings.agreement, so ConnectOptions::agreement is ignored.
+  int max_restarts = 0;        // Of each rank, and of each virtual node's agent.
+
+  int virtual_node_count = 0;  // 0 unless --virtual-nodes is given.
+  protocol::LinkEmulation link;
+
+  int node_count = 0;  // 0 unless --nodes is given.
+  int node_rank = 0;
+  std::string rendezvous;  // HOST:PORT
+  std::string key_file;
+
+  int core_count = 0;  // The cores that a host uses. 0 for all of its affinity mask.
+  bool is_pinning_disabled = false;
+
+  // If false, the ranks write directly to the launcher's standard output and standard error, which may be terminals.
+  // If true, the launcher prefixes each line with "[RANK] ".
+  bool is_output_labelled = true;
+
+  [[nodiscard]] int get_host_count() const { return std::max({1, virtual_node_count, node_count}); }
+};
+
+// Parses a number and a unit (ns, us, ms, s, min, h), "0", or "none" for kNever.
+std::optional<protocol::Nanoseconds> parse_duration(std::string_view text);
+std::string format_duration(protocol::Nanoseconds duration_ns);
+
+std::optional<Agreement> parse_agreement(std::string_view name);
+std::string_view get_agreement_name(Agreement agreement);
+
+}  // namespace rankscan::runtime
