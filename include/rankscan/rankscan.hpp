@@ -1,6 +1,9 @@
 // The whole C++ API.
 #pragma once
 
+#include "rankscan/affine.hpp"
+#include "rankscan/builtin_operators.hpp"
 #include "rankscan/communicator.hpp"
 #include "rankscan/operator.hpp"
+#include "rankscan/rounding_affine.hpp"
 #include "rankscan/status.hpp"
