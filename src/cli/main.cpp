@@ -1,0 +1,45 @@
+// The entry point of the rankscan command.
+#include <CLI/CLI.hpp>
+#include <cstdio>
+#include <cstdlib>
+#include <exception>
+
+#include "rankscan/status.hpp"
+
+namespace rankscan::cli {
+namespace {
+
+constexpr int kUsageExitStatus = 2;
+
+int run_command(int argc, char** argv) {
+  CLI::App app("Scans and reductions with an all-or-nothing outcome", "rankscan");
+  app.set_version_flag("--version", "rankscan " RANKSCAN_VERSION);
+  app.require_subcommand(1);
+
+  int exit_status = EXIT_SUCCESS;
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == EXIT_SUCCESS ? EXIT_SUCCESS : kUsageExitStatus;
+  }
+  return exit_status;
+}
+
+void print_error(const char* message) { std::fprintf(stderr, "rankscan: error: %s\n", message); }
+
+}  // namespace
+}  // namespace rankscan::cli
+
+int main(int argc, char** argv) {
+  try {
+    return rankscan::cli::run_command(argc, argv);
+  } catch (const rankscan::Error& error) {
+    rankscan::cli::print_error(error.what());
+    const bool is_usage_error = error.status().code() == rankscan::StatusCode::kInvalidArgument;
+    return is_usage_error ? rankscan::cli::kUsageExitStatus : EXIT_FAILURE;
+  } catch (const std::exception& error) {
+    rankscan::cli::print_error(error.what());
+    return EXIT_FAILURE;
+  }
+}
