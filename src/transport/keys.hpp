@@ -1,0 +1,34 @@
+// The job key, its file, and the keys derived from it.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "protocol/epoch_config.hpp"
+
+namespace rankscan::transport {
+
+// Both draw from the kernel's random number generator.
+protocol::Key generate_key();
+std::uint64_t generate_random_id();
+
+// 64 hexadecimal digits. parse_key accepts either letter case and surrounding white space.
+std::string format_key(const protocol::Key& key);
+std::optional<protocol::Key> parse_key(std::string_view text);
+
+// Creates the file with mode 0600, and never overwrites one. Throws Error(kInvalidArgument).
+void write_key_file(const std::filesystem::path& path, const protocol::Key& key);
+// Throws Error(kInvalidArgument), also if the file's group or other users have access to it.
+protocol::Key read_key_file(const std::filesystem::path& path);
+
+// Nonces restart in each epoch, so a job key must never be used with the same `epoch_id` twice.
+protocol::Key derive_epoch_key(const protocol::Key& job_key, std::uint64_t epoch_id);
+protocol::Key derive_control_key(const protocol::Key& job_key);
+
+// The fastest cipher on this CPU. An epoch uses the least value among its hosts.
+protocol::Cipher get_best_cipher();
+
+}  // namespace rankscan::transport

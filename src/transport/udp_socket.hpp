@@ -1,0 +1,57 @@
+// Non-blocking UDP sockets.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "protocol/platform.hpp"
+#include "transport/address.hpp"
+#include "transport/file_descriptor.hpp"
+
+namespace rankscan::transport {
+
+// The largest UDP payload over IPv4.
+inline constexpr std::uint32_t kMaxUdpPayloadBytes = 65507;
+inline constexpr std::size_t kDefaultSocketBufferBytes = std::size_t{16} << 20;
+
+// Inclusive. The default lets the kernel choose.
+struct PortRange {
+  std::uint16_t first = 0;
+  std::uint16_t last = 0;
+};
+
+// Returns a non-blocking, close-on-exec socket, whose buffers are as near kDefaultSocketBufferBytes as the kernel
+// permits. It reaches peers of the IP version of `local` only. Port 0 lets the kernel choose.
+// Throws Error(kUnavailable) if the address is in use or not local, or Error(kResourceExhausted).
+FileDescriptor bind_udp_socket(const protocol::Address& local);
+// Binds to the first free port of `ports`; local.port is ignored.
+FileDescriptor bind_udp_socket(const protocol::Address& local, PortRange ports);
+
+protocol::Address get_bound_address(int socket);
+// The kernel's limit, against which it counts each datagram with its bookkeeping: up to twice the payload plus 1 KiB.
+std::size_t get_receive_buffer_bytes(int socket);
+
+struct Route {
+  protocol::Address local;              // The source address towards the peer, with port 0.
+  std::uint32_t max_payload_bytes = 0;  // The largest UDP payload that fits the known path MTU.
+};
+
+// Asks the kernel's routing table; nothing is sent. Throws Error(kUnavailable) if there is no route.
+Route find_route(const protocol::Address& peer);
+
+// Returns true once `descriptor` is readable, or false at `deadline` (monotonic, or kNever) or after a signal.
+bool wait_until_readable(int descriptor, protocol::Nanoseconds deadline);
+
+struct RawDatagram {
+  protocol::Bytes bytes;  // A prefix of the caller's buffer.
+  protocol::Address source;
+};
+
+// Does not block. Skips datagrams that are larger than `buffer`.
+std::optional<RawDatagram> receive_datagram(int socket, std::span<std::byte> buffer);
+// Waits briefly while the send buffer is full. Any other failure is a lost datagram.
+void send_datagram(int socket, const protocol::Address& destination, protocol::Bytes bytes);
+
+}  // namespace rankscan::transport
