@@ -1,0 +1,142 @@
+#include "replay/input/decimal.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+#include <optional>
+
+namespace rankscan::replay {
+namespace {
+
+constexpr std::int64_t kMaxValue = std::numeric_limits<std::int64_t>::max();
+constexpr std::int64_t kExponentLimit = 1'000'000'000;  // Larger exponents saturate here, with the same outcome.
+
+bool is_digit(char character) { return character >= '0' && character <= '9'; }
+
+// Returns true for a minus sign.
+bool consume_sign(std::string_view& text) {
+  const bool is_negative = text.starts_with('-');
+  if (is_negative || text.starts_with('+')) {
+    text.remove_prefix(1);
+  }
+  return is_negative;
+}
+
+// The unsigned number digits * 10^exponent.
+struct Significand {
+  std::int64_t digits = 0;
+  std::int64_t exponent = 0;
+  std::int64_t dropped_digit_count = 0;  // Trailing digits that did not fit `digits`.
+  std::int64_t lost_digit_count = 0;     // The same, up to the last nonzero one.
+};
+
+void append_digit(Significand& significand, int digit) {
+  const bool fits = significand.digits < kMaxValue / 10 ||
+                    (significand.digits == kMaxValue / 10 && digit <= static_cast<int>(kMaxValue % 10));
+  if (fits && significand.dropped_digit_count == 0) {
+    significand.digits = significand.digits * 10 + digit;
+    return;
+  }
+  ++significand.exponent;
+  ++significand.dropped_digit_count;
+  if (digit != 0) {
+    significand.lost_digit_count = significand.dropped_digit_count;
+  }
+}
+
+// Returns the digit count.
+std::int64_t consume_digits(std::string_view& text, Significand& significand) {
+  std::size_t count = 0;
+  for (; count < text.size() && is_digit(text[count]); ++count) {
+    append_digit(significand, text[count] - '0');
+  }
+  text.remove_prefix(count);
+  return static_cast<std::int64_t>(count);
+}
+
+std::optional<std::int64_t> parse_exponent(std::string_view text) {
+  if (text.empty()) {
+    return 0;
+  }
+  if (text.front() != 'e' && text.front() != 'E') {
+    return std::nullopt;
+  }
+  text.remove_prefix(1);
+  const bool is_negative = consume_sign(text);
+  if (text.empty() || !std::all_of(text.begin(), text.end(), is_digit)) {
+    return std::nullopt;
+  }
+  std::int64_t exponent = 0;
+  for (const char character : text) {
+    exponent = std::min(kExponentLimit, exponent * 10 + (character - '0'));
+  }
+  return is_negative ? -exponent : exponent;
+}
+
+// Computes significand * 10^shift as an integer.
+ParsedDecimal scale_significand(const Significand& significand, std::int64_t shift) {
+  std::int64_t value = significand.digits;
+  shift += significand.exponent;
+  if (significand.lost_digit_count != 0) {
+    return {.error = shift > 0 ? DecimalError::kOutOfRange : DecimalError::kTooManyDecimals};
+  }
+  for (; value != 0 && shift > 0; --shift) {
+    if (__builtin_mul_overflow(value, 10, &value)) {
+      return {.error = DecimalError::kOutOfRange};
+    }
+  }
+  for (; value != 0 && shift < 0; ++shift) {
+    if (value % 10 != 0) {
+      return {.error = DecimalError::kTooManyDecimals};
+    }
+    value /= 10;
+  }
+  return {.value = value};
+}
+
+}  // namespace
+
+ParsedDecimal parse_decimal(std::string_view text, int decimals, char separator) noexcept {
+  const bool is_negative = consume_sign(text);
+  Significand significand;
+  const std::int64_t integer_digit_count = consume_digits(text, significand);
+  std::int64_t fraction_digit_count = 0;
+  if (text.starts_with(separator)) {
+    text.remove_prefix(1);
+    fraction_digit_count = consume_digits(text, significand);
+  }
+  const std::optional<std::int64_t> exponent = parse_exponent(text);
+  if (integer_digit_count + fraction_digit_count == 0 || !exponent) {
+    return {.error = DecimalError::kNotANumber};
+  }
+  const ParsedDecimal magnitude = scale_significand(significand, decimals + *exponent - fraction_digit_count);
+  return {.value = is_negative ? -magnitude.value : magnitude.value, .error = magnitude.error};
+}
+
+std::string describe_decimal_error(DecimalError error, int decimals) {
+  switch (error) {
+    case DecimalError::kNone:
+      return "is valid";
+    case DecimalError::kTooManyDecimals:
+      return fmt::format("has more than {0} decimals and is never rounded implicitly; round it to {0}", decimals);
+    case DecimalError::kOutOfRange:
+      return fmt::format("exceeds the largest magnitude, {}", format_decimal(kMaxValue, decimals));
+    case DecimalError::kNotANumber:
+      break;
+  }
+  return "is not a decimal number; write it as in 1234.5 or 1.2345e3";
+}
+
+std::string format_decimal(Int128 value, int decimals) {
+  const auto bits = static_cast<__uint128_t>(value);
+  std::string text = fmt::format("{:0{}}", value < 0 ? -bits : bits, decimals + 1);
+  text.insert(text.size() - decimals, 1, '.');
+  text.erase(text.find_last_not_of('0') + 1);
+  if (text.ends_with('.')) {
+    text.pop_back();
+  }
+  return value < 0 ? '-' + text : text;
+}
+
+}  // namespace rankscan::replay

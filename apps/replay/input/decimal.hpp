@@ -1,0 +1,28 @@
+// Exact conversion between decimal text and scaled integers. Nothing is ever rounded.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "rankscan/affine.hpp"
+
+namespace rankscan::replay {
+
+enum class DecimalError : std::uint8_t { kNone, kNotANumber, kTooManyDecimals, kOutOfRange };
+
+struct ParsedDecimal {
+  std::int64_t value = 0;  // Never INT64_MIN.
+  DecimalError error = DecimalError::kNone;
+};
+
+// Parses [sign] digits [separator digits] [e [sign] digits] into value * 10^decimals.
+[[nodiscard]] ParsedDecimal parse_decimal(std::string_view text, int decimals, char separator = '.') noexcept;
+
+// The predicate of a sentence whose subject is the value, such as "has more than 8 decimals".
+[[nodiscard]] std::string describe_decimal_error(DecimalError error, int decimals);
+
+// Formats value / 10^decimals without an exponent or trailing zeros: "-85.59277477", "12", "0".
+[[nodiscard]] std::string format_decimal(Int128 value, int decimals);
+
+}  // namespace rankscan::replay

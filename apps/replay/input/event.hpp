@@ -1,0 +1,40 @@
+// The events of a replay and the decimal scales of their values. Every event is an integer affine map on a book's
+// (position, cash, fees), so no result depends on how the events are divided among ranks.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace rankscan::replay {
+
+// A value with N decimals is stored as the integer value * 10^N.
+inline constexpr int kQuantityDecimals = 8;  // Also of a position.
+inline constexpr int kPriceDecimals = 8;
+inline constexpr int kMoneyDecimals = kQuantityDecimals + kPriceDecimals;  // Cash and fees: quantity * price is exact.
+inline constexpr std::int64_t kQuantityScale = 100'000'000;
+inline constexpr std::int64_t kPriceScale = 100'000'000;
+
+inline constexpr std::size_t kMaxBookCount = 65'536;
+inline constexpr std::size_t kMaxSymbolBytes = 255;
+
+enum class EventKind : std::uint8_t {
+  kTrade,          // position += quantity; cash -= quantity * price; fees += compute_fee(...). A sale has quantity < 0.
+  kFinancing,      // fees += position * price, where price is the charge for one unit held.
+  kDividend,       // cash += position * price, where price is the payment for one unit held.
+  kSplit,          // position *= quantity, where quantity is an unscaled integer ratio of at least 1.
+  kFeeSettlement,  // cash -= fees; fees = 0.
+  kCloseOut,       // cash += position * price; position = 0. No fee is charged.
+};
+inline constexpr EventKind kLastEventKind = EventKind::kCloseOut;
+
+// A field that the kind does not use is 0. Neither quantity nor price is INT64_MIN, so both can be negated.
+struct Event {
+  std::int64_t quantity = 0;
+  std::int64_t price = 0;
+  std::uint32_t book = 0;  // Index into the symbol table.
+  EventKind kind = EventKind::kTrade;
+
+  friend bool operator==(const Event&, const Event&) = default;
+};
+
+}  // namespace rankscan::replay
