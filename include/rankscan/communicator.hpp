@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <ranges>
+#include <span>
 #include <string>
 
 #include "rankscan/call.hpp"
@@ -50,6 +51,10 @@ class RANKSCAN_EXPORT Communicator {
   // Collective: ranks with the same `color` form a communicator, ordered by `key` and then by rank. A negative color
   // gives nullopt. Throws Error.
   std::optional<Communicator> split(int color, int key = 0);
+
+  // Collective over `ranks` only: distinct ranks of this communicator, this one among them, in their new order. `tag`
+  // is the same on all of them and differs from every earlier one. Any thread may call it at any time. Throws Error.
+  [[nodiscard]] Communicator create_subgroup(std::span<const int> ranks, std::uint64_t tag) const;
 
   Status run(const Call& call);
   [[nodiscard]] Request start(const Call& call);

@@ -5,14 +5,13 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/call_datagram.hpp"
 #include "protocol/decision.hpp"
 #include "protocol/epoch_config.hpp"
 #include "protocol/platform.hpp"
+#include "protocol/segment.hpp"
 
 namespace rankscan::protocol {
-
-// The size of the host's shared memory. Nearly all of it is never touched, so the mapping must be sparse.
-std::size_t get_segment_bytes(const EpochConfig& config);
 
 class HostControl {
  public:
@@ -29,6 +28,15 @@ class HostControl {
   // Answers a retransmission request that arrived at the agent's address; also after a freeze or a decision.
   // Returns a cause if the request shows mismatched calls; the agent then starts a view change with it.
   std::optional<Cause> on_datagram(Bytes datagram);
+
+ private:
+  void retransmit(const RequestHeader& request, Bytes bitmap, const StepDescriptor& descriptor);
+
+  Segment segment_;
+  Platform& platform_;
+  Network& network_;
+  MessageWriter writer_;
+  bool is_published_ = false;
 };
 
 }  // namespace rankscan::protocol

@@ -1,0 +1,138 @@
+#include "protocol/endpoint_port.hpp"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+namespace rankscan::protocol {
+namespace {
+
+// The instructions from the run's position on that have the same opcode and round.
+std::span<const plan::Instruction> get_batch(const StepRun& run) {
+  const auto rest = std::span(run.get_program().instructions).subspan(run.instruction_index);
+  return {rest.begin(), std::ranges::find_if(rest, [&](const plan::Instruction& instruction) {
+            return instruction.opcode != rest.front().opcode || instruction.round != rest.front().round;
+          })};
+}
+
+}  // namespace
+
+void collect_values(const plan::LaneProgram& program, const plan::Instruction& instruction,
+                    std::span<const LaneView> lanes, int entry, std::uint64_t stride, std::uint64_t value_bytes,
+                    std::vector<Bytes>& values) {
+  values.clear();
+  for (const auto& value :
+       std::span(program.message_values).subspan(instruction.first_value, instruction.value_count)) {
+    values.emplace_back(lanes[value.lane].get_slot(entry, value.slot, stride), value_bytes);
+  }
+}
+
+EndpointPort::EndpointPort(const Segment& segment, int endpoint, std::span<const LaneView> lanes, Platform& platform,
+                           Network& network, Statistics& statistics)
+    : segment_(segment),
+      endpoint_(endpoint),
+      lanes_(lanes),
+      platform_(platform),
+      network_(network),
+      statistics_(statistics),
+      mailbox_(segment.get_mailbox_memory(endpoint), segment.get_settings(), endpoint),
+      writer_(network, segment.get_settings()) {}
+
+MessageKey EndpointPort::make_key(const StepRun& run, const plan::Instruction& instruction) const {
+  const bool is_send = instruction.opcode == plan::Opcode::kSend;
+  return {.step = run.step,
+          .hash = run.cached->hash,
+          .sender = static_cast<std::uint32_t>(is_send ? endpoint_ : instruction.peer),
+          .receiver = static_cast<std::uint32_t>(is_send ? instruction.peer : endpoint_),
+          .round = static_cast<std::uint32_t>(instruction.round),
+          .entry = static_cast<std::uint32_t>(run.entry)};
+}
+
+void EndpointPort::count_message(StepRun& run, const plan::Instruction& instruction) {
+  if (const auto round_count = static_cast<std::uint32_t>(instruction.round + 1); round_count > run.round_count) {
+    run.round_count = round_count;
+    run.round_send_count = 0;
+    run.round_receive_count = 0;
+  }
+  std::uint32_t& port_count =
+      instruction.opcode == plan::Opcode::kSend ? run.round_send_count : run.round_receive_count;
+  statistics_.max_ports = std::max<std::uint64_t>(statistics_.max_ports, ++port_count);
+}
+
+void EndpointPort::write_message(const StepRun& run, const plan::Instruction& instruction,
+                                 std::uint16_t redundant_step_count) {
+  collect_values(run.get_program(), instruction, lanes_, run.entry, run.cached->stride, run.value_bytes, values_);
+  writer_.write(segment_.get_endpoint_address(instruction.peer),
+                {.redundant_step_count = redundant_step_count,
+                 .hop_count = run.hop_count + 1,
+                 .key = make_key(run, instruction),
+                 .application_ns = run.application_ns},
+                values_);
+}
+
+void EndpointPort::send_batch(StepRun& run) {
+  const std::span<const plan::Instruction> batch = get_batch(run);
+  // A pipeline is limited by bandwidth, and its losses come from congestion, which duplicates would worsen.
+  const std::uint16_t redundant_step_count =
+      run.cached->plan.is_pipelined ? 0 : mailbox_.get_loss_estimator().get_redundant_step_count(run.step);
+  for (const plan::Instruction& instruction : batch) {
+    write_message(run, instruction, redundant_step_count);
+    count_message(run, instruction);
+    ++statistics_.messages;
+    statistics_.bytes += instruction.value_count * run.value_bytes;
+  }
+  if (redundant_step_count != 0) {
+    for (const plan::Instruction& instruction : batch) write_message(run, instruction, redundant_step_count);
+  }
+  network_.flush();
+  run.instruction_index += static_cast<std::uint32_t>(batch.size());
+  EntryControl& entry = lanes_[plan::kNetworkLane].entries[run.entry];
+  entry.application_ns.store(run.application_ns, std::memory_order_relaxed);
+  entry.sent_instruction_count.store(run.instruction_index, std::memory_order_release);
+}
+
+WaitReason EndpointPort::receive(StepRun& run, const plan::Instruction& instruction) {
+  const ReceivedMessage* message = mailbox_.find(make_key(run, instruction));
+  if (message == nullptr || message->missing_fragment_count != 0 ||
+      message->message_bytes != instruction.value_count * run.value_bytes) {
+    return WaitReason::kMessage;
+  }
+  run.delivery_time = message->delivery_time;
+  if (run.delivery_time != 0 && platform_.get_time() < run.delivery_time) return WaitReason::kDelivery;
+
+  const std::byte* payload = mailbox_.get_payload(*message).data();
+  for (int index = 0; index < instruction.value_count; ++index) {
+    const plan::ValueRef& value = run.get_program().message_values[instruction.first_value + index];
+    std::memcpy(lanes_[value.lane].get_slot(run.entry, value.slot, run.cached->stride),
+                payload + index * run.value_bytes, run.value_bytes);
+  }
+  run.hop_count = std::max(run.hop_count, message->hop_count);
+  run.application_ns = std::min(run.application_ns, message->application_ns);
+  count_message(run, instruction);
+  return WaitReason::kNone;
+}
+
+bool EndpointPort::drain_socket() {
+  bool has_new_fragment = false;
+  while (const auto datagram = network_.receive()) has_new_fragment |= mailbox_.store(*datagram);
+  return has_new_fragment;
+}
+
+void EndpointPort::request_missing_messages(const StepRun& run) {
+  const std::size_t max_bitmap_bytes = segment_.get_settings().max_datagram_bytes - sizeof(RequestHeader);
+  for (const plan::Instruction& instruction : get_batch(run)) {
+    const MessageKey key = make_key(run, instruction);
+    const ReceivedMessage* message = mailbox_.find(key);
+    if (message != nullptr && message->missing_fragment_count == 0) continue;
+    const FragmentSet received =
+        message == nullptr ? FragmentSet{} : mailbox_.get_received_fragments(*message, max_bitmap_bytes);
+    const RequestHeader header{
+        .first_fragment = received.first_fragment, .key = key, .signature = run.cached->signature};
+    const int host = segment_.get_topology().endpoints[instruction.peer].host;
+    network_.send(segment_.get_agent_address(host), std::array{get_header_bytes(header), received.bitmap});
+    ++statistics_.retransmission_requests;
+  }
+  network_.flush();
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,54 @@
+// The kSend and kReceive instructions of an endpoint's network lane, and its retransmission requests.
+#pragma once
+
+#include <vector>
+
+#include "protocol/mailbox.hpp"
+#include "protocol/segment.hpp"
+#include "protocol/step_run.hpp"
+#include "rankscan/statistics.hpp"
+
+namespace rankscan::protocol {
+
+// Replaces `values` with the memory of a kSend's values. `lanes` are the sending endpoint's.
+void collect_values(const plan::LaneProgram& program, const plan::Instruction& instruction,
+                    std::span<const LaneView> lanes, int entry, std::uint64_t stride, std::uint64_t value_bytes,
+                    std::vector<Bytes>& values);
+
+class EndpointPort {
+ public:
+  EndpointPort(const Segment& segment, int endpoint, std::span<const LaneView> lanes, Platform& platform,
+               Network& network, Statistics& statistics);
+
+  // Executes the consecutive kSend instructions at the run's position as one batch, and moves past them.
+  void send_batch(StepRun& run);
+  // Returns kNone once it has stored the message in the instruction's slots.
+  WaitReason receive(StepRun& run, const plan::Instruction& instruction);
+  // Moves datagrams from the socket to the mailbox. Returns true if one was new.
+  bool drain_socket();
+
+  // Asks the senders' agents for what the consecutive kReceive instructions at the run's position lack.
+  void request_missing_messages(const StepRun& run);
+
+  void record_wait(Nanoseconds duration) { mailbox_.get_loss_estimator().record_wait(duration); }
+  [[nodiscard]] Nanoseconds get_request_delay() const {
+    return mailbox_.get_loss_estimator().get_request_delay(segment_.get_settings());
+  }
+
+ private:
+  [[nodiscard]] MessageKey make_key(const StepRun& run, const plan::Instruction& instruction) const;
+  void write_message(const StepRun& run, const plan::Instruction& instruction, std::uint16_t redundant_step_count);
+  void count_message(StepRun& run, const plan::Instruction& instruction);
+
+  Segment segment_;
+  int endpoint_;
+  std::span<const LaneView> lanes_;
+  Platform& platform_;
+  Network& network_;
+  Statistics& statistics_;
+  Mailbox mailbox_;
+  MessageWriter writer_;
+  std::vector<Bytes> values_;
+};
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,57 @@
+// The one executor: it runs a lane's program on the rank that leads the step. It never blocks.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/endpoint_port.hpp"
+#include "protocol/segment.hpp"
+#include "protocol/step_run.hpp"
+#include "rankscan/statistics.hpp"
+
+namespace rankscan::protocol {
+
+class LaneExecutor {
+ public:
+  LaneExecutor(const Segment& segment, int rank, Platform& platform, Network& network, Statistics& statistics);
+  LaneExecutor(const LaneExecutor&) = delete;
+  LaneExecutor& operator=(const LaneExecutor&) = delete;
+  ~LaneExecutor() = default;
+
+  // Executes until the program ends or would block, and sets run.wait_reason. All inputs of the lane are present.
+  // A frozen lane prepares only steps up to `cut`. Exceptions of the operator propagate, and the run is then dead.
+  void advance(StepRun& run, Step cut);
+
+  // The word that a run with WaitReason::kSignal sleeps on.
+  [[nodiscard]] WakeWord& get_signal_word(const StepRun& run) const;
+
+  // Returns a cause if the lane that the run awaits is executing another call in the same step.
+  [[nodiscard]] std::optional<Cause> find_mismatch(const StepRun& run) const;
+
+  [[nodiscard]] EndpointPort& get_port() { return port_; }
+
+ private:
+  [[nodiscard]] std::byte* get_value(const StepRun& run, const plan::ValueRef& value) const {
+    return lanes_[value.lane].get_slot(run.entry, value.slot, run.cached->stride);
+  }
+  [[nodiscard]] const LaneView& get_awaited_lane(const StepRun& run) const {
+    return lanes_[run.get_program().instructions[run.instruction_index].peer];
+  }
+
+  void start(StepRun& run);
+  WaitReason execute(StepRun& run, const plan::Instruction& instruction, Step cut);
+  void combine(StepRun& run, const plan::Instruction& instruction);
+  void signal(StepRun& run);
+  WaitReason await(StepRun& run, const plan::Instruction& instruction) const;
+  [[nodiscard]] WaitReason prepare(Step step, Step cut) const;
+  void finish(const StepRun& run);
+
+  int rank_;
+  Platform& platform_;
+  Statistics& statistics_;
+  std::vector<LaneView> lanes_;
+  const LaneView& lane_;
+  EndpointPort port_;
+};
+
+}  // namespace rankscan::protocol

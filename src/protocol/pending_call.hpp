@@ -1,0 +1,79 @@
+// One rank's state of one call, from its start until its outputs are written.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <new>
+#include <optional>
+#include <string>
+
+#include "protocol/decision.hpp"
+#include "rankscan/call.hpp"
+
+namespace rankscan::protocol {
+
+// Uninitialized memory with the largest element alignment. It keeps its capacity, so a repeated call does not allocate.
+class StagingBuffer {
+ public:
+  // Discards the contents. Throws Error(kResourceExhausted).
+  std::byte* reserve(std::uint64_t byte_count);
+
+ private:
+  struct Deleter {
+    void operator()(std::byte* memory) const { ::operator delete (memory, std::align_val_t{kMaxElementAlignment}); }
+  };
+  std::unique_ptr<std::byte, Deleter> memory_;
+  std::uint64_t capacity_ = 0;
+};
+
+struct PendingCall;
+
+struct CallProgress {
+  Step outcome_step = kNoStep;  // The call succeeds if a decision's cut covers this step.
+  PendingCall* next = nullptr;  // In the engine's queue.
+  // The calls up to this sequence are awaited: a barrier follows this call unless they are committed by then.
+  std::uint64_t awaited_sequence = 0;
+
+  // The result, in shared memory or in `staging`. Null for an output that this rank lacks or has already written.
+  const std::byte* prefix_value = nullptr;
+  const std::byte* total_value = nullptr;
+  int held_entry = -1;  // The entry that the values point into, if any.
+  bool has_value = false;
+  bool is_value_read = false;  // wait_provisional has returned it.
+  bool is_commit_requested = false;
+
+  Nanoseconds deadline = 0;  // 0 until a wait finds the call incomplete.
+};
+
+// The caller owns it, and keeps it at one address from RankEngine::start until RankEngine::complete.
+struct PendingCall : CallProgress {
+  Call call;
+  std::uint64_t sequence = 0;
+  std::optional<Status> outcome;  // Set by the owner, from RankEngine::complete.
+  std::string argument_error;     // Owns call.argument_error.
+  StagingBuffer staging;
+
+  // Prepares the object for a new call. It keeps its staging memory.
+  void reset(const Call& new_call, std::uint64_t new_sequence);
+
+  [[nodiscard]] std::uint64_t get_byte_count() const {
+    return call.collective == Collective::kBarrier ? 0 : call.count * call.operation.element_bytes;
+  }
+
+  struct Destinations {
+    std::byte* prefix;
+    std::byte* total;
+  };
+  // Room for each output of the collective. Throws Error(kResourceExhausted).
+  Destinations reserve_staging();
+  // Copies the values out of shared memory. Throws Error(kResourceExhausted).
+  void move_values_to_staging();
+  // Writes rank 0's exclusive prefix: the initial value, else the identity, else nothing (and returns false).
+  bool write_first_prefix(std::byte* destination, std::uint64_t first_element, std::uint64_t element_count) const;
+  void write_outputs() const;
+};
+
+// Throws Error(kInvalidArgument) that names the argument.
+void validate_call(const Call& call, int rank, int rank_count);
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,293 @@
+// The fault-free path of RankEngine. rank_engine_failure.cpp has timeouts, causes and decisions.
+#include "protocol/rank_engine.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+namespace rankscan::protocol {
+namespace {
+
+// An eighth of the allowance is kept in reserve, so that a rank that gives up is scheduled within the timeout.
+Nanoseconds compute_deadline_interval(const EpochSettings& settings) {
+  if (settings.timeout_ns == kNever) return kNever;
+  return std::max(settings.timeout_ns - settings.allowance_ns - settings.allowance_ns / 8, settings.timeout_ns / 8);
+}
+
+}  // namespace
+
+RankEngine::RankEngine(const Segment& segment, int rank, Platform& platform, Network& network, Statistics& statistics)
+    : rank_(rank),
+      rank_count_(segment.get_topology().get_rank_count()),
+      agreement_(segment.get_settings().plan.agreement),
+      deadline_ns_(compute_deadline_interval(segment.get_settings())),
+      platform_(platform),
+      statistics_(statistics),
+      plans_({segment.get_topology(), segment.get_settings().plan, segment.get_settings().costs}, rank),
+      window_(segment, rank, platform, network, statistics),
+      segment_(segment) {}
+
+void RankEngine::start(PendingCall& pending, const Call& call) {
+  pending.reset(call, ++started_sequence_);
+  ++statistics_.calls;
+  if (is_failed_) return;
+  (tail_ == nullptr ? head_ : tail_->next) = &pending;
+  tail_ = &pending;
+  advance();
+}
+
+bool RankEngine::poll(PendingCall& pending, Goal goal) {
+  const auto has_reached_goal = [&] {
+    return is_failed_ || (goal == Goal::kValue ? pending.has_value : is_committed(pending));
+  };
+  if (has_reached_goal()) return true;
+  if (goal == Goal::kOutcome && pending.call.commit == Commit::kDeferred && !pending.is_commit_requested) {
+    // The barrier follows all calls started so far, whether or not they have finished on this rank.
+    pending.is_commit_requested = true;
+    std::uint64_t& awaited_sequence = tail_ == nullptr ? awaited_sequence_ : tail_->awaited_sequence;
+    awaited_sequence = std::max(awaited_sequence, pending.sequence);
+  }
+  advance();
+  return has_reached_goal();
+}
+
+bool RankEngine::is_committed(const PendingCall& pending) const {
+  return pending.has_value && (pending.sequence <= committed_sequence_ || pending.outcome_step <= cut_);
+}
+
+Provisional RankEngine::read_value(PendingCall& pending) {
+  // Calls that have already started would reuse the entry while the caller still reads it.
+  if (pending.held_entry >= 0 && head_ != nullptr) release_entry(pending.held_entry);
+  if (is_failed_ && !is_committed(pending)) return {.status = get_failure(pending)};
+  pending.is_value_read = true;
+  pending.deadline = 0;
+  const auto make_view = [&](const std::byte* value) {
+    return value == nullptr ? Bytes() : Bytes(value, pending.get_byte_count());
+  };
+  return {.prefix = make_view(pending.prefix_value), .total = make_view(pending.total_value)};
+}
+
+Status RankEngine::complete(PendingCall& pending) {
+  if (pending.held_entry >= 0) entry_holders_[pending.held_entry] = nullptr;
+  if (!is_committed(pending)) return get_failure(pending);
+  pending.write_outputs();
+  return {};
+}
+
+void RankEngine::advance() {
+  // A step that is blocked may be released by a decision, so the steps run again once it has been read.
+  do {
+    if (is_halted_ || is_failed_) break;
+    try {
+      run_steps();
+    } catch (...) {
+      raise_current_exception();
+    }
+  } while (read_decision());
+  if (is_halted_) read_decision();
+  if (is_decided_) fail_if_beyond_cut();
+}
+
+void RankEngine::run_steps() {
+  while (true) {
+    while (!is_halted_ && enter_next_step()) {
+    }
+    if (is_halted_ || window_.get_size() == 0 || !window_.advance(cut_)) return;
+    const StepRun& run = window_.get_oldest();
+    window_.remove_oldest();
+    finish_step(run);
+  }
+}
+
+// Returns false if there is no step to enter, or no room for one.
+bool RankEngine::enter_next_step() {
+  if (active_.cached != nullptr) {
+    const plan::Plan& plan = active_.cached->plan;
+    if (active_.entered_segment_count < plan.segment_count) {
+      if (window_.get_size() == plan.window) return false;
+      enter_segment();
+      return true;
+    }
+  }
+  if (window_.get_size() != 0) return false;
+  if (active_.cached != nullptr || awaited_sequence_ > committed_sequence_) {
+    enter_barrier();
+    return true;
+  }
+  if (head_ == nullptr) return false;
+  begin_call();
+  return true;
+}
+
+void RankEngine::begin_call() {
+  PendingCall& pending = *head_;
+  validate_call(pending.call, rank_, rank_count_);
+  CachedPlan& cached = plans_.find_plan(pending.call);
+  const plan::Plan& plan = cached.plan;
+  // One entry always stays free, for the barrier that frees the others.
+  if (!entries_.has_free_entries(plan.window + 1)) {
+    enter_barrier();
+    return;
+  }
+  active_ = {.cached = &cached, .first_step = last_step_ + 1};
+  latest_algorithm_ = plan.algorithm;
+  pending.outcome_step = last_step_ + plan.segment_count;
+  if (!plan.is_pipelined) return;
+  active_.is_direct = agreement_ == Agreement::kNone && pending.call.commit == Commit::kBlocking;
+  if (active_.is_direct) {
+    active_.destinations = {static_cast<std::byte*>(pending.call.prefix), static_cast<std::byte*>(pending.call.total)};
+    return;
+  }
+  ++pending.outcome_step;  // The commit barrier.
+  if (pending.call.collective != Collective::kReduce || pending.call.root == rank_) {
+    active_.destinations = pending.reserve_staging();
+  }
+}
+
+void RankEngine::enter_segment() {
+  CachedPlan& cached = *active_.cached;
+  const std::uint64_t index = active_.entered_segment_count++;
+  StepRun run{.step = ++last_step_, .cached = &cached, .operation = &head_->call.operation};
+  run.first_element = index * cached.segment_elements;
+  run.element_count = std::min(cached.segment_elements, cached.signature.count - run.first_element);
+  run.value_bytes = run.element_count * cached.signature.element_bytes;
+  if (index != 0) {
+    run.variant = static_cast<int>(index % cached.plan.variant_count);
+    // This rank has finished the step one window back, so all ranks have entered that one, and have finished the step
+    // a window before it, or all steps before this call.
+    const auto window = static_cast<std::uint64_t>(cached.plan.window);
+    if (index >= window) entries_.record_finished_everywhere(run.step - std::min(2 * window, index + 1));
+  }
+  run.entry = entries_.allocate(run.step);
+  if (run.value_bytes != 0) {
+    release_entry(run.entry);
+    write_input(run);
+  }
+  enter_step(run);
+}
+
+void RankEngine::enter_barrier() {
+  ++statistics_.barriers;
+  StepRun run{.step = ++last_step_, .cached = &plans_.get_commit_plan()};
+  run.entry = entries_.allocate(run.step);
+  enter_step(run);
+}
+
+void RankEngine::enter_step(const StepRun& run) {
+  if (const auto mismatch = window_.enter(run)) raise(*mismatch);
+}
+
+void RankEngine::write_input(const StepRun& run) {
+  const Call& call = head_->call;
+  if (call.collective == Collective::kBroadcast && call.root != rank_) return;
+  const std::uint64_t offset = run.first_element * call.operation.element_bytes;
+  const std::byte* input = static_cast<const std::byte*>(call.input) + offset;
+  if (rank_ != 0 || call.initial == nullptr || call.collective == Collective::kBroadcast) {
+    std::memcpy(window_.get_input_slot(run), input, run.value_bytes);
+    return;
+  }
+  // The copies give the operator aligned operands.
+  std::byte* lower = initial_operands_.reserve(2 * run.cached->stride);
+  std::byte* upper = lower + run.cached->stride;
+  std::memcpy(lower, static_cast<const std::byte*>(call.initial) + offset, run.value_bytes);
+  std::memcpy(upper, input, run.value_bytes);
+  call.operation.apply(call.operation.context, lower, upper, window_.get_input_slot(run), run.element_count);
+  ++statistics_.applications;
+}
+
+// The lane overwrites an entry's outputs only after all its ranks have entered the entry's next step.
+void RankEngine::release_entry(int entry) {
+  PendingCall* holder = entry_holders_[entry];
+  if (holder == nullptr) return;
+  if (holder->is_value_read && holder->call.prefix == nullptr && holder->call.total == nullptr) {
+    holder->prefix_value = nullptr;
+    holder->total_value = nullptr;
+  } else {
+    holder->move_values_to_staging();
+  }
+  holder->held_entry = -1;
+  entry_holders_[entry] = nullptr;
+}
+
+void RankEngine::finish_step(const StepRun& run) {
+  statistics_.rounds += run.round_count;
+  statistics_.max_rounds = std::max<std::uint64_t>(statistics_.max_rounds, run.round_count);
+  if (run.cached != active_.cached) {
+    finish_barrier(run);
+  } else if (run.cached->plan.is_pipelined) {
+    finish_segment(run);
+  } else {
+    finish_single_step(run);
+  }
+}
+
+void RankEngine::finish_barrier(const StepRun& run) {
+  entries_.record_finished_everywhere(run.step - 1);
+  if (active_.cached != nullptr) finish_call(true);
+  committed_sequence_ = finished_sequence_;
+}
+
+void RankEngine::finish_segment(const StepRun& run) {
+  PendingCall& pending = *head_;
+  const CachedPlan& cached = *run.cached;
+  const OutputSlots slots = plans_.get_output_slots(cached, run.variant);
+  const auto [prefix, total] = active_.destinations;
+  const std::uint64_t offset = run.first_element * cached.signature.element_bytes;
+  const auto copy_output = [&](int slot, std::byte* destination) {
+    if (slot < 0) return false;
+    std::memcpy(destination + offset, window_.get_lane().get_slot(run.entry, slot, cached.stride), run.value_bytes);
+    return true;
+  };
+  const bool has_prefix =
+      slots.prefix == plan::ValueRef::kIdentity
+          ? prefix != nullptr && pending.write_first_prefix(prefix + offset, run.first_element, run.element_count)
+          : copy_output(slots.prefix, prefix);
+  const bool has_total = copy_output(slots.total, total);
+
+  const std::uint64_t finished_count = run.step - active_.first_step + 1;
+  if (finished_count < cached.plan.segment_count) return;
+  entries_.record_finished_everywhere(run.step - std::min<std::uint64_t>(cached.plan.window, finished_count));
+  if (active_.is_direct) {
+    finish_call(true);
+    return;
+  }
+  pending.prefix_value = has_prefix ? prefix : nullptr;
+  pending.total_value = has_total ? total : nullptr;
+}
+
+void RankEngine::finish_single_step(const StepRun& run) {
+  PendingCall& pending = *head_;
+  CachedPlan& cached = *run.cached;
+  if (run.value_bytes != 0) {
+    const auto get_output = [&](int slot) {
+      return slot < 0 ? nullptr : window_.get_lane().get_slot(run.entry, slot, cached.stride);
+    };
+    pending.prefix_value = get_output(cached.first_outputs.prefix);
+    pending.total_value = get_output(cached.first_outputs.total);
+    if (cached.first_outputs.prefix == plan::ValueRef::kIdentity) {
+      std::byte* prefix = pending.reserve_staging().prefix;
+      if (pending.write_first_prefix(prefix, 0, run.element_count)) pending.prefix_value = prefix;
+    }
+    pending.held_entry = run.entry;
+    entry_holders_[run.entry] = &pending;
+  }
+  // Every lane started this step after it had prepared the previous call, so this step is that call's confirmation.
+  if (cached.plan.is_synchronizing || cached.plan.has_confirm) {
+    entries_.record_finished_everywhere(run.step - 1);
+    committed_sequence_ = finished_sequence_;
+  }
+  finish_call(pending.call.commit == Commit::kBlocking || agreement_ == Agreement::kNone);
+  if (cached.is_calibrating) plans_.record_use(cached, run.application_ns);
+}
+
+void RankEngine::finish_call(bool is_committed) {
+  PendingCall& pending = *head_;
+  pending.has_value = true;
+  finished_sequence_ = pending.sequence;
+  if (is_committed) committed_sequence_ = pending.sequence;
+  awaited_sequence_ = std::max(awaited_sequence_, pending.awaited_sequence);
+  head_ = pending.next;
+  if (head_ == nullptr) tail_ = nullptr;
+  active_.cached = nullptr;
+}
+
+}  // namespace rankscan::protocol

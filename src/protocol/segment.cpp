@@ -1,0 +1,225 @@
+#include "protocol/segment.hpp"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "protocol/mailbox.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+// Assigns consecutive, aligned offsets.
+class OffsetCounter {
+ public:
+  std::uint64_t reserve(std::uint64_t byte_count, std::uint64_t alignment = kCacheLineBytes) {
+    const std::uint64_t offset = round_up(end_, alignment);
+    end_ = offset + byte_count;
+    return offset;
+  }
+  [[nodiscard]] std::uint64_t get_page_aligned_end() const { return round_up(end_, kPageBytes); }
+
+ private:
+  std::uint64_t end_ = 0;
+};
+
+struct TableOffsets {
+  std::uint64_t endpoints, endpoint_addresses, agent_addresses, endpoint_regions, failed_ranks, end;
+};
+
+// Offsets inside a lane's control block, then inside the endpoint's region.
+struct RegionLayout {
+  std::uint64_t entered_steps, entries, descriptors, control_bytes;
+  std::uint64_t records, mailbox, slots, input_bytes, entry_bytes, end;
+
+  RegionLayout(const plan::EndpointLayout& endpoint, const EpochSettings& settings) {
+    const std::uint64_t max_lane_ranks = (endpoint.rank_count + endpoint.lane_count - 1) / endpoint.lane_count;
+    OffsetCounter block;
+    block.reserve(sizeof(LaneControl));
+    entered_steps = block.reserve(max_lane_ranks * sizeof(Step));
+    entries = block.reserve(kEntryCount * sizeof(EntryControl));
+    descriptors = block.reserve(kEntryCount * sizeof(StepDescriptor));
+    control_bytes = block.get_page_aligned_end();
+
+    const std::uint64_t spare_bytes = plan::kSpareLaneBytes / kMaxSegmentBytes * settings.max_segment_bytes;
+    input_bytes = round_up(max_lane_ranks * settings.max_segment_bytes, kPageBytes);
+    entry_bytes = 3 * input_bytes + round_up(spare_bytes, kPageBytes);
+    OffsetCounter region;
+    region.reserve(endpoint.lane_count * control_bytes);
+    records = region.reserve(endpoint.rank_count * sizeof(RankRecord));
+    mailbox = region.reserve(Mailbox::get_memory_bytes(settings), kPageBytes);
+    slots = region.reserve(entry_bytes * kEntryCount * endpoint.lane_count, kPageBytes);
+    end = region.get_page_aligned_end();
+  }
+};
+
+}  // namespace
+
+struct Segment::Header {
+  EpochSettings settings;
+  int endpoint_count;
+  TableOffsets offsets;
+  std::atomic<int> cause_rank_end;  // One more than the rank whose record has the cause, or 0.
+  std::atomic<bool> has_timeout;
+  Step cut;
+  StatusCode code;
+  SharedText message;
+  std::uint32_t failed_rank_count;
+};
+
+namespace {
+
+TableOffsets compute_table_offsets(const EpochConfig& config) {
+  const std::size_t endpoint_count = config.endpoints.size();
+  OffsetCounter counter;
+  counter.reserve(sizeof(Segment::Header));
+  return {.endpoints = counter.reserve(endpoint_count * sizeof(plan::EndpointLayout)),
+          .endpoint_addresses = counter.reserve(config.endpoint_addresses.size() * sizeof(Address)),
+          .agent_addresses = counter.reserve(config.agent_addresses.size() * sizeof(Address)),
+          .endpoint_regions = counter.reserve(endpoint_count * sizeof(std::uint64_t)),
+          .failed_ranks = counter.reserve(plan::Topology{config.endpoints}.get_rank_count() * sizeof(int)),
+          .end = counter.get_page_aligned_end()};
+}
+
+// Returns the offset of each endpoint's region, and the end of the last. A remote endpoint's region is empty.
+std::vector<std::uint64_t> compute_region_offsets(const EpochConfig& config) {
+  std::vector<std::uint64_t> offsets{compute_table_offsets(config).end};
+  for (const plan::EndpointLayout& endpoint : config.endpoints) {
+    const bool is_local = endpoint.host == config.settings.host;
+    offsets.push_back(offsets.back() + (is_local ? RegionLayout(endpoint, config.settings).end : 0));
+  }
+  return offsets;
+}
+
+}  // namespace
+
+std::optional<StepDescriptor> LaneView::read_descriptor(int entry, Step step) const {
+  const std::atomic<Step>& started_step = entries[entry].started_step;
+  if (step == 0 || started_step.load() != step) return std::nullopt;
+  const StepDescriptor descriptor = descriptors[entry];
+  // A read-modify-write orders the copy before the second check; an acquire load would not.
+  if (entries[entry].started_step.fetch_add(0) != step) return std::nullopt;
+  return descriptor;
+}
+
+std::size_t get_segment_bytes(const EpochConfig& config) { return compute_region_offsets(config).back(); }
+
+Segment::Segment(std::byte* memory) : header_(reinterpret_cast<Header*>(memory)) {}
+
+Segment Segment::create(std::byte* memory, const EpochConfig& config) {
+  const Segment segment(memory);
+  const TableOffsets offsets = compute_table_offsets(config);
+  segment.header_->settings = config.settings;
+  segment.header_->endpoint_count = static_cast<int>(config.endpoints.size());
+  segment.header_->offsets = offsets;
+  std::ranges::copy(config.endpoints, segment.get_address<plan::EndpointLayout>(offsets.endpoints));
+  std::ranges::copy(config.endpoint_addresses, segment.get_address<Address>(offsets.endpoint_addresses));
+  std::ranges::copy(config.agent_addresses, segment.get_address<Address>(offsets.agent_addresses));
+  std::copy_n(compute_region_offsets(config).begin(), config.endpoints.size(),
+              segment.get_address<std::uint64_t>(offsets.endpoint_regions));
+  return segment;
+}
+
+const EpochSettings& Segment::get_settings() const { return header_->settings; }
+
+plan::Topology Segment::get_topology() const {
+  return {{get_address<const plan::EndpointLayout>(header_->offsets.endpoints),
+           static_cast<std::size_t>(header_->endpoint_count)}};
+}
+
+const Address& Segment::get_endpoint_address(int endpoint) const {
+  return get_address<Address>(header_->offsets.endpoint_addresses)[endpoint];
+}
+
+const Address& Segment::get_agent_address(int host) const {
+  return get_address<Address>(header_->offsets.agent_addresses)[host];
+}
+
+bool Segment::is_local(int endpoint) const { return get_topology().endpoints[endpoint].host == get_settings().host; }
+
+LaneView Segment::get_lane(int endpoint, int lane) const {
+  const plan::EndpointLayout& layout = get_topology().endpoints[endpoint];
+  const RegionLayout region(layout, get_settings());
+  const std::uint64_t base = get_address<std::uint64_t>(header_->offsets.endpoint_regions)[endpoint];
+  const std::uint64_t block = base + lane * region.control_bytes;
+  const int first_rank = layout.get_first_rank(lane);
+  return {.control = get_address<LaneControl>(block),
+          .entered_steps = get_address<std::atomic<Step>>(block + region.entered_steps),
+          .entries = get_address<EntryControl>(block + region.entries),
+          .descriptors = get_address<StepDescriptor>(block + region.descriptors),
+          .records = get_address<RankRecord>(base + region.records) + (first_rank - layout.first_rank),
+          .origin = get_address<std::byte>(base + region.slots + region.entry_bytes * kEntryCount * lane +
+                                           region.input_bytes),
+          .entry_bytes = region.entry_bytes,
+          .first_rank = first_rank,
+          .rank_count = layout.get_rank_count(lane)};
+}
+
+std::byte* Segment::get_mailbox_memory(int endpoint) const {
+  const std::uint64_t base = get_address<std::uint64_t>(header_->offsets.endpoint_regions)[endpoint];
+  return get_address<std::byte>(base + RegionLayout(get_topology().endpoints[endpoint], get_settings()).mailbox);
+}
+
+std::vector<LaneView> Segment::list_lanes(int endpoint) const {
+  std::vector<LaneView> lanes(get_topology().endpoints[endpoint].lane_count);
+  for (std::size_t lane = 0; lane < lanes.size(); ++lane) lanes[lane] = get_lane(endpoint, static_cast<int>(lane));
+  return lanes;
+}
+
+std::vector<LaneView> Segment::list_local_lanes() const {
+  std::vector<LaneView> lanes;
+  for (int endpoint = 0; endpoint < header_->endpoint_count; ++endpoint) {
+    if (is_local(endpoint)) std::ranges::copy(list_lanes(endpoint), std::back_inserter(lanes));
+  }
+  return lanes;
+}
+
+RankRecord& Segment::get_record(int rank) const {
+  const LaneView first_lane = get_lane(get_topology().find_endpoint(rank), 0);
+  return first_lane.records[rank - first_lane.first_rank];
+}
+
+void Segment::write_cause(int rank, const Cause& cause) const {
+  if (cause.code == StatusCode::kTimeout) {
+    header_->has_timeout.store(true);
+    return;
+  }
+  RankRecord& record = get_record(rank);
+  record.code = cause.code;
+  record.invalid_step = cause.invalid_step;
+  record.rank_count = static_cast<std::uint32_t>(std::min(cause.ranks.size(), record.ranks.size()));
+  std::copy_n(cause.ranks.begin(), record.rank_count, record.ranks.begin());
+  record.message.assign(cause.message);
+  int expected = 0;
+  header_->cause_rank_end.compare_exchange_strong(expected, rank + 1);
+}
+
+Cause Segment::read_cause() const {
+  const int cause_rank_end = header_->cause_rank_end.load();
+  if (cause_rank_end == 0) return {.code = header_->has_timeout.load() ? StatusCode::kTimeout : StatusCode::kOk};
+  const RankRecord& record = get_record(cause_rank_end - 1);
+  return {.code = record.code,
+          .message = record.message.get_string(),
+          .ranks = {record.ranks.begin(), record.ranks.begin() + record.rank_count},
+          .invalid_step = record.invalid_step};
+}
+
+void Segment::write_decision(const Decision& decision) const {
+  header_->cut = decision.cut;
+  header_->code = decision.code;
+  header_->message.assign(decision.message);
+  const std::size_t capacity = get_topology().get_rank_count();
+  header_->failed_rank_count = static_cast<std::uint32_t>(std::min(decision.failed_ranks.size(), capacity));
+  std::copy_n(decision.failed_ranks.begin(), header_->failed_rank_count,
+              get_address<int>(header_->offsets.failed_ranks));
+}
+
+Decision Segment::read_decision() const {
+  const int* failed_ranks = get_address<int>(header_->offsets.failed_ranks);
+  return {.cut = header_->cut,
+          .code = header_->code,
+          .message = header_->message.get_string(),
+          .failed_ranks = {failed_ranks, failed_ranks + header_->failed_rank_count}};
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,86 @@
+// The layout of one epoch's shared memory on one host.
+//
+//   header | tables | for each local endpoint: lane controls, rank records, mailbox, lane slots
+//
+// Capacities are for the largest step. Small steps touch only a few pages around each entry's origin.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/epoch_config.hpp"
+#include "protocol/shared_state.hpp"
+
+namespace rankscan::protocol {
+
+inline constexpr std::size_t kPageBytes = 4096;
+
+constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t power_of_two) {
+  return (value + power_of_two - 1) & ~(power_of_two - 1);
+}
+
+struct LaneView {
+  LaneControl* control = nullptr;
+  std::atomic<Step>* entered_steps = nullptr;  // One for each rank of the lane.
+  EntryControl* entries = nullptr;
+  StepDescriptor* descriptors = nullptr;
+  RankRecord* records = nullptr;
+  std::byte* origin = nullptr;  // Of entry 0.
+  std::uint64_t entry_bytes = 0;
+  int first_rank = 0;
+  int rank_count = 0;
+
+  // Inputs grow down from the entry's origin and other slots grow up, so that inputs never overwrite the outputs of
+  // the entry's previous step, whatever the two strides.
+  [[nodiscard]] std::byte* get_slot(int entry, int slot, std::uint64_t stride) const {
+    std::byte* entry_origin = origin + entry * entry_bytes;
+    return slot < rank_count ? entry_origin - (slot + 1) * stride : entry_origin + (slot - rank_count) * stride;
+  }
+
+  // Returns nullopt unless the lane has started `step` in `entry` and has not reused the entry.
+  [[nodiscard]] std::optional<StepDescriptor> read_descriptor(int entry, Step step) const;
+};
+
+// A view of initialized shared memory. Copies refer to the same memory.
+class Segment {
+ public:
+  explicit Segment(std::byte* memory);
+  // `memory` has get_segment_bytes(config) zero bytes.
+  static Segment create(std::byte* memory, const EpochConfig& config);
+
+  [[nodiscard]] const EpochSettings& get_settings() const;
+  [[nodiscard]] plan::Topology get_topology() const;
+  [[nodiscard]] const Address& get_endpoint_address(int endpoint) const;
+  [[nodiscard]] const Address& get_agent_address(int host) const;
+  [[nodiscard]] bool is_local(int endpoint) const;
+  // `endpoint` is local.
+  [[nodiscard]] LaneView get_lane(int endpoint, int lane) const;
+  [[nodiscard]] std::byte* get_mailbox_memory(int endpoint) const;
+  [[nodiscard]] std::vector<LaneView> list_lanes(int endpoint) const;
+  [[nodiscard]] std::vector<LaneView> list_local_lanes() const;
+
+  // Offers `cause` for the host's report. The first cause other than a timeout wins. A rank calls it at most once.
+  void write_cause(int rank, const Cause& cause) const;
+  [[nodiscard]] Cause read_cause() const;
+
+  // The writer sets LaneControl::kDecided afterwards, and a reader has seen it.
+  void write_decision(const Decision& decision) const;
+  [[nodiscard]] Decision read_decision() const;
+
+  struct Header;
+
+ private:
+  [[nodiscard]] RankRecord& get_record(int rank) const;
+  template <typename T>
+  [[nodiscard]] T* get_address(std::uint64_t offset) const {
+    return reinterpret_cast<T*>(reinterpret_cast<std::byte*>(header_) + offset);
+  }
+
+  Header* header_;
+};
+
+std::size_t get_segment_bytes(const EpochConfig& config);
+
+}  // namespace rankscan::protocol

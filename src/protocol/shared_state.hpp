@@ -1,0 +1,95 @@
+// The control words in a host's shared memory. All start as zero bytes. None is a lock: a process may die or pause
+// between any two instructions, and the agent can still freeze the host and publish a decision.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "plan/planner.hpp"
+#include "protocol/platform.hpp"
+#include "protocol/signature.hpp"
+
+namespace rankscan::protocol {
+
+inline constexpr std::size_t kCacheLineBytes = 64;
+
+// A step uses one entry: its slots in each lane, and its inbox in each endpoint. All ranks choose the same entry.
+inline constexpr int kEntryCount = 2 * plan::kMaxWindow;
+
+inline constexpr std::uint32_t kUnknownCost = UINT32_MAX;
+
+// An event count. A sleeper arms it, checks its condition again, and sleeps on the value that arm() returned.
+struct WakeWord {
+  std::atomic<std::uint32_t> value;  // Bit 0: a process may be asleep.
+
+  std::uint32_t arm() { return value.fetch_or(1) | 1U; }
+
+  // The caller has changed the condition with a sequentially consistent operation.
+  void notify(Platform& platform) {
+    if ((value.load() & 1U) == 0) return;
+    value.fetch_add(1);
+    platform.wake_all(value);
+  }
+};
+
+struct LaneControl {
+  static constexpr std::uint64_t kFrozen = std::uint64_t{1} << 63U;
+  static constexpr std::uint64_t kDecided = std::uint64_t{1} << 62U;
+  static constexpr std::uint64_t kStepMask = kDecided - 1;
+
+  // The last prepared step, and the two flags. Freezing and preparing are atomic updates of this one word.
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> state;
+  WakeWord finished;                            // The lane's ranks sleep here until its leader has finished a step.
+  std::atomic<std::int32_t> leader_end;         // One more than the rank that is executing a program, or 0.
+  alignas(kCacheLineBytes) WakeWord signalled;  // Leaders sleep here until this lane signals, or has all its inputs.
+};
+
+// One lane's state of the step that uses an entry.
+struct EntryControl {
+  // Used inside the lane, and by the agent.
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> arrivals;  // The sum of 1 + (hash << 20) over arrived ranks.
+  std::atomic<Step> gathered_step;                               // Pipelined steps only: all inputs are present.
+  std::atomic<Step> started_step;                                // 0 while the descriptor is being rewritten.
+  std::atomic<Step> finished_step;
+  std::atomic<std::uint32_t> sent_instruction_count;  // Every kSend below this index has been executed.
+  std::uint64_t descriptor_key;
+  std::uint32_t final_application_ns;  // For the lane's other ranks; published by finished_step.
+  std::uint32_t final_round_count;
+  // Read by other lanes.
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> progress;  // The step's tag, plus the signal count.
+  std::atomic<std::uint32_t> application_ns;                     // The least operator cost that has reached this lane.
+  std::atomic<std::uint32_t> round_count;  // The most rounds that it knows the endpoint to have executed.
+};
+
+// What the agent needs to rebuild a step's messages, and what lanes compare to explain a mismatch.
+struct StepDescriptor {
+  std::uint64_t hash = 0;  // Of the signature and the plan.
+  Signature signature;
+  plan::Plan plan;
+  int variant = 0;
+  std::uint64_t value_bytes = 0;
+  std::uint64_t stride = 0;
+};
+
+struct SharedText {
+  std::array<char, kMaxMessageBytes> characters;
+  std::uint32_t length;
+
+  void assign(std::string_view text) {
+    length = static_cast<std::uint32_t>(text.copy(characters.data(), characters.size()));
+  }
+  [[nodiscard]] std::string get_string() const { return {characters.data(), length}; }
+};
+
+// Written by its rank only, and not in the steady state.
+struct alignas(kCacheLineBytes) RankRecord {
+  Signature signature;  // Of the step that the rank has entered.
+  StatusCode code;
+  Step invalid_step;
+  std::array<int, 2> ranks;
+  std::uint32_t rank_count;
+  SharedText message;
+};
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,79 @@
+#include "protocol/signature.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cstring>
+#include <string>
+#include <type_traits>
+#include <utility>
+
+namespace rankscan::protocol {
+namespace {
+
+static_assert(std::has_unique_object_representations_v<Signature>);
+
+std::string_view get_call_name(const Signature& signature) {
+  static constexpr std::array<std::string_view, 7> kNames = {
+      "exclusive-scan", "exclusive-scan-with-total", "inclusive-scan", "reduce", "all-reduce", "broadcast", "barrier"};
+  if (signature.is_inserted != 0) return "a wait on a deferred call";
+  const auto index = static_cast<std::size_t>(signature.collective);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+auto list_parameters(const Signature& signature) {
+  const auto& name = signature.operator_name;
+  const auto format_flag = [](std::uint8_t flag) { return std::string(flag != 0 ? "true" : "false"); };
+  return std::to_array<std::pair<std::string_view, std::string>>({
+      {"collective", std::string(get_call_name(signature))},
+      {"element size", fmt::format("{} bytes", signature.element_bytes)},
+      {"count", std::to_string(signature.count)},
+      {"root", std::to_string(signature.root)},
+      {"operator", fmt::format("\"{}\"", std::string_view(name.data(), strnlen(name.data(), name.size())))},
+      {"operator name hash", fmt::format("{:016x}", signature.operator_hash)},
+      {"commit", signature.commit == Commit::kDeferred ? "deferred" : "blocking"},
+      {"element alignment", std::to_string(signature.element_alignment)},
+      {"operator can_fail", format_flag(signature.can_fail)},
+      {"operator is_exact", format_flag(signature.is_exact)},
+      {"operator is_element_wise", format_flag(signature.is_element_wise)},
+  });
+}
+
+}  // namespace
+
+Signature make_signature(const Call& call) {
+  Signature signature{.collective = call.collective, .commit = call.commit};
+  if (call.collective == Collective::kBarrier) return signature;
+  const OperatorView& operation = call.operation;
+  signature.count = call.count;
+  signature.element_bytes = operation.element_bytes;
+  signature.element_alignment = static_cast<std::uint32_t>(operation.element_alignment);
+  if (call.collective == Collective::kReduce || call.collective == Collective::kBroadcast) signature.root = call.root;
+  if (call.collective == Collective::kBroadcast) return signature;
+  signature.operator_hash = XXH3_64bits(operation.name.data(), operation.name.size());
+  signature.can_fail = operation.can_fail ? 1 : 0;
+  signature.is_exact = operation.is_exact ? 1 : 0;
+  signature.is_element_wise = operation.is_element_wise ? 1 : 0;
+  operation.name.copy(signature.operator_name.data(), signature.operator_name.size());
+  return signature;
+}
+
+Cause describe_mismatch(Step step, int first_rank, const Signature& first, int second_rank, const Signature& second) {
+  const bool is_ordered = first_rank < second_rank;
+  const auto [lower_rank, upper_rank] = std::minmax(first_rank, second_rank);
+  const auto lower = list_parameters(is_ordered ? first : second);
+  const auto upper = list_parameters(is_ordered ? second : first);
+  const auto [lower_parameter, upper_parameter] = std::ranges::mismatch(lower, upper);
+  std::string message = fmt::format("mismatched calls: ranks {} and {} chose different plans", lower_rank, upper_rank);
+  if (lower_parameter != lower.end()) {
+    message = fmt::format("mismatched calls: {} is {} on rank {} and {} on rank {}", lower_parameter->first,
+                          lower_parameter->second, lower_rank, upper_parameter->second, upper_rank);
+  }
+  return {.code = StatusCode::kMismatch,
+          .message = std::move(message),
+          .ranks = {lower_rank, upper_rank},
+          .invalid_step = step};
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,36 @@
+// The parameters of a call that must be equal on all ranks.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "protocol/decision.hpp"
+#include "rankscan/call.hpp"
+
+namespace rankscan::protocol {
+
+// Trivially copyable and without padding, so it is hashed and sent as bytes.
+struct Signature {
+  std::uint64_t count = 0;
+  std::uint64_t element_bytes = 0;
+  std::uint64_t operator_hash = 0;  // Of the whole name.
+  std::int32_t root = 0;
+  std::uint32_t element_alignment = 1;
+  Collective collective = Collective::kBarrier;
+  Commit commit = Commit::kBlocking;
+  std::uint8_t can_fail = 0;
+  std::uint8_t is_exact = 1;
+  std::uint8_t is_element_wise = 1;
+  std::uint8_t is_inserted = 0;          // A barrier that the library inserted.
+  std::array<char, 42> operator_name{};  // Truncated, and not terminated if full.
+
+  bool operator==(const Signature&) const = default;
+};
+
+// Parameters that the collective ignores are normalized, so that they cannot cause a mismatch.
+Signature make_signature(const Call& call);
+
+// Names the first parameter that differs and both of its values. No rank can commit `step`.
+Cause describe_mismatch(Step step, int first_rank, const Signature& first, int second_rank, const Signature& second);
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,47 @@
+// One rank's state of one step in flight.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/plan_cache.hpp"
+
+namespace rankscan::protocol {
+
+// What a step, or a rank, is waiting for.
+enum class WaitReason : std::uint8_t {
+  kNone,
+  kLeader,    // The lane's leader, or the agent's decision.
+  kInputs,    // The other ranks of the lane; only the fixed leader of a pipelined step waits for them.
+  kSignal,    // Another lane.
+  kMessage,   // The endpoint's socket.
+  kDelivery,  // The emulated delay of a message that has arrived.
+};
+
+struct StepRun {
+  Step step = 0;
+  CachedPlan* cached = nullptr;
+  const OperatorView* operation = nullptr;
+  std::uint64_t first_element = 0;
+  std::uint64_t element_count = 0;
+  std::uint64_t value_bytes = 0;
+  int entry = 0;
+  int variant = 0;
+  WaitReason wait_reason = WaitReason::kLeader;
+  bool is_leader = false;
+  bool is_started = false;
+
+  // The leader's execution state.
+  std::uint32_t instruction_index = 0;
+  std::uint32_t signal_count = 0;
+  std::uint32_t application_ns = kUnknownCost;
+  std::uint32_t application_count = 0;
+  std::uint32_t round_count = 0;
+  std::uint32_t hop_count = 0;
+  std::uint32_t round_send_count = 0;
+  std::uint32_t round_receive_count = 0;
+  Nanoseconds delivery_time = 0;
+
+  [[nodiscard]] const plan::LaneProgram& get_program() const { return cached->programs[variant]; }
+};
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,165 @@
+#include "protocol/step_window.hpp"
+
+#include <algorithm>
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr unsigned kArrivalCountBits = 20;
+constexpr std::uint64_t kArrivalCountMask = (std::uint64_t{1} << kArrivalCountBits) - 1;
+// A leader sleeps on its oldest step's blocker only, so it looks at its other steps this often.
+constexpr Nanoseconds kPipelinePollInterval = 200'000;
+constexpr Nanoseconds kMismatchCheckDelay = 20'000'000;
+
+LaneView find_lane_view(const Segment& segment, int rank) {
+  const plan::Topology topology = segment.get_topology();
+  const int endpoint = topology.find_endpoint(rank);
+  return segment.get_lane(endpoint, topology.endpoints[endpoint].find_lane(rank));
+}
+
+}  // namespace
+
+StepWindow::StepWindow(const Segment& segment, int rank, Platform& platform, Network& network, Statistics& statistics)
+    : lane_(find_lane_view(segment, rank)),
+      rank_index_(rank - lane_.first_rank),
+      platform_(platform),
+      executor_(segment, rank, platform, network, statistics) {}
+
+std::optional<Cause> StepWindow::enter(const StepRun& run) {
+  if (size_ == 0) oldest_ = 0;
+  StepRun& entered = get_run(size_++);
+  entered = run;
+  lane_.entered_steps[rank_index_].store(run.step, std::memory_order_relaxed);
+  if (lane_.rank_count > 1) return count_arrival(entered);
+  entered.is_leader = true;
+  return std::nullopt;
+}
+
+std::optional<Cause> StepWindow::count_arrival(StepRun& run) {
+  const CachedPlan& cached = *run.cached;
+  if (published_hash_ != cached.hash) {
+    lane_.records[rank_index_].signature = cached.signature;
+    published_hash_ = cached.hash;
+  }
+  // One addition counts the rank and sums the hashes, so the last rank checks all signatures without reading them.
+  EntryControl& entry = lane_.entries[run.entry];
+  const std::uint64_t increment = (cached.hash << kArrivalCountBits) + 1;
+  const std::uint64_t arrivals = entry.arrivals.fetch_add(increment, std::memory_order_acq_rel) + increment;
+  const bool is_last = (arrivals & kArrivalCountMask) == static_cast<std::uint64_t>(lane_.rank_count);
+  if (is_last && arrivals != increment * lane_.rank_count) return describe_lane_mismatch(run);
+  if (is_last) entry.arrivals.store(0, std::memory_order_relaxed);
+  if (!cached.plan.is_pipelined) {
+    run.is_leader = is_last;
+    return std::nullopt;
+  }
+  run.is_leader = rank_index_ == 0;
+  if (run.is_leader) run.wait_reason = WaitReason::kInputs;
+  if (is_last) {
+    entry.gathered_step.store(run.step);
+    lane_.control->signalled.notify(platform_);
+  }
+  return std::nullopt;
+}
+
+Cause StepWindow::describe_lane_mismatch(const StepRun& run) const {
+  const std::span<const RankRecord> records(lane_.records, lane_.rank_count);
+  const Signature& first = records.front().signature;
+  auto other = std::ranges::find_if(records, [&](const RankRecord& record) { return record.signature != first; });
+  if (other == records.end()) --other;
+  return describe_mismatch(run.step, lane_.first_rank, first,
+                           lane_.first_rank + static_cast<int>(other - records.begin()), other->signature);
+}
+
+void StepWindow::remove_oldest() {
+  oldest_ = (oldest_ + 1) % plan::kMaxWindow;
+  --size_;
+  ++progress_count_;
+  stall_time_ = 0;
+}
+
+bool StepWindow::advance(Step cut) {
+  StepRun& oldest = get_oldest();
+  if (oldest.is_leader) {
+    while (advance_led_steps(cut) && executor_.get_port().drain_socket()) {
+      if (stall_time_ != 0 && is_stalled_on_message_) {
+        executor_.get_port().record_wait(platform_.get_time() - stall_time_);
+      }
+      stall_time_ = 0;
+    }
+  }
+  return is_finished(oldest, cut);
+}
+
+// Returns true if the oldest step is unfinished and a step waits for a message.
+bool StepWindow::advance_led_steps(Step cut) {
+  bool needs_message = false;
+  for (int index = 0; index < size_; ++index) {
+    StepRun& run = get_run(index);
+    if (run.wait_reason == WaitReason::kNone) continue;
+    if (run.wait_reason == WaitReason::kInputs && lane_.entries[run.entry].gathered_step.load() != run.step) break;
+    const std::uint32_t previous_index = run.instruction_index;
+    executor_.advance(run, cut);
+    progress_count_ += run.instruction_index - previous_index;
+    needs_message |= run.wait_reason == WaitReason::kMessage;
+  }
+  return needs_message && get_oldest().wait_reason != WaitReason::kNone;
+}
+
+bool StepWindow::is_finished(StepRun& run, Step cut) const {
+  if (run.wait_reason == WaitReason::kNone) return true;
+  const EntryControl& entry = lane_.entries[run.entry];
+  if (!run.is_leader && entry.finished_step.load() == run.step) {
+    run.application_ns = entry.final_application_ns;
+    run.round_count = entry.final_round_count;
+    return true;
+  }
+  return run.step <= cut && (lane_.control->state.load() & LaneControl::kStepMask) >= run.step;
+}
+
+Blocker StepWindow::get_blocker() const {
+  const StepRun& run = runs_[oldest_];
+  switch (size_ == 0 ? WaitReason::kLeader : run.wait_reason) {
+    case WaitReason::kInputs:
+      return {.word = &lane_.control->signalled};
+    case WaitReason::kSignal:
+      return {.word = &executor_.get_signal_word(run), .is_leader = true};
+    case WaitReason::kMessage:
+      return {.is_leader = true};
+    case WaitReason::kDelivery:
+      return {.word = &lane_.control->finished, .is_leader = true};
+    default:
+      return {.word = &lane_.control->finished};
+  }
+}
+
+StepWindow::TimerResult StepWindow::run_timers(Nanoseconds now) {
+  TimerResult result;
+  if (size_ == 0 || !get_oldest().is_leader) return result;
+  const bool awaits_message = get_oldest().wait_reason == WaitReason::kMessage;
+  if (stall_time_ == 0 || awaits_message != is_stalled_on_message_) {
+    stall_time_ = now;
+    is_stalled_on_message_ = awaits_message;
+    retry_interval_ = awaits_message ? executor_.get_port().get_request_delay() : kMismatchCheckDelay;
+    retry_time_ = now + retry_interval_;
+  }
+  const bool is_retry_due = now >= retry_time_;
+  if (is_retry_due) {
+    retry_interval_ = std::max(retry_interval_, std::min(2 * retry_interval_, LossEstimator::kMaxRequestInterval));
+    retry_time_ = now + retry_interval_;
+  }
+  result.next_time = retry_time_;
+  for (int index = 0; index < size_; ++index) {
+    const StepRun& run = get_run(index);
+    if (run.wait_reason == WaitReason::kDelivery) result.next_time = std::min(result.next_time, run.delivery_time);
+    if (!is_retry_due) continue;
+    if (run.wait_reason == WaitReason::kMessage) executor_.get_port().request_missing_messages(run);
+    if (run.wait_reason == WaitReason::kSignal && !result.cause) result.cause = executor_.find_mismatch(run);
+  }
+  if (size_ > 1) {
+    // The interval grows with the stall, so that a long wait is not a busy one.
+    result.next_time = std::min(result.next_time, now + std::max(kPipelinePollInterval, (now - stall_time_) / 4));
+  }
+  return result;
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,76 @@
+// The steps that one rank has in flight: entering them, electing their leaders, and driving those that it leads.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/lane_executor.hpp"
+#include "protocol/segment.hpp"
+#include "protocol/step_run.hpp"
+
+namespace rankscan::protocol {
+
+// What the runtime sleeps on when the engine cannot advance.
+struct Blocker {
+  WakeWord* word = nullptr;  // Null for the endpoint's socket.
+  bool is_leader = false;    // The lane's other ranks are waiting for this one, so its core is otherwise idle.
+
+  bool operator==(const Blocker&) const = default;
+};
+
+class StepWindow {
+ public:
+  StepWindow(const Segment& segment, int rank, Platform& platform, Network& network, Statistics& statistics);
+
+  [[nodiscard]] const LaneView& get_lane() const { return lane_; }
+  [[nodiscard]] int get_size() const { return size_; }
+  [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_; }
+  [[nodiscard]] StepRun& get_oldest() { return runs_[oldest_]; }
+  [[nodiscard]] std::byte* get_input_slot(const StepRun& run) const {
+    return lane_.get_slot(run.entry, rank_index_, run.cached->stride);
+  }
+
+  // Enters a step whose input is in its slot. The last rank to arrive leads it. A pipelined step is led by the lane's
+  // first rank, so that one process drives the socket for all steps in flight. Returns a cause if the lane's ranks
+  // entered different calls.
+  std::optional<Cause> enter(const StepRun& run);
+  void remove_oldest();
+  void clear() { size_ = 0; }
+
+  // Advances every step that this rank leads. Returns true if the oldest step has finished. After a decision, a
+  // step up to `cut` that the lane has prepared has finished too. Exceptions of the operator propagate.
+  bool advance(Step cut);
+
+  [[nodiscard]] Blocker get_blocker() const;
+
+  struct TimerResult {
+    Nanoseconds next_time = kNever;
+    std::optional<Cause> cause;
+  };
+  // Requests lost messages and looks for mismatches, with backoff, while the steps make no progress.
+  TimerResult run_timers(Nanoseconds now);
+
+ private:
+  [[nodiscard]] StepRun& get_run(int index) { return runs_[(oldest_ + index) % plan::kMaxWindow]; }
+  [[nodiscard]] std::optional<Cause> count_arrival(StepRun& run);
+  [[nodiscard]] Cause describe_lane_mismatch(const StepRun& run) const;
+  bool advance_led_steps(Step cut);
+  bool is_finished(StepRun& run, Step cut) const;
+
+  // The members that a rank reads in every step come first, to touch few cache lines.
+  LaneView lane_;
+  int rank_index_;
+  int oldest_ = 0;
+  int size_ = 0;
+  std::uint64_t progress_count_ = 0;
+  std::uint64_t published_hash_ = 0;
+  Nanoseconds stall_time_ = 0;  // When run_timers first saw the current stall, or 0.
+  Nanoseconds retry_time_ = 0;
+  Nanoseconds retry_interval_ = 0;
+  bool is_stalled_on_message_ = false;
+  Platform& platform_;
+  std::array<StepRun, plan::kMaxWindow> runs_;
+  LaneExecutor executor_;
+};
+
+}  // namespace rankscan::protocol

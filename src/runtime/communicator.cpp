@@ -1,0 +1,79 @@
+#include "rankscan/communicator.hpp"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "runtime/communicator_state.hpp"
+
+namespace rankscan {
+
+Communicator::Communicator(std::shared_ptr<runtime::CommunicatorState> state) noexcept : state_(std::move(state)) {}
+
+Communicator Communicator::connect(const ConnectOptions& options) {
+  return Communicator(std::make_shared<runtime::CommunicatorState>(runtime::Session::connect(options),
+                                                                   runtime::CommunicatorSpec{}, options));
+}
+
+int Communicator::rank() const noexcept { return state_->get_rank(); }
+
+int Communicator::size() const noexcept { return state_->get_rank_count(); }
+
+std::uint64_t Communicator::get_recovery_count() const noexcept {
+  return state_->get_epoch().get_segment().get_settings().recovery_count;
+}
+
+int Communicator::get_host_index() const noexcept { return state_->get_epoch().get_segment().get_settings().host; }
+
+int Communicator::get_host_count() const noexcept {
+  return state_->get_epoch().get_segment().get_settings().host_count;
+}
+
+Statistics Communicator::get_statistics() const noexcept { return state_->get_statistics(); }
+
+void Communicator::reset_statistics() noexcept { state_->get_statistics() = {}; }
+
+std::string Communicator::get_algorithm_name() const {
+  return std::string(plan::get_algorithm_name(state_->get_epoch().get_engine().get_latest_algorithm()));
+}
+
+Status Communicator::recover() { return state_->recover(); }
+
+Status Communicator::run(const Call& call) {
+  protocol::PendingCall& pending = state_->start(call);
+  Status status = state_->wait(pending);
+  state_->release(pending);
+  return status;
+}
+
+Request Communicator::start(const Call& call) { return {state_, &state_->start(call)}; }
+
+std::optional<Communicator> Communicator::split(int color, int key) {
+  struct Choice {
+    int color = 0;
+    int key = 0;
+  };
+  // Each element is non-zero on one rank only, so this all-reduce is an all-gather.
+  const auto merge = make_operator<Choice>("split", {},
+                                           [](const Choice& lower, const Choice& upper) noexcept {
+                                             return Choice{lower.color + upper.color, lower.key + upper.key};
+                                           },
+                                           {.is_exact = true});
+  std::vector<Choice> choices(size());
+  choices[rank()] = {color, key};
+  all_reduce(choices, choices, merge).throw_if_failed();
+  if (color < 0) return std::nullopt;
+
+  std::vector<int> members;
+  for (int member = 0; member < size(); ++member) {
+    if (choices[member].color == color) members.push_back(member);
+  }
+  std::ranges::stable_sort(members, {}, [&](int member) { return choices[member].key; });
+  return create_subgroup(members, state_->make_split_tag(color));
+}
+
+Communicator Communicator::create_subgroup(std::span<const int> ranks, std::uint64_t tag) const {
+  return Communicator(state_->create_child(ranks, tag));
+}
+
+}  // namespace rankscan

@@ -1,0 +1,97 @@
+#include "runtime/rank_epoch.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "transport/udp_socket.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+using protocol::Nanoseconds;
+
+// Waking an idle core takes about 50 µs, so a leader with a core of its own spins for a multiple of that. On a slow
+// network the wake-up is a small part of a hop, and the core is better left to the network stack.
+Nanoseconds choose_spin_duration(const protocol::Segment& segment) {
+  constexpr Nanoseconds kLongSpinNs = 1'000'000;
+  constexpr Nanoseconds kShortSpinNs = 20'000;
+  constexpr double kSlowLatencyNs = 200'000;
+  const protocol::EpochSettings& settings = segment.get_settings();
+  if (!settings.has_exclusive_cores) return 0;
+  return settings.costs.latency_ns > kSlowLatencyNs ? kShortSpinNs : kLongSpinNs;
+}
+
+void pause_processor() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#endif
+}
+
+}  // namespace
+
+RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t communicator_id,
+                     const ConnectOptions& options, Statistics& statistics)
+    : attachment_(std::move(attachment)),
+      mapping_(attachment_.memory),
+      segment_(mapping_.get_address()),
+      link_(attachment_.socket.get(), segment_.get_settings(), static_cast<std::uint32_t>(attachment_.rank)),
+      session_(session),
+      communicator_id_(communicator_id),
+      options_(options),
+      has_idle_callback_(static_cast<bool>(options.on_idle)),
+      spin_ns_(choose_spin_duration(segment_)),
+      engine_(segment_, attachment_.rank, *this, link_, statistics) {}
+
+Nanoseconds RankEpoch::get_time() { return transport::get_monotonic_time(); }
+
+void RankEpoch::wake_all(std::atomic<std::uint32_t>& word) { transport::wake_futex(word); }
+
+void RankEpoch::notify_agent() { session_.notify_failure(communicator_id_, segment_.get_settings().epoch_id); }
+
+bool RankEpoch::test(protocol::PendingCall& pending, protocol::Goal goal) {
+  if (engine_.poll(pending, goal)) return true;
+  engine_.run_timers(pending, get_time());
+  return false;
+}
+
+void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) {
+  Nanoseconds idle_time = 0;
+  Nanoseconds spin_end = 0;
+  std::uint64_t spin_progress = UINT64_MAX;
+  for (unsigned poll_count = 0; !engine_.poll(pending, goal); ++poll_count) {
+    const protocol::Blocker blocker = engine_.get_blocker();
+    const bool may_spin = blocker.is_leader && spin_ns_ != 0;
+    // A wait that ends within the first polls reads no clock.
+    constexpr unsigned kPollsPerClockRead = 32;
+    if (may_spin && blocker.word != nullptr && (poll_count + 1) % kPollsPerClockRead != 0) {
+      pause_processor();
+      continue;
+    }
+    const Nanoseconds now = get_time();
+    if (has_idle_callback_) idle_time = run_idle_callback(pending, now, idle_time);
+    Nanoseconds wake_time = engine_.run_timers(pending, now);
+    if (has_idle_callback_) wake_time = std::min(wake_time, idle_time);
+    if (std::exchange(spin_progress, engine_.get_progress_count()) != engine_.get_progress_count()) {
+      spin_end = now + spin_ns_;
+    }
+    if (wake_time <= now || (may_spin && now < spin_end)) continue;
+
+    if (blocker.word == nullptr) {
+      transport::wait_until_readable(attachment_.socket.get(), wake_time);
+      continue;
+    }
+    const std::uint32_t expected = blocker.word->arm();
+    if (engine_.poll(pending, goal)) return;
+    if (engine_.get_progress_count() == spin_progress && engine_.get_blocker() == blocker) {
+      transport::wait_on_futex(blocker.word->value, expected, wake_time);
+    }
+  }
+}
+
+Nanoseconds RankEpoch::run_idle_callback(protocol::PendingCall& pending, Nanoseconds now, Nanoseconds idle_time) {
+  if (now < idle_time) return idle_time;
+  if (idle_time != 0 && !options_.on_idle()) engine_.interrupt(pending, now);
+  return now + options_.idle_interval.count();
+}
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,50 @@
+// One rank's resources in one epoch of a communicator, and its blocking wait.
+#pragma once
+
+#include <optional>
+
+#include "protocol/rank_engine.hpp"
+#include "rankscan/options.hpp"
+#include "runtime/session.hpp"
+#include "transport/epoch_link.hpp"
+#include "transport/shared_memory.hpp"
+
+namespace rankscan::runtime {
+
+class RankEpoch final : public protocol::Platform {
+ public:
+  // All references outlive the epoch.
+  RankEpoch(Attachment attachment, Session& session, std::uint64_t communicator_id, const ConnectOptions& options,
+            Statistics& statistics);
+
+  [[nodiscard]] int get_rank() const { return attachment_.rank; }
+  [[nodiscard]] const protocol::Segment& get_segment() const { return segment_; }
+  [[nodiscard]] protocol::RankEngine& get_engine() { return engine_; }
+
+  // Spins while the core has nothing else to do, then sleeps.
+  void wait_until(protocol::PendingCall& pending, protocol::Goal goal);
+  // Does not block.
+  bool test(protocol::PendingCall& pending, protocol::Goal goal);
+
+  protocol::Nanoseconds get_time() override;
+  void wake_all(std::atomic<std::uint32_t>& word) override;
+  void notify_agent() override;
+
+ private:
+  // Returns when to run the idle callback next.
+  protocol::Nanoseconds run_idle_callback(protocol::PendingCall& pending, protocol::Nanoseconds now,
+                                          protocol::Nanoseconds idle_time);
+
+  Attachment attachment_;
+  transport::SharedMapping mapping_;
+  protocol::Segment segment_;
+  transport::EpochLink link_;
+  Session& session_;
+  std::uint64_t communicator_id_;
+  const ConnectOptions& options_;
+  bool has_idle_callback_;
+  protocol::Nanoseconds spin_ns_;
+  protocol::RankEngine engine_;
+};
+
+}  // namespace rankscan::runtime
