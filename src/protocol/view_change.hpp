@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
@@ -15,12 +16,11 @@
 #include "protocol/decision.hpp"
 #include "protocol/epoch_config.hpp"
 #include "protocol/platform.hpp"
+#include "protocol/view_change_coordinator.hpp"
+#include "protocol/view_change_message.hpp"
+#include "protocol/view_change_schedule.hpp"
 
 namespace rankscan::protocol {
-
-// The part of `timeout_ns` (which may be kNever) to reserve for a view change: EpochSettings::allowance_ns.
-// `latency_ns` is one hop between hosts.
-Nanoseconds compute_allowance(Nanoseconds timeout_ns, int host_count, Nanoseconds latency_ns);
 
 struct OutgoingMessage {
   int host = 0;                  // The destination; never this host.
@@ -33,6 +33,8 @@ class ViewChange {
   // `host_names` is empty or has one name for each host; error messages show them.
   ViewChange(const EpochConfig& config, std::function<HostReport()> freeze_host,
              std::vector<std::string> host_names = {});
+  ViewChange(const ViewChange&) = delete;
+  ViewChange& operator=(const ViewChange&) = delete;
 
   // Freezes the host and asks for a decision. May be called repeatedly. `cause` is merged with the cause in the host's
   // report, so an empty one suffices after a rank has written its own.
@@ -49,15 +51,55 @@ class ViewChange {
 
   std::vector<OutgoingMessage> take_messages();
 
-  [[nodiscard]] bool is_frozen() const;
+  [[nodiscard]] bool is_frozen() const { return report_.has_value(); }
 
   // The agreed decision, or kNoQuorum if the allowance ended first. It never changes once it has a value. The host
   // still answers and votes afterwards.
-  [[nodiscard]] const std::optional<Decision>& get_decision() const;
+  [[nodiscard]] const std::optional<Decision>& get_decision() const { return decision_; }
 
   // True once every host has the decision and has prepared its cut, so that none needs anything from this host. It may
   // never become true; the caller bounds the wait by a linger time.
-  [[nodiscard]] bool is_acknowledged() const;
+  [[nodiscard]] bool is_acknowledged() const { return is_acknowledged_; }
+
+ private:
+  void advance_clock(Nanoseconds now);
+  HostReport& freeze();
+  void run_until_idle();
+  void dispatch_local_messages();
+  void run_timers();
+  void dispatch_message(const ViewChangeMessage& message);
+  void on_coordinator_message(const ViewChangeMessage& message);
+  void on_decide(const ViewChangeMessage& message);
+  void raise_promise(Ballot ballot);
+  void defer_takeover();
+  void begin_ballot();
+  void send_message(int host, ViewChangeMessage message);
+  [[nodiscard]] Nanoseconds get_give_up_time() const;
+
+  const EpochConfig& config_;
+  std::function<HostReport()> freeze_host_;
+  std::vector<std::string> host_names_;
+  ViewChangeSchedule schedule_;
+
+  // The time since the freeze in which the agent ran. All timers are on this clock.
+  Nanoseconds clock_ = 0;
+  Nanoseconds last_now_ = 0;
+  Nanoseconds takeover_time_ = kNever;
+  Nanoseconds request_time_ = kNever;
+  std::int64_t request_count_ = 0;
+  int observed_ballot_count_ = 0;
+
+  std::optional<HostReport> report_;
+  Ballot promised_ballot_ = 0;
+  Ballot accepted_ballot_ = 0;
+  Proposal accepted_proposal_;
+  std::optional<Proposal> chosen_proposal_;
+  std::optional<Coordinator> coordinator_;
+  std::optional<Decision> decision_;
+  bool is_acknowledged_ = false;
+
+  std::vector<ViewChangeMessage> local_messages_;  // From this host to itself.
+  std::vector<OutgoingMessage> outgoing_messages_;
 };
 
 }  // namespace rankscan::protocol

@@ -1,0 +1,240 @@
+#include "protocol/proposal.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "protocol/index_ranges.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr std::size_t kMaxPrintedRangeCount = 8;
+constexpr std::size_t kMaxPrintedNameCount = 4;
+constexpr std::size_t kMaxNameBytes = 48;
+// A cause leaves this much of the message for the hosts that the coordinator appends.
+constexpr std::size_t kMaxCauseBytes = 420;
+
+// A later code can cause an earlier one: an invalid argument shows as a mismatch to the peers, an interrupted rank
+// exits, and every failure makes its peers time out.
+int get_precedence(StatusCode code) {
+  static constexpr std::array kAscending = {
+      StatusCode::kOk,          StatusCode::kTimeout,        StatusCode::kRankFailed,
+      StatusCode::kInterrupted, StatusCode::kOperatorFailed, StatusCode::kResourceExhausted,
+      StatusCode::kMismatch,    StatusCode::kInvalidArgument};
+  return static_cast<int>(std::find(kAscending.begin(), kAscending.end(), code) - kAscending.begin());
+}
+
+void append_indices(std::vector<int>& indices, const std::vector<int>& others) {
+  indices.insert(indices.end(), others.begin(), others.end());
+}
+
+// For example "rank 3" or "ranks 0-7, 12 and 40 more".
+std::string format_indices(std::string_view noun, const std::vector<int>& indices) {
+  std::vector<std::string> parts;
+  int total_count = 0;
+  int omitted_count = 0;
+  for (const IndexRange range : find_ranges(indices)) {
+    total_count += range.count;
+    if (parts.size() == kMaxPrintedRangeCount) {
+      omitted_count += range.count;
+    } else {
+      parts.push_back(range.count == 1 ? fmt::to_string(range.first)
+                                       : fmt::format("{}-{}", range.first, range.first + range.count - 1));
+    }
+  }
+  return fmt::format("{}{} {}{}", noun, total_count == 1 ? "" : "s", fmt::join(parts, ", "),
+                     omitted_count == 0 ? "" : fmt::format(" and {} more", omitted_count));
+}
+
+std::string format_duration(Nanoseconds duration_ns) {
+  const auto value = static_cast<double>(duration_ns);
+  return value >= 1e9 ? fmt::format("{:.4g} s", value / 1e9) : fmt::format("{:.4g} ms", value / 1e6);
+}
+
+// `hosts` is ascending.
+std::vector<int> find_ranks_of_hosts(const EpochConfig& config, const std::vector<int>& hosts) {
+  std::vector<int> ranks;
+  for (const plan::EndpointLayout& endpoint : config.endpoints) {
+    if (std::binary_search(hosts.begin(), hosts.end(), endpoint.host)) {
+      append_range(ranks, {endpoint.first_rank, endpoint.rank_count});
+    }
+  }
+  return ranks;
+}
+
+// Ranks, and the hosts that reported them in ascending order.
+struct Suspects {
+  std::vector<int> ranks;
+  std::vector<int> hosts;
+
+  void add_ranks(int host, const std::vector<int>& host_ranks) {
+    if (host_ranks.empty()) return;
+    hosts.push_back(host);
+    append_indices(ranks, host_ranks);
+  }
+};
+
+// For example "hosts 2-3 (node2, node3)".
+std::string format_hosts(const std::vector<int>& hosts, std::span<const std::string> host_names) {
+  std::vector<std::string> names;
+  for (const int host : hosts) {
+    if (std::cmp_greater_equal(host, host_names.size()) || host_names[host].empty()) continue;
+    if (names.size() == kMaxPrintedNameCount) {
+      names.emplace_back("...");
+      break;
+    }
+    names.push_back(truncate_text(host_names[host], kMaxNameBytes));
+  }
+  return format_indices("host", hosts) + (names.empty() ? "" : fmt::format(" ({})", fmt::join(names, ", ")));
+}
+
+class ProposalComposer {
+ public:
+  ProposalComposer(const EpochConfig& config, std::span<const std::string> host_names, const ReportsByHost& reports)
+      : config_(config), host_names_(host_names), reports_(reports) {}
+
+  Proposal compose() {
+    Cause root_cause;
+    proposal_.cut = kNoStep;
+    for (const auto& [host, report] : reports_) {
+      merge_cause(root_cause, report.cause);
+      proposal_.cut = std::min(proposal_.cut, report.prepared);
+    }
+    proposal_.cut = std::min(proposal_.cut, std::max<Step>(root_cause.invalid_step, 1) - 1);
+    proposal_.code = root_cause.code == StatusCode::kOk ? StatusCode::kTimeout : root_cause.code;
+
+    if (proposal_.code == StatusCode::kTimeout) {
+      describe_timeout(root_cause.code == StatusCode::kTimeout);
+    } else {
+      describe_root_cause(root_cause);
+      describe_silent_hosts();
+    }
+    proposal_.message = truncate_text(fmt::to_string(fmt::join(clauses_, "; ")), kMaxTextBytes);
+    proposal_.failed_ranks = normalize_indices(proposal_.failed_ranks, kMaxProposalRangeCount);
+    std::erase_if(proposal_.silent_hosts, [](int host) { return host >= kMaxListedHostCount; });
+    return std::move(proposal_);
+  }
+
+ private:
+  void describe_root_cause(const Cause& cause) {
+    Suspects suspects;
+    for (const auto& [host, report] : reports_) {
+      if (report.cause.code == cause.code) suspects.add_ranks(host, report.cause.ranks);
+    }
+    proposal_.failed_ranks = suspects.ranks;
+    std::string clause = truncate_text(cause.message, kMaxCauseBytes);
+    if (clause.empty()) clause = get_code_name(cause.code);
+    // A host can report a mismatch of another host's ranks, so the message does not place the ranks on the hosts.
+    if (suspects.hosts.size() > 1 || (suspects.hosts.size() == 1 && config_.settings.host_count > 1)) {
+      clause += fmt::format(" [reported by {}]", format_hosts(suspects.hosts, host_names_));
+    }
+    clauses_.push_back(std::move(clause));
+    if (normalize_indices(suspects.ranks).size() > 1) {
+      clauses_.push_back("affected: " + format_indices("rank", suspects.ranks));
+    }
+  }
+
+  // Each explanation makes the ones after it secondary: ranks that wait for a stopped leader are late too.
+  void describe_timeout(bool has_member_timed_out) {
+    describe_silent_hosts();
+    describe_suspects(find_suspects([](const HostReport& report) { return report.stopped_ranks; }),
+                      "stopped inside the call");
+    if (clauses_.empty()) describe_suspects(find_late_ranks(), "did not enter the call");
+    if (clauses_.empty()) {
+      describe_suspects(find_slowest_leaders(), "did not finish the call: the operator is slow or messages are lost");
+    }
+    if (clauses_.empty()) clauses_.emplace_back("all hosts answered and no rank was late, so messages were lost");
+    const bool has_timeout = has_member_timed_out && config_.settings.timeout_ns != kNever;
+    clauses_.front().insert(0, has_timeout ? "timeout of " + format_duration(config_.settings.timeout_ns) + ": "
+                                           : "a host aborted the call: ");
+  }
+
+  void describe_silent_hosts() {
+    for (int host = 0; host < config_.settings.host_count; ++host) {
+      if (!reports_.contains(host)) proposal_.silent_hosts.push_back(host);
+    }
+    if (proposal_.silent_hosts.empty()) return;
+    clauses_.push_back(fmt::format("{} with {} did not answer (down, paused or unreachable)",
+                                   format_hosts(proposal_.silent_hosts, host_names_),
+                                   format_indices("rank", find_ranks_of_hosts(config_, proposal_.silent_hosts))));
+  }
+
+  void describe_suspects(const Suspects& suspects, std::string_view predicate) {
+    if (suspects.ranks.empty()) return;
+    append_indices(proposal_.failed_ranks, suspects.ranks);
+    clauses_.push_back(fmt::format("{} on {} {}", format_indices("rank", suspects.ranks),
+                                   format_hosts(suspects.hosts, host_names_), predicate));
+  }
+
+  template <typename SelectRanks>
+  [[nodiscard]] Suspects find_suspects(const SelectRanks& select_ranks) const {
+    Suspects suspects;
+    for (const auto& [host, report] : reports_) suspects.add_ranks(host, select_ranks(report));
+    return suspects;
+  }
+
+  [[nodiscard]] Suspects find_late_ranks() const {
+    Step least_entered = kNoStep;
+    Step greatest_entered = 0;
+    for (const auto& [host, report] : reports_) {
+      least_entered = std::min(least_entered, report.least_entered);
+      greatest_entered = std::max(greatest_entered, report.greatest_entered);
+    }
+    if (least_entered == greatest_entered) return {};
+    return find_suspects([&](const HostReport& report) {
+      return report.least_entered == least_entered ? report.least_entered_ranks : std::vector<int>();
+    });
+  }
+
+  [[nodiscard]] Suspects find_slowest_leaders() const {
+    return find_suspects([&](const HostReport& report) {
+      return report.prepared == proposal_.cut ? report.leader_ranks : std::vector<int>();
+    });
+  }
+
+  const EpochConfig& config_;
+  std::span<const std::string> host_names_;
+  const ReportsByHost& reports_;
+  Proposal proposal_;
+  std::vector<std::string> clauses_;
+};
+
+}  // namespace
+
+void merge_cause(Cause& cause, const Cause& other) {
+  const Step invalid_step = std::min(cause.invalid_step, other.invalid_step);
+  if (get_precedence(other.code) > get_precedence(cause.code)) {
+    cause = other;
+  } else if (other.code == cause.code) {
+    append_indices(cause.ranks, other.ranks);
+  }
+  cause.invalid_step = invalid_step;
+}
+
+Proposal compose_proposal(const EpochConfig& config, std::span<const std::string> host_names,
+                          const ReportsByHost& reports) {
+  return ProposalComposer(config, host_names, reports).compose();
+}
+
+Decision expand_proposal(const EpochConfig& config, const Proposal& proposal) {
+  std::vector<int> ranks = find_ranks_of_hosts(config, proposal.silent_hosts);
+  append_indices(ranks, proposal.failed_ranks);
+  return {proposal.cut, proposal.code, proposal.message, normalize_indices(ranks)};
+}
+
+Decision compose_no_quorum(const EpochConfig& config, std::span<const std::string> host_names,
+                           const HostReport& report) {
+  const EpochSettings& settings = config.settings;
+  std::string message = fmt::format(
+      "{} did not reach a majority of the {} hosts within {}, so the outcome on other hosts is unknown",
+      format_hosts({settings.host}, host_names), settings.host_count, format_duration(settings.allowance_ns));
+  if (!report.cause.message.empty()) message += "; local cause: " + truncate_text(report.cause.message, kMaxCauseBytes);
+  return {0, StatusCode::kNoQuorum, std::move(message), normalize_indices(report.cause.ranks)};
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,216 @@
+// The acceptor and learner, and the choice of a coordinator.
+//
+// A frozen host sends kRequest to one position after another, which freezes them too. Position p takes over p intervals
+// after it froze, unless a coordinator defers that. So one host broadcasts at a time, however many time out at once.
+#include "protocol/view_change.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/proposal.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+// A longer gap between two calls means that the agent was paused, and does not count.
+constexpr Nanoseconds kMaxCreditedIntervalCount = 2;
+// Each observed ballot lengthens the takeover timer by an interval, up to this many. Without that, coordinators
+// preempt each other forever when a round trip is slower than the schedule assumes.
+constexpr int kMaxTakeoverBackoff = 8;
+
+}  // namespace
+
+ViewChange::ViewChange(const EpochConfig& config, std::function<HostReport()> freeze_host,
+                       std::vector<std::string> host_names)
+    : config_(config),
+      freeze_host_(std::move(freeze_host)),
+      host_names_(std::move(host_names)),
+      schedule_(config.settings) {}
+
+void ViewChange::start(Nanoseconds now, const Cause& cause) {
+  advance_clock(now);
+  merge_cause(freeze().cause, cause);
+  run_until_idle();
+}
+
+bool ViewChange::on_message(Nanoseconds now, Bytes message) {
+  const auto decoded =
+      decode_message(message, schedule_.get_host_count(), plan::Topology{config_.endpoints}.get_rank_count());
+  if (!decoded) return false;
+  advance_clock(now);
+  freeze();
+  dispatch_message(*decoded);
+  // Timers wait for on_tick: the agent may hold further datagrams that defer them or make a retransmission needless.
+  dispatch_local_messages();
+  return true;
+}
+
+void ViewChange::on_tick(Nanoseconds now) {
+  advance_clock(now);
+  if (is_frozen()) run_until_idle();
+}
+
+Nanoseconds ViewChange::get_next_deadline() const {
+  if (!is_frozen()) return kNever;
+  const Nanoseconds next_time = std::min({takeover_time_, request_time_, decision_ ? kNever : get_give_up_time(),
+                                          coordinator_ ? coordinator_->get_next_deadline() : kNever});
+  if (next_time == kNever) return kNever;
+  return last_now_ + std::clamp<Nanoseconds>(next_time - clock_, 0, schedule_.get_interval());
+}
+
+std::vector<OutgoingMessage> ViewChange::take_messages() { return std::exchange(outgoing_messages_, {}); }
+
+void ViewChange::advance_clock(Nanoseconds now) {
+  if (is_frozen()) {
+    clock_ += std::clamp<Nanoseconds>(now - last_now_, 0, kMaxCreditedIntervalCount * schedule_.get_interval());
+  }
+  last_now_ = now;
+}
+
+HostReport& ViewChange::freeze() {
+  if (report_) return *report_;
+  takeover_time_ = schedule_.get_own_position() * schedule_.get_interval();
+  request_time_ = 0;
+  return report_.emplace(freeze_host_());
+}
+
+void ViewChange::run_until_idle() {
+  // A single host goes through all phases in this call. Several hosts send one batch in each.
+  do {
+    run_timers();
+    dispatch_local_messages();
+  } while (schedule_.get_host_count() == 1 && !is_acknowledged_);
+}
+
+void ViewChange::dispatch_local_messages() {
+  while (!local_messages_.empty()) {
+    for (const ViewChangeMessage& message : std::exchange(local_messages_, {})) dispatch_message(message);
+  }
+}
+
+void ViewChange::run_timers() {
+  if (clock_ >= takeover_time_) {
+    coordinator_.emplace(config_, schedule_, host_names_, clock_);
+    begin_ballot();
+  }
+  if (coordinator_) {
+    coordinator_->on_tick(clock_, [this](int host, const ViewChangeMessage& message) { send_message(host, message); });
+  }
+  if (!decision_ && clock_ >= get_give_up_time()) decision_ = compose_no_quorum(config_, host_names_, freeze());
+  if (clock_ < request_time_) return;
+  request_time_ = kNever;
+  if (decision_) return;
+  if (schedule_.get_host(request_count_) == config_.settings.host) ++request_count_;
+  send_message(schedule_.get_host(request_count_++), {.type = MessageType::kRequest});
+  // Once there is a coordinator, a request only covers a lost kDecide.
+  request_time_ = clock_ + schedule_.get_interval() + (promised_ballot_ == 0 ? 0 : schedule_.get_broadcast_time());
+}
+
+void ViewChange::dispatch_message(const ViewChangeMessage& message) {
+  switch (message.type) {
+    case MessageType::kRequest:
+    case MessageType::kPrepare:
+    case MessageType::kAccept:
+    case MessageType::kHeartbeat:
+      if (chosen_proposal_) {
+        send_message(message.sender, {.type = MessageType::kDecide, .proposal = *chosen_proposal_});
+      } else if (message.type != MessageType::kRequest) {
+        on_coordinator_message(message);
+      }
+      break;
+    case MessageType::kReject:
+      if (!chosen_proposal_) raise_promise(message.ballot);
+      break;
+    case MessageType::kPromise:
+    case MessageType::kAccepted:
+    case MessageType::kAcknowledge:
+      if (coordinator_) coordinator_->on_reply(clock_, message);
+      break;
+    case MessageType::kDecide:
+      on_decide(message);
+      break;
+    case MessageType::kRelease:
+      is_acknowledged_ = true;
+      break;
+  }
+}
+
+void ViewChange::on_coordinator_message(const ViewChangeMessage& message) {
+  raise_promise(message.ballot);
+  if (message.ballot < promised_ballot_) {
+    send_message(message.sender, {.type = MessageType::kReject, .ballot = promised_ballot_});
+  } else if (message.type == MessageType::kPrepare) {
+    // A repeated kPrepare does not defer the takeover: its sender may be unable to receive.
+    send_message(message.sender, {.type = MessageType::kPromise,
+                                  .ballot = message.ballot,
+                                  .accepted_ballot = accepted_ballot_,
+                                  .report = freeze(),
+                                  .proposal = accepted_proposal_});
+  } else if (message.type == MessageType::kAccept) {
+    if (accepted_ballot_ != message.ballot) defer_takeover();
+    accepted_ballot_ = message.ballot;
+    accepted_proposal_ = message.proposal;
+    send_message(message.sender, {.type = MessageType::kAccepted, .ballot = message.ballot});
+  } else {
+    defer_takeover();
+  }
+}
+
+void ViewChange::on_decide(const ViewChangeMessage& message) {
+  if (!chosen_proposal_) {
+    chosen_proposal_ = message.proposal;
+    takeover_time_ = kNever;
+    request_time_ = kNever;
+    if (!decision_) decision_ = expand_proposal(config_, message.proposal);
+    // The host that chose the proposal may have died before it told the others.
+    if (coordinator_) coordinator_->begin_distribution(clock_, message.proposal);
+  }
+  send_message(message.sender,
+               {.type = MessageType::kAcknowledge, .is_behind = freeze().prepared < message.proposal.cut});
+}
+
+void ViewChange::raise_promise(Ballot ballot) {
+  if (ballot <= promised_ballot_) return;
+  promised_ballot_ = ballot;
+  observed_ballot_count_ = std::min(observed_ballot_count_ + 1, kMaxTakeoverBackoff);
+  // Of two coordinators that both reach a quorum, the earlier position retries at once and the later one yields.
+  if (coordinator_ && coordinator_->has_quorum() &&
+      schedule_.get_own_position() < schedule_.get_owner_position(ballot)) {
+    begin_ballot();
+    return;
+  }
+  coordinator_.reset();
+  defer_takeover();
+}
+
+void ViewChange::defer_takeover() {
+  if (coordinator_) return;
+  const int host_count = schedule_.get_host_count();
+  const int distance =
+      (schedule_.get_own_position() - schedule_.get_owner_position(promised_ballot_) + host_count) % host_count;
+  takeover_time_ = clock_ + (distance + observed_ballot_count_) * schedule_.get_interval();
+  request_time_ = clock_ + 2 * schedule_.get_interval() + schedule_.get_broadcast_time();
+}
+
+void ViewChange::begin_ballot() {
+  promised_ballot_ = schedule_.get_own_ballot_above(promised_ballot_);
+  takeover_time_ = kNever;
+  request_time_ = kNever;
+  if (coordinator_) coordinator_->begin_ballot(clock_, promised_ballot_);
+}
+
+void ViewChange::send_message(int host, ViewChangeMessage message) {
+  message.sender = config_.settings.host;
+  if (host == message.sender) {
+    local_messages_.push_back(std::move(message));
+  } else {
+    outgoing_messages_.push_back({host, encode_message(message)});
+  }
+}
+
+// Early enough that the ranks see the agent's kNoQuorum, which names the cause, before their own timers expire.
+Nanoseconds ViewChange::get_give_up_time() const {
+  return config_.settings.allowance_ns - config_.settings.allowance_ns / 16;
+}
+
+}  // namespace rankscan::protocol

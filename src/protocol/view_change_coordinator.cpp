@@ -1,0 +1,152 @@
+#include "protocol/view_change_coordinator.hpp"
+
+#include <algorithm>
+
+namespace rankscan::protocol {
+namespace {
+
+// The agent reads its socket between batches; otherwise the replies of 1,000 hosts would overflow its buffer.
+constexpr int kBatchSize = 32;
+// Only the next few positions get heartbeats. The takeover timers of later ones are longer than a whole view change.
+constexpr int kStandbyCount = 16;
+// Hosts that have not answered this many intervals after the freeze are left out, if they were asked at least twice.
+constexpr Nanoseconds kCollectionIntervalCount = 6;
+constexpr Nanoseconds kMinCollectionIntervalCount = 2;
+constexpr int kMinCollectionPassCount = 2;
+// The pause after a pass doubles after every so many passes. A phase without a quorum by then has stalled.
+constexpr int kPassesPerBackoff = 4;
+constexpr int kMaxBackoffShift = 4;
+
+}  // namespace
+
+Coordinator::Coordinator(const EpochConfig& config, const ViewChangeSchedule& schedule,
+                         std::span<const std::string> host_names, Nanoseconds now)
+    : config_(config),
+      schedule_(schedule),
+      host_names_(host_names),
+      collection_deadline_(std::max(kCollectionIntervalCount * schedule.get_interval(),
+                                    now + kMinCollectionIntervalCount * schedule.get_interval())),
+      has_promised_(schedule.get_host_count()),
+      heartbeat_time_(now + schedule.get_interval() / 2) {}
+
+void Coordinator::begin_ballot(Nanoseconds now, Ballot ballot) {
+  message_.ballot = ballot;
+  highest_accepted_ballot_ = 0;
+  begin_phase(now, MessageType::kPrepare);
+}
+
+void Coordinator::begin_distribution(Nanoseconds now, const Proposal& decision) {
+  if (message_.type >= MessageType::kDecide) return;
+  message_.proposal = decision;
+  collection_deadline_ = kNever;
+  heartbeat_time_ = kNever;
+  begin_phase(now, MessageType::kDecide);
+}
+
+void Coordinator::begin_phase(Nanoseconds now, MessageType type) {
+  message_.type = type;
+  has_answered_.assign(schedule_.get_host_count(), false);
+  answer_count_ = 0;
+  pass_count_ = 0;
+  pass_offset_ = 0;
+  pass_time_ = now;
+}
+
+void Coordinator::on_reply(Nanoseconds now, const ViewChangeMessage& reply) {
+  const bool is_current_ballot = reply.ballot == message_.ballot;
+  const bool is_promise = reply.type == MessageType::kPromise && message_.type == MessageType::kPrepare;
+  const bool is_vote = reply.type == MessageType::kAccepted && message_.type == MessageType::kAccept;
+  const bool is_acknowledgement = reply.type == MessageType::kAcknowledge && message_.type == MessageType::kDecide;
+  if (!(is_acknowledgement || (is_current_ballot && (is_promise || is_vote))) || has_answered_[reply.sender]) return;
+  has_answered_[reply.sender] = true;
+  ++answer_count_;
+
+  if (is_promise) {
+    on_promise(reply);
+    propose_if_ready(now);
+  } else if (is_vote) {
+    if (has_phase_quorum()) begin_distribution(now, message_.proposal);
+  } else {
+    is_any_host_behind_ = is_any_host_behind_ || reply.is_behind;
+    if (answer_count_ < schedule_.get_host_count()) return;
+    pass_time_ = kNever;
+    if (!is_any_host_behind_) begin_phase(now, MessageType::kRelease);
+  }
+}
+
+void Coordinator::on_promise(const ViewChangeMessage& promise) {
+  has_promised_[promise.sender] = true;
+  if (promise.accepted_ballot == 0) {
+    reports_[promise.sender] = promise.report;
+  } else if (promise.accepted_ballot > highest_accepted_ballot_) {
+    highest_accepted_ballot_ = promise.accepted_ballot;
+    message_.proposal = promise.proposal;
+  }
+}
+
+void Coordinator::propose_if_ready(Nanoseconds now) {
+  if (message_.type != MessageType::kPrepare || !has_phase_quorum()) return;
+  if (highest_accepted_ballot_ == 0) {
+    const bool has_all_reports = static_cast<int>(reports_.size()) == schedule_.get_host_count();
+    const bool has_collection_ended =
+        collection_deadline_ == kNever && collection_pass_count_ >= kMinCollectionPassCount;
+    if (!has_all_reports && !has_collection_ended) return;
+    message_.proposal = compose_proposal(config_, host_names_, reports_);
+  }
+  begin_phase(now, MessageType::kAccept);
+}
+
+void Coordinator::on_tick(Nanoseconds now, const SendFunction& send) {
+  if (now >= collection_deadline_) collection_deadline_ = kNever;
+  // A pass counts only when the pause after it has ended, since its replies arrive during that pause.
+  if (now >= pass_time_ && pass_offset_ == schedule_.get_host_count()) {
+    pass_offset_ = 0;
+    pass_count_ = std::min(pass_count_ + 1, kPassesPerBackoff * kMaxBackoffShift);
+    collection_pass_count_ = std::min(collection_pass_count_ + 1, kMinCollectionPassCount);
+  }
+  propose_if_ready(now);
+  if (now >= pass_time_) continue_pass(now, send);
+  if (now >= heartbeat_time_) {
+    heartbeat_time_ = now + schedule_.get_interval() / 2;
+    if (is_making_progress()) send_heartbeats(send);
+  }
+}
+
+void Coordinator::continue_pass(Nanoseconds now, const SendFunction& send) {
+  for (int sent_count = 0; pass_offset_ < schedule_.get_host_count(); ++pass_offset_) {
+    if (sent_count == kBatchSize) return;
+    const int host = schedule_.get_host(schedule_.get_own_position() + pass_offset_);
+    if (has_answered_[host]) continue;
+    send(host, message_);
+    ++sent_count;
+  }
+  const Nanoseconds pause_ns = schedule_.get_interval() / 2 * (1 << (pass_count_ / kPassesPerBackoff));
+  // A lost kRelease only makes a host linger.
+  pass_time_ = message_.type == MessageType::kRelease ? kNever : now + pause_ns;
+}
+
+void Coordinator::send_heartbeats(const SendFunction& send) const {
+  const ViewChangeMessage heartbeat{.type = MessageType::kHeartbeat, .ballot = message_.ballot};
+  int sent_count = 0;
+  for (int offset = 1; offset < schedule_.get_host_count() && sent_count < kStandbyCount; ++offset) {
+    const int host = schedule_.get_host(schedule_.get_own_position() + offset);
+    if (!has_promised_[host]) continue;
+    send(host, heartbeat);
+    ++sent_count;
+  }
+}
+
+Nanoseconds Coordinator::get_next_deadline() const {
+  return std::min({pass_time_, heartbeat_time_, collection_deadline_});
+}
+
+bool Coordinator::has_quorum() const { return message_.type != MessageType::kPrepare || has_phase_quorum(); }
+
+// Exactly half is a quorum if it includes host 0, so any two quorums intersect.
+bool Coordinator::has_phase_quorum() const {
+  return 2 * answer_count_ + (has_answered_[0] ? 1 : 0) > schedule_.get_host_count();
+}
+
+bool Coordinator::is_making_progress() const { return pass_count_ < kPassesPerBackoff || has_phase_quorum(); }
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,68 @@
+// The Paxos proposer of a view change. It collects reports, has a proposal accepted, and distributes the decision.
+// Each phase is a series of passes; a pass sends the phase's message to every host that has not answered it yet.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "protocol/proposal.hpp"
+#include "protocol/view_change_message.hpp"
+#include "protocol/view_change_schedule.hpp"
+
+namespace rankscan::protocol {
+
+// Times are on the host's view-change clock, which starts at the freeze.
+class Coordinator {
+ public:
+  // It does not call back into the coordinator.
+  using SendFunction = std::function<void(int host, const ViewChangeMessage& message)>;
+
+  // The references outlive this object.
+  Coordinator(const EpochConfig& config, const ViewChangeSchedule& schedule, std::span<const std::string> host_names,
+              Nanoseconds now);
+
+  // Reports of earlier ballots are kept, since a frozen host's prepared step is final.
+  void begin_ballot(Nanoseconds now, Ballot ballot);
+  void begin_distribution(Nanoseconds now, const Proposal& decision);
+
+  // Takes a kPromise, kAccepted or kAcknowledge.
+  void on_reply(Nanoseconds now, const ViewChangeMessage& reply);
+  void on_tick(Nanoseconds now, const SendFunction& send);
+
+  [[nodiscard]] Nanoseconds get_next_deadline() const;
+  // Whether a quorum has promised the current ballot.
+  [[nodiscard]] bool has_quorum() const;
+
+ private:
+  void begin_phase(Nanoseconds now, MessageType type);
+  void on_promise(const ViewChangeMessage& promise);
+  void propose_if_ready(Nanoseconds now);
+  void continue_pass(Nanoseconds now, const SendFunction& send);
+  void send_heartbeats(const SendFunction& send) const;
+  [[nodiscard]] bool has_phase_quorum() const;
+  [[nodiscard]] bool is_making_progress() const;
+
+  const EpochConfig& config_;
+  const ViewChangeSchedule& schedule_;
+  std::span<const std::string> host_names_;
+
+  ReportsByHost reports_;
+  Nanoseconds collection_deadline_;  // kNever once it has passed.
+  int collection_pass_count_ = 0;    // Over all ballots.
+  Ballot highest_accepted_ballot_ = 0;
+  std::vector<bool> has_promised_;  // By host, in any ballot.
+  bool is_any_host_behind_ = false;
+  Nanoseconds heartbeat_time_;
+
+  ViewChangeMessage message_;       // What the current phase sends.
+  std::vector<bool> has_answered_;  // By host.
+  int answer_count_ = 0;
+  int pass_count_ = 0;
+  int pass_offset_ = 0;  // From this host's position to the next one that the pass visits.
+  Nanoseconds pass_time_ = 0;
+};
+
+}  // namespace rankscan::protocol
