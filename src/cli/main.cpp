@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <exception>
 
+#include "cli/keygen_command.hpp"
 #include "rankscan/status.hpp"
 
 namespace rankscan::cli {
@@ -17,6 +18,7 @@ int run_command(int argc, char** argv) {
   app.require_subcommand(1);
 
   int exit_status = EXIT_SUCCESS;
+  add_keygen_command(app, exit_status);
 
   try {
     app.parse(argc, argv);

@@ -1,11 +1,12 @@
 // Datagrams between agents that are sealed with the job key, for use before an epoch exists.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "protocol/platform.hpp"
 #include "transport/link_emulator.hpp"
@@ -43,13 +44,18 @@ class ControlChannel {
     std::uint8_t version = 0;  // The peer's. If it equals ours, the keys differ.
   };
 
+  struct Buffers {
+    std::array<std::byte, kMaxUdpPayloadBytes> sealed;
+    std::array<std::byte, kMaxUdpPayloadBytes> plaintext;
+  };
+
+  std::optional<protocol::Datagram> decrypt(protocol::Bytes sealed);
   void reject(const protocol::Address& peer, std::uint8_t version);
 
   int socket_;
   protocol::Key key_;
   LinkEmulator emulator_;
-  std::vector<std::byte> send_buffer_;
-  std::vector<std::byte> plaintext_;
+  std::unique_ptr<Buffers> buffers_ = std::make_unique_for_overwrite<Buffers>();
   std::optional<Mismatch> mismatch_;
 };
 

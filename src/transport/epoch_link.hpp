@@ -2,10 +2,14 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 
 #include "protocol/platform.hpp"
+#include "transport/datagram_batch.hpp"
+#include "transport/epoch_cipher.hpp"
+#include "transport/link_emulator.hpp"
 
 namespace rankscan::transport {
 
@@ -26,10 +30,25 @@ class EpochLink final : public protocol::Network {
 
   void send(const protocol::Address& destination, std::span<const protocol::Bytes> parts) override;
   void flush() override;
-  // Skips datagrams that do not authenticate. Returns nullopt only once it holds no received datagram.
+  // Skips datagrams that do not authenticate. Returns nullopt only once it holds no received datagram. After a
+  // batch that emptied the socket it does so without another system call, so wait for readability before giving up.
   std::optional<protocol::Datagram> receive() override;
-  // For a socket that the caller reads itself.
+  // For a socket that the caller reads itself. The result is valid until the next open.
   std::optional<protocol::Datagram> open(protocol::Bytes sealed);
+
+ private:
+  std::optional<protocol::Datagram> open_in_place(std::span<std::byte> sealed);
+
+  int socket_;
+  std::uint32_t sender_id_;
+  std::uint32_t max_sealed_bytes_;
+  std::uint64_t epoch_id_;
+  std::uint64_t next_counter_ = 0;
+  EpochCipher cipher_;
+  LinkEmulator emulator_;
+  std::unique_ptr<SendBatch> send_batch_;
+  std::unique_ptr<ReceiveBatch> receive_batch_;
+  std::unique_ptr<std::byte[]> open_buffer_;
 };
 
 }  // namespace rankscan::transport

@@ -1,0 +1,10 @@
+// rankscan keygen: creates a job key file.
+#pragma once
+
+#include <CLI/App.hpp>
+
+namespace rankscan::cli {
+
+void add_keygen_command(CLI::App& app, int& exit_status);
+
+}  // namespace rankscan::cli

@@ -1,0 +1,119 @@
+#include "transport/address.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <netdb.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cstring>
+#include <memory>
+
+#include "rankscan/status.hpp"
+
+namespace rankscan::transport {
+namespace {
+
+constexpr std::array<std::uint8_t, 12> kIpv4Prefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+
+protocol::Address make_ipv4_address(in_addr_t network_order_ip, std::uint16_t port) {
+  protocol::Address address{.port = port};
+  std::copy(kIpv4Prefix.begin(), kIpv4Prefix.end(), address.ip.begin());
+  std::memcpy(&address.ip[kIpv4Prefix.size()], &network_order_ip, sizeof network_order_ip);
+  return address;
+}
+
+[[noreturn]] void throw_malformed_address(std::string_view text) {
+  throw Error(StatusCode::kInvalidArgument,
+              fmt::format("address '{}' is not HOST:PORT or [IPV6]:PORT with a port from 1 to 65535", text));
+}
+
+}  // namespace
+
+protocol::Address get_loopback_address(std::uint16_t port) { return make_ipv4_address(htonl(INADDR_LOOPBACK), port); }
+
+protocol::Address get_wildcard_address(const protocol::Address& peer, std::uint16_t port) {
+  return is_ipv4(peer) ? make_ipv4_address(htonl(INADDR_ANY), port) : protocol::Address{.port = port};
+}
+
+bool is_ipv4(const protocol::Address& address) {
+  return std::equal(kIpv4Prefix.begin(), kIpv4Prefix.end(), address.ip.begin());
+}
+
+bool is_loopback(const protocol::Address& address) {
+  if (is_ipv4(address)) return address.ip[kIpv4Prefix.size()] == IN_LOOPBACKNET;
+  return std::memcmp(address.ip.data(), &in6addr_loopback, address.ip.size()) == 0;
+}
+
+protocol::Address resolve_address(const std::string& host, std::uint16_t port) {
+  const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
+  addrinfo* first = nullptr;
+  if (const int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &first); error != 0) {
+    throw Error(StatusCode::kUnavailable, fmt::format("cannot resolve host '{}': {}", host, ::gai_strerror(error)));
+  }
+  const std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> owner(first, &::freeaddrinfo);
+
+  // The resolver's order depends on the local interfaces, but all hosts of a job must choose the same IP version.
+  const addrinfo* chosen = first;
+  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
+  if (chosen == nullptr) chosen = first;
+
+  SocketAddress socket_address;
+  std::memcpy(socket_address.get_pointer(), chosen->ai_addr, chosen->ai_addrlen);
+  return {socket_address.to_address().ip, port};
+}
+
+protocol::Address resolve_host_and_port(std::string_view text) {
+  const std::size_t colon = text.rfind(':');
+  if (colon == std::string_view::npos) throw_malformed_address(text);
+
+  std::uint16_t port = 0;
+  const char* const text_end = text.data() + text.size();
+  const auto [port_end, error] = std::from_chars(text.data() + colon + 1, text_end, port);
+  if (error != std::errc() || port_end != text_end || port == 0) throw_malformed_address(text);
+
+  std::string_view host = text.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
+  } else if (host.find_first_of(":[]") != std::string_view::npos) {
+    throw_malformed_address(text);
+  }
+  if (host.empty()) throw_malformed_address(text);
+  return resolve_address(std::string(host), port);
+}
+
+std::string format_address(const protocol::Address& address) {
+  std::array<char, INET6_ADDRSTRLEN> ip{};
+  if (is_ipv4(address)) {
+    ::inet_ntop(AF_INET, &address.ip[kIpv4Prefix.size()], ip.data(), ip.size());
+    return fmt::format("{}:{}", ip.data(), address.port);
+  }
+  ::inet_ntop(AF_INET6, address.ip.data(), ip.data(), ip.size());
+  return fmt::format("[{}]:{}", ip.data(), address.port);
+}
+
+SocketAddress::SocketAddress(const protocol::Address& address) {
+  if (is_ipv4(address)) {
+    sockaddr_in ipv4{.sin_family = AF_INET, .sin_port = htons(address.port)};
+    std::memcpy(&ipv4.sin_addr, &address.ip[kIpv4Prefix.size()], sizeof ipv4.sin_addr);
+    std::memcpy(&storage_, &ipv4, sizeof ipv4);
+  } else {
+    storage_.sin6_family = AF_INET6;
+    storage_.sin6_port = htons(address.port);
+    std::memcpy(&storage_.sin6_addr, address.ip.data(), address.ip.size());
+  }
+}
+
+protocol::Address SocketAddress::to_address() const {
+  if (get_family() == AF_INET) {
+    sockaddr_in ipv4{};
+    std::memcpy(&ipv4, &storage_, sizeof ipv4);
+    return make_ipv4_address(ipv4.sin_addr.s_addr, ntohs(ipv4.sin_port));
+  }
+  protocol::Address address{.port = ntohs(storage_.sin6_port)};
+  std::memcpy(address.ip.data(), &storage_.sin6_addr, address.ip.size());
+  return address;
+}
+
+}  // namespace rankscan::transport

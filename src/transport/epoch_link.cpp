@@ -1,0 +1,77 @@
+#include "transport/epoch_link.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "rankscan/status.hpp"
+#include "transport/udp_socket.hpp"
+#include "transport/wire_format.hpp"
+
+namespace rankscan::transport {
+
+static_assert(kEpochOverheadBytes == sizeof(EpochHeader) + kTagBytes);
+
+std::optional<std::uint64_t> peek_epoch_id(protocol::Bytes sealed) {
+  if (sealed.size() < kEpochOverheadBytes) return std::nullopt;
+  const EpochHeader header = *read_header<EpochHeader>(sealed);
+  if (header.preamble != EpochHeader().preamble) return std::nullopt;
+  return header.epoch_id;
+}
+
+EpochLink::EpochLink(int socket, const protocol::EpochSettings& settings, std::uint32_t sender_id)
+    : socket_(socket),
+      sender_id_(sender_id),
+      max_sealed_bytes_(std::min(settings.max_datagram_bytes + kEpochOverheadBytes, kMaxUdpPayloadBytes)),
+      epoch_id_(settings.epoch_id),
+      cipher_(settings.cipher, settings.key),
+      emulator_(settings.link) {}
+
+void EpochLink::send(const protocol::Address& destination, std::span<const protocol::Bytes> parts) {
+  std::size_t sealed_bytes = kEpochOverheadBytes;
+  for (const protocol::Bytes part : parts) sealed_bytes += part.size();
+  if (sealed_bytes > max_sealed_bytes_) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("a datagram of {} bytes exceeds max_datagram_bytes of {}",
+                            sealed_bytes - kEpochOverheadBytes, max_sealed_bytes_ - kEpochOverheadBytes));
+  }
+  const std::optional<protocol::Nanoseconds> delivery_time = emulator_.draw_delivery_time();
+  if (!delivery_time) return;
+
+  if (!send_batch_) send_batch_ = std::make_unique<SendBatch>(socket_);
+  const std::span<std::byte> datagram = send_batch_->append(destination, sealed_bytes);
+  const EpochHeader header{
+      .sender_id = sender_id_, .counter = next_counter_++, .epoch_id = epoch_id_, .delivery_time = *delivery_time};
+  std::memcpy(datagram.data(), &header, sizeof header);
+  // The parts may be in shared memory that changes concurrently, so the cipher reads only this private copy.
+  std::byte* position = datagram.data() + sizeof header;
+  for (const protocol::Bytes part : parts) position = std::copy(part.begin(), part.end(), position);
+  cipher_.seal(datagram);
+}
+
+void EpochLink::flush() {
+  if (send_batch_) send_batch_->flush();
+}
+
+std::optional<protocol::Datagram> EpochLink::receive() {
+  if (!receive_batch_) receive_batch_ = std::make_unique<ReceiveBatch>(socket_, max_sealed_bytes_);
+  while (const std::optional<std::span<std::byte>> sealed = receive_batch_->receive()) {
+    if (std::optional<protocol::Datagram> datagram = open_in_place(*sealed)) return datagram;
+  }
+  return std::nullopt;
+}
+
+std::optional<protocol::Datagram> EpochLink::open(protocol::Bytes sealed) {
+  if (sealed.size() > max_sealed_bytes_) return std::nullopt;
+  if (!open_buffer_) open_buffer_ = std::make_unique_for_overwrite<std::byte[]>(max_sealed_bytes_);
+  std::copy(sealed.begin(), sealed.end(), open_buffer_.get());
+  return open_in_place({open_buffer_.get(), sealed.size()});
+}
+
+std::optional<protocol::Datagram> EpochLink::open_in_place(std::span<std::byte> sealed) {
+  if (peek_epoch_id(sealed) != epoch_id_ || !cipher_.open(sealed)) return std::nullopt;
+  return protocol::Datagram{sealed.subspan(sizeof(EpochHeader), sealed.size() - kEpochOverheadBytes),
+                            read_header<EpochHeader>(sealed)->delivery_time};
+}
+
+}  // namespace rankscan::transport

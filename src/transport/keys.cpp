@@ -1,0 +1,108 @@
+#include "transport/keys.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <array>
+
+#include "transport/file_descriptor.hpp"
+#include "transport/sodium_support.hpp"
+#include "transport/system_error.hpp"
+
+namespace rankscan::transport {
+namespace {
+
+constexpr std::size_t kKeyDigitCount = 2 * sizeof(protocol::Key);
+constexpr std::size_t kMaxKeyFileBytes = 256;
+
+protocol::Key derive_key(const protocol::Key& job_key, std::string_view context, std::uint64_t id) {
+  initialize_sodium();
+  protocol::Key key;
+  ::crypto_kdf_derive_from_key(key.data(), key.size(), id, context.data(), job_key.data());
+  return key;
+}
+
+[[noreturn]] void throw_key_file_error(int error_number, const char* action, const std::filesystem::path& path) {
+  throw_system_error(StatusCode::kInvalidArgument, error_number,
+                     fmt::format("cannot {} key file '{}'", action, path.string()));
+}
+
+}  // namespace
+
+protocol::Key generate_key() {
+  initialize_sodium();
+  protocol::Key key;
+  ::randombytes_buf(key.data(), key.size());
+  return key;
+}
+
+std::uint64_t generate_random_id() {
+  initialize_sodium();
+  std::uint64_t id = 0;
+  ::randombytes_buf(&id, sizeof id);
+  return id;
+}
+
+std::string format_key(const protocol::Key& key) {
+  std::array<char, kKeyDigitCount + 1> digits{};
+  return ::sodium_bin2hex(digits.data(), digits.size(), key.data(), key.size());
+}
+
+std::optional<protocol::Key> parse_key(std::string_view text) {
+  if (text.size() < kKeyDigitCount || text.find('\0') != std::string_view::npos) return std::nullopt;
+  protocol::Key key;
+  std::size_t byte_count = 0;
+  const int result =
+      ::sodium_hex2bin(key.data(), key.size(), text.data(), text.size(), " \t\r\n", &byte_count, nullptr);
+  if (result != 0 || byte_count != key.size()) return std::nullopt;
+  return key;
+}
+
+void write_key_file(const std::filesystem::path& path, const protocol::Key& key) {
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file.is_open()) throw_key_file_error(errno, "create", path);
+  const std::string line = format_key(key) + "\n";
+  const ssize_t written_count = ::write(file.get(), line.data(), line.size());
+  if (written_count == std::ssize(line) && ::fsync(file.get()) == 0) return;
+  const int error_number = written_count >= 0 && written_count < std::ssize(line) ? ENOSPC : errno;
+  ::unlink(path.c_str());
+  throw_key_file_error(error_number, "write", path);
+}
+
+protocol::Key read_key_file(const std::filesystem::path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat file_status {};
+  if (!file.is_open() || ::fstat(file.get(), &file_status) != 0) throw_key_file_error(errno, "open", path);
+
+  std::array<char, kMaxKeyFileBytes> text{};
+  const ssize_t byte_count = ::read(file.get(), text.data(), text.size());
+  if (byte_count < 0) throw_key_file_error(errno, "read", path);
+  const std::optional<protocol::Key> key = parse_key({text.data(), static_cast<std::size_t>(byte_count)});
+  if (!key || byte_count == std::ssize(text)) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("key file '{}' does not contain {} hexadecimal digits; create one with 'rankscan keygen'",
+                            path.string(), kKeyDigitCount));
+  }
+  if ((file_status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("key file '{}' has mode {:04o}, which gives other users access; set it with 'chmod 600'",
+                            path.string(), file_status.st_mode & ALLPERMS));
+  }
+  return *key;
+}
+
+// The contexts have crypto_kdf_CONTEXTBYTES characters.
+protocol::Key derive_epoch_key(const protocol::Key& job_key, std::uint64_t epoch_id) {
+  return derive_key(job_key, "rs-epoch", epoch_id);
+}
+
+protocol::Key derive_control_key(const protocol::Key& job_key) { return derive_key(job_key, "rs-agent", 0); }
+
+protocol::Cipher get_best_cipher() {
+  initialize_sodium();
+  return ::crypto_aead_aes256gcm_is_available() != 0 ? protocol::Cipher::kAes256Gcm
+                                                     : protocol::Cipher::kChaCha20Poly1305;
+}
+
+}  // namespace rankscan::transport

@@ -1,0 +1,77 @@
+#include "transport/shared_memory.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/futex.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <climits>
+
+#include "transport/system_error.hpp"
+#include "transport/timespec.hpp"
+
+namespace rankscan::transport {
+namespace {
+
+[[noreturn]] void throw_memory_error(const char* system_call, std::size_t byte_count) {
+  const int error_number = errno;
+  throw_system_error(StatusCode::kResourceExhausted, error_number,
+                     fmt::format("{} failed for {} bytes of shared memory", system_call, byte_count));
+}
+
+// Above RLIMIT_FSIZE, ftruncate would end the process with SIGXFSZ.
+void check_file_size_limit(std::size_t byte_count) {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_FSIZE, &limit) != 0 || byte_count <= limit.rlim_cur) return;
+  throw Error(StatusCode::kResourceExhausted,
+              fmt::format("shared memory of {} bytes exceeds the file size limit (ulimit -f) of {} bytes", byte_count,
+                          limit.rlim_cur));
+}
+
+}  // namespace
+
+FileDescriptor create_shared_memory(std::size_t byte_count) {
+  check_file_size_limit(byte_count);
+  FileDescriptor memory(::memfd_create("rankscan", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!memory.is_open()) throw_memory_error("memfd_create", byte_count);
+  if (::ftruncate(memory.get(), static_cast<off_t>(byte_count)) != 0) throw_memory_error("ftruncate", byte_count);
+  // With a fixed size, no holder of the descriptor can cause SIGBUS in the others.
+  if (::fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
+    throw_memory_error("fcntl(F_ADD_SEALS)", byte_count);
+  }
+  return memory;
+}
+
+SharedMapping::SharedMapping(const FileDescriptor& memory) {
+  struct stat file_status {};
+  if (::fstat(memory.get(), &file_status) != 0) throw_memory_error("fstat", 0);
+  byte_count_ = static_cast<std::size_t>(file_status.st_size);
+  void* address = ::mmap(nullptr, byte_count_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, memory.get(), 0);
+  if (address == MAP_FAILED) throw_memory_error("mmap", byte_count_);
+  address_ = static_cast<std::byte*>(address);
+  // A core dump would allocate every page of the sparse file, and contain the epoch key.
+  ::madvise(address, byte_count_, MADV_DONTDUMP);
+  ::madvise(address, byte_count_, MADV_DONTFORK);
+}
+
+SharedMapping::~SharedMapping() { ::munmap(address_, byte_count_); }
+
+protocol::Nanoseconds get_monotonic_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec * kNanosecondsPerSecond + time.tv_nsec;
+}
+
+void wait_on_futex(std::atomic<std::uint32_t>& word, std::uint32_t expected, protocol::Nanoseconds deadline) {
+  // Unlike FUTEX_WAIT, FUTEX_WAIT_BITSET takes an absolute time.
+  const timespec time = to_timespec(deadline);
+  ::syscall(SYS_futex, &word, FUTEX_WAIT_BITSET, expected, deadline == protocol::kNever ? nullptr : &time, nullptr,
+            FUTEX_BITSET_MATCH_ANY);
+}
+
+void wake_futex(std::atomic<std::uint32_t>& word) { ::syscall(SYS_futex, &word, FUTEX_WAKE, INT_MAX); }
+
+}  // namespace rankscan::transport

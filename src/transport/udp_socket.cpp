@@ -1,0 +1,151 @@
+#include "transport/udp_socket.hpp"
+
+#include <fmt/core.h>
+#include <netinet/ip.h>
+#include <netinet/ip6.h>
+#include <netinet/udp.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "transport/shared_memory.hpp"
+#include "transport/system_error.hpp"
+#include "transport/timespec.hpp"
+
+namespace rankscan::transport {
+namespace {
+
+// Long enough for a busy interface to drain, and short against any call's timeout.
+constexpr protocol::Nanoseconds kSendTimeoutNs = 20'000'000;
+
+FileDescriptor open_udp_socket(const protocol::Address& address) {
+  const int family = SocketAddress(address).get_family();
+  FileDescriptor socket(::socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (socket.is_open()) return socket;
+  const int error_number = errno;
+  throw_system_error(error_number == EAFNOSUPPORT ? StatusCode::kUnavailable : StatusCode::kResourceExhausted,
+                     error_number, "cannot open a UDP socket for " + format_address(address));
+}
+
+bool set_option(int socket, int level, int name, int value) {
+  return ::setsockopt(socket, level, name, &value, sizeof value) == 0;
+}
+
+int get_option(int socket, int level, int name) {
+  int value = 0;
+  socklen_t length = sizeof value;
+  if (::getsockopt(socket, level, name, &value, &length) != 0) {
+    const int error_number = errno;
+    throw_system_error(StatusCode::kUnavailable, error_number, fmt::format("cannot read socket option {}", name));
+  }
+  return value;
+}
+
+// The kernel caps the sizes at net.core.rmem_max and net.core.wmem_max.
+void enlarge_buffers(int socket) {
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, kDefaultSocketBufferBytes);
+  set_option(socket, SOL_SOCKET, SO_SNDBUF, kDefaultSocketBufferBytes);
+}
+
+bool wait_for_event(int descriptor, short event, protocol::Nanoseconds deadline) {
+  pollfd entry{.fd = descriptor, .events = event};
+  if (deadline == protocol::kNever) return ::ppoll(&entry, 1, nullptr, nullptr) > 0;
+  const timespec timeout = to_timespec(deadline - get_monotonic_time());
+  return ::ppoll(&entry, 1, &timeout, nullptr) > 0;
+}
+
+}  // namespace
+
+FileDescriptor bind_udp_socket(const protocol::Address& local) {
+  return bind_udp_socket(local, {local.port, local.port});
+}
+
+FileDescriptor bind_udp_socket(const protocol::Address& local, PortRange ports) {
+  if (ports.first > ports.last) {
+    throw Error(StatusCode::kInvalidArgument, fmt::format("port range {}-{} is empty", ports.first, ports.last));
+  }
+  FileDescriptor socket = open_udp_socket(local);
+  enlarge_buffers(socket.get());
+  if (!is_ipv4(local)) set_option(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, 1);
+
+  int error_number = EADDRINUSE;
+  for (int port = ports.first; port <= ports.last && error_number == EADDRINUSE; ++port) {
+    SocketAddress address({local.ip, static_cast<std::uint16_t>(port)});
+    if (::bind(socket.get(), address.get_pointer(), address.get_length()) == 0) return socket;
+    error_number = errno;
+  }
+  std::string context = "cannot bind a UDP socket to " + format_address({local.ip, ports.first});
+  if (ports.last != ports.first) context += fmt::format("-{}", ports.last);
+  throw_system_error(StatusCode::kUnavailable, error_number, context);
+}
+
+protocol::Address get_bound_address(int socket) {
+  SocketAddress address;
+  socklen_t length = address.get_length();
+  if (::getsockname(socket, address.get_pointer(), &length) != 0) {
+    const int error_number = errno;
+    throw_system_error(StatusCode::kUnavailable, error_number, "cannot read the address of a socket");
+  }
+  return address.to_address();
+}
+
+std::size_t get_receive_buffer_bytes(int socket) { return get_option(socket, SOL_SOCKET, SO_RCVBUF); }
+
+Route find_route(const protocol::Address& peer) {
+  const FileDescriptor socket = open_udp_socket(peer);
+  SocketAddress address(peer);
+  if (::connect(socket.get(), address.get_pointer(), address.get_length()) != 0) {
+    const int error_number = errno;
+    throw_system_error(StatusCode::kUnavailable, error_number, "no route to " + format_address(peer));
+  }
+  const std::size_t ip_payload_bytes = is_ipv4(peer)
+                                           ? get_option(socket.get(), IPPROTO_IP, IP_MTU) - sizeof(iphdr)
+                                           : get_option(socket.get(), IPPROTO_IPV6, IPV6_MTU) - sizeof(ip6_hdr);
+  const auto payload_bytes = static_cast<std::uint32_t>(ip_payload_bytes - sizeof(udphdr));
+  return {{get_bound_address(socket.get()).ip, 0}, std::min(payload_bytes, kMaxUdpPayloadBytes)};
+}
+
+bool wait_until_readable(int descriptor, protocol::Nanoseconds deadline) {
+  return wait_for_event(descriptor, POLLIN, deadline);
+}
+
+std::optional<RawDatagram> receive_datagram(int socket, std::span<std::byte> buffer) {
+  while (true) {
+    SocketAddress source;
+    socklen_t length = source.get_length();
+    // MSG_TRUNC returns the full length of a datagram that does not fit.
+    const ssize_t byte_count =
+        ::recvfrom(socket, buffer.data(), buffer.size(), MSG_DONTWAIT | MSG_TRUNC, source.get_pointer(), &length);
+    if (byte_count < 0) return std::nullopt;
+    if (std::cmp_less_equal(byte_count, buffer.size()))
+      return RawDatagram{buffer.first(byte_count), source.to_address()};
+  }
+}
+
+void send_datagram(int socket, const protocol::Address& destination, protocol::Bytes bytes) {
+  SocketAddress address(destination);
+  iovec vector{const_cast<std::byte*>(bytes.data()), bytes.size()};
+  mmsghdr message{
+      {.msg_name = address.get_pointer(), .msg_namelen = address.get_length(), .msg_iov = &vector, .msg_iovlen = 1}};
+  send_datagrams(socket, {&message, 1});
+}
+
+void send_datagrams(int socket, std::span<mmsghdr> messages) {
+  std::optional<protocol::Nanoseconds> deadline;
+  while (!messages.empty()) {
+    const int sent_count = ::sendmmsg(socket, messages.data(), static_cast<unsigned>(messages.size()), MSG_DONTWAIT);
+    if (sent_count > 0) {
+      messages = messages.subspan(sent_count);
+    } else if (errno != EAGAIN) {
+      messages = messages.subspan(1);  // The error concerns one destination, so the others are still served.
+    } else {
+      const protocol::Nanoseconds now = get_monotonic_time();
+      if (!deadline) deadline = now + kSendTimeoutNs;
+      if (now >= *deadline) return;
+      wait_for_event(socket, POLLOUT, *deadline);
+    }
+  }
+}
+
+}  // namespace rankscan::transport

@@ -1,0 +1,55 @@
+// The cleartext headers of datagrams. A sealed datagram is its header, the ciphertext and a tag that covers both.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+
+#include "protocol/platform.hpp"
+
+namespace rankscan::transport {
+
+static_assert(std::endian::native == std::endian::little, "integers on the wire are little-endian");
+
+// Increment it with any incompatible change to a message of any layer.
+inline constexpr std::uint8_t kProtocolVersion = 1;
+inline constexpr std::size_t kTagBytes = 16;
+
+enum class DatagramKind : std::uint8_t { kEpoch = 'E', kControl = 'C', kRejection = 'R' };
+
+// The first bytes of every datagram, in every protocol version. A rejection notice consists of nothing else.
+struct Preamble {
+  std::array<char, 2> magic = {'r', 's'};
+  DatagramKind kind{};
+  std::uint8_t version = kProtocolVersion;
+
+  bool operator==(const Preamble&) const = default;
+};
+
+struct EpochHeader {
+  Preamble preamble{.kind = DatagramKind::kEpoch};
+  std::uint32_t sender_id = 0;  // sender_id and counter are the nonce.
+  std::uint64_t counter = 0;
+  std::uint64_t epoch_id = 0;
+  protocol::Nanoseconds delivery_time = 0;
+};
+
+// The plaintext that follows begins with the delivery time.
+struct ControlHeader {
+  Preamble preamble{.kind = DatagramKind::kControl};
+  std::array<std::uint8_t, 24> nonce{};
+};
+
+// Returns nullopt if `bytes` is too short.
+template <typename Header>
+std::optional<Header> read_header(protocol::Bytes bytes) {
+  if (bytes.size() < sizeof(Header)) return std::nullopt;
+  Header header;
+  std::memcpy(&header, bytes.data(), sizeof header);
+  return header;
+}
+
+}  // namespace rankscan::transport
