@@ -3,7 +3,9 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "plan/program.hpp"
 #include "plan/topology.hpp"
@@ -15,16 +17,63 @@ namespace rankscan::plan {
 // The message pattern between endpoints.
 enum class Algorithm : std::uint8_t {
   kAuto,
+  kTwoPhase,
+  kShiftDoubling,
+  k123Doubling,
+  kDoubling,
+  kCirculant,
+  kButterfly,
+  kTree,
+  kBinaryTree,
+  kTwoTree,
+  kLinear,
+  kAllGather,
+};
+
+// The pattern between the lanes of an endpoint.
+enum class LaneShape : std::uint8_t {
+  kAuto,
+  kCentral,
+  kButterfly,
+  kSklansky,
+  kChain,
+  kFenwick,  // The shape of every canonical plan, and of no other.
+};
+
+// How the applications of an inexact operator are parenthesised.
+enum class Parenthesisation : std::uint8_t {
+  kAuto,
+  kCanonical,  // The bits depend only on the rank count and the inputs.
+  kLayout,     // The bits also depend on the topology, the settings and the call shape, but on no measured cost.
+};
+
+// What the values of a plan are.
+enum class Payload : std::uint8_t {
+  kNone,       // A barrier, or a call without elements. The programs have no outputs.
+  kRootInput,  // A broadcast: a rank range has a value only if it contains the root.
+  kCombined,   // One vector for each rank range.
+  kCanonical,  // One vector for each maximal aligned power-of-two block of a rank range.
 };
 
 std::string_view get_algorithm_name(Algorithm algorithm);
 std::optional<Algorithm> parse_algorithm(std::string_view name);
+std::vector<std::string> list_algorithm_names();
+std::string_view get_lane_shape_name(LaneShape shape);
+std::optional<LaneShape> parse_lane_shape(std::string_view name);
+std::string_view get_parenthesisation_name(Parenthesisation parenthesisation);
+std::optional<Parenthesisation> parse_parenthesisation(std::string_view name);
 
 // What the user can force. Trivially copyable.
 struct PlanSettings {
   Algorithm algorithm = Algorithm::kAuto;
   Agreement agreement = Agreement::kUniform;
   int max_ports = 0;  // 0 for no limit.
+  // The planner chooses each of the following unless it is set.
+  int radix = 0;  // Of the pattern between endpoints, from 2. Radix k takes k - 1 ports.
+  LaneShape lane_shape = LaneShape::kAuto;
+  int lane_radix = 0;               // Of LaneShape::kButterfly, from 2.
+  std::uint64_t segment_bytes = 0;  // Pipelines every element-wise vector that is longer.
+  Parenthesisation parenthesisation = Parenthesisation::kAuto;
 
   bool operator==(const PlanSettings&) const = default;
 };
@@ -67,6 +116,18 @@ struct Plan {
   std::uint64_t segment_elements = 0;  // The last segment may have fewer.
   int window = 1;                      // Segments in flight, at most kMaxWindow.
   int variant_count = 1;               // Segment i runs variant i % variant_count.
+
+  // The level that the plan implements: calls that kSurvivors cannot serve get kUniform.
+  Agreement agreement = Agreement::kUniform;
+  Payload payload = Payload::kNone;
+  bool has_compute = true;            // False for the commit plan.
+  bool synchronizes_compute = false;  // Every lane's kPrepare depends on the start of every lane.
+  int radix = 2;
+  LaneShape lane_shape = LaneShape::kCentral;
+  int lane_radix = 2;
+  Algorithm confirm_algorithm = Algorithm::kCirculant;
+  int confirm_radix = 2;
+  LaneShape confirm_lane_shape = LaneShape::kCentral;  // kButterfly is all-to-all, and needs a single endpoint.
 
   bool operator==(const Plan&) const = default;
 };

@@ -1,0 +1,53 @@
+// The patterns. Each emits one member's part of a scan over a group; docs/algorithms.md has their proofs.
+#pragma once
+
+#include <vector>
+
+#include "plan/group.hpp"
+
+namespace rankscan::plan {
+
+struct ScanRequest {
+  Partial input;  // The ranks of this member.
+  bool needs_prefix = false;
+  bool needs_total = false;
+  bool must_synchronize = false;  // Every member's end depends on every member's start.
+  int root = -1;                  // If not negative, only this member needs the total.
+  int radix = 2;
+};
+
+// Ranges are relative to the group: `prefix` starts at its first rank. Fields that were not requested are unspecified.
+// The builder removes the applications behind a field that is never used.
+struct ScanResult {
+  Partial prefix;
+  Partial inclusive;  // Empty unless the pattern has it more cheaply than as prefix·input.
+  Partial total;
+};
+
+// Whether this member's result depends on every member.
+inline bool awaits_all_members(const Group& group, const ScanRequest& request) {
+  return request.must_synchronize || (request.needs_total && (request.root < 0 || request.root == group.get_index()));
+}
+
+// For lanes and for endpoints.
+ScanResult emit_butterfly(Group& group, const ScanRequest& request);
+
+// For endpoints.
+// The digit of each round of `algorithm`, which is one of kTwoPhase to kCirculant.
+std::vector<int> build_window_schedule(Algorithm algorithm, int endpoint_count, int radix);
+ScanResult emit_window_scan(EndpointGroup& group, const ScanRequest& request, Algorithm algorithm);
+ScanResult emit_tree(EndpointGroup& group, const ScanRequest& request);
+Partial emit_tree_broadcast(EndpointGroup& group, Partial total, int root, int radix);
+// Variant 0 has its leaves at the even endpoints, and variant 1 at the odd ones.
+ScanResult emit_binary_tree(EndpointGroup& group, const ScanRequest& request, int variant);
+ScanResult emit_linear(EndpointGroup& group, const ScanRequest& request);
+// Stores the vectors of all endpoint inputs in consecutive slots from `first_slot`.
+ScanResult emit_all_gather(EndpointGroup& group, const ScanRequest& request, int first_slot);
+
+// For lanes. After emit_central, lanes other than kNetworkLane use the result only once that lane has signalled.
+ScanResult emit_central(LaneGroup& lanes, const ScanRequest& request);
+ScanResult emit_sklansky(LaneGroup& lanes, const ScanRequest& request);
+ScanResult emit_chain(LaneGroup& lanes, const ScanRequest& request);
+ScanResult emit_fenwick(LaneGroup& lanes, const ScanRequest& request);
+
+}  // namespace rankscan::plan

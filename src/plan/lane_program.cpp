@@ -1,0 +1,230 @@
+// Composes a lane's program from three levels (ranks, lanes, endpoints), then kPrepare and the confirm barrier.
+#include <utility>
+
+#include "plan/all_gather.hpp"
+#include "plan/collective_traits.hpp"
+#include "plan/generators/generators.hpp"
+#include "plan/planner.hpp"
+
+namespace rankscan::plan {
+namespace {
+
+ScanResult emit_endpoint_scan(EndpointGroup& endpoints, const ScanRequest& request, Algorithm algorithm, int variant,
+                              int input_count) {
+  switch (algorithm) {
+    case Algorithm::kButterfly:
+      return emit_butterfly(endpoints, request);
+    case Algorithm::kTree:
+      return emit_tree(endpoints, request);
+    case Algorithm::kBinaryTree:
+    case Algorithm::kTwoTree:
+      return emit_binary_tree(endpoints, request, variant);
+    case Algorithm::kLinear:
+      return emit_linear(endpoints, request);
+    case Algorithm::kAllGather:
+      return emit_all_gather(endpoints, request, input_count);
+    default:
+      return emit_window_scan(endpoints, request, algorithm);
+  }
+}
+
+ScanResult emit_lane_scan(LaneGroup& lanes, const ScanRequest& request, LaneShape shape) {
+  switch (shape) {
+    case LaneShape::kButterfly:
+      return emit_butterfly(lanes, request);
+    case LaneShape::kSklansky:
+      return emit_sklansky(lanes, request);
+    case LaneShape::kChain:
+      return emit_chain(lanes, request);
+    case LaneShape::kFenwick:
+      return emit_fenwick(lanes, request);
+    default:
+      return emit_central(lanes, request);
+  }
+}
+
+class LaneComposer {
+ public:
+  LaneComposer(const Topology& topology, const Plan& plan, int variant, int endpoint, int lane)
+      : topology_(topology),
+        plan_(plan),
+        layout_(topology.endpoints[endpoint]),
+        variant_(variant),
+        endpoint_(endpoint),
+        builder_(lane, layout_.get_rank_count(lane)),
+        algebra_(builder_, plan, topology.get_rank_count()),
+        lanes_(algebra_, layout_, lane, count_reserved_keys(topology, plan)),
+        endpoints_(algebra_, topology, endpoint, 0) {}
+
+  LaneProgram compose() && {
+    if (plan_.has_compute) {
+      const std::vector<Partial> inputs = list_inputs();
+      Partial lane_total;
+      for (const Partial& input : inputs) {
+        lane_total = algebra_.combine(lane_total, input);
+      }
+      const ScanResult result = scan_lane_totals(lane_total);
+      if (plan_.payload != Payload::kNone) {
+        emit_outputs(inputs, result);
+      }
+    }
+    if (!plan_.is_pipelined) {
+      builder_.prepare();
+    }
+    if (plan_.has_confirm) {
+      emit_confirm();
+    }
+    return std::move(builder_).finish();
+  }
+
+ private:
+  // The all-gather keeps the endpoint inputs in the slots that follow the rank inputs.
+  static int count_reserved_keys(const Topology& topology, const Plan& plan) {
+    return plan.algorithm == Algorithm::kAllGather
+               ? count_gathered_values(topology, plan, topology.get_endpoint_count())
+               : 0;
+  }
+
+  [[nodiscard]] bool has_network() const { return endpoints_.get_size() > 1; }
+  [[nodiscard]] bool is_network_lane() const { return lanes_.get_index() == kNetworkLane; }
+  [[nodiscard]] bool is_reduce() const { return plan_.collective == Collective::kReduce; }
+  [[nodiscard]] bool has_total_output(Range ranks) const {
+    return has_total(plan_.collective) && (!is_reduce() || ranks.contains(plan_.root));
+  }
+  [[nodiscard]] Range get_lane_ranks() const { return lanes_.get_ranks({lanes_.get_index(), lanes_.get_index() + 1}); }
+
+  std::vector<Partial> list_inputs() {
+    const Range ranks = get_lane_ranks();
+    std::vector<Partial> inputs;
+    inputs.reserve(ranks.get_size());
+    for (int rank = ranks.first; rank < ranks.end; ++rank) {
+      const Value input = builder_.refer_to({lanes_.get_index(), rank - ranks.first});
+      const Range own{rank, rank + 1};
+      inputs.push_back(algebra_.assemble(own, std::span(&input, algebra_.count_values(own))));
+    }
+    return inputs;
+  }
+
+  [[nodiscard]] ScanRequest make_request(const Partial& input, int radix, int root) const {
+    return {.input = input,
+            .needs_prefix = has_prefix(plan_.collective),
+            .needs_total = has_total(plan_.collective),
+            .must_synchronize = plan_.synchronizes_compute,
+            .root = is_reduce() ? root : -1,
+            .radix = radix};
+  }
+
+  // Returns this lane's prefix and the total, both over all ranks of the communicator.
+  ScanResult scan_lane_totals(const Partial& lane_total) {
+    if (lanes_.get_size() == 1) {
+      return scan_endpoint_totals(lane_total);
+    }
+    if (!has_network() && plan_.lane_shape != LaneShape::kCentral) {
+      return emit_lane_scan(lanes_, make_request(lane_total, plan_.lane_radix, layout_.find_lane(plan_.root)),
+                            plan_.lane_shape);
+    }
+    const ScanRequest request{.input = lane_total,
+                              .needs_prefix = has_prefix(plan_.collective),
+                              .needs_total = has_network() || has_total(plan_.collective),
+                              .root = kNetworkLane,
+                              .radix = plan_.lane_radix};
+    const ScanResult local = emit_lane_scan(lanes_, request, plan_.lane_shape);
+    const ScanResult global = distribute_result(is_network_lane() ? scan_endpoint_totals(local.total) : ScanResult{});
+    return {.prefix = request.needs_prefix ? algebra_.combine(global.prefix, local.prefix) : Partial{},
+            .total = global.total};
+  }
+
+  ScanResult scan_endpoint_totals(const Partial& endpoint_total) {
+    if (!has_network()) {
+      return {.inclusive = endpoint_total, .total = endpoint_total};
+    }
+    const ScanRequest request = make_request(endpoint_total, plan_.radix, topology_.find_endpoint(plan_.root));
+    return emit_endpoint_scan(endpoints_, request, plan_.algorithm, variant_, layout_.get_rank_count(kNetworkLane));
+  }
+
+  // Passes the endpoint's prefix and the total from kNetworkLane to the other lanes.
+  ScanResult distribute_result(const ScanResult& result) {
+    const Range prefix_ranks = has_prefix(plan_.collective) ? Range{0, layout_.first_rank} : Range{};
+    const Range total_ranks = has_total_output(lanes_.get_all_ranks()) ? endpoints_.get_all_ranks() : Range{};
+    const int prefix_key = lanes_.reserve_keys(algebra_.count_values(prefix_ranks));
+    const int total_key = lanes_.reserve_keys(1);
+    if (is_network_lane()) {
+      lanes_.export_partial(prefix_ranks.is_empty() ? Partial{} : result.prefix, prefix_key);
+      lanes_.export_partial(total_ranks.is_empty() ? Partial{} : result.total, total_key);
+      lanes_.signal();
+      return result;
+    }
+    // In the central shape this lane is already one signal ahead of kNetworkLane.
+    if (plan_.lane_shape != LaneShape::kCentral) {
+      lanes_.signal();
+    }
+    if (!is_reduce() || plan_.synchronizes_compute || has_total_output(get_lane_ranks())) {
+      lanes_.await(kNetworkLane);
+    }
+    return {.prefix = lanes_.import_partial(kNetworkLane, prefix_ranks, prefix_key),
+            .total = lanes_.import_partial(kNetworkLane, total_ranks, total_key)};
+  }
+
+  void emit_outputs(const std::vector<Partial>& inputs, const ScanResult& result) {
+    if (has_prefix(plan_.collective)) {
+      Partial exclusive = result.prefix;
+      for (const Partial& input : inputs) {
+        const bool is_known = result.inclusive.ranks == Range{0, input.ranks.end};
+        const Partial inclusive = is_known ? result.inclusive : algebra_.combine(exclusive, input);
+        builder_.add_prefix(algebra_.evaluate(is_exclusive_scan(plan_.collective) ? exclusive : inclusive));
+        exclusive = inclusive;
+      }
+    }
+    if (has_total_output(get_lane_ranks())) {
+      builder_.set_total(algebra_.evaluate(result.total));
+    }
+  }
+
+  void emit_confirm() {
+    if (lanes_.get_size() == 1) {
+      emit_endpoint_barrier();
+    } else if (plan_.confirm_lane_shape == LaneShape::kButterfly) {
+      lanes_.signal();
+      for (int distance = 1; distance < lanes_.get_size(); ++distance) {
+        lanes_.await((lanes_.get_index() + distance) % lanes_.get_size());
+      }
+    } else if (is_network_lane()) {
+      for (int lane = 1; lane < lanes_.get_size(); ++lane) {
+        lanes_.await(lane, 1);
+      }
+      emit_endpoint_barrier();
+      lanes_.signal();
+    } else {
+      lanes_.signal();
+      lanes_.await(kNetworkLane);
+    }
+  }
+
+  void emit_endpoint_barrier() {
+    if (!has_network()) {
+      return;
+    }
+    PartialAlgebra payload_free(builder_, Plan{.payload = Payload::kNone}, topology_.get_rank_count());
+    EndpointGroup group(payload_free, topology_, endpoint_, endpoints_.get_round() + 1);
+    const ScanRequest request{.input = {lanes_.get_all_ranks()}, .needs_total = true, .radix = plan_.confirm_radix};
+    emit_endpoint_scan(group, request, plan_.confirm_algorithm, 0, 0);
+  }
+
+  const Topology& topology_;
+  const Plan& plan_;
+  const EndpointLayout& layout_;
+  int variant_;
+  int endpoint_;
+  ProgramBuilder builder_;
+  PartialAlgebra algebra_;
+  LaneGroup lanes_;
+  EndpointGroup endpoints_;
+};
+
+}  // namespace
+
+LaneProgram build_lane_program(const Topology& topology, const Plan& plan, int variant, int endpoint, int lane) {
+  return LaneComposer(topology, plan, variant, endpoint, lane).compose();
+}
+
+}  // namespace rankscan::plan

@@ -1,0 +1,70 @@
+// The values that generators handle: combinations of consecutive ranks' inputs.
+//
+// A generator names rank ranges and combines adjacent ones; the payload kind decides which vectors represent a range.
+// So each generator also yields a barrier, a broadcast and a canonical plan.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "plan/planner.hpp"
+#include "plan/program_builder.hpp"
+
+namespace rankscan::plan {
+
+// The half-open range [first, end) of ranks, lanes or endpoints.
+struct Range {
+  int first = 0;
+  int end = 0;
+
+  [[nodiscard]] int get_size() const { return end - first; }
+  [[nodiscard]] bool is_empty() const { return end <= first; }
+  [[nodiscard]] bool contains(int index) const { return first <= index && index < end; }
+  bool operator==(const Range&) const = default;
+};
+
+// The combination of the inputs of `ranks`. The default is the identity, and is sent without payload.
+struct Partial {
+  Range ranks;
+  Value value = kNoValue;  // Unused with Payload::kCanonical, which finds vectors by their range.
+};
+
+// The maximal aligned power-of-two blocks of `ranks`, in rank order. There are at most 2 log2(size) + 1.
+std::vector<Range> list_canonical_nodes(Range ranks);
+
+// The vectors that represent `ranks` in a plan of `rank_count` ranks.
+int count_values(const Plan& plan, int rank_count, Range ranks);
+
+class PartialAlgebra {
+ public:
+  PartialAlgebra(ProgramBuilder& builder, const Plan& plan, int rank_count)
+      : builder_(builder), plan_(plan), rank_count_(rank_count) {}
+
+  [[nodiscard]] ProgramBuilder& get_builder() const { return builder_; }
+  [[nodiscard]] bool is_canonical() const { return plan_.payload == Payload::kCanonical; }
+  [[nodiscard]] int count_values(Range ranks) const { return plan::count_values(plan_, rank_count_, ranks); }
+  // The rank whose unmodified input represents `ranks`, or -1.
+  [[nodiscard]] int find_input_rank(Range ranks) const;
+
+  // The operands are adjacent, or one is empty.
+  Partial combine(const Partial& lower, const Partial& upper);
+  // `values` has count_values(ranks) entries.
+  Partial assemble(Range ranks, std::span<const Value> values);
+  void append_values(const Partial& partial, std::vector<Value>& values);
+  // The single vector of a range that starts at rank 0, or kNoValue if it is empty.
+  Value evaluate(const Partial& partial);
+
+ private:
+  Value evaluate_node(Range node);
+  Value evaluate_prefix(int end);
+
+  ProgramBuilder& builder_;
+  Plan plan_;
+  int rank_count_;
+  // The canonical nodes and prefixes that the lane has, by range. They are computed on first use.
+  std::unordered_map<std::uint64_t, Value> canonical_values_;
+};
+
+}  // namespace rankscan::plan

@@ -1,0 +1,188 @@
+#include "plan/program_builder.hpp"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+namespace rankscan::plan {
+namespace {
+
+// Allocates the slots above the inputs that are not exported.
+class SlotAllocator {
+ public:
+  SlotAllocator(int input_count, std::vector<int> exported_slots)
+      : next_slot_(input_count), exported_slots_(std::move(exported_slots)) {
+    std::sort(exported_slots_.begin(), exported_slots_.end(), std::greater<>());
+  }
+
+  int allocate_unwritten() {
+    for (; !exported_slots_.empty() && exported_slots_.back() == next_slot_; ++next_slot_) {
+      exported_slots_.pop_back();
+    }
+    return next_slot_++;
+  }
+
+  // Prefers the slot that was released last, which is the most likely to be in cache.
+  int allocate() {
+    if (free_slots_.empty()) {
+      return allocate_unwritten();
+    }
+    const int slot = free_slots_.back();
+    free_slots_.pop_back();
+    return slot;
+  }
+
+  void release(int slot) { free_slots_.push_back(slot); }
+
+  [[nodiscard]] int get_slot_count() const {
+    return exported_slots_.empty() ? next_slot_ : exported_slots_.front() + 1;
+  }
+
+ private:
+  int next_slot_;
+  std::vector<int> exported_slots_;  // Those from next_slot_ upwards, in descending order.
+  std::vector<int> free_slots_;
+};
+
+}  // namespace
+
+Value ProgramBuilder::refer_to(ValueRef location) {
+  definitions_.push_back({.location = location, .is_retained = true});
+  return static_cast<Value>(definitions_.size()) - 1;
+}
+
+Value ProgramBuilder::define_value() {
+  definitions_.push_back({.location = {.lane = lane_}});
+  return static_cast<Value>(definitions_.size()) - 1;
+}
+
+Value ProgramBuilder::combine(Value lower, Value upper) {
+  if (lower == kNoValue || upper == kNoValue) {
+    return lower == kNoValue ? upper : lower;
+  }
+  const Value result = define_value();
+  operations_.push_back({{.opcode = Opcode::kCombine}, result, lower, upper});
+  return result;
+}
+
+Value ProgramBuilder::copy_value(Value value) {
+  const Value result = define_value();
+  operations_.push_back({{.opcode = Opcode::kCopy}, result, value});
+  return result;
+}
+
+Value ProgramBuilder::export_value(Value value, int slot) {
+  const Value result = definitions_[value].location.slot == ValueRef::kAbsent ? value : copy_value(value);
+  definitions_[result].location.slot = slot;
+  definitions_[result].is_retained = true;
+  exported_slots_.push_back(slot);
+  return result;
+}
+
+void ProgramBuilder::signal() { operations_.push_back({{.opcode = Opcode::kSignal}}); }
+
+void ProgramBuilder::await(int lane, int signal_count) {
+  operations_.push_back({{.opcode = Opcode::kAwait, .peer = lane, .signal_count = signal_count}});
+}
+
+void ProgramBuilder::prepare() { operations_.push_back({{.opcode = Opcode::kPrepare}}); }
+
+void ProgramBuilder::add_message(Opcode opcode, int endpoint, int round, std::span<const Value> values) {
+  operations_.push_back({{.opcode = opcode,
+                          .peer = endpoint,
+                          .round = round,
+                          .first_value = static_cast<int>(message_values_.size()),
+                          .value_count = static_cast<int>(values.size())}});
+  for (const Value value : values) {
+    definitions_[value].is_retained = true;
+    message_values_.push_back(value);
+  }
+}
+
+void ProgramBuilder::send(int endpoint, int round, std::span<const Value> values) {
+  add_message(Opcode::kSend, endpoint, round, values);
+}
+
+std::vector<Value> ProgramBuilder::receive(int endpoint, int round, int value_count) {
+  std::vector<Value> values(value_count);
+  std::generate(values.begin(), values.end(), [this] { return define_value(); });
+  add_message(Opcode::kReceive, endpoint, round, values);
+  return values;
+}
+
+Value ProgramBuilder::retain_output(Value value) {
+  if (value == kNoValue) {
+    return refer_to({.lane = lane_, .slot = ValueRef::kIdentity});
+  }
+  const ValueRef location = definitions_[value].location;
+  const bool is_input = location.slot >= 0 && location.slot < input_count_;
+  const Value output = location.lane != lane_ || is_input ? copy_value(value) : value;
+  definitions_[output].is_retained = true;
+  return output;
+}
+
+void ProgramBuilder::add_prefix(Value value) { prefixes_.push_back(retain_output(value)); }
+
+void ProgramBuilder::set_total(Value value) { total_ = retain_output(value); }
+
+bool ProgramBuilder::is_used(const Operation& operation) const {
+  return operation.result == kNoValue || definitions_[operation.result].is_retained ||
+         definitions_[operation.result].last_use >= 0;
+}
+
+void ProgramBuilder::compute_last_uses() {
+  for (int index = static_cast<int>(operations_.size()) - 1; index >= 0; --index) {
+    const Operation& operation = operations_[index];
+    for (const Value operand : {operation.lower, operation.upper}) {
+      if (operand != kNoValue && is_used(operation)) {
+        definitions_[operand].last_use = std::max(definitions_[operand].last_use, index);
+      }
+    }
+  }
+}
+
+int ProgramBuilder::allocate_slots() {
+  SlotAllocator allocator(input_count_, std::move(exported_slots_));
+  const auto is_unallocated = [this](Value value) { return definitions_[value].location.slot == ValueRef::kAbsent; };
+  for (int index = 0; index < static_cast<int>(operations_.size()); ++index) {
+    const Operation& operation = operations_[index];
+    const Instruction& instruction = operation.instruction;
+    // A message can arrive early, so it never shares a slot with a temporary.
+    for (const Value value : std::span(message_values_).subspan(instruction.first_value, instruction.value_count)) {
+      if (is_unallocated(value)) {
+        definitions_[value].location.slot = allocator.allocate_unwritten();
+      }
+    }
+    if (operation.result != kNoValue && is_used(operation) && is_unallocated(operation.result)) {
+      definitions_[operation.result].location.slot = allocator.allocate();
+    }
+    for (const Value operand : {operation.lower, operation.upper}) {
+      if (operand != kNoValue && !definitions_[operand].is_retained && definitions_[operand].last_use == index) {
+        allocator.release(definitions_[operand].location.slot);
+      }
+    }
+  }
+  return allocator.get_slot_count();
+}
+
+LaneProgram ProgramBuilder::finish() && {
+  compute_last_uses();
+  LaneProgram program;
+  program.slot_count = allocate_slots();
+  const auto locate = [this](Value value) { return value == kNoValue ? ValueRef{} : definitions_[value].location; };
+  program.instructions.reserve(operations_.size());
+  for (const Operation& operation : operations_) {
+    if (is_used(operation)) {
+      Instruction& instruction = program.instructions.emplace_back(operation.instruction);
+      instruction.result = locate(operation.result);
+      instruction.lower = locate(operation.lower);
+      instruction.upper = locate(operation.upper);
+    }
+  }
+  std::transform(message_values_.begin(), message_values_.end(), std::back_inserter(program.message_values), locate);
+  std::transform(prefixes_.begin(), prefixes_.end(), std::back_inserter(program.prefixes), locate);
+  program.total = locate(total_);
+  return program;
+}
+
+}  // namespace rankscan::plan

@@ -1,0 +1,69 @@
+// Builds a lane program in static single assignment form, then removes unused applications and allocates slots.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "plan/program.hpp"
+
+namespace rankscan::plan {
+
+// A vector that the program under construction can read.
+using Value = int;
+inline constexpr Value kNoValue = -1;
+
+class ProgramBuilder {
+ public:
+  ProgramBuilder(int lane, int input_count) : lane_(lane), input_count_(input_count) {}
+
+  // An input, or a slot that another lane exported.
+  Value refer_to(ValueRef location);
+  // A kNoValue operand is the identity, and costs no application.
+  Value combine(Value lower, Value upper);
+  // Stores `value` in `slot`, whose index other lanes or the agent can compute. Returns the stored value.
+  Value export_value(Value value, int slot);
+
+  void signal();
+  void await(int lane, int signal_count);
+  void send(int endpoint, int round, std::span<const Value> values);
+  std::vector<Value> receive(int endpoint, int round, int value_count);
+  void prepare();
+
+  // Call once for each rank, in rank order. kNoValue is the identity.
+  void add_prefix(Value value);
+  void set_total(Value value);
+
+  LaneProgram finish() &&;
+
+ private:
+  struct Definition {
+    ValueRef location;         // The slot is kAbsent until it is allocated.
+    bool is_retained = false;  // The slot is never reused.
+    int last_use = -1;         // Index into operations_.
+  };
+  struct Operation {
+    Instruction instruction;
+    Value result = kNoValue;
+    Value lower = kNoValue;
+    Value upper = kNoValue;
+  };
+
+  Value define_value();
+  Value copy_value(Value value);
+  Value retain_output(Value value);
+  void add_message(Opcode opcode, int endpoint, int round, std::span<const Value> values);
+  [[nodiscard]] bool is_used(const Operation& operation) const;
+  void compute_last_uses();
+  int allocate_slots();
+
+  int lane_;
+  int input_count_;
+  std::vector<Definition> definitions_;
+  std::vector<Operation> operations_;
+  std::vector<Value> message_values_;
+  std::vector<int> exported_slots_;
+  std::vector<Value> prefixes_;
+  Value total_ = kNoValue;
+};
+
+}  // namespace rankscan::plan
