@@ -31,6 +31,9 @@ struct Cause {
 // A host's state at the instant at which it froze.
 struct HostReport {
   Step prepared = 0;  // The least over the host's lanes.
+  // The greatest step that a lane has prepared under Agreement::kSurvivors, where preparing is committing. The cut
+  // covers it, and this host can rebuild each of its messages.
+  Step committed = 0;
   Cause cause;
   Step least_entered = 0;  // The least and the greatest step that a rank of the host has entered.
   Step greatest_entered = 0;
@@ -46,6 +49,7 @@ struct Decision {
   StatusCode code = StatusCode::kOk;
   std::string message;
   std::vector<int> failed_ranks;
+  int repair_host = -1;  // If `cut` is a member's HostReport::committed, that member.
 
   bool operator==(const Decision&) const = default;
 };

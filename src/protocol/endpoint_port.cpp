@@ -17,14 +17,11 @@ std::span<const plan::Instruction> get_batch(const StepRun& run) {
 
 }  // namespace
 
-void collect_values(const plan::LaneProgram& program, const plan::Instruction& instruction,
-                    std::span<const LaneView> lanes, int entry, std::uint64_t stride, std::uint64_t value_bytes,
-                    std::vector<Bytes>& values) {
-  values.clear();
-  for (const auto& value :
-       std::span(program.message_values).subspan(instruction.first_value, instruction.value_count)) {
-    values.emplace_back(lanes[value.lane].get_slot(entry, value.slot, stride), value_bytes);
-  }
+void collect_values(std::span<const plan::ValueRef> values, std::span<const LaneView> lanes, int entry,
+                    std::uint64_t stride, std::uint64_t value_bytes, std::vector<Bytes>& parts) {
+  parts.clear();
+  for (const auto& value : values)
+    parts.emplace_back(lanes[value.lane].get_slot(entry, value.slot, stride), value_bytes);
 }
 
 EndpointPort::EndpointPort(const Segment& segment, int endpoint, std::span<const LaneView> lanes, Platform& platform,
@@ -61,7 +58,8 @@ void EndpointPort::count_message(StepRun& run, const plan::Instruction& instruct
 
 void EndpointPort::write_message(const StepRun& run, const plan::Instruction& instruction,
                                  std::uint16_t redundant_step_count) {
-  collect_values(run.get_program(), instruction, lanes_, run.entry, run.cached->stride, run.value_bytes, values_);
+  collect_values(get_message_values(run.get_program(), instruction), lanes_, run.entry, run.cached->stride,
+                 run.value_bytes, values_);
   writer_.write(segment_.get_endpoint_address(instruction.peer),
                 {.redundant_step_count = redundant_step_count,
                  .hop_count = run.hop_count + 1,
@@ -129,7 +127,9 @@ void EndpointPort::request_missing_messages(const StepRun& run) {
     const RequestHeader header{
         .first_fragment = received.first_fragment, .key = key, .signature = run.cached->signature};
     const int host = segment_.get_topology().endpoints[instruction.peer].host;
-    network_.send(segment_.get_agent_address(host), std::array{get_header_bytes(header), received.bitmap});
+    const std::array parts{get_header_bytes(header), received.bitmap};
+    network_.send(segment_.get_agent_address(host), parts);
+    if (repair_host_ >= 0 && repair_host_ != host) network_.send(segment_.get_agent_address(repair_host_), parts);
     ++statistics_.retransmission_requests;
   }
   network_.flush();

@@ -10,10 +10,14 @@
 
 namespace rankscan::protocol {
 
-// Replaces `values` with the memory of a kSend's values. `lanes` are the sending endpoint's.
-void collect_values(const plan::LaneProgram& program, const plan::Instruction& instruction,
-                    std::span<const LaneView> lanes, int entry, std::uint64_t stride, std::uint64_t value_bytes,
-                    std::vector<Bytes>& values);
+inline std::span<const plan::ValueRef> get_message_values(const plan::LaneProgram& program,
+                                                          const plan::Instruction& instruction) {
+  return std::span(program.message_values).subspan(instruction.first_value, instruction.value_count);
+}
+
+// Replaces `parts` with the memory of `values`, which are slots of `lanes`.
+void collect_values(std::span<const plan::ValueRef> values, std::span<const LaneView> lanes, int entry,
+                    std::uint64_t stride, std::uint64_t value_bytes, std::vector<Bytes>& parts);
 
 class EndpointPort {
  public:
@@ -30,6 +34,9 @@ class EndpointPort {
   // Asks the senders' agents for what the consecutive kReceive instructions at the run's position lack.
   void request_missing_messages(const StepRun& run);
 
+  // From now on, requests also go to `host`, which can rebuild the messages of senders that are gone.
+  void set_repair_host(int host) { repair_host_ = host; }
+
   void record_wait(Nanoseconds duration) { mailbox_.get_loss_estimator().record_wait(duration); }
   [[nodiscard]] Nanoseconds get_request_delay() const {
     return mailbox_.get_loss_estimator().get_request_delay(segment_.get_settings());
@@ -42,6 +49,7 @@ class EndpointPort {
 
   Segment segment_;
   int endpoint_;
+  int repair_host_ = -1;
   std::span<const LaneView> lanes_;
   Platform& platform_;
   Network& network_;

@@ -1,8 +1,10 @@
 #include "protocol/host_control.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
+#include "plan/all_gather.hpp"
 #include "protocol/endpoint_port.hpp"
 
 namespace rankscan::protocol {
@@ -23,6 +25,18 @@ void add_rank_progress(const LaneView& lane, HostReport& report) {
   }
 }
 
+// The lane's latest prepared step of a kSurvivors plan. If its entry has been reused, all hosts have prepared it.
+Step find_committed_step(const LaneView& lane, Step prepared) {
+  Step committed = 0;
+  for (int entry = 0; entry < kEntryCount; ++entry) {
+    const Step step = lane.entries[entry].started_step.load();
+    if (step > prepared || step <= committed) continue;
+    const auto descriptor = lane.read_descriptor(entry, step);
+    if (descriptor && descriptor->plan.agreement == Agreement::kSurvivors) committed = step;
+  }
+  return committed;
+}
+
 }  // namespace
 
 HostControl::HostControl(std::byte* memory, const EpochConfig& config, Platform& platform, Network& network)
@@ -33,11 +47,17 @@ HostControl::HostControl(std::byte* memory, const EpochConfig& config, Platform&
 
 HostReport HostControl::freeze() {
   HostReport report{.prepared = kNoStep, .least_entered = kNoStep};
+  const bool has_survivors = segment_.get_settings().plan.agreement == Agreement::kSurvivors;
   for (const LaneView& lane : segment_.list_local_lanes()) {
-    const std::uint64_t state = lane.control->state.fetch_or(LaneControl::kFrozen);
-    report.prepared = std::min(report.prepared, state & LaneControl::kStepMask);
+    const Step prepared = lane.control->state.fetch_or(LaneControl::kFrozen) & LaneControl::kStepMask;
+    report.prepared = std::min(report.prepared, prepared);
     add_rank_progress(lane, report);
+    if (const Step committed = has_survivors ? find_committed_step(lane, prepared) : 0; committed > committed_step_) {
+      committed_step_ = committed;
+      committed_endpoint_ = segment_.get_topology().find_endpoint(lane.first_rank);
+    }
   }
+  report.committed = committed_step_;
   report.cause = segment_.read_cause();
   return report;
 }
@@ -68,7 +88,8 @@ std::optional<Cause> HostControl::on_datagram(Bytes datagram) {
   const auto endpoint_count = static_cast<std::uint32_t>(topology.get_endpoint_count());
   if (key.sender >= endpoint_count || key.receiver >= endpoint_count || key.entry >= kEntryCount) return std::nullopt;
   const auto sender = static_cast<int>(key.sender);
-  if (!segment_.is_local(sender)) return std::nullopt;
+  const Bytes bitmap = datagram.subspan(sizeof(RequestHeader));
+  if (repair(*request, bitmap) || !segment_.is_local(sender)) return std::nullopt;
 
   const LaneView lane = segment_.get_lane(sender, plan::kNetworkLane);
   const auto descriptor = lane.read_descriptor(static_cast<int>(key.entry), key.step);
@@ -77,7 +98,7 @@ std::optional<Cause> HostControl::on_datagram(Bytes datagram) {
     return describe_mismatch(key.step, lane.first_rank, descriptor->signature,
                              topology.endpoints[key.receiver].first_rank, request->signature);
   }
-  retransmit(*request, datagram.subspan(sizeof(RequestHeader)), *descriptor);
+  retransmit(*request, bitmap, *descriptor);
   return std::nullopt;
 }
 
@@ -101,12 +122,34 @@ void HostControl::retransmit(const RequestHeader& request, Bytes bitmap, const S
   });
   if (instruction == sent.end()) return;
 
-  std::vector<Bytes> values;
-  collect_values(program, *instruction, lanes, static_cast<int>(key.entry), descriptor.stride, descriptor.value_bytes,
-                 values);
-  writer_.write(segment_.get_endpoint_address(instruction->peer),
-                {.kind = DatagramKind::kRetransmission, .key = key, .application_ns = entry.application_ns.load()},
-                values, {request.first_fragment, bitmap});
+  write_message(request, bitmap, descriptor, lanes, get_message_values(program, *instruction));
+}
+
+// Rebuilds any message of the kSurvivors step that this host has committed. Returns false for another step.
+bool HostControl::repair(const RequestHeader& request, Bytes bitmap) {
+  const MessageKey& key = request.key;
+  const plan::Topology topology = segment_.get_topology();
+  const auto round_count = std::bit_width(static_cast<unsigned>(topology.get_endpoint_count() - 1));
+  if (committed_step_ == 0 || key.step != committed_step_ || std::cmp_greater_equal(key.round, round_count))
+    return false;
+  const std::vector<LaneView> lanes = segment_.list_lanes(committed_endpoint_);
+  const auto descriptor = lanes[plan::kNetworkLane].read_descriptor(static_cast<int>(key.entry), key.step);
+  if (!descriptor || descriptor->hash != key.hash) return false;
+  write_message(request, bitmap, *descriptor, lanes,
+                plan::locate_gather_message(topology, descriptor->plan, committed_endpoint_,
+                                            static_cast<int>(key.receiver), static_cast<int>(key.round)));
+  return true;
+}
+
+void HostControl::write_message(const RequestHeader& request, Bytes bitmap, const StepDescriptor& descriptor,
+                                std::span<const LaneView> lanes, std::span<const plan::ValueRef> values) {
+  const MessageKey& key = request.key;
+  std::vector<Bytes> parts;
+  collect_values(values, lanes, static_cast<int>(key.entry), descriptor.stride, descriptor.value_bytes, parts);
+  const std::uint32_t application_ns = lanes[plan::kNetworkLane].entries[key.entry].application_ns.load();
+  writer_.write(segment_.get_endpoint_address(static_cast<int>(key.receiver)),
+                {.kind = DatagramKind::kRetransmission, .key = key, .application_ns = application_ns}, parts,
+                {request.first_fragment, bitmap});
   network_.flush();
 }
 

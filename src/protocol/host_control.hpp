@@ -30,6 +30,9 @@ class HostControl {
   std::optional<Cause> on_datagram(Bytes datagram);
 
  private:
+  bool repair(const RequestHeader& request, Bytes bitmap);
+  void write_message(const RequestHeader& request, Bytes bitmap, const StepDescriptor& descriptor,
+                     std::span<const LaneView> lanes, std::span<const plan::ValueRef> values);
   void retransmit(const RequestHeader& request, Bytes bitmap, const StepDescriptor& descriptor);
 
   Segment segment_;
@@ -37,6 +40,8 @@ class HostControl {
   Network& network_;
   MessageWriter writer_;
   bool is_published_ = false;
+  Step committed_step_ = 0;
+  int committed_endpoint_ = 0;  // It has finished committed_step_, so it holds every endpoint's input.
 };
 
 }  // namespace rankscan::protocol

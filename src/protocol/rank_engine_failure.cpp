@@ -94,6 +94,7 @@ bool RankEngine::read_decision() {
     return false;
   failure_ = segment_.read_decision();
   cut_ = failure_.cut;
+  window_.set_repair_host(failure_.repair_host);
   is_decided_ = true;
   return true;
 }

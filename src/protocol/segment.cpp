@@ -62,6 +62,7 @@ struct Segment::Header {
   std::atomic<int> cause_rank_end;  // One more than the rank whose record has the cause, or 0.
   std::atomic<bool> has_timeout;
   Step cut;
+  int repair_host;
   StatusCode code;
   SharedText message;
   std::uint32_t failed_rank_count;
@@ -206,6 +207,7 @@ Cause Segment::read_cause() const {
 
 void Segment::write_decision(const Decision& decision) const {
   header_->cut = decision.cut;
+  header_->repair_host = decision.repair_host;
   header_->code = decision.code;
   header_->message.assign(decision.message);
   const std::size_t capacity = get_topology().get_rank_count();
@@ -219,7 +221,8 @@ Decision Segment::read_decision() const {
   return {.cut = header_->cut,
           .code = header_->code,
           .message = header_->message.get_string(),
-          .failed_ranks = {failed_ranks, failed_ranks + header_->failed_rank_count}};
+          .failed_ranks = {failed_ranks, failed_ranks + header_->failed_rank_count},
+          .repair_host = header_->repair_host};
 }
 
 }  // namespace rankscan::protocol

@@ -41,6 +41,12 @@ class StepWindow {
   // step up to `cut` that the lane has prepared has finished too. Exceptions of the operator propagate.
   bool advance(Step cut);
 
+  // Requests missing messages from `host` too, without backoff.
+  void set_repair_host(int host) {
+    executor_.get_port().set_repair_host(host);
+    stall_time_ = 0;
+  }
+
   [[nodiscard]] Blocker get_blocker() const;
 
   struct TimerResult {
