@@ -30,6 +30,7 @@ EndpointPort::EndpointPort(const Segment& segment, int endpoint, std::span<const
       endpoint_(endpoint),
       lanes_(lanes),
       platform_(platform),
+      observer_(platform.get_observer()),
       network_(network),
       statistics_(statistics),
       mailbox_(segment.get_mailbox_memory(endpoint), segment.get_settings(), endpoint),
@@ -46,6 +47,7 @@ MessageKey EndpointPort::make_key(const StepRun& run, const plan::Instruction& i
 }
 
 void EndpointPort::count_message(StepRun& run, const plan::Instruction& instruction) {
+  if (observer_ != nullptr) observer_->on_message(run.step, instruction.round);
   if (const auto round_count = static_cast<std::uint32_t>(instruction.round + 1); round_count > run.round_count) {
     run.round_count = round_count;
     run.round_send_count = 0;

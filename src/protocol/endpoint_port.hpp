@@ -52,6 +52,7 @@ class EndpointPort {
   int repair_host_ = -1;
   std::span<const LaneView> lanes_;
   Platform& platform_;
+  Observer* observer_;
   Network& network_;
   Statistics& statistics_;
   Mailbox mailbox_;

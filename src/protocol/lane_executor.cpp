@@ -24,6 +24,7 @@ LaneExecutor::LaneExecutor(const Segment& segment, int rank, Platform& platform,
                            Statistics& statistics)
     : rank_(rank),
       platform_(platform),
+      observer_(platform.get_observer()),
       statistics_(statistics),
       lanes_(segment.list_lanes(segment.get_topology().find_endpoint(rank))),
       lane_(lanes_[find_lane(segment.get_topology(), rank)]),
@@ -96,12 +97,16 @@ WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruct
 
 void LaneExecutor::combine(StepRun& run, const plan::Instruction& instruction) {
   CachedPlan& cached = *run.cached;
-  const Nanoseconds start_time = cached.is_calibrating ? platform_.get_time() : 0;
+  const bool is_timed = cached.is_calibrating || observer_ != nullptr;
+  const Nanoseconds start_time = is_timed ? platform_.get_time() : 0;
   run.operation->apply(run.operation->context, get_value(run, instruction.lower), get_value(run, instruction.upper),
                        get_value(run, instruction.result), run.element_count);
   ++run.application_count;
+  if (!is_timed) return;
+  const Nanoseconds end_time = platform_.get_time();
+  if (observer_ != nullptr) observer_->on_application(start_time, end_time);
   if (cached.is_calibrating) {
-    const Nanoseconds duration = std::min<Nanoseconds>(platform_.get_time() - start_time, kUnknownCost - 1);
+    const Nanoseconds duration = std::min<Nanoseconds>(end_time - start_time, kUnknownCost - 1);
     cached.measured_application_ns = std::min(cached.measured_application_ns, static_cast<std::uint32_t>(duration));
   }
 }

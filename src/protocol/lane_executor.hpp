@@ -48,6 +48,7 @@ class LaneExecutor {
 
   int rank_;
   Platform& platform_;
+  Observer* observer_;
   Statistics& statistics_;
   std::vector<LaneView> lanes_;
   const LaneView& lane_;

@@ -50,6 +50,7 @@ struct PendingCall : CallProgress {
   Call call;
   std::uint64_t sequence = 0;
   std::optional<Status> outcome;  // Set by the owner, from RankEngine::complete.
+  Nanoseconds start_time = 0;     // Set by the owner, if it traces.
   std::string argument_error;     // Owns call.argument_error.
   StagingBuffer staging;
 

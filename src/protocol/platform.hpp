@@ -8,6 +8,7 @@
 #include <span>
 
 #include "protocol/epoch_config.hpp"
+#include "protocol/observer.hpp"
 
 namespace rankscan::protocol {
 
@@ -38,6 +39,8 @@ class Platform {
   virtual void wake_all(std::atomic<std::uint32_t>& word) = 0;
   // Ranks only: asks the agent to freeze the host, after the rank has written a cause to shared memory.
   virtual void notify_agent() = 0;
+  // Null unless the job is traced.
+  virtual Observer* get_observer() { return nullptr; }
 };
 
 }  // namespace rankscan::protocol

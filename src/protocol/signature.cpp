@@ -14,14 +14,6 @@ namespace {
 
 static_assert(std::has_unique_object_representations_v<Signature>);
 
-std::string_view get_call_name(const Signature& signature) {
-  static constexpr std::array<std::string_view, 7> kNames = {
-      "exclusive-scan", "exclusive-scan-with-total", "inclusive-scan", "reduce", "all-reduce", "broadcast", "barrier"};
-  if (signature.is_inserted != 0) return "a wait on a deferred call";
-  const auto index = static_cast<std::size_t>(signature.collective);
-  return index < kNames.size() ? kNames[index] : "unknown";
-}
-
 auto list_parameters(const Signature& signature) {
   const auto& name = signature.operator_name;
   const auto format_flag = [](std::uint8_t flag) { return std::string(flag != 0 ? "true" : "false"); };
@@ -41,6 +33,14 @@ auto list_parameters(const Signature& signature) {
 }
 
 }  // namespace
+
+std::string_view get_call_name(const Signature& signature) {
+  static constexpr std::array<std::string_view, 7> kNames = {
+      "exclusive-scan", "exclusive-scan-with-total", "inclusive-scan", "reduce", "all-reduce", "broadcast", "barrier"};
+  if (signature.is_inserted != 0) return "a wait on a deferred call";
+  const auto index = static_cast<std::size_t>(signature.collective);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
 
 Signature make_signature(const Call& call) {
   Signature signature{.collective = call.collective, .commit = call.commit};

@@ -27,6 +27,8 @@ struct Signature {
   bool operator==(const Signature&) const = default;
 };
 
+std::string_view get_call_name(const Signature& signature);
+
 // Parameters that the collective ignores are normalized, so that they cannot cause a mismatch.
 Signature make_signature(const Call& call);
 

@@ -12,6 +12,7 @@ namespace rankscan::runtime {
 
 CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options)
     : session_(std::move(session)), spec_(std::move(spec)), options_(std::move(options)) {
+  trace_ = TraceWriter::open(session_->get_job_rank(), spec_.id);
   attach();
   rank_ = epoch_->get_rank();
   rank_count_ = epoch_->get_segment().get_topology().get_rank_count();
@@ -20,7 +21,8 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
 CommunicatorState::~CommunicatorState() { session_->close(spec_.id); }
 
 void CommunicatorState::attach() {
-  epoch_ = std::make_unique<RankEpoch>(session_->attach(spec_), *session_, spec_.id, options_, statistics_);
+  epoch_ =
+      std::make_unique<RankEpoch>(session_->attach(spec_), *session_, spec_.id, options_, statistics_, trace_.get());
 }
 
 protocol::PendingCall& CommunicatorState::start(const Call& call) {
@@ -31,6 +33,7 @@ protocol::PendingCall& CommunicatorState::start(const Call& call) {
   }
   protocol::PendingCall& pending = *free_calls_.back();
   free_calls_.pop_back();
+  if (trace_) pending.start_time = transport::get_monotonic_time();
   epoch_->get_engine().start(pending, call);
   return pending;
 }
@@ -39,6 +42,7 @@ const Status& CommunicatorState::wait(protocol::PendingCall& pending) {
   if (!pending.outcome) {
     epoch_->wait_until(pending, protocol::Goal::kOutcome);
     pending.outcome = epoch_->get_engine().complete(pending);
+    if (trace_) trace_->record_call(pending.call, pending.sequence, pending.start_time, *pending.outcome);
   }
   return *pending.outcome;
 }
@@ -46,12 +50,15 @@ const Status& CommunicatorState::wait(protocol::PendingCall& pending) {
 Status CommunicatorState::recover() {
   std::ranges::sort(calls_, {}, [](const auto& pending) { return pending->sequence; });
   for (const auto& pending : calls_) static_cast<void>(wait(*pending));
+  const protocol::Nanoseconds start_time = transport::get_monotonic_time();
+  Status status;
   try {
     attach();
   } catch (const Error& error) {
-    return error.status();
+    status = error.status();
   }
-  return {};
+  if (trace_) trace_->record_recovery(start_time, status);
+  return status;
 }
 
 std::uint64_t CommunicatorState::make_split_tag(int color) const {

@@ -7,6 +7,7 @@
 #include "rankscan/options.hpp"
 #include "runtime/rank_epoch.hpp"
 #include "runtime/session.hpp"
+#include "runtime/trace_writer.hpp"
 
 namespace rankscan::runtime {
 
@@ -39,6 +40,7 @@ class CommunicatorState {
  private:
   void attach();
 
+  std::unique_ptr<TraceWriter> trace_;  // Null unless the job is traced.
   std::unique_ptr<RankEpoch> epoch_;
   std::vector<protocol::PendingCall*> free_calls_;  // Its capacity covers calls_, so release() cannot throw.
   Statistics statistics_;

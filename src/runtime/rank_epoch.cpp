@@ -30,7 +30,7 @@ void pause_processor() {
 }  // namespace
 
 RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t communicator_id,
-                     const ConnectOptions& options, Statistics& statistics)
+                     const ConnectOptions& options, Statistics& statistics, protocol::Observer* observer)
     : attachment_(std::move(attachment)),
       mapping_(attachment_.memory),
       segment_(mapping_.get_address()),
@@ -38,6 +38,7 @@ RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t comm
       session_(session),
       communicator_id_(communicator_id),
       options_(options),
+      observer_(observer),
       has_idle_callback_(static_cast<bool>(options.on_idle)),
       spin_ns_(choose_spin_duration(segment_)),
       engine_(segment_, attachment_.rank, *this, link_, statistics) {}

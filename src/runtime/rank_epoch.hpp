@@ -15,7 +15,7 @@ class RankEpoch final : public protocol::Platform {
  public:
   // All references outlive the epoch.
   RankEpoch(Attachment attachment, Session& session, std::uint64_t communicator_id, const ConnectOptions& options,
-            Statistics& statistics);
+            Statistics& statistics, protocol::Observer* observer);
 
   [[nodiscard]] int get_rank() const { return attachment_.rank; }
   [[nodiscard]] const protocol::Segment& get_segment() const { return segment_; }
@@ -29,6 +29,7 @@ class RankEpoch final : public protocol::Platform {
   protocol::Nanoseconds get_time() override;
   void wake_all(std::atomic<std::uint32_t>& word) override;
   void notify_agent() override;
+  protocol::Observer* get_observer() override { return observer_; }
 
  private:
   // Returns when to run the idle callback next.
@@ -42,6 +43,7 @@ class RankEpoch final : public protocol::Platform {
   Session& session_;
   std::uint64_t communicator_id_;
   const ConnectOptions& options_;
+  protocol::Observer* observer_;
   bool has_idle_callback_;
   protocol::Nanoseconds spin_ns_;
   protocol::RankEngine engine_;
