@@ -9,6 +9,7 @@ include(cmake/build_settings.cmake)
 include(cmake/dependencies.cmake)
 
 add_subdirectory(src)
+add_subdirectory(apps/common)
 if(RANKSCAN_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)

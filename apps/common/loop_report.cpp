@@ -1,0 +1,160 @@
+#include "common/loop_report.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <span>
+#include <vector>
+
+#include "common/process_metrics.hpp"
+
+namespace rankscan::apps {
+
+namespace {
+
+// Small calls keep the report from enlarging the shared memory of a job with thousands of ranks.
+constexpr std::size_t kDurationsPerCall = 1024;
+
+struct Maxima {
+  Statistics statistics;
+  std::uint64_t step_count = 0;
+  std::uint64_t private_memory_bytes = 0;
+  double loop_seconds = 0;
+  double startup_seconds = 0;
+};
+
+template <typename Function>
+Statistics combine_statistics(const Statistics& lower, const Statistics& upper, Function combine) noexcept {
+  Statistics result;
+  for (const auto field :
+       {&Statistics::calls, &Statistics::rounds, &Statistics::applications, &Statistics::bytes, &Statistics::messages,
+        &Statistics::retransmission_requests, &Statistics::barriers, &Statistics::max_rounds, &Statistics::max_hops,
+        &Statistics::max_ports, &Statistics::max_applications, &Statistics::max_shared_memory_steps}) {
+    result.*field = combine(lower.*field, upper.*field);
+  }
+  return result;
+}
+
+// `identity` is T{} for every operator in this file.
+template <typename T, typename Function>
+void reduce_in_place(Communicator& communicator, const char* name, std::span<T> values, Function function) {
+  communicator.all_reduce(values, values, make_operator<T>(name, T{}, function, {.is_exact = true})).throw_if_failed();
+}
+
+Maxima gather_maxima(Communicator& communicator, Maxima maxima) {
+  reduce_in_place(
+      communicator, "report-maxima", std::span(&maxima, 1), [](const Maxima& lower, const Maxima& upper) noexcept {
+        return Maxima{.statistics = combine_statistics(lower.statistics, upper.statistics, std::ranges::max),
+                      .step_count = std::max(lower.step_count, upper.step_count),
+                      .private_memory_bytes = std::max(lower.private_memory_bytes, upper.private_memory_bytes),
+                      .loop_seconds = std::max(lower.loop_seconds, upper.loop_seconds),
+                      .startup_seconds = std::max(lower.startup_seconds, upper.startup_seconds)};
+      });
+  return maxima;
+}
+
+Statistics gather_sums(Communicator& communicator, Statistics sums) {
+  reduce_in_place(communicator, "report-sums", std::span(&sums, 1),
+                  [](const Statistics& lower, const Statistics& upper) noexcept {
+                    return combine_statistics(lower, upper, std::plus<>());
+                  });
+  return sums;
+}
+
+std::vector<float> gather_slowest_durations(Communicator& communicator, std::vector<float> durations_us,
+                                            std::size_t step_count) {
+  durations_us.insert(durations_us.begin(), step_count - durations_us.size(), 0.0F);
+  for (std::size_t offset = 0; offset < step_count; offset += kDurationsPerCall) {
+    reduce_in_place(communicator, "report-durations",
+                    std::span(durations_us).subspan(offset, std::min(kDurationsPerCall, step_count - offset)),
+                    [](float lower, float upper) noexcept { return std::max(lower, upper); });
+  }
+  return durations_us;
+}
+
+double round_to_thousandths(double value) { return std::round(value * 1000) / 1000; }
+
+}  // namespace
+
+LoopReport gather_loop_report(Communicator& communicator, const StepTimer& timer, std::uint64_t element_bytes,
+                              double startup_seconds) {
+  const Statistics statistics = communicator.get_statistics();
+  const std::string algorithm = communicator.get_algorithm_name();
+  const std::uint64_t private_memory_bytes = get_private_memory_bytes();
+  std::vector<float> durations_us = timer.get_step_durations_us();
+
+  const Maxima maxima = gather_maxima(communicator, {.statistics = statistics,
+                                                     .step_count = durations_us.size(),
+                                                     .private_memory_bytes = private_memory_bytes,
+                                                     .loop_seconds = timer.get_loop_seconds(),
+                                                     .startup_seconds = startup_seconds});
+  const Statistics sums = gather_sums(communicator, statistics);
+  durations_us = gather_slowest_durations(communicator, std::move(durations_us), maxima.step_count);
+
+  const std::uint64_t call_count = std::max<std::uint64_t>(maxima.statistics.calls, 1);
+  const auto divide_by_call_count = [&](std::uint64_t sum) { return (sum + call_count / 2) / call_count; };
+  return {.rank_count = communicator.size(),
+          .host_count = communicator.get_host_count(),
+          .algorithm = algorithm,
+          .element_bytes = element_bytes,
+          .rounds = maxima.statistics.max_rounds,
+          .hops = maxima.statistics.max_hops,
+          .ports = maxima.statistics.max_ports,
+          .shared_memory_steps = maxima.statistics.max_shared_memory_steps,
+          .max_applications = maxima.statistics.max_applications,
+          .total_applications = divide_by_call_count(sums.applications),
+          .total_messages = divide_by_call_count(sums.messages),
+          .total_bytes = divide_by_call_count(sums.bytes),
+          .mean_rounds = static_cast<double>(maxima.statistics.rounds) / static_cast<double>(call_count),
+          .barrier_count = maxima.statistics.barriers,
+          .retransmission_request_count = sums.retransmission_requests,
+          .latency = compute_latency(maxima.loop_seconds, std::move(durations_us)),
+          .loop_seconds = maxima.loop_seconds,
+          .startup_seconds = maxima.startup_seconds,
+          .private_memory_bytes = maxima.private_memory_bytes};
+}
+
+nlohmann::ordered_json convert_to_json(const LoopReport& report) {
+  return {{"rank_count", report.rank_count},
+          {"host_count", report.host_count},
+          {"algorithm", report.algorithm},
+          {"element_bytes", report.element_bytes},
+          {"rounds", report.rounds},
+          {"mean_rounds", round_to_thousandths(report.mean_rounds)},
+          {"hops", report.hops},
+          {"ports", report.ports},
+          {"shared_memory_steps", report.shared_memory_steps},
+          {"max_applications", report.max_applications},
+          {"total_applications", report.total_applications},
+          {"total_messages", report.total_messages},
+          {"total_bytes", report.total_bytes},
+          {"barrier_count", report.barrier_count},
+          {"retransmission_request_count", report.retransmission_request_count},
+          {"mean_us", round_to_thousandths(report.latency.mean_us)},
+          {"p50_us", round_to_thousandths(report.latency.p50_us)},
+          {"p99_us", round_to_thousandths(report.latency.p99_us)},
+          {"max_us", round_to_thousandths(report.latency.max_us)},
+          {"loop_seconds", report.loop_seconds},
+          {"startup_seconds", report.startup_seconds},
+          {"private_memory_bytes", report.private_memory_bytes}};
+}
+
+std::string format_report(const LoopReport& report) {
+  const Latency& latency = report.latency;
+  return fmt::format("ranks         {} on {} host(s)\n", report.rank_count, report.host_count) +
+         fmt::format("algorithm     {}\n", report.algorithm) +
+         fmt::format("latency       mean {:.2f} us, p50 {:.2f} us, p99 {:.2f} us, max {:.2f} us\n", latency.mean_us,
+                     latency.p50_us, latency.p99_us, latency.max_us) +
+         fmt::format("rounds        {} (ports {}, hops {}, shared-memory steps {})\n", report.rounds, report.ports,
+                     report.hops, report.shared_memory_steps) +
+         fmt::format("applications  at most {} on one rank, {} on all ranks\n", report.max_applications,
+                     report.total_applications) +
+         fmt::format("traffic       {} messages and {} bytes per call\n", report.total_messages, report.total_bytes) +
+         fmt::format("start-up      {:.3f} s\n", report.startup_seconds) +
+         fmt::format("memory        {} KiB private per rank\n", report.private_memory_bytes / 1024);
+}
+
+}  // namespace rankscan::apps
