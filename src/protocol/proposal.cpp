@@ -100,12 +100,8 @@ class ProposalComposer {
 
   Proposal compose() {
     Cause root_cause;
-    proposal_.cut = kNoStep;
-    for (const auto& [host, report] : reports_) {
-      merge_cause(root_cause, report.cause);
-      proposal_.cut = std::min(proposal_.cut, report.prepared);
-    }
-    proposal_.cut = std::min(proposal_.cut, std::max<Step>(root_cause.invalid_step, 1) - 1);
+    for (const auto& [host, report] : reports_) merge_cause(root_cause, report.cause);
+    choose_cut(root_cause.invalid_step);
     proposal_.code = root_cause.code == StatusCode::kOk ? StatusCode::kTimeout : root_cause.code;
 
     if (proposal_.code == StatusCode::kTimeout) {
@@ -121,6 +117,19 @@ class ProposalComposer {
   }
 
  private:
+  void choose_cut(Step invalid_step) {
+    Step least_prepared = kNoStep;
+    Step greatest_committed = 0;
+    for (const auto& [host, report] : reports_) {
+      least_prepared = std::min(least_prepared, report.prepared);
+      if (report.committed <= greatest_committed) continue;
+      greatest_committed = report.committed;
+      proposal_.repair_host = host;
+    }
+    proposal_.cut = std::min(std::max(least_prepared, greatest_committed), std::max<Step>(invalid_step, 1) - 1);
+    if (proposal_.cut != greatest_committed) proposal_.repair_host = -1;
+  }
+
   void describe_root_cause(const Cause& cause) {
     Suspects suspects;
     for (const auto& [host, report] : reports_) {
@@ -224,7 +233,7 @@ Proposal compose_proposal(const EpochConfig& config, std::span<const std::string
 Decision expand_proposal(const EpochConfig& config, const Proposal& proposal) {
   std::vector<int> ranks = find_ranks_of_hosts(config, proposal.silent_hosts);
   append_indices(ranks, proposal.failed_ranks);
-  return {proposal.cut, proposal.code, proposal.message, normalize_indices(ranks)};
+  return {proposal.cut, proposal.code, proposal.message, normalize_indices(ranks), proposal.repair_host};
 }
 
 Decision compose_no_quorum(const EpochConfig& config, std::span<const std::string> host_names,

@@ -102,8 +102,7 @@ void ViewChange::run_timers() {
   if (decision_) return;
   if (schedule_.get_host(request_count_) == config_.settings.host) ++request_count_;
   send_message(schedule_.get_host(request_count_++), {.type = MessageType::kRequest});
-  // Once there is a coordinator, a request only covers a lost kDecide.
-  request_time_ = clock_ + schedule_.get_interval() + (promised_ballot_ == 0 ? 0 : schedule_.get_broadcast_time());
+  request_time_ = clock_ + get_request_interval();
 }
 
 void ViewChange::dispatch_message(const ViewChangeMessage& message) {
@@ -189,7 +188,7 @@ void ViewChange::defer_takeover() {
   const int distance =
       (schedule_.get_own_position() - schedule_.get_owner_position(promised_ballot_) + host_count) % host_count;
   takeover_time_ = clock_ + (distance + observed_ballot_count_) * schedule_.get_interval();
-  request_time_ = clock_ + 2 * schedule_.get_interval() + schedule_.get_broadcast_time();
+  request_time_ = clock_ + get_request_interval();
 }
 
 void ViewChange::begin_ballot() {
@@ -206,6 +205,14 @@ void ViewChange::send_message(int host, ViewChangeMessage message) {
   } else {
     outgoing_messages_.push_back({host, encode_message(message)});
   }
+}
+
+// Once there is a coordinator, a request only covers a lost kDecide. Before that, the dependence on the position keeps
+// the requests of all hosts from overflowing one socket at the same instant.
+Nanoseconds ViewChange::get_request_interval() const {
+  const Nanoseconds interval_ns = schedule_.get_interval();
+  if (promised_ballot_ != 0) return 2 * interval_ns + schedule_.get_broadcast_time();
+  return interval_ns + interval_ns * schedule_.get_own_position() / schedule_.get_host_count();
 }
 
 // Early enough that the ranks see the agent's kNoQuorum, which names the cause, before their own timers expire.

@@ -74,6 +74,7 @@ class ViewChange {
   void defer_takeover();
   void begin_ballot();
   void send_message(int host, ViewChangeMessage message);
+  [[nodiscard]] Nanoseconds get_request_interval() const;
   [[nodiscard]] Nanoseconds get_give_up_time() const;
 
   const EpochConfig& config_;

@@ -128,11 +128,16 @@ void Coordinator::continue_pass(Nanoseconds now, const SendFunction& send) {
 void Coordinator::send_heartbeats(const SendFunction& send) const {
   const ViewChangeMessage heartbeat{.type = MessageType::kHeartbeat, .ballot = message_.ballot};
   int sent_count = 0;
+  const bool is_in_pass = pass_offset_ < schedule_.get_host_count();
   for (int offset = 1; offset < schedule_.get_host_count() && sent_count < kStandbyCount; ++offset) {
     const int host = schedule_.get_host(schedule_.get_own_position() + offset);
-    if (!has_promised_[host]) continue;
-    send(host, heartbeat);
-    ++sent_count;
+    if (has_promised_[host]) {
+      send(host, heartbeat);
+      ++sent_count;
+    } else if (is_in_pass && offset < std::min(pass_offset_, kStandbyCount)) {
+      // A pass over many hosts outlasts the takeover timer of a standby whose promise was lost.
+      send(host, message_);
+    }
   }
 }
 

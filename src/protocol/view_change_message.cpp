@@ -55,6 +55,8 @@ class Writer {
     for (const unsigned bits : bitmap) transfer_byte(bits);
   }
 
+  void transfer_optional_host(int host) { transfer_integer(host + 1); }
+
   std::vector<std::byte> take_bytes() { return std::move(bytes_); }
 
  private:
@@ -102,6 +104,8 @@ class Reader {
     if (!hosts.empty() && hosts.back() >= host_count_) has_error_ = true;
   }
 
+  void transfer_optional_host(int& host) { host = static_cast<int>(read_integer(host_count_)) - 1; }
+
   [[nodiscard]] bool is_complete() const { return !has_error_ && bytes_.empty(); }
 
  private:
@@ -135,6 +139,7 @@ constexpr auto kMaxCode = static_cast<std::uint64_t>(StatusCode::kUnavailable);
 
 void transfer_report(auto& stream, auto& report) {
   stream.transfer_integer(report.prepared);
+  stream.transfer_integer(report.committed);
   stream.transfer_integer(report.cause.code, kMaxCode);
   stream.transfer_text(report.cause.message);
   stream.transfer_ranks(report.cause.ranks, kMaxReportRangeCount);
@@ -152,6 +157,7 @@ void transfer_proposal(auto& stream, auto& proposal) {
   stream.transfer_text(proposal.message);
   stream.transfer_ranks(proposal.failed_ranks, kMaxProposalRangeCount);
   stream.transfer_hosts(proposal.silent_hosts);
+  stream.transfer_optional_host(proposal.repair_host);
 }
 
 void transfer_message(auto& stream, auto& message) {

@@ -28,6 +28,7 @@ struct Proposal {
   std::string message;
   std::vector<int> failed_ranks;  // Ascending.
   std::vector<int> silent_hosts;  // Ascending. All their ranks count as failed too.
+  int repair_host = -1;
 
   bool operator==(const Proposal&) const = default;
 };
