@@ -2,6 +2,8 @@ find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
+add_subdirectory(process)
+
 # Each directory tests/unit/NAME becomes the executable NAME_tests.
 file(GLOB unit_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)
 foreach(directory IN LISTS unit_directories)

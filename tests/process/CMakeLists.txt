@@ -1,0 +1,26 @@
+# Tests with real processes. Each directory tests/process/NAME becomes the executable NAME_process_tests, and each file
+# NAME/programs/PROGRAM.cpp becomes a program that its tests find with get_program_path("PROGRAM").
+add_library(process_harness STATIC harness/subprocess.cpp)
+target_include_directories(process_harness PUBLIC ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/tests)
+target_compile_definitions(process_harness PRIVATE RANKSCAN_BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"
+                           PUBLIC RANKSCAN_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+target_link_libraries(process_harness PUBLIC rankscan_core GTest::gmock)
+
+file(GLOB test_sources CONFIGURE_DEPENDS */*_test.cpp)
+list(TRANSFORM test_sources REPLACE "/[^/]*$" "" OUTPUT_VARIABLE directories)
+list(REMOVE_DUPLICATES directories)
+foreach(directory IN LISTS directories)
+  get_filename_component(name ${directory} NAME)
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp)
+  add_executable(${name}_process_tests ${sources})
+  target_link_libraries(${name}_process_tests PRIVATE process_harness GTest::gtest_main)
+  add_dependencies(${name}_process_tests rankscan_cli)
+  file(GLOB programs CONFIGURE_DEPENDS ${directory}/programs/*.cpp)
+  foreach(source IN LISTS programs)
+    get_filename_component(program ${source} NAME_WE)
+    add_executable(${program} ${source})
+    target_link_libraries(${program} PRIVATE rankscan_core)
+    add_dependencies(${name}_process_tests ${program})
+  endforeach()
+  gtest_discover_tests(${name}_process_tests DISCOVERY_MODE PRE_TEST PROPERTIES LABELS process PROCESSORS 2)
+endforeach()
