@@ -45,6 +45,7 @@ class RankEngine {
 
   // Changes whenever a step has advanced.
   [[nodiscard]] std::uint64_t get_progress_count() const { return window_.get_progress_count(); }
+  [[nodiscard]] const LaneControl& get_lane_control() const { return *window_.get_lane().control; }
   [[nodiscard]] std::uint64_t get_call_count() const { return started_sequence_; }
   [[nodiscard]] plan::Algorithm get_latest_algorithm() const { return latest_algorithm_; }
 

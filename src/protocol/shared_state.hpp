@@ -42,6 +42,7 @@ struct LaneControl {
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> state;
   WakeWord finished;                            // The lane's ranks sleep here until its leader has finished a step.
   std::atomic<std::int32_t> leader_end;         // One more than the rank that is executing a program, or 0.
+  std::atomic<bool> has_migrated_ranks;         // Set by the agent: ranks of other lanes may need this lane's core.
   alignas(kCacheLineBytes) WakeWord signalled;  // Leaders sleep here until this lane signals, or has all its inputs.
 };
 

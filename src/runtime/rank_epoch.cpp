@@ -1,5 +1,7 @@
 #include "runtime/rank_epoch.hpp"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -19,6 +21,16 @@ Nanoseconds choose_spin_duration(const protocol::Segment& segment) {
   const protocol::EpochSettings& settings = segment.get_settings();
   if (!settings.has_exclusive_cores) return 0;
   return settings.costs.latency_ns > kSlowLatencyNs ? kShortSpinNs : kLongSpinNs;
+}
+
+// While its leader spins, a lane's core runs each rank once a step in turn, so one sched_yield usually spans the whole
+// wait, at half the cost of a futex sleep and wake-up. If the leader sleeps on a socket, the yields would be wasted.
+// See journal/waiting.md.
+unsigned choose_yield_count(const protocol::Segment& segment) {
+  constexpr unsigned kMaxYieldCount = 3;
+  const bool leader_spins =
+      segment.get_settings().has_exclusive_cores && segment.get_topology().get_endpoint_count() == 1;
+  return leader_spins ? kMaxYieldCount : 0;
 }
 
 void pause_processor() {
@@ -41,6 +53,7 @@ RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t comm
       observer_(observer),
       has_idle_callback_(static_cast<bool>(options.on_idle)),
       spin_ns_(choose_spin_duration(segment_)),
+      max_yield_count_(choose_yield_count(segment_)),
       engine_(segment_, attachment_.rank, *this, link_, statistics) {}
 
 Nanoseconds RankEpoch::get_time() { return transport::get_monotonic_time(); }
@@ -61,7 +74,12 @@ void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) 
   std::uint64_t spin_progress = UINT64_MAX;
   for (unsigned poll_count = 0; !engine_.poll(pending, goal); ++poll_count) {
     const protocol::Blocker blocker = engine_.get_blocker();
-    const bool may_spin = blocker.is_leader && spin_ns_ != 0;
+    if (!blocker.is_leader && poll_count < max_yield_count_) {
+      sched_yield();
+      continue;
+    }
+    const bool may_spin = blocker.is_leader && spin_ns_ != 0 &&
+                          !engine_.get_lane_control().has_migrated_ranks.load(std::memory_order_relaxed);
     // A wait that ends within the first polls reads no clock.
     constexpr unsigned kPollsPerClockRead = 32;
     if (may_spin && blocker.word != nullptr && (poll_count + 1) % kPollsPerClockRead != 0) {
@@ -75,17 +93,21 @@ void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) 
     if (std::exchange(spin_progress, engine_.get_progress_count()) != engine_.get_progress_count()) {
       spin_end = now + spin_ns_;
     }
-    if (wake_time <= now || (may_spin && now < spin_end)) continue;
+    if (wake_time > now && !(may_spin && now < spin_end)) sleep(pending, goal, blocker, wake_time);
+  }
+}
 
-    if (blocker.word == nullptr) {
-      transport::wait_until_readable(attachment_.socket.get(), wake_time);
-      continue;
-    }
-    const std::uint32_t expected = blocker.word->arm();
-    if (engine_.poll(pending, goal)) return;
-    if (engine_.get_progress_count() == spin_progress && engine_.get_blocker() == blocker) {
-      transport::wait_on_futex(blocker.word->value, expected, wake_time);
-    }
+void RankEpoch::sleep(protocol::PendingCall& pending, protocol::Goal goal, const protocol::Blocker& blocker,
+                      Nanoseconds wake_time) {
+  if (blocker.word == nullptr) {
+    transport::wait_until_readable(attachment_.socket.get(), wake_time);
+    return;
+  }
+  const std::uint64_t progress_count = engine_.get_progress_count();
+  const std::uint32_t expected = blocker.word->arm();
+  if (!engine_.poll(pending, goal) && engine_.get_progress_count() == progress_count &&
+      engine_.get_blocker() == blocker) {
+    transport::wait_on_futex(blocker.word->value, expected, wake_time);
   }
 }
 

@@ -32,6 +32,9 @@ class RankEpoch final : public protocol::Platform {
   protocol::Observer* get_observer() override { return observer_; }
 
  private:
+  // Returns when `blocker` may have changed, or at `wake_time`.
+  void sleep(protocol::PendingCall& pending, protocol::Goal goal, const protocol::Blocker& blocker,
+             protocol::Nanoseconds wake_time);
   // Returns when to run the idle callback next.
   protocol::Nanoseconds run_idle_callback(protocol::PendingCall& pending, protocol::Nanoseconds now,
                                           protocol::Nanoseconds idle_time);
@@ -46,6 +49,7 @@ class RankEpoch final : public protocol::Platform {
   protocol::Observer* observer_;
   bool has_idle_callback_;
   protocol::Nanoseconds spin_ns_;
+  unsigned max_yield_count_;
   protocol::RankEngine engine_;
 };
 
