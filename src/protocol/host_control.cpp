@@ -41,6 +41,7 @@ Step find_committed_step(const LaneView& lane, Step prepared) {
 
 HostControl::HostControl(std::byte* memory, const EpochConfig& config, Platform& platform, Network& network)
     : segment_(Segment::create(memory, config)),
+      local_lanes_(segment_.list_local_lanes()),
       platform_(platform),
       network_(network),
       writer_(network, config.settings) {}
@@ -48,7 +49,7 @@ HostControl::HostControl(std::byte* memory, const EpochConfig& config, Platform&
 HostReport HostControl::freeze() {
   HostReport report{.prepared = kNoStep, .least_entered = kNoStep};
   const bool has_survivors = segment_.get_settings().plan.agreement == Agreement::kSurvivors;
-  for (const LaneView& lane : segment_.list_local_lanes()) {
+  for (const LaneView& lane : local_lanes_) {
     const Step prepared = lane.control->state.fetch_or(LaneControl::kFrozen) & LaneControl::kStepMask;
     report.prepared = std::min(report.prepared, prepared);
     add_rank_progress(lane, report);
@@ -65,19 +66,30 @@ HostReport HostControl::freeze() {
 void HostControl::publish(const Decision& decision) {
   if (std::exchange(is_published_, true)) return;
   segment_.write_decision(decision);
-  const std::vector<LaneView> lanes = segment_.list_local_lanes();
   // All flags are set before any wake-up, because a leader sleeps on the word of another lane.
-  for (const LaneView& lane : lanes) lane.control->state.fetch_or(LaneControl::kFrozen | LaneControl::kDecided);
+  for (const LaneView& lane : local_lanes_) lane.control->state.fetch_or(LaneControl::kFrozen | LaneControl::kDecided);
   const int endpoint_count = segment_.get_topology().get_endpoint_count();
   for (int endpoint = 0; endpoint_count > 1 && endpoint < endpoint_count; ++endpoint) {
     // An empty datagram ends a socket wait. If it is lost, the next retransmission timer does.
     if (segment_.is_local(endpoint)) network_.send(segment_.get_endpoint_address(endpoint), {});
   }
   network_.flush();
-  for (const LaneView& lane : lanes) {
+  for (const LaneView& lane : local_lanes_) {
     lane.control->signalled.notify(platform_);
     lane.control->finished.notify(platform_);
   }
+}
+
+ProgressSample HostControl::sample_progress() const {
+  HostReport report{.least_entered = kNoStep};
+  for (const LaneView& lane : local_lanes_) add_rank_progress(lane, report);
+  const Step step = std::max(report.greatest_entered, requested_step_);
+  if (report.least_entered == step) return {.step = step};
+  return {.step = step, .late_ranks = std::move(report.least_entered_ranks)};
+}
+
+void HostControl::set_migrated_ranks(bool has_migrated_ranks) const {
+  for (const LaneView& lane : local_lanes_) lane.control->has_migrated_ranks.store(has_migrated_ranks);
 }
 
 std::optional<Cause> HostControl::on_datagram(Bytes datagram) {
@@ -88,6 +100,7 @@ std::optional<Cause> HostControl::on_datagram(Bytes datagram) {
   const auto endpoint_count = static_cast<std::uint32_t>(topology.get_endpoint_count());
   if (key.sender >= endpoint_count || key.receiver >= endpoint_count || key.entry >= kEntryCount) return std::nullopt;
   const auto sender = static_cast<int>(key.sender);
+  requested_step_ = std::max(requested_step_, key.step);
   const Bytes bitmap = datagram.subspan(sizeof(RequestHeader));
   if (repair(*request, bitmap) || !segment_.is_local(sender)) return std::nullopt;
 

@@ -13,6 +13,12 @@
 
 namespace rankscan::protocol {
 
+// The local ranks that have not entered `step`, which another rank has.
+struct ProgressSample {
+  Step step = 0;
+  std::vector<int> late_ranks;  // In ascending order.
+};
+
 class HostControl {
  public:
   // Initializes `memory`: get_segment_bytes(config) zero bytes, page-aligned. Ranks may map it afterwards.
@@ -29,6 +35,12 @@ class HostControl {
   // Returns a cause if the request shows mismatched calls; the agent then starts a view change with it.
   std::optional<Cause> on_datagram(Bytes datagram);
 
+  // Reads the ranks' progress without disturbing them. A peer's retransmission request shows its progress too.
+  [[nodiscard]] ProgressSample sample_progress() const;
+
+  // Stops or resumes the spinning of leaders, when ranks run on the cores of other lanes.
+  void set_migrated_ranks(bool has_migrated_ranks) const;
+
  private:
   bool repair(const RequestHeader& request, Bytes bitmap);
   void write_message(const RequestHeader& request, Bytes bitmap, const StepDescriptor& descriptor,
@@ -36,10 +48,12 @@ class HostControl {
   void retransmit(const RequestHeader& request, Bytes bitmap, const StepDescriptor& descriptor);
 
   Segment segment_;
+  std::vector<LaneView> local_lanes_;
   Platform& platform_;
   Network& network_;
   MessageWriter writer_;
   bool is_published_ = false;
+  Step requested_step_ = 0;
   Step committed_step_ = 0;
   int committed_endpoint_ = 0;  // It has finished committed_step_, so it holds every endpoint's input.
 };
