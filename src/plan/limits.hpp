@@ -1,0 +1,26 @@
+// The bounds that a plan must meet.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "plan/blocks.hpp"
+#include "plan/collective_traits.hpp"
+#include "plan/planner.hpp"
+
+namespace rankscan::plan {
+
+// A vector of at most this many elements is pipelined only if it exceeds kMaxSegmentBytes.
+inline constexpr std::uint64_t kMaxUnpipelinedElements = 64;
+
+inline std::uint64_t compute_slot_bytes(const CallShape& shape, std::uint64_t element_count) {
+  const std::uint64_t alignment = std::max<std::uint64_t>(64, shape.element_alignment);
+  return (element_count * shape.element_bytes + alignment - 1) / alignment * alignment;
+}
+
+// The rounds that a fault-free call may take, agreement included.
+inline int compute_round_bound(Collective collective, int rank_count) {
+  return compute_ceil_log(2, rank_count) + (is_exclusive_scan(collective) ? 1 : 0);
+}
+
+}  // namespace rankscan::plan

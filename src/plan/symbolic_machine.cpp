@@ -1,0 +1,228 @@
+#include "plan/symbolic_machine.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <numeric>
+
+namespace rankscan::plan {
+
+Symbol make_input_symbol(int rank) { return {{rank, rank + 1}, static_cast<std::uint64_t>(rank) + 1}; }
+
+Symbol combine_symbols(const Symbol& lower, const Symbol& upper) {
+  check_rule(lower.ranks.end == upper.ranks.first, "operands [{}, {}) and [{}, {}) are not adjacent", lower.ranks.first,
+             lower.ranks.end, upper.ranks.first, upper.ranks.end);
+  const std::array hashes{lower.hash, upper.hash};
+  return {{lower.ranks.first, upper.ranks.end}, XXH3_64bits(hashes.data(), sizeof(hashes))};
+}
+
+void LaneSet::insert(int lane) {
+  words_.resize(std::max<std::size_t>(words_.size(), lane / 64 + 1));
+  words_[lane / 64] |= std::uint64_t{1} << static_cast<unsigned>(lane % 64);
+}
+
+void LaneSet::merge(const LaneSet& other) {
+  words_.resize(std::max(words_.size(), other.words_.size()));
+  std::transform(other.words_.begin(), other.words_.end(), words_.begin(), words_.begin(), std::bit_or<>());
+}
+
+int LaneSet::get_size() const {
+  return std::accumulate(words_.begin(), words_.end(), 0,
+                         [](int size, std::uint64_t word) { return size + std::popcount(word); });
+}
+
+void History::merge(const History& other) {
+  started.merge(other.started);
+  prepared.merge(other.prepared);
+  hops = std::max(hops, other.hops);
+  application_depth = std::max(application_depth, other.application_depth);
+  for (std::size_t lane = 0; lane < other.signal_counts.size(); ++lane) {
+    signal_counts[lane] = std::max(signal_counts[lane], other.signal_counts[lane]);
+  }
+}
+
+SymbolicMachine::SymbolicMachine(const Topology& topology, const Plan& plan, const ProgramSet& programs) {
+  for (int endpoint = 0; endpoint < topology.get_endpoint_count(); ++endpoint) {
+    const EndpointLayout& layout = topology.endpoints[endpoint];
+    first_lanes_.push_back(static_cast<int>(lanes_.size()));
+    for (int index = 0; index < layout.lane_count; ++index) {
+      LaneState lane{.program = &programs.at(endpoint).at(index),
+                     .endpoint = endpoint,
+                     .lane = index,
+                     .ranks = {layout.get_first_rank(index), layout.get_first_rank(index + 1)}};
+      check_rule(lane.program->slot_count >= lane.ranks.get_size(), "slot_count {} is below the lane's {} inputs",
+                 lane.program->slot_count, lane.ranks.get_size());
+      lane.slots.resize(lane.program->slot_count);
+      for (int rank = lane.ranks.first; rank < lane.ranks.end; ++rank) {
+        if (count_values(plan, topology.get_rank_count(), {rank, rank + 1}) > 0) {
+          lane.slots[rank - lane.ranks.first].symbol = make_input_symbol(rank);
+        }
+      }
+      lane.history.started.insert(static_cast<int>(lanes_.size()));
+      lane.history.signal_counts.resize(layout.lane_count);
+      lanes_.push_back(std::move(lane));
+    }
+    runnable_endpoints_.push_back(topology.get_endpoint_count() - 1 - endpoint);
+  }
+  first_lanes_.push_back(static_cast<int>(lanes_.size()));
+}
+
+void SymbolicMachine::run() {
+  while (!runnable_endpoints_.empty()) {
+    const int endpoint = runnable_endpoints_.back();
+    runnable_endpoints_.pop_back();
+    resume_lanes(endpoint);
+  }
+  for (const LaneState& lane : lanes_) {
+    check_rule(lane.next_instruction == lane.program->instructions.size(),
+               "deadlock: endpoint {} lane {} blocks at instruction {}", lane.endpoint, lane.lane,
+               lane.next_instruction);
+  }
+  check_rule(in_flight_.empty(), "{} messages have no receive", in_flight_.size());
+}
+
+void SymbolicMachine::resume_lanes(int endpoint) {
+  for (bool has_signalled = true; has_signalled;) {
+    has_signalled = false;
+    for (int index = first_lanes_[endpoint]; index < first_lanes_[endpoint + 1]; ++index) {
+      const std::size_t signal_count = lanes_[index].signals.size();
+      run_lane(lanes_[index]);
+      has_signalled = has_signalled || lanes_[index].signals.size() > signal_count;
+    }
+  }
+}
+
+void SymbolicMachine::run_lane(LaneState& lane) {
+  const std::vector<Instruction>& instructions = lane.program->instructions;
+  try {
+    while (lane.next_instruction < instructions.size() && execute(lane, instructions[lane.next_instruction])) {
+      ++lane.next_instruction;
+    }
+  } catch (const VerificationError& error) {
+    throw VerificationError(fmt::format("endpoint {} lane {} instruction {}: {}", lane.endpoint, lane.lane,
+                                        lane.next_instruction, error.what()));
+  }
+}
+
+bool SymbolicMachine::execute(LaneState& lane, const Instruction& instruction) {
+  switch (instruction.opcode) {
+    case Opcode::kCombine:
+      check_rule(instruction.result != instruction.lower && instruction.result != instruction.upper,
+                 "result slot {} is also an operand", instruction.result.slot);
+      write_slot(lane, instruction.result,
+                 combine_symbols(read_slot(lane, instruction.lower), read_slot(lane, instruction.upper)));
+      ++lane.application_count;
+      ++lane.history.application_depth;
+      break;
+    case Opcode::kCopy:
+      write_slot(lane, instruction.result, read_slot(lane, instruction.lower));
+      break;
+    case Opcode::kSignal:
+      ++lane.history.signal_counts[lane.lane];
+      lane.signals.push_back(lane.history);
+      break;
+    case Opcode::kAwait:
+      return execute_await(lane, instruction);
+    case Opcode::kSend:
+      execute_send(lane, instruction);
+      break;
+    case Opcode::kReceive:
+      return execute_receive(lane, instruction);
+    case Opcode::kPrepare:
+      ++lane.prepare_count;
+      lane.started_at_prepare = lane.history.started.get_size();
+      lane.history.prepared.insert(first_lanes_[lane.endpoint] + lane.lane);
+      break;
+  }
+  return true;
+}
+
+bool SymbolicMachine::execute_await(LaneState& lane, const Instruction& instruction) {
+  const LaneState& peer = find_lane(lane.endpoint, instruction.peer);
+  check_rule(instruction.signal_count > 0, "signal_count {} is not positive", instruction.signal_count);
+  if (std::ssize(peer.signals) < instruction.signal_count) {
+    return false;
+  }
+  lane.history.merge(peer.signals[instruction.signal_count - 1]);
+  return true;
+}
+
+std::span<const ValueRef> SymbolicMachine::check_message(LaneState& lane, const Instruction& instruction) const {
+  const std::span<const ValueRef> values = lane.program->message_values;
+  check_rule(lane.lane == kNetworkLane, "only lane {} may send and receive", kNetworkLane);
+  check_rule(
+      instruction.peer >= 0 && instruction.peer < std::ssize(first_lanes_) - 1 && instruction.peer != lane.endpoint,
+      "peer {} is not another endpoint", instruction.peer);
+  check_rule(instruction.round >= lane.round, "round {} follows round {}", instruction.round, lane.round);
+  check_rule(instruction.first_value + instruction.value_count <= std::ssize(values),
+             "first_value {} and value_count {} exceed message_values", instruction.first_value,
+             instruction.value_count);
+  lane.round = instruction.round;
+  return values.subspan(instruction.first_value, instruction.value_count);
+}
+
+void SymbolicMachine::execute_send(LaneState& lane, const Instruction& instruction) {
+  Message message{.history = lane.history};
+  message.history.signal_counts.clear();
+  ++message.history.hops;
+  MessageRecord record{instruction.round, lane.endpoint, instruction.peer, lane.prepare_count > 0};
+  for (const ValueRef location : check_message(lane, instruction)) {
+    message.values.push_back(read_slot(lane, location, true));
+    record.values.push_back(message.values.back().ranks);
+  }
+  in_flight_.emplace(MessageKey{instruction.round, lane.endpoint, instruction.peer}, std::move(message));
+  records_.push_back(std::move(record));
+  runnable_endpoints_.push_back(instruction.peer);
+}
+
+bool SymbolicMachine::execute_receive(LaneState& lane, const Instruction& instruction) {
+  const std::span<const ValueRef> locations = check_message(lane, instruction);
+  const auto entry = in_flight_.extract({instruction.round, instruction.peer, lane.endpoint});
+  if (entry.empty()) {
+    return false;
+  }
+  const Message& message = entry.mapped();
+  check_rule(message.values.size() == locations.size(), "receives {} values, but endpoint {} sent {}", locations.size(),
+             instruction.peer, message.values.size());
+  lane.history.merge(message.history);
+  for (std::size_t index = 0; index < locations.size(); ++index) {
+    write_slot(lane, locations[index], message.values[index]);
+    SlotState& slot = lane.slots[locations[index].slot];
+    check_rule(slot.write_count == 1, "receives into slot {}, which was already written", locations[index].slot);
+    slot.is_retained = true;
+  }
+  return true;
+}
+
+LaneState& SymbolicMachine::find_lane(int endpoint, int lane) {
+  check_rule(lane >= 0 && first_lanes_[endpoint] + lane < first_lanes_[endpoint + 1], "lane {} does not exist", lane);
+  return lanes_[first_lanes_[endpoint] + lane];
+}
+
+Symbol SymbolicMachine::read_slot(LaneState& reader, ValueRef location, bool must_retain) {
+  LaneState& owner = find_lane(reader.endpoint, location.lane);
+  check_rule(reader.prepare_count == 0, "reads slot {} after kPrepare", location.slot);
+  check_rule(location.slot >= 0 && location.slot < std::ssize(owner.slots) &&
+                 !owner.slots[location.slot].symbol.ranks.is_empty(),
+             "reads slot {} of lane {}, which has no value", location.slot, location.lane);
+  SlotState& slot = owner.slots[location.slot];
+  const bool is_remote = location.lane != reader.lane;
+  check_rule(!is_remote || reader.history.signal_counts[location.lane] > slot.signal_count,
+             "no kAwait orders the read of slot {} of lane {} after its write", location.slot, location.lane);
+  slot.is_retained = slot.is_retained || is_remote || must_retain;
+  return slot.symbol;
+}
+
+void SymbolicMachine::write_slot(LaneState& writer, ValueRef location, const Symbol& symbol) {
+  check_rule(writer.prepare_count == 0, "writes slot {} after kPrepare", location.slot);
+  check_rule(location.lane == writer.lane && location.slot >= writer.ranks.get_size() &&
+                 location.slot < std::ssize(writer.slots),
+             "slot {} of lane {} is not writable", location.slot, location.lane);
+  SlotState& slot = writer.slots[location.slot];
+  check_rule(!slot.is_retained, "overwrites slot {}, which was sent, received or read by another lane", location.slot);
+  slot = {symbol, static_cast<int>(writer.signals.size()), slot.write_count + 1};
+}
+
+}  // namespace rankscan::plan

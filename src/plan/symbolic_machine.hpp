@@ -1,0 +1,112 @@
+// Executes lane programs on symbolic values, and checks the rules of program.hpp on each instruction.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstdint>
+#include <map>
+#include <tuple>
+#include <vector>
+
+#include "plan/verifier.hpp"
+
+namespace rankscan::plan {
+
+template <typename... Arguments>
+void check_rule(bool holds, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  if (!holds) {
+    throw VerificationError(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+}
+
+struct Symbol {
+  Range ranks;             // Empty in a slot that was never written.
+  std::uint64_t hash = 0;  // Of the parenthesisation.
+};
+
+Symbol make_input_symbol(int rank);
+// Throws VerificationError unless the operands are adjacent.
+Symbol combine_symbols(const Symbol& lower, const Symbol& upper);
+
+class LaneSet {
+ public:
+  void insert(int lane);
+  void merge(const LaneSet& other);
+  [[nodiscard]] int get_size() const;
+
+ private:
+  std::vector<std::uint64_t> words_;
+};
+
+// What happened before a point of a program.
+struct History {
+  LaneSet started;
+  LaneSet prepared;
+  int hops = 0;
+  int application_depth = 0;
+  std::vector<int> signal_counts;  // Of the lanes of this endpoint.
+
+  void merge(const History& other);
+};
+
+struct SlotState {
+  Symbol symbol;
+  int signal_count = 0;  // The writer's, at the last write.
+  int write_count = 0;
+  bool is_retained = false;
+};
+
+struct LaneState {
+  const LaneProgram* program = nullptr;
+  int endpoint = 0;
+  int lane = 0;
+  Range ranks;
+  std::size_t next_instruction = 0;
+  int round = 0;
+  int application_count = 0;
+  int prepare_count = 0;
+  int started_at_prepare = 0;  // The lanes whose start precedes kPrepare.
+  History history;
+  std::vector<History> signals;
+  std::vector<SlotState> slots;
+};
+
+class SymbolicMachine {
+ public:
+  SymbolicMachine(const Topology& topology, const Plan& plan, const ProgramSet& programs);
+
+  // Throws VerificationError on a violated rule, a deadlock, or a message without a receive.
+  void run();
+
+  // In rank order.
+  [[nodiscard]] const std::vector<LaneState>& get_lanes() const { return lanes_; }
+  [[nodiscard]] std::vector<MessageRecord> take_messages() { return std::move(records_); }
+
+ private:
+  struct Message {
+    std::vector<Symbol> values;
+    History history;
+  };
+  using MessageKey = std::tuple<int, int, int>;  // Round, sender, receiver.
+
+  // These return false if the instruction blocks.
+  bool execute(LaneState& lane, const Instruction& instruction);
+  bool execute_await(LaneState& lane, const Instruction& instruction);
+  bool execute_receive(LaneState& lane, const Instruction& instruction);
+  void execute_send(LaneState& lane, const Instruction& instruction);
+
+  void run_lane(LaneState& lane);
+  void resume_lanes(int endpoint);
+  LaneState& find_lane(int endpoint, int lane);
+  std::span<const ValueRef> check_message(LaneState& lane, const Instruction& instruction) const;
+  Symbol read_slot(LaneState& reader, ValueRef location, bool must_retain = false);
+  static void write_slot(LaneState& writer, ValueRef location, const Symbol& symbol);
+
+  std::vector<LaneState> lanes_;
+  std::vector<int> first_lanes_;  // By endpoint, with one entry after the last.
+  std::map<MessageKey, Message> in_flight_;
+  std::vector<MessageRecord> records_;
+  std::vector<int> runnable_endpoints_;
+};
+
+}  // namespace rankscan::plan

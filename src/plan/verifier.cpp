@@ -1,0 +1,197 @@
+#include "plan/verifier.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "plan/collective_traits.hpp"
+#include "plan/limits.hpp"
+#include "plan/symbolic_machine.hpp"
+
+namespace rankscan::plan {
+namespace {
+
+// The canonical prefix that ends at each rank from 0 to rank_count, derived independently of the generators.
+std::vector<Symbol> compute_canonical_prefixes(int rank_count) {
+  std::vector<Symbol> nodes(rank_count + 1);  // The largest aligned block that ends at each rank.
+  std::vector<Symbol> prefixes(rank_count + 1);
+  for (int end = 1; end <= rank_count; ++end) {
+    Symbol node = make_input_symbol(end - 1);
+    for (int size = 1; end % (2 * size) == 0; size *= 2) {
+      node = combine_symbols(nodes[end - size], node);
+    }
+    nodes[end] = node;
+    prefixes[end] = node.ranks.first == 0 ? node : combine_symbols(prefixes[node.ranks.first], node);
+  }
+  return prefixes;
+}
+
+class OutputChecker {
+ public:
+  OutputChecker(const Plan& plan, int rank_count) : plan_(plan), rank_count_(rank_count) {
+    if (plan.payload == Payload::kCanonical) {
+      canonical_prefixes_ = compute_canonical_prefixes(rank_count);
+    }
+  }
+
+  void check_lane(const LaneState& lane, Verification& verification) const {
+    const LaneProgram& program = *lane.program;
+    const bool has_outputs = plan_.payload != Payload::kNone;
+    const int prefix_count = has_outputs && has_prefix(plan_.collective) ? lane.ranks.get_size() : 0;
+    check_rule(std::ssize(program.prefixes) == prefix_count, "the lane of rank {} has {} prefixes, expected {}",
+               lane.ranks.first, program.prefixes.size(), prefix_count);
+    for (int index = 0; index < prefix_count; ++index) {
+      const int end = lane.ranks.first + index + (is_exclusive_scan(plan_.collective) ? 0 : 1);
+      verification.prefix_hashes.push_back(check_output(lane, program.prefixes[index], {0, end}));
+    }
+    if (has_outputs && has_total(plan_.collective) &&
+        (plan_.collective != Collective::kReduce || lane.ranks.contains(plan_.root))) {
+      const Range ranks =
+          plan_.collective == Collective::kBroadcast ? Range{plan_.root, plan_.root + 1} : Range{0, rank_count_};
+      verification.total_hashes.push_back(check_output(lane, program.total, ranks));
+    } else {
+      check_rule(program.total.slot == ValueRef::kAbsent, "the lane of rank {} has an unexpected total",
+                 lane.ranks.first);
+    }
+  }
+
+ private:
+  [[nodiscard]] std::uint64_t check_output(const LaneState& lane, ValueRef location, Range expected) const {
+    if (expected.is_empty()) {
+      check_rule(location.slot == ValueRef::kIdentity, "the prefix of rank 0 is slot {}, expected kIdentity",
+                 location.slot);
+      return 0;
+    }
+    check_rule(
+        location.lane == lane.lane && location.slot >= lane.ranks.get_size() && location.slot < std::ssize(lane.slots),
+        "output slot {} of lane {} is not a writable slot of lane {}", location.slot, location.lane, lane.lane);
+    const Symbol& symbol = lane.slots[location.slot].symbol;
+    check_rule(symbol.ranks == expected, "an output of the lane of rank {} is [{}, {}), expected [{}, {})",
+               lane.ranks.first, symbol.ranks.first, symbol.ranks.end, expected.first, expected.end);
+    check_rule(canonical_prefixes_.empty() || symbol.hash == canonical_prefixes_[expected.end].hash,
+               "the output [0, {}) does not have the canonical parenthesisation", expected.end);
+    return symbol.hash;
+  }
+
+  const Plan& plan_;
+  int rank_count_;
+  std::vector<Symbol> canonical_prefixes_;
+};
+
+void check_synchronization(const Plan& plan, const LaneState& lane, int lane_count) {
+  check_rule(lane.prepare_count == (plan.is_pipelined ? 0 : 1), "the lane of rank {} has {} kPrepare instructions",
+             lane.ranks.first, lane.prepare_count);
+  const int started = lane.history.started.get_size();
+  check_rule(!(plan.is_synchronizing || plan.is_pipelined) || started == lane_count,
+             "is_synchronizing is set, but the lane of rank {} depends on {} of {} lanes", lane.ranks.first, started,
+             lane_count);
+  check_rule(!plan.synchronizes_compute || plan.is_pipelined || lane.started_at_prepare == lane_count,
+             "synchronizes_compute is set, but kPrepare of rank {} depends on {} of {} lanes", lane.ranks.first,
+             lane.started_at_prepare, lane_count);
+  const int prepared = lane.history.prepared.get_size();
+  check_rule(!plan.has_confirm || prepared == lane_count,
+             "has_confirm is set, but the lane of rank {} depends on kPrepare of {} of {} lanes", lane.ranks.first,
+             prepared, lane_count);
+}
+
+void count_lane(const LaneState& lane, PlanCounts& counts) {
+  counts.hops = std::max(counts.hops, lane.history.hops);
+  counts.application_depth = std::max(counts.application_depth, lane.history.application_depth);
+  counts.shared_memory_steps = std::max(counts.shared_memory_steps, static_cast<int>(lane.signals.size()));
+  counts.max_applications = std::max(counts.max_applications, lane.application_count);
+  counts.max_extra_slots = std::max(counts.max_extra_slots, lane.program->slot_count - 3 * lane.ranks.get_size());
+  counts.total_applications += lane.application_count;
+}
+
+void count_messages(std::vector<MessageRecord>& messages, int endpoint_count, PlanCounts& counts) {
+  const auto get_key = [](const MessageRecord& record) {
+    return std::tie(record.round, record.sender, record.receiver);
+  };
+  std::ranges::sort(messages, {}, get_key);
+  check_rule(std::ranges::adjacent_find(messages, {}, get_key) == messages.end(),
+             "two messages have the same round, sender and receiver");
+  struct Traffic {
+    int round = -1;
+    int ports = 0;
+    int messages = 0;
+    int vectors = 0;
+
+    void add(const MessageRecord& record) {
+      ports = std::exchange(round, record.round) == record.round ? ports + 1 : 1;
+      ++messages;
+      vectors += static_cast<int>(record.values.size());
+    }
+  };
+  std::vector<Traffic> sent(endpoint_count);
+  std::vector<Traffic> received(endpoint_count);
+  int compute_rounds = 0;
+  for (const MessageRecord& record : messages) {
+    sent[record.sender].add(record);
+    received[record.receiver].add(record);
+    check_rule(received[record.receiver].messages <= kMaxReceiveCount, "endpoint {} exceeds kMaxReceiveCount",
+               record.receiver);
+    counts.rounds = record.round + 1;
+    compute_rounds = record.is_confirm ? compute_rounds : counts.rounds;
+    counts.ports = std::max({counts.ports, sent[record.sender].ports, received[record.receiver].ports});
+    counts.max_sent_vectors = std::max(counts.max_sent_vectors, sent[record.sender].vectors);
+    counts.max_received_vectors = std::max(counts.max_received_vectors, received[record.receiver].vectors);
+  }
+  counts.confirm_rounds = counts.rounds - compute_rounds;
+}
+
+void check_limits(const Plan& plan, const CallShape& shape, const PlanCounts& counts) {
+  check_rule(counts.hops <= counts.rounds, "a chain of {} messages exceeds {} rounds", counts.hops, counts.rounds);
+  check_rule(counts.shared_memory_steps <= kMaxSignalCount, "{} signals exceed kMaxSignalCount",
+             counts.shared_memory_steps);
+  check_rule(plan.window >= 1 && plan.window <= kMaxWindow, "window {} is out of range", plan.window);
+  const std::uint64_t slot_bytes = compute_slot_bytes(shape, plan.segment_elements);
+  check_rule(counts.max_received_vectors * slot_bytes <= kSpareLaneBytes,
+             "{} received vectors of {} bytes exceed kSpareLaneBytes", counts.max_received_vectors, slot_bytes);
+}
+
+}  // namespace
+
+ProgramSet build_programs(const Topology& topology, const Plan& plan, int variant) {
+  ProgramSet programs(topology.endpoints.size());
+  for (int endpoint = 0; endpoint < topology.get_endpoint_count(); ++endpoint) {
+    for (int lane = 0; lane < topology.endpoints[endpoint].lane_count; ++lane) {
+      programs[endpoint].push_back(build_lane_program(topology, plan, variant, endpoint, lane));
+    }
+  }
+  return programs;
+}
+
+Verification verify_programs(const Topology& topology, const Plan& plan, const ProgramSet& programs,
+                             const CallShape& shape) {
+  SymbolicMachine machine(topology, plan, programs);
+  machine.run();
+  Verification verification{.messages = machine.take_messages()};
+  const OutputChecker output_checker(plan, topology.get_rank_count());
+  for (const LaneState& lane : machine.get_lanes()) {
+    output_checker.check_lane(lane, verification);
+    check_synchronization(plan, lane, static_cast<int>(machine.get_lanes().size()));
+    const std::uint64_t input_count = lane.ranks.get_size();
+    check_rule((lane.slots.size() - input_count) * compute_slot_bytes(shape, plan.segment_elements) <=
+                   2 * input_count * kMaxSegmentBytes + kSpareLaneBytes,
+               "{} slots exceed the memory of a lane of {} ranks", lane.slots.size(), input_count);
+    count_lane(lane, verification.counts);
+  }
+  const std::vector<std::uint64_t>& totals = verification.total_hashes;
+  check_rule(shape.is_exact || std::ranges::adjacent_find(totals, std::not_equal_to<>()) == totals.end(),
+             "the operator is inexact, but the totals do not share one parenthesisation");
+  count_messages(verification.messages, topology.get_endpoint_count(), verification.counts);
+  check_limits(plan, shape, verification.counts);
+  return verification;
+}
+
+Verification verify_plan(const Topology& topology, const Plan& plan, const CallShape& shape) {
+  Verification result;
+  for (int variant = 0; variant < plan.variant_count; ++variant) {
+    Verification verification = verify_programs(topology, plan, build_programs(topology, plan, variant), shape);
+    if (variant == 0 || verification.counts.rounds > result.counts.rounds) {
+      result = std::move(verification);
+    }
+  }
+  return result;
+}
+
+}  // namespace rankscan::plan
