@@ -3,6 +3,7 @@ project(rankscan VERSION 0.1.0 LANGUAGES C CXX
         DESCRIPTION "Round-optimal scans and reductions with an all-or-nothing outcome")
 
 option(RANKSCAN_BUILD_TESTS "Build the tests, examples and benchmarks" ${PROJECT_IS_TOP_LEVEL})
+option(RANKSCAN_INSTALL "Generate the install rules and the packages" ${PROJECT_IS_TOP_LEVEL})
 
 include(GNUInstallDirs)
 include(cmake/build_settings.cmake)
@@ -10,6 +11,9 @@ include(cmake/dependencies.cmake)
 
 add_subdirectory(src)
 add_subdirectory(apps/common)
+if(RANKSCAN_INSTALL)
+  include(cmake/install.cmake)
+endif()
 if(RANKSCAN_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)

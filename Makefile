@@ -1,0 +1,56 @@
+# A thin wrapper over the CMake presets. Each target first installs the Debian packages that it needs (packages.txt).
+JOBS ?= $(shell nproc)
+PREFIX ?= /usr/local
+RANKSCAN := build/release/bin/rankscan
+
+# The demonstration keeps the full replay's 150,000 trades a step, at 16 ranks a core.
+RANKS ?= $(shell echo $$((16 * $$(nproc))))
+STEPS ?= 1000
+TRADES ?= $(shell echo $$((150000 * $(STEPS))))
+
+.PHONY: build command test replay benchmark install package lint format fuzz clean
+.NOTPARALLEL:
+
+build:
+	@scripts/install-packages build
+	cmake --preset release --log-level=WARNING
+	cmake --build --preset release --parallel $(JOBS)
+
+# Builds only the rankscan command.
+command:
+	@scripts/install-packages build
+	cmake --preset release --log-level=WARNING
+	cmake --build --preset release --parallel $(JOBS) --target rankscan_cli
+
+test:
+	@scripts/install-packages build bindings test
+	@$(MAKE) --no-print-directory build
+	ctest --preset release --parallel $(shell echo $$((($(JOBS) + 3) / 4)))
+
+replay: command
+	$(RANKSCAN) replay -n $(RANKS) --virtual-nodes 4 --generate $(TRADES) --steps $(STEPS) --verify
+
+benchmark: command
+	$(RANKSCAN) bench -n $(RANKS) --collective exclusive-scan-with-total
+	$(RANKSCAN) bench -n $(RANKS) --collective exclusive-scan-with-total --virtual-nodes 4
+
+install: build
+	cmake --install build/release --prefix $(PREFIX)
+
+# Writes dist/rankscan_VERSION_ARCHITECTURE.deb.
+package: build
+	@scripts/install-packages package
+	cpack --config build/release/CPackConfig.cmake -B dist
+
+lint:
+	.ci/run format python tidy
+
+format:
+	@scripts/install-packages lint
+	git ls-files -z '*.[ch]' '*.[ch]pp' | xargs -0 clang-format -i
+
+fuzz:
+	.ci/run fuzz
+
+clean:
+	rm -rf build dist
