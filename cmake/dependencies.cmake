@@ -6,3 +6,6 @@ find_package(nlohmann_json REQUIRED)
 find_package(CLI11 REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+
+# Optional, and for x86-64 only. The static library contributes just its AES-GCM code.
+find_library(RANKSCAN_IPSEC_MB_LIBRARY libIPSec_MB.a)

@@ -6,6 +6,10 @@ add_library(rankscan_objects OBJECT ${core_sources})
 target_include_directories(rankscan_objects PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(rankscan_objects PUBLIC fmt::fmt nlohmann_json::nlohmann_json PkgConfig::sodium
                                               PkgConfig::xxhash Threads::Threads)
+if(RANKSCAN_IPSEC_MB_LIBRARY)
+  set_source_files_properties(transport/vaes_aead.cpp PROPERTIES COMPILE_DEFINITIONS RANKSCAN_HAS_IPSEC_MB)
+  target_link_libraries(rankscan_objects PUBLIC ${RANKSCAN_IPSEC_MB_LIBRARY})
+endif()
 
 add_library(rankscan_core STATIC)
 target_link_libraries(rankscan_core PUBLIC rankscan_objects)
@@ -15,6 +19,7 @@ add_library(rankscan::rankscan ALIAS rankscan)
 target_link_libraries(rankscan PRIVATE $<BUILD_INTERFACE:rankscan_objects>)
 target_include_directories(rankscan PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                            $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+target_link_options(rankscan PRIVATE LINKER:--exclude-libs,ALL)
 target_compile_features(rankscan PUBLIC cxx_std_20)
 set_target_properties(rankscan PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
 

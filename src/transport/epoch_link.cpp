@@ -5,12 +5,27 @@
 #include <algorithm>
 
 #include "rankscan/status.hpp"
+#include "transport/sodium_support.hpp"
 #include "transport/udp_socket.hpp"
 #include "transport/wire_format.hpp"
 
 namespace rankscan::transport {
+namespace {
 
 static_assert(kEpochOverheadBytes == sizeof(EpochHeader) + kTagBytes);
+static_assert(kNonceBytes == offsetof(EpochHeader, epoch_id) - offsetof(EpochHeader, sender_id));
+
+AeadMessage split_datagram(std::span<std::byte> datagram) {
+  unsigned char* const header = as_unsigned_chars(datagram.data());
+  return {.nonce = header + offsetof(EpochHeader, sender_id),
+          .header = header,
+          .header_bytes = sizeof(EpochHeader),
+          .body = header + sizeof(EpochHeader),
+          .body_bytes = datagram.size() - kEpochOverheadBytes,
+          .tag = header + datagram.size() - kTagBytes};
+}
+
+}  // namespace
 
 std::optional<std::uint64_t> peek_epoch_id(protocol::Bytes sealed) {
   if (sealed.size() < kEpochOverheadBytes) return std::nullopt;
@@ -24,7 +39,7 @@ EpochLink::EpochLink(int socket, const protocol::EpochSettings& settings, std::u
       sender_id_(sender_id),
       max_sealed_bytes_(std::min(settings.max_datagram_bytes + kEpochOverheadBytes, kMaxUdpPayloadBytes)),
       epoch_id_(settings.epoch_id),
-      cipher_(settings.cipher, settings.key),
+      aead_(make_aead(settings.cipher, settings.key)),
       emulator_(settings.link) {}
 
 void EpochLink::send(const protocol::Address& destination, std::span<const protocol::Bytes> parts) {
@@ -46,7 +61,7 @@ void EpochLink::send(const protocol::Address& destination, std::span<const proto
   // The parts may be in shared memory that changes concurrently, so the cipher reads only this private copy.
   std::byte* position = datagram.data() + sizeof header;
   for (const protocol::Bytes part : parts) position = std::copy(part.begin(), part.end(), position);
-  cipher_.seal(datagram);
+  aead_->seal(split_datagram(datagram));
 }
 
 void EpochLink::flush() {
@@ -69,7 +84,7 @@ std::optional<protocol::Datagram> EpochLink::open(protocol::Bytes sealed) {
 }
 
 std::optional<protocol::Datagram> EpochLink::open_in_place(std::span<std::byte> sealed) {
-  if (peek_epoch_id(sealed) != epoch_id_ || !cipher_.open(sealed)) return std::nullopt;
+  if (peek_epoch_id(sealed) != epoch_id_ || !aead_->open(split_datagram(sealed))) return std::nullopt;
   return protocol::Datagram{sealed.subspan(sizeof(EpochHeader), sealed.size() - kEpochOverheadBytes),
                             read_header<EpochHeader>(sealed)->delivery_time};
 }

@@ -7,8 +7,8 @@
 #include <span>
 
 #include "protocol/platform.hpp"
+#include "transport/aead.hpp"
 #include "transport/datagram_batch.hpp"
-#include "transport/epoch_cipher.hpp"
 #include "transport/link_emulator.hpp"
 
 namespace rankscan::transport {
@@ -44,7 +44,7 @@ class EpochLink final : public protocol::Network {
   std::uint32_t max_sealed_bytes_;
   std::uint64_t epoch_id_;
   std::uint64_t next_counter_ = 0;
-  EpochCipher cipher_;
+  std::unique_ptr<Aead> aead_;
   LinkEmulator emulator_;
   std::unique_ptr<SendBatch> send_batch_;
   std::unique_ptr<ReceiveBatch> receive_batch_;

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "protocol/platform.hpp"
+#include "transport/aead.hpp"
 
 namespace rankscan::transport {
 
@@ -16,7 +17,6 @@ static_assert(std::endian::native == std::endian::little, "integers on the wire 
 
 // Increment it with any incompatible change to a message of any layer.
 inline constexpr std::uint8_t kProtocolVersion = 1;
-inline constexpr std::size_t kTagBytes = 16;
 
 enum class DatagramKind : std::uint8_t { kEpoch = 'E', kControl = 'C', kRejection = 'R' };
 

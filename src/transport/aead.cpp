@@ -1,0 +1,69 @@
+#include "transport/aead.hpp"
+
+#include "transport/keys.hpp"
+#include "transport/sodium_support.hpp"
+
+namespace rankscan::transport {
+namespace {
+
+static_assert(kNonceBytes == crypto_aead_aes256gcm_NPUBBYTES);
+static_assert(kNonceBytes == crypto_aead_chacha20poly1305_ietf_NPUBBYTES);
+
+class SodiumAesGcm final : public Aead {
+ public:
+  explicit SodiumAesGcm(const protocol::Key& key) { ::crypto_aead_aes256gcm_beforenm(&expanded_key_, key.data()); }
+
+  void seal(const AeadMessage& message) const override {
+    const auto& [nonce, header, header_bytes, body, body_bytes, tag] = message;
+    ::crypto_aead_aes256gcm_encrypt_detached_afternm(body, tag, nullptr, body, body_bytes, header, header_bytes,
+                                                     nullptr, nonce, &expanded_key_);
+  }
+
+  [[nodiscard]] bool open(const AeadMessage& message) const override {
+    const auto& [nonce, header, header_bytes, body, body_bytes, tag] = message;
+    return ::crypto_aead_aes256gcm_decrypt_detached_afternm(body, nullptr, body, body_bytes, tag, header, header_bytes,
+                                                            nonce, &expanded_key_) == 0;
+  }
+
+ private:
+  crypto_aead_aes256gcm_state expanded_key_{};
+};
+
+class SodiumChaChaPoly final : public Aead {
+ public:
+  explicit SodiumChaChaPoly(const protocol::Key& key) : key_(key) {}
+
+  void seal(const AeadMessage& message) const override {
+    const auto& [nonce, header, header_bytes, body, body_bytes, tag] = message;
+    ::crypto_aead_chacha20poly1305_ietf_encrypt_detached(body, tag, nullptr, body, body_bytes, header, header_bytes,
+                                                         nullptr, nonce, key_.data());
+  }
+
+  [[nodiscard]] bool open(const AeadMessage& message) const override {
+    const auto& [nonce, header, header_bytes, body, body_bytes, tag] = message;
+    return ::crypto_aead_chacha20poly1305_ietf_decrypt_detached(body, nullptr, body, body_bytes, tag, header,
+                                                                header_bytes, nonce, key_.data()) == 0;
+  }
+
+ private:
+  protocol::Key key_;
+};
+
+}  // namespace
+
+std::unique_ptr<Aead> make_sodium_aead(protocol::Cipher cipher, const protocol::Key& key) {
+  if (cipher > get_best_cipher()) {
+    throw Error(StatusCode::kUnavailable, "the epoch uses AES-256-GCM, which this CPU does not support");
+  }
+  if (cipher == protocol::Cipher::kAes256Gcm) return std::make_unique<SodiumAesGcm>(key);
+  return std::make_unique<SodiumChaChaPoly>(key);
+}
+
+std::unique_ptr<Aead> make_aead(protocol::Cipher cipher, const protocol::Key& key) {
+  if (cipher == protocol::Cipher::kAes256Gcm) {
+    if (std::unique_ptr<Aead> aead = make_vaes_aead(key)) return aead;
+  }
+  return make_sodium_aead(cipher, key);
+}
+
+}  // namespace rankscan::transport
