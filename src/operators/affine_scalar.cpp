@@ -1,0 +1,78 @@
+// The portable kernel. It checks the processor's overflow flag after each operation.
+#include "operators/affine_kernels.hpp"
+
+namespace rankscan::operators {
+namespace {
+
+// high * 2^64 + low. With a signed low half, a product needs no correction for the sign of its other factor.
+struct SplitInteger {
+  std::int64_t low = 0;
+  std::int64_t high = 0;
+};
+
+bool try_split(Int128 value, SplitInteger& split) {
+  split.low = static_cast<std::int64_t>(value);
+  return !__builtin_sub_overflow(static_cast<std::int64_t>(value >> 64), split.low >> 63, &split.high);
+}
+
+bool try_add_product(std::int64_t left, std::int64_t right, std::int64_t& sum) {
+  std::int64_t product = 0;
+  return !__builtin_mul_overflow(left, right, &product) && !__builtin_add_overflow(sum, product, &sum);
+}
+
+bool try_compose_linear(const AffineMap& lower, const AffineMap& upper, AffineMap& result) {
+#pragma GCC unroll 9
+  for (std::size_t entry = 0; entry < kStateSize * kStateSize; ++entry) {
+    const std::size_t row = entry / kStateSize;
+    const std::size_t column = entry % kStateSize;
+    std::int64_t sum = 0;
+    if (!try_add_product(upper.linear[row][0], lower.linear[0][column], sum) ||
+        !try_add_product(upper.linear[row][1], lower.linear[1][column], sum) ||
+        !try_add_product(upper.linear[row][2], lower.linear[2][column], sum)) {
+      return false;
+    }
+    result.linear[row][column] = sum;
+  }
+  return true;
+}
+
+bool try_compose_translation(const AffineMap& lower, const AffineMap& upper, AffineMap& result) {
+  std::array<SplitInteger, kStateSize> column;
+  if (!try_split(lower.translation[0], column[0]) || !try_split(lower.translation[1], column[1]) ||
+      !try_split(lower.translation[2], column[2])) {
+    return false;
+  }
+#pragma GCC unroll 3
+  for (std::size_t row = 0; row < kStateSize; ++row) {
+    Int128 sum = upper.translation[row];
+    std::int64_t high_sum = 0;
+#pragma GCC unroll 3
+    for (std::size_t term = 0; term < kStateSize; ++term) {
+      const std::int64_t factor = upper.linear[row][term];
+      if (__builtin_add_overflow(sum, Int128{factor} * column[term].low, &sum) ||
+          !try_add_product(factor, column[term].high, high_sum)) {
+        return false;
+      }
+    }
+    if (__builtin_add_overflow(sum, Int128{high_sum} << 64, &result.translation[row])) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+std::size_t compose_scalar(const AffineMap* lower, const AffineMap* upper, AffineMap* result,
+                           std::size_t count) noexcept {
+  for (std::size_t index = 0; index < count; ++index) {
+    if (!try_compose_linear(lower[index], upper[index], result[index]) ||
+        !try_compose_translation(lower[index], upper[index], result[index]) ||
+        __builtin_add_overflow(lower[index].counter, upper[index].counter, &result[index].counter)) {
+      return index;
+    }
+  }
+  return count;
+}
+
+}  // namespace rankscan::operators
