@@ -12,7 +12,7 @@ constexpr auto kAlgorithmNames =
     std::to_array<std::string_view>({"auto", "two-phase", "shift-doubling", "123-doubling", "doubling", "circulant",
                                      "butterfly", "tree", "binary-tree", "two-tree", "linear", "all-gather"});
 constexpr auto kLaneShapeNames =
-    std::to_array<std::string_view>({"auto", "central", "butterfly", "sklansky", "chain", "fenwick"});
+    std::to_array<std::string_view>({"auto", "central", "butterfly", "sklansky", "chain", "fenwick", "sliced"});
 constexpr auto kParenthesisationNames = std::to_array<std::string_view>({"auto", "canonical", "layout"});
 
 template <typename Enum>

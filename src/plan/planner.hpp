@@ -38,6 +38,7 @@ enum class LaneShape : std::uint8_t {
   kSklansky,
   kChain,
   kFenwick,  // The shape of every canonical plan, and of no other.
+  kSliced,   // For one endpoint whose lanes have one rank each. It can be canonical too.
 };
 
 // How the applications of an inexact operator are parenthesised.
@@ -125,6 +126,7 @@ struct Plan {
   int radix = 2;
   LaneShape lane_shape = LaneShape::kCentral;
   int lane_radix = 2;
+  std::uint64_t slice_elements = 0;  // LaneShape::kSliced only.
   Algorithm confirm_algorithm = Algorithm::kCirculant;
   int confirm_radix = 2;
   LaneShape confirm_lane_shape = LaneShape::kCentral;  // kButterfly is all-to-all, and needs a single endpoint.

@@ -45,6 +45,7 @@ struct Instruction {
   int peer = 0;
   int round = 0;  // From 0, and non-decreasing within a program. The confirm barrier continues the count.
   int signal_count = 0;
+  int slice = -1;  // If not negative, kCombine and kCopy touch only this run of Plan::slice_elements elements.
   ValueRef result;
   ValueRef lower;
   ValueRef upper;

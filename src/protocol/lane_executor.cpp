@@ -16,6 +16,38 @@ int find_lane(const plan::Topology& topology, int rank) {
   return topology.endpoints[topology.find_endpoint(rank)].find_lane(rank);
 }
 
+// The part of a vector that an instruction touches.
+struct Extent {
+  std::uint64_t offset;
+  std::uint64_t byte_count;
+  std::uint64_t element_count;
+};
+
+Extent get_extent(const StepRun& run, const plan::Instruction& instruction) {
+  if (instruction.slice < 0) return {0, run.value_bytes, run.element_count};
+  const std::uint64_t slice_elements = run.cached->plan.slice_elements;
+  const std::uint64_t element_bytes = run.cached->signature.element_bytes;
+  const std::uint64_t first = std::min(instruction.slice * slice_elements, run.element_count);
+  const std::uint64_t count = std::min(slice_elements, run.element_count - first);
+  return {first * element_bytes, count * element_bytes, count};
+}
+
+// The hardware prefetcher takes over after the first lines of a long vector.
+template <bool IsForWriting>
+void prefetch(const std::byte* address, std::uint64_t byte_count) {
+  constexpr std::uint64_t kMaxPrefetchBytes = 1024;
+  for (std::uint64_t offset = 0; offset < std::min(byte_count, kMaxPrefetchBytes); offset += kCacheLineBytes) {
+#if defined(__x86_64__)
+    // The builtin emits this instruction only for newer targets; older processors treat it as a no-op.
+    if constexpr (IsForWriting) {
+      asm volatile("prefetchw %0" : : "m"(address[offset]));
+      continue;
+    }
+#endif
+    __builtin_prefetch(address + offset, IsForWriting ? 1 : 0);
+  }
+}
+
 void raise_maximum(std::uint64_t& maximum, std::uint64_t value) { maximum = std::max(maximum, value); }
 
 }  // namespace
@@ -35,15 +67,8 @@ void LaneExecutor::advance(StepRun& run, Step cut) {
   const std::vector<plan::Instruction>& instructions = run.get_program().instructions;
   const std::uint32_t previous_signal_count = run.signal_count;
   run.wait_reason = WaitReason::kNone;
-  while (run.instruction_index < instructions.size()) {
-    const plan::Instruction& instruction = instructions[run.instruction_index];
-    if (instruction.opcode == plan::Opcode::kSend) {
-      port_.send_batch(run);
-      continue;
-    }
-    run.wait_reason = execute(run, instruction, cut);
-    if (run.wait_reason != WaitReason::kNone) break;
-    ++run.instruction_index;
+  while (run.wait_reason == WaitReason::kNone && run.instruction_index < instructions.size()) {
+    run.wait_reason = execute(run, instructions[run.instruction_index], cut);
   }
   if (run.signal_count != previous_signal_count) {
     // signal() omits the store-load fence, so it can miss a lane that was just going to sleep. The fence is here,
@@ -73,41 +98,73 @@ void LaneExecutor::start(StepRun& run) {
 }
 
 WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruction, Step cut) {
+  // The decision replaces the confirm barrier.
+  const bool is_confirmed = run.is_prepared && run.step <= cut;
+  WaitReason reason = WaitReason::kNone;
   switch (instruction.opcode) {
     case plan::Opcode::kCombine:
-      if (run.element_count != 0) combine(run, instruction);
+      combine(run, instruction);
       break;
     case plan::Opcode::kCopy:
-      std::memcpy(get_value(run, instruction.result), get_value(run, instruction.lower), run.value_bytes);
+      copy(run, instruction);
       break;
     case plan::Opcode::kSignal:
       signal(run);
       break;
     case plan::Opcode::kAwait:
-      return await(run, instruction);
-    case plan::Opcode::kReceive:
-      return port_.receive(run, instruction);
-    case plan::Opcode::kPrepare:
-      return prepare(run.step, cut);
+      // A sliced plan still reads the other lanes, so it checks that they have entered the same call.
+      if (!is_confirmed || run.cached->plan.slice_elements != 0) {
+        return await_batch(run, is_confirmed ? 1 : plan::kMaxSignalCount);
+      }
+      break;
     case plan::Opcode::kSend:
-      break;  // advance() sends in batches.
+      port_.send_batch(run);
+      return reason;
+    case plan::Opcode::kReceive:
+      if (!is_confirmed) reason = port_.receive(run, instruction);
+      break;
+    case plan::Opcode::kPrepare:
+      reason = prepare(run, cut);
+      break;
   }
-  return WaitReason::kNone;
+  if (reason == WaitReason::kNone) ++run.instruction_index;
+  return reason;
+}
+
+void LaneExecutor::copy(const StepRun& run, const plan::Instruction& instruction) const {
+  const Extent extent = get_extent(run, instruction);
+  std::memcpy(get_value(run, instruction.result) + extent.offset, get_value(run, instruction.lower) + extent.offset,
+              extent.byte_count);
 }
 
 void LaneExecutor::combine(StepRun& run, const plan::Instruction& instruction) {
+  const Extent extent = get_extent(run, instruction);
+  if (extent.element_count == 0) return;
   CachedPlan& cached = *run.cached;
   const bool is_timed = cached.is_calibrating || observer_ != nullptr;
   const Nanoseconds start_time = is_timed ? platform_.get_time() : 0;
-  run.operation->apply(run.operation->context, get_value(run, instruction.lower), get_value(run, instruction.upper),
-                       get_value(run, instruction.result), run.element_count);
+  run.operation->apply(run.operation->context, get_value(run, instruction.lower) + extent.offset,
+                       get_value(run, instruction.upper) + extent.offset,
+                       get_value(run, instruction.result) + extent.offset, extent.element_count);
   ++run.application_count;
   if (!is_timed) return;
   const Nanoseconds end_time = platform_.get_time();
   if (observer_ != nullptr) observer_->on_application(start_time, end_time);
-  if (cached.is_calibrating) {
-    const Nanoseconds duration = std::min<Nanoseconds>(end_time - start_time, kUnknownCost - 1);
-    cached.measured_application_ns = std::min(cached.measured_application_ns, static_cast<std::uint32_t>(duration));
+  const std::uint64_t whole_vector_ns = (end_time - start_time) * run.element_count / extent.element_count;
+  cached.measured_application_ns =
+      static_cast<std::uint32_t>(std::min<std::uint64_t>(cached.measured_application_ns, whole_vector_ns));
+}
+
+// Starts the transfers from other cores that the instructions up to the next wait need, so that they overlap.
+void LaneExecutor::prefetch_operands(const StepRun& run) const {
+  for (const plan::Instruction& instruction :
+       std::span(run.get_program().instructions).subspan(run.instruction_index)) {
+    if (instruction.opcode != plan::Opcode::kCombine && instruction.opcode != plan::Opcode::kCopy) return;
+    const Extent extent = get_extent(run, instruction);
+    for (const plan::ValueRef& operand : {instruction.lower, instruction.upper}) {
+      if (operand.slot < 0 || operand.lane == instruction.result.lane) continue;
+      prefetch<false>(get_value(run, operand) + extent.offset, extent.byte_count);
+    }
   }
 }
 
@@ -117,27 +174,50 @@ void LaneExecutor::signal(StepRun& run) {
   entry.round_count.store(run.round_count, std::memory_order_relaxed);
   entry.progress.store(get_tag(run) + ++run.signal_count, std::memory_order_release);
   lane_.control->signalled.notify(platform_);
+  if (run.signal_count == 1 && run.cached->plan.slice_elements != 0) prefetch_results(run);
 }
 
-WaitReason LaneExecutor::await(StepRun& run, const plan::Instruction& instruction) const {
-  const EntryControl& entry = lanes_[instruction.peer].entries[run.entry];
-  const std::uint64_t signal_count = entry.progress.load() - get_tag(run);
-  if (signal_count > kSignalCountMask || signal_count < static_cast<std::uint64_t>(instruction.signal_count)) {
-    return WaitReason::kSignal;
+// Takes the result slots back from the cores that read them two steps ago, while the lane waits for its operands.
+void LaneExecutor::prefetch_results(const StepRun& run) const {
+  for (const plan::Instruction& instruction : run.get_program().instructions) {
+    if (instruction.opcode != plan::Opcode::kCombine) continue;
+    const Extent extent = get_extent(run, instruction);
+    prefetch<true>(get_value(run, instruction.result) + extent.offset, extent.byte_count);
   }
-  run.application_ns = std::min(run.application_ns, entry.application_ns.load(std::memory_order_relaxed));
-  run.round_count = std::max(run.round_count, entry.round_count.load(std::memory_order_relaxed));
+}
+
+// Reads the signals of all consecutive kAwait instructions, not only up to the first that blocks, so that their cache
+// misses overlap.
+WaitReason LaneExecutor::await_batch(StepRun& run, int max_signal_count) const {
+  const std::vector<plan::Instruction>& instructions = run.get_program().instructions;
+  const std::uint64_t tag = get_tag(run);
+  bool is_blocked = false;
+  for (std::size_t index = run.instruction_index; index < instructions.size(); ++index) {
+    const plan::Instruction& instruction = instructions[index];
+    if (instruction.opcode != plan::Opcode::kAwait) break;
+    const EntryControl& entry = lanes_[instruction.peer].entries[run.entry];
+    const std::uint64_t signal_count = entry.progress.load() - tag;
+    is_blocked |= signal_count > kSignalCountMask ||
+                  signal_count < static_cast<std::uint64_t>(std::min(instruction.signal_count, max_signal_count));
+    if (is_blocked) continue;
+    run.application_ns = std::min(run.application_ns, entry.application_ns.load(std::memory_order_relaxed));
+    run.round_count = std::max(run.round_count, entry.round_count.load(std::memory_order_relaxed));
+    ++run.instruction_index;
+  }
+  if (is_blocked) return WaitReason::kSignal;
+  prefetch_operands(run);
   return WaitReason::kNone;
 }
 
 // A success anywhere depends on this update in every lane, so it is covered by the prepared steps that the agents
 // read when they freeze.
-WaitReason LaneExecutor::prepare(Step step, Step cut) const {
+WaitReason LaneExecutor::prepare(StepRun& run, Step cut) const {
   std::atomic<std::uint64_t>& state = lane_.control->state;
   std::uint64_t expected = state.load(std::memory_order_relaxed);
   do {
-    if ((expected & LaneControl::kFrozen) != 0 && step > cut) return WaitReason::kLeader;
-  } while (!state.compare_exchange_weak(expected, (expected & ~LaneControl::kStepMask) | step));
+    if ((expected & LaneControl::kFrozen) != 0 && run.step > cut) return WaitReason::kLeader;
+  } while (!state.compare_exchange_weak(expected, (expected & ~LaneControl::kStepMask) | run.step));
+  run.is_prepared = true;
   return WaitReason::kNone;
 }
 

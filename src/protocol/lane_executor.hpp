@@ -39,11 +39,15 @@ class LaneExecutor {
   }
 
   void start(StepRun& run);
+  // Executes the instruction at the run's position, or a batch of them, and moves past what it has executed.
   WaitReason execute(StepRun& run, const plan::Instruction& instruction, Step cut);
+  void prefetch_operands(const StepRun& run) const;
+  void prefetch_results(const StepRun& run) const;
+  void copy(const StepRun& run, const plan::Instruction& instruction) const;
   void combine(StepRun& run, const plan::Instruction& instruction);
   void signal(StepRun& run);
-  WaitReason await(StepRun& run, const plan::Instruction& instruction) const;
-  [[nodiscard]] WaitReason prepare(Step step, Step cut) const;
+  WaitReason await_batch(StepRun& run, int max_signal_count) const;
+  [[nodiscard]] WaitReason prepare(StepRun& run, Step cut) const;
   void finish(const StepRun& run);
 
   int rank_;

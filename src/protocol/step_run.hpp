@@ -29,6 +29,7 @@ struct StepRun {
   WaitReason wait_reason = WaitReason::kLeader;
   bool is_leader = false;
   bool is_started = false;
+  bool is_prepared = false;
 
   // The leader's execution state.
   std::uint32_t instruction_index = 0;

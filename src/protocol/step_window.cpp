@@ -106,9 +106,9 @@ bool StepWindow::advance_led_steps(Step cut) {
 }
 
 bool StepWindow::is_finished(StepRun& run, Step cut) const {
-  if (run.wait_reason == WaitReason::kNone) return true;
+  if (run.is_leader) return run.wait_reason == WaitReason::kNone;
   const EntryControl& entry = lane_.entries[run.entry];
-  if (!run.is_leader && entry.finished_step.load() == run.step) {
+  if (entry.finished_step.load() == run.step) {
     run.application_ns = entry.final_application_ns;
     run.round_count = entry.final_round_count;
     return true;

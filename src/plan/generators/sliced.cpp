@@ -1,0 +1,120 @@
+// Sliced scan, for element-wise operators: lane j scans slice j of all inputs, and every lane then copies its outputs
+// from all slices.
+//
+// Invariant: after its second signal, lane j has slice j of every inclusive prefix.
+// It takes two dependent signals, agreement included. Each lane moves about four vectors between cores and makes L - 1
+// applications on one slice (2L in a canonical plan), which is the work of one application on a whole vector.
+//
+// Every application precedes the kPrepare of the lane that makes it. So once all lanes have prepared, which is what a
+// cut means within one host, each can derive its outputs alone, and the copies may follow kPrepare.
+#include "plan/generators/sliced.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+#include "plan/collective_traits.hpp"
+
+namespace rankscan::plan {
+namespace {
+
+constexpr int kPrefixSlot = 1;
+constexpr int kTotalSlot = 2;
+constexpr int kFirstScanSlot = 3;
+
+// Where the lane that owns `slice` has the combination of the inputs of ranks [0, end).
+ValueRef locate_prefix(int slice, int end) {
+  return end == 1 ? ValueRef{0, 0} : ValueRef{slice, kFirstScanSlot + end - 2};
+}
+
+void emit_combine(LaneProgram& program, int slice, ValueRef result, ValueRef lower, ValueRef upper) {
+  program.instructions.push_back(
+      {.opcode = Opcode::kCombine, .slice = slice, .result = result, .lower = lower, .upper = upper});
+  program.slot_count = std::max(program.slot_count, result.slot + 1);
+}
+
+void emit_left_fold(LaneProgram& program, int slice, int rank_count) {
+  for (int end = 2; end <= rank_count; ++end) {
+    emit_combine(program, slice, locate_prefix(slice, end), locate_prefix(slice, end - 1), {end - 1, 0});
+  }
+}
+
+// prefix(end) = prefix(end - size)·node, where the node is the aligned block of size = lowbit(end) ranks before `end`.
+void emit_canonical_fold(LaneProgram& program, int slice, int rank_count, bool needs_all_prefixes) {
+  int next_slot = kFirstScanSlot + rank_count - 1;
+  std::vector<ValueRef> nodes{{0, 0}};  // The canonical nodes of [0, end), in rank order.
+  for (int end = 2; end <= rank_count; ++end) {
+    const int size = 1 << std::countr_zero(static_cast<unsigned>(end));
+    ValueRef node{end - 1, 0};
+    for (int width = 2; width <= size; width *= 2) {
+      const ValueRef merged = width == end ? locate_prefix(slice, end) : ValueRef{slice, next_slot++};
+      emit_combine(program, slice, merged, nodes.back(), node);
+      nodes.pop_back();
+      node = merged;
+    }
+    nodes.push_back(node);
+    if (size != end && (needs_all_prefixes || rank_count - end < size)) {
+      emit_combine(program, slice, locate_prefix(slice, end), locate_prefix(slice, end - size), node);
+    }
+  }
+}
+
+// Starts at the next lane, so that the lanes do not all read the same one first.
+void emit_awaits(LaneProgram& program, int lane, int peer_count, int signal_count) {
+  for (int distance = 1; distance <= peer_count; ++distance) {
+    if (const int peer = (lane + distance) % peer_count; peer != lane) {
+      program.instructions.push_back({.opcode = Opcode::kAwait, .peer = peer, .signal_count = signal_count});
+    }
+  }
+}
+
+ValueRef emit_output(LaneProgram& program, ValueRef output, int slice_count, int end) {
+  if (end == 0) return {output.lane, ValueRef::kIdentity};
+  for (int slice = 0; slice < slice_count; ++slice) {
+    program.instructions.push_back(
+        {.opcode = Opcode::kCopy, .slice = slice, .result = output, .lower = locate_prefix(slice, end)});
+  }
+  return output;
+}
+
+}  // namespace
+
+std::uint64_t choose_slice_elements(std::uint64_t element_count, std::uint64_t element_bytes, int lane_count) {
+  constexpr std::uint64_t kLineBytes = 64;
+  const std::uint64_t granule = kLineBytes / std::gcd(kLineBytes, element_bytes);
+  return ((element_count - 1) / (granule * lane_count) + 1) * granule;
+}
+
+int count_slices(const Plan& plan) {
+  return plan.slice_elements == 0 ? 1 : static_cast<int>((plan.segment_elements - 1) / plan.slice_elements + 1);
+}
+
+LaneProgram build_sliced_program(const Plan& plan, int lane_count, int lane) {
+  const int slice_count = count_slices(plan);
+  LaneProgram program{.slot_count = kFirstScanSlot};
+  if (lane < slice_count) {
+    program.instructions.push_back({.opcode = Opcode::kSignal});
+    emit_awaits(program, lane, lane_count, 1);
+    const int rank_count = plan.collective == Collective::kExclusiveScan ? lane_count - 1 : lane_count;
+    if (plan.payload == Payload::kCanonical) {
+      emit_canonical_fold(program, lane, rank_count, has_prefix(plan.collective));
+    } else {
+      emit_left_fold(program, lane, rank_count);
+    }
+  }
+  // A lane without a slice prepares before its only signal, so the second signals confirm all lanes.
+  if (!plan.is_pipelined) program.instructions.push_back({.opcode = Opcode::kPrepare});
+  program.instructions.push_back({.opcode = Opcode::kSignal});
+  emit_awaits(program, lane, slice_count, 2);
+
+  if (has_prefix(plan.collective)) {
+    const int end = is_exclusive_scan(plan.collective) ? lane : lane + 1;
+    program.prefixes.push_back(emit_output(program, {lane, kPrefixSlot}, slice_count, end));
+  }
+  if (has_total(plan.collective) && (plan.collective != Collective::kReduce || plan.root == lane)) {
+    program.total = emit_output(program, {lane, kTotalSlot}, slice_count, lane_count);
+  }
+  return program;
+}
+
+}  // namespace rankscan::plan

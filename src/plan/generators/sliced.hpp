@@ -1,0 +1,15 @@
+// The whole program of LaneShape::kSliced, for one endpoint whose lanes have one rank each.
+#pragma once
+
+#include "plan/planner.hpp"
+
+namespace rankscan::plan {
+
+// The elements in a slice of a vector of `element_count` elements. Slices begin at cache line boundaries.
+std::uint64_t choose_slice_elements(std::uint64_t element_count, std::uint64_t element_bytes, int lane_count);
+
+int count_slices(const Plan& plan);
+
+LaneProgram build_sliced_program(const Plan& plan, int lane_count, int lane);
+
+}  // namespace rankscan::plan
