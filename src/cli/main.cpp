@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <exception>
 
+#include "cli/convert_command.hpp"
 #include "cli/keygen_command.hpp"
 #include "rankscan/status.hpp"
 
@@ -18,6 +19,7 @@ int run_command(int argc, char** argv) {
   app.require_subcommand(1);
 
   int exit_status = EXIT_SUCCESS;
+  add_convert_command(app, exit_status);
   add_keygen_command(app, exit_status);
 
   try {

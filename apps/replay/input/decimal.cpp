@@ -6,13 +6,13 @@
 #include <limits>
 #include <optional>
 
+#include "replay/input/text.hpp"
+
 namespace rankscan::replay {
 namespace {
 
 constexpr std::int64_t kMaxValue = std::numeric_limits<std::int64_t>::max();
 constexpr std::int64_t kExponentLimit = 1'000'000'000;  // Larger exponents saturate here, with the same outcome.
-
-bool is_digit(char character) { return character >= '0' && character <= '9'; }
 
 // Returns true for a minus sign.
 bool consume_sign(std::string_view& text) {

@@ -12,8 +12,12 @@ namespace rankscan::replay {
 class File {
  public:
   [[nodiscard]] static File open_for_reading(const std::filesystem::path& path);
-  // The file has no directory entry until link_as, so a process that is killed leaves nothing behind.
+  // Creates the file if it does not exist, and keeps its contents if it does.
+  [[nodiscard]] static File open_for_writing(const std::filesystem::path& path);
+  // The file has no directory entry, so a process that is killed leaves nothing behind.
   [[nodiscard]] static File create_unnamed(const std::filesystem::path& directory);
+  // Fails if `path` exists.
+  [[nodiscard]] static File create_new(const std::filesystem::path& path);
 
   File(File&& other) noexcept;
   File& operator=(File&& other) noexcept;
@@ -30,12 +34,13 @@ class File {
   [[nodiscard]] std::size_t read_next(std::span<std::byte> buffer);
   [[nodiscard]] std::size_t read_at(std::uint64_t offset, std::span<std::byte> buffer) const;
   void write_at(std::uint64_t offset, std::span<const std::byte> bytes);
-
-  // Durably gives an unnamed file the name `path`, which must not exist.
-  void link_as(const std::filesystem::path& path);
+  void truncate(std::uint64_t size);
+  // Synchronises a file, or a directory that was opened for reading, to disk.
+  void sync() const;
 
  private:
   File(int descriptor, std::string name);
+  [[nodiscard]] static File open_with_flags(const std::filesystem::path& path, int flags);
 
   int descriptor_ = -1;
   std::string name_;

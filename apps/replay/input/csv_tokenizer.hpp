@@ -1,0 +1,54 @@
+// Splits CSV text into rows of trimmed fields with libcsv, and tracks line numbers.
+#pragma once
+
+#include <csv.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <exception>
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace rankscan::replay {
+
+inline constexpr std::size_t kMaxRowBytes = 1 << 20;
+
+struct CsvRow {
+  std::span<const std::string_view> fields;  // At least one is not empty.
+  std::uint64_t line = 0;                    // Where the row starts, from 1.
+};
+
+// Throws InputError for malformed text, and passes on what the handler throws. It is unusable afterwards.
+class CsvTokenizer {
+ public:
+  using RowHandler = std::function<void(const CsvRow&)>;
+
+  CsvTokenizer(char delimiter, std::uint64_t first_line, RowHandler on_row);
+  CsvTokenizer(const CsvTokenizer&) = delete;
+  CsvTokenizer& operator=(const CsvTokenizer&) = delete;
+  ~CsvTokenizer();
+
+  // `text` may end anywhere within a row.
+  void parse_text(std::string_view text);
+  void finish();
+
+ private:
+  static void on_field(void* data, std::size_t size, void* tokenizer) noexcept;
+  static void on_row_end(int terminator, void* tokenizer) noexcept;
+  void deliver_row(int terminator);
+  void check_errors();
+
+  csv_parser parser_{};
+  RowHandler on_row_;
+  std::exception_ptr exception_;  // Exceptions must not unwind through libcsv.
+  std::vector<char> row_text_;    // Of fixed size, so that fields_ stay valid.
+  std::size_t row_bytes_ = 0;     // Counts one delimiter for each field.
+  std::vector<std::string_view> fields_;
+  std::uint64_t line_;
+  bool follows_carriage_return_ = false;
+};
+
+}  // namespace rankscan::replay

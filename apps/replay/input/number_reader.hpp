@@ -1,0 +1,36 @@
+// Reads the numbers of one CSV file, with a decimal point or comma and optional digit grouping.
+//
+// One file has one decimal separator. A value such as 1,234 fits both, so it is read under an assumption, which a
+// value that fits only one must confirm by the end of the file. Only the point in a comma-delimited file needs none.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "replay/input/decimal.hpp"
+
+namespace rankscan::replay {
+
+class NumberReader {
+ public:
+  NumberReader(char delimiter, std::optional<char> decimal_separator);
+
+  // `name` and `line` are for the message of InputError.
+  [[nodiscard]] std::int64_t read_number(std::string_view text, int decimals, std::string_view name,
+                                         std::uint64_t line);
+
+  // Throws InputError if an ambiguous value was read and nothing has confirmed the assumption.
+  void finish() const;
+
+ private:
+  ParsedDecimal parse_and_infer(std::string_view text, int decimals, std::string_view name, std::uint64_t line);
+
+  char delimiter_;
+  char separator_;  // Assumed until is_confirmed_.
+  bool is_confirmed_;
+  std::string ambiguity_message_;  // For the first value that depends on the assumption.
+};
+
+}  // namespace rankscan::replay

@@ -1,0 +1,51 @@
+#include "replay/input/text.hpp"
+
+#include <fmt/format.h>
+
+#include <array>
+
+namespace rankscan::replay {
+namespace {
+
+bool is_visible_ascii(char character) { return character > ' ' && character <= '~'; }
+
+}  // namespace
+
+std::string_view trim_field(std::string_view text) noexcept {
+  static constexpr std::array<std::string_view, 6> kPadding{" ", "\t", "\r", "\n", kNoBreakSpace, kByteOrderMark};
+  while (!text.empty() && !(is_visible_ascii(text.front()) && is_visible_ascii(text.back()))) {
+    const std::size_t previous_size = text.size();
+    for (const std::string_view padding : kPadding) {
+      text.remove_prefix(text.starts_with(padding) ? padding.size() : 0);
+      text.remove_suffix(text.ends_with(padding) ? padding.size() : 0);
+    }
+    if (text.size() == previous_size) {
+      break;
+    }
+  }
+  return text;
+}
+
+std::string normalize_name(std::string_view text) {
+  std::string name;
+  for (const char character : text) {
+    const char upper = to_upper(character);
+    if ((upper >= 'A' && upper <= 'Z') || is_digit(upper) || static_cast<unsigned char>(upper) > '\x7F') {
+      name += upper;
+    }
+  }
+  return name;
+}
+
+bool is_printable_utf8(std::string_view text) {
+  // fmt's debug format adds two quotes and escapes quotes, backslashes, unprintable characters and invalid UTF-8.
+  const auto escape_count = std::ranges::count(text, '"') + std::ranges::count(text, '\\');
+  return fmt::format("{:?}", text).size() == text.size() + 2 + escape_count;
+}
+
+std::string quote_value(std::string_view text) {
+  constexpr std::size_t kMaxQuotedBytes = 100;
+  return fmt::format("{:?}{}", text.substr(0, kMaxQuotedBytes), text.size() > kMaxQuotedBytes ? "..." : "");
+}
+
+}  // namespace rankscan::replay
