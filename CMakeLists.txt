@@ -11,6 +11,7 @@ include(cmake/dependencies.cmake)
 
 add_subdirectory(src)
 add_subdirectory(apps/common)
+add_subdirectory(apps/bench)
 add_subdirectory(apps/replay/input)
 if(RANKSCAN_INSTALL)
   include(cmake/install.cmake)
