@@ -30,9 +30,11 @@ test:
 replay: command
 	$(RANKSCAN) replay -n $(RANKS) --virtual-nodes 4 --generate $(TRADES) --steps $(STEPS) --verify
 
+# For example: make benchmark BENCHMARK_ARGUMENTS='dedicated sockets --mpi /opt/openmpi'
 benchmark: command
-	$(RANKSCAN) bench -n $(RANKS) --collective exclusive-scan-with-total
-	$(RANKSCAN) bench -n $(RANKS) --collective exclusive-scan-with-total --virtual-nodes 4
+	@scripts/install-packages benchmark
+	cmake --build --preset release --parallel $(JOBS) --target barrier_floor
+	benchmarks/compare.py $(BENCHMARK_ARGUMENTS)
 
 install: build
 	cmake --install build/release --prefix $(PREFIX)

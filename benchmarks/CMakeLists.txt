@@ -1,0 +1,8 @@
+# Floors that involve no library. mpi/ is a project of its own, because it is built once for each MPI.
+add_executable(barrier_floor barrier_floor.cpp)
+add_executable(pattern_probe pattern_probe/main.cpp pattern_probe/pattern.cpp pattern_probe/sockets.cpp
+                             pattern_probe/tcp_mesh.cpp pattern_probe/udp_mesh.cpp)
+foreach(program IN ITEMS barrier_floor pattern_probe)
+  target_include_directories(${program} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+  target_link_libraries(${program} PRIVATE rankscan_apps_common rankscan_core CLI11::CLI11)
+endforeach()

@@ -1,0 +1,1 @@
+"""Compares rankscan with MPI and with hardware floors on one machine."""
