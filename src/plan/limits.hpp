@@ -12,6 +12,8 @@ namespace rankscan::plan {
 
 // A vector of at most this many elements is pipelined only if it exceeds kMaxSegmentBytes.
 inline constexpr std::uint64_t kMaxUnpipelinedElements = 64;
+// No smaller vector is pipelined, unless PlanSettings::segment_bytes asks for it.
+inline constexpr std::uint64_t kMinPipelinedBytes = 65536;
 
 inline std::uint64_t compute_slot_bytes(const CallShape& shape, std::uint64_t element_count) {
   const std::uint64_t alignment = std::max<std::uint64_t>(64, shape.element_alignment);

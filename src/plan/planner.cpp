@@ -1,46 +1,149 @@
+// Decides a call's payload kind and agreement level, and ranks the plans that the search finds for them.
 #include "plan/planner.hpp"
 
-#include <algorithm>
+#include <fmt/format.h>
 
-#include "plan/blocks.hpp"
+#include <algorithm>
+#include <tuple>
+
 #include "plan/collective_traits.hpp"
+#include "plan/pattern_counts.hpp"
+#include "plan/plan_search.hpp"
 #include "rankscan/status.hpp"
 
 namespace rankscan::plan {
+namespace {
 
-Plan choose_plan(const PlanningContext& context, const CallShape& shape) {
+template <typename... Arguments>
+void check_argument(bool is_valid, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  if (!is_valid) throw Error(StatusCode::kInvalidArgument, fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+void validate_arguments(const PlanningContext& context, const CallShape& shape) {
   const PlanSettings& settings = context.settings;
-  Plan plan{.algorithm = settings.algorithm, .collective = shape.collective, .root = shape.root};
-  if (plan.algorithm == Algorithm::kAuto) {
-    plan.algorithm = shape.is_exact ? Algorithm::kCirculant : Algorithm::kTree;
+  check_argument(settings.max_ports >= 0, "max_ports {} is negative", settings.max_ports);
+  for (const int radix : {settings.radix, settings.lane_radix}) {
+    check_argument(radix == 0 || radix >= 2, "radix {} is less than 2", radix);
   }
-  plan.payload = shape.collective == Collective::kBroadcast ? Payload::kRootInput : Payload::kCombined;
-  if (shape.count == 0 || shape.collective == Collective::kBarrier) {
-    plan.payload = Payload::kNone;
+  check_argument(shape.root >= 0 && shape.root < context.topology.get_rank_count(),
+                 "root {} is not a rank of a communicator of size {}", shape.root, context.topology.get_rank_count());
+  check_argument(shape.element_bytes >= 1 && shape.element_bytes <= kMaxSegmentBytes,
+                 "element_bytes {} is not between 1 and {}", shape.element_bytes, kMaxSegmentBytes);
+  check_argument(shape.count <= kMaxCallBytes / shape.element_bytes,
+                 "count {} of {}-byte elements exceeds the limit of {} bytes", shape.count, shape.element_bytes,
+                 kMaxCallBytes);
+  check_argument(shape.is_element_wise || shape.count * shape.element_bytes <= kMaxSegmentBytes,
+                 "the vector has {} bytes, but an operator that is not element-wise is limited to {}",
+                 shape.count * shape.element_bytes, kMaxSegmentBytes);
+}
+
+// In order of preference: a later entry serves the calls for which an earlier one has no plan.
+std::vector<Payload> list_payloads(const PlanSettings& settings, const CallShape& shape) {
+  if (shape.count == 0) return {Payload::kNone};
+  if (shape.collective == Collective::kBroadcast) return {Payload::kRootInput};
+  if (settings.parenthesisation == Parenthesisation::kCanonical || settings.lane_shape == LaneShape::kFenwick) {
+    return {Payload::kCanonical};
   }
-  plan.agreement = settings.agreement == Agreement::kNone ? Agreement::kNone : Agreement::kUniform;
-  plan.has_confirm = plan.agreement == Agreement::kUniform && shape.commit == Commit::kBlocking;
-  plan.is_synchronizing = plan.synchronizes_compute = true;
-  plan.radix = plan.confirm_radix = settings.max_ports > 0 ? std::min(settings.max_ports + 1, 8) : 8;
-  plan.segment_elements = shape.count;
-  if (shape.count * shape.element_bytes > kMaxSegmentBytes) {
-    if (!shape.is_element_wise) {
-      throw Error(StatusCode::kInvalidArgument, "the vector exceeds kMaxSegmentBytes and is not element-wise");
-    }
-    plan.algorithm = Algorithm::kBinaryTree;
-    plan.is_pipelined = true;
-    plan.has_confirm = false;
-    plan.segment_elements = std::max<std::uint64_t>(1, 16384 / shape.element_bytes);
-    plan.segment_count = (shape.count - 1) / plan.segment_elements + 1;
-    plan.window = 2;
-  }
+  if (shape.is_exact) return {Payload::kCombined};
+  if (settings.parenthesisation == Parenthesisation::kLayout) return {Payload::kCombined, Payload::kCanonical};
+  return {Payload::kCanonical, Payload::kCombined};
+}
+
+// In order of preference, too.
+std::vector<Agreement> list_agreements(const PlanSettings& settings, const CallShape& shape) {
+  if (settings.agreement != Agreement::kSurvivors) return {settings.agreement};
+  const bool allows_all_gather = settings.algorithm == Algorithm::kAuto ||
+                                 settings.algorithm == Algorithm::kCirculant ||
+                                 settings.algorithm == Algorithm::kAllGather;
+  if (shape.can_fail || shape.commit == Commit::kDeferred || !allows_all_gather) return {Agreement::kUniform};
+  return {Agreement::kSurvivors, Agreement::kUniform};
+}
+
+Plan make_prototype(const CallShape& shape, Payload payload, Agreement agreement) {
+  Plan plan{.collective = shape.collective, .root = shape.root, .agreement = agreement, .payload = payload};
+  plan.has_confirm = agreement == Agreement::kUniform && shape.commit == Commit::kBlocking;
+  // A deferred call confirms its predecessor only if every lane depends on every lane.
+  plan.synchronizes_compute = (has_total(shape.collective) && shape.collective != Collective::kReduce) ||
+                              (agreement != Agreement::kNone && !plan.has_confirm);
+  plan.is_synchronizing = plan.synchronizes_compute || plan.has_confirm;
   return plan;
 }
 
+std::vector<Candidate> find_candidates(const PlanningContext& context, const CallShape& shape) {
+  for (const Payload payload : list_payloads(context.settings, shape)) {
+    PlanningContext pinned_context = context;
+    CallShape pinned_shape = shape;
+    // The pattern determines the bits of such a plan, so no measurement may influence it.
+    if (!shape.is_exact && payload == Payload::kCombined) {
+      pinned_context.costs = {};
+      pinned_shape.application_ns = 0;
+    }
+    for (const Agreement agreement : list_agreements(context.settings, shape)) {
+      auto candidates = search_plans(pinned_context, pinned_shape, make_prototype(shape, payload, agreement));
+      if (!candidates.empty()) return candidates;
+    }
+  }
+  const PlanSettings& settings = context.settings;
+  throw Error(
+      StatusCode::kInvalidArgument,
+      fmt::format("no plan with algorithm {}, max_ports {}, radix {} and lane shape {} serves {} elements of {} "
+                  "bytes on {} endpoints within the limits on ports, messages and memory",
+                  get_algorithm_name(settings.algorithm), settings.max_ports, settings.radix,
+                  get_lane_shape_name(settings.lane_shape), shape.count, shape.element_bytes,
+                  context.topology.get_endpoint_count()));
+}
+
+// Keeps the first of equally good candidates.
+std::vector<Candidate> select_best_of_each_algorithm(const std::vector<Candidate>& candidates,
+                                                     const PlanSettings& settings) {
+  // A schedule that the user names gets no more ports than the round bound requires, unless the user offers them.
+  const bool minimises_ports = is_window_schedule(settings.algorithm) && settings.max_ports == 0;
+  const auto get_preference = [&](const Candidate& candidate) {
+    const bool is_pipelined = candidate.plan.is_pipelined;
+    return std::tuple(is_pipelined, is_pipelined ? 0 : candidate.excess_rounds, minimises_ports ? candidate.ports : 0,
+                      candidate.estimated_ns);
+  };
+  std::vector<Candidate> best;
+  for (const Candidate& candidate : candidates) {
+    const auto rival = std::ranges::find_if(best, [&](const Candidate& other) {
+      return other.plan.algorithm == candidate.plan.algorithm && other.plan.is_pipelined == candidate.plan.is_pipelined;
+    });
+    if (rival == best.end()) {
+      best.push_back(candidate);
+    } else if (get_preference(candidate) < get_preference(*rival)) {
+      *rival = candidate;
+    }
+  }
+  std::ranges::stable_sort(best, {}, get_preference);
+  return best;
+}
+
+}  // namespace
+
+std::vector<Candidate> rank_candidates(const PlanningContext& context, const CallShape& shape) {
+  CallShape planned_shape = shape;
+  if (shape.collective == Collective::kBarrier) planned_shape.count = 0;
+  if (shape.collective != Collective::kReduce && shape.collective != Collective::kBroadcast) planned_shape.root = 0;
+  if (shape.collective == Collective::kBroadcast) planned_shape.is_element_wise = true;
+  validate_arguments(context, planned_shape);
+  std::vector<Candidate> ranked =
+      select_best_of_each_algorithm(find_candidates(context, planned_shape), context.settings);
+  // A pipeline is exempt from the round bound, but only if it is faster than the best plan that is not.
+  const auto pipeline = std::ranges::find_if(ranked, [](const Candidate& other) { return other.plan.is_pipelined; });
+  if (pipeline != ranked.end() && pipeline->estimated_ns < ranked.front().estimated_ns) {
+    std::rotate(ranked.begin(), pipeline, ranked.end());
+  }
+  return ranked;
+}
+
+Plan choose_plan(const PlanningContext& context, const CallShape& shape) {
+  return rank_candidates(context, shape).front().plan;
+}
+
 Plan choose_commit_plan(const PlanningContext& context) {
-  Plan plan = choose_plan(context, {});
-  plan.has_compute = plan.synchronizes_compute = false;
-  plan.has_confirm = true;
+  Plan plan{.has_compute = false};
+  add_fastest_confirm(context, plan);
+  plan.algorithm = plan.confirm_algorithm;
   return plan;
 }
 

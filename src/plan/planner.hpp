@@ -143,6 +143,18 @@ struct PlanningContext {
 // Throws Error(kInvalidArgument) if the settings cannot serve the call, or the call exceeds a limit of program.hpp.
 Plan choose_plan(const PlanningContext& context, const CallShape& shape);
 
+// A plan that the planner considered.
+struct Candidate {
+  Plan plan;
+  int rounds = 0;  // Upper bounds, confirm barrier included.
+  int ports = 0;
+  int excess_rounds = 0;  // Beyond the round bound. Only a forced setting, or a pipeline, makes it positive.
+  double estimated_ns = 0;
+};
+
+// The best candidate of each algorithm, unpipelined and pipelined, in order of preference. choose_plan takes the first.
+std::vector<Candidate> rank_candidates(const PlanningContext& context, const CallShape& shape);
+
 // kPrepare, then a confirm barrier. It commits deferred and pipelined calls, and provides flow control.
 Plan choose_commit_plan(const PlanningContext& context);
 

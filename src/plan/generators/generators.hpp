@@ -35,6 +35,12 @@ ScanResult emit_butterfly(Group& group, const ScanRequest& request);
 // For endpoints.
 // The digit of each round of `algorithm`, which is one of kTwoPhase to kCirculant.
 std::vector<int> build_window_schedule(Algorithm algorithm, int endpoint_count, int radix);
+struct WindowPort {
+  int skip = 0;               // The receiver's index minus the sender's.
+  bool is_inclusive = false;  // The message includes the sender's input.
+};
+// The messages of a round that starts with `window`, nearest sender first.
+std::vector<WindowPort> list_window_ports(int endpoint_count, int radix, int window, int digit);
 ScanResult emit_window_scan(EndpointGroup& group, const ScanRequest& request, Algorithm algorithm);
 ScanResult emit_tree(EndpointGroup& group, const ScanRequest& request);
 Partial emit_tree_broadcast(EndpointGroup& group, Partial total, int root, int radix);

@@ -30,11 +30,6 @@ std::vector<int> build_phases(int inclusive_round_count, int endpoint_count, int
   return digits;
 }
 
-struct Port {
-  int skip = 0;
-  bool is_inclusive = false;
-};
-
 class WindowScan {
  public:
   WindowScan(EndpointGroup& group, const ScanRequest& request, bool wraps_payload)
@@ -42,12 +37,12 @@ class WindowScan {
 
   void emit_round(int digit) {
     group_.advance_rounds(1);
-    const std::vector<Port> ports = list_ports(digit);
-    for (const Port& port : ports) {
+    const std::vector<WindowPort> ports = list_window_ports(get_size(), request_.radix, window_, digit);
+    for (const WindowPort& port : ports) {
       emit_send(port);
     }
     Partial received;
-    for (const Port& port : ports) {
+    for (const WindowPort& port : ports) {
       received = get_algebra().combine(emit_receive(port), received);
     }
     // While every round is inclusive, extending W·x directly spares an inclusive scan the applications on W.
@@ -70,18 +65,7 @@ class WindowScan {
   [[nodiscard]] int get_size() const { return group_.get_size(); }
   [[nodiscard]] bool wraps() const { return wraps_payload_ || request_.must_synchronize; }
 
-  [[nodiscard]] std::vector<Port> list_ports(int digit) const {
-    std::vector<Port> ports;
-    int covered = window_;
-    for (int port = 0; port < (window_ == 0 ? digit : request_.radix - 1) && covered < get_size() - 1; ++port) {
-      const int own_input_count = port < digit ? 1 : 0;
-      ports.push_back({covered + own_input_count, port < digit});
-      covered += window_ + own_input_count;
-    }
-    return ports;
-  }
-
-  void emit_send(const Port& port) {
+  void emit_send(const WindowPort& port) {
     const int receiver = group_.get_index() + port.skip;
     const Partial& payload = port.is_inclusive ? inclusive_ : lower_;
     if (receiver < get_size()) {
@@ -94,7 +78,7 @@ class WindowScan {
   }
 
   // Returns the part of the message that precedes this endpoint, and prepends the rest to upper_.
-  Partial emit_receive(const Port& port) {
+  Partial emit_receive(const WindowPort& port) {
     const bool is_wrapped = group_.get_index() < port.skip;
     const int sender = group_.get_index() - port.skip + (is_wrapped ? get_size() : 0);
     const Range lower = group_.get_ranks({std::max(sender - window_, 0), sender + (port.is_inclusive ? 1 : 0)});
@@ -144,6 +128,18 @@ std::vector<int> build_window_schedule(Algorithm algorithm, int endpoint_count, 
     default:
       return build_phases(least_round_count, endpoint_count, radix);
   }
+}
+
+std::vector<WindowPort> list_window_ports(int endpoint_count, int radix, int window, int digit) {
+  std::vector<WindowPort> ports;
+  ports.reserve(radix - 1);
+  int covered = window;
+  for (int port = 0; port < (window == 0 ? digit : radix - 1) && covered < endpoint_count - 1; ++port) {
+    const int own_input_count = port < digit ? 1 : 0;
+    ports.push_back({covered + own_input_count, port < digit});
+    covered += window + own_input_count;
+  }
+  return ports;
 }
 
 ScanResult emit_window_scan(EndpointGroup& group, const ScanRequest& request, Algorithm algorithm) {

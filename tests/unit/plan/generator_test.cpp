@@ -5,26 +5,11 @@
 #include "plan/all_gather.hpp"
 #include "plan/collective_traits.hpp"
 #include "plan/verifier.hpp"
+#include "unit/plan/random_inputs.hpp"
 #include "unit/plan/test_layouts.hpp"
 
 namespace rankscan::plan {
 namespace {
-
-int draw_integer(int least, int greatest) {
-  return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange(least, greatest + 1));
-}
-
-bool draw_boolean() { return draw_integer(0, 1) == 1; }
-
-std::vector<EndpointLayout> draw_layouts() {
-  std::vector<std::pair<int, int>> sizes(draw_integer(1, draw_boolean() ? 3 : 40));
-  const int max_rank_count = draw_boolean() ? 2 : 40;
-  for (auto& [rank_count, lane_count] : sizes) {
-    rank_count = draw_integer(1, max_rank_count);
-    lane_count = draw_integer(1, rank_count);
-  }
-  return make_layouts(sizes);
-}
 
 Plan draw_plan(const Topology& topology) {
   Plan plan{.algorithm = static_cast<Algorithm>(draw_integer(1, static_cast<int>(Algorithm::kAllGather))),
@@ -55,16 +40,13 @@ Plan draw_plan(const Topology& topology) {
 }
 
 TEST(Generators, EveryCombinationIsExactOnUnevenHosts) {
-  for (int batch = 0; batch < 60; ++batch) {
-    ASSERT_TRUE(rc::check([] {
-      const std::vector<EndpointLayout> layouts = draw_layouts();
-      const Plan plan = draw_plan({layouts});
-      RC_LOG() << get_algorithm_name(plan.algorithm) << ' ' << get_lane_shape_name(plan.lane_shape);
-      CallShape shape = make_shape(plan.collective, plan.root);
-      shape.is_exact = plan.algorithm == Algorithm::kCirculant && plan.payload == Payload::kCombined;
-      verify_plan({layouts}, plan, shape);
-    }));
-  }
+  check_property(40, [] {
+    const std::vector<EndpointLayout> layouts = draw_layouts();
+    const Plan plan = draw_plan({layouts});
+    CallShape shape = make_shape(plan.collective, plan.root);
+    shape.is_exact = plan.algorithm == Algorithm::kCirculant && plan.payload == Payload::kCombined;
+    verify_plan({layouts}, plan, shape);
+  });
 }
 
 TEST(AllGather, AnyEndpointHoldsTheValuesOfAnyMessage) {

@@ -1,0 +1,117 @@
+#include "plan/cost_model.hpp"
+
+#include <algorithm>
+
+#include "plan/blocks.hpp"
+
+namespace rankscan::plan {
+namespace {
+
+constexpr double kSpinningSignalNs = 400;    // From a signal to the end of the kAwait of a lane that spins.
+constexpr double kSleepingSignalNs = 8'000;  // The same, if the lane may have yielded its core.
+constexpr double kRemoteReadNs = 100;        // A further flag and the first line of a vector, from another core.
+constexpr double kRemoteByteNs = 0.1;
+constexpr double kCopyByteNs = 0.06;
+constexpr double kContextSwitchNs = 4'000;
+constexpr double kStepNs = 1'500;
+constexpr double kCacheBytes = 1 << 20;
+constexpr int kMaxAllToAllLaneCount = 48;
+
+// An application that was not measured is assumed to cost as much as one of checked affine maps.
+constexpr double kDefaultApplicationNs = 20;
+constexpr double kDefaultApplicationByteNs = 0.3;
+// Below this multiple of the default, a measured cost does not affect the pattern between endpoints. So rounds and
+// ports do not vary with measurement noise, and `rankscan plan` predicts them.
+constexpr double kCostlyApplicationFactor = 3;
+
+}  // namespace
+
+EndpointSize find_largest_endpoint(const Topology& topology) {
+  EndpointSize size;
+  for (const EndpointLayout& layout : topology.endpoints) {
+    size.lane_count = std::max(size.lane_count, layout.lane_count);
+    while (layout.rank_count > size.ranks_per_lane * layout.lane_count) ++size.ranks_per_lane;
+  }
+  return size;
+}
+
+CostModel::CostModel(const CostParameters& costs, EndpointSize size, const CallShape& shape,
+                     std::uint64_t element_count)
+    : costs_(costs), size_(size), bytes_(static_cast<double>(element_count * shape.element_bytes)) {
+  if (element_count == 0) return;
+  const double cache_miss_factor = 1 + std::min(1.0, 4 * bytes_ / kCacheBytes);
+  copy_ns_ = cache_miss_factor * kCopyByteNs * bytes_;
+  if (shape.collective == Collective::kBroadcast) return;
+  const double default_ns = kDefaultApplicationNs + kDefaultApplicationByteNs * bytes_;
+  const double measured_ns =
+      shape.application_ns * static_cast<double>(element_count) / static_cast<double>(shape.count);
+  application_ns_ = measured_ns > 0 ? measured_ns : default_ns;
+  network_application_ns_ = measured_ns > kCostlyApplicationFactor * default_ns + kStepNs ? measured_ns : default_ns;
+}
+
+Duration CostModel::estimate_ranks(const PatternNeeds& needs) const {
+  const int output_count = (needs.prefix ? 1 : 0) + (needs.total ? 1 : 0);
+  const double rank_ns = kStepNs + (1 + output_count) * copy_ns_;
+  const double further_rank_ns = rank_ns + kContextSwitchNs + (needs.prefix ? 2 : 1) * network_application_ns_;
+  const double duration_ns = costs_.lanes_per_core * (rank_ns + (size_.ranks_per_lane - 1) * further_rank_ns);
+  return {duration_ns, duration_ns};
+}
+
+Duration CostModel::estimate_lanes(LaneOption option, const PatternNeeds& needs, bool has_network) const {
+  const int lane_count = size_.lane_count;
+  if (lane_count == 1) return {};
+  const double read_ns = kRemoteReadNs + kRemoteByteNs * bytes_;
+  const double fold_ns = read_ns + application_ns_;
+  const int depth = compute_ceil_log(2, lane_count);
+  int signal_count = 0;
+  Duration duration;
+  switch (option.shape) {
+    case LaneShape::kButterfly:
+      for (const int radix : choose_level_radices(lane_count, option.radix)) {
+        duration.busy_ns += (radix - 1) * fold_ns + (needs.prefix && signal_count > 0 ? application_ns_ : 0);
+        ++signal_count;
+      }
+      duration.latency_ns = duration.busy_ns;
+      break;
+    case LaneShape::kSklansky:
+    case LaneShape::kFenwick:
+      signal_count = depth + 1;
+      duration.latency_ns = duration.busy_ns = depth * fold_ns + read_ns;
+      break;
+    case LaneShape::kChain:
+      signal_count = lane_count;
+      duration = {(lane_count - 1) * fold_ns + read_ns, fold_ns + read_ns};
+      break;
+    default:
+      signal_count = has_network ? 1 : 2;
+      duration.latency_ns = duration.busy_ns = (lane_count - 1) * fold_ns + read_ns;
+  }
+  if (has_network) {
+    ++signal_count;
+    duration = duration + Duration{fold_ns, fold_ns};
+  }
+  duration.latency_ns += signal_count * (shares_cores() ? kSleepingSignalNs : kSpinningSignalNs);
+  return duration;
+}
+
+Duration CostModel::estimate_endpoints(const PatternCounts& counts, double nodes_per_vector) const {
+  const double vector_bytes = nodes_per_vector * bytes_;
+  const bool overflows = counts.ports * vector_bytes > static_cast<double>(costs_.receive_buffer_bytes);
+  const double vector_ns = vector_bytes * costs_.byte_ns * (overflows ? kOverflowFactor : 1);
+  const auto estimate_load = [&](const PatternCounts::Load& load) {
+    return load.messages * costs_.message_overhead_ns + load.vectors * vector_ns +
+           load.applications * network_application_ns_;
+  };
+  // Endpoints that share a core wait for each other's work, whether or not it is on the critical path.
+  const double contention_ns = (costs_.lanes_per_core - 1) * estimate_load(counts.mean_endpoint);
+  const double transit_ns = std::max(0.0, costs_.latency_ns - costs_.message_overhead_ns);
+  return {counts.hops * transit_ns + estimate_load(counts.critical_path) + contention_ns,
+          estimate_load(counts.busiest_endpoint) + contention_ns};
+}
+
+LaneShape CostModel::choose_confirm_lane_shape(bool has_network) const {
+  const bool is_all_to_all = !has_network && !shares_cores() && size_.lane_count <= kMaxAllToAllLaneCount;
+  return is_all_to_all ? LaneShape::kButterfly : LaneShape::kCentral;
+}
+
+}  // namespace rankscan::plan

@@ -1,0 +1,56 @@
+// Estimates the time of each level of a plan for one segment. journal/cost-model.md has the measurements behind it.
+#pragma once
+
+#include <cstdint>
+
+#include "plan/pattern_counts.hpp"
+#include "plan/planner.hpp"
+
+namespace rankscan::plan {
+
+// Datagrams beyond the socket buffer are dropped and requested again.
+inline constexpr double kOverflowFactor = 4;
+
+struct Duration {
+  double latency_ns = 0;  // Of one segment by itself.
+  double busy_ns = 0;     // On the busiest core: the least interval between the segments of a pipeline.
+
+  Duration operator+(const Duration& other) const { return {latency_ns + other.latency_ns, busy_ns + other.busy_ns}; }
+};
+
+struct LaneOption {
+  LaneShape shape = LaneShape::kCentral;
+  int radix = 2;
+};
+
+// The largest endpoint determines the time of the levels below the network.
+struct EndpointSize {
+  int lane_count = 1;
+  int ranks_per_lane = 1;
+};
+
+EndpointSize find_largest_endpoint(const Topology& topology);
+
+class CostModel {
+ public:
+  // `element_count` is that of one segment.
+  CostModel(const CostParameters& costs, EndpointSize size, const CallShape& shape, std::uint64_t element_count);
+
+  [[nodiscard]] Duration estimate_ranks(const PatternNeeds& needs) const;
+  [[nodiscard]] Duration estimate_lanes(LaneOption option, const PatternNeeds& needs, bool has_network) const;
+  // `nodes_per_vector` is 1 unless the plan is canonical.
+  [[nodiscard]] Duration estimate_endpoints(const PatternCounts& counts, double nodes_per_vector) const;
+  [[nodiscard]] LaneShape choose_confirm_lane_shape(bool has_network) const;
+
+ private:
+  [[nodiscard]] bool shares_cores() const { return size_.ranks_per_lane > 1 || costs_.lanes_per_core > 1; }
+
+  CostParameters costs_;
+  EndpointSize size_;
+  double bytes_;
+  double copy_ns_ = 0;
+  double application_ns_ = 0;
+  double network_application_ns_ = 0;
+};
+
+}  // namespace rankscan::plan

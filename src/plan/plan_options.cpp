@@ -1,0 +1,131 @@
+#include "plan/plan_options.hpp"
+
+#include <algorithm>
+
+#include "plan/limits.hpp"
+
+namespace rankscan::plan {
+namespace {
+
+constexpr std::uint64_t kMinSegmentBytes = 8192;
+
+// The least radix for each round count, since a greater one only adds messages.
+std::vector<int> list_radices(int member_count, int forced_radix) {
+  if (forced_radix > 0) return {std::min(forced_radix, std::max(member_count, 2))};
+  std::vector<int> radices{2};
+  for (int round_count = compute_ceil_log(2, member_count) - 1; round_count > 0; --round_count) {
+    int radix = radices.back();
+    while (radix <= kMaxReceiveCount && compute_ceil_log(radix, member_count) > round_count) ++radix;
+    if (radix != radices.back() && radix <= kMaxReceiveCount) radices.push_back(radix);
+  }
+  return radices;
+}
+
+std::vector<int> list_algorithm_radices(const PlanningContext& context, Algorithm algorithm) {
+  const PlanSettings& settings = context.settings;
+  if (algorithm == Algorithm::kBinaryTree || algorithm == Algorithm::kTwoTree) {
+    return {settings.max_ports == 1 || settings.radix == 2 ? 2 : 3};
+  }
+  // Without agreement, a schedule that the user names is the one-ported schedule of the papers.
+  const bool is_one_ported = is_window_schedule(settings.algorithm) && settings.agreement == Agreement::kNone &&
+                             settings.max_ports == 0 && settings.radix == 0;
+  if (is_one_ported || algorithm == Algorithm::kLinear || algorithm == Algorithm::kAllGather) return {2};
+  return list_radices(context.topology.get_endpoint_count(), settings.radix);
+}
+
+// In order of preference among equal estimates.
+std::vector<Algorithm> list_algorithms(const PlanSettings& settings, const Plan& plan) {
+  using enum Algorithm;
+  if (plan.agreement == Agreement::kSurvivors) return {kAllGather};
+  if (settings.algorithm != kAuto) return {settings.algorithm};
+  if (has_total(plan.collective)) return {kCirculant, kButterfly, kTree, kLinear, kTwoTree, kBinaryTree};
+  if (plan.collective == Collective::kInclusiveScan) {
+    return {kDoubling, kButterfly, kTree, kLinear, kTwoTree, kBinaryTree};
+  }
+  return {kTwoPhase, kShiftDoubling, kTree, kLinear, kTwoTree, kBinaryTree};
+}
+
+void add_pattern(const PlanSettings& settings, const PatternCounts& counts, std::vector<PatternCounts>& patterns) {
+  if ((settings.max_ports == 0 || counts.ports <= settings.max_ports) && counts.received_messages <= kMaxReceiveCount) {
+    patterns.push_back(counts);
+  }
+}
+
+std::uint64_t count_segment_elements(const CallShape& shape, std::uint64_t segment_bytes) {
+  return std::max<std::uint64_t>(1, std::min(segment_bytes, kMaxSegmentBytes) / shape.element_bytes);
+}
+
+}  // namespace
+
+PatternNeeds get_pattern_needs(const Plan& plan) {
+  return {.prefix = has_prefix(plan.collective),
+          .total = has_total(plan.collective),
+          .synchronization = plan.synchronizes_compute,
+          .is_reduce = plan.collective == Collective::kReduce};
+}
+
+std::vector<PatternCounts> list_compute_patterns(const PlanningContext& context, const Plan& plan, bool is_exact) {
+  const int endpoint_count = context.topology.get_endpoint_count();
+  // Each endpoint of the circulant graph parenthesises the total differently.
+  const bool excludes_circulant =
+      !is_exact && plan.payload == Payload::kCombined && has_total(plan.collective) && endpoint_count > 1;
+  std::vector<PatternCounts> patterns;
+  for (const Algorithm algorithm : list_algorithms(context.settings, plan)) {
+    if (algorithm == Algorithm::kCirculant && excludes_circulant) continue;
+    for (const int radix : list_algorithm_radices(context, algorithm)) {
+      PatternCounts counts = count_pattern(algorithm, endpoint_count, radix, get_pattern_needs(plan));
+      if (algorithm == Algorithm::kDoubling && plan.collective == Collective::kInclusiveScan &&
+          endpoint_count == context.topology.get_rank_count()) {
+        counts.critical_path.applications = counts.mean_endpoint.applications = counts.received_vectors;
+      }
+      add_pattern(context.settings, counts, patterns);
+    }
+    if (endpoint_count == 1) break;
+  }
+  return patterns;
+}
+
+std::vector<PatternCounts> list_confirm_patterns(const PlanningContext& context) {
+  const int endpoint_count = context.topology.get_endpoint_count();
+  std::vector<PatternCounts> patterns;
+  for (const Algorithm algorithm : {Algorithm::kCirculant, Algorithm::kTree}) {
+    for (const int radix : list_radices(endpoint_count, 0)) {
+      add_pattern(context.settings, count_pattern(algorithm, endpoint_count, radix, {.total = true}), patterns);
+    }
+  }
+  return patterns;
+}
+
+std::vector<LaneOption> list_lane_options(const PlanSettings& settings, Payload payload, int lane_count) {
+  if (payload == Payload::kCanonical) return {{LaneShape::kFenwick}};
+  std::vector<LaneOption> options{{LaneShape::kCentral}, {LaneShape::kSklansky}, {LaneShape::kChain}};
+  for (const int radix : list_radices(lane_count, settings.lane_radix)) {
+    options.push_back({LaneShape::kButterfly, radix});
+  }
+  if (settings.lane_shape != LaneShape::kAuto && settings.lane_shape != LaneShape::kFenwick) {
+    std::erase_if(options, [&](LaneOption option) { return option.shape != settings.lane_shape; });
+  }
+  return options;
+}
+
+bool can_run_unpipelined(const PlanSettings& settings, const CallShape& shape) {
+  const bool is_forced = settings.segment_bytes > 0 && !list_segment_sizes(settings, shape).empty();
+  return !is_forced && shape.count * shape.element_bytes <= kMaxSegmentBytes;
+}
+
+std::vector<std::uint64_t> list_segment_sizes(const PlanSettings& settings, const CallShape& shape) {
+  const std::uint64_t bytes = shape.count * shape.element_bytes;
+  if (!shape.is_element_wise) return {};
+  std::vector<std::uint64_t> sizes;
+  if (settings.segment_bytes > 0) {
+    sizes.push_back(count_segment_elements(shape, settings.segment_bytes));
+  } else if (bytes > kMaxSegmentBytes || (bytes >= kMinPipelinedBytes && shape.count > kMaxUnpipelinedElements)) {
+    for (std::uint64_t segment_bytes = kMinSegmentBytes; segment_bytes <= kMaxSegmentBytes; segment_bytes *= 2) {
+      sizes.push_back(count_segment_elements(shape, segment_bytes));
+    }
+  }
+  std::erase_if(sizes, [&](std::uint64_t element_count) { return element_count >= shape.count; });
+  return sizes;
+}
+
+}  // namespace rankscan::plan

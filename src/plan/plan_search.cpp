@@ -1,0 +1,199 @@
+#include "plan/plan_search.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <limits>
+#include <optional>
+#include <tuple>
+
+#include "plan/limits.hpp"
+#include "plan/partial.hpp"
+#include "plan/plan_options.hpp"
+
+namespace rankscan::plan {
+namespace {
+
+// The temporaries of the three levels, the endpoint's prefix and the total.
+constexpr int kBaseSlotCount = 8;
+
+struct ConfirmOption {
+  PatternCounts counts;
+  double duration_ns = 0;
+};
+
+// Fastest first.
+std::vector<ConfirmOption> list_confirm_options(const PlanningContext& context, const CostModel& barrier_model) {
+  std::vector<ConfirmOption> options;
+  for (const PatternCounts& counts : list_confirm_patterns(context)) {
+    options.push_back({counts, barrier_model.estimate_endpoints(counts, 1).latency_ns});
+  }
+  std::ranges::stable_sort(options, {}, &ConfirmOption::duration_ns);
+  return options;
+}
+
+class PlanSearch {
+ public:
+  PlanSearch(const PlanningContext& context, const CallShape& shape)
+      : context_(context),
+        shape_(shape),
+        size_(find_largest_endpoint(context.topology)),
+        barrier_model_(context.costs, size_, shape, 0),
+        confirms_(list_confirm_options(context, barrier_model_)),
+        round_bound_(compute_round_bound(shape.collective, context.topology.get_rank_count())) {}
+
+  void add_unpipelined_plans(Plan plan) {
+    plan.segment_elements = shape_.count;
+    plan.confirm_lane_shape = barrier_model_.choose_confirm_lane_shape(has_network());
+    add_plans(plan, list_compute_patterns(context_, plan, shape_.is_exact));
+  }
+
+  void add_pipelined_plans(Plan plan, const std::vector<std::uint64_t>& segment_sizes) {
+    plan.is_pipelined = plan.is_synchronizing = plan.synchronizes_compute = true;
+    plan.has_confirm = false;
+    const std::vector<PatternCounts> patterns = list_compute_patterns(context_, plan, shape_.is_exact);
+    for (const std::uint64_t segment_elements : segment_sizes) {
+      plan.segment_elements = segment_elements;
+      plan.segment_count = (shape_.count - 1) / segment_elements + 1;
+      add_plans(plan, patterns);
+    }
+  }
+
+  std::vector<Candidate> take_candidates() { return std::move(candidates_); }
+
+ private:
+  struct TimedLaneOption {
+    LaneOption option;
+    Duration duration;
+  };
+
+  [[nodiscard]] bool has_network() const { return context_.topology.get_endpoint_count() > 1; }
+
+  void add_plans(Plan plan, const std::vector<PatternCounts>& patterns) {
+    const CostModel model(context_.costs, size_, shape_, plan.segment_elements);
+    const PatternNeeds needs = get_pattern_needs(plan);
+    std::vector<TimedLaneOption> lane_options;
+    for (const LaneOption option : list_lane_options(context_.settings, plan.payload, size_.lane_count)) {
+      lane_options.push_back(
+          {option, model.estimate_ranks(needs) + model.estimate_lanes(option, needs, has_network())});
+    }
+    for (const PatternCounts& counts : patterns) {
+      const double node_count = estimate_nodes_per_vector(plan, counts);
+      const Duration network = model.estimate_endpoints(counts, node_count);
+      plan.algorithm = counts.algorithm;
+      plan.radix = counts.radix;
+      double overflow_factor = 1;
+      if (plan.is_pipelined) {
+        plan.variant_count = counts.algorithm == Algorithm::kTwoTree ? 2 : 1;
+        const double capacity = compute_buffer_capacity(plan, counts.received_vectors * node_count);
+        plan.window = static_cast<int>(std::clamp<double>(capacity, 1, kMaxWindow));
+        if (capacity < 1) overflow_factor = kOverflowFactor / capacity;
+      }
+      std::optional<Candidate> best;
+      for (const auto& [option, local] : lane_options) {
+        const double estimated_ns = overflow_factor * estimate_call(plan, local + network);
+        if (fits_memory(plan, counts, option) && (!best || estimated_ns < best->estimated_ns)) {
+          plan.lane_shape = option.shape;
+          plan.lane_radix = option.radix;
+          best = {.plan = plan, .rounds = counts.rounds, .ports = counts.ports, .estimated_ns = estimated_ns};
+        }
+      }
+      if (best) add_confirmed_plans(*best, counts);
+    }
+  }
+
+  // Adds the fastest barrier, then each slower one that saves excess rounds or ports.
+  void add_confirmed_plans(Candidate candidate, const PatternCounts& compute) {
+    if (!candidate.plan.has_confirm) {
+      candidate.excess_rounds = std::max(0, candidate.rounds - round_bound_);
+      candidates_.push_back(candidate);
+      return;
+    }
+    std::pair least{std::numeric_limits<int>::max(), 0};
+    for (const auto& [confirm, duration_ns] : confirms_) {
+      const int rounds = compute.rounds + confirm.rounds;
+      const std::pair excess_and_ports{std::max(0, rounds - round_bound_), std::max(compute.ports, confirm.ports)};
+      if (excess_and_ports >= least || compute.received_messages + confirm.received_messages > kMaxReceiveCount) {
+        continue;
+      }
+      least = excess_and_ports;
+      Candidate& confirmed = candidates_.emplace_back(candidate);
+      confirmed.plan.confirm_algorithm = confirm.algorithm;
+      confirmed.plan.confirm_radix = confirm.radix;
+      confirmed.rounds = rounds;
+      std::tie(confirmed.excess_rounds, confirmed.ports) = excess_and_ports;
+      confirmed.estimated_ns += duration_ns;
+    }
+  }
+
+  [[nodiscard]] double estimate_call(const Plan& plan, Duration segment) const {
+    if (!plan.is_pipelined) return segment.latency_ns;
+    const double interval_ns = std::max(segment.busy_ns, segment.latency_ns / plan.window);
+    return segment.latency_ns + static_cast<double>(plan.segment_count - 1) * interval_ns +
+           barrier_model_.estimate_ranks({}).latency_ns + confirms_.front().duration_ns;
+  }
+
+  // The segments whose messages fit the socket buffer.
+  [[nodiscard]] double compute_buffer_capacity(const Plan& plan, double received_vectors) const {
+    const double received_bytes = received_vectors * static_cast<double>(plan.segment_elements * shape_.element_bytes);
+    return static_cast<double>(context_.costs.receive_buffer_bytes) / std::max(received_bytes, 1.0);
+  }
+
+  // Samples one range that the pattern sends.
+  [[nodiscard]] double estimate_nodes_per_vector(const Plan& plan, const PatternCounts& counts) const {
+    if (plan.payload != Payload::kCanonical || !has_network()) return 1;
+    const Topology& topology = context_.topology;
+    const int sample = 2 * topology.get_endpoint_count() / 3;
+    Range members{topology.get_endpoint_count() / 3, sample + 1};
+    if (counts.algorithm == Algorithm::kButterfly || counts.algorithm == Algorithm::kTree) {
+      const Block top = list_enclosing_blocks(topology.get_endpoint_count(), counts.radix, sample).back();
+      members = top.get_part(top.own_part);
+    }
+    const EndpointLayout& last = topology.endpoints[members.end - 1];
+    return count_values(plan, topology.get_rank_count(),
+                        {topology.endpoints[members.first].first_rank, last.first_rank + last.rank_count});
+  }
+
+  // An upper bound on the slots of a lane beyond three for each rank must fit kSpareLaneBytes.
+  [[nodiscard]] bool fits_memory(const Plan& plan, const PatternCounts& counts, LaneOption lanes) const {
+    const int max_nodes = plan.payload == Payload::kCanonical
+                              ? 2 * static_cast<int>(std::bit_width<unsigned>(context_.topology.get_rank_count()))
+                              : 1;
+    const int lane_slots =
+        lanes.shape == LaneShape::kCentral ? size_.lane_count : compute_ceil_log(2, size_.lane_count) + 1;
+    // Joining two ranges creates one canonical node at most. The lane level exports two ranges, and folds one.
+    const auto slot_count = static_cast<std::uint64_t>(max_nodes) * (counts.received_vectors + 3) + counts.applications;
+    return (slot_count + lane_slots + kBaseSlotCount) * compute_slot_bytes(shape_, plan.segment_elements) <=
+           kSpareLaneBytes;
+  }
+
+  const PlanningContext& context_;
+  const CallShape& shape_;
+  EndpointSize size_;
+  CostModel barrier_model_;
+  std::vector<ConfirmOption> confirms_;
+  int round_bound_;
+  std::vector<Candidate> candidates_;
+};
+
+}  // namespace
+
+std::vector<Candidate> search_plans(const PlanningContext& context, const CallShape& shape, const Plan& prototype) {
+  PlanSearch search(context, shape);
+  if (can_run_unpipelined(context.settings, shape)) search.add_unpipelined_plans(prototype);
+  const std::vector<std::uint64_t> segment_sizes = list_segment_sizes(context.settings, shape);
+  if (!segment_sizes.empty() && prototype.agreement != Agreement::kSurvivors) {
+    search.add_pipelined_plans(prototype, segment_sizes);
+  }
+  return search.take_candidates();
+}
+
+void add_fastest_confirm(const PlanningContext& context, Plan& plan) {
+  const CostModel model(context.costs, find_largest_endpoint(context.topology), {}, 0);
+  const PatternCounts fastest = list_confirm_options(context, model).front().counts;
+  plan.has_confirm = plan.is_synchronizing = true;
+  plan.confirm_algorithm = fastest.algorithm;
+  plan.confirm_radix = fastest.radix;
+  plan.confirm_lane_shape = model.choose_confirm_lane_shape(context.topology.get_endpoint_count() > 1);
+}
+
+}  // namespace rankscan::plan

@@ -1,0 +1,17 @@
+// Enumerates the plans of one payload kind and agreement level, with their estimated times.
+#pragma once
+
+#include <vector>
+
+#include "plan/planner.hpp"
+
+namespace rankscan::plan {
+
+// Each candidate completes `prototype`, and is within the limits of program.hpp. Whether the result is empty does not
+// depend on any cost.
+std::vector<Candidate> search_plans(const PlanningContext& context, const CallShape& shape, const Plan& prototype);
+
+// Sets the confirm barrier of `plan` to the fastest one.
+void add_fastest_confirm(const PlanningContext& context, Plan& plan);
+
+}  // namespace rankscan::plan

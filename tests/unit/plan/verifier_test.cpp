@@ -1,0 +1,143 @@
+// Plants one bug at a time in a correct plan, and expects the verifier to name it.
+#include "plan/verifier.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "unit/plan/test_layouts.hpp"
+
+namespace rankscan::plan {
+namespace {
+
+class PlantedBug : public ::testing::Test {
+ protected:
+  void SetUp() override { build_plan({.algorithm = Algorithm::kCirculant, .radix = 2}); }
+
+  void build_plan(PlanSettings settings) {
+    settings.lane_shape = LaneShape::kCentral;
+    plan_ = choose_plan({{layouts_}, settings}, shape_);
+    programs_ = build_programs({layouts_}, plan_, 0);
+    ASSERT_NO_THROW(verify_programs({layouts_}, plan_, programs_, shape_));
+  }
+
+  LaneProgram& get_program(int lane = kNetworkLane) { return programs_[2][lane]; }
+  Plan& get_plan() { return plan_; }
+  CallShape& get_shape() { return shape_; }
+
+  std::vector<Instruction>::iterator find_first(Opcode opcode, int lane = kNetworkLane) {
+    return std::ranges::find(get_program(lane).instructions, opcode, &Instruction::opcode);
+  }
+
+  void expect_violation(const char* text) {
+    EXPECT_THAT([&] { verify_programs({layouts_}, plan_, programs_, shape_); },
+                ::testing::ThrowsMessage<VerificationError>(::testing::HasSubstr(text)));
+  }
+
+ private:
+  std::vector<EndpointLayout> layouts_ = make_layouts({{6, 2}, {1, 1}, {9, 3}, {4, 2}, {3, 1}});
+  CallShape shape_ = make_shape(Collective::kExclusiveScanWithTotal);
+  Plan plan_;
+  ProgramSet programs_;
+};
+
+TEST_F(PlantedBug, SwappedOperands) {
+  std::swap(find_first(Opcode::kCombine)->lower, find_first(Opcode::kCombine)->upper);
+  expect_violation("not adjacent");
+}
+
+TEST_F(PlantedBug, RepeatedOperand) {
+  find_first(Opcode::kCombine)->upper = find_first(Opcode::kCombine)->lower;
+  expect_violation("not adjacent");
+}
+
+TEST_F(PlantedBug, SwappedOutputs) {
+  std::swap(get_program().prefixes[0], get_program().prefixes[1]);
+  expect_violation("expected [0, 7)");
+}
+
+TEST_F(PlantedBug, OutputInAnInputSlot) {
+  get_program().total.slot = 0;
+  expect_violation("not a writable slot");
+}
+
+TEST_F(PlantedBug, WriteToAnInput) {
+  find_first(Opcode::kCombine)->result.slot = 2;
+  expect_violation("not writable");
+}
+
+TEST_F(PlantedBug, MissingSend) {
+  get_program().instructions.erase(find_first(Opcode::kSend));
+  expect_violation("deadlock");
+}
+
+TEST_F(PlantedBug, SendWithoutReceive) {
+  get_program().instructions.push_back({.opcode = Opcode::kSend, .peer = 0, .round = 20});
+  expect_violation("no receive");
+}
+
+TEST_F(PlantedBug, DuplicateSend) {
+  get_program().instructions.insert(find_first(Opcode::kSend), Instruction(*find_first(Opcode::kSend)));
+  expect_violation("same round, sender and receiver");
+}
+
+TEST_F(PlantedBug, TruncatedMessage) {
+  find_first(Opcode::kSend)->value_count = 0;
+  expect_violation("endpoint 2 sent 0");
+}
+
+TEST_F(PlantedBug, MissingAwait) {
+  get_program(1).instructions.erase(find_first(Opcode::kAwait, 1));
+  expect_violation("lane 1");
+}
+
+TEST_F(PlantedBug, SignalBeforeTheWrite) {
+  const auto signal = find_first(Opcode::kSignal, 1);
+  std::rotate(get_program(1).instructions.begin(), signal, signal + 1);
+  expect_violation("no kAwait orders the read");
+}
+
+TEST_F(PlantedBug, OverwriteOfASentSlot) {
+  const auto send = find_first(Opcode::kSend);
+  const ValueRef sent = get_program().message_values[send->first_value];
+  get_program().instructions.insert(send + 1, {.opcode = Opcode::kCopy, .result = sent, .lower = {0, 0}});
+  expect_violation("overwrites slot");
+}
+
+TEST_F(PlantedBug, ApplicationAfterPrepare) {
+  const auto prepare = find_first(Opcode::kPrepare, 1);
+  std::iter_swap(prepare - 1, prepare);
+  expect_violation("after kPrepare");
+}
+
+TEST_F(PlantedBug, ConfirmBeforePrepare) {
+  const auto prepare = find_first(Opcode::kPrepare, 1);
+  std::iter_swap(prepare, prepare + 1);
+  expect_violation("has_confirm");
+}
+
+TEST_F(PlantedBug, FalseClaimOfSynchronization) {
+  get_shape().collective = Collective::kExclusiveScan;
+  build_plan({.algorithm = Algorithm::kTwoPhase, .agreement = Agreement::kNone});
+  get_plan().is_synchronizing = true;
+  expect_violation("is_synchronizing");
+}
+
+TEST_F(PlantedBug, CirculantTotalOfAnInexactOperator) {
+  get_shape().is_exact = false;
+  expect_violation("one parenthesisation");
+}
+
+TEST_F(PlantedBug, FalseClaimOfCanonicalParenthesisation) {
+  get_plan().payload = Payload::kCanonical;
+  expect_violation("canonical");
+}
+
+TEST_F(PlantedBug, SlotsBeyondTheLaneMemory) {
+  get_program().slot_count = 1 << 16;
+  expect_violation("exceed the memory");
+}
+
+}  // namespace
+}  // namespace rankscan::plan
