@@ -10,11 +10,13 @@ namespace {
 constexpr double kSpinningSignalNs = 400;    // From a signal to the end of the kAwait of a lane that spins.
 constexpr double kSleepingSignalNs = 8'000;  // The same, if the lane may have yielded its core.
 constexpr double kRemoteReadNs = 100;        // A further flag and the first line of a vector, from another core.
+constexpr double kPrefetchedReadNs = 40;
 constexpr double kRemoteByteNs = 0.1;
 constexpr double kCopyByteNs = 0.06;
 constexpr double kContextSwitchNs = 4'000;
 constexpr double kStepNs = 1'500;
-constexpr double kCacheBytes = 1 << 20;
+constexpr double kCacheBytes = 1 << 21;
+constexpr double kTouchedSlotsPerRank = 4;
 constexpr int kMaxAllToAllLaneCount = 48;
 
 // An application that was not measured is assumed to cost as much as one of checked affine maps.
@@ -37,29 +39,50 @@ EndpointSize find_largest_endpoint(const Topology& topology) {
 
 CostModel::CostModel(const CostParameters& costs, EndpointSize size, const CallShape& shape,
                      std::uint64_t element_count)
-    : costs_(costs), size_(size), bytes_(static_cast<double>(element_count * shape.element_bytes)) {
-  if (element_count == 0) return;
-  const double cache_miss_factor = 1 + std::min(1.0, 4 * bytes_ / kCacheBytes);
-  copy_ns_ = cache_miss_factor * kCopyByteNs * bytes_;
-  if (shape.collective == Collective::kBroadcast) return;
+    : costs_(costs),
+      size_(size),
+      element_count_(static_cast<double>(element_count)),
+      bytes_(static_cast<double>(element_count * shape.element_bytes)) {
+  if (element_count == 0 || shape.collective == Collective::kBroadcast) return;
   const double default_ns = kDefaultApplicationNs + kDefaultApplicationByteNs * bytes_;
   const double measured_ns =
       shape.application_ns * static_cast<double>(element_count) / static_cast<double>(shape.count);
   application_ns_ = measured_ns > 0 ? measured_ns : default_ns;
-  network_application_ns_ = measured_ns > kCostlyApplicationFactor * default_ns + kStepNs ? measured_ns : default_ns;
+  is_costly_ = measured_ns > kCostlyApplicationFactor * default_ns + kStepNs;
+  network_application_ns_ = is_costly_ ? measured_ns : default_ns;
 }
 
 Duration CostModel::estimate_ranks(const PatternNeeds& needs) const {
   const int output_count = (needs.prefix ? 1 : 0) + (needs.total ? 1 : 0);
-  const double rank_ns = kStepNs + (1 + output_count) * copy_ns_;
+  const double rank_ns = kStepNs + (1 + output_count) * kCopyByteNs * bytes_;
   const double further_rank_ns = rank_ns + kContextSwitchNs + (needs.prefix ? 2 : 1) * network_application_ns_;
   const double duration_ns = costs_.lanes_per_core * (rank_ns + (size_.ranks_per_lane - 1) * further_rank_ns);
+  return {duration_ns, duration_ns};
+}
+
+Duration CostModel::estimate_cache_misses(int window) const {
+  const double touched_bytes = kTouchedSlotsPerRank * size_.ranks_per_lane * bytes_;
+  const double duration_ns = touched_bytes * kRemoteByteNs * std::min(1.0, window * touched_bytes / kCacheBytes);
+  return {duration_ns, duration_ns};
+}
+
+double CostModel::get_signal_ns() const { return shares_cores() ? kSleepingSignalNs : kSpinningSignalNs; }
+
+Duration CostModel::estimate_sliced(std::uint64_t slice_elements, const PatternNeeds& needs) const {
+  const double share = std::min(1.0, static_cast<double>(slice_elements) / element_count_);
+  // The time of a costly operator can be per call, and then a slice takes as long as the vector.
+  const double slice_application_ns = is_costly_ ? application_ns_ : share * application_ns_;
+  const int output_count = (needs.prefix ? 1 : 0) + (needs.total ? 1 : 0);
+  const double duration_ns =
+      2 * get_signal_ns() + output_count * kRemoteByteNs * bytes_ +
+      (size_.lane_count - 1) * (kPrefetchedReadNs + share * kRemoteByteNs * bytes_ + slice_application_ns);
   return {duration_ns, duration_ns};
 }
 
 Duration CostModel::estimate_lanes(LaneOption option, const PatternNeeds& needs, bool has_network) const {
   const int lane_count = size_.lane_count;
   if (lane_count == 1) return {};
+  if (option.shape == LaneShape::kSliced) return estimate_sliced(option.slice_elements, needs);
   const double read_ns = kRemoteReadNs + kRemoteByteNs * bytes_;
   const double fold_ns = read_ns + application_ns_;
   const int depth = compute_ceil_log(2, lane_count);
@@ -90,7 +113,7 @@ Duration CostModel::estimate_lanes(LaneOption option, const PatternNeeds& needs,
     ++signal_count;
     duration = duration + Duration{fold_ns, fold_ns};
   }
-  duration.latency_ns += signal_count * (shares_cores() ? kSleepingSignalNs : kSpinningSignalNs);
+  duration.latency_ns += signal_count * get_signal_ns();
   return duration;
 }
 

@@ -21,6 +21,7 @@ struct Duration {
 struct LaneOption {
   LaneShape shape = LaneShape::kCentral;
   int radix = 2;
+  std::uint64_t slice_elements = 0;  // LaneShape::kSliced only.
 };
 
 // The largest endpoint determines the time of the levels below the network.
@@ -40,15 +41,20 @@ class CostModel {
   [[nodiscard]] Duration estimate_lanes(LaneOption option, const PatternNeeds& needs, bool has_network) const;
   // `nodes_per_vector` is 1 unless the plan is canonical.
   [[nodiscard]] Duration estimate_endpoints(const PatternCounts& counts, double nodes_per_vector) const;
+  // With `window` segments in flight.
+  [[nodiscard]] Duration estimate_cache_misses(int window) const;
   [[nodiscard]] LaneShape choose_confirm_lane_shape(bool has_network) const;
 
  private:
+  [[nodiscard]] Duration estimate_sliced(std::uint64_t slice_elements, const PatternNeeds& needs) const;
+  [[nodiscard]] double get_signal_ns() const;
   [[nodiscard]] bool shares_cores() const { return size_.ranks_per_lane > 1 || costs_.lanes_per_core > 1; }
 
   CostParameters costs_;
   EndpointSize size_;
+  double element_count_;
   double bytes_;
-  double copy_ns_ = 0;
+  bool is_costly_ = false;
   double application_ns_ = 0;
   double network_application_ns_ = 0;
 };

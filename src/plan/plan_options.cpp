@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/generators/sliced.hpp"
 #include "plan/limits.hpp"
 
 namespace rankscan::plan {
@@ -51,6 +52,12 @@ void add_pattern(const PlanSettings& settings, const PatternCounts& counts, std:
   }
 }
 
+bool can_slice(const Topology& topology, const CallShape& shape, const Plan& plan) {
+  const bool has_operator = plan.payload == Payload::kCombined || plan.payload == Payload::kCanonical;
+  return has_operator && shape.is_element_wise && plan.agreement != Agreement::kSurvivors &&
+         topology.get_rank_count() > 1 && topology.endpoints.front().lane_count == topology.get_rank_count();
+}
+
 std::uint64_t count_segment_elements(const CallShape& shape, std::uint64_t segment_bytes) {
   return std::max<std::uint64_t>(1, std::min(segment_bytes, kMaxSegmentBytes) / shape.element_bytes);
 }
@@ -96,14 +103,24 @@ std::vector<PatternCounts> list_confirm_patterns(const PlanningContext& context)
   return patterns;
 }
 
-std::vector<LaneOption> list_lane_options(const PlanSettings& settings, Payload payload, int lane_count) {
-  if (payload == Payload::kCanonical) return {{LaneShape::kFenwick}};
-  std::vector<LaneOption> options{{LaneShape::kCentral}, {LaneShape::kSklansky}, {LaneShape::kChain}};
-  for (const int radix : list_radices(lane_count, settings.lane_radix)) {
-    options.push_back({LaneShape::kButterfly, radix});
+std::vector<LaneOption> list_lane_options(const PlanningContext& context, const CallShape& shape, const Plan& plan,
+                                          int lane_count) {
+  std::vector<LaneOption> options{{LaneShape::kFenwick}};
+  if (plan.payload != Payload::kCanonical) {
+    options = {{LaneShape::kCentral}, {LaneShape::kSklansky}, {LaneShape::kChain}};
+    for (const int radix : list_radices(lane_count, context.settings.lane_radix)) {
+      options.push_back({LaneShape::kButterfly, radix});
+    }
   }
-  if (settings.lane_shape != LaneShape::kAuto && settings.lane_shape != LaneShape::kFenwick) {
-    std::erase_if(options, [&](LaneOption option) { return option.shape != settings.lane_shape; });
+  if (can_slice(context.topology, shape, plan)) {
+    options.push_back(
+        {.shape = LaneShape::kSliced,
+         .slice_elements = choose_slice_elements(plan.segment_elements, shape.element_bytes, lane_count)});
+  }
+  // A forced shape applies to the calls that it can serve.
+  const LaneShape forced = context.settings.lane_shape;
+  if (std::ranges::find(options, forced, &LaneOption::shape) != options.end()) {
+    std::erase_if(options, [&](LaneOption option) { return option.shape != forced; });
   }
   return options;
 }

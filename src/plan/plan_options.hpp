@@ -15,7 +15,9 @@ PatternNeeds get_pattern_needs(const Plan& plan);
 // `plan` has its collective, agreement, payload and synchronization. `is_exact` is that of the operator.
 std::vector<PatternCounts> list_compute_patterns(const PlanningContext& context, const Plan& plan, bool is_exact);
 std::vector<PatternCounts> list_confirm_patterns(const PlanningContext& context);
-std::vector<LaneOption> list_lane_options(const PlanSettings& settings, Payload payload, int lane_count);
+// `plan` also has its segment size.
+std::vector<LaneOption> list_lane_options(const PlanningContext& context, const CallShape& shape, const Plan& plan,
+                                          int lane_count);
 
 bool can_run_unpipelined(const PlanSettings& settings, const CallShape& shape);
 // In elements. Empty if the call is not to be pipelined.

@@ -15,6 +15,8 @@ namespace {
 
 // The temporaries of the three levels, the endpoint's prefix and the total.
 constexpr int kBaseSlotCount = 8;
+// All lanes of a sliced plan are busy with every segment, so more segments in flight only evict each other.
+constexpr int kSlicedWindow = 2;
 
 struct ConfirmOption {
   PatternCounts counts;
@@ -29,6 +31,32 @@ std::vector<ConfirmOption> list_confirm_options(const PlanningContext& context, 
   }
   std::ranges::stable_sort(options, {}, &ConfirmOption::duration_ns);
   return options;
+}
+
+int count_lane_slots(LaneShape shape, int lane_count) {
+  if (shape == LaneShape::kSliced) return 2 * lane_count;
+  return shape == LaneShape::kCentral ? lane_count : compute_ceil_log(2, lane_count) + 1;
+}
+
+Plan complete_plan(Plan plan, const PatternCounts& counts, LaneOption lanes, int window) {
+  plan.algorithm = counts.algorithm;
+  plan.radix = counts.radix;
+  plan.window = window;
+  plan.variant_count = plan.is_pipelined && counts.algorithm == Algorithm::kTwoTree ? 2 : 1;
+  plan.lane_shape = lanes.shape;
+  plan.lane_radix = lanes.radix;
+  plan.slice_elements = lanes.slice_elements;
+  if (lanes.shape == LaneShape::kSliced) {
+    plan.is_synchronizing = true;
+    plan.synchronizes_compute = false;
+  }
+  return plan;
+}
+
+// `buffer_capacity` is the number of segments whose messages fit the socket buffer.
+int choose_window(LaneOption lanes, double buffer_capacity) {
+  if (lanes.shape == LaneShape::kSliced) return kSlicedWindow;
+  return static_cast<int>(std::clamp<double>(buffer_capacity, 1, kMaxWindow));
 }
 
 class PlanSearch {
@@ -68,33 +96,30 @@ class PlanSearch {
 
   [[nodiscard]] bool has_network() const { return context_.topology.get_endpoint_count() > 1; }
 
-  void add_plans(Plan plan, const std::vector<PatternCounts>& patterns) {
-    const CostModel model(context_.costs, size_, shape_, plan.segment_elements);
-    const PatternNeeds needs = get_pattern_needs(plan);
+  void add_plans(const Plan& prototype, const std::vector<PatternCounts>& patterns) {
+    const CostModel model(context_.costs, size_, shape_, prototype.segment_elements);
+    const PatternNeeds needs = get_pattern_needs(prototype);
     std::vector<TimedLaneOption> lane_options;
-    for (const LaneOption option : list_lane_options(context_.settings, plan.payload, size_.lane_count)) {
-      lane_options.push_back(
-          {option, model.estimate_ranks(needs) + model.estimate_lanes(option, needs, has_network())});
+    for (const LaneOption option : list_lane_options(context_, shape_, prototype, size_.lane_count)) {
+      Duration duration = model.estimate_ranks(needs) + model.estimate_lanes(option, needs, has_network());
+      // The second signal of a sliced plan is its confirm barrier.
+      if (prototype.has_confirm && option.shape != LaneShape::kSliced) {
+        duration =
+            duration + barrier_model_.estimate_lanes({prototype.confirm_lane_shape, size_.lane_count}, {}, false);
+      }
+      lane_options.push_back({option, duration});
     }
     for (const PatternCounts& counts : patterns) {
-      const double node_count = estimate_nodes_per_vector(plan, counts);
+      const double node_count = estimate_nodes_per_vector(prototype, counts);
       const Duration network = model.estimate_endpoints(counts, node_count);
-      plan.algorithm = counts.algorithm;
-      plan.radix = counts.radix;
-      double overflow_factor = 1;
-      if (plan.is_pipelined) {
-        plan.variant_count = counts.algorithm == Algorithm::kTwoTree ? 2 : 1;
-        const double capacity = compute_buffer_capacity(plan, counts.received_vectors * node_count);
-        plan.window = static_cast<int>(std::clamp<double>(capacity, 1, kMaxWindow));
-        if (capacity < 1) overflow_factor = kOverflowFactor / capacity;
-      }
+      const double capacity = compute_buffer_capacity(prototype, counts.received_vectors * node_count);
       std::optional<Candidate> best;
       for (const auto& [option, local] : lane_options) {
-        const double estimated_ns = overflow_factor * estimate_call(plan, local + network);
-        if (fits_memory(plan, counts, option) && (!best || estimated_ns < best->estimated_ns)) {
-          plan.lane_shape = option.shape;
-          plan.lane_radix = option.radix;
-          best = {.plan = plan, .rounds = counts.rounds, .ports = counts.ports, .estimated_ns = estimated_ns};
+        const int window = prototype.is_pipelined ? choose_window(option, capacity) : 1;
+        double estimated_ns = estimate_call(prototype, local + network + model.estimate_cache_misses(window), window);
+        if (prototype.is_pipelined && capacity < 1) estimated_ns *= kOverflowFactor / capacity;
+        if ((!best || estimated_ns < best->estimated_ns) && fits_memory(prototype, counts, option)) {
+          best = {complete_plan(prototype, counts, option, window), counts.rounds, counts.ports, 0, estimated_ns};
         }
       }
       if (best) add_confirmed_plans(*best, counts);
@@ -125,14 +150,13 @@ class PlanSearch {
     }
   }
 
-  [[nodiscard]] double estimate_call(const Plan& plan, Duration segment) const {
+  [[nodiscard]] double estimate_call(const Plan& plan, Duration segment, int window) const {
     if (!plan.is_pipelined) return segment.latency_ns;
-    const double interval_ns = std::max(segment.busy_ns, segment.latency_ns / plan.window);
+    const double interval_ns = std::max(segment.busy_ns, segment.latency_ns / window);
     return segment.latency_ns + static_cast<double>(plan.segment_count - 1) * interval_ns +
            barrier_model_.estimate_ranks({}).latency_ns + confirms_.front().duration_ns;
   }
 
-  // The segments whose messages fit the socket buffer.
   [[nodiscard]] double compute_buffer_capacity(const Plan& plan, double received_vectors) const {
     const double received_bytes = received_vectors * static_cast<double>(plan.segment_elements * shape_.element_bytes);
     return static_cast<double>(context_.costs.receive_buffer_bytes) / std::max(received_bytes, 1.0);
@@ -158,11 +182,11 @@ class PlanSearch {
     const int max_nodes = plan.payload == Payload::kCanonical
                               ? 2 * static_cast<int>(std::bit_width<unsigned>(context_.topology.get_rank_count()))
                               : 1;
-    const int lane_slots =
-        lanes.shape == LaneShape::kCentral ? size_.lane_count : compute_ceil_log(2, size_.lane_count) + 1;
+
     // Joining two ranges creates one canonical node at most. The lane level exports two ranges, and folds one.
     const auto slot_count = static_cast<std::uint64_t>(max_nodes) * (counts.received_vectors + 3) + counts.applications;
-    return (slot_count + lane_slots + kBaseSlotCount) * compute_slot_bytes(shape_, plan.segment_elements) <=
+    return (slot_count + count_lane_slots(lanes.shape, size_.lane_count) + kBaseSlotCount) *
+               compute_slot_bytes(shape_, plan.segment_elements) <=
            kSpareLaneBytes;
   }
 

@@ -37,7 +37,7 @@ enum class LaneShape : std::uint8_t {
   kButterfly,
   kSklansky,
   kChain,
-  kFenwick,  // The shape of every canonical plan, and of no other.
+  kFenwick,  // For canonical plans only.
   kSliced,   // For one endpoint whose lanes have one rank each. It can be canonical too.
 };
 

@@ -43,7 +43,8 @@ void History::merge(const History& other) {
   }
 }
 
-SymbolicMachine::SymbolicMachine(const Topology& topology, const Plan& plan, const ProgramSet& programs) {
+SymbolicMachine::SymbolicMachine(const Topology& topology, const Plan& plan, const ProgramSet& programs, int slice)
+    : slice_(slice) {
   for (int endpoint = 0; endpoint < topology.get_endpoint_count(); ++endpoint) {
     const EndpointLayout& layout = topology.endpoints[endpoint];
     first_lanes_.push_back(static_cast<int>(lanes_.size()));
@@ -107,6 +108,11 @@ void SymbolicMachine::run_lane(LaneState& lane) {
 }
 
 bool SymbolicMachine::execute(LaneState& lane, const Instruction& instruction) {
+  if (instruction.slice >= 0 && instruction.slice != slice_) return true;
+  // A sliced copy cannot fail, and its source was written before its owner's kPrepare.
+  const bool is_sliced_copy = instruction.opcode == Opcode::kCopy && instruction.slice >= 0;
+  const bool has_payload = instruction.result.slot >= 0 || instruction.value_count > 0;
+  check_rule(lane.prepare_count == 0 || !has_payload || is_sliced_copy, "touches a slot after kPrepare");
   switch (instruction.opcode) {
     case Opcode::kCombine:
       check_rule(instruction.result != instruction.lower && instruction.result != instruction.upper,
@@ -203,7 +209,7 @@ LaneState& SymbolicMachine::find_lane(int endpoint, int lane) {
 
 Symbol SymbolicMachine::read_slot(LaneState& reader, ValueRef location, bool must_retain) {
   LaneState& owner = find_lane(reader.endpoint, location.lane);
-  check_rule(reader.prepare_count == 0, "reads slot {} after kPrepare", location.slot);
+
   check_rule(location.slot >= 0 && location.slot < std::ssize(owner.slots) &&
                  !owner.slots[location.slot].symbol.ranks.is_empty(),
              "reads slot {} of lane {}, which has no value", location.slot, location.lane);
@@ -216,7 +222,6 @@ Symbol SymbolicMachine::read_slot(LaneState& reader, ValueRef location, bool mus
 }
 
 void SymbolicMachine::write_slot(LaneState& writer, ValueRef location, const Symbol& symbol) {
-  check_rule(writer.prepare_count == 0, "writes slot {} after kPrepare", location.slot);
   check_rule(location.lane == writer.lane && location.slot >= writer.ranks.get_size() &&
                  location.slot < std::ssize(writer.slots),
              "slot {} of lane {} is not writable", location.slot, location.lane);

@@ -73,7 +73,8 @@ struct LaneState {
 
 class SymbolicMachine {
  public:
-  SymbolicMachine(const Topology& topology, const Plan& plan, const ProgramSet& programs);
+  // Of a sliced plan, it executes the instructions that touch `slice`.
+  SymbolicMachine(const Topology& topology, const Plan& plan, const ProgramSet& programs, int slice);
 
   // Throws VerificationError on a violated rule, a deadlock, or a message without a receive.
   void run();
@@ -102,6 +103,7 @@ class SymbolicMachine {
   Symbol read_slot(LaneState& reader, ValueRef location, bool must_retain = false);
   static void write_slot(LaneState& writer, ValueRef location, const Symbol& symbol);
 
+  int slice_;
   std::vector<LaneState> lanes_;
   std::vector<int> first_lanes_;  // By endpoint, with one entry after the last.
   std::map<MessageKey, Message> in_flight_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "plan/collective_traits.hpp"
+#include "plan/generators/sliced.hpp"
 #include "plan/limits.hpp"
 #include "plan/symbolic_machine.hpp"
 
@@ -98,7 +99,6 @@ void count_lane(const LaneState& lane, PlanCounts& counts) {
   counts.application_depth = std::max(counts.application_depth, lane.history.application_depth);
   counts.shared_memory_steps = std::max(counts.shared_memory_steps, static_cast<int>(lane.signals.size()));
   counts.max_applications = std::max(counts.max_applications, lane.application_count);
-  counts.max_extra_slots = std::max(counts.max_extra_slots, lane.program->slot_count - 3 * lane.ranks.get_size());
   counts.total_applications += lane.application_count;
 }
 
@@ -148,21 +148,9 @@ void check_limits(const Plan& plan, const CallShape& shape, const PlanCounts& co
              "{} received vectors of {} bytes exceed kSpareLaneBytes", counts.max_received_vectors, slot_bytes);
 }
 
-}  // namespace
-
-ProgramSet build_programs(const Topology& topology, const Plan& plan, int variant) {
-  ProgramSet programs(topology.endpoints.size());
-  for (int endpoint = 0; endpoint < topology.get_endpoint_count(); ++endpoint) {
-    for (int lane = 0; lane < topology.endpoints[endpoint].lane_count; ++lane) {
-      programs[endpoint].push_back(build_lane_program(topology, plan, variant, endpoint, lane));
-    }
-  }
-  return programs;
-}
-
-Verification verify_programs(const Topology& topology, const Plan& plan, const ProgramSet& programs,
-                             const CallShape& shape) {
-  SymbolicMachine machine(topology, plan, programs);
+Verification verify_slice(const Topology& topology, const Plan& plan, const ProgramSet& programs,
+                          const CallShape& shape, int slice) {
+  SymbolicMachine machine(topology, plan, programs, slice);
   machine.run();
   Verification verification{.messages = machine.take_messages()};
   const OutputChecker output_checker(plan, topology.get_rank_count());
@@ -180,6 +168,29 @@ Verification verify_programs(const Topology& topology, const Plan& plan, const P
              "the operator is inexact, but the totals do not share one parenthesisation");
   count_messages(verification.messages, topology.get_endpoint_count(), verification.counts);
   check_limits(plan, shape, verification.counts);
+  return verification;
+}
+
+}  // namespace
+
+ProgramSet build_programs(const Topology& topology, const Plan& plan, int variant) {
+  ProgramSet programs(topology.endpoints.size());
+  for (int endpoint = 0; endpoint < topology.get_endpoint_count(); ++endpoint) {
+    for (int lane = 0; lane < topology.endpoints[endpoint].lane_count; ++lane) {
+      programs[endpoint].push_back(build_lane_program(topology, plan, variant, endpoint, lane));
+    }
+  }
+  return programs;
+}
+
+Verification verify_programs(const Topology& topology, const Plan& plan, const ProgramSet& programs,
+                             const CallShape& shape) {
+  Verification verification = verify_slice(topology, plan, programs, shape, 0);
+  // A lane applies the operator to one slice only, so the maxima of all slices are equal.
+  for (int slice = 1; slice < count_slices(plan); ++slice) {
+    verification.counts.total_applications +=
+        verify_slice(topology, plan, programs, shape, slice).counts.total_applications;
+  }
   return verification;
 }
 

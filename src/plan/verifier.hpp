@@ -37,7 +37,6 @@ struct PlanCounts {
   int application_depth = 0;  // On the critical path, if each lane has a core.
   int max_sent_vectors = 0;   // By one endpoint.
   int max_received_vectors = 0;
-  int max_extra_slots = 0;  // The slots of a lane beyond three for each rank.
   std::int64_t total_applications = 0;
 };
 

@@ -71,7 +71,7 @@ TEST(Planner, EveryForcedSettingServesEveryCollective) {
     const PlanSettings settings{.algorithm = static_cast<Algorithm>(draw_integer(1, 11)),
                                 .agreement = static_cast<Agreement>(draw_integer(0, 2)),
                                 .radix = draw_boolean() ? 0 : draw_integer(2, 50),
-                                .lane_shape = static_cast<LaneShape>(draw_integer(0, 5)),
+                                .lane_shape = static_cast<LaneShape>(draw_integer(0, 6)),
                                 .lane_radix = draw_integer(2, 50),
                                 .segment_bytes = draw_boolean() ? 0U : 300U,
                                 .parenthesisation = static_cast<Parenthesisation>(draw_integer(0, 2))};
@@ -151,6 +151,20 @@ TEST(Planner, CostlyOperatorGetsTheLeastApplicationDepth) {
     CallShape shape = make_shape(Collective::kExclusiveScanWithTotal);
     shape.application_ns = 10'000;
     EXPECT_EQ(verify_choice({{layouts}}, shape).counts.application_depth, compute_ceil_log(2, rank_count));
+  }
+}
+
+TEST(Planner, CheapElementWiseOperatorWithACoreEachIsSliced) {
+  const auto layouts = make_layouts({{24, 24}});
+  for (const std::uint64_t count : {8, 64, 1 << 20}) {
+    for (const bool is_exact : {true, false}) {
+      CallShape shape = make_shape(Collective::kExclusiveScanWithTotal);
+      shape.count = count;
+      shape.is_exact = is_exact;
+      const Plan plan = choose_plan({{layouts}}, shape);
+      EXPECT_EQ(plan.lane_shape, LaneShape::kSliced);
+      EXPECT_LE(verify_plan({layouts}, plan, shape).counts.max_applications, is_exact ? 23 : 46);
+    }
   }
 }
 

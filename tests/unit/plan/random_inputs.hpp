@@ -21,7 +21,7 @@ inline std::vector<EndpointLayout> draw_layouts() {
   const int max_rank_count = draw_boolean() ? 2 : 40;
   for (auto& [rank_count, lane_count] : sizes) {
     rank_count = draw_integer(1, max_rank_count);
-    lane_count = draw_integer(1, rank_count);
+    lane_count = draw_boolean() ? rank_count : draw_integer(1, rank_count);
   }
   return make_layouts(sizes);
 }
