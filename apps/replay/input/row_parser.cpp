@@ -85,6 +85,11 @@ void RowParser::check_field_count(const CsvRow& row) const {
   const auto is_unnamed_from = [&](std::size_t index) {
     return std::all_of(header_fields_.begin() + index, header_fields_.end(), std::mem_fn(&std::string::empty));
   };
+  if (row.fields.size() == header_fields_.size() && header_fields_.back().empty() && !row.fields.back().empty()) {
+    throw InputError(
+        fmt::format("line {}: the last field, {}, has no header; name its column, or quote values that contain {}",
+                    row.line, quote_value(row.fields.back()), quote_value({&header_.delimiter, 1})));
+  }
   if (row.fields.size() == header_fields_.size() ||
       (row.fields.size() < header_fields_.size() && is_unnamed_from(row.fields.size()))) {
     return;

@@ -1,0 +1,83 @@
+#include "replay/input/decimal.hpp"
+
+#include <gtest/gtest.h>
+
+#include <limits>
+
+#include "replay/input/fee.hpp"
+#include "replay/input/input_error.hpp"
+#include "unit/operators/big_integer.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+constexpr std::int64_t kMaxInt64 = std::numeric_limits<std::int64_t>::max();
+
+TEST(DecimalTest, ParsesEverySpellingExactly) {
+  const std::initializer_list<std::pair<const char*, std::int64_t>> cases{
+      {"3.844E-5", 3844},
+      {"+.5", 50'000'000},
+      {"-5.", -500'000'000},
+      {"1e2", 10'000'000'000},
+      {"0e99999999999999999999", 0},
+      {"000000000000000000000001", 100'000'000},
+      {"1.250000000000000000000000000", 125'000'000},
+      {"100000000000000000000000e-31", 1},
+      {"92233720368.54775807", kMaxInt64}};
+  for (const auto& [text, expected] : cases) {
+    EXPECT_EQ(parse_decimal(text, 8).error, DecimalError::kNone) << text;
+    EXPECT_EQ(parse_decimal(text, 8).value, expected) << text;
+  }
+}
+
+TEST(DecimalTest, NeverRoundsOrWraps) {
+  for (const char* text :
+       {"0.000000001", "1e-9", "1.00000000000000000000001", "0.30000000000000004", "1e-99999999999"}) {
+    EXPECT_EQ(parse_decimal(text, 8).error, DecimalError::kTooManyDecimals) << text;
+  }
+  for (const char* text :
+       {"92233720368.54775808", "-92233720368.54775808", "1e11", "123456789012345678901", "1e99999999999"}) {
+    EXPECT_EQ(parse_decimal(text, 8).error, DecimalError::kOutOfRange) << text;
+  }
+  for (const char* text : {"", ".", "-", "e5", "1e", "1e+", "1.2.3", "1,5", "--1", "0x10", "nan", "1 "}) {
+    EXPECT_EQ(parse_decimal(text, 8).error, DecimalError::kNotANumber) << text;
+  }
+}
+
+TEST(DecimalTest, FormatsWithoutTrailingZeros) {
+  EXPECT_EQ(format_decimal(0, 8), "0");
+  EXPECT_EQ(format_decimal(100, 0), "100");
+  EXPECT_EQ(format_decimal(-5, 3), "-0.005");
+  EXPECT_EQ(format_decimal(-(Int128{1} << 126) * 2, 16), "-17014118346046923173168.7303715884105728");
+}
+
+TEST(DecimalTest, ParsingInvertsFormatting) {
+  std::mt19937_64 random(4);
+  for (int index = 0; index < 10'000; ++index) {
+    const Int128 value = std::max<Int128>(draw_integer(random, 64), -kMaxInt64);
+    ASSERT_EQ(parse_decimal(format_decimal(value, index % 19), index % 19).value, value);
+  }
+}
+
+TEST(FeeTest, RoundsTheExactFeeHalfUp) {
+  std::mt19937_64 random(5);
+  for (int index = 0; index < 20'000; ++index) {
+    const auto quantity = static_cast<std::int64_t>(std::max<Int128>(draw_integer(random, 64), -kMaxInt64));
+    const auto price = static_cast<std::int64_t>(std::max<Int128>(draw_integer(random, 64), -kMaxInt64));
+    const FeeRate rate{index % 2 == 0 ? random() % kFeeRateScale : kFeeRateScale >> random() % 3};
+    const BigInteger expected =
+        (abs(BigInteger(quantity) * price) * rate.numerator + kFeeRateScale / 2) / kFeeRateScale;
+    ASSERT_EQ(to_big_integer(compute_fee(quantity, price, rate)), expected);
+  }
+}
+
+TEST(FeeTest, ParsesBasisPointsWithinTheLimits) {
+  EXPECT_EQ(parse_fee_bps("0.25").numerator, 2500U);
+  EXPECT_EQ(parse_fee_bps("10000").numerator, kFeeRateScale);
+  for (const char* text : {"-1", "10000.0001", "0.00001", "ten"}) {
+    EXPECT_THROW(static_cast<void>(parse_fee_bps(text)), InputError) << text;
+  }
+}
+
+}  // namespace
+}  // namespace rankscan::replay
