@@ -53,7 +53,7 @@ void EpochLink::send(const protocol::Address& destination, std::span<const proto
   const std::optional<protocol::Nanoseconds> delivery_time = emulator_.draw_delivery_time();
   if (!delivery_time) return;
 
-  if (!send_batch_) send_batch_ = std::make_unique<SendBatch>(socket_);
+  if (!send_batch_) send_batch_ = std::make_unique<SendBatch>(socket_, max_sealed_bytes_);
   const std::span<std::byte> datagram = send_batch_->append(destination, sealed_bytes);
   const EpochHeader header{
       .sender_id = sender_id_, .counter = next_counter_++, .epoch_id = epoch_id_, .delivery_time = *delivery_time};

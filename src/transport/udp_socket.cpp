@@ -131,7 +131,8 @@ void send_datagram(int socket, const protocol::Address& destination, protocol::B
   send_datagrams(socket, {&message, 1});
 }
 
-void send_datagrams(int socket, std::span<mmsghdr> messages) {
+std::size_t send_datagrams(int socket, std::span<mmsghdr> messages) {
+  const std::size_t message_count = messages.size();
   std::optional<protocol::Nanoseconds> deadline;
   while (!messages.empty()) {
     const int sent_count = ::sendmmsg(socket, messages.data(), static_cast<unsigned>(messages.size()), MSG_DONTWAIT);
@@ -142,10 +143,11 @@ void send_datagrams(int socket, std::span<mmsghdr> messages) {
     } else {
       const protocol::Nanoseconds now = get_monotonic_time();
       if (!deadline) deadline = now + kSendTimeoutNs;
-      if (now >= *deadline) return;
+      if (now >= *deadline) break;
       wait_for_event(socket, POLLOUT, *deadline);
     }
   }
+  return message_count - messages.size();
 }
 
 }  // namespace rankscan::transport

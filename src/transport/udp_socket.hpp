@@ -53,7 +53,8 @@ struct RawDatagram {
 std::optional<RawDatagram> receive_datagram(int socket, std::span<std::byte> buffer);
 // Waits briefly while the send buffer is full. Any other failure is a lost datagram.
 void send_datagram(int socket, const protocol::Address& destination, protocol::Bytes bytes);
-// The same for several datagrams, in as few system calls as possible.
-void send_datagrams(int socket, std::span<mmsghdr> messages);
+// The same for several datagrams, in as few system calls as possible. Returns how many the kernel sent or refused
+// before the timeout; it sets msg_len of those that it sent.
+std::size_t send_datagrams(int socket, std::span<mmsghdr> messages);
 
 }  // namespace rankscan::transport

@@ -80,6 +80,23 @@ TEST_P(EpochLinkTest, DeliversMoreThanOneBatchByCountAndByBytes) {
   }
 }
 
+TEST_P(EpochLinkTest, KeepsTheBoundariesOfFullDatagramsWithAndWithoutSegmentationOffload) {
+  settings.max_datagram_bytes = 500;
+  EpochLink sender = make_sender();
+  EpochLink receiver = make_receiver();
+  LoopbackSocket other_socket;
+  // The kernel refuses the offload on a socket without checksums.
+  for (const int is_checksum_disabled : {0, 1}) {
+    ASSERT_EQ(::setsockopt(sender_socket.get(), SOL_SOCKET, SO_NO_CHECK, &is_checksum_disabled, sizeof(int)), 0);
+    const auto make_text = [](int index) { return std::string(index == 3 ? 499 : 500, static_cast<char>(index)); };
+    for (int index = 0; index < 80; ++index) send(sender, make_text(index));
+    sender.send(other_socket.address, std::array{to_bytes("other")});
+    sender.flush();
+    for (int index = 0; index < 80; ++index) EXPECT_EQ(to_text(receive(receiver).bytes), make_text(index));
+    EXPECT_EQ(to_text(receiver.open(other_socket.receive().bytes).value().bytes), "other");
+  }
+}
+
 TEST_P(EpochLinkTest, AnUnreachableDestinationDoesNotAffectTheRestOfTheBatch) {
   EpochLink sender = make_sender();
   EpochLink receiver = make_receiver();
