@@ -23,6 +23,12 @@ constexpr std::array<std::string_view, 3> kAgreementNames = {"uniform", "survivo
 
 }  // namespace
 
+protocol::Nanoseconds get_recover_timeout(const LaunchOptions& options, bool spans_machines) {
+  constexpr protocol::Nanoseconds kMinuteNs = 60'000'000'000;
+  if (options.recover_timeout_ns != 0) return options.recover_timeout_ns;
+  return spans_machines ? 5 * kMinuteNs : kMinuteNs;
+}
+
 std::optional<protocol::Nanoseconds> parse_duration(std::string_view text) {
   if (text == "none") return protocol::kNever;
   if (text == "0") return 0;

@@ -19,7 +19,7 @@ struct LaunchOptions {
   int rank_count = 1;
   PlanOptions plan;
   protocol::Nanoseconds timeout_ns = 0;  // Of one call. 0 selects ConnectOptions::timeout, or else 2 s.
-  // Of connect(), split() and recover(). 0 selects a default: 1 minute on one machine, 10 minutes on real nodes.
+  // Of connect(), split() and recover(). 0 selects a default: 1 minute on one machine, 5 minutes on real nodes.
   protocol::Nanoseconds recover_timeout_ns = 0;
   bool has_agreement = false;  // The user chose plan.settings.agreement, so ConnectOptions::agreement is ignored.
   int max_restarts = 0;        // Of each rank, and of each virtual node's agent.
@@ -41,6 +41,10 @@ struct LaunchOptions {
 
   [[nodiscard]] int get_host_count() const { return std::max({1, virtual_node_count, node_count}); }
 };
+
+inline constexpr protocol::Nanoseconds kDefaultTimeoutNs = 2'000'000'000;
+
+protocol::Nanoseconds get_recover_timeout(const LaunchOptions& options, bool spans_machines);
 
 // Parses a number and a unit (ns, us, ms, s, min, h), "0", or "none" for kNever.
 std::optional<protocol::Nanoseconds> parse_duration(std::string_view text);

@@ -1,0 +1,102 @@
+#include "cli/launch_options.hpp"
+
+#include <filesystem>
+
+#include "runtime/launcher/launcher.hpp"
+
+namespace rankscan::cli {
+namespace {
+
+constexpr int kMaxRankCount = 1 << 20;
+constexpr int kMaxHostCount = 1 << 14;
+
+// Adds an option that `parse` converts to an optional, and passes the value to `store`.
+template <typename Parse, typename Store>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const std::string& expected_form,
+                               const std::string& description, Parse parse, Store store) {
+  const auto convert = [=](const std::string& text) {
+    const auto value = parse(text);
+    if (!value) throw CLI::ValidationError(name, "expected " + expected_form + ", got '" + text + "'");
+    store(*value);
+  };
+  return command.add_option_function<std::string>(name, convert, description);
+}
+
+CLI::Option* add_virtual_node_options(CLI::App& command, LaunchOptions& options) {
+  auto* const nodes = command.add_option("--virtual-nodes", options.virtual_node_count,
+                                         "Split this machine into hosts that communicate through sockets");
+  nodes->check(CLI::Range(1, kMaxHostCount));
+  add_duration_option(command, "--link-delay", options.link.delay_ns, "One-way delay between virtual nodes")
+      ->needs(nodes);
+  add_duration_option(command, "--link-jitter", options.link.jitter_ns, "Greatest random addition to the delay")
+      ->needs(nodes);
+  command
+      .add_option_function<double>(
+          "--link-loss", [&options](double percent) { options.link.loss_probability = percent / 100; },
+          "Percentage of datagrams dropped between virtual nodes")
+      ->check(CLI::Range(0.0, 100.0))
+      ->needs(nodes);
+  return nodes;
+}
+
+CLI::Option* add_real_node_options(CLI::App& command, LaunchOptions& options) {
+  auto* const nodes = command.add_option("--nodes", options.node_count, "Number of machines; run the command on each");
+  nodes->check(CLI::Range(1, kMaxHostCount));
+  for (CLI::Option* const option :
+       {command.add_option("--node-rank", options.node_rank, "Index of this machine, from 0"),
+        command.add_option("--rendezvous", options.rendezvous,
+                           "HOST:PORT of node 0; on a replacement machine, of any surviving node"),
+        command.add_option("--key-file", options.key_file, "The job key, from `rankscan keygen`")}) {
+    option->needs(nodes);
+    nodes->needs(option);
+  }
+  return nodes;
+}
+
+}  // namespace
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, protocol::Nanoseconds& duration_ns,
+                                 const std::string& description) {
+  return add_parsed_option(command, name, "a duration with a unit, such as 500us, 2s or 5min", description,
+                           runtime::parse_duration,
+                           [&duration_ns](protocol::Nanoseconds value) { duration_ns = value; })
+      ->type_name("DURATION");
+}
+
+void add_plan_options(CLI::App& command, PlanOptions& options) {
+  plan::PlanSettings& settings = options.settings;
+  add_parsed_option(command, "--algorithm", "an algorithm such as auto, two-phase, shift-doubling or circulant",
+                    "Message pattern between endpoints (default: auto)", plan::parse_algorithm,
+                    [&settings](plan::Algorithm value) { settings.algorithm = value; });
+  add_parsed_option(command, "--agreement", "uniform, survivors or none", "uniform (default), survivors or none",
+                    runtime::parse_agreement, [&settings](Agreement value) { settings.agreement = value; });
+  command.add_option("--max-ports", settings.max_ports, "Most messages that an endpoint sends in a round")
+      ->check(CLI::Range(1, kMaxRankCount));
+  command.add_flag("--flat", options.is_flat, "Make each rank an endpoint");
+}
+
+void add_launch_options(CLI::App& command, LaunchOptions& options) {
+  command.add_option("-n,--ranks", options.rank_count, "Number of ranks in the whole job")
+      ->required()
+      ->check(CLI::Range(1, kMaxRankCount));
+  add_plan_options(command, options.plan);
+  command.get_option("--agreement")->each([&options](const std::string&) { options.has_agreement = true; });
+  add_duration_option(command, "--timeout", options.timeout_ns, "Time limit of a call, or none (default: 2s)");
+  add_duration_option(command, "--recover-timeout", options.recover_timeout_ns,
+                      "Time limit of connect, split and recover (default: 1min, or 5min with --nodes)");
+  command.add_option("--max-restarts", options.max_restarts, "Restarts of each rank after a signal or a crash")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  command.add_option("--cores", options.core_count, "Cores that each host uses (default: its affinity mask)")
+      ->check(CLI::Range(1, kMaxRankCount));
+  command.add_flag("--no-pin", options.is_pinning_disabled, "Do not bind ranks to cores");
+  add_virtual_node_options(command, options)->excludes(add_real_node_options(command, options));
+}
+
+std::string get_executable_path() { return std::filesystem::read_symlink("/proc/self/exe"); }
+
+int launch_job(const LaunchOptions& options, const std::vector<std::string>& arguments) {
+  return runtime::run_launcher(options, arguments);
+}
+
+}  // namespace rankscan::cli

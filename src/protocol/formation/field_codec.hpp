@@ -1,0 +1,119 @@
+// Binary encoding of message structures. A structure lists its members with `static auto get_fields(auto& self)`; a
+// trivially copyable one without that function is copied as it is, and must not contain a bool.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "protocol/platform.hpp"
+
+namespace rankscan::protocol {
+
+static_assert(std::endian::native == std::endian::little, "the wire format is little-endian");
+
+template <typename Value>
+concept HasFields = requires(Value& value) { Value::get_fields(value); };
+
+template <typename Value>
+concept ResizableSequence = requires(Value& value) { value.resize(0); };
+
+class FieldWriter {
+ public:
+  template <typename Value>
+  void write(const Value& value) {
+    if constexpr (HasFields<Value>) {
+      std::apply([this](const auto&... fields) { (this->write(fields), ...); }, Value::get_fields(value));
+    } else if constexpr (ResizableSequence<Value>) {
+      write(static_cast<std::uint32_t>(value.size()));
+      for (const auto& element : value) write(element);
+    } else {
+      static_assert(std::is_trivially_copyable_v<Value>);
+      const std::size_t offset = bytes_.size();
+      bytes_.resize(offset + sizeof value);
+      std::memcpy(&bytes_[offset], &value, sizeof value);
+    }
+  }
+  template <typename Value>
+  void write(const std::optional<Value>& value) {
+    write(value.has_value());
+    if (value) write(*value);
+  }
+  template <typename... Alternatives>
+  void write(const std::variant<Alternatives...>& value) {
+    write(static_cast<std::uint8_t>(value.index()));
+    std::visit([this](const auto& alternative) { this->write(alternative); }, value);
+  }
+
+  std::vector<std::byte> take_bytes() { return std::move(bytes_); }
+
+ private:
+  std::vector<std::byte> bytes_;
+};
+
+// Each read returns false if the input is truncated or malformed. Memory use is proportional to the input size.
+class FieldReader {
+ public:
+  explicit FieldReader(Bytes bytes) : bytes_(bytes) {}
+
+  template <typename Value>
+  bool read(Value& value) {
+    if constexpr (HasFields<Value>) {
+      return std::apply([this](auto&... fields) { return (this->read(fields) && ...); }, Value::get_fields(value));
+    } else if constexpr (ResizableSequence<Value>) {
+      std::uint32_t count = 0;
+      if (!read(count) || count > bytes_.size()) return false;
+      value.resize(count);
+      return std::ranges::all_of(value, [this](auto& element) { return this->read(element); });
+    } else {
+      if (bytes_.size() < sizeof value) return false;
+      std::memcpy(&value, bytes_.data(), sizeof value);
+      bytes_ = bytes_.subspan(sizeof value);
+      return true;
+    }
+  }
+  bool read(bool& value) {
+    std::uint8_t byte = 0;
+    const bool is_valid = read(byte) && byte <= 1;
+    value = byte == 1;
+    return is_valid;
+  }
+  template <typename Value>
+  bool read(std::optional<Value>& value) {
+    bool has_value = false;
+    return read(has_value) && (!has_value || read(value.emplace()));
+  }
+  template <typename... Alternatives>
+  bool read(std::variant<Alternatives...>& value) {
+    std::uint8_t index = 0;
+    int candidate = 0;
+    return read(index) && ((candidate++ == index && read(value.template emplace<Alternatives>())) || ...);
+  }
+
+  [[nodiscard]] Bytes get_remaining_bytes() const { return bytes_; }
+
+ private:
+  Bytes bytes_;
+};
+
+template <typename Value>
+std::vector<std::byte> encode_fields(const Value& value) {
+  FieldWriter writer;
+  writer.write(value);
+  return writer.take_bytes();
+}
+
+template <typename Value>
+std::optional<Value> decode_fields(Bytes bytes) {
+  FieldReader reader(bytes);
+  Value value;
+  if (!reader.read(value) || !reader.get_remaining_bytes().empty()) return std::nullopt;
+  return value;
+}
+
+}  // namespace rankscan::protocol

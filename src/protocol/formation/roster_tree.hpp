@@ -1,0 +1,48 @@
+// One host's part in starting an epoch. The roster travels down a tree, readiness travels up, and the start signal
+// travels down, so that all ranks begin their first call together and over warm paths. 5 messages a host without loss.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/formation/options.hpp"
+
+namespace rankscan::protocol {
+
+class RosterTree {
+ public:
+  // `roster` lists this host. It and `outbox` outlive the tree.
+  RosterTree(Nanoseconds now, const FormationOptions& options, const Roster& roster, Outbox& outbox);
+
+  // The host becomes ready once these hosts (roster indexes) have answered a ping, or after half the start timeout.
+  // It then pings them at a low rate: some networks delay the first packet to an idle peer by seconds.
+  void warm_paths(Nanoseconds now, std::set<int> hosts);
+  void on_pong(Nanoseconds now, int host);
+  void on_ack(Nanoseconds now, int host, TreePhase phase);
+  void send_ack();
+  void start(Nanoseconds now);
+  void on_tick(Nanoseconds now);
+
+  [[nodiscard]] Nanoseconds get_next_deadline() const;
+  [[nodiscard]] bool is_started() const { return phase_ == TreePhase::kStarted; }
+
+ private:
+  void update_readiness(Nanoseconds now);
+  void retransmit(Nanoseconds now);
+  void send_pings(const std::set<int>& hosts);
+
+  const Roster& roster_;
+  Outbox& outbox_;
+  int host_;
+  TreePhase phase_ = TreePhase::kAdopted;
+  std::map<int, TreePhase> child_phases_;
+  BackoffTimer timer_;
+  Nanoseconds warm_up_deadline_;
+  Nanoseconds start_deadline_;
+  Nanoseconds retransmission_deadline_;
+  Nanoseconds keep_alive_time_ = kNever;
+  std::set<int> warm_hosts_;
+  std::set<int> unanswered_hosts_;
+};
+
+}  // namespace rankscan::protocol

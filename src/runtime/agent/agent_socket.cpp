@@ -1,0 +1,69 @@
+#include "runtime/agent/agent_socket.hpp"
+
+#include "protocol/formation/field_codec.hpp"
+#include "runtime/agent/host_epoch.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+constexpr int kMaxBatchSize = 256;
+// Fits the least MTU of IPv6. Used while the path MTU is unknown.
+constexpr std::uint32_t kSafePayloadBytes = 1232;
+
+}  // namespace
+
+AgentSocket::AgentSocket(const AgentOptions& options, Handlers handlers)
+    : socket_(options.network.socket.get()),
+      handlers_(std::move(handlers)),
+      channel_(socket_, options.key, options.job.link),
+      buffer_(transport::kMaxUdpPayloadBytes) {}
+
+void AgentSocket::receive() {
+  for (int count = 0; count < kMaxBatchSize; ++count) {
+    const std::optional<transport::RawDatagram> sealed = transport::receive_datagram(socket_, buffer_);
+    if (!sealed) break;
+    const std::optional<std::uint64_t> epoch_id = transport::peek_epoch_id(sealed->bytes);
+    const std::optional<protocol::Datagram> datagram = open(epoch_id, *sealed);
+    if (!datagram) continue;
+    if (datagram->delivery_time == 0) {
+      deliver(epoch_id, sealed->source, datagram->bytes);
+    } else {
+      delayed_.emplace(datagram->delivery_time,
+                       DelayedDatagram{epoch_id, sealed->source, {datagram->bytes.begin(), datagram->bytes.end()}});
+    }
+  }
+  while (get_next_deadline() <= transport::get_monotonic_time()) {
+    const auto node = delayed_.extract(delayed_.begin());
+    deliver(node.mapped().epoch_id, node.mapped().source, node.mapped().plaintext);
+  }
+}
+
+std::optional<protocol::Datagram> AgentSocket::open(std::optional<std::uint64_t> epoch_id,
+                                                    const transport::RawDatagram& sealed) {
+  if (!epoch_id) return channel_.open(sealed);
+  HostEpoch* const epoch = handlers_.find_epoch(*epoch_id);
+  return epoch == nullptr ? std::nullopt : epoch->open(sealed.bytes);
+}
+
+void AgentSocket::deliver(std::optional<std::uint64_t> epoch_id, const protocol::Address& source,
+                          protocol::Bytes plaintext) {
+  if (epoch_id) {
+    HostEpoch* const epoch = handlers_.find_epoch(*epoch_id);
+    if (epoch != nullptr) epoch->on_datagram(transport::get_monotonic_time(), plaintext);
+  } else if (const auto bytes = reassembler_.add_fragment(plaintext)) {
+    if (const auto message = protocol::decode_fields<protocol::FormationMessage>(*bytes)) {
+      handlers_.on_message(source, *message);
+    }
+  }
+}
+
+void AgentSocket::send(const protocol::AddressedMessage& message) {
+  const auto* const roster = std::get_if<protocol::Roster>(&message.message.body);
+  const std::uint32_t payload_bytes = roster != nullptr ? roster->max_payload_bytes : kSafePayloadBytes;
+  for (const auto& fragment : protocol::split_into_fragments(protocol::encode_fields(message.message),
+                                                             payload_bytes - transport::kControlOverheadBytes)) {
+    channel_.send(message.destination, fragment);
+  }
+}
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,52 @@
+// The agent's UDP socket. It carries the formation messages and the epoch datagrams of all communicators.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "protocol/formation/formation.hpp"
+#include "protocol/formation/fragments.hpp"
+#include "runtime/agent/agent_options.hpp"
+#include "transport/control_channel.hpp"
+
+namespace rankscan::runtime {
+
+class HostEpoch;
+
+class AgentSocket {
+ public:
+  struct Handlers {
+    std::function<HostEpoch*(std::uint64_t epoch_id)> find_epoch;  // May return null.
+    std::function<void(const protocol::Address& source, const protocol::FormationMessage& message)> on_message;
+  };
+
+  AgentSocket(const AgentOptions& options, Handlers handlers);
+
+  // Delivers a bounded number of received datagrams, and those whose emulated delay has ended.
+  void receive();
+  void send(const protocol::AddressedMessage& message);
+
+  [[nodiscard]] protocol::Nanoseconds get_next_deadline() const {
+    return delayed_.empty() ? protocol::kNever : delayed_.begin()->first;
+  }
+  [[nodiscard]] std::optional<std::string> describe_mismatch() const { return channel_.describe_mismatch(); }
+
+ private:
+  struct DelayedDatagram {
+    std::optional<std::uint64_t> epoch_id;
+    protocol::Address source;
+    std::vector<std::byte> plaintext;
+  };
+
+  std::optional<protocol::Datagram> open(std::optional<std::uint64_t> epoch_id, const transport::RawDatagram& sealed);
+  void deliver(std::optional<std::uint64_t> epoch_id, const protocol::Address& source, protocol::Bytes plaintext);
+
+  int socket_;
+  Handlers handlers_;
+  transport::ControlChannel channel_;
+  protocol::Reassembler reassembler_;
+  std::vector<std::byte> buffer_;
+  std::multimap<protocol::Nanoseconds, DelayedDatagram> delayed_;
+};
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,55 @@
+#include "runtime/agent/host_epoch.hpp"
+
+#include <algorithm>
+
+namespace rankscan::runtime {
+
+HostEpoch::HostEpoch(protocol::EpochConfig config, int agent_socket,
+                     std::vector<transport::FileDescriptor> endpoint_sockets, std::vector<std::string> host_names,
+                     std::function<bool(int)> is_rank_stopped)
+    : config_(std::move(config)),
+      endpoint_sockets_(std::move(endpoint_sockets)),
+      is_rank_stopped_(std::move(is_rank_stopped)),
+      memory_(transport::create_shared_memory(protocol::get_segment_bytes(config_))),
+      mapping_(memory_),
+      link_(agent_socket, config_.settings, transport::get_agent_sender_id(config_.settings.host)),
+      control_(mapping_.get_address(), config_, *this, link_),
+      view_change_(
+          config_, [this] { return freeze_host(); }, std::move(host_names)) {}
+
+protocol::HostReport HostEpoch::freeze_host() {
+  protocol::HostReport report = control_.freeze();
+  std::ranges::copy_if(report.leader_ranks, std::back_inserter(report.stopped_ranks), is_rank_stopped_);
+  return report;
+}
+
+void HostEpoch::start_view_change(protocol::Nanoseconds now, const protocol::Cause& cause) {
+  view_change_.start(now, cause);
+}
+
+void HostEpoch::on_datagram(protocol::Nanoseconds now, protocol::Bytes plaintext) {
+  if (view_change_.on_message(now, plaintext)) return;
+  if (const std::optional<protocol::Cause> cause = control_.on_datagram(plaintext)) view_change_.start(now, *cause);
+}
+
+std::optional<protocol::Decision> HostEpoch::on_tick(protocol::Nanoseconds now) {
+  if (now >= view_change_.get_next_deadline()) view_change_.on_tick(now);
+  for (const protocol::OutgoingMessage& message : view_change_.take_messages()) {
+    const std::array<protocol::Bytes, 1> parts = {message.bytes};
+    link_.send(config_.agent_addresses[message.host], parts);
+  }
+  // Before publishing, because the woken ranks compete with the agent for cores.
+  link_.flush();
+  const std::optional<protocol::Decision>& decision = view_change_.get_decision();
+  if (!decision || std::exchange(is_published_, true)) return std::nullopt;
+  control_.publish(*decision);
+  link_.flush();
+  return decision;
+}
+
+std::vector<int> HostEpoch::get_descriptors(std::size_t local_endpoint) const {
+  if (endpoint_sockets_.empty()) return {memory_.get()};
+  return {memory_.get(), endpoint_sockets_.at(local_endpoint).get()};
+}
+
+}  // namespace rankscan::runtime

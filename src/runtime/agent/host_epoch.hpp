@@ -1,0 +1,51 @@
+// The agent's resources and state machines for one epoch of one communicator.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "protocol/host_control.hpp"
+#include "protocol/view_change.hpp"
+#include "transport/epoch_link.hpp"
+#include "transport/shared_memory.hpp"
+
+namespace rankscan::runtime {
+
+class HostEpoch final : private protocol::Platform {
+ public:
+  // `endpoint_sockets` has one socket for each endpoint of this host, or none if the epoch has one endpoint.
+  // `is_rank_stopped` takes a rank of the communicator. Throws Error(kResourceExhausted).
+  HostEpoch(protocol::EpochConfig config, int agent_socket, std::vector<transport::FileDescriptor> endpoint_sockets,
+            std::vector<std::string> host_names, std::function<bool(int)> is_rank_stopped);
+
+  void start_view_change(protocol::Nanoseconds now, const protocol::Cause& cause);
+  std::optional<protocol::Datagram> open(protocol::Bytes sealed) { return link_.open(sealed); }
+  void on_datagram(protocol::Nanoseconds now, protocol::Bytes plaintext);
+  // Runs timers, publishes the decision and sends. Returns the decision the first time that there is one.
+  std::optional<protocol::Decision> on_tick(protocol::Nanoseconds now);
+
+  [[nodiscard]] protocol::Nanoseconds get_next_deadline() const { return view_change_.get_next_deadline(); }
+  [[nodiscard]] bool is_frozen() const { return view_change_.is_frozen(); }
+  [[nodiscard]] bool is_decided() const { return is_published_; }
+  [[nodiscard]] const protocol::EpochConfig& get_config() const { return config_; }
+  // The shared memory, then the socket if there is one. `local_endpoint` counts this host's endpoints.
+  [[nodiscard]] std::vector<int> get_descriptors(std::size_t local_endpoint) const;
+
+ private:
+  protocol::Nanoseconds get_time() override { return transport::get_monotonic_time(); }
+  void wake_all(std::atomic<std::uint32_t>& word) override { transport::wake_futex(word); }
+  void notify_agent() override {}
+  protocol::HostReport freeze_host();
+
+  protocol::EpochConfig config_;
+  std::vector<transport::FileDescriptor> endpoint_sockets_;
+  std::function<bool(int)> is_rank_stopped_;
+  transport::FileDescriptor memory_;
+  transport::SharedMapping mapping_;
+  transport::EpochLink link_;
+  protocol::HostControl control_;
+  protocol::ViewChange view_change_;
+  bool is_published_ = false;
+};
+
+}  // namespace rankscan::runtime

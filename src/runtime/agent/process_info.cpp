@@ -1,0 +1,80 @@
+#include "runtime/agent/process_info.hpp"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <array>
+#include <fstream>
+#include <sstream>
+
+#include "rankscan/status.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+// Room for 8,192 cores, the kernel's greatest NR_CPUS.
+using CoreMask = std::array<cpu_set_t, 8>;
+
+struct ProcessStatus {
+  char state = '?';
+  pid_t parent = 0;
+};
+
+ProcessStatus read_process_status(pid_t process) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), text, '\0');
+  ProcessStatus status;
+  // The fields follow the command name, which is in parentheses and may contain any character.
+  std::istringstream(text.substr(text.rfind(')') + 1)) >> status.state >> status.parent;
+  return status;
+}
+
+}  // namespace
+
+bool is_process_stopped(pid_t process) {
+  const char state = read_process_status(process).state;
+  return state == 'T' || state == 't';
+}
+
+bool is_descendant(pid_t process, pid_t ancestor) {
+  while (process > 0 && process != ancestor) process = read_process_status(process).parent;
+  return process > 0;
+}
+
+std::vector<int> get_allowed_cores(pid_t process) {
+  CoreMask mask{};
+  std::vector<int> cores;
+  if (::sched_getaffinity(process, sizeof mask, mask.data()) != 0) return cores;
+  const int core_count = CPU_COUNT_S(sizeof mask, mask.data());
+  for (int core = 0; std::ssize(cores) < core_count; ++core) {
+    if (CPU_ISSET_S(core, sizeof mask, mask.data())) cores.push_back(core);
+  }
+  return cores;
+}
+
+void set_allowed_cores(const std::vector<int>& cores) {
+  CoreMask mask{};
+  for (const int core : cores) CPU_SET_S(core, sizeof mask, mask.data());
+  ::sched_setaffinity(0, sizeof mask, mask.data());
+}
+
+void raise_descriptor_limit(std::size_t required_count, std::string_view purpose) {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  if (limit.rlim_max < required_count) {
+    throw Error(StatusCode::kResourceExhausted,
+                fmt::format("{} require {} file descriptors, but the hard limit (ulimit -Hn) is {}", purpose,
+                            required_count, limit.rlim_max));
+  }
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void print_diagnostic(std::string_view message) {
+  const std::string line = fmt::format("rankscan: {}\n", message);
+  [[maybe_unused]] const ssize_t written_bytes = ::write(STDERR_FILENO, line.data(), line.size());
+}
+
+}  // namespace rankscan::runtime

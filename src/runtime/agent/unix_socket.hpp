@@ -1,0 +1,37 @@
+// Unix sequenced-packet sockets in the abstract namespace, which leaves nothing in the file system.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "protocol/platform.hpp"
+#include "transport/file_descriptor.hpp"
+
+namespace rankscan::runtime {
+
+// Throws Error(kResourceExhausted) with `operation` and errno's description if `result` is negative.
+int check_system_call(int result, std::string_view operation);
+
+// Returns a non-blocking listener. Throws Error.
+transport::FileDescriptor listen_on_unix_socket(const std::string& name);
+// Returns a blocking socket, or a closed one if nobody listens. Throws Error.
+transport::FileDescriptor connect_to_unix_socket(const std::string& name);
+// Returns nullopt if the peer belongs to another user.
+std::optional<pid_t> get_trusted_peer(int socket);
+
+// Returns false, with errno set, if the packet was not sent.
+bool send_packet(int socket, protocol::Bytes bytes, std::span<const int> descriptors = {});
+
+struct Packet {
+  std::vector<std::byte> bytes;  // Empty once the peer has closed the connection.
+  std::vector<transport::FileDescriptor> descriptors;
+};
+
+// Does not block.
+std::optional<Packet> receive_packet(int socket);
+
+}  // namespace rankscan::runtime

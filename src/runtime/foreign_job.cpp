@@ -1,0 +1,163 @@
+#include "runtime/foreign_job.hpp"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include <charconv>
+#include <regex>
+
+#include "runtime/agent/unix_socket.hpp"
+#include "transport/keys.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+struct LauncherVariables {
+  const char* rank;
+  const char* size;
+  const char* local_rank;
+  const char* local_size;  // Null for Slurm, which has a list.
+  std::array<const char*, 4> identity;
+};
+
+// Innermost first: torchrun and mpirun can run inside a Slurm step, whose variables their ranks inherit.
+constexpr std::array<LauncherVariables, 4> kLaunchers = {{
+    {"RANK", "WORLD_SIZE", "LOCAL_RANK", "LOCAL_WORLD_SIZE",
+     {"MASTER_ADDR", "MASTER_PORT", "TORCHELASTIC_RESTART_COUNT", "GROUP_RANK"}},
+    {"OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_LOCAL_SIZE",
+     {"PMIX_NAMESPACE", "PMIX_SERVER_URI2", "PMIX_SERVER_URI4"}},
+    {"PMI_RANK", "PMI_SIZE", "MPI_LOCALRANKID", "MPI_LOCALNRANKS", {"PMI_PORT"}},
+    {"SLURM_PROCID", "SLURM_STEP_NUM_TASKS", "SLURM_LOCALID", nullptr, {"SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_NODEID"}},
+}};
+
+constexpr int kSlurmFirstPort = 10000;
+constexpr int kSlurmPortCount = 2000;
+
+[[noreturn]] void throw_invalid_variable(const std::string& name, std::string_view value, std::string_view expected) {
+  throw Error(StatusCode::kInvalidArgument, fmt::format("{} is '{}', expected {}", name, value, expected));
+}
+
+template <typename Parse>
+auto parse_variable(const Environment& environment, const std::string& name, std::string_view expected, Parse parse) {
+  const std::optional<std::string> text = environment(name);
+  const auto value = text ? parse(*text) : std::nullopt;
+  if (text && !value) throw_invalid_variable(name, *text, expected);
+  return value;
+}
+
+std::optional<int> parse_count(std::string_view text) {
+  int value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  return error == std::errc() && end == text.data() + text.size() && value >= 0 ? std::optional(value) : std::nullopt;
+}
+
+// The list has the form "4(x2),3": two nodes with 4 tasks, then one with 3.
+int get_slurm_local_size(const Environment& environment) {
+  const std::string list = environment("SLURM_STEP_TASKS_PER_NODE").value_or("");
+  int node = get_count_variable(environment, "SLURM_NODEID").value_or(0);
+  const std::regex group(R"((\d{1,9})(?:\(x(\d{1,9})\))?)");
+  for (std::sregex_iterator match(list.begin(), list.end(), group); match != std::sregex_iterator(); ++match) {
+    node -= (*match)[2].matched ? std::stoi((*match)[2]) : 1;
+    if (node < 0) return std::stoi((*match)[1]);
+  }
+  throw_invalid_variable("SLURM_STEP_TASKS_PER_NODE", list, "a task count for SLURM_NODEID");
+}
+
+// Hydra has no variable that names the job; its ranks on a host share the proxy at the other end of PMI_FD.
+std::string get_job_identity(const Environment& environment, const LauncherVariables& launcher) {
+  std::string identity;
+  for (const char* const name : launcher.identity) {
+    if (name != nullptr) identity += environment(name).value_or("") + '\n';
+  }
+  if (const std::optional<int> descriptor = get_count_variable(environment, "PMI_FD"); &launcher == &kLaunchers[2]) {
+    identity += std::to_string(get_trusted_peer(descriptor.value_or(-1)).value_or(::getppid()));
+  }
+  return identity;
+}
+
+// torchrun's store listens on the TCP port of the same number. A Slurm node list has the form "a[01-04,07],b".
+std::string find_default_rendezvous(const Environment& environment) {
+  const std::optional<std::string> host = environment("MASTER_ADDR");
+  const std::optional<std::string> port = environment("MASTER_PORT");
+  if (host && port) return fmt::format("{}:{}", *host, *port);
+  const std::optional<std::string> nodes = environment("SLURM_STEP_NODELIST");
+  if (!nodes || environment("OMPI_COMM_WORLD_RANK") || environment("MPI_LOCALRANKID")) return "";
+  const std::string first_nodes = std::regex_replace(*nodes, std::regex(R"(\[(\d+)[^\]]*\])"), "$1");
+  const std::int64_t job = get_count_variable(environment, "SLURM_JOB_ID").value_or(0);
+  const std::int64_t step = get_count_variable(environment, "SLURM_STEP_ID").value_or(0);
+  return fmt::format("{}:{}", first_nodes.substr(0, first_nodes.find(',')),
+                     kSlurmFirstPort + (job * 101 + step * 37) % kSlurmPortCount);
+}
+
+void read_placement(const Environment& environment, const LauncherVariables& launcher, ForeignJob& job) {
+  job.rank = get_count_variable(environment, launcher.rank).value_or(0);
+  job.options.rank_count = get_count_variable(environment, launcher.size).value_or(1);
+  job.local_rank_count = launcher.local_size == nullptr
+                             ? get_slurm_local_size(environment)
+                             : get_count_variable(environment, launcher.local_size).value_or(job.options.rank_count);
+  job.is_first_local_rank = get_count_variable(environment, launcher.local_rank).value_or(job.rank) == 0;
+  if (job.rank >= job.options.rank_count) {
+    throw_invalid_variable(launcher.rank, std::to_string(job.rank), fmt::format("a value below {}", launcher.size));
+  }
+  if (job.local_rank_count < 1 || job.local_rank_count > job.options.rank_count) {
+    throw Error(StatusCode::kInvalidArgument, fmt::format("the launcher reports {} local ranks in a job of {}",
+                                                          job.local_rank_count, job.options.rank_count));
+  }
+  if (job.options.rank_count > 1) job.identity = get_job_identity(environment, launcher);
+}
+
+}  // namespace
+
+std::optional<std::string> get_process_variable(const std::string& name) {
+  const char* const value = ::secure_getenv(name.c_str());
+  return value != nullptr && *value != '\0' ? std::optional<std::string>(value) : std::nullopt;
+}
+
+std::optional<int> get_count_variable(const Environment& environment, const std::string& name) {
+  return parse_variable(environment, name, "an integer of at least 0", parse_count);
+}
+
+LaunchOptions read_launch_options(const Environment& environment) {
+  const auto get_duration = [&](const std::string& name) {
+    return parse_variable(environment, name, "a duration with a unit, such as 2s, or none", parse_duration).value_or(0);
+  };
+  LaunchOptions options{.timeout_ns = get_duration("RANKSCAN_TIMEOUT"),
+                        .recover_timeout_ns = get_duration("RANKSCAN_RECOVER_TIMEOUT"),
+                        .rendezvous = environment("RANKSCAN_RENDEZVOUS").value_or(""),
+                        .key_file = environment("RANKSCAN_KEY_FILE").value_or(""),
+                        .core_count = get_count_variable(environment, "RANKSCAN_CORES").value_or(0),
+                        .is_pinning_disabled = get_count_variable(environment, "RANKSCAN_NO_PIN").value_or(0) != 0};
+  const auto agreement = parse_variable(environment, "RANKSCAN_AGREEMENT", "uniform, survivors or none", parse_agreement);
+  options.has_agreement = agreement.has_value();
+  plan::PlanSettings& settings = options.plan.settings;
+  settings.agreement = agreement.value_or(settings.agreement);
+  settings.algorithm = parse_variable(environment, "RANKSCAN_ALGORITHM", "an algorithm name", plan::parse_algorithm)
+                           .value_or(settings.algorithm);
+  settings.max_ports = get_count_variable(environment, "RANKSCAN_MAX_PORTS").value_or(0);
+  options.plan.is_flat = get_count_variable(environment, "RANKSCAN_FLAT").value_or(0) != 0;
+  return options;
+}
+
+ForeignJob detect_foreign_job(const Environment& environment) {
+  ForeignJob job{.options = read_launch_options(environment), .identity = std::to_string(transport::generate_random_id())};
+  const auto* const launcher = std::ranges::find_if(kLaunchers, [&](const LauncherVariables& candidate) {
+    // srun --mpi=pmi2 sets PMI_RANK too, without Hydra's other variables.
+    const bool is_slurm_pmi = &candidate == &kLaunchers[2] && !environment(candidate.local_size);
+    return environment(candidate.rank) && environment(candidate.size) && !is_slurm_pmi;
+  });
+  if (launcher != kLaunchers.end()) read_placement(environment, *launcher, job);
+  if (!job.spans_machines()) return job;
+
+  if (job.options.rendezvous.empty()) job.options.rendezvous = find_default_rendezvous(environment);
+  if (job.options.rendezvous.empty()) {
+    throw Error(StatusCode::kInvalidArgument, "the job has several hosts: set RANKSCAN_RENDEZVOUS to HOST:PORT, where "
+                                              "HOST is the host of rank 0 and PORT is a free UDP port");
+  }
+  if (job.options.key_file.empty()) {
+    throw Error(StatusCode::kInvalidArgument,
+                "the job has several hosts: set RANKSCAN_KEY_FILE to a file that `rankscan keygen` created");
+  }
+  return job;
+}
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,33 @@
+// Memory that the launcher shares with the agents of its machine, so that they report each failure once.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "protocol/formation/messages.hpp"
+
+namespace rankscan::runtime {
+
+class JobBoard {
+ public:
+  // Children that are forked afterwards share the board.
+  static std::shared_ptr<JobBoard> create();
+
+  // Prints `message` unless `identifier` has been reported recently.
+  void report_once(std::uint64_t identifier, std::string_view message);
+  // The first departure with a nonzero status is printed and gives the job's exit status.
+  void record_departure(const protocol::Departure& departure);
+  void set_terminating() { is_terminating_ = true; }
+
+  [[nodiscard]] int get_exit_status() const { return exit_status_; }
+
+ private:
+  std::array<std::atomic<std::uint64_t>, 256> reported_identifiers_{};
+  std::atomic<int> exit_status_ = 0;
+  std::atomic<bool> is_terminating_ = false;  // The user has signalled the job, so its failures are not news.
+};
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,248 @@
+#include "runtime/launcher/launcher.hpp"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <numeric>
+
+#include "runtime/agent/process_info.hpp"
+#include "runtime/launcher/supervisor.hpp"
+#include "transport/keys.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+using protocol::kNever;
+
+constexpr int kUsageStatus = 2;
+constexpr int kCommandNotFoundStatus = 127;
+constexpr int kSignalStatusOffset = 128;
+
+void validate_options(const LaunchOptions& options) {
+  if (options.get_host_count() > options.rank_count) {
+    throw Error(StatusCode::kInvalidArgument, fmt::format("{} hosts need at least as many ranks, but -n is {}",
+                                                          options.get_host_count(), options.rank_count));
+  }
+  if (options.node_count > 0 && (options.node_rank < 0 || options.node_rank >= options.node_count)) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("--node-rank is {}, expected 0 to {}", options.node_rank, options.node_count - 1));
+  }
+  if (options.link.delay_ns == kNever || options.link.jitter_ns == kNever) {
+    throw Error(StatusCode::kInvalidArgument, "--link-delay and --link-jitter must be finite");
+  }
+}
+
+std::size_t count_required_descriptors(const LaunchOptions& options) {
+  constexpr std::size_t kFixedCount = 32;
+  const std::size_t local_rank_count = (options.rank_count - 1) / options.get_host_count() + 1;
+  // A connection; two pipes; and the sockets of the current and the next epoch.
+  const std::size_t count_per_rank = 1 + (options.is_output_labelled ? 2 : 0) + (options.plan.is_flat ? 2 : 0);
+  return kFixedCount + std::max<std::size_t>(local_rank_count * count_per_rank, options.virtual_node_count);
+}
+
+// The launcher's environment without the variables that describe a rank of an enclosing job.
+std::vector<std::string> copy_environment() {
+  constexpr std::array<std::string_view, 7> kReplacedPrefixes = {
+      "RANKSCAN_RANK=",  "RANKSCAN_SIZE=",          "RANKSCAN_LOCAL_",          "RANKSCAN_HOST=",
+      "RANKSCAN_AGENT=", "RANKSCAN_RESTART_COUNT=", "RANKSCAN_RECOVER_TIMEOUT="};
+  std::vector<std::string> variables;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const auto is_prefix = [entry](std::string_view prefix) { return std::string_view(*entry).starts_with(prefix); };
+    if (std::ranges::none_of(kReplacedPrefixes, is_prefix)) variables.emplace_back(*entry);
+  }
+  return variables;
+}
+
+class Launcher {
+ public:
+  Launcher(LaunchOptions options, RankCommand command);
+  Launcher(const Launcher&) = delete;
+  Launcher& operator=(const Launcher&) = delete;
+  ~Launcher() { signal_agents(SIGKILL); }
+
+  int run();
+
+ private:
+  struct Host {
+    int host_id = 0;
+    HostNetwork network;  // The launcher keeps the socket, so that a restarted agent has the same address.
+    int restart_count = 0;
+    std::optional<protocol::Departure> departure;  // Set once no restart remains.
+  };
+
+  void bind_networks();
+  void start_agent(std::size_t index);
+  void run_agent(std::size_t index, pid_t launcher);
+  void reap_agents();
+  void on_agent_exit(std::size_t index, const ProcessExit& exit);
+  void on_signal(int signal);
+  void signal_agents(int signal) const;
+
+  LaunchOptions options_;
+  RankCommand command_;
+  protocol::Key key_;
+  std::shared_ptr<JobBoard> board_ = JobBoard::create();
+  SignalSource signals_;
+  std::vector<Host> hosts_;
+  std::map<pid_t, std::size_t> hosts_by_process_;
+  int termination_signal_ = 0;
+  protocol::Nanoseconds kill_time_ = kNever;
+};
+
+Launcher::Launcher(LaunchOptions options, RankCommand command)
+    : options_(std::move(options)),
+      command_(std::move(command)),
+      key_(options_.node_count > 0 ? transport::read_key_file(options_.key_file) : transport::generate_key()) {
+  ::getrlimit(RLIMIT_NOFILE, &command_.descriptor_limit);
+  raise_descriptor_limit(count_required_descriptors(options_), fmt::format("{} ranks", options_.rank_count));
+  bind_networks();
+  // The ranks of a killed agent become the launcher's children, so that it can wait for them.
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+}
+
+void Launcher::bind_networks() {
+  if (options_.node_count > 0) {
+    hosts_.push_back({options_.node_rank, bind_cluster_network(options_.rendezvous, options_.node_rank == 0)});
+    return;
+  }
+  for (int host_id = 0; host_id < options_.get_host_count(); ++host_id) {
+    hosts_.push_back({host_id, bind_loopback_network()});
+    const protocol::Address first_address = transport::get_bound_address(hosts_.front().network.socket.get());
+    if (host_id > 0) hosts_.back().network.contacts = {first_address};
+  }
+}
+
+int Launcher::run() {
+  for (std::size_t index = 0; index < hosts_.size(); ++index) start_agent(index);
+  while (!hosts_by_process_.empty()) {
+    transport::wait_until_readable(signals_.get_descriptor(), kill_time_);
+    while (const std::optional<int> signal = signals_.read_signal()) on_signal(*signal);
+    if (transport::get_monotonic_time() >= kill_time_) {
+      signal_agents(SIGKILL);
+      kill_time_ = kNever;
+    }
+  }
+  return termination_signal_ != 0 ? kSignalStatusOffset + termination_signal_ : board_->get_exit_status();
+}
+
+void Launcher::start_agent(std::size_t index) {
+  const pid_t launcher = ::getpid();
+  const pid_t process = check_system_call(::fork(), "start an agent");
+  // Both processes set the group, so that it exists before either signals it.
+  ::setpgid(process, process);
+  if (process != 0) {
+    hosts_by_process_[process] = index;
+    return;
+  }
+  try {
+    run_agent(index, launcher);
+  } catch (const std::exception& error) {
+    board_->record_departure({fmt::format("host {}: {}", hosts_[index].host_id, error.what()), EXIT_FAILURE});
+    ::_exit(EXIT_FAILURE);
+  }
+  ::_exit(EXIT_SUCCESS);
+}
+
+void Launcher::run_agent(std::size_t index, pid_t launcher) {
+  // On this signal the supervisor finds that the launcher is gone, and kills its process group.
+  ::prctl(PR_SET_PDEATHSIG, SIGTERM);
+  if (::getppid() != launcher) return;
+  ::prctl(PR_SET_NAME, "rankscan-agent");
+  std::signal(SIGTTOU, SIG_IGN);
+
+  Host host = std::move(hosts_[index]);
+  if (host.restart_count > 0 && hosts_.size() > 1) {
+    const HostNetwork& next_network = hosts_[(index + 1) % hosts_.size()].network;
+    host.network.contacts.push_back(transport::get_bound_address(next_network.socket.get()));
+  }
+  for (Host& other : hosts_) other.network = {};
+
+  const plan::EndpointLayout blocks{.rank_count = options_.rank_count, .lane_count = options_.get_host_count()};
+  std::vector<int> ranks(blocks.get_rank_count(host.host_id));
+  std::iota(ranks.begin(), ranks.end(), blocks.get_first_rank(host.host_id));
+  const std::string socket_name = fmt::format("rankscan-{:016x}", transport::generate_random_id());
+  command_.environment.insert(
+      command_.environment.end(),
+      {fmt::format("RANKSCAN_SIZE={}", options_.rank_count), fmt::format("RANKSCAN_LOCAL_SIZE={}", ranks.size()),
+       fmt::format("RANKSCAN_HOST={}", host.host_id), "RANKSCAN_AGENT=" + socket_name,
+       "RANKSCAN_RECOVER_TIMEOUT=" + format_duration(get_recover_timeout(options_, host.network.spans_machines))});
+
+  Supervisor supervisor({.job = options_,
+                         .host_id = host.host_id,
+                         .host_count = options_.get_host_count(),
+                         .local_rank_count = static_cast<int>(ranks.size()),
+                         .local_ranks = ranks,
+                         .key = key_,
+                         .network = std::move(host.network),
+                         .listener = listen_on_unix_socket(socket_name)},
+                        std::move(command_), *board_, signals_, launcher, host.restart_count);
+  if (host.departure) supervisor.abandon_host(*host.departure);
+  supervisor.run();
+}
+
+void Launcher::on_signal(int signal) {
+  if (signal == SIGCHLD) {
+    reap_agents();
+    return;
+  }
+  if (is_termination_signal(signal)) {
+    board_->set_terminating();
+    if (termination_signal_ == 0) termination_signal_ = signal;
+    kill_time_ = std::min(kill_time_, transport::get_monotonic_time() + 2 * kTerminationGraceNs);
+  }
+  for (const auto& [process, index] : hosts_by_process_) ::kill(process, signal);
+}
+
+void Launcher::reap_agents() {
+  siginfo_t child{};
+  // The child stays a zombie until its group is killed, so that no other process can have taken the identifier.
+  while (child.si_pid = 0, ::waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0 && child.si_pid != 0) {
+    const auto node = hosts_by_process_.extract(child.si_pid);
+    if (!node.empty()) ::kill(-child.si_pid, SIGKILL);
+    int wait_status = 0;
+    ::waitpid(child.si_pid, &wait_status, 0);
+    if (node.empty()) continue;
+    while (::waitpid(-child.si_pid, nullptr, 0) > 0) continue;
+    on_agent_exit(node.mapped(), decode_wait_status(wait_status));
+  }
+}
+
+void Launcher::on_agent_exit(std::size_t index, const ProcessExit& exit) {
+  Host& host = hosts_[index];
+  if (exit.exit_status == 0 || termination_signal_ != 0 || host.departure) return;
+  if (!exit.is_signal || host.restart_count >= options_.max_restarts || board_->get_exit_status() != 0) {
+    host.departure = {fmt::format("the agent of host {} {}", host.host_id, exit.description), exit.exit_status};
+    board_->record_departure(*host.departure);
+  }
+  ++host.restart_count;
+  start_agent(index);
+}
+
+void Launcher::signal_agents(int signal) const {
+  for (const auto& [process, index] : hosts_by_process_) ::kill(-process, signal);
+}
+
+}  // namespace
+
+int run_launcher(const LaunchOptions& options, const std::vector<std::string>& arguments) {
+  const std::optional<std::string> executable = find_executable(arguments.at(0));
+  if (!executable) {
+    print_diagnostic(fmt::format("error: {}: no such executable file", arguments[0]));
+    return kCommandNotFoundStatus;
+  }
+  try {
+    validate_options(options);
+    std::fflush(nullptr);
+    return Launcher(options, {.executable = *executable,
+                              .arguments = arguments,
+                              .environment = copy_environment(),
+                              .is_output_labelled = options.is_output_labelled})
+        .run();
+  } catch (const Error& error) {
+    print_diagnostic(fmt::format("error: {}", error.what()));
+    return error.status().code() == StatusCode::kInvalidArgument ? kUsageStatus : EXIT_FAILURE;
+  }
+}
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,14 @@
+// The launcher: it starts one agent process for each host on this machine, restarts killed ones, and forwards signals.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "runtime/job_options.hpp"
+
+namespace rankscan::runtime {
+
+// Returns the job's exit status: that of the first rank that failed for good, 128 + N after signal N, or 0.
+int run_launcher(const LaunchOptions& options, const std::vector<std::string>& arguments);
+
+}  // namespace rankscan::runtime

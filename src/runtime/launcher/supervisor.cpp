@@ -1,0 +1,141 @@
+#include "runtime/launcher/supervisor.hpp"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include "runtime/agent/process_info.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+using protocol::kNever;
+using protocol::Nanoseconds;
+using transport::get_monotonic_time;
+
+// After a rank has failed for good, the others have this long, plus the call timeout, to report it and exit.
+constexpr Nanoseconds kFailureGraceNs = 10'000'000'000;
+// The agent keeps voting and answering between batches.
+constexpr Nanoseconds kSpawnBatchNs = 20'000'000;
+
+}  // namespace
+
+Supervisor::Supervisor(AgentOptions options, RankCommand command, JobBoard& board, const SignalSource& signals,
+                       pid_t launcher, int host_restart_count)
+    : board_(board),
+      signals_(signals),
+      launcher_(launcher),
+      job_(options.job),
+      host_restart_count_(host_restart_count),
+      pending_ranks_(options.local_ranks.begin(), options.local_ranks.end()),
+      first_rank_(options.local_ranks.front()),
+      spawner_(std::move(command)),
+      agent_(add_callbacks(std::move(options))) {}
+
+AgentOptions Supervisor::add_callbacks(AgentOptions options) {
+  options.is_rank_process = [this](int rank, pid_t process) {
+    const auto entry = ranks_.find(rank);
+    return entry != ranks_.end() && is_descendant(process, entry->second.process);
+  };
+  options.report_failure = [this](std::uint64_t identifier, const std::string& message) {
+    board_.report_once(identifier, message);
+  };
+  return options;
+}
+
+void Supervisor::abandon_host(const protocol::Departure& departure) {
+  pending_ranks_.clear();
+  record_departure(departure);
+}
+
+void Supervisor::run() {
+  while (true) {
+    while (const std::optional<int> signal = signals_.read_signal()) on_signal(*signal);
+    check_job_failure();
+    spawn_pending_ranks();
+    if (!has_ranks()) {
+      if (!is_terminating_) agent_.finish();
+      if (is_terminating_ ? !agent_.is_view_change_pending() : agent_.is_done()) return;
+    }
+    agent_.run_once(pending_ranks_.empty() ? std::min(terminate_time_, kill_time_) : 0, signals_.get_descriptor());
+  }
+}
+
+void Supervisor::spawn_pending_ranks() {
+  const Nanoseconds batch_end = get_monotonic_time() + kSpawnBatchNs;
+  while (!pending_ranks_.empty() && get_monotonic_time() < batch_end) {
+    const int rank = pending_ranks_.front();
+    pending_ranks_.pop_front();
+    Rank& state = ranks_[rank];
+    try {
+      state.process = spawner_.spawn(rank, rank - first_rank_, state.restart_count + host_restart_count_);
+      ranks_by_process_[state.process] = rank;
+    } catch (const Error& error) {
+      abandon_host({error.what(), EXIT_FAILURE});
+    }
+  }
+}
+
+void Supervisor::on_signal(int signal) {
+  if (::getppid() != launcher_) ::kill(0, SIGKILL);
+  if (signal == SIGCHLD) {
+    reap_ranks();
+    return;
+  }
+  ::kill(0, signal);
+  if (!is_termination_signal(signal)) return;
+  is_terminating_ = true;
+  pending_ranks_.clear();
+  kill_time_ = std::min(kill_time_, get_monotonic_time() + kTerminationGraceNs);
+  ::kill(0, SIGCONT);
+}
+
+void Supervisor::reap_ranks() {
+  int wait_status = 0;
+  for (pid_t process = 0; (process = ::waitpid(-1, &wait_status, WNOHANG)) > 0;) {
+    const auto node = ranks_by_process_.extract(process);
+    if (!node.empty()) on_rank_exit(node.mapped(), decode_wait_status(wait_status));
+  }
+}
+
+void Supervisor::on_rank_exit(int rank, const ProcessExit& exit) {
+  const Agent::RankState state = agent_.on_rank_exit(rank, exit.description, exit.exit_status != 0);
+  // The failure is announced before the restart, whose fork would delay it.
+  if (exit.exit_status != 0) agent_.run_once(0);
+  if (is_terminating_) return;
+  const bool has_crashed = !state.has_closed && (exit.is_signal || (state.is_open && exit.exit_status != 0));
+  int& restart_count = ranks_.at(rank).restart_count;
+  if (has_crashed && restart_count < job_.max_restarts && !agent_.get_departure()) {
+    ++restart_count;
+    pending_ranks_.push_back(rank);
+    return;
+  }
+  const bool is_out_of_restarts = has_crashed && restart_count == job_.max_restarts;
+  record_departure({fmt::format("rank {} {}{}", rank, exit.description,
+                                is_out_of_restarts ? fmt::format(", and --max-restarts is {}", job_.max_restarts) : ""),
+                    exit.exit_status});
+}
+
+void Supervisor::record_departure(const protocol::Departure& departure) {
+  agent_.record_departure(departure);
+  board_.record_departure(agent_.get_departure().value_or(departure));
+}
+
+void Supervisor::check_job_failure() {
+  const Nanoseconds now = get_monotonic_time();
+  const std::optional<protocol::Departure> departure = agent_.get_departure();
+  if (departure && departure->exit_status != 0 && !std::exchange(has_job_failed_, true)) {
+    board_.record_departure(*departure);
+    terminate_time_ = now + kFailureGraceNs + (job_.timeout_ns == kNever ? 0 : job_.timeout_ns);
+  }
+  if (now >= terminate_time_) {
+    ::kill(0, SIGTERM);
+    terminate_time_ = kNever;
+    kill_time_ = std::min(kill_time_, now + kTerminationGraceNs);
+  }
+  if (now >= kill_time_) {
+    for (const auto& [process, rank] : ranks_by_process_) ::kill(process, SIGKILL);
+    kill_time_ = kNever;
+  }
+}
+
+}  // namespace rankscan::runtime

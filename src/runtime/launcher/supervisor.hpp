@@ -1,0 +1,61 @@
+// The main loop of an agent process under the launcher: it runs the agent, and starts, restarts and ends the ranks.
+// The process leads a process group that contains its ranks and their children.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "runtime/agent/agent.hpp"
+#include "runtime/launcher/job_board.hpp"
+#include "runtime/launcher/rank_spawner.hpp"
+#include "runtime/launcher/signal_source.hpp"
+
+namespace rankscan::runtime {
+
+// The time from a termination signal to SIGKILL.
+inline constexpr protocol::Nanoseconds kTerminationGraceNs = 2'000'000'000;
+
+class Supervisor {
+ public:
+  // `host_restart_count` counts the earlier agents of this host under the same launcher.
+  Supervisor(AgentOptions options, RankCommand command, JobBoard& board, const SignalSource& signals, pid_t launcher,
+             int host_restart_count);
+
+  // Starts no rank, and only tells the other hosts that this one has failed for good.
+  void abandon_host(const protocol::Departure& departure);
+  // Returns once all ranks have ended and no other host needs the agent.
+  void run();
+
+ private:
+  struct Rank {
+    pid_t process = 0;
+    int restart_count = 0;
+  };
+
+  AgentOptions add_callbacks(AgentOptions options);
+  void spawn_pending_ranks();
+  void reap_ranks();
+  void on_rank_exit(int rank, const ProcessExit& exit);
+  void on_signal(int signal);
+  void check_job_failure();
+  void record_departure(const protocol::Departure& departure);
+  [[nodiscard]] bool has_ranks() const { return !ranks_by_process_.empty() || !pending_ranks_.empty(); }
+
+  JobBoard& board_;
+  const SignalSource& signals_;
+  pid_t launcher_;
+  LaunchOptions job_;
+  int host_restart_count_;
+  std::deque<int> pending_ranks_;
+  int first_rank_;
+  std::map<int, Rank> ranks_;
+  std::map<pid_t, int> ranks_by_process_;
+  RankSpawner spawner_;
+  Agent agent_;
+  bool is_terminating_ = false;  // By a signal to the launcher. The other hosts then wait for a replacement.
+  bool has_job_failed_ = false;
+  protocol::Nanoseconds terminate_time_ = protocol::kNever;
+  protocol::Nanoseconds kill_time_ = protocol::kNever;
+};
+
+}  // namespace rankscan::runtime
