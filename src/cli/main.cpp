@@ -6,6 +6,7 @@
 
 #include "cli/convert_command.hpp"
 #include "cli/keygen_command.hpp"
+#include "cli/run_command.hpp"
 #include "rankscan/status.hpp"
 
 namespace rankscan::cli {
@@ -20,6 +21,7 @@ int run_command(int argc, char** argv) {
 
   int exit_status = EXIT_SUCCESS;
   add_convert_command(app, exit_status);
+  add_run_command(app, exit_status);
   add_keygen_command(app, exit_status);
 
   try {
