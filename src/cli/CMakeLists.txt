@@ -6,3 +6,4 @@ set_target_properties(rankscan_cli PROPERTIES OUTPUT_NAME rankscan EXPORT_NAME c
 target_compile_definitions(rankscan_cli PRIVATE RANKSCAN_VERSION="${PROJECT_VERSION}")
 target_link_libraries(rankscan_cli PRIVATE rankscan_core CLI11::CLI11)
 target_link_libraries(rankscan_cli PRIVATE rankscan_replay_input)
+target_link_libraries(rankscan_cli PRIVATE rankscan_bench)

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <exception>
 
+#include "cli/bench_command.hpp"
 #include "cli/convert_command.hpp"
 #include "cli/keygen_command.hpp"
 #include "cli/run_command.hpp"
@@ -22,6 +23,7 @@ int run_command(int argc, char** argv) {
   int exit_status = EXIT_SUCCESS;
   add_convert_command(app, exit_status);
   add_run_command(app, exit_status);
+  add_bench_command(app, exit_status);
   add_keygen_command(app, exit_status);
 
   try {

@@ -1,0 +1,160 @@
+#include "cli/bench_command.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "bench/runner.hpp"
+#include "cli/launch_options.hpp"
+#include "common/process_metrics.hpp"
+
+namespace rankscan::cli {
+namespace {
+
+constexpr const char* kWorkerCommand = "bench-worker";
+constexpr std::int64_t kMaxIterationCount = 100'000'000;
+
+// The launcher passes these to the ranks as one JSON argument.
+struct BenchOptions {
+  std::string collective = "exclusive-scan";
+  std::string commit = "blocking";
+  std::string operator_name = "affine";
+  int root = 0;
+  std::int64_t elements = 8;
+  protocol::Nanoseconds operator_cost_ns = 0;
+  std::int64_t iterations = 0;  // 0 selects the default.
+  std::int64_t warmup = -1;     // -1 selects the default.
+  bool is_json = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BenchOptions, collective, commit, operator_name, root, elements, operator_cost_ns,
+                                   iterations, warmup, is_json)
+
+std::map<std::string, Collective> get_collective_names() {
+  return {{"exclusive-scan", Collective::kExclusiveScan},
+          {"exclusive-scan-with-total", Collective::kExclusiveScanWithTotal},
+          {"inclusive-scan", Collective::kInclusiveScan},
+          {"reduce", Collective::kReduce},
+          {"all-reduce", Collective::kAllReduce},
+          {"broadcast", Collective::kBroadcast},
+          {"barrier", Collective::kBarrier}};
+}
+
+// Checks the options that depend on others, and replaces the markers of defaults.
+void resolve_options(BenchOptions& options, int rank_count) {
+  if (options.root >= rank_count) {
+    throw CLI::ValidationError("--root", fmt::format("{} is not below the rank count {}", options.root, rank_count));
+  }
+  if (options.collective == "barrier") {
+    options.elements = 0;
+  }
+  const auto element_bytes = static_cast<std::int64_t>(
+      bench::get_element_model(bench::get_operator_names().at(options.operator_name)).operation.element_bytes);
+  const std::int64_t max_elements = static_cast<std::int64_t>(kMaxCallBytes) / element_bytes;
+  if (options.elements > max_elements) {
+    throw CLI::ValidationError("--elements", fmt::format("{} exceeds the limit of {} elements of {} bytes",
+                                                         options.elements, max_elements, element_bytes));
+  }
+  if (options.iterations == 0) {
+    constexpr std::int64_t kDefaultBytesPerRank = std::int64_t{1} << 26U;
+    const std::int64_t vector_bytes = std::max<std::int64_t>(options.elements * element_bytes, 1);
+    options.iterations = std::clamp<std::int64_t>(kDefaultBytesPerRank / vector_bytes, 3, 1000);
+  }
+  if (options.warmup < 0) {
+    options.warmup = std::max<std::int64_t>(options.iterations / 10, 2);
+  }
+}
+
+bench::BenchSettings make_settings(const BenchOptions& options) {
+  return {.collective = get_collective_names().at(options.collective),
+          .commit = options.commit == "deferred" ? Commit::kDeferred : Commit::kBlocking,
+          .operator_kind = bench::get_operator_names().at(options.operator_name),
+          .root = options.root,
+          .count = static_cast<std::uint64_t>(options.elements),
+          .operator_cost = std::chrono::nanoseconds(options.operator_cost_ns),
+          .iteration_count = static_cast<std::uint64_t>(options.iterations),
+          .warmup_count = static_cast<std::uint64_t>(options.warmup)};
+}
+
+void print_result(const BenchOptions& options, const bench::BenchResult& result) {
+  if (options.is_json) {
+    nlohmann::ordered_json object{{"collective", options.collective},  {"commit", options.commit},
+                                  {"operator", options.operator_name}, {"operator_cost_ns", options.operator_cost_ns},
+                                  {"elements", options.elements},      {"iterations", options.iterations},
+                                  {"verified", result.is_verified}};
+    object.update(apps::convert_to_json(result.report));
+    fmt::print("{}\n", object.dump());
+    return;
+  }
+  fmt::print("calls         {} {} {}, {} {} elements of {} bytes\n{}verified      {}\n", options.iterations,
+             options.commit, options.collective, options.elements, options.operator_name, result.report.element_bytes,
+             apps::format_report(result.report), result.is_verified ? "yes" : "NO");
+}
+
+int run_worker(const BenchOptions& options) {
+  Communicator communicator = Communicator::connect();
+  const bench::BenchResult result = bench::run_benchmark(communicator, make_settings(options));
+  if (communicator.rank() != 0) {
+    return EXIT_SUCCESS;
+  }
+  print_result(options, result);
+  if (!result.is_verified) {
+    fmt::print(stderr, "rankscan: error: the results differ from the sequential fold\n");
+  }
+  return result.is_verified ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+void add_worker_command(CLI::App& app, int& exit_status) {
+  auto options = std::make_shared<std::string>();
+  CLI::App* const command = app.add_subcommand(kWorkerCommand)->group("");
+  command->add_option("options", *options)->required();
+  command->callback(
+      [options, &exit_status] { exit_status = run_worker(nlohmann::json::parse(*options).get<BenchOptions>()); });
+}
+
+void add_bench_options(CLI::App& command, BenchOptions& options) {
+  command.add_option("--collective", options.collective, "The collective to time")
+      ->check(CLI::IsMember(get_collective_names()))
+      ->capture_default_str();
+  command.add_option("--commit", options.commit, "With deferred, each call carries the previous call's agreement")
+      ->check(CLI::IsMember({"blocking", "deferred"}))
+      ->capture_default_str();
+  command.add_option("--operator", options.operator_name, "Exact affine maps, Q32.32 affine maps or a 64-bit sum")
+      ->check(CLI::IsMember(bench::get_operator_names()))
+      ->capture_default_str();
+  command.add_option("--root", options.root, "Root of reduce and broadcast")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  command.add_option("--elements", options.elements, "Elements in each rank's vector")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  add_duration_option(command, "--operator-cost", options.operator_cost_ns,
+                      "Busy wait added to each application on a whole vector");
+  command.add_option("--iterations", options.iterations, "Timed calls (default: 1000, or fewer for long vectors)")
+      ->check(CLI::Range(std::int64_t{1}, kMaxIterationCount));
+  command.add_option("--warmup", options.warmup, "Untimed calls before them (default: a tenth as many)")
+      ->check(CLI::Range(std::int64_t{0}, kMaxIterationCount));
+  command.add_flag("--json", options.is_json, "Print one JSON object");
+}
+
+}  // namespace
+
+void add_bench_command(CLI::App& app, int& exit_status) {
+  auto options = std::make_shared<BenchOptions>();
+  auto launch = std::make_shared<LaunchOptions>();
+  launch->is_output_labelled = false;
+  CLI::App* const command =
+      app.add_subcommand("bench", "Time dependent collective calls, and check them against a sequential fold");
+  add_launch_options(*command, *launch);
+  add_bench_options(*command, *options);
+  command->callback([options, launch, &exit_status] {
+    resolve_options(*options, launch->rank_count);
+    apps::record_launch_time();
+    exit_status = launch_job(*launch, {get_executable_path(), kWorkerCommand, nlohmann::json(*options).dump()});
+  });
+  add_worker_command(app, exit_status);
+}
+
+}  // namespace rankscan::cli
