@@ -1,0 +1,83 @@
+#include "simulation/agent_process.hpp"
+
+#include <sys/mman.h>
+
+#include <array>
+#include <new>
+
+#include "simulation/rank_process.hpp"
+
+namespace rankscan::simulation {
+namespace {
+
+protocol::EpochConfig make_host_config(protocol::EpochConfig config, int host) {
+  config.settings.host = host;
+  return config;
+}
+
+}  // namespace
+
+SparseMemory::SparseMemory(std::size_t byte_count)
+    : byte_count_(byte_count),
+      address_(mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)) {
+  if (address_ == MAP_FAILED) throw std::bad_alloc();
+  madvise(address_, byte_count, MADV_NOHUGEPAGE);
+}
+
+SparseMemory::~SparseMemory() { munmap(address_, byte_count_); }
+
+AgentProcess::AgentProcess(Epoch& epoch, int host)
+    : SimulatedProcess(epoch, host, -1, epoch.job.config.agent_addresses[host].port),
+      config_(make_host_config(epoch.job.config, host)),
+      memory_(protocol::get_segment_bytes(config_)),
+      control_(memory_.get_address(), config_, *this, *this),
+      view_change_(config_, [this] { return freeze_host(); }) {
+  wait_until_readable();
+}
+
+void AgentProcess::post_cause(const protocol::Cause& cause) {
+  get_epoch().scheduler.schedule_action(get_time() + get_epoch().random.draw_index(200) * kMicrosecond, [this, cause] {
+    causes_.push_back(cause);
+    get_epoch().scheduler.schedule_turn(*this, 0);
+  });
+}
+
+void AgentProcess::run_turn() {
+  while (!causes_.empty()) {
+    for (const protocol::Cause& cause : std::exchange(causes_, {})) view_change_.start(get_time(), cause);
+    send_output();
+  }
+  while (const auto datagram = receive()) {
+    if (!view_change_.on_message(get_time(), datagram->bytes)) {
+      if (const auto cause = control_.on_datagram(datagram->bytes)) view_change_.start(get_time(), *cause);
+    }
+    send_output();
+  }
+  view_change_.on_tick(get_time());
+  send_output();
+  wait_until_readable();
+  get_epoch().scheduler.schedule_turn(*this, causes_.empty() ? view_change_.get_next_deadline() : 0);
+}
+
+protocol::HostReport AgentProcess::freeze_host() {
+  protocol::HostReport report = control_.freeze();
+  for (const int rank : report.leader_ranks) {
+    if (get_epoch().get_rank(rank).is_paused(get_time())) report.stopped_ranks.push_back(rank);
+  }
+  return report;
+}
+
+void AgentProcess::send_output() {
+  Epoch& epoch = get_epoch();
+  for (const protocol::OutgoingMessage& message : view_change_.take_messages()) {
+    if (message.bytes.front() == static_cast<std::byte>(protocol::MessageType::kDecide)) {
+      const auto decoded =
+          protocol::decode_message(message.bytes, config_.settings.host_count, epoch.job.get_rank_count());
+      if (decoded) epoch.history.silent_hosts = decoded->proposal.silent_hosts;
+    }
+    send(config_.agent_addresses[message.host], std::array{protocol::Bytes(message.bytes)});
+  }
+  if (const auto& decision = view_change_.get_decision()) control_.publish(*decision);
+}
+
+}  // namespace rankscan::simulation

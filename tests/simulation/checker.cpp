@@ -1,0 +1,211 @@
+#include "simulation/checker.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+#include <set>
+
+namespace rankscan::simulation {
+namespace {
+
+template <typename... Arguments>
+void require(bool condition, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  if (!condition) throw Violation(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+bool are_equal(const Status& first, const Status& second) {
+  return first.code() == second.code() && first.message() == second.message() &&
+         first.sequence() == second.sequence() && std::ranges::equal(first.failed_ranks(), second.failed_ranks());
+}
+
+class OutcomeChecker {
+ public:
+  OutcomeChecker(const Job& job, const EpochScript& script, const History& history)
+      : job_(job), settings_(job.config.settings), script_(script), history_(history) {
+    for (const FaultRecord& record : history.faults) {
+      affected_hosts_.insert(record.hosts.begin(), record.hosts.end());
+      has_loss_ = has_loss_ || record.fault.kind == FaultKind::kLoss;
+    }
+  }
+
+  void check_all() const {
+    for (int rank = 0; rank < job_.get_rank_count(); ++rank) {
+      require(history_.ranks[rank].is_dead || history_.ranks[rank].is_finished, "termination: rank {} hangs", rank);
+    }
+    for (int call = script_.first_call; call < static_cast<int>(job_.calls.size()); ++call) {
+      const Status* agreed_status = nullptr;
+      for (int rank = 0; rank < job_.get_rank_count(); ++rank) {
+        const CallRecord& record = history_.ranks[rank].calls[call];
+        require(record.longest_wait_ns <= settings_.timeout_ns, "timeout: rank {} waited {} ns for call {}", rank,
+                record.longest_wait_ns, call);
+        if (!record.status) continue;
+        check_buffers(call, rank, record, record.status->ok());
+        check_liveness(call, rank, *record.status);
+        check_cause(call, rank, record, *record.status);
+        check_agreement(call, rank, *record.status, agreed_status);
+      }
+    }
+    if (history_.faults.empty() && !has_loss_ && !has_program_error()) check_fault_free_bounds();
+  }
+
+ private:
+  void check_buffers(int call, int rank, const CallRecord& record, bool is_success) const {
+    require(record.is_input_unchanged, "buffers: call {} changed the input of rank {}", call, rank);
+    require(is_success || record.are_outputs_unchanged || settings_.plan.agreement == Agreement::kNone,
+            "buffers: failed call {} changed an output of rank {}", call, rank);
+    require(!is_success || !record.provisional_status || record.provisional_status->ok(),
+            "agreement: call {} succeeded on rank {} after its provisional wait failed", call, rank);
+  }
+
+  void check_agreement(int call, int rank, const Status& status, const Status*& agreed_status) const {
+    const Agreement agreement = settings_.plan.agreement;
+    if (agreement == Agreement::kNone || is_unknown_outcome(status.code())) return;
+    if (agreement == Agreement::kSurvivors && status.ok() && !is_member(rank)) return;
+    if (agreed_status == nullptr) agreed_status = &status;
+    require(are_equal(status, *agreed_status),
+            R"(agreement: call {} is {} "{}" on rank {} and {} "{}" on a lower rank)", call,
+            get_code_name(status.code()), status.message(), rank, get_code_name(agreed_status->code()),
+            agreed_status->message());
+  }
+
+  void check_liveness(int call, int rank, const Status& status) const {
+    const bool must_know_outcome = is_live(rank) && (status.code() == StatusCode::kNoQuorum || can_finish_cut(rank));
+    require(!is_unknown_outcome(status.code()) || !must_know_outcome, R"(liveness: call {} is "{}" on live rank {})",
+            call, status.message(), rank);
+    require(status.ok() || has_program_error() || !are_faults_transient(),
+            R"(progress: call {} is "{}" on rank {}, although every fault healed in time)", call, status.message(),
+            rank);
+  }
+
+  // With a single possible cause, the status names it.
+  void check_cause(int call, int rank, const CallRecord& record, const Status& status) const {
+    if (has_loss_ || settings_.plan.agreement == Agreement::kNone || is_unknown_outcome(status.code())) return;
+    StatusCode expected = status.code();
+    if (history_.faults.empty() && script_.defect && call >= script_.defect->call) {
+      const bool is_invalid = script_.defect->kind == DefectKind::kInvalidArgument;
+      expected = is_invalid ? StatusCode::kInvalidArgument : StatusCode::kMismatch;
+    } else if (history_.faults.empty() && history_.has_operator_failed && !status.ok()) {
+      expected = StatusCode::kOperatorFailed;
+    } else if (const int killed_rank = find_only_killed_rank(); killed_rank >= 0 && !status.ok()) {
+      expected = StatusCode::kRankFailed;
+      require(std::ranges::equal(status.failed_ranks(), std::array{killed_rank}), "cause: killed rank {} is not named",
+              killed_rank);
+      require(record.end_time - history_.faults.front().time < settings_.timeout_ns / 4,
+              "cause: rank {} learned of the killed rank {} only through a timeout", rank, killed_rank);
+    }
+    require(status.code() == expected, R"(cause: call {} is {} "{}" on rank {}; expected {})", call,
+            get_code_name(status.code()), status.message(), rank, get_code_name(expected));
+  }
+
+  void check_fault_free_bounds() const {
+    const auto max_round_count = static_cast<std::uint64_t>(get_round_bound());
+    for (const RankHistory& rank : history_.ranks) {
+      require(rank.statistics.max_rounds <= max_round_count && rank.statistics.max_hops <= max_round_count,
+              "bounded: {} rounds and {} hops exceed {}", rank.statistics.max_rounds, rank.statistics.max_hops,
+              max_round_count);
+      for (const CallRecord& record : rank.calls) {
+        require(record.longest_wait_ns < settings_.timeout_ns / 2, "progress: a fault-free wait took {} ns",
+                record.longest_wait_ns);
+      }
+    }
+  }
+
+  // Promise 4 and its documented exceptions: forced plans, pipelines, and two ranks.
+  [[nodiscard]] int get_round_bound() const {
+    if (settings_.plan.algorithm != plan::Algorithm::kAuto || settings_.plan.max_ports != 0) return INT32_MAX;
+    int extra_round_count = 0;
+    for (const CallSpec& call : job_.calls) {
+      if (call.count > 64) return INT32_MAX;
+      if (call.collective <= Collective::kExclusiveScanWithTotal) extra_round_count = 1;
+    }
+    const auto log_rank_count = static_cast<int>(std::bit_width(static_cast<unsigned>(job_.get_rank_count() - 1)));
+    return std::max(2, log_rank_count + extra_round_count);
+  }
+
+  [[nodiscard]] bool has_program_error() const { return script_.defect || history_.has_operator_failed; }
+
+  [[nodiscard]] bool is_member(int rank) const {
+    return !std::ranges::binary_search(history_.silent_hosts, job_.find_host(rank));
+  }
+
+  [[nodiscard]] bool is_only_fault_a_host_pause() const {
+    return history_.faults.size() == 1 && history_.faults.front().fault.kind == FaultKind::kHost &&
+           history_.faults.front().fault.duration_ns != kNever && !has_program_error();
+  }
+
+  // Whether the history guarantees that the rank's host reaches a quorum in time.
+  [[nodiscard]] bool is_live(int rank) const {
+    const int stable_count = settings_.host_count - static_cast<int>(affected_hosts_.size());
+    const bool has_quorum = 2 * stable_count + (affected_hosts_.contains(0) ? 0 : 1) > settings_.host_count;
+    return has_quorum && !has_loss_ &&
+           (!affected_hosts_.contains(job_.find_host(rank)) || is_only_fault_a_host_pause());
+  }
+
+  // Under kSurvivors the cut can exceed what a member has prepared, and a further fault can prevent the repair.
+  [[nodiscard]] bool can_finish_cut(int rank) const {
+    if (history_.ranks[rank].is_interrupted) return false;
+    return settings_.plan.agreement == Agreement::kUniform || is_only_fault_a_host_pause();
+  }
+
+  [[nodiscard]] bool are_faults_transient() const {
+    return script_.loss_percent == 0 && std::ranges::all_of(history_.faults, [&](const FaultRecord& record) {
+             return record.fault.kind != FaultKind::kInterrupt && record.fault.duration_ns <= settings_.timeout_ns / 16;
+           });
+  }
+
+  [[nodiscard]] int find_only_killed_rank() const {
+    if (history_.faults.size() != 1 || has_program_error()) return -1;
+    const FaultRecord& record = history_.faults.front();
+    return record.fault.kind == FaultKind::kProcess && record.fault.duration_ns == kNever ? record.rank : -1;
+  }
+
+  const Job& job_;
+  const protocol::EpochSettings& settings_;
+  const EpochScript& script_;
+  const History& history_;
+  std::set<int> affected_hosts_;
+  bool has_loss_ = script_.loss_percent != 0;
+};
+
+}  // namespace
+
+bool is_unknown_outcome(StatusCode code) { return code == StatusCode::kNoQuorum || code == StatusCode::kEvicted; }
+
+void check_outcomes(const Job& job, const EpochScript& script, const History& history) {
+  OutcomeChecker(job, script, history).check_all();
+}
+
+ValueChecker::ValueChecker(const Job& job) : job_(job) {
+  for (int call = 0; call < static_cast<int>(job.calls.size()); ++call) {
+    expected_.push_back(compute_expected_outputs(job, call));
+  }
+}
+
+void ValueChecker::check_values(const EpochScript& script, const History& history) {
+  for (int rank = 0; rank < job_.get_rank_count(); ++rank) {
+    for (int call = script.first_call; call < static_cast<int>(job_.calls.size()); ++call) {
+      if (script.defect && script.defect->call == call && script.defect->rank == rank) continue;
+      const CallRecord& record = history.ranks[rank].calls[call];
+      if (record.provisional_value) check_outputs(call, rank, *record.provisional_value);
+      if (record.status && record.status->ok()) check_outputs(call, rank, record.outputs);
+    }
+  }
+}
+
+void ValueChecker::check_outputs(int call, int rank, const Outputs& outputs) {
+  const CallSpec& spec = job_.calls[call];
+  if (has_prefix(spec)) check_vector(call, rank, outputs.prefix, expected_[call].prefixes[rank]);
+  if (has_total(spec, rank)) check_vector(call, -1, outputs.total, expected_[call].total);
+}
+
+void ValueChecker::check_vector(int call, int owner, const Vector& actual, const Vector& expected) {
+  const auto is_same_map = [](const Element& first, const Element& second) {
+    return first.scale == second.scale && first.offset == second.offset;
+  };
+  require(std::ranges::equal(actual, expected, is_same_map), "exact: output {} of call {} is wrong", owner, call);
+  const Vector& first_value = first_values_.try_emplace({call, owner}, actual).first->second;
+  require(actual == first_value, "reproducible: output {} of call {} has different bits", owner, call);
+}
+
+}  // namespace rankscan::simulation

@@ -1,0 +1,55 @@
+// One simulated epoch: the shared state of its processes, and the injection of its faults.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "simulation/history.hpp"
+#include "simulation/network.hpp"
+
+namespace rankscan::simulation {
+
+class AgentProcess;
+class RankProcess;
+class SimulatedProcess;
+
+History run_epoch(const Job& job, const EpochScript& script);
+
+class Epoch {
+ public:
+  Epoch(const Job& epoch_job, const EpochScript& epoch_script);
+  Epoch(const Epoch&) = delete;
+  Epoch& operator=(const Epoch&) = delete;
+  ~Epoch();
+
+  void run();
+  // Injects the faults that are due, and returns once `process` runs again.
+  void pass_boundary(SimulatedProcess& process);
+  void wait_on_word(const std::atomic<std::uint32_t>& word, Process& process);
+  void wake_word(const std::atomic<std::uint32_t>& word);
+  void stop_if_finished();
+
+  [[nodiscard]] AgentProcess& get_agent(int host) { return *agents_[host]; }
+  [[nodiscard]] RankProcess& get_rank(int rank) { return *ranks_[rank]; }
+
+  const Job& job;
+  const EpochScript& script;
+  Random random;
+  Scheduler scheduler;
+  SimulatedNetwork network;
+  History history;
+
+ private:
+  void inject_fault(const Fault& fault, SimulatedProcess& process);
+  std::vector<int> partition_network(FaultKind kind, int host, Nanoseconds end_time);
+  void pause_rank(int rank, Nanoseconds duration_ns);
+
+  std::vector<std::unique_ptr<AgentProcess>> agents_;
+  std::vector<std::unique_ptr<RankProcess>> ranks_;
+  std::map<const void*, std::vector<Process*>> word_waiters_;
+  std::size_t first_running_rank_ = 0;
+};
+
+}  // namespace rankscan::simulation

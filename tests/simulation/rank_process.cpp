@@ -1,0 +1,165 @@
+#include "simulation/rank_process.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#include "simulation/agent_process.hpp"
+
+namespace rankscan::simulation {
+namespace {
+
+CallSpec apply_defect(CallSpec spec, DefectKind kind, int rank_count) {
+  if (kind == DefectKind::kCount) ++spec.count;
+  if (kind == DefectKind::kRoot) spec.root = (spec.root + 1) % rank_count;
+  if (kind == DefectKind::kCollective) {
+    spec.collective = spec.collective == Collective::kReduce ? Collective::kExclusiveScan : Collective::kReduce;
+  }
+  return spec;
+}
+
+Vector copy_elements(protocol::Bytes bytes) {
+  Vector elements(bytes.size() / sizeof(Element));
+  std::ranges::copy(bytes, std::as_writable_bytes(std::span(elements)).begin());
+  return elements;
+}
+
+}  // namespace
+
+RankProcess::RankProcess(Epoch& epoch, int rank)
+    : SimulatedProcess(epoch, epoch.job.find_host(rank), rank,
+                       plan::Topology{epoch.job.config.endpoints}.find_endpoint(rank)),
+      history_(epoch.history.ranks[rank]),
+      engine_(epoch.get_agent(get_host()).get_segment(), rank, *this, *this, history_.statistics),
+      calls_(epoch.job.calls.size()) {}
+
+void RankProcess::request_interrupt() {
+  is_interrupt_requested_ = true;
+  get_epoch().scheduler.schedule_turn(*this, 0);
+}
+
+void RankProcess::notify_agent() { get_epoch().get_agent(get_host()).post_cause({}); }
+
+void RankProcess::run_turn() {
+  Epoch& epoch = get_epoch();
+  while (action_index_ < epoch.job.actions.size()) {
+    const Action& action = epoch.job.actions[action_index_];
+    if (action.call >= epoch.script.first_call && !execute_action(action)) return;
+    ++action_index_;
+    pass_boundary();
+    if (epoch.scheduler.is_stopping()) return;
+  }
+  history_.is_finished = true;
+  epoch.stop_if_finished();
+}
+
+bool RankProcess::execute_action(const Action& action) {
+  if (action.kind == ActionKind::kStart) {
+    start_call(action.call);
+    return true;
+  }
+  const Nanoseconds start_time = wait_start_time_.value_or(get_running_time());
+  wait_start_time_ = start_time;
+  const auto goal = action.kind == ActionKind::kWait ? protocol::Goal::kOutcome : protocol::Goal::kValue;
+  if (!poll_or_sleep(calls_[action.call].pending, goal) || get_epoch().scheduler.is_stopping()) return false;
+  wait_start_time_.reset();
+  CallRecord& record = history_.calls[action.call];
+  record.longest_wait_ns = std::max(record.longest_wait_ns, get_running_time() - start_time);
+  if (action.kind == ActionKind::kWait) {
+    record_outcome(action.call);
+  } else {
+    record_provisional_value(action.call);
+  }
+  return true;
+}
+
+void RankProcess::start_call(int index) {
+  const Job& job = get_epoch().job;
+  const std::optional<Defect>& defect = get_epoch().script.defect;
+  const bool has_defect = defect && defect->rank == get_rank() && defect->call == index;
+  CallState& state = calls_[index];
+  state.spec = has_defect ? apply_defect(job.calls[index], defect->kind, job.get_rank_count()) : job.calls[index];
+  const CallSpec& spec = state.spec;
+  state.context = {spec.is_exact, [this, &spec](const Element& result) { on_application(spec, result); }};
+  state.input = make_input(job, index, get_rank(), spec.count);
+  if (spec.has_initial) state.initial = make_input(job, index, -1, spec.count);
+  if (has_prefix(spec)) state.outputs.prefix.assign(spec.count, kUnwritten);
+  if (has_total(spec, get_rank())) state.outputs.total.assign(spec.count, kUnwritten);
+  state.prefix = &state.outputs.prefix;
+  state.total = &state.outputs.total;
+  if (spec.is_in_place && has_prefix(spec)) {
+    state.prefix = &state.input;
+  } else if (spec.is_in_place && has_total(spec, get_rank())) {
+    state.total = &state.input;
+  }
+  const bool is_invalid = has_defect && defect->kind == DefectKind::kInvalidArgument;
+  engine_.start(state.pending, {.collective = spec.collective,
+                                .commit = spec.commit,
+                                .root = spec.root,
+                                .count = spec.count,
+                                .input = state.input.data(),
+                                .prefix = state.prefix->data(),
+                                .total = state.total->data(),
+                                .initial = state.initial.data(),
+                                .operation = make_operator_view(spec, state.context),
+                                .argument_error = is_invalid ? "invalid argument" : nullptr});
+}
+
+// The same sequence as runtime::RankEpoch::wait_until, so that a lost wake-up shows as a slow call.
+bool RankProcess::poll_or_sleep(protocol::PendingCall& pending, protocol::Goal goal) {
+  Epoch& epoch = get_epoch();
+  if (engine_.poll(pending, goal)) return true;
+  const protocol::Blocker blocker = engine_.get_blocker();
+  if (std::exchange(is_interrupt_requested_, false)) {
+    history_.is_interrupted = true;
+    engine_.interrupt(pending, get_time());
+  }
+  // Each turn takes some time, so that a busy wait ends in a timeout and not in a hung simulator.
+  const Nanoseconds retry_time = get_time() + kMicrosecond;
+  Nanoseconds wake_time = std::max(engine_.run_timers(pending, get_time()), retry_time);
+  const std::uint64_t progress_count = engine_.get_progress_count();
+  if (blocker.word == nullptr) {
+    wait_until_readable();
+  } else {
+    pass_boundary();
+    const std::uint32_t expected = blocker.word->arm();
+    if (engine_.poll(pending, goal)) return true;
+    const bool is_unchanged = engine_.get_progress_count() == progress_count && engine_.get_blocker() == blocker;
+    if (!is_unchanged || blocker.word->value.load() != expected) wake_time = retry_time;
+    epoch.wait_on_word(blocker.word->value, *this);
+  }
+  epoch.scheduler.schedule_turn(*this, is_interrupt_requested_ ? retry_time : wake_time);
+  return false;
+}
+
+void RankProcess::record_provisional_value(int index) {
+  const Provisional value = engine_.read_value(calls_[index].pending);
+  CallRecord& record = history_.calls[index];
+  record.provisional_status = value.status;
+  if (value.status.ok()) record.provisional_value = {copy_elements(value.prefix), copy_elements(value.total)};
+}
+
+void RankProcess::record_outcome(int index) {
+  CallState& state = calls_[index];
+  CallRecord& record = history_.calls[index];
+  record.status = engine_.complete(state.pending);
+  record.end_time = get_time();
+  record.outputs = {*state.prefix, *state.total};
+  const bool is_input_unchanged = state.input == make_input(get_epoch().job, index, get_rank(), state.spec.count);
+  const bool is_in_place = state.prefix == &state.input || state.total == &state.input;
+  const auto is_unwritten = [](const Vector& output) { return output == Vector(output.size(), kUnwritten); };
+  record.is_input_unchanged = is_in_place || is_input_unchanged;
+  record.are_outputs_unchanged =
+      is_input_unchanged && is_unwritten(state.outputs.prefix) && is_unwritten(state.outputs.total);
+}
+
+void RankProcess::on_application(const CallSpec& spec, const Element& first_result) {
+  Epoch& epoch = get_epoch();
+  pass_boundary();
+  epoch.scheduler.consume_time(epoch.script.application_ns);
+  const std::uint64_t period = epoch.script.operator_failure_period;
+  if (!spec.can_fail || period == 0 || mix_bits(first_result.offset) % period != 0) return;
+  epoch.history.has_operator_failed = true;
+  throw std::overflow_error("overflow");
+}
+
+}  // namespace rankscan::simulation

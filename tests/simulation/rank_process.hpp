@@ -1,0 +1,50 @@
+// A rank: it executes the job's actions on the production RankEngine, and sleeps as the runtime does.
+#pragma once
+
+#include <vector>
+
+#include "protocol/rank_engine.hpp"
+#include "simulation/simulated_process.hpp"
+
+namespace rankscan::simulation {
+
+class RankProcess final : public SimulatedProcess {
+ public:
+  RankProcess(Epoch& epoch, int rank);
+
+  // As if the idle callback returned false in the rank's current or next wait.
+  void request_interrupt();
+
+  void run_turn() override;
+  void notify_agent() override;
+
+ private:
+  struct CallState {
+    CallSpec spec;
+    OperatorContext context;
+    Vector input;
+    Vector initial;
+    Outputs outputs;
+    Vector* prefix = nullptr;  // `input` for an in-place call.
+    Vector* total = nullptr;
+    protocol::PendingCall pending;
+  };
+
+  // Returns false if the rank has gone to sleep.
+  bool execute_action(const Action& action);
+  void start_call(int index);
+  bool poll_or_sleep(protocol::PendingCall& pending, protocol::Goal goal);
+  void record_provisional_value(int index);
+  void record_outcome(int index);
+  void on_application(const CallSpec& spec, const Element& first_result);
+  [[nodiscard]] Nanoseconds get_running_time() { return get_time() - get_paused_duration(); }
+
+  RankHistory& history_;
+  protocol::RankEngine engine_;
+  std::vector<CallState> calls_;
+  std::size_t action_index_ = 0;
+  std::optional<Nanoseconds> wait_start_time_;
+  bool is_interrupt_requested_ = false;
+};
+
+}  // namespace rankscan::simulation

@@ -1,0 +1,221 @@
+#include "simulation/scenario.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "protocol/segment.hpp"
+#include "protocol/view_change_schedule.hpp"
+#include "simulation/network.hpp"
+#include "simulation/workload.hpp"
+
+namespace rankscan::simulation {
+namespace {
+
+constexpr int kMaxSmallEndpointCount = 9;
+constexpr std::uint64_t kLargeCount = 700;
+
+bool is_large(const Job& job) { return job.config.endpoints.size() > kMaxSmallEndpointCount; }
+
+void draw_layout(Random& random, int endpoint_count, protocol::EpochConfig& config) {
+  const bool is_small = endpoint_count == 0;
+  if (is_small) endpoint_count = random.draw_between(1, kMaxSmallEndpointCount);
+  const int host_limit = is_small ? random.draw_between(1, endpoint_count) : random.draw_one_of({16, 64, 1000});
+  const int host_count = std::min(endpoint_count, is_small && random.draw_percent(60) ? endpoint_count : host_limit);
+  const int max_rank_count = is_small ? random.draw_one_of({1, 1, 3, 7}) : 1;
+  const bool is_round_robin = random.draw_percent(50);
+  int first_rank = 0;
+  for (int endpoint = 0; endpoint < endpoint_count; ++endpoint) {
+    const int rank_count = random.draw_between(1, max_rank_count);
+    const int host = is_round_robin ? endpoint % host_count : endpoint * host_count / endpoint_count;
+    config.endpoints.push_back({first_rank, rank_count, random.draw_between(1, rank_count), host});
+    config.endpoint_addresses.push_back(make_address(endpoint));
+    first_rank += rank_count;
+  }
+  for (int host = 0; host < host_count; ++host) config.agent_addresses.push_back(make_address(endpoint_count + host));
+  config.settings.host_count = host_count;
+}
+
+void draw_settings(Random& random, protocol::EpochSettings& settings) {
+  const Nanoseconds latency_ns = random.draw_one_of({5, 50, 300}) * kMicrosecond;
+  settings.timeout_ns = (settings.host_count > kMaxSmallEndpointCount ? 2000 : 400) * kMillisecond;
+  settings.allowance_ns = protocol::compute_allowance(settings.timeout_ns, settings.host_count, latency_ns);
+  settings.max_datagram_bytes = random.draw_one_of({1400U, 1400U, 9000U});
+  settings.costs.latency_ns = static_cast<double>(latency_ns);
+  settings.costs.message_overhead_ns = random.draw_one_of({100.0, 4000.0, 150'000.0});
+  // A slow link makes the planner pipeline vectors that are short enough to simulate.
+  settings.costs.byte_ns = random.draw_one_of({1.0, 1000.0});
+  settings.plan.agreement = random.draw_one_of({Agreement::kUniform, Agreement::kUniform, Agreement::kUniform,
+                                                Agreement::kUniform, Agreement::kSurvivors, Agreement::kNone});
+  settings.plan.max_ports = random.draw_one_of({0, 0, 1, 3});
+  if (random.draw_percent(40)) {
+    settings.plan.algorithm =
+        static_cast<plan::Algorithm>(random.draw_between(1, static_cast<int>(plan::Algorithm::kLinear)));
+  }
+}
+
+CallSpec draw_call(Random& random, const Job& job) {
+  const bool is_survivors = job.config.settings.plan.agreement == Agreement::kSurvivors;
+  CallSpec call{.collective = static_cast<Collective>(random.draw_between(0, static_cast<int>(Collective::kBarrier))),
+                .commit = random.draw_percent(45) ? Commit::kDeferred : Commit::kBlocking,
+                .root = random.draw_index(job.get_rank_count()),
+                .count = random.draw_one_of<std::uint64_t>({0, 1, 1, 1, 2, 2, 8, 8, 8, 8, 50, kLargeCount}),
+                .is_exact = random.draw_percent(60),
+                .can_fail = random.draw_percent(is_survivors ? 10 : 50),
+                .is_element_wise = random.draw_percent(85),
+                .is_in_place = random.draw_percent(25),
+                .has_initial = random.draw_percent(20)};
+  if (is_large(job)) call.count = std::min<std::uint64_t>(call.count, 2);
+  return call;
+}
+
+// A repeated call makes the engine calibrate and plan again; a long series exhausts the entries of shared memory.
+void draw_calls(Random& random, Job& job) {
+  const bool is_series = !is_large(job) && random.draw_percent(4);
+  const int call_count = is_series ? 40 : random.draw_between(1, is_large(job) ? 3 : 7);
+  const int repeat_percent = is_series ? 97 : random.draw_one_of({0, 50, 95});
+  while (static_cast<int>(job.calls.size()) < call_count) {
+    const bool is_repeat = !job.calls.empty() && random.draw_percent(repeat_percent);
+    job.calls.push_back(is_repeat ? job.calls.back() : draw_call(random, job));
+    if (is_series) job.calls.back().count = std::min<std::uint64_t>(job.calls.back().count, 2);
+  }
+}
+
+void draw_actions(Random& random, Job& job) {
+  const auto max_in_flight = random.draw_one_of<std::size_t>({1, 2, 2, 4, 40});
+  const int provisional_percent = random.draw_one_of({0, 50, 100});
+  std::vector<int> in_flight;
+  const auto wait_until_below = [&](std::size_t limit) {
+    while (in_flight.size() >= limit) {
+      const int index = random.draw_percent(80) ? 0 : random.draw_index(static_cast<int>(in_flight.size()));
+      job.actions.push_back({ActionKind::kWait, in_flight[index]});
+      in_flight.erase(in_flight.begin() + index);
+    }
+  };
+  for (int call = 0; call < static_cast<int>(job.calls.size()); ++call) {
+    job.actions.push_back({ActionKind::kStart, call});
+    in_flight.push_back(call);
+    if (job.calls[call].commit == Commit::kDeferred && random.draw_percent(provisional_percent)) {
+      job.actions.push_back({ActionKind::kWaitProvisional, call});
+    }
+    wait_until_below(max_in_flight);
+  }
+  wait_until_below(1);
+}
+
+bool can_plan_all_calls(const Job& job) {
+  try {
+    for (const CallSpec& call : job.calls) choose_plan(job, call);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+Fault draw_fault(Random& random, const Job& job, std::int64_t boundary_count) {
+  const Nanoseconds timeout_ns = job.config.settings.timeout_ns;
+  Fault fault{.kind = static_cast<FaultKind>(random.draw_between(0, static_cast<int>(FaultKind::kOutboundPartition))),
+              .duration_ns = random.draw_one_of({kNever, kNever, random.draw_between<Nanoseconds>(1, timeout_ns / 16),
+                                                 random.draw_between(timeout_ns / 2, timeout_ns),
+                                                 random.draw_between(timeout_ns, 3 * timeout_ns)}),
+              .boundary_index = random.draw_between<std::int64_t>(0, boundary_count)};
+  if (random.draw_percent(20)) fault.kind = FaultKind::kProcess;
+  return fault;
+}
+
+void draw_program_error(Random& random, const Job& job, EpochScript& script) {
+  if (random.draw_percent(50)) {
+    script.operator_failure_period = random.draw_one_of<std::uint64_t>({1, 5, 20}) * job.get_rank_count();
+    return;
+  }
+  const auto kind = static_cast<DefectKind>(random.draw_between(0, static_cast<int>(DefectKind::kInvalidArgument)));
+  const Defect defect{kind, random.draw_index(job.get_rank_count()),
+                      random.draw_index(static_cast<int>(job.calls.size()))};
+  const Collective collective = job.calls[defect.call].collective;
+  const bool has_root = collective == Collective::kReduce || collective == Collective::kBroadcast;
+  if (job.get_rank_count() == 1 && kind != DefectKind::kInvalidArgument) return;
+  if ((kind == DefectKind::kRoot && !has_root) || (kind == DefectKind::kCount && collective == Collective::kBarrier)) {
+    return;
+  }
+  // Without agreement, mismatched calls are undefined, as in MPI.
+  if (job.config.settings.plan.agreement != Agreement::kNone) script.defect = defect;
+}
+
+}  // namespace
+
+Job draw_job(std::uint64_t seed, int endpoint_count) {
+  Random random(seed);
+  Job job{.seed = seed};
+  protocol::EpochSettings& settings = job.config.settings;
+  draw_layout(random, endpoint_count, job.config);
+  draw_settings(random, settings);
+  draw_calls(random, job);
+  draw_actions(random, job);
+  if (is_large(job) && settings.plan.agreement == Agreement::kSurvivors) settings.plan.agreement = Agreement::kUniform;
+  if (is_large(job) && settings.plan.algorithm == plan::Algorithm::kLinear) settings.plan.algorithm = {};
+  if (!can_plan_all_calls(job)) settings.plan.algorithm = plan::Algorithm::kAuto;
+  if (!can_plan_all_calls(job)) settings.plan.agreement = Agreement::kUniform;
+  const std::uint64_t max_count = std::ranges::max(job.calls, {}, &CallSpec::count).count + 1;
+  settings.max_segment_bytes = protocol::round_up(2 * max_count * sizeof(Element), protocol::kPageBytes);
+  return job;
+}
+
+EpochScript draw_fault_free_script(Random& random, const Job& job) {
+  const auto latency_ns = static_cast<Nanoseconds>(job.config.settings.costs.latency_ns);
+  return {.seed = random.draw_bits(),
+          .duplicate_percent = random.draw_one_of({0, 0, 20}),
+          .preemption_percent = is_large(job) ? 0 : random.draw_one_of({0, 3, 25}),
+          .jitter_ns = random.draw_one_of({0, 1, 2}) * latency_ns,
+          .application_ns = is_large(job) ? 0 : random.draw_one_of({0, 1, 10}) * kMicrosecond};
+}
+
+EpochScript draw_faulty_script(Random& random, const Job& job, std::int64_t boundary_count) {
+  EpochScript script = draw_fault_free_script(random, job);
+  script.loss_percent = random.draw_one_of({0, 0, 0, 2, 25});
+  if (random.draw_percent(25)) draw_program_error(random, job, script);
+  for (int count = random.draw_one_of({0, 1, 1, 1, 2, 3}); count > 0; --count) {
+    script.faults.push_back(draw_fault(random, job, boundary_count));
+  }
+  for (int count = random.draw_one_of({0, 0, 1, 3}); count > 0; --count) {
+    Fault& fault =
+        script.faults.emplace_back(draw_fault(random, job, 15 * std::int64_t{job.config.settings.host_count}));
+    fault.is_during_recovery = true;
+  }
+  return script;
+}
+
+std::string describe_job(const Job& job) {
+  const protocol::EpochSettings& settings = job.config.settings;
+  std::string text =
+      fmt::format("{} ranks, {} endpoints, {} hosts, agreement {}, algorithm {}, max_ports {}\n", job.get_rank_count(),
+                  job.config.endpoints.size(), settings.host_count, static_cast<int>(settings.plan.agreement),
+                  plan::get_algorithm_name(settings.plan.algorithm), settings.plan.max_ports);
+  for (const plan::EndpointLayout& endpoint : job.config.endpoints) {
+    if (is_large(job)) break;
+    text += fmt::format("  endpoint: {} ranks, {} lanes, host {}\n", endpoint.rank_count, endpoint.lane_count,
+                        endpoint.host);
+  }
+  for (const CallSpec& call : job.calls) {
+    const plan::Plan plan = choose_plan(job, call);
+    text +=
+        fmt::format("  call: collective {}, commit {}, root {}, count {}, is_exact {}, can_fail {}: {}, {} segments\n",
+                    static_cast<int>(call.collective), static_cast<int>(call.commit), call.root, call.count,
+                    call.is_exact, call.can_fail, plan::get_algorithm_name(plan.algorithm), plan.segment_count);
+  }
+  text += "  actions (start, provisional, wait):";
+  for (const Action& action : job.actions)
+    text += fmt::format(" {}{}", "spw"[static_cast<int>(action.kind)], action.call);
+  return text;
+}
+
+std::string describe_script(const EpochScript& script) {
+  std::string text = fmt::format("epoch from call {}, loss {}%, operator_failure_period {}", script.first_call,
+                                 script.loss_percent, script.operator_failure_period);
+  if (script.defect) {
+    text += fmt::format(", defect {} on rank {} in call {}", static_cast<int>(script.defect->kind), script.defect->rank,
+                        script.defect->call);
+  }
+  return text;
+}
+
+}  // namespace rankscan::simulation

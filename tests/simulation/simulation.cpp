@@ -1,0 +1,121 @@
+#include "simulation/simulation.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "simulation/checker.hpp"
+#include "simulation/epoch.hpp"
+
+namespace rankscan::simulation {
+namespace {
+
+std::string describe_history(const History& history) {
+  constexpr std::size_t kMaxPrintedRankCount = 24;
+  std::string text;
+  for (const FaultRecord& record : history.faults) {
+    text += fmt::format("  fault {} at {} ns for {} ns: rank {}, hosts [{}]\n", static_cast<int>(record.fault.kind),
+                        record.time, record.fault.duration_ns, record.rank, fmt::join(record.hosts, " "));
+  }
+  text += fmt::format("  silent hosts [{}]", fmt::join(history.silent_hosts, " "));
+  for (std::size_t rank = 0; rank < std::min(history.ranks.size(), kMaxPrintedRankCount); ++rank) {
+    text += fmt::format("\n  rank {}:", rank);
+    for (const CallRecord& call : history.ranks[rank].calls) {
+      text += call.status ? fmt::format(" {}@{}us", get_code_name(call.status->code()), call.end_time / 1000) : " -";
+    }
+  }
+  return text;
+}
+
+// The first call that did not succeed on all ranks, or the last call.
+int find_first_failed_call(const History& history, int first_call) {
+  const auto has_succeeded = [&](const RankHistory& rank) {
+    const std::optional<Status>& status = rank.calls[first_call].status;
+    return status && status->ok();
+  };
+  const auto last_call = static_cast<int>(history.ranks.front().calls.size()) - 1;
+  while (first_call < last_call && std::ranges::all_of(history.ranks, has_succeeded)) ++first_call;
+  return first_call;
+}
+
+class JobRunner {
+ public:
+  JobRunner(const Job& job, Coverage& coverage) : job_(job), coverage_(coverage), value_checker_(job) {
+    for (const CallSpec& call : job.calls) {
+      const plan::Plan plan = choose_plan(job, call);
+      ++coverage[fmt::format("plan {}", plan::get_algorithm_name(plan.algorithm))];
+      if (plan.segment_count > 1) ++coverage["plan with several segments"];
+    }
+  }
+
+  History run_checked_epoch(const EpochScript& script) {
+    History history = run_epoch(job_, script);
+    try {
+      value_checker_.check_values(script, history);
+      check_outcomes(job_, script, history);
+    } catch (const Violation& violation) {
+      throw Violation(fmt::format("{}\nseed {}: {}\n{}\n{}", violation.what(), job_.seed, describe_job(job_),
+                                  describe_script(script), describe_history(history)));
+    }
+    record_coverage(history);
+    return history;
+  }
+
+ private:
+  void record_coverage(const History& history) {
+    ++coverage_["epochs"];
+    coverage_["boundaries"] += history.boundary_count;
+    for (const FaultRecord& record : history.faults) {
+      ++coverage_[record.fault.is_during_recovery ? "faults during recovery" : "faults"];
+    }
+    std::map<StatusCode, std::int64_t> counts;
+    for (const RankHistory& rank : history.ranks) {
+      for (const CallRecord& call : rank.calls) {
+        if (call.status) ++counts[call.status->code()];
+      }
+    }
+    for (const auto& [code, count] : counts) coverage_[fmt::format("status {}", get_code_name(code))] += count;
+  }
+
+  const Job& job_;
+  Coverage& coverage_;
+  ValueChecker value_checker_;
+};
+
+}  // namespace
+
+void simulate_seed(std::uint64_t seed, int endpoint_count, Coverage& coverage) {
+  const Job job = draw_job(seed, endpoint_count);
+  JobRunner runner(job, coverage);
+  Random random(~seed);
+  const std::int64_t boundary_count = runner.run_checked_epoch(draw_fault_free_script(random, job)).boundary_count;
+  int first_call = 0;
+  for (int count = random.draw_between(1, 2); count > 0; --count) {
+    EpochScript script = draw_faulty_script(random, job, boundary_count);
+    script.first_call = first_call;
+    if (script.defect && script.defect->call < first_call) script.defect.reset();
+    first_call = find_first_failed_call(runner.run_checked_epoch(script), first_call);
+  }
+  EpochScript rerun = draw_fault_free_script(random, job);
+  rerun.first_call = first_call;
+  runner.run_checked_epoch(rerun);
+}
+
+void sweep_boundaries(std::uint64_t seed, Fault fault, Coverage& coverage) {
+  const Job job = draw_job(seed, 0);
+  JobRunner runner(job, coverage);
+  Random random(~seed);
+  EpochScript script = draw_fault_free_script(random, job);
+  std::int64_t boundary_count = runner.run_checked_epoch(script).boundary_count;
+  if (fault.is_during_recovery) {
+    script.faults.push_back({.boundary_index = boundary_count / 2});
+    boundary_count = runner.run_checked_epoch(script).recovery_boundary_count;
+  }
+  script.faults.push_back(fault);
+  for (std::int64_t index = 0; index < boundary_count; ++index) {
+    script.faults.back().boundary_index = index;
+    runner.run_checked_epoch(script);
+  }
+}
+
+}  // namespace rankscan::simulation

@@ -1,0 +1,23 @@
+// Runs and checks everything that one seed determines.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "simulation/history.hpp"
+
+namespace rankscan::simulation {
+
+// How often each kind of event occurred, to show what the seeds covered.
+using Coverage = std::map<std::string, std::int64_t>;
+
+// A fault-free epoch, one or two faulty ones, and a rerun of the failed calls after healing. `endpoint_count` 0 draws a
+// small layout. Throws Violation.
+void simulate_seed(std::uint64_t seed, int endpoint_count, Coverage& coverage);
+
+// For each boundary of the seed's fault-free epoch, one epoch with `fault` there. If `fault` is during recovery, a rank
+// is killed first, and the boundaries are those of that view change. Throws Violation.
+void sweep_boundaries(std::uint64_t seed, Fault fault, Coverage& coverage);
+
+}  // namespace rankscan::simulation

@@ -1,0 +1,48 @@
+// The quick seeded set. A violation is an exception, which fails the test with the seed and its history.
+#include "simulation/simulation.hpp"
+
+#include <gtest/gtest.h>
+
+#include <tuple>
+
+namespace rankscan::simulation {
+namespace {
+
+Coverage simulate_seeds(std::uint64_t first_seed, std::uint64_t seed_count, int endpoint_count) {
+  Coverage coverage;
+  for (std::uint64_t index = 0; index < seed_count; ++index)
+    simulate_seed(first_seed + index, endpoint_count, coverage);
+  return coverage;
+}
+
+TEST(Simulation, SmallJobsKeepAllPromises) {
+  Coverage coverage = simulate_seeds(0, 1000, 0);
+  for (const char* name : {"faults during recovery", "plan with several segments", "status timeout",
+                           "status rank-failed", "status interrupted", "status operator-failed", "status mismatch",
+                           "status invalid-argument", "status no-quorum", "status evicted"}) {
+    EXPECT_GT(coverage[name], 0) << name;
+  }
+}
+
+TEST(Simulation, ThousandEndpointsKeepAllPromises) { EXPECT_GT(simulate_seeds(0, 2, 1000)["faults"], 0); }
+
+TEST(Simulation, SeedDeterminesTheRun) { EXPECT_EQ(simulate_seeds(7, 20, 0), simulate_seeds(7, 20, 0)); }
+
+class EveryBoundary : public testing::TestWithParam<std::tuple<FaultKind, Nanoseconds, bool>> {};
+
+TEST_P(EveryBoundary, FaultKeepsAllPromises) {
+  const auto [kind, duration_ns, is_during_recovery] = GetParam();
+  Coverage coverage;
+  for (std::uint64_t seed = 0; coverage["epochs"] < 200; ++seed) {
+    sweep_boundaries(seed, {.kind = kind, .duration_ns = duration_ns, .is_during_recovery = is_during_recovery},
+                     coverage);
+  }
+  EXPECT_GT(coverage[is_during_recovery ? "faults during recovery" : "faults"], 100);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, EveryBoundary,
+                         testing::Combine(testing::Values(FaultKind::kProcess, FaultKind::kHost, FaultKind::kPartition),
+                                          testing::Values(kNever, 600 * kMillisecond), testing::Bool()));
+
+}  // namespace
+}  // namespace rankscan::simulation
