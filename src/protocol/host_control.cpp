@@ -75,8 +75,8 @@ void HostControl::publish(const Decision& decision) {
   }
   network_.flush();
   for (const LaneView& lane : local_lanes_) {
-    lane.control->signalled.notify(platform_);
-    lane.control->finished.notify(platform_);
+    lane.control->signalled.notify_unconditionally(platform_);
+    lane.control->finished.notify_unconditionally(platform_);
   }
 }
 

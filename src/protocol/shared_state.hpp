@@ -31,6 +31,12 @@ struct WakeWord {
     value.fetch_add(1);
     platform.wake_all(value);
   }
+
+  // Also wakes the sleepers of a process that died or was paused inside notify(), after it had cleared bit 0.
+  void notify_unconditionally(Platform& platform) {
+    value.fetch_add(2);
+    platform.wake_all(value);
+  }
 };
 
 struct LaneControl {
