@@ -39,13 +39,14 @@ bool RankEngine::poll(PendingCall& pending, Goal goal) {
   const auto has_reached_goal = [&] {
     return is_failed_ || (goal == Goal::kValue ? pending.has_value : is_committed(pending));
   };
-  if (has_reached_goal()) return true;
   if (goal == Goal::kOutcome && pending.call.commit == Commit::kDeferred && !pending.is_commit_requested) {
-    // The barrier follows all calls started so far, whether or not they have finished on this rank.
+    // The barrier follows all calls started so far, whether or not they have finished on this rank. It is requested
+    // even if a decision has committed the call, so that later calls have the same step numbers as on the other ranks.
     pending.is_commit_requested = true;
     std::uint64_t& awaited_sequence = tail_ == nullptr ? awaited_sequence_ : tail_->awaited_sequence;
     awaited_sequence = std::max(awaited_sequence, pending.sequence);
   }
+  if (has_reached_goal()) return true;
   advance();
   return has_reached_goal();
 }
