@@ -15,6 +15,11 @@ namespace {
 constexpr int kMaxSmallEndpointCount = 9;
 constexpr std::uint64_t kLargeCount = 700;
 
+template <typename Enum>
+Enum draw_enumerator(Random& random, Enum last) {
+  return static_cast<Enum>(random.draw_between(0, static_cast<int>(last)));
+}
+
 bool is_large(const Job& job) { return job.config.endpoints.size() > kMaxSmallEndpointCount; }
 
 void draw_layout(Random& random, int endpoint_count, protocol::EpochConfig& config) {
@@ -48,15 +53,15 @@ void draw_settings(Random& random, protocol::EpochSettings& settings) {
   settings.plan.agreement = random.draw_one_of({Agreement::kUniform, Agreement::kUniform, Agreement::kUniform,
                                                 Agreement::kUniform, Agreement::kSurvivors, Agreement::kNone});
   settings.plan.max_ports = random.draw_one_of({0, 0, 1, 3});
-  if (random.draw_percent(40)) {
-    settings.plan.algorithm =
-        static_cast<plan::Algorithm>(random.draw_between(1, static_cast<int>(plan::Algorithm::kLinear)));
-  }
+  if (random.draw_percent(45)) settings.plan.algorithm = draw_enumerator(random, plan::Algorithm::kAllGather);
+  settings.plan.lane_shape =
+      random.draw_one_of({plan::LaneShape::kAuto, draw_enumerator(random, plan::LaneShape::kSliced)});
+  settings.plan.parenthesisation = draw_enumerator(random, plan::Parenthesisation::kLayout);
 }
 
 CallSpec draw_call(Random& random, const Job& job) {
   const bool is_survivors = job.config.settings.plan.agreement == Agreement::kSurvivors;
-  CallSpec call{.collective = static_cast<Collective>(random.draw_between(0, static_cast<int>(Collective::kBarrier))),
+  CallSpec call{.collective = draw_enumerator(random, Collective::kBarrier),
                 .commit = random.draw_percent(45) ? Commit::kDeferred : Commit::kBlocking,
                 .root = random.draw_index(job.get_rank_count()),
                 .count = random.draw_one_of<std::uint64_t>({0, 1, 1, 1, 2, 2, 8, 8, 8, 8, 50, kLargeCount}),
@@ -114,7 +119,7 @@ bool can_plan_all_calls(const Job& job) {
 
 Fault draw_fault(Random& random, const Job& job, std::int64_t boundary_count) {
   const Nanoseconds timeout_ns = job.config.settings.timeout_ns;
-  Fault fault{.kind = static_cast<FaultKind>(random.draw_between(0, static_cast<int>(FaultKind::kOutboundPartition))),
+  Fault fault{.kind = draw_enumerator(random, FaultKind::kOutboundPartition),
               .duration_ns = random.draw_one_of({kNever, kNever, random.draw_between<Nanoseconds>(1, timeout_ns / 16),
                                                  random.draw_between(timeout_ns / 2, timeout_ns),
                                                  random.draw_between(timeout_ns, 3 * timeout_ns)}),
@@ -128,7 +133,7 @@ void draw_program_error(Random& random, const Job& job, EpochScript& script) {
     script.operator_failure_period = random.draw_one_of<std::uint64_t>({1, 5, 20}) * job.get_rank_count();
     return;
   }
-  const auto kind = static_cast<DefectKind>(random.draw_between(0, static_cast<int>(DefectKind::kInvalidArgument)));
+  const auto kind = draw_enumerator(random, DefectKind::kInvalidArgument);
   const Defect defect{kind, random.draw_index(job.get_rank_count()),
                       random.draw_index(static_cast<int>(job.calls.size()))};
   const Collective collective = job.calls[defect.call].collective;
@@ -152,9 +157,9 @@ Job draw_job(std::uint64_t seed, int endpoint_count) {
   draw_calls(random, job);
   draw_actions(random, job);
   if (is_large(job) && settings.plan.agreement == Agreement::kSurvivors) settings.plan.agreement = Agreement::kUniform;
-  if (is_large(job) && settings.plan.algorithm == plan::Algorithm::kLinear) settings.plan.algorithm = {};
-  if (!can_plan_all_calls(job)) settings.plan.algorithm = plan::Algorithm::kAuto;
-  if (!can_plan_all_calls(job)) settings.plan.agreement = Agreement::kUniform;
+  // These algorithms take linear time or quadratic memory.
+  if (is_large(job) && settings.plan.algorithm >= plan::Algorithm::kLinear) settings.plan.algorithm = {};
+  if (!can_plan_all_calls(job)) settings.plan = {.agreement = settings.plan.agreement};
   const std::uint64_t max_count = std::ranges::max(job.calls, {}, &CallSpec::count).count + 1;
   settings.max_segment_bytes = protocol::round_up(2 * max_count * sizeof(Element), protocol::kPageBytes);
   return job;

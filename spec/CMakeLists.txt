@@ -1,0 +1,27 @@
+# One test for each size of a model, and one for each of its BUG_ macros, which must yield a counterexample.
+function(add_model_test model)
+  string(JOIN "." name spec ${model} ${ARGN})
+  list(TRANSFORM ARGN PREPEND -D OUTPUT_VARIABLE definitions)
+  add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh ${CMAKE_CURRENT_SOURCE_DIR}/${model}.pml
+                                ${definitions})
+  set_tests_properties(${name} PROPERTIES LABELS "spec;no-sanitizer")
+endfunction()
+
+add_model_test(view_change HOSTS=3 BALLOTS=2 STEPS=1)
+add_model_test(view_change HOSTS=2 BALLOTS=3 STEPS=2)
+add_model_test(view_change HOSTS=2 BUG_ANY_HALF_IS_A_QUORUM)
+foreach(bug PREPARE_AFTER_FREEZE CUT_IS_THE_GREATEST IGNORE_ACCEPTED_PROPOSAL ACCEPT_BELOW_PROMISE
+            RESTARTED_AGENT_VOTES)
+  add_model_test(view_change BUG_${bug})
+endforeach()
+
+add_model_test(lane_freeze)
+foreach(bug PREPARE_IS_A_PLAIN_STORE SIGNAL_BEFORE_PREPARE CUT_COMMITS_AN_UNPREPARED_STEP READ_BEFORE_FREEZE
+            REPORT_ONE_LANE FLAG_BEFORE_DECISION)
+  add_model_test(lane_freeze BUG_${bug})
+endforeach()
+
+add_model_test(wake_word)
+foreach(bug NO_CHECK_AFTER_ARM PUBLISH_WAKES_ONLY_IF_ARMED)
+  add_model_test(wake_word BUG_${bug})
+endforeach()

@@ -1,0 +1,126 @@
+/* Prepare, freeze and publish in shared memory (LaneExecutor::prepare, HostControl::freeze and publish, and
+ * RankEngine::read_decision). Each statement is one memory access, so a process may pause or die between any two.
+ *
+ * Host 0 has lanes 0 and 1, and host 1 has lane 2. Paxos is one atomic choice here; view_change.pml checks it. Either
+ * host may be left out of the members. A lane's signal stands for its confirm signal and for its first message of the
+ * next step alike, since both follow its prepare.
+ *
+ * Properties: no step succeeds on one lane and fails on another; a success is within the cut, and on a lane that has
+ * prepared the step; no lane of a member is behind the cut. Each BUG_ macro must make an assertion fail. */
+#ifndef STEPS
+#define STEPS 2
+#endif
+#define LANES 3
+#define get_host(lane) ((lane) / 2)
+
+#define FROZEN 128
+#define DECIDED 64
+#define get_step(word) ((word) & 63)
+#define NONE 63
+
+byte states[LANES];    /* LaneControl::state */
+byte signalled[LANES]; /* The last step that the lane has confirmed to the others. */
+byte published_cuts[2];
+byte reports[2] = NONE;
+byte members;
+byte agreed_cut = NONE;
+
+byte greatest_success;
+byte least_failure = NONE;
+
+#define is_confirmed(step) (signalled[0] >= (step) && signalled[1] >= (step) && signalled[2] >= (step))
+
+inline prepare() {
+  expected = states[lane];
+  if
+  :: (expected & FROZEN) != 0 && step > cut
+  :: else ->
+#ifdef BUG_PREPARE_IS_A_PLAIN_STORE
+    states[lane] = expected - get_step(expected) + step
+#else
+    d_step { states[lane] = (states[lane] == expected -> expected - get_step(expected) + step : states[lane]) }
+#endif
+  fi;
+  expected = 0
+}
+
+inline succeed() {
+  d_step {
+    assert(get_step(states[lane]) >= step);
+    greatest_success = (step > greatest_success -> step : greatest_success);
+    step++
+  }
+}
+
+proctype leader(byte lane) {
+  byte step = 1, cut, expected;
+  bool is_decided;
+end:
+  do
+  :: step <= STEPS && get_step(states[lane]) < step -> prepare()
+#ifdef BUG_SIGNAL_BEFORE_PREPARE
+  :: step <= STEPS && signalled[lane] < step -> signalled[lane] = step
+#else
+  :: get_step(states[lane]) >= step && signalled[lane] < step -> signalled[lane] = step
+#endif
+  :: is_confirmed(step) && get_step(states[lane]) >= step -> succeed()
+#ifdef BUG_CUT_COMMITS_AN_UNPREPARED_STEP
+  :: step <= cut -> succeed()
+#else
+  :: step <= cut && get_step(states[lane]) >= step -> succeed()
+#endif
+  :: !is_decided && (states[lane] & DECIDED) != 0 -> cut = published_cuts[get_host(lane)]; is_decided = true
+  :: is_decided && step > cut -> d_step { least_failure = (step < least_failure -> step : least_failure) }; break
+  od
+}
+
+proctype agent(byte host) {
+  byte lane, prepared, report = NONE;
+  for (lane : 2 * host .. host + 1) {
+#ifdef BUG_READ_BEFORE_FREEZE
+    prepared = get_step(states[lane]);
+    states[lane] = states[lane] | FROZEN;
+#else
+    d_step { prepared = get_step(states[lane]); states[lane] = states[lane] | FROZEN }
+#endif
+#ifdef BUG_REPORT_ONE_LANE
+    d_step { report = prepared; prepared = 0 }
+#else
+    d_step { report = (prepared < report -> prepared : report); prepared = 0 }
+#endif
+  }
+  reports[host] = report;
+  agreed_cut != NONE;
+#ifndef BUG_FLAG_BEFORE_DECISION
+  published_cuts[host] = agreed_cut;
+#endif
+  for (lane : 2 * host .. host + 1) {
+    states[lane] = states[lane] | DECIDED
+  }
+  published_cuts[host] = agreed_cut
+}
+
+proctype coordinator() {
+  atomic {
+    if
+    :: reports[0] != NONE -> members = 1; agreed_cut = reports[0]
+    :: reports[1] != NONE -> members = 2; agreed_cut = reports[1]
+    :: reports[0] != NONE && reports[1] != NONE ->
+      members = 3;
+      agreed_cut = (reports[0] < reports[1] -> reports[0] : reports[1])
+    fi
+  }
+}
+
+#define is_behind(lane) (((members >> get_host(lane)) & 1) != 0 && get_step(states[lane]) < agreed_cut)
+#define is_safe (greatest_success < least_failure && greatest_success <= agreed_cut && \
+                 !is_behind(0) && !is_behind(1) && !is_behind(2))
+
+proctype monitor() {
+end:
+  atomic { !is_safe -> assert(is_safe) }
+}
+
+init {
+  atomic { run leader(0); run leader(1); run leader(2); run agent(0); run agent(1); run coordinator(); run monitor() }
+}
