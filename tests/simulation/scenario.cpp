@@ -14,6 +14,8 @@ namespace {
 
 constexpr int kMaxSmallEndpointCount = 9;
 constexpr std::uint64_t kLargeCount = 700;
+constexpr Nanoseconds kShortTimeoutNs = 400 * kMillisecond;
+constexpr Nanoseconds kLongTimeoutNs = 2000 * kMillisecond;
 
 template <typename Enum>
 Enum draw_enumerator(Random& random, Enum last) {
@@ -41,12 +43,17 @@ void draw_layout(Random& random, int endpoint_count, protocol::EpochConfig& conf
   config.settings.host_count = host_count;
 }
 
+void set_timeout(protocol::EpochSettings& settings, Nanoseconds timeout_ns) {
+  settings.timeout_ns = timeout_ns;
+  settings.allowance_ns =
+      protocol::compute_allowance(timeout_ns, settings.host_count, static_cast<Nanoseconds>(settings.costs.latency_ns));
+}
+
 void draw_settings(Random& random, protocol::EpochSettings& settings) {
   const Nanoseconds latency_ns = random.draw_one_of({5, 50, 300}) * kMicrosecond;
-  settings.timeout_ns = (settings.host_count > kMaxSmallEndpointCount ? 2000 : 400) * kMillisecond;
-  settings.allowance_ns = protocol::compute_allowance(settings.timeout_ns, settings.host_count, latency_ns);
   settings.max_datagram_bytes = random.draw_one_of({1400U, 1400U, 9000U});
   settings.costs.latency_ns = static_cast<double>(latency_ns);
+  set_timeout(settings, settings.host_count > kMaxSmallEndpointCount ? kLongTimeoutNs : kShortTimeoutNs);
   settings.costs.message_overhead_ns = random.draw_one_of({100.0, 4000.0, 150'000.0});
   // A slow link makes the planner pipeline vectors that are short enough to simulate.
   settings.costs.byte_ns = random.draw_one_of({1.0, 1000.0});
@@ -78,6 +85,7 @@ CallSpec draw_call(Random& random, const Job& job) {
 void draw_calls(Random& random, Job& job) {
   const bool is_series = !is_large(job) && random.draw_percent(4);
   const int call_count = is_series ? 40 : random.draw_between(1, is_large(job) ? 3 : 7);
+  if (is_series) set_timeout(job.config.settings, kLongTimeoutNs);  // One wait can span the whole series.
   const int repeat_percent = is_series ? 97 : random.draw_one_of({0, 50, 95});
   while (static_cast<int>(job.calls.size()) < call_count) {
     const bool is_repeat = !job.calls.empty() && random.draw_percent(repeat_percent);

@@ -1,0 +1,98 @@
+#!/usr/bin/env python3
+"""Plants one bug at a time in a copy of the sources, and checks that the simulator finds each."""
+
+import argparse
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from typing import NamedTuple
+
+PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
+
+
+class Bug(NamedTuple):
+    name: str
+    file_name: str  # In src/protocol.
+    original: str
+    replacement: str
+
+
+BUGS = [
+    Bug("prepare-after-freeze", "lane_executor.cpp", "!= 0 && step > cut) return", "!= 0 && false) return"),
+    Bug("swapped-operands", "lane_executor.cpp", "get_value(run, instruction.lower), get_value(run, instruction.upper)",
+        "get_value(run, instruction.upper), get_value(run, instruction.lower)"),
+    Bug("duplicate-counts-as-fragment", "mailbox.cpp", "if ((bits & bit) != std::byte{0}) {",
+        "if ((bits & bit) != std::byte{0} && message->missing_fragment_count == 0) {"),
+    Bug("old-duplicate-resets-inbox", "mailbox.cpp", "if (header->key.step < inbox.step) return false;",
+        "if (header->key.step < inbox.step) inbox.step = 0;"),
+    Bug("entry-reused-early", "rank_engine.cpp", "record_finished_everywhere(run.step - 1)",
+        "record_finished_everywhere(run.step)"),
+    Bug("deferred-call-commits-at-once", "rank_engine.cpp", "pending.call.commit == Commit::kBlocking ||", "true ||"),
+    Bug("failed-call-writes-outputs", "rank_engine.cpp", "if (!is_committed(pending)) return get_failure(pending);",
+        "if (!is_committed(pending)) return pending.write_outputs(), get_failure(pending);"),
+    Bug("committed-wait-skips-barrier", "rank_engine.cpp", "&& !pending.is_commit_requested)",
+        "&& !pending.is_commit_requested && !has_reached_goal())"),
+    Bug("deadline-ignores-allowance", "rank_engine.cpp", "settings.timeout_ns - settings.allowance_ns -",
+        "settings.timeout_ns -"),
+    Bug("cut-commits-unprepared-step", "step_window.cpp", "LaneControl::kStepMask) >= run.step",
+        "LaneControl::kStepMask) + 1 >= run.step"),
+    Bug("publish-wakes-only-if-armed", "host_control.cpp", "notify_unconditionally(", "notify("),
+    Bug("no-retransmission", "host_control.cpp", "if (sent_count == 0) return;", "return;"),
+    Bug("cut-is-the-greatest", "proposal.cpp", "least_prepared = std::min(least_prepared, report.prepared);",
+        "least_prepared = least_prepared == kNoStep ? report.prepared : std::max(least_prepared, report.prepared);"),
+    Bug("cut-ignores-invalid-step", "proposal.cpp", "choose_cut(root_cause.invalid_step)", "choose_cut(kNoStep)"),
+    Bug("cut-ignores-committed-step", "proposal.cpp", "std::max(least_prepared, greatest_committed)", "least_prepared"),
+    Bug("any-half-is-a-quorum", "view_change_coordinator.cpp", "(has_answered_[0] ? 1 : 0)", "1"),
+    Bug("accepted-proposal-ignored", "view_change.cpp", ".accepted_ballot = accepted_ballot_", ".accepted_ballot = 0"),
+    Bug("pause-consumes-allowance", "view_change.cpp", "kMaxCreditedIntervalCount = 2", "kMaxCreditedIntervalCount = 999"),
+]
+
+
+def build_simulator(source_directory: Path, job_count: int) -> Path:
+    build_directory = source_directory / "build" / "release"
+    subprocess.run(["cmake", "--build", build_directory, "-j", str(job_count), "--target", "rankscan_simulator"],
+                   check=True, stdout=subprocess.DEVNULL)
+    return build_directory / "bin" / "rankscan_simulator"
+
+
+def find_violation(bug: Bug, source_directory: Path, seed_count: int, job_count: int) -> str | None:
+    """Returns the violated property and the first seed that shows it."""
+    path = source_directory / "src" / "protocol" / bug.file_name
+    text = path.read_text()
+    if bug.original not in text:
+        raise SystemExit(f"{bug.name}: {bug.file_name} no longer contains {bug.original!r}")
+    path.write_text(text.replace(bug.original, bug.replacement))
+    simulator = build_simulator(source_directory, job_count)
+    path.write_text(text)
+    result = subprocess.run([simulator, "--seeds", str(seed_count)], capture_output=True, text=True, check=False)
+    match = re.match(r"violation of (\w+):.*\nseed (\d+)", result.stdout)
+    return f"{match[1]}, seed {match[2]}" if match else None
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="the bugs to plant; default: all")
+    parser.add_argument("--seeds", type=int, default=50_000, help="the most seeds to try for each bug")
+    parser.add_argument("--jobs", type=int, default=4, help="parallel compiler processes")
+    arguments = parser.parse_args()
+    if unknown_names := set(arguments.names) - {bug.name for bug in BUGS}:
+        parser.error(f"unknown bugs: {', '.join(sorted(unknown_names))}")
+    missed_count = 0
+    with tempfile.TemporaryDirectory() as directory:
+        source_directory = Path(directory) / "source"
+        shutil.copytree(PROJECT_DIRECTORY, source_directory, ignore=shutil.ignore_patterns("build", ".git"))
+        subprocess.run(["cmake", "--preset", "release"], cwd=source_directory, check=True, stdout=subprocess.DEVNULL)
+        for bug in BUGS:
+            if arguments.names and bug.name not in arguments.names:
+                continue
+            violation = find_violation(bug, source_directory, arguments.seeds, arguments.jobs)
+            print(f"{bug.name}: {violation or 'NOT FOUND'}", flush=True)
+            missed_count += violation is None
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
