@@ -79,7 +79,7 @@ void ViewChange::run_until_idle() {
   do {
     run_timers();
     dispatch_local_messages();
-  } while (schedule_.get_host_count() == 1 && !is_acknowledged_);
+  } while (schedule_.get_host_count() == 1 && get_next_deadline() <= last_now_);
 }
 
 void ViewChange::dispatch_local_messages() {

@@ -42,6 +42,13 @@ TEST(ViewChange, SingleHostDecidesInsideStart) {
   EXPECT_EQ(cluster.message_count, 0);
 }
 
+TEST(ViewChange, SingleHostDecidesWhenOneOfItsLanesIsBehindTheCut) {
+  ViewChangeCluster cluster(1);
+  cluster.hosts[0].report.committed = 8;
+  cluster.start_host(0);
+  EXPECT_EQ(cluster.get_decision(0).cut, 8);
+}
+
 TEST(ViewChange, MalformedDatagramDoesNotFreezeTheHost) {
   ViewChangeCluster cluster(3);
   const std::vector datagram = {std::byte{1}, std::byte{0}, std::byte{0}};
