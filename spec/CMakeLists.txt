@@ -7,7 +7,7 @@ function(add_model_test model)
   set_tests_properties(${name} PROPERTIES LABELS "spec;no-sanitizer")
 endfunction()
 
-add_model_test(view_change HOSTS=3 BALLOTS=2 STEPS=1)
+add_model_test(view_change HOSTS=3 BALLOTS=2 STEPS=2)
 add_model_test(view_change HOSTS=2 BALLOTS=3 STEPS=2)
 add_model_test(view_change HOSTS=2 BUG_ANY_HALF_IS_A_QUORUM)
 foreach(bug PREPARE_AFTER_FREEZE CUT_IS_THE_GREATEST IGNORE_ACCEPTED_PROPOSAL ACCEPT_BELOW_PROMISE

@@ -113,7 +113,9 @@ class OutcomeChecker {
 
   // Promise 4 and its documented exceptions: forced plans, pipelines, and two ranks.
   [[nodiscard]] int get_round_bound() const {
-    if (settings_.plan.algorithm != plan::Algorithm::kAuto || settings_.plan.max_ports != 0) return INT32_MAX;
+    const plan::PlanSettings& forced = settings_.plan;
+    if (forced.algorithm != plan::Algorithm::kAuto || forced.max_ports != 0 || forced.segment_bytes != 0)
+      return INT32_MAX;
     int extra_round_count = 0;
     for (const CallSpec& call : job_.calls) {
       if (call.count > 64) return INT32_MAX;

@@ -13,7 +13,7 @@ namespace rankscan::simulation {
 namespace {
 
 constexpr int kMaxSmallEndpointCount = 9;
-constexpr std::uint64_t kLargeCount = 700;
+constexpr std::uint64_t kLargeCount = 130;
 constexpr Nanoseconds kShortTimeoutNs = 400 * kMillisecond;
 constexpr Nanoseconds kLongTimeoutNs = 2000 * kMillisecond;
 
@@ -63,6 +63,7 @@ void draw_settings(Random& random, protocol::EpochSettings& settings) {
   if (random.draw_percent(45)) settings.plan.algorithm = draw_enumerator(random, plan::Algorithm::kAllGather);
   settings.plan.lane_shape =
       random.draw_one_of({plan::LaneShape::kAuto, draw_enumerator(random, plan::LaneShape::kSliced)});
+  settings.plan.segment_bytes = random.draw_one_of({0, 0, 0, 3}) * sizeof(Element);
   settings.plan.parenthesisation = draw_enumerator(random, plan::Parenthesisation::kLayout);
 }
 
