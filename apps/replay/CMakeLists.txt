@@ -1,0 +1,5 @@
+# The trade replay. It includes the library's public headers only.
+add_subdirectory(input)
+file(GLOB replay_sources CONFIGURE_DEPENDS *.cpp output/*.cpp)
+add_library(rankscan_replay STATIC ${replay_sources})
+target_link_libraries(rankscan_replay PUBLIC rankscan_replay_input rankscan_apps_common PkgConfig::xxhash)

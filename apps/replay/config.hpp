@@ -1,0 +1,28 @@
+// What a replay computes, and how.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "replay/input/fee.hpp"
+
+namespace rankscan::replay {
+
+struct InputConfig {
+  std::string trade_file;  // A binary trade file. If empty, the next three fields select generated events.
+  std::uint64_t event_count = 0;
+  std::uint64_t seed = 1;
+  std::uint32_t book_count = 8;
+  FeeRate fee_rate;
+};
+
+struct ReplayConfig {
+  InputConfig input;
+  std::uint64_t step_count = 1;
+  bool is_blocking = false;  // Commit::kBlocking instead of Commit::kDeferred.
+  std::string output_directory;  // If empty, records are only hashed.
+  bool is_resumed = false;
+  std::int64_t checkpoint_interval_ns = 5'000'000'000;
+};
+
+}  // namespace rankscan::replay

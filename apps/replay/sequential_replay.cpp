@@ -1,0 +1,62 @@
+#include "replay/sequential_replay.hpp"
+
+#include "replay/checked_arithmetic.hpp"
+#include "replay/event_source.hpp"
+#include "replay/record.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, Snapshot& result) {
+  AffineState& state = result.books[event.book];
+  const auto emit_record = [&](std::uint16_t leg) {
+    const Record record{index, event.book, static_cast<std::uint16_t>(event.kind), leg, state};
+    result.digest += hash_record(record, result.record_count++);
+  };
+  auto& [position, cash, fees] = state;
+  switch (event.kind) {
+    case EventKind::kTrade:
+      add_checked(position, Int128{event.quantity});
+      subtract_checked(cash, Int128{event.quantity} * event.price);
+      add_checked(fees, compute_fee(event.quantity, event.price, fee_rate));
+      emit_record(0);
+      break;
+    case EventKind::kFinancing:
+      add_checked(fees, multiply_checked(position, event.price));
+      break;
+    case EventKind::kDividend:
+      add_checked(cash, multiply_checked(position, event.price));
+      emit_record(0);
+      break;
+    case EventKind::kSplit:
+      position = multiply_checked(position, event.quantity);
+      emit_record(0);
+      break;
+    case EventKind::kFeeSettlement:
+      subtract_checked(cash, fees);
+      emit_record(0);
+      fees = 0;
+      emit_record(1);
+      break;
+    case EventKind::kCloseOut:
+      add_checked(cash, multiply_checked(position, event.price));
+      emit_record(0);
+      position = 0;
+      emit_record(1);
+      break;
+  }
+}
+
+}  // namespace
+
+[[gnu::flatten]] Snapshot replay_sequentially(const InputConfig& config) {
+  EventSource source(config);
+  Snapshot result;
+  result.books.resize(source.get_book_count());
+  source.visit_events({0, source.get_event_count()}, [&](std::uint64_t index, const Event& event) {
+    replay_event(index, event, config.fee_rate, result);
+  });
+  return result;
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,147 @@
+#include "replay/step_kernel.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "replay/checked_arithmetic.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+constexpr std::size_t kWordBits = 64;
+
+// An event is an elementary row operation, on a state and on a map alike, so no matrix product is needed.
+void add_row(AffineState& state, std::size_t target, std::size_t source, std::int64_t factor) {
+  add_checked(state[target], multiply_checked(state[source], factor));
+}
+
+void add_row(AffineMap& map, std::size_t target, std::size_t source, std::int64_t factor) {
+  for (std::size_t column = 0; column < kStateSize; ++column) {
+    add_checked(map.linear[target][column], multiply_checked(map.linear[source][column], factor));
+  }
+  add_row(map.translation, target, source, factor);
+}
+
+void scale_row(AffineState& state, std::size_t row, std::int64_t factor) {
+  state[row] = multiply_checked(state[row], factor);
+}
+
+void scale_row(AffineMap& map, std::size_t row, std::int64_t factor) {
+  for (std::int64_t& coefficient : map.linear[row]) {
+    coefficient = multiply_checked(coefficient, factor);
+  }
+  scale_row(map.translation, row, factor);
+}
+
+AffineState& get_translation(AffineState& state) { return state; }
+AffineState& get_translation(AffineMap& map) { return map.translation; }
+
+// Applies `event` to the rows of a state or a map, and calls end_leg(leg) after each leg that has a record.
+template <typename Rows, typename LegVisitor>
+void apply_event(const Event& event, FeeRate fee_rate, Rows& rows, LegVisitor&& end_leg) {
+  if (event.kind == EventKind::kTrade) [[likely]] {
+    AffineState& translation = get_translation(rows);
+    add_checked(translation[kPosition], Int128{event.quantity});
+    subtract_checked(translation[kCash], Int128{event.quantity} * event.price);
+    add_checked(translation[kFees], compute_fee(event.quantity, event.price, fee_rate));
+    end_leg(0);
+  } else if (event.kind == EventKind::kSplit) {
+    scale_row(rows, kPosition, event.quantity);
+    end_leg(0);
+  } else {
+    const bool is_settlement = event.kind == EventKind::kFeeSettlement;
+    const std::size_t source = is_settlement ? kFees : kPosition;
+    add_row(rows, event.kind == EventKind::kFinancing ? kFees : kCash, source, is_settlement ? -1 : event.price);
+    for (std::uint16_t leg = 0; leg < get_record_count(event.kind); ++leg) {
+      if (leg == 1) {
+        scale_row(rows, source, 0);
+      }
+      end_leg(leg);
+    }
+  }
+}
+
+}  // namespace
+
+StepKernel::StepKernel(const InputConfig& config)
+    : source_(config),
+      fee_rate_(config.fee_rate),
+      maps_(std::max<std::size_t>(source_.get_book_count(), kCounterCount)),
+      states_(source_.get_book_count()),
+      touched_books_((source_.get_book_count() + kWordBits - 1) / kWordBits) {}
+
+template <typename Visitor>
+void StepKernel::visit_touched_books(Visitor&& visit) const {
+  for (std::size_t index = 0; index < touched_books_.size(); ++index) {
+    for (std::uint64_t word = touched_books_[index]; word != 0; word &= word - 1) {
+      visit(index * kWordBits + std::countr_zero(word));
+    }
+  }
+}
+
+template <typename Visitor>
+void StepKernel::visit_events(Visitor&& visit) {
+  source_.visit_events(range_, [&](std::uint64_t index, const Event& event) {
+    try {
+      visit(index, event);
+    } catch (const std::overflow_error& error) {
+      throw std::overflow_error(
+          fmt::format("overflow at event {} of book {}: {}", index, source_.get_symbol(event.book), error.what()));
+    }
+  });
+}
+
+[[gnu::flatten]] std::span<AffineMap> StepKernel::fold_events(EventRange range) {
+  visit_touched_books([&](std::size_t book) { maps_[book] = {}; });
+  std::ranges::fill(touched_books_, 0);
+  range_ = range;
+  std::int64_t record_count = 0;
+  visit_events([&](std::uint64_t /*index*/, const Event& event) {
+    touched_books_[event.book / kWordBits] |= std::uint64_t{1} << (event.book % kWordBits);
+    apply_event(event, fee_rate_, maps_[event.book], [&](std::uint16_t /*leg*/) { ++record_count; });
+  });
+  maps_[kRecordCounter].counter = record_count;
+  return maps_;
+}
+
+[[gnu::flatten]] std::uint64_t StepKernel::replay_events(std::span<const AffineMap> prefix, const Snapshot& start,
+                                                         Record* records) {
+  if (range_.begin == range_.end) {
+    return 0;
+  }
+  visit_touched_books([&](std::size_t book) { states_[book] = apply_book_map(prefix[book], start, book); });
+  std::uint64_t offset = start.record_count + prefix[kRecordCounter].counter;
+  std::uint64_t digest = 0;
+  visit_events([&](std::uint64_t index, const Event& event) {
+    AffineState& state = states_[event.book];
+    apply_event(event, fee_rate_, state, [&](std::uint16_t leg) {
+      const Record record{index, event.book, static_cast<std::uint16_t>(event.kind), leg, state};
+      digest += hash_record(record, offset++);
+      if (records != nullptr) {
+        *records++ = record;
+      }
+    });
+  });
+  return digest;
+}
+
+void StepKernel::apply_total(std::span<const AffineMap> total, Snapshot& snapshot) const {
+  for (std::size_t book = 0; book < snapshot.books.size(); ++book) {
+    snapshot.books[book] = apply_book_map(total[book], snapshot, book);
+  }
+  snapshot.record_count += total[kRecordCounter].counter;
+  ++snapshot.step;
+}
+
+AffineState StepKernel::apply_book_map(const AffineMap& map, const Snapshot& start, std::size_t book) const {
+  try {
+    return apply_map(map, start.books[book]);
+  } catch (const std::overflow_error& error) {
+    throw std::overflow_error(
+        fmt::format("overflow in step {} of book {}: {}", start.step, source_.get_symbol(book), error.what()));
+  }
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,58 @@
+// One rank's arithmetic in a step: the fold before the scan, and the replay after it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "rankscan/affine.hpp"
+#include "replay/config.hpp"
+#include "replay/event_source.hpp"
+#include "replay/record.hpp"
+#include "replay/snapshot.hpp"
+
+namespace rankscan::replay {
+
+// The scanned vector has one map for each book. The counters of its first maps carry these sums over the ranks.
+enum CounterIndex : std::size_t {
+  kRecordCounter,
+  kDigestLowCounter,  // The halves of the previous step's digest, so that no sum overflows.
+  kDigestHighCounter,
+  kSignalCounter,  // See OutputCoordinator.
+  kCounterCount,
+};
+
+// Methods throw std::overflow_error, naming the event or the book, if a result is not representable.
+class StepKernel {
+ public:
+  explicit StepKernel(const InputConfig& config);
+
+  [[nodiscard]] const EventSource& get_source() const noexcept { return source_; }
+
+  // Returns this rank's input of the scan, with kRecordCounter set. The caller sets the other counters.
+  std::span<AffineMap> fold_events(EventRange range);
+
+  // Replays the events of the latest fold from the state that `prefix` makes of `start`, and returns the digest of
+  // their records. Stores the records in `records` unless it is null.
+  std::uint64_t replay_events(std::span<const AffineMap> prefix, const Snapshot& start, Record* records);
+
+  // Advances the step, the record count and the books of `snapshot`, but not its digest.
+  void apply_total(std::span<const AffineMap> total, Snapshot& snapshot) const;
+
+ private:
+  template <typename Visitor>
+  void visit_touched_books(Visitor&& visit) const;
+  template <typename Visitor>
+  void visit_events(Visitor&& visit);
+  [[nodiscard]] AffineState apply_book_map(const AffineMap& map, const Snapshot& start, std::size_t book) const;
+
+  EventSource source_;
+  FeeRate fee_rate_;
+  EventRange range_;
+  std::vector<AffineMap> maps_;               // The identity, apart from counters, for each book that is not touched.
+  std::vector<AffineState> states_;           // Valid for touched books during replay_events.
+  std::vector<std::uint64_t> touched_books_;  // A bit set of the books that have an event in range_.
+};
+
+}  // namespace rankscan::replay

@@ -1,0 +1,10 @@
+// rankscan records: prints or checks the records that `rankscan replay --output` saved.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace rankscan::cli {
+
+void add_records_command(CLI::App& app, int& exit_status);
+
+}  // namespace rankscan::cli

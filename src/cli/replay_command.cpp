@@ -1,0 +1,132 @@
+#include "cli/replay_command.hpp"
+
+#include <fmt/core.h>
+
+#include <chrono>
+#include <cstdlib>
+#include <memory>
+#include <optional>
+
+#include "cli/csv_options.hpp"
+#include "cli/launch_options.hpp"
+#include "cli/replay_monitor.hpp"
+#include "cli/replay_report.hpp"
+#include "cli/replay_worker.hpp"
+#include "common/process_metrics.hpp"
+#include "replay/input/conversion.hpp"
+#include "replay/sequential_replay.hpp"
+
+namespace rankscan::cli {
+namespace {
+
+constexpr int kDefaultMaxRestarts = 100;
+constexpr const char* kGeneratedFeeBps = "2.5";
+
+struct ReplayOptions {
+  LaunchOptions launch{.max_restarts = kDefaultMaxRestarts};
+  replay::ReplayConfig config{.step_count = 0};  // A step count of 0 is chosen from the event count.
+  std::string trades_path;
+  replay::CsvOptions csv;
+  std::string fee_bps;
+  std::string commit = "deferred";
+  bool is_verified = false;
+  bool is_json = false;
+};
+
+// It runs after the ranks have exited, so it can neither slow them nor make one time out.
+void verify_result(const replay::InputConfig& input, nlohmann::ordered_json& result) {
+  const auto start_time = std::chrono::steady_clock::now();
+  const replay::Snapshot snapshot = replay::replay_sequentially(input);
+  const std::chrono::duration<double> duration = std::chrono::steady_clock::now() - start_time;
+  const auto expected = nlohmann::ordered_json::parse(dump_json(describe_snapshot(snapshot, replay::EventSource(input))));
+  result["verified"] = true;
+  result["verify_seconds"] = duration.count();
+  for (const auto& [key, value] : expected.items()) {
+    if (result.at(key) != value) {
+      result["verified"] = false;
+      fmt::print(stderr, "rankscan: error: the sequential replay has another {}: {}\n", key, dump_json(value));
+    }
+  }
+}
+
+int report_result(const ReplayOptions& options, nlohmann::ordered_json result) {
+  if (result.contains("error")) {
+    throw std::runtime_error(result.at("error").get<std::string>());
+  }
+  if (options.is_verified) {
+    verify_result(options.config.input, result);
+  }
+  fmt::print("{}", options.is_json ? dump_json(result, 2) + "\n" : format_replay_summary(result));
+  return options.is_verified && result.at("verified") != true ? EXIT_FAILURE : EXIT_SUCCESS;
+}
+
+int run_replay(ReplayOptions options) {
+  apps::record_launch_time();
+  replay::ReplayConfig& config = options.config;
+  const char* default_fee_bps = options.trades_path.empty() ? kGeneratedFeeBps : "0";
+  config.input.fee_rate = replay::parse_fee_bps(options.fee_bps.empty() ? default_fee_bps : options.fee_bps);
+  config.is_blocking = options.commit == "blocking";
+  std::optional<replay::PreparedTradeFile> trade_file;
+  if (!options.trades_path.empty()) {
+    config.input.trade_file = trade_file.emplace(options.trades_path, options.csv).get_path().string();
+  }
+  const std::uint64_t event_count = replay::EventSource(config.input).get_event_count();
+  if (config.step_count == 0) {
+    config.step_count = replay::choose_step_count(event_count, options.launch.rank_count);
+  }
+
+  const ReplayMonitor monitor = ReplayMonitor::create();
+  options.launch.is_output_labelled = false;
+  const int job_status = launch_job(
+      options.launch, make_replay_worker_arguments({config, monitor.get_path(), options.launch.node_count > 0}));
+  // A result is written only when the replay is complete and saved, so a later failure of a rank does not void it.
+  const std::string result = monitor.read_result();
+  if (result.empty()) {
+    fmt::print(stderr, "rankscan: error: the replay stopped after {} of {} steps\n",
+               monitor.get_progress().step_count.load(), config.step_count);
+    return job_status == EXIT_SUCCESS ? EXIT_FAILURE : job_status;
+  }
+  return report_result(options, nlohmann::ordered_json::parse(result));
+}
+
+void add_input_options(CLI::App& command, ReplayOptions& options) {
+  replay::InputConfig& input = options.config.input;
+  CLI::Option_group* source = command.add_option_group("Input", "Exactly one of these");
+  source->require_option(1);
+  source->add_option("--trades", options.trades_path, "A CSV or binary trade file")->type_name("FILE");
+  CLI::Option* generate = source->add_option("--generate", input.event_count, "Generate this many events")
+                              ->check(CLI::Range(std::uint64_t{0}, replay::kMaxEventCount));
+  command.add_option("--seed", input.seed, "The seed of generated events")->needs(generate)->capture_default_str();
+  command.add_option("--books", input.book_count, "The number of generated books; a file has one for each symbol")
+      ->check(CLI::Range(1U, replay::EventGenerator::kMaxBookCount))
+      ->capture_default_str();
+  command.add_option("--fee-bps", options.fee_bps,
+                     fmt::format("The fee in basis points; 0 for a file and {} for generated events", kGeneratedFeeBps));
+  add_csv_options(command, options.csv);
+}
+
+}  // namespace
+
+void add_replay_command(CLI::App& app, int& exit_status) {
+  CLI::App* command = app.add_subcommand("replay", "Replay trades in dependent steps of one exclusive scan each");
+  auto options = std::make_shared<ReplayOptions>();
+  replay::ReplayConfig& config = options->config;
+  add_launch_options(*command, options->launch);
+  add_input_options(*command, *options);
+  command->add_option("--steps", config.step_count, "The number of steps; by default one for up to 150,000 events")
+      ->check(CLI::Range(std::uint64_t{1}, replay::kMaxStepCount));
+  CLI::Option* output = command->add_option("--output", config.output_directory, "Write records and checkpoints here")
+                            ->type_name("DIRECTORY");
+  command->add_flag("--resume", config.is_resumed, "Continue the run in the output directory")->needs(output);
+  add_duration_option(*command, "--checkpoint-interval", config.checkpoint_interval_ns, "The time between checkpoints")
+      ->needs(output);
+  command->add_flag("--verify", options->is_verified, "Compare the result with a sequential replay");
+  command->add_option("--commit", options->commit, "When a step's outcome is agreed")
+      ->check(CLI::IsMember({"deferred", "blocking"}))
+      ->capture_default_str();
+  command->add_flag("--json", options->is_json, "Print one JSON object");
+  command->callback([options, &exit_status] { exit_status = run_replay(*options); });
+  add_replay_worker_command(app);
+}
+
+}  // namespace rankscan::cli

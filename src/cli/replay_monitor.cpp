@@ -1,0 +1,83 @@
+#include "cli/replay_monitor.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <stdexcept>
+#include <system_error>
+
+#include "common/process_metrics.hpp"
+
+namespace rankscan::cli {
+namespace {
+
+// The memory is sparse. The result, which follows the progress, fits for the most books with the longest symbols.
+constexpr std::size_t kMaxResultBytes = std::size_t{128} << 20U;
+
+double get_monotonic_seconds() { return static_cast<double>(transport::get_monotonic_time()) * 1e-9; }
+
+}  // namespace
+
+ReplayMonitor::ReplayMonitor(transport::FileDescriptor memory)
+    : memory_(std::move(memory)),
+      mapping_(memory_),
+      progress_(*reinterpret_cast<ReplayProgress*>(mapping_.get_address())),
+      launch_seconds_(get_monotonic_seconds() - apps::get_seconds_since_launch()) {}
+
+ReplayMonitor ReplayMonitor::create() {
+  return ReplayMonitor(transport::create_shared_memory(sizeof(ReplayProgress) + kMaxResultBytes));
+}
+
+ReplayMonitor ReplayMonitor::open(const std::string& path) {
+  const int descriptor = ::open(path.c_str(), O_RDWR | O_CLOEXEC);
+  if (descriptor < 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot open the launcher's monitor " + path);
+  }
+  return ReplayMonitor(transport::FileDescriptor(descriptor));
+}
+
+std::string ReplayMonitor::get_path() const { return fmt::format("/proc/{}/fd/{}", getpid(), memory_.get()); }
+
+double ReplayMonitor::get_elapsed_seconds() const noexcept { return get_monotonic_seconds() - launch_seconds_; }
+
+void ReplayMonitor::write_result(const std::string& text) {
+  if (text.size() > kMaxResultBytes) {
+    throw std::length_error(fmt::format("the result has {} bytes; the limit is {}", text.size(), kMaxResultBytes));
+  }
+  progress_.result_bytes = 0;
+  text.copy(reinterpret_cast<char*>(&progress_ + 1), text.size());
+  progress_.result_bytes = text.size();
+}
+
+std::string ReplayMonitor::read_result() const {
+  return {reinterpret_cast<const char*>(&progress_ + 1), progress_.result_bytes};
+}
+
+void ReplayMonitor::on_start(std::uint64_t step) {
+  progress_.step_count = step;
+  progress_.is_recovering = progress_.start_seconds > 0;
+  if (!progress_.is_recovering) {
+    progress_.first_step = progress_.furthest_step_count = step;
+    progress_.start_seconds = progress_.furthest_seconds = get_elapsed_seconds();
+  }
+}
+
+void ReplayMonitor::on_step(std::uint64_t step_count) {
+  progress_.step_count.store(step_count, std::memory_order_relaxed);
+  if (step_count <= progress_.furthest_step_count) {
+    return;
+  }
+  const double seconds = get_elapsed_seconds();
+  if (progress_.is_recovering) {
+    progress_.recovery_seconds += seconds - progress_.furthest_seconds;
+    progress_.is_recovering = false;
+  }
+  progress_.furthest_step_count.store(step_count, std::memory_order_relaxed);
+  progress_.furthest_seconds.store(seconds, std::memory_order_relaxed);
+}
+
+void ReplayMonitor::on_saved(std::uint64_t step_count) { progress_.saved_step_count = step_count; }
+
+}  // namespace rankscan::cli
