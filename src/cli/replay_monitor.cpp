@@ -13,8 +13,8 @@
 namespace rankscan::cli {
 namespace {
 
-// The memory is sparse. The result, which follows the progress, fits for the most books with the longest symbols.
-constexpr std::size_t kMaxResultBytes = std::size_t{128} << 20U;
+// The memory is sparse. The result, which follows the progress, fits 65,536 books with symbols of 255 bytes.
+constexpr std::size_t kMaxResultBytes = std::size_t{48} << 20U;
 
 double get_monotonic_seconds() { return static_cast<double>(transport::get_monotonic_time()) * 1e-9; }
 

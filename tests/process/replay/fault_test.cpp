@@ -1,0 +1,150 @@
+// Faults during a replay change neither its digest nor a byte of its output.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <thread>
+
+#include "replay/replay_job.hpp"
+
+namespace rankscan::test {
+namespace {
+
+constexpr int kRankCount = 6;
+constexpr std::uint64_t kStepCount = 1500;
+
+// The link delay makes a job last some seconds on any machine, so that each fault arrives while it runs.
+std::string get_job_options(bool has_link_delay) {
+  return fmt::format("-n {} --virtual-nodes 3 --generate 300000 --steps {} --timeout 1s{}", kRankCount, kStepCount,
+                     has_link_delay ? " --link-delay 1ms" : "");
+}
+
+void signal_rank(const Subprocess& launcher, int rank, int signal_number) {
+  pid_t process = 0;
+  ASSERT_TRUE(wait_until([&] { return (process = find_rank_process(launcher, rank)) != 0; }));
+  ASSERT_EQ(kill(process, signal_number), 0);
+}
+
+class ReplayFaults : public testing::Test {
+ protected:
+  void SetUp() override {
+    expected = run_replay(get_job_options(false) + " --verify", {"--output", directory.get_path() / "expected"});
+  }
+
+  [[nodiscard]] std::vector<std::string> make_command(const std::string& options = "") const {
+    return make_rankscan_command("replay --json --checkpoint-interval 20ms " + get_job_options(true) + options,
+                                 {"--output", output_directory});
+  }
+
+  void wait_for_next_checkpoint() const {
+    const std::uint64_t saved_step = read_saved_step(output_directory);
+    ASSERT_TRUE(wait_until([&] { return read_saved_step(output_directory) > saved_step; }));
+  }
+
+  nlohmann::json expect_fault_free_result(Subprocess& launcher) const {
+    nlohmann::json result = parse_replay_result(launcher.wait());
+    EXPECT_EQ(result["digest"], expected["digest"]);
+    EXPECT_EQ(result["books"], expected["books"]);
+    EXPECT_EQ(hash_files(output_directory), hash_files(directory.get_path() / "expected"));
+    return result;
+  }
+
+  TemporaryDirectory directory;
+  std::filesystem::path output_directory = directory.get_path() / "output";
+  nlohmann::json expected;
+};
+
+TEST_F(ReplayFaults, SurvivesKilledRanks) {
+  Subprocess launcher(make_command());
+  for (const int rank : {3, 0, 5, 3}) {
+    wait_for_next_checkpoint();
+    signal_rank(launcher, rank, SIGKILL);
+  }
+  const nlohmann::json result = expect_fault_free_result(launcher);
+  EXPECT_GE(result["recovery_count"], 1);
+  EXPECT_GT(result["recovery_seconds"], 0);
+}
+
+TEST_F(ReplayFaults, SurvivesTheLossOfAllRanksAtOnce) {
+  Subprocess launcher(make_command());
+  wait_for_next_checkpoint();
+  std::vector<pid_t> processes;
+  for (int rank = 0; rank < kRankCount; ++rank) {
+    processes.push_back(find_rank_process(launcher, rank));
+    ASSERT_NE(processes.back(), 0);
+  }
+  for (const pid_t process : processes) {
+    kill(process, SIGKILL);
+  }
+  EXPECT_GE(expect_fault_free_result(launcher)["recovery_count"], 1);
+}
+
+TEST_F(ReplayFaults, RecomputesTheOutputThatARestartedRankLost) {
+  Subprocess launcher(make_command());
+  wait_for_next_checkpoint();
+  std::filesystem::remove(output_directory / "part-00002");
+  signal_rank(launcher, 2, SIGKILL);
+  EXPECT_GE(expect_fault_free_result(launcher)["recovery_count"], 1);
+}
+
+TEST_F(ReplayFaults, SurvivesPausesShorterAndLongerThanTheTimeout) {
+  Subprocess launcher(make_command());
+  for (const int pause_ms : {200, 1500}) {
+    wait_for_next_checkpoint();
+    signal_rank(launcher, 4, SIGSTOP);
+    std::this_thread::sleep_for(std::chrono::milliseconds(pause_ms));
+    signal_rank(launcher, 4, SIGCONT);
+  }
+  EXPECT_GE(expect_fault_free_result(launcher)["recovery_count"], 1);
+}
+
+TEST_F(ReplayFaults, SurvivesAPauseOfTheWholeJob) {
+  Subprocess launcher(make_command());
+  wait_for_next_checkpoint();
+  const std::vector<pid_t> processes = find_descendants(launcher.get_pid());
+  for (const pid_t process : processes) {
+    kill(process, SIGSTOP);
+  }
+  std::this_thread::sleep_for(std::chrono::milliseconds(1500));
+  for (const pid_t process : processes) {
+    kill(process, SIGCONT);
+  }
+  expect_fault_free_result(launcher);
+}
+
+TEST_F(ReplayFaults, ResumesAfterTheWholeJobWasKilledAndUnsavedBytesWereLost) {
+  Subprocess killed(make_command());
+  wait_for_next_checkpoint();
+  wait_for_next_checkpoint();
+  std::vector<pid_t> processes = find_descendants(killed.get_pid());
+  processes.insert(processes.begin(), killed.get_pid());
+  for (const int signal_number : {SIGSTOP, SIGKILL}) {
+    for (const pid_t process : processes) {
+      kill(process, signal_number);
+    }
+  }
+  ASSERT_EQ(killed.wait().exit_status, 128 + SIGKILL);
+  // After a power loss, a file can end in zeros.
+  const std::filesystem::path part_path = output_directory / "part-00001";
+  std::filesystem::resize_file(part_path, std::filesystem::file_size(part_path) + 10'000'000);
+  const std::uint64_t saved_step = read_saved_step(output_directory);
+  ASSERT_LT(saved_step, kStepCount);
+  EXPECT_EQ(run_rankscan("records --check", {output_directory}).exit_status, 0);
+
+  Subprocess resumed(make_command(" --resume"));
+  EXPECT_GE(expect_fault_free_result(resumed)["first_step"], saved_step);
+}
+
+TEST_F(ReplayFaults, SurvivesKilledRanksWithoutOutput) {
+  Subprocess launcher(make_rankscan_command("replay --json " + get_job_options(true)));
+  for (const int rank : {1, 0, 4}) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    signal_rank(launcher, rank, SIGKILL);
+  }
+  const nlohmann::json result = parse_replay_result(launcher.wait());
+  EXPECT_EQ(result["digest"], expected["digest"]);
+  EXPECT_EQ(result["books"], expected["books"]);
+}
+
+}  // namespace
+}  // namespace rankscan::test

@@ -1,0 +1,112 @@
+// The output directory: its records, and what the replay does with one that is damaged or in use.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "replay/replay_job.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr const char* kJob = "-n 5 --virtual-nodes 2 --generate 40000 --steps 100";
+
+class ReplayOutput : public testing::Test {
+ protected:
+  void SetUp() override {
+    result = run_replay(kJob, {"--output", output_directory});
+    expected_hashes = hash_files(output_directory);
+  }
+
+  void expect_refusal(const std::string& command, const std::string& message) const {
+    const auto hashes = hash_files(output_directory);
+    const ProcessResult refusal = run_rankscan(command, {output_directory});
+    EXPECT_EQ(refusal.exit_status, 1) << refusal;
+    EXPECT_THAT(refusal.standard_error, HasSubstr(message));
+    EXPECT_EQ(hash_files(output_directory), hashes);
+  }
+
+  // Returns the step at which the replay resumed.
+  int expect_resume_to_restore_files() {
+    const nlohmann::json resumed = run_replay(kJob, {"--resume", "--output", output_directory});
+    EXPECT_EQ(resumed["digest"], result["digest"]);
+    EXPECT_EQ(hash_files(output_directory), expected_hashes);
+    return resumed["first_step"];
+  }
+
+  void overwrite_bytes(const char* name, std::streamoff offset) const {
+    std::fstream(output_directory / name, std::ios::in | std::ios::out).seekp(offset) << "corrupt";
+  }
+
+  TemporaryDirectory directory;
+  std::filesystem::path output_directory = directory.get_path() / "nested/output";
+  nlohmann::json result;
+  std::map<std::string, std::size_t> expected_hashes;
+};
+
+TEST_F(ReplayOutput, RecordsMatchTheDigestAndDoNotDependOnTheLayout) {
+  EXPECT_THAT(run_rankscan("records --check", {output_directory}).standard_output,
+              HasSubstr(result["digest"].get<std::string>()));
+  run_replay("-n 1 --generate 40000 --steps 3 --commit blocking", {"--output", directory.get_path() / "other"});
+  const std::string records = run_rankscan("records --binary", {output_directory}).standard_output;
+  EXPECT_EQ(records.size(), 64 * result["record_count"].get<std::size_t>());
+  EXPECT_TRUE(records == run_rankscan("records --binary", {directory.get_path() / "other"}).standard_output);
+}
+
+TEST_F(ReplayOutput, PrintsARangeOfRecords) {
+  EXPECT_THAT(run_rankscan("records --offset 30000 --count 2", {output_directory}).standard_output,
+              testing::MatchesRegex("offset,event,[a-z,]*\n30000,[^\n]*\n30001,[^\n]*\n"));
+}
+
+TEST_F(ReplayOutput, RefusesADirectoryThatHoldsARun) {
+  expect_refusal(fmt::format("replay {} --output", kJob), "already holds a run");
+}
+
+TEST_F(ReplayOutput, RefusesToResumeAnotherRun) {
+  expect_refusal(fmt::format("replay {} --seed 2 --resume --output", kJob), "input fingerprint");
+  expect_refusal("replay -n 6 --generate 40000 --steps 100 --resume --output", "rank count is 5, not 6");
+  std::filesystem::remove(output_directory / "checkpoint");
+  expect_refusal("replay -n 5 --generate 40000 --steps 99 --resume --output", "--steps is 100, not 99");
+}
+
+TEST_F(ReplayOutput, ResumingACompleteRunComputesNothing) { EXPECT_EQ(expect_resume_to_restore_files(), 100); }
+
+TEST_F(ReplayOutput, ReportsATornCheckpointAndRecomputesADeletedOne) {
+  std::filesystem::resize_file(output_directory / "checkpoint", 200);
+  expect_refusal(fmt::format("replay {} --resume --output", kJob), "not a valid checkpoint");
+  std::filesystem::remove(output_directory / "checkpoint");
+  EXPECT_EQ(expect_resume_to_restore_files(), 0);
+}
+
+TEST_F(ReplayOutput, RecomputesTheFilesOfALostDisk) {
+  std::filesystem::remove(output_directory / "part-00003");
+  std::filesystem::resize_file(output_directory / "part-00004", 0);
+  expect_refusal("records --check", "part-00003 is missing");
+  expect_resume_to_restore_files();
+}
+
+TEST_F(ReplayOutput, DetectsAndRecomputesCorruptRecords) {
+  overwrite_bytes("part-00001", 100'000);
+  std::filesystem::resize_file(output_directory / "part-00002", 300'001);
+  expect_refusal("records --check", "part-00001 is truncated or corrupt");
+  expect_resume_to_restore_files();
+}
+
+// With SIGXFSZ ignored, a file size limit fails a write as a full disk does. It also limits shared memory, so the job
+// is small and its output large.
+TEST(ReplayFullDisk, StopsTheJobAndLetsItResume) {
+  const TemporaryDirectory directory;
+  const std::string job = "-n 1 --generate 1500000 --checkpoint-interval 10ms --output " + directory.get_path().string();
+  const std::string script = R"(trap "" XFSZ; exec prlimit --fsize=80000000 "$0" replay )" + job;
+  const ProcessResult failure = Subprocess({"/bin/sh", "-c", script, get_program_path("rankscan")}).wait();
+  EXPECT_EQ(failure.exit_status, 1) << failure;
+  EXPECT_THAT(failure.standard_error, testing::AllOf(HasSubstr("part-00000"), HasSubstr("File too large")));
+
+  EXPECT_EQ(run_replay(job + " --resume --verify")["verified"], true);
+  EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).exit_status, 0);
+}
+
+}  // namespace
+}  // namespace rankscan::test

@@ -1,0 +1,75 @@
+#include "replay/replay_job.hpp"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "replay/output/checkpoint.hpp"
+
+namespace rankscan::test {
+namespace {
+
+// A process can exit at any time, so a failed read is an empty text.
+std::string read_process_file(pid_t process, const std::string& name) {
+  std::ifstream stream(fmt::format("/proc/{}/{}", process, name));
+  std::string text;
+  std::getline(stream, text, '\x04');
+  return text;
+}
+
+}  // namespace
+
+nlohmann::json parse_replay_result(const ProcessResult& result) {
+  EXPECT_EQ(result.exit_status, 0) << result;
+  return nlohmann::json::parse(result.standard_output);
+}
+
+nlohmann::json run_replay(const std::string& options, const std::vector<std::string>& extra_arguments) {
+  return parse_replay_result(run_rankscan("replay --json " + options, extra_arguments));
+}
+
+std::vector<pid_t> find_descendants(pid_t process) {
+  std::multimap<pid_t, pid_t> children;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    const pid_t candidate = std::atoi(entry.path().filename().c_str());
+    const std::string status = candidate > 0 ? read_process_file(candidate, "status") : "";
+    const std::size_t position = status.find("PPid:");
+    if (position != std::string::npos && status.find("(zombie)") == std::string::npos) {
+      children.emplace(std::stoi(status.substr(position + 5)), candidate);
+    }
+  }
+  std::vector<pid_t> descendants{process};
+  for (std::size_t index = 0; index < descendants.size(); ++index) {
+    for (auto [child, end] = children.equal_range(descendants[index]); child != end; ++child) {
+      descendants.push_back(child->second);
+    }
+  }
+  descendants.erase(descendants.begin());
+  return descendants;
+}
+
+pid_t find_rank_process(const Subprocess& launcher, int rank) {
+  const std::string variable = fmt::format("RANKSCAN_RANK={}", rank) + '\0';
+  for (const pid_t process : find_descendants(launcher.get_pid())) {
+    if (read_process_file(process, "environ").find(variable) != std::string::npos) {
+      return process;
+    }
+  }
+  return 0;
+}
+
+std::uint64_t read_saved_step(const std::filesystem::path& directory) {
+  const std::optional<replay::Checkpoint> checkpoint = replay::read_checkpoint(directory);
+  return checkpoint ? checkpoint->snapshot.step : 0;
+}
+
+std::map<std::string, std::size_t> hash_files(const std::filesystem::path& directory) {
+  std::map<std::string, std::size_t> hashes;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    hashes[entry.path().filename()] = std::hash<std::string>()(read_file(entry.path()));
+  }
+  return hashes;
+}
+
+}  // namespace rankscan::test
