@@ -7,6 +7,8 @@
 #include "cli/bench_command.hpp"
 #include "cli/convert_command.hpp"
 #include "cli/keygen_command.hpp"
+#include "cli/records_command.hpp"
+#include "cli/replay_command.hpp"
 #include "cli/run_command.hpp"
 #include "rankscan/status.hpp"
 
@@ -24,6 +26,8 @@ int run_command(int argc, char** argv) {
   add_convert_command(app, exit_status);
   add_run_command(app, exit_status);
   add_bench_command(app, exit_status);
+  add_replay_command(app, exit_status);
+  add_records_command(app, exit_status);
   add_keygen_command(app, exit_status);
 
   try {
