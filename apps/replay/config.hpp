@@ -19,7 +19,7 @@ struct InputConfig {
 struct ReplayConfig {
   InputConfig input;
   std::uint64_t step_count = 1;
-  bool is_blocking = false;  // Commit::kBlocking instead of Commit::kDeferred.
+  bool is_blocking = false;      // Commit::kBlocking instead of Commit::kDeferred.
   std::string output_directory;  // If empty, records are only hashed.
   bool is_resumed = false;
   std::int64_t checkpoint_interval_ns = 5'000'000'000;

@@ -66,7 +66,9 @@ void check_records(const RecordsOptions& options) {
 void add_records_command(CLI::App& app, int& /*exit_status*/) {
   CLI::App* command = app.add_subcommand("records", "Print the saved records of a replay as CSV, or check them");
   auto options = std::make_shared<RecordsOptions>();
-  command->add_option("DIRECTORY", options->directory, "The replay's --output")->required()->check(CLI::ExistingDirectory);
+  command->add_option("DIRECTORY", options->directory, "The replay's --output")
+      ->required()
+      ->check(CLI::ExistingDirectory);
   CLI::Option* check = command->add_flag("--check", options->is_check, "Only check all records against the digest");
   command->add_option("--offset", options->offset, "The first record")->excludes(check);
   command->add_option("--count", options->count, "The most records to print")->excludes(check);

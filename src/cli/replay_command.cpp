@@ -38,7 +38,8 @@ void verify_result(const replay::InputConfig& input, nlohmann::ordered_json& res
   const auto start_time = std::chrono::steady_clock::now();
   const replay::Snapshot snapshot = replay::replay_sequentially(input);
   const std::chrono::duration<double> duration = std::chrono::steady_clock::now() - start_time;
-  const auto expected = nlohmann::ordered_json::parse(dump_json(describe_snapshot(snapshot, replay::EventSource(input))));
+  const auto expected =
+      nlohmann::ordered_json::parse(dump_json(describe_snapshot(snapshot, replay::EventSource(input))));
   result["verified"] = true;
   result["verify_seconds"] = duration.count();
   for (const auto& [key, value] : expected.items()) {
@@ -100,8 +101,9 @@ void add_input_options(CLI::App& command, ReplayOptions& options) {
   command.add_option("--books", input.book_count, "The number of generated books; a file has one for each symbol")
       ->check(CLI::Range(1U, replay::EventGenerator::kMaxBookCount))
       ->capture_default_str();
-  command.add_option("--fee-bps", options.fee_bps,
-                     fmt::format("The fee in basis points; 0 for a file and {} for generated events", kGeneratedFeeBps));
+  command.add_option(
+      "--fee-bps", options.fee_bps,
+      fmt::format("The fee in basis points; 0 for a file and {} for generated events", kGeneratedFeeBps));
   add_csv_options(command, options.csv);
 }
 

@@ -51,8 +51,9 @@ void ReplayProgressBar::print_until_stopped(const std::stop_token& stop_token) c
 void ReplayProgressBar::print_bar() const {
   const ReplayProgress& progress = monitor_.get_progress();
   const std::uint64_t done_count = progress.step_count;
-  std::string line = fmt::format("{}[{:<{}}] step {}/{}", kEraseLine,
-                                 std::string(done_count * kBarWidth / step_count_, '#'), kBarWidth, done_count, step_count_);
+  std::string line =
+      fmt::format("{}[{:<{}}] step {}/{}", kEraseLine, std::string(done_count * kBarWidth / step_count_, '#'),
+                  kBarWidth, done_count, step_count_);
   if (done_count > progress.first_step) {
     const double step_seconds = (monitor_.get_elapsed_seconds() - progress.start_seconds) /
                                 static_cast<double>(done_count - progress.first_step);

@@ -41,7 +41,8 @@ nlohmann::ordered_json describe_snapshot(const replay::Snapshot& snapshot, const
                      {"cash", replay::format_decimal(state[kCash], replay::kMoneyDecimals)},
                      {"fees", replay::format_decimal(state[kFees], replay::kMoneyDecimals)}});
   }
-  return {{"record_count", snapshot.record_count}, {"digest", fmt::format("{:016x}", snapshot.digest)}, {"books", books}};
+  return {
+      {"record_count", snapshot.record_count}, {"digest", fmt::format("{:016x}", snapshot.digest)}, {"books", books}};
 }
 
 std::string format_replay_summary(const nlohmann::ordered_json& result) {
@@ -53,18 +54,19 @@ std::string format_replay_summary(const nlohmann::ordered_json& result) {
                       get_count("step_count"), get_count("rank_count"), get_count("host_count"));
   text += fmt::format("time        {:.3f} s, after {:.3f} s of start-up\n", get_number("replay_seconds"),
                       get_number("startup_seconds"));
-  text += fmt::format("step        mean {:.1f} us, p50 {:.1f} us, p99 {:.1f} us; {} rounds ({})\n",
-                      get_number("mean_us"), get_number("p50_us"), get_number("p99_us"), get_count("rounds"),
-                      get_text("algorithm"));
+  text +=
+      fmt::format("step        mean {:.1f} us, p50 {:.1f} us, p99 {:.1f} us; {} rounds ({})\n", get_number("mean_us"),
+                  get_number("p50_us"), get_number("p99_us"), get_count("rounds"), get_text("algorithm"));
   if (get_count("first_step") > 0) {
     text += fmt::format("resumed     at step {}\n", get_count("first_step"));
   }
-  text += fmt::format("recoveries  {}, which cost {:.3f} s\n", get_count("recovery_count"),
-                      get_number("recovery_seconds"));
+  text +=
+      fmt::format("recoveries  {}, which cost {:.3f} s\n", get_count("recovery_count"), get_number("recovery_seconds"));
   text += fmt::format("records     {}, digest {}\n", get_count("record_count"), get_text("digest"));
   if (result.contains("verify_seconds")) {
-    text += fmt::format("verified    {} the sequential replay, which took {:.3f} s\n",
-                        result.at("verified").get<bool>() ? "equal to" : "DIFFERENT from", get_number("verify_seconds"));
+    text +=
+        fmt::format("verified    {} the sequential replay, which took {:.3f} s\n",
+                    result.at("verified").get<bool>() ? "equal to" : "DIFFERENT from", get_number("verify_seconds"));
   }
   return text;
 }

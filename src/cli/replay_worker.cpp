@@ -61,7 +61,8 @@ class ReplayWorker {
 
   void check_progress(const Status& failure) {
     const std::uint64_t first_step = replay_ ? replay_->get_first_step() : 0;
-    timeout_count_ = failure.code() == StatusCode::kTimeout && first_step == failed_first_step_ ? timeout_count_ + 1 : 0;
+    timeout_count_ =
+        failure.code() == StatusCode::kTimeout && first_step == failed_first_step_ ? timeout_count_ + 1 : 0;
     failed_first_step_ = first_step;
     if (timeout_count_ >= kMaxTimeoutsWithoutProgress) {
       throw std::runtime_error(fmt::format("{} consecutive attempts from step {} timed out; raise --timeout or --steps",

@@ -29,8 +29,10 @@ std::vector<PartCursor> open_parts(const std::filesystem::path& directory, const
   for (std::uint64_t rank = 0; rank < identity.rank_count; ++rank) {
     const std::filesystem::path path = get_part_path(directory, rank);
     if (!std::filesystem::exists(path)) {
-      throw InputError(fmt::format("{} is missing; copy all hosts' parts into one directory, or use --resume to "
-                                   "recompute it", path.string()));
+      throw InputError(
+          fmt::format("{} is missing; copy all hosts' parts into one directory, or use --resume to "
+                      "recompute it",
+                      path.string()));
     }
     parts.push_back({File::open_for_reading(path)});
     if (!check_part_header(parts.back().file, identity, rank)) {

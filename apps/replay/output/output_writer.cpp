@@ -42,7 +42,8 @@ void OutputWriter::inspect_directory(bool must_be_new) {
 void OutputWriter::start_opening(bool trusts_checkpoint) {
   ticket_ = io_thread_.submit([this, trusts_checkpoint] {
     if (!file_) {
-      const std::uint64_t trusted_step = trusts_checkpoint && stored_checkpoint_ ? stored_checkpoint_->snapshot.step : 0;
+      const std::uint64_t trusted_step =
+          trusts_checkpoint && stored_checkpoint_ ? stored_checkpoint_->snapshot.step : 0;
       step_count_ = file_.emplace(directory_, identity_, rank_, trusted_step).get_initial_step_count();
     }
   });

@@ -98,7 +98,8 @@ TEST_F(ReplayOutput, DetectsAndRecomputesCorruptRecords) {
 // is small and its output large.
 TEST(ReplayFullDisk, StopsTheJobAndLetsItResume) {
   const TemporaryDirectory directory;
-  const std::string job = "-n 1 --generate 1500000 --checkpoint-interval 10ms --output " + directory.get_path().string();
+  const std::string job =
+      "-n 1 --generate 1500000 --checkpoint-interval 10ms --output " + directory.get_path().string();
   const std::string script = R"(trap "" XFSZ; exec prlimit --fsize=80000000 "$0" replay )" + job;
   const ProcessResult failure = Subprocess({"/bin/sh", "-c", script, get_program_path("rankscan")}).wait();
   EXPECT_EQ(failure.exit_status, 1) << failure;

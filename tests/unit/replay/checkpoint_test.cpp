@@ -11,7 +11,12 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 Checkpoint make_checkpoint() {
-  return {{.input_fingerprint = 1, .event_count = 900, .book_count = 2, .fee_rate = 25'000, .step_count = 9, .rank_count = 3},
+  return {{.input_fingerprint = 1,
+           .event_count = 900,
+           .book_count = 2,
+           .fee_rate = 25'000,
+           .step_count = 9,
+           .rank_count = 3},
           {.step = 4, .record_count = 410, .digest = 0xfeedface, .books = {{1, -2, 3}, {Int128{1} << 100U, 5, 6}}}};
 }
 
