@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 
 #include "replay/checked_arithmetic.hpp"
 
@@ -33,6 +34,12 @@ void scale_row(AffineMap& map, std::size_t row, std::int64_t factor) {
     coefficient = multiply_checked(coefficient, factor);
   }
   scale_row(map.translation, row, factor);
+}
+
+// GCC compiles `map = {}` to `rep stos`, whose start-up costs as much as folding an event; a copy is eight moves.
+void reset_map(AffineMap& map) {
+  static constexpr AffineMap kIdentity;
+  std::memcpy(&map, &kIdentity, sizeof(map));
 }
 
 AffineState& get_translation(AffineState& state) { return state; }
@@ -94,7 +101,7 @@ void StepKernel::visit_events(Visitor&& visit) {
 }
 
 [[gnu::flatten]] std::span<AffineMap> StepKernel::fold_events(EventRange range) {
-  visit_touched_books([&](std::size_t book) { maps_[book] = {}; });
+  visit_touched_books([&](std::size_t book) { reset_map(maps_[book]); });
   std::ranges::fill(touched_books_, 0);
   range_ = range;
   std::int64_t record_count = 0;
