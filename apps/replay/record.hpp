@@ -26,7 +26,7 @@ static_assert(sizeof(Record) == 64, "no padding");
 
 // A financing charge accrues without a record. A fee settlement and a close-out have two legs: the cash movement, then
 // the reset of the fees or the position.
-[[nodiscard]] constexpr std::uint64_t get_record_count(EventKind kind) noexcept {
+[[nodiscard]] constexpr std::uint16_t get_record_count(EventKind kind) noexcept {
   if (kind == EventKind::kFeeSettlement || kind == EventKind::kCloseOut) {
     return 2;
   }

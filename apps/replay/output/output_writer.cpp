@@ -42,11 +42,20 @@ void OutputWriter::inspect_directory(bool must_be_new) {
 void OutputWriter::start_opening(bool trusts_checkpoint) {
   ticket_ = io_thread_.submit([this, trusts_checkpoint] {
     if (!file_) {
-      const std::uint64_t trusted_step =
-          trusts_checkpoint && stored_checkpoint_ ? stored_checkpoint_->snapshot.step : 0;
-      step_count_ = file_.emplace(directory_, identity_, rank_, trusted_step).get_initial_step_count();
+      open_part(trusts_checkpoint);
     }
   });
+}
+
+void OutputWriter::open_part(bool trusts_checkpoint) {
+  const std::uint64_t saved_step = stored_checkpoint_ ? stored_checkpoint_->snapshot.step : 0;
+  step_count_ =
+      file_.emplace(directory_, identity_, rank_, trusts_checkpoint ? saved_step : 0).get_initial_step_count();
+  // Records that are recomputed are not durable yet, so the checkpoint must stop claiming that they are.
+  if (step_count_ < saved_step) {
+    std::filesystem::remove(get_checkpoint_path(directory_));
+    File::open_for_reading(directory_).sync();
+  }
 }
 
 void OutputWriter::start_sync(bool is_final) {

@@ -46,6 +46,7 @@ class OutputWriter {
 
  private:
   void inspect_directory(bool must_be_new);
+  void open_part(bool trusts_checkpoint);
 
   std::filesystem::path directory_;
   RunIdentity identity_;
