@@ -101,6 +101,9 @@ void RankEngine::run_steps() {
 
 // Returns false if there is no step to enter, or no room for one.
 bool RankEngine::enter_next_step() {
+  // A step that finished through the cut proves nothing about hosts that are not members. The next step could reuse an
+  // entry whose messages they still need.
+  if (is_decided_ && last_step_ >= cut_) return false;
   if (active_.cached != nullptr) {
     const plan::Plan& plan = active_.cached->plan;
     if (active_.entered_segment_count < plan.segment_count) {
