@@ -35,6 +35,7 @@ BUGS = [
         "if (!is_committed(pending)) return pending.write_outputs(), get_failure(pending);"),
     Bug("committed-wait-skips-barrier", "rank_engine.cpp", "&& !pending.is_commit_requested)",
         "&& !pending.is_commit_requested && !has_reached_goal())"),
+    Bug("step-beyond-cut-reuses-entry", "rank_engine.cpp", "if (is_decided_ && last_step_ >= cut_) return false;", ""),
     Bug("deadline-ignores-allowance", "rank_engine.cpp", "settings.timeout_ns - settings.allowance_ns -",
         "settings.timeout_ns -"),
     Bug("cut-commits-unprepared-step", "step_window.cpp", "LaneControl::kStepMask) >= run.step",
@@ -47,7 +48,7 @@ BUGS = [
     Bug("cut-ignores-committed-step", "proposal.cpp", "std::max(least_prepared, greatest_committed)", "least_prepared"),
     Bug("any-half-is-a-quorum", "view_change_coordinator.cpp", "(has_answered_[0] ? 1 : 0)", "1"),
     Bug("accepted-proposal-ignored", "view_change.cpp", ".accepted_ballot = accepted_ballot_", ".accepted_ballot = 0"),
-    Bug("pause-consumes-allowance", "view_change.cpp", "kMaxCreditedIntervalCount = 2", "kMaxCreditedIntervalCount = 999"),
+    Bug("pause-consumes-allowance", "view_change.cpp", "CreditedIntervalCount = 2", "CreditedIntervalCount = 999"),
 ]
 
 

@@ -101,7 +101,7 @@ void simulate_seed(std::uint64_t seed, int endpoint_count, Coverage& coverage) {
   runner.run_checked_epoch(rerun);
 }
 
-void sweep_boundaries(std::uint64_t seed, Fault fault, Coverage& coverage) {
+void sweep_boundaries(std::uint64_t seed, Fault fault, std::int64_t max_boundary_count, Coverage& coverage) {
   const Job job = draw_job(seed, 0);
   JobRunner runner(job, coverage);
   Random random(~seed);
@@ -111,6 +111,7 @@ void sweep_boundaries(std::uint64_t seed, Fault fault, Coverage& coverage) {
     script.faults.push_back({.boundary_index = boundary_count / 2});
     boundary_count = runner.run_checked_epoch(script).recovery_boundary_count;
   }
+  if (boundary_count > max_boundary_count) return;
   script.faults.push_back(fault);
   for (std::int64_t index = 0; index < boundary_count; ++index) {
     script.faults.back().boundary_index = index;

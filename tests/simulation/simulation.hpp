@@ -17,7 +17,8 @@ using Coverage = std::map<std::string, std::int64_t>;
 void simulate_seed(std::uint64_t seed, int endpoint_count, Coverage& coverage);
 
 // For each boundary of the seed's fault-free epoch, one epoch with `fault` there. If `fault` is during recovery, a rank
-// is killed first, and the boundaries are those of that view change. Throws Violation.
-void sweep_boundaries(std::uint64_t seed, Fault fault, Coverage& coverage);
+// is killed first, and the boundaries are those of that view change. A seed with more than `max_boundary_count` is
+// skipped. Throws Violation.
+void sweep_boundaries(std::uint64_t seed, Fault fault, std::int64_t max_boundary_count, Coverage& coverage);
 
 }  // namespace rankscan::simulation

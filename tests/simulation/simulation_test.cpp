@@ -33,11 +33,11 @@ class EveryBoundary : public testing::TestWithParam<std::tuple<FaultKind, Nanose
 TEST_P(EveryBoundary, FaultKeepsAllPromises) {
   const auto [kind, duration_ns, is_during_recovery] = GetParam();
   Coverage coverage;
-  for (std::uint64_t seed = 0; coverage["epochs"] < 200; ++seed) {
-    sweep_boundaries(seed, {.kind = kind, .duration_ns = duration_ns, .is_during_recovery = is_during_recovery},
+  for (std::uint64_t seed = 0; coverage["epochs"] < 1000; ++seed) {
+    sweep_boundaries(seed, {.kind = kind, .duration_ns = duration_ns, .is_during_recovery = is_during_recovery}, 500,
                      coverage);
   }
-  EXPECT_GT(coverage[is_during_recovery ? "faults during recovery" : "faults"], 100);
+  EXPECT_GT(coverage[is_during_recovery ? "faults during recovery" : "faults"], 500);
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, EveryBoundary,
