@@ -32,6 +32,8 @@ struct LaunchOptions {
   std::string rendezvous;  // HOST:PORT
   std::string key_file;
 
+  std::string trace_file;
+
   int core_count = 0;  // The cores that a host uses. 0 for all of its affinity mask.
   bool is_pinning_disabled = false;
 

@@ -15,7 +15,6 @@ using protocol::Nanoseconds;
 
 constexpr double kSampleWeight = 0.2;
 constexpr double kVacateFraction = 0.55;  // Four late samples in a row reach it.
-constexpr int kLanesPerVacatedLane = 4;
 // A lane that is late for longer than this in one step has a busy or stopped rank, which migration does not help.
 constexpr int kMaxSamplesOfOneStep = 3;
 constexpr Nanoseconds kMinHoldNs = 200'000'000;

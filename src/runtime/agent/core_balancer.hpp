@@ -14,6 +14,8 @@ namespace rankscan::runtime {
 
 class CoreBalancer {
  public:
+  static constexpr int kLanesPerVacatedLane = 4;
+
   // `get_idle_time` returns the total idle time of a lane's core.
   CoreBalancer(int lane_count, std::function<protocol::Nanoseconds(int lane)> get_idle_time);
 

@@ -28,6 +28,7 @@ class HostEpoch final : private protocol::Platform {
   [[nodiscard]] bool is_frozen() const { return view_change_.is_frozen(); }
   [[nodiscard]] bool is_decided() const { return is_published_; }
   [[nodiscard]] const protocol::EpochConfig& get_config() const { return config_; }
+  [[nodiscard]] const protocol::HostControl& get_control() const { return control_; }
   // The shared memory, then the socket if there is one. `local_endpoint` counts this host's endpoints.
   [[nodiscard]] std::vector<int> get_descriptors(std::size_t local_endpoint) const;
 

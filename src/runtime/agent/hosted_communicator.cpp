@@ -88,6 +88,8 @@ void HostedCommunicator::on_host_replaced(Nanoseconds now, int host_id) {
 
 void HostedCommunicator::finish(Nanoseconds now) {
   has_changed_ |= !std::exchange(is_finished_, true);
+  if (const std::string summary = monitor_ ? monitor_->format_summary() : ""; !summary.empty()) print_diagnostic(summary);
+  monitor_.reset();
   linger_start_time_ = std::min(linger_start_time_, now);
 }
 
@@ -107,6 +109,7 @@ void HostedCommunicator::on_tick(Nanoseconds now) {
   if (has_assigned_members_ && formation_.get_tree().is_started()) reply_to_assigned_members();
   // Whoever left first had completed or failed the last call, so the other hosts need answers for a bounded time only.
   if (formation_.get_departure()) linger_start_time_ = std::min(linger_start_time_, now);
+  if (is_monitored()) monitor_->on_tick(now, epoch_->get_control());
   check_wait(now);
 }
 
@@ -171,6 +174,8 @@ void HostedCommunicator::adopt_new_epoch(Nanoseconds now) {
   const protocol::Roster& roster = formation_.get_roster().value();
   if (epoch_ && epoch_->get_config().settings.epoch_id == roster.epoch_id) return;
   create_epoch(roster);
+  if (is_job_communicator_ && !monitor_) monitor_.emplace(epoch_->get_config(), member_count_, context_.cores, context_.server);
+  if (monitor_) monitor_->on_new_epoch();
   if (context_.options.network.spans_machines && roster.hosts.size() > 1) {
     formation_.get_tree().warm_paths(now, list_peer_hosts(epoch_->get_config()));
   }
@@ -297,7 +302,7 @@ Nanoseconds HostedCommunicator::get_next_deadline() const {
   if (has_changed_) return 0;
   const Nanoseconds timeout_ns = get_recover_timeout(context_.options.job, context_.options.network.spans_machines);
   return std::min({formation_.get_next_deadline(), epoch_ ? epoch_->get_next_deadline() : kNever,
-                   add_duration(wait_start_time_, timeout_ns), get_linger_deadline()});
+                   add_duration(wait_start_time_, timeout_ns), get_linger_deadline(), is_monitored() ? monitor_->get_next_deadline() : kNever});
 }
 
 }  // namespace rankscan::runtime

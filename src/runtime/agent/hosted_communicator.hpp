@@ -7,6 +7,7 @@
 
 #include "runtime/agent/agent_socket.hpp"
 #include "runtime/agent/host_epoch.hpp"
+#include "runtime/agent/host_monitor.hpp"
 #include "runtime/agent/placement.hpp"
 #include "runtime/agent/rank_server.hpp"
 
@@ -74,6 +75,7 @@ class HostedCommunicator {
   void create_epoch(const protocol::Roster& roster);
   void reply_to_assigned_members();
   void fail_waiting_members(const std::string& message);
+  [[nodiscard]] bool is_monitored() const { return monitor_ && epoch_ && !epoch_->is_frozen(); }
   void check_wait(protocol::Nanoseconds now);
   [[nodiscard]] std::vector<int> list_job_ranks(MemberState state, bool is_equal) const;
   [[nodiscard]] protocol::Nanoseconds get_linger_deadline() const;
@@ -93,6 +95,7 @@ class HostedCommunicator {
   protocol::Nanoseconds linger_start_time_ = protocol::kNever;
   std::vector<transport::FileDescriptor> offered_sockets_;
   std::unique_ptr<HostEpoch> epoch_;
+  std::optional<HostMonitor> monitor_;  // For the job's communicator, from its first epoch until it is finished.
   bool has_assigned_members_ = false;
 };
 

@@ -54,10 +54,10 @@ std::vector<int> get_allowed_cores(pid_t process) {
   return cores;
 }
 
-void set_allowed_cores(const std::vector<int>& cores) {
+void set_allowed_cores(const std::vector<int>& cores, pid_t process) {
   CoreMask mask{};
   for (const int core : cores) CPU_SET_S(core, sizeof mask, mask.data());
-  ::sched_setaffinity(0, sizeof mask, mask.data());
+  ::sched_setaffinity(process, sizeof mask, mask.data());
 }
 
 void raise_descriptor_limit(std::size_t required_count, std::string_view purpose) {

@@ -14,8 +14,8 @@ bool is_descendant(pid_t process, pid_t ancestor);
 
 // The cores of the affinity mask, ascending. `process` 0 is the calling thread. Empty if the process is gone.
 std::vector<int> get_allowed_cores(pid_t process = 0);
-// Applies to the calling thread. It has no effect if the kernel permits none of `cores`.
-void set_allowed_cores(const std::vector<int>& cores);
+// `process` 0 is the calling thread. It has no effect if the kernel permits none of `cores`.
+void set_allowed_cores(const std::vector<int>& cores, pid_t process = 0);
 
 // Raises the soft limit to the hard limit. Throws Error(kResourceExhausted) if that is below `required_count`.
 void raise_descriptor_limit(std::size_t required_count, std::string_view purpose);

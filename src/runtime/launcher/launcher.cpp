@@ -4,10 +4,12 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <filesystem>
 #include <numeric>
 
 #include "runtime/agent/process_info.hpp"
 #include "runtime/launcher/supervisor.hpp"
+#include "runtime/trace_writer.hpp"
 #include "transport/keys.hpp"
 
 namespace rankscan::runtime {
@@ -83,6 +85,7 @@ class Launcher {
   RankCommand command_;
   protocol::Key key_;
   std::shared_ptr<JobBoard> board_ = JobBoard::create();
+  std::optional<TraceFile> trace_;
   SignalSource signals_;
   std::vector<Host> hosts_;
   std::map<pid_t, std::size_t> hosts_by_process_;
@@ -97,6 +100,13 @@ Launcher::Launcher(LaunchOptions options, RankCommand command)
   ::getrlimit(RLIMIT_NOFILE, &command_.descriptor_limit);
   raise_descriptor_limit(count_required_descriptors(options_), fmt::format("{} ranks", options_.rank_count));
   bind_networks();
+  if (!options_.trace_file.empty()) {
+    // Machines have their own clocks and may share a file system, so each writes its own file.
+    const std::string suffix = options_.node_rank == 0 ? "" : fmt::format(".{}", options_.node_rank);
+    const std::string path = std::filesystem::absolute(options_.trace_file + suffix);
+    trace_.emplace(path);
+    command_.environment.insert(command_.environment.begin(), fmt::format("{}={}", kTraceVariable, path));
+  }
   // The ranks of a killed agent become the launcher's children, so that it can wait for them.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
 }
