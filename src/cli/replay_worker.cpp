@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <csignal>
 #include <memory>
 #include <optional>
 
@@ -128,7 +129,11 @@ void add_replay_worker_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand(kCommandName)->group("");
   auto options = std::make_shared<ReplayWorkerOptions>();
   visit_fields(*options, [&](const char* name, auto& field) { command->add_option(name, field); });
-  command->callback([options] { ReplayWorker(*options).run(); });
+  command->callback([options] {
+    // A write past the file size limit then fails with an error, instead of killing the rank in every attempt.
+    std::signal(SIGXFSZ, SIG_IGN);
+    ReplayWorker(*options).run();
+  });
 }
 
 }  // namespace rankscan::cli

@@ -1,6 +1,7 @@
 // The output directory: its records, and what the replay does with one that is damaged or in use.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <fstream>
 
@@ -94,16 +95,22 @@ TEST_F(ReplayOutput, DetectsAndRecomputesCorruptRecords) {
   expect_resume_to_restore_files();
 }
 
-// With SIGXFSZ ignored, a file size limit fails a write as a full disk does. It also limits shared memory, so the job
-// is small and its output large.
+// A file size limit on one rank fails its writes as a full disk does. The link delay keeps the job running until then.
 TEST(ReplayFullDisk, StopsTheJobAndLetsItResume) {
   const TemporaryDirectory directory;
-  const std::string job =
-      "-n 1 --generate 1500000 --checkpoint-interval 10ms --output " + directory.get_path().string();
-  const std::string script = R"(trap "" XFSZ; exec prlimit --fsize=80000000 "$0" replay )" + job;
-  const ProcessResult failure = Subprocess({"/bin/sh", "-c", script, get_program_path("rankscan")}).wait();
+  const std::string job = "-n 4 --virtual-nodes 2 --generate 100000 --steps 5000 --checkpoint-interval 10ms --output " +
+                          directory.get_path().string();
+  Subprocess launcher(make_rankscan_command("replay --link-delay 1ms " + job));
+  ASSERT_TRUE(wait_until([&] { return read_saved_step(directory.get_path()) > 0; }));
+  const rlim_t max_bytes = std::filesystem::file_size(directory.get_path() / "part-00003") + 1000;
+  const rlimit limit{max_bytes, max_bytes};
+  const pid_t process = find_rank_process(launcher, 3);
+  ASSERT_NE(process, 0);
+  ASSERT_EQ(prlimit(process, RLIMIT_FSIZE, &limit, nullptr), 0);
+  const ProcessResult failure = launcher.wait();
   EXPECT_EQ(failure.exit_status, 1) << failure;
-  EXPECT_THAT(failure.standard_error, testing::AllOf(HasSubstr("part-00000"), HasSubstr("File too large")));
+  EXPECT_THAT(failure.standard_error, testing::AllOf(HasSubstr("part-00003"), HasSubstr("File too large")));
+  EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).exit_status, 0);
 
   EXPECT_EQ(run_replay(job + " --resume --verify")["verified"], true);
   EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).exit_status, 0);
