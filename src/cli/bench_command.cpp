@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/runner.hpp"
+#include "cli/collective_names.hpp"
 #include "cli/launch_options.hpp"
 #include "common/process_metrics.hpp"
 
@@ -31,16 +32,6 @@ struct BenchOptions {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BenchOptions, collective, commit, operator_name, root, elements, operator_cost_ns,
                                    iterations, warmup, is_json)
-
-std::map<std::string, Collective> get_collective_names() {
-  return {{"exclusive-scan", Collective::kExclusiveScan},
-          {"exclusive-scan-with-total", Collective::kExclusiveScanWithTotal},
-          {"inclusive-scan", Collective::kInclusiveScan},
-          {"reduce", Collective::kReduce},
-          {"all-reduce", Collective::kAllReduce},
-          {"broadcast", Collective::kBroadcast},
-          {"barrier", Collective::kBarrier}};
-}
 
 // Checks the options that depend on others, and replaces the markers of defaults.
 void resolve_options(BenchOptions& options, int rank_count) {

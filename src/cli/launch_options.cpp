@@ -1,5 +1,7 @@
 #include "cli/launch_options.hpp"
 
+#include <fmt/format.h>
+
 #include <filesystem>
 
 #include "runtime/launcher/launcher.hpp"
@@ -65,14 +67,28 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, pro
 
 void add_plan_options(CLI::App& command, PlanOptions& options) {
   plan::PlanSettings& settings = options.settings;
-  add_parsed_option(command, "--algorithm", "an algorithm such as auto, two-phase, shift-doubling or circulant",
-                    "Message pattern between endpoints (default: auto)", plan::parse_algorithm,
+  const std::string algorithm_names = fmt::format("{}", fmt::join(plan::list_algorithm_names(), ", "));
+  add_parsed_option(command, "--algorithm", "one of " + algorithm_names,
+                    "Message pattern between endpoints: " + algorithm_names, plan::parse_algorithm,
                     [&settings](plan::Algorithm value) { settings.algorithm = value; });
   add_parsed_option(command, "--agreement", "uniform, survivors or none", "uniform (default), survivors or none",
                     runtime::parse_agreement, [&settings](Agreement value) { settings.agreement = value; });
   command.add_option("--max-ports", settings.max_ports, "Most messages that an endpoint sends in a round")
       ->check(CLI::Range(1, kMaxRankCount));
   command.add_flag("--flat", options.is_flat, "Make each rank an endpoint");
+  command.add_option("--radix", settings.radix, "Radix of the pattern between endpoints")
+      ->check(CLI::Range(2, kMaxRankCount));
+  add_parsed_option(command, "--lane-shape", "auto, central, butterfly, sklansky, chain, fenwick or sliced",
+                    "Pattern between the cores of an endpoint (default: auto)", plan::parse_lane_shape,
+                    [&settings](plan::LaneShape value) { settings.lane_shape = value; });
+  command.add_option("--lane-radix", settings.lane_radix, "Radix of the butterfly between cores")
+      ->check(CLI::Range(2, kMaxRankCount));
+  command.add_option("--segment-bytes", settings.segment_bytes, "Pipeline longer vectors in segments of this size")
+      ->check(CLI::Range(std::uint64_t{1}, kMaxSegmentBytes));
+  add_parsed_option(command, "--parenthesisation", "auto, canonical or layout",
+                    "With canonical, the bits of a rounding operator do not depend on the hosts",
+                    plan::parse_parenthesisation,
+                    [&settings](plan::Parenthesisation value) { settings.parenthesisation = value; });
 }
 
 void add_launch_options(CLI::App& command, LaunchOptions& options) {

@@ -7,6 +7,7 @@
 #include "cli/bench_command.hpp"
 #include "cli/convert_command.hpp"
 #include "cli/keygen_command.hpp"
+#include "cli/plan_command.hpp"
 #include "cli/records_command.hpp"
 #include "cli/replay_command.hpp"
 #include "cli/run_command.hpp"
@@ -28,6 +29,7 @@ int run_command(int argc, char** argv) {
   add_bench_command(app, exit_status);
   add_replay_command(app, exit_status);
   add_records_command(app, exit_status);
+  add_plan_command(app, exit_status);
   add_keygen_command(app, exit_status);
 
   try {

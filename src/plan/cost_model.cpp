@@ -119,7 +119,7 @@ Duration CostModel::estimate_lanes(LaneOption option, const PatternNeeds& needs,
 
 Duration CostModel::estimate_endpoints(const PatternCounts& counts, double nodes_per_vector) const {
   const double vector_bytes = nodes_per_vector * bytes_;
-  const bool overflows = counts.ports * vector_bytes > static_cast<double>(costs_.receive_buffer_bytes);
+  const bool overflows = counts.ports * vector_bytes > get_usable_buffer_bytes(costs_);
   const double vector_ns = vector_bytes * costs_.byte_ns * (overflows ? kOverflowFactor : 1);
   const auto estimate_load = [&](const PatternCounts::Load& load) {
     return load.messages * costs_.message_overhead_ns + load.vectors * vector_ns +

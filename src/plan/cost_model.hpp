@@ -11,6 +11,11 @@ namespace rankscan::plan {
 // Datagrams beyond the socket buffer are dropped and requested again.
 inline constexpr double kOverflowFactor = 4;
 
+// The kernel charges its own overhead to SO_RCVBUF too; socket(7) allows half of the size for it.
+inline double get_usable_buffer_bytes(const CostParameters& costs) {
+  return static_cast<double>(costs.receive_buffer_bytes) / 2;
+}
+
 struct Duration {
   double latency_ns = 0;  // Of one segment by itself.
   double busy_ns = 0;     // On the busiest core: the least interval between the segments of a pipeline.

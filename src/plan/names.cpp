@@ -15,6 +15,13 @@ constexpr auto kLaneShapeNames =
     std::to_array<std::string_view>({"auto", "central", "butterfly", "sklansky", "chain", "fenwick", "sliced"});
 constexpr auto kParenthesisationNames = std::to_array<std::string_view>({"auto", "canonical", "layout"});
 
+// Settings that arrive from another host can have any value.
+template <typename Enum>
+std::string_view find_name(std::span<const std::string_view> names, Enum enumerator) {
+  const auto index = static_cast<std::size_t>(enumerator);
+  return index < names.size() ? names[index] : "unknown";
+}
+
 template <typename Enum>
 std::optional<Enum> find_enumerator(std::span<const std::string_view> names, std::string_view name) {
   const auto match = std::find(names.begin(), names.end(), name);
@@ -23,9 +30,7 @@ std::optional<Enum> find_enumerator(std::span<const std::string_view> names, std
 
 }  // namespace
 
-std::string_view get_algorithm_name(Algorithm algorithm) {
-  return kAlgorithmNames.at(static_cast<std::size_t>(algorithm));
-}
+std::string_view get_algorithm_name(Algorithm algorithm) { return find_name(kAlgorithmNames, algorithm); }
 
 std::optional<Algorithm> parse_algorithm(std::string_view name) {
   return find_enumerator<Algorithm>(kAlgorithmNames, name);
@@ -33,14 +38,14 @@ std::optional<Algorithm> parse_algorithm(std::string_view name) {
 
 std::vector<std::string> list_algorithm_names() { return {kAlgorithmNames.begin(), kAlgorithmNames.end()}; }
 
-std::string_view get_lane_shape_name(LaneShape shape) { return kLaneShapeNames.at(static_cast<std::size_t>(shape)); }
+std::string_view get_lane_shape_name(LaneShape shape) { return find_name(kLaneShapeNames, shape); }
 
 std::optional<LaneShape> parse_lane_shape(std::string_view name) {
   return find_enumerator<LaneShape>(kLaneShapeNames, name);
 }
 
 std::string_view get_parenthesisation_name(Parenthesisation parenthesisation) {
-  return kParenthesisationNames.at(static_cast<std::size_t>(parenthesisation));
+  return find_name(kParenthesisationNames, parenthesisation);
 }
 
 std::optional<Parenthesisation> parse_parenthesisation(std::string_view name) {

@@ -159,7 +159,7 @@ class PlanSearch {
 
   [[nodiscard]] double compute_buffer_capacity(const Plan& plan, double received_vectors) const {
     const double received_bytes = received_vectors * static_cast<double>(plan.segment_elements * shape_.element_bytes);
-    return static_cast<double>(context_.costs.receive_buffer_bytes) / std::max(received_bytes, 1.0);
+    return get_usable_buffer_bytes(context_.costs) / std::max(received_bytes, 1.0);
   }
 
   // Samples one range that the pattern sends.

@@ -20,6 +20,11 @@ std::vector<std::pair<std::string_view, std::string>> list_settings(const JobSet
           {"--algorithm", std::string(plan::get_algorithm_name(settings.plan.algorithm))},
           {"--agreement", std::string(agreement < kAgreementNames.size() ? kAgreementNames[agreement] : "unknown")},
           {"--max-ports", std::to_string(settings.plan.max_ports)},
+          {"--radix", std::to_string(settings.plan.radix)},
+          {"--lane-shape", std::string(plan::get_lane_shape_name(settings.plan.lane_shape))},
+          {"--lane-radix", std::to_string(settings.plan.lane_radix)},
+          {"--segment-bytes", std::to_string(settings.plan.segment_bytes)},
+          {"--parenthesisation", std::string(plan::get_parenthesisation_name(settings.plan.parenthesisation))},
           {"--flat", settings.is_flat ? "on" : "off"}};
 }
 

@@ -1,0 +1,10 @@
+// `rankscan plan`: chooses the plan of a call, verifies it, and shows its rounds and the alternatives.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace rankscan::cli {
+
+void add_plan_command(CLI::App& app, int& exit_status);
+
+}  // namespace rankscan::cli
