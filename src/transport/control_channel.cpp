@@ -6,20 +6,22 @@
 
 #include "transport/keys.hpp"
 #include "transport/sodium_support.hpp"
-#include "transport/wire_format.hpp"
 
 namespace rankscan::transport {
 namespace {
 
 constexpr std::size_t kTimeBytes = sizeof(protocol::Nanoseconds);
+constexpr std::size_t kNonceOffset = offsetof(ControlHeader, cookie);
 
 static_assert(kControlOverheadBytes == sizeof(ControlHeader) + kTimeBytes + kTagBytes);
-static_assert(sizeof(ControlHeader::nonce) == crypto_aead_xchacha20poly1305_ietf_NPUBBYTES);
+static_assert(sizeof(ControlHeader) - kNonceOffset == crypto_aead_xchacha20poly1305_ietf_NPUBBYTES);
 
 }  // namespace
 
 ControlChannel::ControlChannel(int socket, const protocol::Key& job_key, const protocol::LinkEmulation& link)
-    : socket_(socket), key_(derive_control_key(job_key)), emulator_(link) {}
+    : socket_(socket), key_(derive_control_key(job_key)), emulator_(link) {
+  ::randombytes_buf(cookie_.data(), cookie_.size());
+}
 
 void ControlChannel::send(const protocol::Address& destination, protocol::Bytes plaintext) {
   if (plaintext.size() > kMaxControlBytes) {
@@ -29,8 +31,8 @@ void ControlChannel::send(const protocol::Address& destination, protocol::Bytes 
   const std::optional<protocol::Nanoseconds> delivery_time = emulator_.draw_delivery_time();
   if (!delivery_time) return;
 
-  ControlHeader header;
-  ::randombytes_buf(header.nonce.data(), header.nonce.size());
+  ControlHeader header{.cookie = cookie_};
+  ::randombytes_buf(header.salt.data(), header.salt.size());
   std::byte* const sealed = buffers_->sealed.data();
   std::byte* const body = sealed + sizeof header;
   std::memcpy(sealed, &header, sizeof header);
@@ -38,14 +40,14 @@ void ControlChannel::send(const protocol::Address& destination, protocol::Bytes 
   std::copy(plaintext.begin(), plaintext.end(), body + kTimeBytes);
   ::crypto_aead_xchacha20poly1305_ietf_encrypt(as_unsigned_chars(body), nullptr, as_unsigned_chars(body),
                                                kTimeBytes + plaintext.size(), as_unsigned_chars(sealed), sizeof header,
-                                               nullptr, header.nonce.data(), key_.data());
+                                               nullptr, as_unsigned_chars(sealed + kNonceOffset), key_.data());
   send_datagram(socket_, destination, {sealed, plaintext.size() + kControlOverheadBytes});
 }
 
 std::optional<protocol::Datagram> ControlChannel::open(const RawDatagram& sealed) {
   const std::optional<Preamble> preamble = read_header<Preamble>(sealed.bytes);
   if (!preamble || preamble->magic != Preamble().magic) return std::nullopt;
-  if (preamble->kind == DatagramKind::kRejection) mismatch_ = {sealed.source, preamble->version};
+  if (preamble->kind == DatagramKind::kRejection) on_rejection(sealed);
 
   const bool has_valid_size =
       sealed.bytes.size() >= kControlOverheadBytes && sealed.bytes.size() <= kMaxUdpPayloadBytes;
@@ -54,7 +56,7 @@ std::optional<protocol::Datagram> ControlChannel::open(const RawDatagram& sealed
   if (preamble->version == kProtocolVersion) {
     if (std::optional<protocol::Datagram> datagram = decrypt(sealed.bytes)) return datagram;
   }
-  reject(sealed.source, preamble->version);
+  send_rejection(sealed.source, *read_header<ControlHeader>(sealed.bytes));
   return std::nullopt;
 }
 
@@ -70,9 +72,9 @@ std::optional<protocol::Datagram> ControlChannel::decrypt(protocol::Bytes sealed
   const unsigned char* const header = as_unsigned_chars(sealed.data());
   const protocol::Bytes body = sealed.subspan(sizeof(ControlHeader));
   std::byte* const plaintext = buffers_->plaintext.data();
-  if (::crypto_aead_xchacha20poly1305_ietf_decrypt(
-          as_unsigned_chars(plaintext), nullptr, nullptr, as_unsigned_chars(body.data()), body.size(), header,
-          sizeof(ControlHeader), header + offsetof(ControlHeader, nonce), key_.data()) != 0) {
+  if (::crypto_aead_xchacha20poly1305_ietf_decrypt(as_unsigned_chars(plaintext), nullptr, nullptr,
+                                                   as_unsigned_chars(body.data()), body.size(), header,
+                                                   sizeof(ControlHeader), header + kNonceOffset, key_.data()) != 0) {
     return std::nullopt;
   }
   protocol::Datagram datagram{{plaintext + kTimeBytes, sealed.size() - kControlOverheadBytes}};
@@ -81,10 +83,17 @@ std::optional<protocol::Datagram> ControlChannel::decrypt(protocol::Bytes sealed
 }
 
 // The notice is shorter than its cause and is never answered, so it can neither amplify traffic nor loop.
-void ControlChannel::reject(const protocol::Address& peer, std::uint8_t version) {
-  mismatch_ = {peer, version};
-  const Preamble notice{.kind = DatagramKind::kRejection};
+void ControlChannel::send_rejection(const protocol::Address& peer, const ControlHeader& header) {
+  if (!is_rejected_) mismatch_ = {peer, header.preamble.version};
+  const RejectionNotice notice{.cookie = header.cookie};
   send_datagram(socket_, peer, std::as_bytes(std::span(&notice, 1)));
+}
+
+void ControlChannel::on_rejection(const RawDatagram& datagram) {
+  const std::optional<RejectionNotice> notice = read_header<RejectionNotice>(datagram.bytes);
+  if (!notice || notice->cookie != cookie_) return;
+  mismatch_ = {datagram.source, notice->preamble.version};
+  is_rejected_ = true;
 }
 
 }  // namespace rankscan::transport

@@ -11,6 +11,7 @@
 #include "protocol/platform.hpp"
 #include "transport/link_emulator.hpp"
 #include "transport/udp_socket.hpp"
+#include "transport/wire_format.hpp"
 
 namespace rankscan::transport {
 
@@ -37,6 +38,8 @@ class ControlChannel {
   // Describes the latest key or version mismatch in either direction, such as "10.0.0.2:7000 uses a different job key".
   // It is unauthenticated: add it to the message of a rendezvous timeout, and never act on it.
   [[nodiscard]] std::optional<std::string> describe_mismatch() const;
+  // True once a receiver of this channel's datagrams has rejected one. Only an eavesdropper can forge that.
+  [[nodiscard]] bool is_rejected() const { return is_rejected_; }
 
  private:
   struct Mismatch {
@@ -50,10 +53,13 @@ class ControlChannel {
   };
 
   std::optional<protocol::Datagram> decrypt(protocol::Bytes sealed);
-  void reject(const protocol::Address& peer, std::uint8_t version);
+  void send_rejection(const protocol::Address& peer, const ControlHeader& header);
+  void on_rejection(const RawDatagram& datagram);
 
   int socket_;
   protocol::Key key_;
+  Cookie cookie_{};
+  bool is_rejected_ = false;
   LinkEmulator emulator_;
   std::unique_ptr<Buffers> buffers_ = std::make_unique_for_overwrite<Buffers>();
   std::optional<Mismatch> mismatch_;

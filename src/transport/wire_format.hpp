@@ -20,7 +20,7 @@ inline constexpr std::uint8_t kProtocolVersion = 1;
 
 enum class DatagramKind : std::uint8_t { kEpoch = 'E', kControl = 'C', kRejection = 'R' };
 
-// The first bytes of every datagram, in every protocol version. A rejection notice consists of nothing else.
+// The first bytes of every datagram, in every protocol version.
 struct Preamble {
   std::array<char, 2> magic = {'r', 's'};
   DatagramKind kind{};
@@ -37,10 +37,20 @@ struct EpochHeader {
   protocol::Nanoseconds delivery_time = 0;
 };
 
+using Cookie = std::array<std::uint8_t, 8>;
+
 // The plaintext that follows begins with the delivery time.
 struct ControlHeader {
   Preamble preamble{.kind = DatagramKind::kControl};
-  std::array<std::uint8_t, 24> nonce{};
+  Cookie cookie{};                      // Random for each channel. cookie and salt are the nonce.
+  std::array<std::uint8_t, 16> salt{};  // Random for each datagram.
+};
+
+// Unauthenticated. Only who has seen a control datagram knows its cookie. Keep its layout and the cookie's offset in
+// ControlHeader in every protocol version.
+struct RejectionNotice {
+  Preamble preamble{.kind = DatagramKind::kRejection};
+  Cookie cookie{};
 };
 
 // Returns nullopt if `bytes` is too short.

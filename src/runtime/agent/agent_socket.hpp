@@ -30,6 +30,7 @@ class AgentSocket {
     return delayed_.empty() ? protocol::kNever : delayed_.begin()->first;
   }
   [[nodiscard]] std::optional<std::string> describe_mismatch() const { return channel_.describe_mismatch(); }
+  [[nodiscard]] bool is_rejected() const { return channel_.is_rejected(); }
 
  private:
   struct DelayedDatagram {

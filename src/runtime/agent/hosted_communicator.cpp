@@ -22,7 +22,7 @@ constexpr std::uint32_t kMaxPayloadBytes = 60'000;
 }  // namespace
 
 HostedCommunicator::HostedCommunicator(HostContext& context, protocol::FormationOptions options, int member_count,
- std::set<int> host_ids)
+                                       std::set<int> host_ids)
     : context_(context),
       rank_count_(options.rank_count),
       member_count_(member_count),
@@ -45,7 +45,8 @@ void HostedCommunicator::add_member(int job_rank, int rank) {
 void HostedCommunicator::on_attach(Nanoseconds now, int job_rank, std::uint64_t request_id) {
   Member& member = members_.at(job_rank);
   if (member.state == MemberState::kAttached && !epoch_->is_frozen()) {
-    start_view_change(now, {StatusCode::kRankFailed, fmt::format("rank {} called recover()", member.rank), {member.rank}});
+    start_view_change(now,
+                      {StatusCode::kRankFailed, fmt::format("rank {} called recover()", member.rank), {member.rank}});
   }
   member.state = MemberState::kWaiting;
   member.request_id = request_id;
@@ -57,7 +58,8 @@ void HostedCommunicator::on_close(int job_rank) {
   has_changed_ = true;
 }
 
-void HostedCommunicator::on_member_lost(Nanoseconds now, int job_rank, StatusCode code, const std::string& description) {
+void HostedCommunicator::on_member_lost(Nanoseconds now, int job_rank, StatusCode code,
+                                        const std::string& description) {
   if (!has_member(job_rank) || has_closed(job_rank)) return;
   Member& member = members_.at(job_rank);
   member.state = MemberState::kAbsent;
@@ -199,8 +201,8 @@ void HostedCommunicator::create_epoch(const protocol::Roster& roster) {
   std::vector<plan::EndpointLayout> own_endpoints = roster.endpoints;
   std::erase_if(own_endpoints, [host](const plan::EndpointLayout& endpoint) { return endpoint.host != host; });
   // Ranks are pinned by their lanes in the job's communicator, so other communicators' lanes may share cores.
-  const bool has_own_cores = context_.cores.should_pin && is_job_communicator_ &&
-                             compute_lanes_per_core(context_.cores, own_endpoints) <= 1;
+  const bool has_own_cores =
+      context_.cores.should_pin && is_job_communicator_ && compute_lanes_per_core(context_.cores, own_endpoints) <= 1;
   config.settings.has_exclusive_cores = !context_.cores.is_oversubscribed || has_own_cores;
 
   std::vector<std::string> host_names;
@@ -248,7 +250,7 @@ void HostedCommunicator::check_wait(Nanoseconds now) {
   if (wait_start_time_ == kNever) return;
   const Nanoseconds timeout_ns = get_recover_timeout(context_.options.job, context_.options.network.spans_machines);
   const std::optional<std::string> mismatch = context_.socket.describe_mismatch();
-  const bool is_rejected = mismatch && context_.options.host_id != 0 && is_job_communicator_ &&
+  const bool is_rejected = context_.socket.is_rejected() && context_.options.host_id != 0 && is_job_communicator_ &&
                            !formation_.has_heard_from_peer();
   if (const std::optional<protocol::Departure>& departure = formation_.get_departure()) {
     fail_waiting_members(departure->message);

@@ -67,9 +67,18 @@ TEST_F(ControlChannelTest, BothSidesDiagnoseAWrongKey) {
   const RawDatagram notice = client_socket.receive();
   EXPECT_LT(notice.bytes.size(), kControlOverheadBytes);
   EXPECT_FALSE(foreign.open(notice));
+  EXPECT_TRUE(foreign.is_rejected());
+  EXPECT_FALSE(server.is_rejected());
   EXPECT_EQ(foreign.describe_mismatch(), format_address(server_socket.address) + " uses a different job key");
   // The next datagram is this one, so the notice was not answered.
   EXPECT_TRUE(open(seal(client, "")));
+}
+
+TEST_F(ControlChannelTest, IgnoresARejectionNoticeWithoutItsCookie) {
+  const RejectionNotice notice;
+  EXPECT_FALSE(client.open({std::as_bytes(std::span(&notice, 1)), server_socket.address}));
+  EXPECT_FALSE(client.is_rejected());
+  EXPECT_FALSE(client.describe_mismatch());
 }
 
 TEST_F(ControlChannelTest, DiagnosesAnotherProtocolVersion) {
