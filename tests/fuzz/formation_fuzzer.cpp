@@ -1,0 +1,100 @@
+// Authenticated but arbitrary rendezvous datagrams, between the steps of a genuine rendezvous of three hosts.
+#include <deque>
+
+#include "fuzz/fuzz_input.hpp"
+#include "protocol/formation/field_codec.hpp"
+#include "protocol/formation/formation.hpp"
+#include "protocol/formation/fragments.hpp"
+
+namespace rankscan::fuzz {
+namespace {
+
+using namespace protocol;
+
+constexpr int kHostCount = 3;
+constexpr std::size_t kMaxDatagramBytes = 256;  // A roster has two fragments.
+constexpr Nanoseconds kStepNs = 5'000'000;
+constexpr int kRendezvousStepCount = 100;
+
+Address get_host_address(int host) { return {.port = static_cast<std::uint16_t>(host)}; }
+
+class Cluster {
+ public:
+  Cluster() {
+    for (int host = 0; host < kHostCount; ++host) {
+      FormationOptions options{.rank_count = 2 * kHostCount,
+                               .host_count = kHostCount,
+                               .self = {host, 100U + host, get_host_address(host)},
+                               .generate_epoch_id = [] { return 7; },
+                               .get_max_payload_bytes = [](const Address&) { return 1472; }};
+      if (host != 0) options.contacts = {get_host_address(0)};
+      const HostOffer offer{.endpoints = {{2 * host, 2, 1}}, .ports = {9}, .max_payload_bytes = 1472};
+      formations_.emplace_back(std::move(options))
+          .set_state(now_, {.settings = JobSettings{2 * kHostCount, kHostCount}, .is_waiting = true, .offer = offer});
+    }
+  }
+
+  void deliver_datagram(std::size_t host, int source, const ByteVector& datagram) {
+    const std::optional<ByteVector> bytes = reassemblers_[host].add_fragment(datagram);
+    const auto message = bytes ? decode_fields<FormationMessage>(*bytes) : std::nullopt;
+    if (!message) return;
+    check_property(encode_fields(*message).size() == bytes->size(), "the decoder consumes what the encoder writes");
+    formations_[host].on_message(now_, get_host_address(source), *message);
+  }
+
+  // Returns the datagrams that the hosts exchanged.
+  std::vector<ByteVector> run_step() {
+    now_ += kStepNs;
+    std::vector<ByteVector> datagrams;
+    for (int host = 0; host < kHostCount; ++host) {
+      Formation& formation = formations_[host];
+      formation.on_tick(now_);
+      check_property(!formation.get_roster() || formation.get_roster()->is_well_formed(), "a roster is well-formed");
+      for (const auto& [destination, message] : formation.take_messages()) {
+        if (destination.port >= kHostCount) continue;
+        for (ByteVector& datagram : split_into_fragments(encode_fields(message), kMaxDatagramBytes)) {
+          deliver_datagram(destination.port, host, datagram);
+          datagrams.push_back(std::move(datagram));
+        }
+      }
+    }
+    return datagrams;
+  }
+
+  [[nodiscard]] bool is_formed() const { return std::ranges::all_of(formations_, &Formation::is_member); }
+
+ private:
+  Nanoseconds now_ = 0;
+  std::deque<Formation> formations_;
+  std::array<Reassembler, kHostCount> reassemblers_;
+};
+
+std::vector<ByteVector> record_rendezvous() {
+  Cluster cluster;
+  std::vector<ByteVector> datagrams;
+  for (int step = 0; step < kRendezvousStepCount; ++step)
+    std::ranges::move(cluster.run_step(), std::back_inserter(datagrams));
+  check_property(cluster.is_formed(), "the undisturbed rendezvous succeeds");
+  std::ranges::sort(datagrams);
+  datagrams.erase(std::unique(datagrams.begin(), datagrams.end()), datagrams.end());
+  return datagrams;
+}
+
+void run_harness(FuzzInput input) {
+  static const std::vector<ByteVector> datagrams = record_rendezvous();
+  Cluster cluster;
+  while (!input.is_empty()) {
+    const std::size_t host = input.take_index(kHostCount);
+    const auto source = static_cast<int>(input.take_index(kHostCount));
+    cluster.deliver_datagram(host, source, input.take_datagram(datagrams));
+    for (std::size_t step_count = input.take_index(4); step_count > 0; --step_count) cluster.run_step();
+  }
+}
+
+}  // namespace
+}  // namespace rankscan::fuzz
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  rankscan::fuzz::run_harness({data, size});
+  return 0;
+}
