@@ -10,6 +10,22 @@ struct SplitInteger {
   std::int64_t high = 0;
 };
 
+// In the maps of a book, the position depends on no other component, and no other component depends on the cash.
+// Composition preserves this shape, which leaves 7 of the 27 linear products and 5 of the 9 wide ones.
+bool has_book_shape(const AffineMap& map) {
+  return (map.linear[kPosition][kCash] | map.linear[kPosition][kFees] | (map.linear[kCash][kCash] ^ 1) |
+          map.linear[kFees][kCash]) == 0;
+}
+
+// Once the loops are unrolled, the coefficients that the shape fixes are constants, and their products are folded.
+template <bool kHasBookShape>
+std::int64_t get_coefficient(const AffineMap& map, std::size_t row, std::size_t column) {
+  if (kHasBookShape && (column == kCash || (row == kPosition && column == kFees))) {
+    return row == column ? 1 : 0;
+  }
+  return map.linear[row][column];
+}
+
 bool try_split(Int128 value, SplitInteger& split) {
   split.low = static_cast<std::int64_t>(value);
   return !__builtin_sub_overflow(static_cast<std::int64_t>(value >> 64), split.low >> 63, &split.high);
@@ -20,22 +36,26 @@ bool try_add_product(std::int64_t left, std::int64_t right, std::int64_t& sum) {
   return !__builtin_mul_overflow(left, right, &product) && !__builtin_add_overflow(sum, product, &sum);
 }
 
+template <bool kHasBookShape>
 bool try_compose_linear(const AffineMap& lower, const AffineMap& upper, AffineMap& result) {
 #pragma GCC unroll 9
   for (std::size_t entry = 0; entry < kStateSize * kStateSize; ++entry) {
     const std::size_t row = entry / kStateSize;
     const std::size_t column = entry % kStateSize;
     std::int64_t sum = 0;
-    if (!try_add_product(upper.linear[row][0], lower.linear[0][column], sum) ||
-        !try_add_product(upper.linear[row][1], lower.linear[1][column], sum) ||
-        !try_add_product(upper.linear[row][2], lower.linear[2][column], sum)) {
-      return false;
+#pragma GCC unroll 3
+    for (std::size_t term = 0; term < kStateSize; ++term) {
+      if (!try_add_product(get_coefficient<kHasBookShape>(upper, row, term),
+                           get_coefficient<kHasBookShape>(lower, term, column), sum)) {
+        return false;
+      }
     }
     result.linear[row][column] = sum;
   }
   return true;
 }
 
+template <bool kHasBookShape>
 bool try_compose_translation(const AffineMap& lower, const AffineMap& upper, AffineMap& result) {
   std::array<SplitInteger, kStateSize> column;
   if (!try_split(lower.translation[0], column[0]) || !try_split(lower.translation[1], column[1]) ||
@@ -48,7 +68,7 @@ bool try_compose_translation(const AffineMap& lower, const AffineMap& upper, Aff
     std::int64_t high_sum = 0;
 #pragma GCC unroll 3
     for (std::size_t term = 0; term < kStateSize; ++term) {
-      const std::int64_t factor = upper.linear[row][term];
+      const std::int64_t factor = get_coefficient<kHasBookShape>(upper, row, term);
       if (__builtin_add_overflow(sum, Int128{factor} * column[term].low, &sum) ||
           !try_add_product(factor, column[term].high, high_sum)) {
         return false;
@@ -61,14 +81,22 @@ bool try_compose_translation(const AffineMap& lower, const AffineMap& upper, Aff
   return true;
 }
 
+template <bool kHasBookShape>
+bool try_compose(const AffineMap& lower, const AffineMap& upper, AffineMap& result) {
+  return try_compose_linear<kHasBookShape>(lower, upper, result) &&
+         try_compose_translation<kHasBookShape>(lower, upper, result) &&
+         !__builtin_add_overflow(lower.counter, upper.counter, &result.counter);
+}
+
 }  // namespace
 
 std::size_t compose_scalar(const AffineMap* lower, const AffineMap* upper, AffineMap* result,
                            std::size_t count) noexcept {
   for (std::size_t index = 0; index < count; ++index) {
-    if (!try_compose_linear(lower[index], upper[index], result[index]) ||
-        !try_compose_translation(lower[index], upper[index], result[index]) ||
-        __builtin_add_overflow(lower[index].counter, upper[index].counter, &result[index].counter)) {
+    const bool is_composed = has_book_shape(lower[index]) && has_book_shape(upper[index])
+                                 ? try_compose<true>(lower[index], upper[index], result[index])
+                                 : try_compose<false>(lower[index], upper[index], result[index]);
+    if (!is_composed) {
       return index;
     }
   }

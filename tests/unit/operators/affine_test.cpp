@@ -58,6 +58,10 @@ AffineMap draw_map(std::mt19937_64& random, int linear_bit_count, int translatio
     }
     map.translation[row] = draw_integer(random, translation_bit_count);
   }
+  if (random() % 2 == 0) {  // The shape that the scalar kernel specialises.
+    map.linear[kPosition][kCash] = map.linear[kPosition][kFees] = map.linear[kFees][kCash] = 0;
+    map.linear[kCash][kCash] = 1;
+  }
   return map;
 }
 
