@@ -6,3 +6,7 @@ foreach(program IN ITEMS barrier_floor pattern_probe)
   target_include_directories(${program} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
   target_link_libraries(${program} PRIVATE rankscan_apps_common rankscan_core CLI11::CLI11)
 endforeach()
+
+find_package(benchmark REQUIRED)
+add_executable(operator_benchmark operator_benchmark.cpp)
+target_link_libraries(operator_benchmark PRIVATE rankscan_core benchmark::benchmark)

@@ -4,37 +4,47 @@
 
 #include <algorithm>
 #include <string>
+#include <thread>
+#include <utility>
 
 #include "replay/input/csv_header.hpp"
-#include "replay/input/csv_tokenizer.hpp"
+#include "replay/input/csv_reader.hpp"
 #include "replay/input/input_error.hpp"
-#include "replay/input/row_parser.hpp"
 #include "replay/input/trade_file.hpp"
 #include "replay/input/trade_file_writer.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-// The header must be within the first chunk.
-constexpr std::size_t kChunkBytes = 256 << 10;
+constexpr std::size_t kChunkBytes = 1 << 20;
+constexpr std::size_t kHeaderSearchBytes = 256 << 10;
+constexpr unsigned kMaxThreadCount = 16;  // Beyond this, the thread that reads and writes is the limit.
 
-// Reads sequentially, so that the input may be a pipe.
+// Reads sequentially, so that the input may be a pipe. A chunk ends after a line feed if possible.
 class ChunkReader {
  public:
-  explicit ChunkReader(const std::filesystem::path& path) : file_(File::open_for_reading(path)) { read_next_chunk(); }
+  explicit ChunkReader(const std::filesystem::path& path) : file_(File::open_for_reading(path)) { take_chunk(); }
 
   [[nodiscard]] const std::string& get_name() const noexcept { return file_.get_name(); }
-  // Empty at the end of the file.
-  [[nodiscard]] std::string_view get_chunk() const noexcept { return chunk_; }
+  // The text that follows the chunks taken so far. Empty at the end of the file.
+  [[nodiscard]] std::string_view peek_text() const noexcept { return buffer_; }
 
-  void read_next_chunk() {
-    chunk_.resize(kChunkBytes);
-    chunk_.resize(file_.read_next(std::as_writable_bytes(std::span(chunk_))));
+  std::string take_chunk() {
+    const std::size_t line_feed = buffer_.rfind('\n');
+    const std::size_t chunk_bytes = line_feed == std::string::npos ? buffer_.size() : line_feed + 1;
+    std::string chunk = std::exchange(buffer_, buffer_.substr(chunk_bytes));
+    chunk.resize(chunk_bytes);
+    const std::size_t carried_bytes = buffer_.size();
+    buffer_.resize(kChunkBytes);
+    buffer_.resize(carried_bytes + file_.read_next(std::as_writable_bytes(std::span(buffer_).subspan(carried_bytes))));
+    return chunk;
   }
+
+  void skip_bytes(std::size_t byte_count) { buffer_.erase(0, byte_count); }
 
  private:
   File file_;
-  std::string chunk_;
+  std::string buffer_;
 };
 
 // Matches half of the magic number, so that TradeFile diagnoses a file whose line ends were translated.
@@ -55,21 +65,16 @@ void check_is_text(std::string_view start) {
 }
 
 ConversionSummary convert_rows(ChunkReader& input, File& output, const CsvOptions& options) {
-  check_is_text(input.get_chunk());
-  const CsvHeader header = find_csv_header(input.get_chunk(), options);
-  RowParser parser(header, options);
+  const std::string_view start = input.peek_text().substr(0, kHeaderSearchBytes);
+  check_is_text(start);
+  const CsvHeader header = find_csv_header(start, options);
+  input.skip_bytes(header.offset);
   TradeFileWriter writer(output);
-  CsvTokenizer tokenizer(header.delimiter, header.line, [&](const CsvRow& row) {
-    if (const std::optional<Event> event = parser.parse_row(row)) {
-      writer.append_event(*event);
-    }
-  });
-  for (std::size_t offset = header.offset; !input.get_chunk().empty(); offset = 0) {
-    tokenizer.parse_text(input.get_chunk().substr(offset));
-    input.read_next_chunk();
+  CsvReader reader(header, options, writer, std::min(std::thread::hardware_concurrency(), kMaxThreadCount));
+  while (!input.peek_text().empty()) {
+    reader.add_chunk(input.take_chunk());
   }
-  tokenizer.finish();
-  const std::vector<std::string>& symbols = parser.finish();
+  const std::vector<std::string>& symbols = reader.finish();
   const TradeFileHeader written = writer.finish(symbols);
   return {.event_count = written.event_count, .book_count = symbols.size(), .fingerprint = written.fingerprint};
 }
@@ -102,7 +107,7 @@ ConversionSummary convert_csv_file(const std::filesystem::path& csv_path, const 
 
 PreparedTradeFile::PreparedTradeFile(const std::filesystem::path& path, const CsvOptions& options) {
   ChunkReader input(path);
-  if (is_binary_trade_file(input.get_chunk())) {
+  if (is_binary_trade_file(input.peek_text())) {
     const TradeFile checked(path);  // Fails once here, and not in every rank.
     path_ = std::filesystem::canonical(path);
     return;

@@ -18,7 +18,7 @@ constexpr std::size_t kSliceBytes = 64 << 10;
 }  // namespace
 
 CsvTokenizer::CsvTokenizer(char delimiter, std::uint64_t first_line, RowHandler on_row)
-    : on_row_(std::move(on_row)), row_text_(kMaxRowBytes), line_(first_line) {
+    : on_row_(std::move(on_row)), row_text_(std::make_unique_for_overwrite<char[]>(kMaxRowBytes)), line_(first_line) {
   // In lenient mode, a stray quote in an ignored column would silently swallow the following rows.
   csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
   csv_set_delim(&parser_, static_cast<unsigned char>(delimiter));
@@ -28,9 +28,13 @@ CsvTokenizer::CsvTokenizer(char delimiter, std::uint64_t first_line, RowHandler 
 CsvTokenizer::~CsvTokenizer() { csv_free(&parser_); }
 
 void CsvTokenizer::parse_text(std::string_view text) {
-  for (std::size_t offset = 0; offset < text.size(); offset += kSliceBytes) {
-    csv_parse(&parser_, &text[offset], std::min(kSliceBytes, text.size() - offset), on_field, on_row_end, this);
+  // The last byte is a slice of its own, which shows whether it ends a row.
+  while (!text.empty()) {
+    const std::size_t slice_bytes = std::clamp<std::size_t>(text.size() - 1, 1, kSliceBytes);
+    is_between_rows_ = false;
+    csv_parse(&parser_, text.data(), slice_bytes, on_field, on_row_end, this);
     check_errors();
+    text.remove_prefix(slice_bytes);
   }
 }
 
@@ -89,6 +93,7 @@ void CsvTokenizer::on_row_end(int terminator, void* tokenizer) noexcept {
 void CsvTokenizer::deliver_row(int terminator) {
   const bool completes_crlf = follows_carriage_return_ && terminator == '\n' && fields_.empty();
   follows_carriage_return_ = terminator == '\r';
+  is_between_rows_ = terminator == '\n';
   if (completes_crlf) {
     return;
   }
@@ -96,8 +101,8 @@ void CsvTokenizer::deliver_row(int terminator) {
     on_row_({.fields = fields_, .line = line_});
   }
   ++line_;
-  if (std::memchr(row_text_.data(), '\n', row_bytes_) != nullptr) {
-    line_ += std::count(row_text_.data(), row_text_.data() + row_bytes_, '\n');
+  if (std::memchr(row_text_.get(), '\n', row_bytes_) != nullptr) {
+    line_ += std::count(row_text_.get(), row_text_.get() + row_bytes_, '\n');
   }
   fields_.clear();
   row_bytes_ = 0;

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <exception>
 #include <functional>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -35,6 +36,12 @@ class CsvTokenizer {
   void parse_text(std::string_view text);
   void finish();
 
+  // Whether the text so far ends with the line feed that ends a row.
+  [[nodiscard]] bool is_between_rows() const noexcept { return is_between_rows_; }
+  [[nodiscard]] std::uint64_t get_line() const noexcept { return line_; }
+  // Accounts for whole rows that were parsed elsewhere.
+  void skip_lines(std::uint64_t line_count) noexcept { line_ += line_count; }
+
  private:
   static void on_field(void* data, std::size_t size, void* tokenizer) noexcept;
   static void on_row_end(int terminator, void* tokenizer) noexcept;
@@ -43,11 +50,12 @@ class CsvTokenizer {
 
   csv_parser parser_{};
   RowHandler on_row_;
-  std::exception_ptr exception_;  // Exceptions must not unwind through libcsv.
-  std::vector<char> row_text_;    // Of fixed size, so that fields_ stay valid.
-  std::size_t row_bytes_ = 0;     // Counts one delimiter for each field.
+  std::exception_ptr exception_;      // Exceptions must not unwind through libcsv.
+  std::unique_ptr<char[]> row_text_;  // Of fixed size, so that fields_ stay valid.
+  std::size_t row_bytes_ = 0;         // Counts one delimiter for each field.
   std::vector<std::string_view> fields_;
   std::uint64_t line_;
+  bool is_between_rows_ = false;
   bool follows_carriage_return_ = false;
 };
 

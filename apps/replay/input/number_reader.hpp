@@ -24,6 +24,11 @@ class NumberReader {
   // Throws InputError if an ambiguous value was read and nothing has confirmed the assumption.
   void finish() const;
 
+  // Increases whenever the state changes.
+  [[nodiscard]] std::size_t get_revision() const noexcept {
+    return (is_confirmed_ ? 1 : 0) + (ambiguity_message_.empty() ? 0 : 1);
+  }
+
  private:
   ParsedDecimal parse_and_infer(std::string_view text, int decimals, std::string_view name, std::uint64_t line);
 

@@ -23,6 +23,12 @@ class RowParser {
   // Returns the symbols, after the checks that need the whole file.
   [[nodiscard]] const std::vector<std::string>& finish() const;
 
+  // 0 until the header is parsed, and increases whenever a row changes the state. A row that leaves the state
+  // unchanged has the same event in every later state.
+  [[nodiscard]] std::size_t get_revision() const noexcept {
+    return header_fields_.empty() ? 0 : 1 + numbers_.get_revision() + symbols_.get_symbols().size();
+  }
+
  private:
   [[nodiscard]] std::string_view get_field(const CsvRow& row, Column column) const;
   void check_field_count(const CsvRow& row) const;

@@ -133,6 +133,20 @@ TEST(ConversionTest, EnforcesTheLimits) {
   expect_error(text + "T,buy,1,1\n", R"(line 65538: symbol "T" exceeds the limit)");
 }
 
+TEST(ConversionTest, KeepsOrderAndLineNumbersAcrossChunks) {
+  constexpr std::int64_t kRowCount = 300'000;
+  std::string text = "symbol,side,quantity,price,note\n";
+  std::vector<Event> expected;
+  for (std::int64_t row = 0; row < kRowCount; ++row) {
+    // A symbol appears late, and some notes hold a line that would be a valid row if a chunk began there.
+    const std::uint32_t book = row > kRowCount / 2 && row % 2 == 1 ? 1 : 0;
+    text += fmt::format("S{},buy,{},1,{}\r\n", book, row, row >= 200'000 ? "\"\nS0,sell,1,1,\n\"" : "");
+    expected.push_back({row * kQuantityScale, kPriceScale, book});
+  }
+  EXPECT_TRUE(convert_text(text) == expected);
+  expect_error(text + "S0,buy,x,1,\n", "line 500002:");
+}
+
 TEST(ConversionTest, NeverOverwritesOrLeavesAPartialOutput) {
   const std::filesystem::path output =
       std::filesystem::temp_directory_path() / fmt::format("rankscan-{}.trades", getpid());

@@ -1,0 +1,74 @@
+// A CSV file is refused with InputError or becomes a valid trade file, and parsing it in small concurrent chunks has
+// the same outcome as parsing it whole.
+#include <array>
+#include <cstdint>
+#include <cstdlib>
+#include <string>
+
+#include "replay/input/csv_reader.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/input/trade_file.hpp"
+#include "unit/trade_input/temporary_file.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+// Bytes from 128 up stand for these, so that random input reaches the row parser.
+constexpr std::array<std::string_view, 16> kTokens{"A,buy,1,2\n",
+                                                   "B,sell,0.5,3e2\r\n",
+                                                   "a,split,2,\n",
+                                                   "\"A\n\",buy,\"1,234\",1\n",
+                                                   "A;buy;1.234;1\n",
+                                                   "A;sell;1;2,5\n",
+                                                   "A,buy,",
+                                                   "A;buy;",
+                                                   "\uFEFF",
+                                                   "\u00A0",
+                                                   "\xFF",
+                                                   "999999999",
+                                                   "\"",
+                                                   "\n",
+                                                   "dividend",
+                                                   "symbol,side,quantity,price\n"};
+constexpr std::array<std::string_view, 3> kHeaders{"symbol,side,quantity,price\n", "symbol;side;qty;price\n", ""};
+
+std::string expand_tokens(std::span<const std::uint8_t> bytes) {
+  std::string text(kHeaders[bytes.size() % kHeaders.size()]);
+  for (const std::uint8_t byte : bytes) {
+    text += byte < 128 ? std::string(1, static_cast<char>(byte)) : std::string(kTokens[byte % kTokens.size()]);
+  }
+  return text;
+}
+
+// Returns the fingerprint or the error message.
+std::string convert_text(std::string_view text, std::size_t thread_count) {
+  File output = make_temporary_file("");
+  try {
+    const CsvHeader header = find_csv_header(text, {});
+    TradeFileWriter writer(output);
+    CsvReader reader(header, {}, writer, thread_count);
+    for (text.remove_prefix(header.offset); !text.empty();) {
+      const std::size_t last = thread_count == 1 ? text.size() : text.find_first_of("\r\n", 4);
+      const std::size_t chunk_bytes = std::min(last, text.size() - 1) + 1;
+      reader.add_chunk(std::string(text.substr(0, chunk_bytes)));
+      text.remove_prefix(chunk_bytes);
+    }
+    writer.finish(reader.finish());
+  } catch (const InputError& error) {
+    return error.what();
+  }
+  TradeFile trades(output.get_descriptor_path());
+  trades.visit_events(0, trades.get_event_count(), [](const Event&) {});
+  return std::to_string(trades.get_fingerprint());
+}
+
+}  // namespace
+}  // namespace rankscan::replay
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const std::string text = rankscan::replay::expand_tokens({data, size});
+  if (rankscan::replay::convert_text(text, 1) != rankscan::replay::convert_text(text, 3)) {
+    std::abort();
+  }
+  return 0;
+}

@@ -1,0 +1,58 @@
+// A binary trade file is refused with InputError or yields only valid events.
+#include <algorithm>
+#include <cstdint>
+#include <cstdlib>
+#include <cstring>
+#include <string>
+
+#include "replay/input/input_error.hpp"
+#include "replay/input/trade_file.hpp"
+#include "unit/trade_input/temporary_file.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+// Gives arbitrary events and an arbitrary symbol table the right checksums, to reach the checks behind those.
+File make_checksummed_file(std::string_view bytes, std::size_t event_count) {
+  File file = make_temporary_file("");
+  for (std::size_t index = 0; index < event_count; ++index) {
+    StoredEvent stored;
+    std::memcpy(static_cast<void*>(&stored), bytes.data(), sizeof(stored));
+    bytes.remove_prefix(sizeof(stored));
+    const Event event{stored.quantity, stored.price, stored.book, static_cast<EventKind>(stored.kind)};
+    encode_events({&event, 1}, index, {&stored, 1});
+    file.write_at(sizeof(TradeFileHeader) + index * sizeof(stored), std::as_bytes(std::span(&stored, 1)));
+  }
+  TradeFileHeader header{.symbol_table_bytes = static_cast<std::uint32_t>(bytes.size()),
+                         .event_count = event_count,
+                         .symbol_table_checksum = compute_symbol_table_checksum(bytes)};
+  header.header_checksum = compute_header_checksum(header);
+  file.write_at(0, std::as_bytes(std::span(&header, 1)));
+  file.write_at(file.get_size(), std::as_bytes(std::span(bytes)));
+  return file;
+}
+
+void check_events(const File& file) {
+  try {
+    TradeFile trades(file.get_descriptor_path());
+    trades.visit_events(0, trades.get_event_count(), [&](const Event& event) {
+      if (event.book >= trades.get_symbols().size() || event.kind > kLastEventKind || event.quantity == INT64_MIN ||
+          event.price == INT64_MIN) {
+        std::abort();
+      }
+    });
+  } catch (const InputError&) {
+    return;
+  }
+}
+
+}  // namespace
+}  // namespace rankscan::replay
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  namespace replay = rankscan::replay;
+  const std::string bytes(data, data + size);
+  replay::check_events(replay::make_temporary_file(bytes));
+  replay::check_events(replay::make_checksummed_file(bytes, size / 32));
+  return 0;
+}
