@@ -97,8 +97,8 @@ void compose_maps(std::span<const AffineMap> lower, std::span<const AffineMap> u
     throw std::invalid_argument(fmt::format("compose_maps needs equal sizes, but lower has {}, upper {} and result {}",
                                             lower.size(), upper.size(), result.size()));
   }
-  static const operators::AffineKernel kKernel = operators::select_affine_kernel(operators::detect_instruction_set());
-  operators::compose_with_kernel(kKernel, lower, upper, result);
+  static const operators::AffineKernel kernel = operators::select_affine_kernel(operators::detect_instruction_set());
+  operators::compose_with_kernel(kernel, lower, upper, result);
 }
 
 AffineState apply_map(const AffineMap& map, const AffineState& state) {

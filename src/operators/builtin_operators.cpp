@@ -169,8 +169,8 @@ std::optional<OperatorView> find_builtin_kernel(BuiltinOperator kind, DataType t
 namespace rankscan {
 
 std::optional<OperatorView> find_builtin_operator(BuiltinOperator kind, DataType type) noexcept {
-  static const operators::InstructionSet kInstructionSet = operators::detect_instruction_set();
-  return operators::find_builtin_kernel(kind, type, kInstructionSet);
+  static const operators::InstructionSet instruction_set = operators::detect_instruction_set();
+  return operators::find_builtin_kernel(kind, type, instruction_set);
 }
 
 }  // namespace rankscan

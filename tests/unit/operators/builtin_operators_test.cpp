@@ -16,8 +16,8 @@ namespace {
 template <typename T>
 T combine_reference(BuiltinOperator kind, T lower, T upper) {
   using Wide = std::conditional_t<std::integral<T>, std::uint64_t, T>;
-  const auto left = static_cast<Wide>(lower);
-  const auto right = static_cast<Wide>(upper);
+  const auto left = static_cast<Wide>(lower);   // NOLINT(bugprone-signed-char-misuse)
+  const auto right = static_cast<Wide>(upper);  // NOLINT(bugprone-signed-char-misuse)
   // In the order of BuiltinOperator.
   std::vector<Wide> results{left + right, left * right, static_cast<Wide>(std::min(lower, upper)),
                             static_cast<Wide>(std::max(lower, upper))};

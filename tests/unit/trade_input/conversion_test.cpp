@@ -41,8 +41,7 @@ TEST(ConversionTest, ReadsEverySpellingOfOneFile) {
            "Ticker;Buy/Sell;Qty;Unit Price\rA;B;1.200;0,5\rB;S;0,125;1.402,25\r",
            "sep=;\nsymbol;side;quantity;price\nA;buy;1200;0.5\nB;sell;0.125;1'402.25\n",
            "PRICE\tAMOUNT\tSIDE\tSYMBOL\tNOTE\n0,5\t1 200\tBUY\tA\t\n1\u202F402,25\t0,125\tSell\tB\t\n",
-           "Bob's \"trades, by price\n\n,,,\nsymbol,side,quantity,price\n\nA,buy,1200,0.5\n, "
-           ",,\nB,sell,0.125,1402.25\n\n",
+           "\"A title, by price\n\n,,,\nsymbol,side,qty,price\n\nA,buy,1200,0.5\n, ,,\nB,sell,0.125,1402.25\n\n",
            "\"a\nnote\",symbol,side,quantity,price\n\"x,\n\"\"y\",A,buy,\"1,200\",0.5\n,B,sell,0.125,\"1,402.25\"\n",
            "symbol | side | quantity | price |\n A\u00A0| buy | 1200 | 0.5\nB | sell | 0.125 | 1402.25 |\n",
            "symbol,side,quantity,price\nA,buy,1200,0.5\n\uFEFFsymbol,side,quantity,price\nB,sell,0.125,1402.25\n",
