@@ -52,6 +52,14 @@ int get_round_bound(const PlanReport& report) {
   return plan::compute_round_bound(report.shape.collective, report.context.topology.get_rank_count());
 }
 
+std::string describe_payload(const std::vector<plan::Range>& values) {
+  if (values.empty()) return "no payload";
+  if (values.size() > 1) return fmt::format("{} vectors", values.size());
+  const plan::Range ranks = values.front();
+  return ranks.get_size() == 1 ? fmt::format("rank {}", ranks.first)
+                               : fmt::format("ranks {}-{}", ranks.first, ranks.end - 1);
+}
+
 std::string describe_example(const RoundSummary& round) {
   std::vector<std::string> parts;
   for (const plan::MessageRecord* message : round.received) {
@@ -59,11 +67,7 @@ std::string describe_example(const RoundSummary& round) {
       parts.push_back(fmt::format("{} more", round.received.size() - kMaxPrintedSenders));
       break;
     }
-    const std::vector<plan::Range>& values = message->values;
-    std::string payload = fmt::format("{} vectors", values.size());
-    if (values.size() < 2)
-      payload = values.empty() ? "no payload" : fmt::format("ranks {}-{}", values[0].first, values[0].end - 1);
-    parts.push_back(fmt::format("{} ({})", message->sender, payload));
+    parts.push_back(fmt::format("{} ({})", message->sender, describe_payload(message->values)));
   }
   return parts.empty() ? "" : fmt::format("{} <- {}", round.receiver, fmt::join(parts, ", "));
 }
@@ -94,9 +98,9 @@ std::string format_summary(const PlanReport& report) {
   const plan::Plan& chosen = report.get_plan();
   const plan::PlanCounts& counts = report.verification.counts;
   const plan::Topology& topology = report.context.topology;
-  std::string text = fmt::format("{}: {} ranks, {} endpoints, {} elements of {} bytes\n\n", report.collective_name,
-                                 topology.get_rank_count(), topology.get_endpoint_count(), report.shape.count,
-                                 report.shape.element_bytes);
+  std::string text = fmt::format("{}: ranks {}, endpoints {}, elements {}, element bytes {}\n\n",
+                                 report.collective_name, topology.get_rank_count(), topology.get_endpoint_count(),
+                                 report.shape.count, report.shape.element_bytes);
   const auto add_row = [&text](std::string_view name, const std::string& value) {
     text += fmt::format("{:<14}{}\n", name, value);
   };

@@ -3,7 +3,10 @@
 #include <rapidcheck.h>
 
 #include "plan/all_gather.hpp"
+#include "plan/blocks.hpp"
 #include "plan/collective_traits.hpp"
+#include "plan/generators/generators.hpp"
+#include "plan/plan_options.hpp"
 #include "plan/verifier.hpp"
 #include "unit/plan/random_inputs.hpp"
 #include "unit/plan/test_layouts.hpp"
@@ -46,6 +49,50 @@ TEST(Generators, EveryCombinationIsExactOnUnevenHosts) {
     CallShape shape = make_shape(plan.collective, plan.root);
     shape.is_exact = plan.algorithm == Algorithm::kCirculant && plan.payload == Payload::kCombined;
     verify_plan({layouts}, plan, shape);
+  });
+}
+
+// The formulas of docs/algorithms.md.
+int compute_application_bound(const Plan& plan, int endpoint_count) {
+  const int fold_count = (plan.radix - 1) * compute_ceil_log(plan.radix, endpoint_count);
+  const int final_count = plan.collective == Collective::kInclusiveScan ? 1 : 0;
+  switch (plan.algorithm) {
+    case Algorithm::kButterfly:
+      return has_prefix(plan.collective) ? fold_count + compute_ceil_log(plan.radix, endpoint_count) : fold_count;
+    case Algorithm::kTree:
+      return has_prefix(plan.collective) ? 2 * fold_count : fold_count;
+    case Algorithm::kBinaryTree:
+    case Algorithm::kTwoTree:
+      return has_prefix(plan.collective) ? 4 : 2;
+    case Algorithm::kLinear:
+      return 1;
+    case Algorithm::kAllGather:
+      return endpoint_count - 1;
+    default:
+      const std::vector<int> digits = build_window_schedule(plan.algorithm, endpoint_count, plan.radix);
+      const auto scan_count = static_cast<int>(plan.radix * std::ssize(digits) - std::ranges::count(digits, 0) - 2);
+      if (!has_total(plan.collective)) return scan_count + final_count;
+      return scan_count + (plan.algorithm == Algorithm::kCirculant ? 3 : 1);
+  }
+}
+
+TEST(Generators, FlatPlansMeetTheDocumentedAndThePlannedBounds) {
+  check_property(40, [] {
+    const int rank_count = draw_integer(2, 70);
+    const std::vector<EndpointLayout> layouts = make_flat_layouts(rank_count);
+    Plan plan = draw_plan({layouts});
+    plan.has_confirm = false;
+    plan.is_synchronizing = plan.synchronizes_compute;
+    const PlanCounts counts = verify_plan({layouts}, plan, {}).counts;
+    const PatternCounts planned = count_pattern(plan.algorithm, rank_count, plan.radix, get_pattern_needs(plan));
+    RC_ASSERT(counts.rounds <= planned.rounds);
+    RC_ASSERT(counts.ports <= planned.ports);
+    if (plan.payload == Payload::kCanonical) {
+      RC_ASSERT(counts.max_applications <= counts.max_received_vectors + 3 * compute_ceil_log(2, rank_count));
+    } else {
+      RC_ASSERT(counts.max_received_vectors <= planned.received_vectors);
+      RC_ASSERT(counts.max_applications <= compute_application_bound(plan, rank_count));
+    }
   });
 }
 
