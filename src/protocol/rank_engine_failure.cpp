@@ -102,8 +102,9 @@ bool RankEngine::read_decision() {
 // Every step that could finish has. The epoch is over unless the next one is within the cut.
 void RankEngine::fail_if_beyond_cut() {
   if (is_failed_) return;
-  const Step next_step = last_step_ + 1 - window_.get_size();
-  if (next_step > cut_ || (active_.cached != nullptr && head_->outcome_step > cut_)) {
+  // An exception can leave the active call's step outside the window, so the call's own step decides.
+  const Step next_step = active_.cached != nullptr ? head_->outcome_step : last_step_ + 1 - window_.get_size();
+  if (next_step > cut_) {
     fail(failure_);
   } else if (is_halted_) {
     evict();
