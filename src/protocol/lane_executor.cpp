@@ -99,7 +99,7 @@ void LaneExecutor::start(StepRun& run) {
 
 WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruction, Step cut) {
   // The decision replaces the confirm barrier.
-  const bool is_confirmed = run.is_prepared && run.step <= cut;
+  const bool is_confirmed = run.is_prepared && run.can_skip_confirm(cut);
   WaitReason reason = WaitReason::kNone;
   switch (instruction.opcode) {
     case plan::Opcode::kCombine:

@@ -42,6 +42,9 @@ struct StepRun {
   std::uint32_t round_receive_count = 0;
   Nanoseconds delivery_time = 0;
 
+  // Whether a decision replaces the confirm barrier. Below the cut a calibrating step still runs it, because it agrees
+  // the operator cost that the plans of the next steps depend on.
+  [[nodiscard]] bool can_skip_confirm(Step cut) const { return step == cut || (step < cut && !cached->is_calibrating); }
   [[nodiscard]] const plan::LaneProgram& get_program() const { return cached->programs[variant]; }
 };
 

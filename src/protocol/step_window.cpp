@@ -113,9 +113,7 @@ bool StepWindow::is_finished(StepRun& run, Step cut) const {
     run.round_count = entry.final_round_count;
     return true;
   }
-  // The next steps' plan depends on the operator cost that this step agrees, so it must run to its end.
-  if (run.cached->is_calibrating && run.step != cut) return false;
-  return run.step <= cut && (lane_.control->state.load() & LaneControl::kStepMask) >= run.step;
+  return run.can_skip_confirm(cut) && (lane_.control->state.load() & LaneControl::kStepMask) >= run.step;
 }
 
 Blocker StepWindow::get_blocker() const {
