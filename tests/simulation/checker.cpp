@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <set>
+#include <utility>
 
 namespace rankscan::simulation {
 namespace {
@@ -46,7 +48,10 @@ class OutcomeChecker {
         check_agreement(call, rank, *record.status, agreed_status);
       }
     }
-    if (history_.faults.empty() && !has_loss_ && !has_program_error()) check_fault_free_bounds();
+    if (history_.faults.empty() && !has_loss_ && !has_program_error()) {
+      check_fault_free_bounds();
+      check_application_bound();
+    }
   }
 
  private:
@@ -108,6 +113,22 @@ class OutcomeChecker {
         require(record.longest_wait_ns < settings_.timeout_ns / 2, "progress: a fault-free wait took {} ns",
                 record.longest_wait_ns);
       }
+    }
+  }
+
+  // docs/algorithms.md: with an exact operator, a flat plan other than an all-gather applies it at most twice for each
+  // port and round, and twice more.
+  void check_application_bound() const {
+    const bool is_flat = std::cmp_equal(job_.config.endpoints.size(), job_.get_rank_count());
+    if (!is_flat || settings_.plan.lane_shape == plan::LaneShape::kFenwick) return;
+    if (settings_.plan.parenthesisation == plan::Parenthesisation::kCanonical) return;
+    if (!std::ranges::all_of(job_.calls, &CallSpec::is_exact)) return;
+    const bool has_survivors = settings_.plan.agreement == Agreement::kSurvivors;
+    if (has_survivors || settings_.plan.algorithm == plan::Algorithm::kAllGather) return;
+    for (const RankHistory& rank : history_.ranks) {
+      const std::uint64_t bound = 2 * rank.statistics.max_ports * rank.statistics.max_rounds + 2;
+      require(rank.statistics.max_applications <= bound, "bounded: {} applications exceed {}",
+              rank.statistics.max_applications, bound);
     }
   }
 

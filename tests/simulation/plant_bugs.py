@@ -21,9 +21,8 @@ class Bug(NamedTuple):
 
 
 BUGS = [
-    Bug("prepare-after-freeze", "lane_executor.cpp", "!= 0 && step > cut) return", "!= 0 && false) return"),
-    Bug("swapped-operands", "lane_executor.cpp", "get_value(run, instruction.lower), get_value(run, instruction.upper)",
-        "get_value(run, instruction.upper), get_value(run, instruction.lower)"),
+    Bug("prepare-after-freeze", "lane_executor.cpp", "(expected & LaneControl::kFrozen) != 0", "false"),
+    Bug("initial-value-is-appended", "rank_engine.cpp", "context, lower, upper,", "context, upper, lower,"),
     Bug("duplicate-counts-as-fragment", "mailbox.cpp", "if ((bits & bit) != std::byte{0}) {",
         "if ((bits & bit) != std::byte{0} && message->missing_fragment_count == 0) {"),
     Bug("old-duplicate-resets-inbox", "mailbox.cpp", "if (header->key.step < inbox.step) return false;",
@@ -38,8 +37,7 @@ BUGS = [
     Bug("step-beyond-cut-reuses-entry", "rank_engine.cpp", "if (is_decided_ && last_step_ >= cut_) return false;", ""),
     Bug("deadline-ignores-allowance", "rank_engine.cpp", "settings.timeout_ns - settings.allowance_ns -",
         "settings.timeout_ns -"),
-    Bug("cut-commits-unprepared-step", "step_window.cpp", "LaneControl::kStepMask) >= run.step",
-        "LaneControl::kStepMask) + 1 >= run.step"),
+    Bug("cut-commits-unprepared-step", "step_window.cpp", "kStepMask) >= run.step", "kStepMask) + 1 >= run.step"),
     Bug("publish-wakes-only-if-armed", "host_control.cpp", "notify_unconditionally(", "notify("),
     Bug("no-retransmission", "host_control.cpp", "if (sent_count == 0) return;", "return;"),
     Bug("cut-is-the-greatest", "proposal.cpp", "least_prepared = std::min(least_prepared, report.prepared);",
