@@ -7,3 +7,6 @@ target_compile_definitions(rankscan_cli PRIVATE RANKSCAN_VERSION="${PROJECT_VERS
 target_link_libraries(rankscan_cli PRIVATE rankscan_core CLI11::CLI11)
 target_link_libraries(rankscan_cli PRIVATE rankscan_replay)
 target_link_libraries(rankscan_cli PRIVATE rankscan_bench)
+if(RANKSCAN_STATIC_COMMAND)
+  target_link_options(rankscan_cli PRIVATE -static)
+endif()
