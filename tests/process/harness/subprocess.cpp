@@ -1,7 +1,7 @@
 #include "harness/subprocess.hpp"
 
 #include <fcntl.h>
-#include <spawn.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -15,6 +15,7 @@
 namespace rankscan::test {
 namespace {
 
+constexpr int kExecFailureStatus = 127;
 constexpr int kSignalStatusBase = 128;
 
 std::vector<char*> get_pointers(std::vector<std::string>& strings) {
@@ -54,23 +55,24 @@ Subprocess::Subprocess(std::vector<std::string> arguments, std::vector<std::stri
   for (char** entry = environ; *entry != nullptr; ++entry) {
     environment.emplace_back(*entry);
   }
-  const std::filesystem::path& directory = output_directory_.get_path();
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  constexpr int kOutputFlags = O_WRONLY | O_CREAT | O_APPEND;
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, (directory / "stdout").c_str(), kOutputFlags, 0600);
-  posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, (directory / "stderr").c_str(), kOutputFlags, 0600);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
-  const int error = posix_spawnp(&pid_, arguments.at(0).c_str(), &actions, &attributes, get_pointers(arguments).data(),
-                                 get_pointers(environment).data());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) {
-    throw std::system_error(error, std::generic_category(), "posix_spawn " + arguments[0]);
-  }
+  const std::vector<char*> argument_pointers = get_pointers(arguments);
+  const std::vector<char*> environment_pointers = get_pointers(environment);
+  const std::filesystem::path output_path = output_directory_.get_path() / "stdout";
+  const std::filesystem::path error_path = output_directory_.get_path() / "stderr";
+  pid_ = fork();
+  if (pid_ < 0) throw std::system_error(errno, std::generic_category(), "fork");
+  // Both processes set the group, so that it exists whichever runs first.
+  setpgid(pid_, pid_);
+  if (pid_ != 0) return;
+  // The child must not outlive a test that is killed.
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  constexpr int kOutputFlags = O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC;
+  dup2(open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
+  dup2(open(output_path.c_str(), kOutputFlags, 0600), STDOUT_FILENO);
+  dup2(open(error_path.c_str(), kOutputFlags, 0600), STDERR_FILENO);
+  execvpe(argument_pointers[0], argument_pointers.data(), environment_pointers.data());
+  std::perror(argument_pointers[0]);
+  _exit(kExecFailureStatus);
 }
 
 Subprocess::~Subprocess() {

@@ -39,7 +39,8 @@ struct ProcessResult {
 
 std::ostream& operator<<(std::ostream& stream, const ProcessResult& result);
 
-// A child in its own process group. The destructor kills the group unless wait() has returned.
+// A child in its own process group. The destructor kills the group unless wait() has returned. The child is
+// also killed when the thread that started it ends.
 class Subprocess {
  public:
   // `environment` holds NAME=VALUE entries that are added to this process's.

@@ -1,0 +1,112 @@
+// Reproducible rounding, alignment, and 64-bit counts.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+#include <random>
+#include <thread>
+
+#include "collectives/rank_job.hpp"
+#include "rankscan/builtin_operators.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using Arithmetic = LayoutTest;
+INSTANTIATE_TEST_SUITE_P(Layouts, Arithmetic, ::testing::ValuesIn(list_layouts()), make_layout_name);
+
+// Each sum depends on its parenthesisation: 1e16 + 1 rounds to 1e16. Element i starts the sequence at its term i.
+std::vector<double> make_cancelling_input(int rank) {
+  constexpr std::array kTerms{1e16, 1.0, -1e16, 1.0};
+  std::vector<double> input(kTerms.size());
+  std::ranges::rotate_copy(kTerms, kTerms.begin() + rank % 4, input.begin());
+  return input;
+}
+
+// Records the bits of the total and then of the prefix, which must not change with the ranks' delays or a recovery.
+void record_rounded_sums(Communicator& communicator) {
+  const auto sum = make_sum_operator<double>();
+  const std::vector<double> input = make_cancelling_input(communicator.rank());
+  std::mt19937 random(communicator.rank());
+  std::vector<std::string> first_results;
+  for (int repetition = 0; repetition < 20; ++repetition) {
+    if (repetition == 10) communicator.recover().throw_if_failed();
+    std::this_thread::sleep_for(std::chrono::microseconds(random() % 500));
+    std::array<std::vector<double>, 3> outputs{input, input, input};
+    communicator.all_reduce(input, outputs[0], sum).throw_if_failed();
+    communicator.exclusive_scan_with_total(input, outputs[1], outputs[2], sum).throw_if_failed();
+    const std::vector results{fmt::format("{:a} {:a}", fmt::join(outputs[0], " "), fmt::join(outputs[2], " ")),
+                              fmt::format("{:a}", fmt::join(outputs[1], " "))};
+    if (repetition == 0) first_results = results;
+    EXPECT_EQ(results, first_results) << "repetition " << repetition;
+  }
+  std::ranges::for_each(first_results, print_record);
+}
+
+TEST_P(Arithmetic, RoundedSumsHaveTheSameBitsInEveryRunAndTotalsOnEveryRank) {
+  const std::string launch = "-n 7 --timeout 20s " + GetParam();
+  const Records records = run_on_ranks(launch, record_rounded_sums);
+  ASSERT_EQ(records.size(), 7U);
+  for (const auto& [rank, results] : records) {
+    EXPECT_EQ(results.at(0), records.at(0).at(0)) << "totals of rank " << rank;
+  }
+  EXPECT_EQ(run_on_ranks(launch, record_rounded_sums), records);
+}
+
+TEST_P(Arithmetic, BuiltinOperatorsNeedOnlyElementAlignment) {
+  run_on_ranks("-n 3 --timeout 20s " + GetParam(), [](Communicator& communicator) {
+    constexpr std::size_t kCount = 37;
+    for (const std::size_t offset : {4, 1}) {
+      alignas(32) std::array<float, kCount + 4> input{};
+      alignas(32) std::array<float, kCount + 4> total{};
+      std::iota(input.begin(), input.end(), static_cast<float>(communicator.rank()));
+      communicator
+          .all_reduce(std::span(input).subspan(offset, kCount), std::span(total).subspan(offset, kCount),
+                      make_sum_operator<float>())
+          .throw_if_failed();
+      for (std::size_t index = 0; index < total.size(); ++index) {
+        EXPECT_EQ(total[index], index >= offset && index < offset + kCount ? 3 * index + 3 : 0) << "index " << index;
+      }
+    }
+  });
+}
+
+// Appends a decimal digit, so the result spells the order of its operands.
+template <std::size_t Alignment>
+void check_operand_alignment(Communicator& communicator, std::size_t count) {
+  struct alignas(Alignment) Digits {
+    std::uint64_t value = 0;
+    std::uint64_t power = 1;
+  };
+  const auto append = make_operator("append", Digits{}, [](const Digits& lower, const Digits& upper) noexcept {
+    const volatile std::uintptr_t addresses =
+        reinterpret_cast<std::uintptr_t>(&lower) | reinterpret_cast<std::uintptr_t>(&upper);
+    const bool is_aligned = addresses % Alignment == 0;
+    return Digits{is_aligned ? lower.value * upper.power + upper.value : 0, lower.power * upper.power};
+  });
+  std::vector<Digits> values(count, {communicator.rank() + 1U, 10});
+  communicator.all_reduce(values, values, append).throw_if_failed();
+  EXPECT_TRUE(std::ranges::all_of(values, [](const Digits& digits) { return digits.value == 12345; })) << Alignment;
+}
+
+TEST_P(Arithmetic, UserOperatorsGetAlignedOperands) {
+  run_on_ranks("-n 5 --timeout 20s " + GetParam(), [](Communicator& communicator) {
+    check_operand_alignment<64>(communicator, 3);
+    check_operand_alignment<64>(communicator, 17'003);
+    check_operand_alignment<1024>(communicator, 3);
+  });
+}
+
+// Disabled because it needs 8 GiB. Run it with --gtest_also_run_disabled_tests.
+TEST(LongVectors, DISABLED_CountsAbove31BitsGiveExactResults) {
+  run_on_ranks("-n 2 --timeout 50s", [](Communicator& communicator) {
+    std::vector<std::uint8_t> values((std::size_t{1} << 31U) + 1, communicator.rank() == 0 ? 1 : 2);
+    values.back() *= 10;
+    communicator.all_reduce(values, values, make_sum_operator<std::uint8_t>()).throw_if_failed();
+    EXPECT_EQ(std::ranges::count(values, 3), std::ssize(values) - 1);
+    EXPECT_EQ(values.back(), 30);
+  });
+}
+
+}  // namespace
+}  // namespace rankscan::test

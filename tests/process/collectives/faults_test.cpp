@@ -1,0 +1,184 @@
+// Paused and killed ranks: one outcome everywhere, unchanged buffers after a failure, and an exact rerun.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <ctime>
+#include <set>
+
+#include "collectives/checked_call.hpp"
+#include "collectives/rank_job.hpp"
+#include "rankscan/builtin_operators.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+using ::testing::ElementsAre;
+
+constexpr int kRankCount = 6;
+
+using Faults = LayoutTest;
+INSTANTIATE_TEST_SUITE_P(Layouts, Faults, ::testing::ValuesIn(list_layouts()), make_layout_name);
+
+// The kernel delivers the signal, so it can arrive between any two instructions, and while the process is stopped.
+void schedule_signal(int signal_number, microseconds delay) {
+  sigevent event{};
+  event.sigev_notify = SIGEV_SIGNAL;
+  event.sigev_signo = signal_number;
+  const itimerspec expiration{.it_value = {delay.count() / 1'000'000, delay.count() % 1'000'000 * 1000 + 1}};
+  timer_t timer{};
+  ASSERT_EQ(timer_create(CLOCK_MONOTONIC, &event, &timer), 0);
+  ASSERT_EQ(timer_settime(timer, 0, &expiration, nullptr), 0);
+}
+
+void pause_process(milliseconds duration) {
+  schedule_signal(SIGCONT, duration);
+  std::raise(SIGSTOP);
+}
+
+TEST_P(Faults, APauseInsideTheOperatorOnlyDelaysTheCall) {
+  run_on_ranks("-n 6 --timeout 20s " + GetParam(), [](Communicator& communicator) {
+    // Any rank may be the one that applies the operator, so each pauses in its first application.
+    bool has_paused = false;
+    const auto operation = make_operator("pausing", LinearMap{}, [&](LinearMap lower, LinearMap upper) noexcept {
+      if (!std::exchange(has_paused, true)) pause_process(milliseconds(200));
+      return compose_linear_maps(lower, upper);
+    });
+    expect_success(communicator, {.operation = operation.get_view()});
+    EXPECT_EQ(communicator.get_recovery_count(), 0U);
+  });
+}
+
+TEST_P(Faults, APausePastTheTimeoutFailsTheCallOnTheResumedRankToo) {
+  const Records records = run_on_ranks("-n 6 --timeout 1s " + GetParam(), [](Communicator& communicator) {
+    expect_success(communicator, {.seed = 1});
+    if (communicator.rank() == 3) pause_process(milliseconds(1500));
+    const CallSpec spec{.is_in_place = true, .seed = 2};
+    const Status status = run_checked_call(communicator, spec);
+    print_record(describe_status(status));
+    EXPECT_EQ(status.code(), StatusCode::kTimeout);
+    EXPECT_EQ(status.sequence(), 2U);
+    EXPECT_THAT(status.failed_ranks(), ElementsAre(3));
+    communicator.recover().throw_if_failed();
+    expect_success(communicator, spec);
+  });
+  expect_equal_records(records, kRankCount);
+}
+
+TEST_P(Faults, ARankThatResumesNearTheDeadlineGetsTheSameOutcome) {
+  const Records records = run_on_ranks("-n 6 --timeout 400ms " + GetParam(), [](Communicator& communicator) {
+    for (int index = 0; index < kRankCount; ++index) {
+      if (communicator.rank() == index) pause_process(milliseconds(175 + 45 * index));
+      // The freeze can fall after the first call, so a second one takes the failure.
+      const Status first = run_checked_call(communicator, {.seed = 2U * index});
+      const Status second = run_checked_call(communicator, {.seed = 2U * index + 1});
+      print_record(describe_status(first) + "; " + describe_status(second));
+      if (!second.ok()) communicator.recover().throw_if_failed();
+    }
+  });
+  expect_equal_records(records, kRankCount);
+}
+
+// In each epoch another rank dies during a loop of calls, at another offset from the loop's start. Each survivor
+// records its failure, and a restarted rank resumes with the next epoch.
+void run_calls_until_killed(Communicator& communicator, std::uint64_t epoch_count, CallSpec spec) {
+  for (std::uint64_t epoch = communicator.get_recovery_count(); epoch < epoch_count; ++epoch) {
+    const int victim = static_cast<int>(epoch * 5 % kRankCount);
+    communicator.barrier().throw_if_failed();
+    if (communicator.rank() == victim) schedule_signal(SIGKILL, microseconds(epoch * epoch * 37 % 3000));
+    Status status;
+    std::uint64_t sequence = 1;
+    while (status.ok()) {
+      spec.collective = kCombiningCollectives[(epoch + sequence) % kCombiningCollectives.size()];
+      spec.seed = epoch << 32U | ++sequence;
+      status = run_checked_call(communicator, spec);
+    }
+    print_record(fmt::format("epoch {}: {}", epoch, describe_status(status)));
+    EXPECT_EQ(status.code(), StatusCode::kRankFailed) << describe_status(status);
+    EXPECT_EQ(status.sequence(), sequence);
+    EXPECT_THAT(status.failed_ranks(), ElementsAre(victim));
+    communicator.recover().throw_if_failed();
+  }
+  expect_success(communicator, {.count = spec.count});
+}
+
+void check_kills(const std::string& layout, std::uint64_t epoch_count, const CallSpec& spec) {
+  const Records records =
+      run_on_ranks("-n 6 --timeout 20s --max-restarts 10 " + layout,
+                   [&](Communicator& communicator) { run_calls_until_killed(communicator, epoch_count, spec); });
+  if (is_rank_process()) return;
+  std::multiset<std::string> failures;
+  for (const auto& [rank, rank_records] : records) failures.insert(rank_records.begin(), rank_records.end());
+  EXPECT_EQ(failures.size(), epoch_count * (kRankCount - 1));
+  for (const std::string& failure : failures) EXPECT_EQ(failures.count(failure), kRankCount - 1U) << failure;
+}
+
+TEST_P(Faults, KillsAtVariedInstantsGiveOneOutcome) { check_kills(GetParam(), 18, {.is_in_place = true}); }
+
+TEST_P(Faults, KillsDuringDeferredCallsGiveOneOutcome) { check_kills(GetParam(), 12, {.commit = Commit::kDeferred}); }
+
+TEST(SurvivorsFaults, KillsGiveOneOutcomeOnOneHostAndOnHostsOfOneRank) {
+  for (const std::string layout :
+       {"", "--cores 1", "--flat", "--virtual-nodes 6", "--virtual-nodes 6 --link-jitter 300us --link-loss 3"}) {
+    check_kills(layout + " --agreement survivors", 12, {});
+  }
+}
+
+// Known to fail: if a rank dies while it executes its host's part of a call that another host has completed, no rank
+// takes that part over. The host's other ranks wait for up to 10 s, and then return kEvicted.
+TEST(SurvivorsFaults, DISABLED_KillsGiveOneOutcomeOnHostsOfSeveralRanks) {
+  check_kills("--virtual-nodes 3 --agreement survivors", 12, {});
+}
+
+TEST_P(Faults, KillsDuringPipelinedCallsLeaveBuffersUnchanged) {
+  check_kills(GetParam(), 6, {.count = kPipelinedCount, .is_in_place = true});
+}
+
+// Rank 2 dies twice after it has started the scan. Those attempts have other inputs, so that a delayed message of
+// either would change the bits of the last.
+void scan_until_success(Communicator& communicator, std::uint64_t kill_count) {
+  const auto sum = make_sum_operator<double>();
+  std::array<double, 1> prefix{};
+  std::array<double, 1> total{};
+  while (true) {
+    const bool is_doomed = communicator.get_recovery_count() < kill_count;
+    const std::array input{(is_doomed ? 7e15 : 0.1) + (communicator.rank() % 3 - 1) * 1e15 / (communicator.rank() + 3)};
+    communicator.barrier().throw_if_failed();
+    Request request = communicator.start_exclusive_scan_with_total(input, prefix, total, sum);
+    if (is_doomed && communicator.rank() == 2) std::raise(SIGKILL);
+    const Status status = request.wait();
+    if (communicator.barrier().ok() && status.ok()) break;
+    communicator.recover().throw_if_failed();
+  }
+  EXPECT_EQ(communicator.get_recovery_count(), kill_count);
+  print_record(fmt::format("{:a} {:a}", prefix[0], total[0]));
+}
+
+TEST_P(Faults, ARerunAfterTwoRestartsHasTheBitsOfAFaultFreeRun) {
+  const std::string launch = "-n 6 --timeout 20s " + GetParam();
+  const Records expected = run_on_ranks(launch, [](Communicator& world) { scan_until_success(world, 0); });
+  const Records actual =
+      run_on_ranks(launch + " --max-restarts 2", [](Communicator& world) { scan_until_success(world, 2); });
+  EXPECT_EQ(std::ssize(expected), kRankCount);
+  EXPECT_EQ(actual, expected);
+}
+
+TEST_P(Faults, AKillLeavesADisjointCommunicatorWorking) {
+  run_on_ranks("-n 6 --timeout 20s --max-restarts 1 " + GetParam(), [](Communicator& world) {
+    if (world.get_recovery_count() == 0) {
+      Communicator part = world.split(world.rank() % 2).value();
+      world.barrier().throw_if_failed();
+      if (world.rank() == 2) std::raise(SIGKILL);
+      EXPECT_EQ(world.barrier().code(), StatusCode::kRankFailed);
+      const Status status = run_checked_call(part, {});
+      EXPECT_EQ(status.code(), world.rank() % 2 == 0 ? StatusCode::kRankFailed : StatusCode::kOk);
+      world.recover().throw_if_failed();
+    }
+    expect_success(world, {});
+  });
+}
+
+}  // namespace
+}  // namespace rankscan::test

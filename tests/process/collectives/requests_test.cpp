@@ -1,0 +1,172 @@
+// Calls in flight, deferred commit, the typed methods, and split.
+#include <deque>
+#include <thread>
+
+#include "collectives/checked_call.hpp"
+#include "collectives/rank_job.hpp"
+
+namespace rankscan::test {
+namespace {
+
+constexpr int kRankCount = 6;
+
+class Requests : public LayoutTest {
+ protected:
+  static void run_job(const std::function<void(Communicator&)>& body) {
+    run_on_ranks("-n 6 --timeout 20s " + GetParam(), body);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Layouts, Requests, ::testing::ValuesIn(list_layouts()), make_layout_name);
+
+struct StartedCall {
+  StartedCall(Communicator& communicator, const CallSpec& spec)
+      : call(communicator, spec), request(communicator.start(call.get_call())) {}
+
+  void expect_outcome(const Status& status) const {
+    EXPECT_TRUE(status.ok()) << describe_status(status);
+    call.check_buffers(status);
+  }
+
+  CheckedCall call;
+  Request request;
+};
+
+// Cycles through the collectives and the roots. Every seventh call is pipelined.
+CallSpec make_varied_spec(int index, Commit commit) {
+  return {.collective = kCombiningCollectives[index % kCombiningCollectives.size()],
+          .count = index % 7 == 6 ? kPipelinedCount : 1 + index % 9,
+          .root = index % kRankCount,
+          .commit = commit,
+          .seed = static_cast<std::uint64_t>(index)};
+}
+
+TEST_P(Requests, ManyCallsInFlightCompleteInAnyOrderOfWaits) {
+  run_job([](Communicator& communicator) {
+    constexpr int kCallCount = 24;
+    std::deque<StartedCall> calls;
+    for (int index = 0; index < kCallCount; ++index) {
+      calls.emplace_back(communicator, make_varied_spec(index, Commit::kBlocking));
+    }
+    for (int index = 0; index < kCallCount; ++index) {
+      StartedCall& started = calls[(index * 5 + communicator.rank() * 7) % kCallCount];
+      started.expect_outcome(started.request.wait());
+    }
+  });
+}
+
+TEST_P(Requests, TestAloneCompletesACall) {
+  run_job([](Communicator& communicator) {
+    for (const Commit commit : {Commit::kBlocking, Commit::kDeferred}) {
+      StartedCall started(communicator, {.commit = commit});
+      std::optional<Status> status;
+      while (!(status = started.request.test())) std::this_thread::yield();
+      started.expect_outcome(*status);
+    }
+  });
+}
+
+TEST_P(Requests, DeferredCallsExposeExactValuesAndCommitLater) {
+  run_job([](Communicator& communicator) {
+    std::deque<StartedCall> calls;
+    for (int index = 0; index < 30; ++index) {
+      StartedCall& current = calls.emplace_back(communicator, make_varied_spec(index, Commit::kDeferred));
+      current.call.check_provisional(current.request.wait_provisional());
+      // Outcomes are collected one, two and three calls late.
+      while (std::ssize(calls) > 1 + index % 3) {
+        calls.front().expect_outcome(calls.front().request.wait());
+        calls.pop_front();
+      }
+    }
+    for (StartedCall& started : calls) started.expect_outcome(started.request.wait());
+  });
+}
+
+TEST_P(Requests, TheNextDeferredCallCommitsWithoutABarrier) {
+  run_job([](Communicator& communicator) {
+    std::deque<StartedCall> calls;
+    for (std::uint64_t seed = 0; seed < 50; ++seed) {
+      StartedCall& current = calls.emplace_back(communicator, CallSpec{.commit = Commit::kDeferred, .seed = seed});
+      current.call.check_provisional(current.request.wait_provisional());
+      if (seed > 0) calls[seed - 1].expect_outcome(calls[seed - 1].request.wait());
+    }
+    EXPECT_EQ(communicator.get_statistics().barriers, 0U);
+    calls.back().expect_outcome(calls.back().request.wait());
+  });
+}
+
+TEST_P(Requests, RanksThatRunAheadOfASlowRankGetExactResults) {
+  run_job([](Communicator& communicator) {
+    for (int index = 0; index < 60; ++index) {
+      if (communicator.rank() == index / 10) std::this_thread::sleep_for(std::chrono::microseconds(300));
+      expect_success(communicator, {.collective = Collective::kExclusiveScan, .seed = static_cast<unsigned>(index)});
+    }
+  });
+}
+
+TEST_P(Requests, TypedStartFormsEqualTheBlockingForms) {
+  run_job([](Communicator& communicator) {
+    using Vector = std::array<LinearMap, 1>;
+    const auto compose = make_operator("compose", LinearMap{}, &compose_linear_maps);
+    const auto make_input = [](int rank) { return Vector{{{2U * rank + 3U, rank + 1U}}}; };
+    const Vector input = make_input(communicator.rank());
+    std::array<Vector, 7> blocking{};
+    std::array<Vector, 7> started{};
+    blocking[6] = started[6] = input;
+    communicator.exclusive_scan(input, blocking[0], compose).throw_if_failed();
+    communicator.exclusive_scan_with_total(input, blocking[1], blocking[2], compose).throw_if_failed();
+    communicator.inclusive_scan(input, blocking[3], compose).throw_if_failed();
+    communicator.reduce(input, blocking[4], compose, 2).throw_if_failed();
+    communicator.all_reduce(input, blocking[5], compose).throw_if_failed();
+    communicator.broadcast(blocking[6], 4).throw_if_failed();
+    std::array requests{communicator.start_exclusive_scan(input, started[0], compose),
+                        communicator.start_exclusive_scan_with_total(input, started[1], started[2], compose),
+                        communicator.start_inclusive_scan(input, started[3], compose),
+                        communicator.start_reduce(input, started[4], compose, 2),
+                        communicator.start_all_reduce(input, started[5], compose),
+                        communicator.start_broadcast(started[6], 4),
+                        communicator.start_barrier()};
+    for (Request& request : requests) request.wait().throw_if_failed();
+
+    std::array<Vector, kRankCount + 1> folds{};
+    for (int rank = 0; rank < kRankCount; ++rank) {
+      folds[rank + 1][0] = compose_linear_maps(folds[rank][0], make_input(rank)[0]);
+    }
+    const int rank = communicator.rank();
+    const std::array expected{
+        folds[rank],  folds[rank],  folds.back(), folds[rank + 1], rank == 2 ? folds.back() : Vector{},
+        folds.back(), make_input(4)};
+    EXPECT_EQ(blocking, expected);
+    EXPECT_EQ(started, expected);
+  });
+}
+
+// The keys reverse the ranks, so the members of a host are not consecutive in their parent's order either.
+TEST_P(Requests, SplitOrdersMembersByKeyAndInterleavesWithItsParent) {
+  run_job([](Communicator& world) {
+    const int rank = world.rank();
+    std::optional<Communicator> part = world.split(rank == 5 ? -1 : rank % 2, -rank);
+    ASSERT_EQ(part.has_value(), rank != 5);
+    for (const Collective collective : kCombiningCollectives) {
+      if (part) expect_success(*part, {.collective = collective, .seed = 1U + rank % 2});
+      expect_success(world, {.collective = collective});
+    }
+    if (part) {
+      EXPECT_EQ(part->size(), rank % 2 == 0 ? 3 : 2);
+      EXPECT_EQ(part->rank(), (4 - rank) / 2);
+    }
+  });
+}
+
+TEST_P(Requests, RoundRobinPlacementGivesExactResults) {
+  run_job([](Communicator& world) {
+    Communicator permuted = world.split(0, world.rank() % 2).value();
+    EXPECT_EQ(permuted.rank(), world.rank() % 2 * 3 + world.rank() / 2);
+    for (const Collective collective : kCombiningCollectives) {
+      expect_success(permuted, {.collective = collective, .root = 4});
+    }
+    expect_success(permuted, {.count = kPipelinedCount});
+  });
+}
+
+}  // namespace
+}  // namespace rankscan::test
