@@ -1,4 +1,5 @@
 // The compiled part of fmt 9: its non-inline functions, and the templates that its headers declare extern.
+// <fmt/os.h> is not covered: its implementation is not among the headers.
 #include <fmt/format-inl.h>
 
 namespace fmt::detail {

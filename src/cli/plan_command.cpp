@@ -1,10 +1,10 @@
 #include "cli/plan_command.hpp"
 
 #include <fmt/format.h>
-#include <fmt/os.h>
 
 #include <algorithm>
 #include <cstdlib>
+#include <fstream>
 #include <memory>
 #include <numeric>
 
@@ -15,6 +15,7 @@
 #include "runtime/agent/placement.hpp"
 #include "runtime/agent/process_info.hpp"
 #include "transport/address.hpp"
+#include "transport/system_error.hpp"
 #include "transport/udp_socket.hpp"
 
 namespace rankscan::cli {
@@ -114,9 +115,10 @@ void show_plan(const PlanCommandOptions& options) {
   report.verification = plan::verify_plan(report.context.topology, report.get_plan(), report.shape);
   if (!options.svg_path.empty()) {
     const std::string svg = format_plan_svg(report);
-    fmt::ostream file = fmt::output_file(options.svg_path);
-    file.print("{}", svg);
-    file.close();
+    if (!(std::ofstream(options.svg_path) << svg << std::flush)) {
+      const int error_number = errno;
+      transport::throw_system_error(StatusCode::kInvalidArgument, error_number, "cannot write " + options.svg_path);
+    }
   }
   fmt::print("{}", options.is_json ? format_plan_json(report) : format_plan_text(report));
 }
