@@ -75,7 +75,9 @@ std::vector<ByteVector> record_rendezvous() {
   for (int step = 0; step < kRendezvousStepCount; ++step)
     std::ranges::move(cluster.run_step(), std::back_inserter(datagrams));
   check_property(cluster.is_formed(), "the undisturbed rendezvous succeeds");
-  std::ranges::sort(datagrams);
+  std::ranges::sort(datagrams, [](const auto& first, const auto& second) {
+    return std::ranges::lexicographical_compare(first, second);
+  });
   datagrams.erase(std::unique(datagrams.begin(), datagrams.end()), datagrams.end());
   return datagrams;
 }
