@@ -1,0 +1,18 @@
+#include <gmock/gmock.h>
+
+#include "protocol/formation/messages.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+// Found by formation_fuzzer.
+TEST(FormationMessage, DescribesSettingsWithEnumeratorsOutOfRange) {
+  const JobSettings received{.plan = {.algorithm = static_cast<plan::Algorithm>(122),
+                                      .lane_shape = static_cast<plan::LaneShape>(122),
+                                      .parenthesisation = static_cast<plan::Parenthesisation>(122)}};
+  EXPECT_THAT(describe_difference({}, "host 0", received, "host 1"),
+              testing::Optional(testing::HasSubstr("--algorithm is auto on host 0 and unknown on host 1")));
+}
+
+}  // namespace
+}  // namespace rankscan::protocol
