@@ -51,8 +51,9 @@ format:
 	@scripts/install-packages lint
 	git ls-files -z '*.[ch]' '*.[ch]pp' | xargs -0 clang-format -i
 
+# Seed 0 lets libFuzzer choose one; CI uses a fixed seed.
 fuzz:
-	.ci/run fuzz
+	FUZZ_SEED=0 .ci/run fuzz
 
 clean:
 	rm -rf build dist
