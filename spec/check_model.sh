@@ -20,5 +20,5 @@ if [[ "$*" == *-DBUG_* ]]; then
   grep -qE 'pan:1: (assertion violated|invalid end state)' report
 else
   grep -q 'errors: 0' report
-  ! grep -qE 'depth too small|not completed' report
+  if grep -qE 'depth too small|not completed' report; then exit 1; fi
 fi

@@ -15,7 +15,7 @@ namespace {
 // A longer gap between two calls means that the agent was paused, and does not count.
 constexpr Nanoseconds kMaxCreditedIntervalCount = 2;
 // Each observed ballot lengthens the takeover timer by an interval, up to this many. Without that, coordinators
-// preempt each other forever when a round trip is slower than the schedule assumes.
+// keep preempting each other when a round trip is much slower than the schedule assumes.
 constexpr int kMaxTakeoverBackoff = 8;
 
 }  // namespace

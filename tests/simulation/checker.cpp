@@ -139,7 +139,6 @@ class OutcomeChecker {
       return INT32_MAX;
     int extra_round_count = 0;
     for (const CallSpec& call : job_.calls) {
-      if (call.count > 64) return INT32_MAX;
       if (call.collective <= Collective::kExclusiveScanWithTotal) extra_round_count = 1;
     }
     const auto log_rank_count = static_cast<int>(std::bit_width(static_cast<unsigned>(job_.get_rank_count() - 1)));

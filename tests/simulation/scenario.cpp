@@ -55,7 +55,6 @@ void draw_settings(Random& random, protocol::EpochSettings& settings) {
   settings.costs.latency_ns = static_cast<double>(latency_ns);
   set_timeout(settings, settings.host_count > kMaxSmallEndpointCount ? kLongTimeoutNs : kShortTimeoutNs);
   settings.costs.message_overhead_ns = random.draw_one_of({100.0, 4000.0, 150'000.0});
-  // A slow link makes the planner pipeline vectors that are short enough to simulate.
   settings.costs.byte_ns = random.draw_one_of({1.0, 1000.0});
   settings.plan.agreement = random.draw_one_of({Agreement::kUniform, Agreement::kUniform, Agreement::kUniform,
                                                 Agreement::kUniform, Agreement::kSurvivors, Agreement::kNone});
@@ -63,6 +62,7 @@ void draw_settings(Random& random, protocol::EpochSettings& settings) {
   if (random.draw_percent(45)) settings.plan.algorithm = draw_enumerator(random, plan::Algorithm::kAllGather);
   settings.plan.lane_shape =
       random.draw_one_of({plan::LaneShape::kAuto, draw_enumerator(random, plan::LaneShape::kSliced)});
+  // Tiny segments pipeline vectors that are short enough to simulate.
   settings.plan.segment_bytes = random.draw_one_of({0, 0, 0, 3}) * sizeof(Element);
   settings.plan.parenthesisation = draw_enumerator(random, plan::Parenthesisation::kLayout);
 }

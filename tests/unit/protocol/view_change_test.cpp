@@ -106,7 +106,7 @@ TEST(ViewChange, HostBehindTheCutWithholdsTheAcknowledgement) {
 
 TEST(ViewChange, DecidesWhenRoundTripsExceedTheTakeoverTimer) {
   ViewChangeCluster cluster(64);
-  cluster.hop_ns = 25 * kMillisecond;
+  cluster.hop_ns = 40 * kMillisecond;
   cluster.start_all_hosts();
   cluster.run_for(cluster.get_allowance());
   expect_agreement(cluster, 0, 64);
@@ -123,7 +123,8 @@ TEST(ViewChange, NeverDecidesTwoValuesUnderRandomFaults) {
     for (auto& host : cluster.hosts) host.report.prepared = random() % 100;
     cluster.start_all_hosts();
     for (int change = 0; change < 12; ++change) {
-      cluster.is_link_up = [links = random() | random()](int source, int destination) {
+      const std::uint64_t half_of_the_links = random();
+      cluster.is_link_up = [links = half_of_the_links | random()](int source, int destination) {
         return ((links >> static_cast<unsigned>(8 * source + destination)) & 1U) != 0;
       };
       cluster.run_for(static_cast<Nanoseconds>(random() % (100 * kMillisecond)));
