@@ -98,7 +98,8 @@ void LaneExecutor::start(StepRun& run) {
 }
 
 WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruction, Step cut) {
-  // The decision replaces the confirm barrier.
+  // The decision replaces the confirm barrier. The lane then sends no further confirmation either: a peer that has not
+  // seen the decision would conclude that all lanes have prepared the step, and reuse entries that some still need.
   const bool is_confirmed = run.is_prepared && run.can_skip_confirm(cut);
   WaitReason reason = WaitReason::kNone;
   switch (instruction.opcode) {
@@ -109,7 +110,7 @@ WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruct
       copy(run, instruction);
       break;
     case plan::Opcode::kSignal:
-      signal(run);
+      if (!is_confirmed || run.cached->plan.slice_elements != 0) signal(run);
       break;
     case plan::Opcode::kAwait:
       // A sliced plan still reads the other lanes, so it checks that they have entered the same call.
@@ -118,6 +119,7 @@ WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruct
       }
       break;
     case plan::Opcode::kSend:
+      if (is_confirmed) break;
       port_.send_batch(run);
       return reason;
     case plan::Opcode::kReceive:

@@ -96,6 +96,7 @@ void RankEngine::run_steps() {
     const StepRun& run = window_.get_oldest();
     window_.remove_oldest();
     finish_step(run);
+    read_decision();  // The lane's leader may have finished the step through it.
   }
 }
 
