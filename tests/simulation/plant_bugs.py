@@ -35,6 +35,7 @@ BUGS = [
     Bug("committed-wait-skips-barrier", "rank_engine.cpp", "&& !pending.is_commit_requested)",
         "&& !pending.is_commit_requested && !has_reached_goal())"),
     Bug("step-beyond-cut-reuses-entry", "rank_engine.cpp", "if (is_decided_ && last_step_ >= cut_) return false;", ""),
+    Bug("decided-lane-confirms", "lane_executor.cpp", "if (is_confirmed) break;", ""),
     Bug("deadline-ignores-allowance", "rank_engine.cpp", "settings.timeout_ns - settings.allowance_ns -",
         "settings.timeout_ns -"),
     Bug("cut-commits-unprepared-step", "step_window.cpp", "kStepMask) >= run.step", "kStepMask) + 1 >= run.step"),

@@ -99,6 +99,13 @@ void simulate_seed(std::uint64_t seed, int endpoint_count, Coverage& coverage) {
   EpochScript rerun = draw_fault_free_script(random, job);
   rerun.first_call = first_call;
   runner.run_checked_epoch(rerun);
+
+  // Catching up is the rarest path, and its outcome is fully determined only without further faults.
+  EpochScript pause = draw_fault_free_script(random, job);
+  pause.faults.push_back({.kind = FaultKind::kHost,
+                          .duration_ns = 2 * job.config.settings.timeout_ns,
+                          .boundary_index = random.draw_between<std::int64_t>(0, boundary_count)});
+  runner.run_checked_epoch(pause);
 }
 
 void sweep_boundaries(std::uint64_t seed, Fault fault, std::int64_t max_boundary_count, Coverage& coverage) {

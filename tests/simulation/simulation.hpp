@@ -12,8 +12,8 @@ namespace rankscan::simulation {
 // How often each kind of event occurred, to show what the seeds covered.
 using Coverage = std::map<std::string, std::int64_t>;
 
-// A fault-free epoch, one or two faulty ones, and a rerun of the failed calls after healing. `endpoint_count` 0 draws a
-// small layout. Throws Violation.
+// A fault-free epoch, one or two faulty ones, a rerun of the failed calls after healing, and an epoch in which one host
+// is paused beyond the timeout. `endpoint_count` 0 draws a small layout. Throws Violation.
 void simulate_seed(std::uint64_t seed, int endpoint_count, Coverage& coverage);
 
 // For each boundary of the seed's fault-free epoch, one epoch with `fault` there. If `fault` is during recovery, a rank
