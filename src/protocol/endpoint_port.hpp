@@ -37,7 +37,7 @@ class EndpointPort {
   // From now on, requests also go to `host`, which can rebuild the messages of senders that are gone.
   void set_repair_host(int host) { repair_host_ = host; }
 
-  void record_wait(Nanoseconds duration) { mailbox_.get_loss_estimator().record_wait(duration); }
+  void record_request() { mailbox_.get_loss_estimator().record_request(); }
   [[nodiscard]] Nanoseconds get_request_delay() const {
     return mailbox_.get_loss_estimator().get_request_delay(segment_.get_settings());
   }

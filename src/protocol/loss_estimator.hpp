@@ -16,18 +16,17 @@ class LossEstimator {
  public:
   static constexpr Nanoseconds kMaxRequestInterval = 50'000'000;
 
-  // Tracks the median, which stragglers and repairs do not inflate as they would a mean.
-  void record_wait(Nanoseconds duration) {
-    const Nanoseconds increment = median_wait_ / 16 + 1'000;
-    median_wait_ = std::max<Nanoseconds>(0, median_wait_ + (duration > median_wait_ ? increment : -increment));
+  // How long the socket must be silent before the first request. A needless request costs two messages, and on a busy
+  // network those delay others, so the delay settles where about one step in a hundred has a request.
+  [[nodiscard]] Nanoseconds get_request_delay(const EpochSettings& settings) const {
+    constexpr double kMinBaseDelayNs = 1e6;
+    const double base_delay = std::max(kMinBaseDelayNs, 8 * settings.costs.latency_ns);
+    return static_cast<Nanoseconds>(base_delay * (1 + extra_delay_));
   }
 
-  // How long the socket must be silent before the first request.
-  [[nodiscard]] Nanoseconds get_request_delay(const EpochSettings& settings) const {
-    constexpr Nanoseconds kMinRequestDelay = 1'000'000;
-    const auto latency = static_cast<Nanoseconds>(settings.costs.latency_ns);
-    return std::clamp(4 * (median_wait_ + latency), kMinRequestDelay, kMaxRequestInterval / 2 + 4 * latency);
-  }
+  // The delay expired.
+  void record_request() { extra_delay_ = std::min(kMaxExtraDelay, (1 + extra_delay_) * kGrowth - 1); }
+  void record_step() { extra_delay_ = std::max(0.0, (1 + extra_delay_) * kDecay - 1); }
 
   // A retransmission completed a message whose original never arrived.
   void record_loss(Step step) {
@@ -37,6 +36,7 @@ class LossEstimator {
       extend_redundancy(step + kRedundantStepCount);
     }
     last_loss_step_ = step;
+    extra_delay_ = std::max(0.0, (1 + extra_delay_) / (kGrowth * kGrowth) - 1);  // That request was needed.
   }
 
   void extend_redundancy(Step end_step) { redundancy_end_step_ = std::max(redundancy_end_step_, end_step); }
@@ -46,7 +46,11 @@ class LossEstimator {
   }
 
  private:
-  Nanoseconds median_wait_;
+  static constexpr double kGrowth = 1.5;
+  static constexpr double kDecay = 0.996;
+  static constexpr double kMaxExtraDelay = 15;
+
+  double extra_delay_;  // In multiples of the base delay.
   Step last_loss_step_;
   Step redundancy_end_step_;
 };

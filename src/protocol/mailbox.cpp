@@ -83,6 +83,7 @@ void Mailbox::reset_inbox(Inbox& inbox, Step step) const {
   if (std::ranges::any_of(inbox.get_messages(), [](const auto& message) { return message.original_deficit > 0; })) {
     get_loss_estimator().record_loss(inbox.step);
   }
+  get_loss_estimator().record_step();
   inbox.step = step;
   inbox.used_bytes = 0;
   inbox.message_count = 0;

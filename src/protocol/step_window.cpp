@@ -81,9 +81,6 @@ bool StepWindow::advance(Step cut) {
   StepRun& oldest = get_oldest();
   if (oldest.is_leader) {
     while (advance_led_steps(cut) && executor_.get_port().drain_socket()) {
-      if (stall_time_ != 0 && is_stalled_on_message_) {
-        executor_.get_port().record_wait(platform_.get_time() - stall_time_);
-      }
       stall_time_ = 0;
     }
   }
@@ -144,6 +141,8 @@ StepWindow::TimerResult StepWindow::run_timers(Nanoseconds now) {
   }
   const bool is_retry_due = now >= retry_time_;
   if (is_retry_due) {
+    const bool is_first_retry = retry_time_ - retry_interval_ == stall_time_;
+    if (awaits_message && is_first_retry) executor_.get_port().record_request();
     retry_interval_ = std::max(retry_interval_, std::min(2 * retry_interval_, LossEstimator::kMaxRequestInterval));
     retry_time_ = now + retry_interval_;
   }
