@@ -54,16 +54,18 @@ Plan complete_plan(Plan plan, const PatternCounts& counts, LaneOption lanes, int
 }
 
 // `buffer_capacity` is the number of segments whose messages fit the socket buffer.
-int choose_window(LaneOption lanes, double buffer_capacity) {
+int choose_window(const Plan& plan, LaneOption lanes, double buffer_capacity) {
+  if (!plan.is_pipelined) return 1;
   if (lanes.shape == LaneShape::kSliced) return kSlicedWindow;
   return static_cast<int>(std::clamp<double>(buffer_capacity, 1, kMaxWindow));
 }
 
 class PlanSearch {
  public:
-  PlanSearch(const PlanningContext& context, const CallShape& shape)
+  PlanSearch(const PlanningContext& context, const CallShape& shape, const CostParameters& window_costs)
       : context_(context),
         shape_(shape),
+        window_costs_(window_costs),
         size_(find_largest_endpoint(context.topology)),
         barrier_model_(context.costs, size_, shape, 0),
         confirms_(list_confirm_options(context, barrier_model_)),
@@ -112,14 +114,20 @@ class PlanSearch {
     for (const PatternCounts& counts : patterns) {
       const double node_count = estimate_nodes_per_vector(prototype, counts);
       const Duration network = model.estimate_endpoints(counts, node_count);
-      const double capacity = compute_buffer_capacity(prototype, counts.received_vectors * node_count);
+      const double received_bytes =
+          std::max(1.0, counts.received_vectors * node_count *
+                            static_cast<double>(prototype.segment_elements * shape_.element_bytes));
+      const double capacity = get_usable_buffer_bytes(context_.costs) / received_bytes;
       std::optional<Candidate> best;
       for (const auto& [option, local] : lane_options) {
-        const int window = prototype.is_pipelined ? choose_window(option, capacity) : 1;
+        const int window = choose_window(prototype, option, capacity);
         double estimated_ns = estimate_call(prototype, local + network + model.estimate_cache_misses(window), window);
         if (prototype.is_pipelined && capacity < 1) estimated_ns *= kOverflowFactor / capacity;
         if ((!best || estimated_ns < best->estimated_ns) && fits_memory(prototype, counts, option)) {
-          best = {complete_plan(prototype, counts, option, window), counts.rounds, counts.ports, 0, estimated_ns};
+          const int actual_window =
+              choose_window(prototype, option, get_usable_buffer_bytes(window_costs_) / received_bytes);
+          best = {complete_plan(prototype, counts, option, actual_window), counts.rounds, counts.ports, 0,
+                  estimated_ns};
         }
       }
       if (best) add_confirmed_plans(*best, counts);
@@ -157,11 +165,6 @@ class PlanSearch {
            barrier_model_.estimate_ranks({}).latency_ns + confirms_.front().duration_ns;
   }
 
-  [[nodiscard]] double compute_buffer_capacity(const Plan& plan, double received_vectors) const {
-    const double received_bytes = received_vectors * static_cast<double>(plan.segment_elements * shape_.element_bytes);
-    return get_usable_buffer_bytes(context_.costs) / std::max(received_bytes, 1.0);
-  }
-
   // Samples one range that the pattern sends.
   [[nodiscard]] double estimate_nodes_per_vector(const Plan& plan, const PatternCounts& counts) const {
     if (plan.payload != Payload::kCanonical || !has_network()) return 1;
@@ -192,6 +195,7 @@ class PlanSearch {
 
   const PlanningContext& context_;
   const CallShape& shape_;
+  const CostParameters& window_costs_;
   EndpointSize size_;
   CostModel barrier_model_;
   std::vector<ConfirmOption> confirms_;
@@ -201,8 +205,9 @@ class PlanSearch {
 
 }  // namespace
 
-std::vector<Candidate> search_plans(const PlanningContext& context, const CallShape& shape, const Plan& prototype) {
-  PlanSearch search(context, shape);
+std::vector<Candidate> search_plans(const PlanningContext& context, const CallShape& shape, const Plan& prototype,
+                                    const CostParameters& window_costs) {
+  PlanSearch search(context, shape, window_costs);
   if (can_run_unpipelined(context.settings, shape)) search.add_unpipelined_plans(prototype);
   const std::vector<std::uint64_t> segment_sizes = list_segment_sizes(context.settings, shape);
   if (!segment_sizes.empty() && prototype.agreement != Agreement::kSurvivors) {

@@ -7,12 +7,15 @@
 #include <tuple>
 
 #include "plan/collective_traits.hpp"
+#include "plan/limits.hpp"
 #include "plan/pattern_counts.hpp"
 #include "plan/plan_search.hpp"
 #include "rankscan/status.hpp"
 
 namespace rankscan::plan {
 namespace {
+
+constexpr CostParameters kLayoutCosts{.receive_buffer_bytes = std::uint64_t{1} << 22U};
 
 template <typename... Arguments>
 void check_argument(bool is_valid, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -45,8 +48,12 @@ std::vector<Payload> list_payloads(const PlanSettings& settings, const CallShape
     return {Payload::kCanonical};
   }
   if (shape.is_exact) return {Payload::kCombined};
-  if (settings.parenthesisation == Parenthesisation::kLayout) return {Payload::kCombined, Payload::kCanonical};
-  return {Payload::kCanonical, Payload::kCombined};
+  if (settings.parenthesisation == Parenthesisation::kAuto &&
+      shape.count * shape.element_bytes <= kMaxDefaultCanonicalBytes) {
+    return {Payload::kCanonical};
+  }
+  // The circulant graph gives all ranks one total only in its canonical form.
+  return {Payload::kCombined, Payload::kCanonical};
 }
 
 // In order of preference, too.
@@ -75,11 +82,12 @@ std::vector<Candidate> find_candidates(const PlanningContext& context, const Cal
     CallShape pinned_shape = shape;
     // The pattern determines the bits of such a plan, so no measurement may influence it.
     if (!shape.is_exact && payload == Payload::kCombined) {
-      pinned_context.costs = {};
+      pinned_context.costs = kLayoutCosts;
       pinned_shape.application_ns = 0;
     }
     for (const Agreement agreement : list_agreements(context.settings, shape)) {
-      auto candidates = search_plans(pinned_context, pinned_shape, make_prototype(shape, payload, agreement));
+      auto candidates =
+          search_plans(pinned_context, pinned_shape, make_prototype(shape, payload, agreement), context.costs);
       if (!candidates.empty()) return candidates;
     }
   }

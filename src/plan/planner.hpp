@@ -43,7 +43,7 @@ enum class LaneShape : std::uint8_t {
 
 // How the applications of an inexact operator are parenthesised.
 enum class Parenthesisation : std::uint8_t {
-  kAuto,
+  kAuto,       // kCanonical up to kMaxDefaultCanonicalBytes, and kLayout above.
   kCanonical,  // The bits depend only on the rank count and the inputs.
   kLayout,     // The bits also depend on the topology, the settings and the call shape, but on no measured cost.
 };

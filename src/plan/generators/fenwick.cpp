@@ -22,7 +22,6 @@ class FenwickScan {
   void export_nodes() {
     const int lane = lanes_.get_index();
     const std::vector<Range> nodes = list_exported_nodes(lane);
-    // The nearest lanes finish first, since their nodes are the smallest.
     import_nodes({nodes.front().first, lanes_.get_ranks({lane, lane + 1}).first}, 1);
     for (int index = 0; index < std::ssize(nodes); ++index) {
       lanes_.export_partial({nodes[index]}, first_key_ + index);
@@ -31,9 +30,11 @@ class FenwickScan {
   }
 
   void import_nodes(Range ranks, int steps_ahead) {
-    const std::vector<Range> nodes = list_canonical_nodes(ranks);
-    for (auto node = nodes.rbegin(); node != nodes.rend(); ++node) {
-      const int owner = lanes_.get_layout().find_lane(node->end - 1);
+    std::vector<Range> nodes = list_canonical_nodes(ranks);
+    // The nearest lanes signal first, since their nodes are the smallest.
+    std::ranges::reverse(nodes);
+    for (const Range node : nodes) {
+      const int owner = lanes_.get_layout().find_lane(node.end - 1);
       if (owner == lanes_.get_index()) {
         continue;
       }
@@ -42,8 +43,8 @@ class FenwickScan {
         lanes_.await(owner, steps_ahead);
       }
       const std::vector<Range> exported = list_exported_nodes(owner);
-      const auto index = static_cast<int>(std::find(exported.begin(), exported.end(), *node) - exported.begin());
-      lanes_.import_partial(owner, *node, first_key_ + index);
+      const auto index = static_cast<int>(std::find(exported.begin(), exported.end(), node) - exported.begin());
+      lanes_.import_partial(owner, node, first_key_ + index);
     }
   }
 

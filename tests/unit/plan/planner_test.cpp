@@ -111,7 +111,9 @@ TEST(Planner, LayoutParenthesisationIgnoresMeasuredCosts) {
     shape.is_element_wise = true;
     const Plan first = choose_plan({{layouts}, settings, draw_costs()}, shape);
     shape.application_ns = draw_integer(1, 1'000'000);
-    RC_ASSERT(choose_plan({{layouts}, settings, draw_costs()}, shape) == first);
+    Plan second = choose_plan({{layouts}, settings, draw_costs()}, shape);
+    second.window = first.window;
+    RC_ASSERT(second == first);
   });
 }
 
@@ -128,6 +130,15 @@ TEST(Planner, CanonicalBitsDependOnlyOnTheRankCount) {
     RC_ASSERT(actual.prefix_hashes == expected.prefix_hashes);
     RC_ASSERT(actual.total_hashes.front() == expected.total_hashes.front());
   });
+}
+
+TEST(Planner, ShortInexactVectorsAreCanonicalByDefault) {
+  const auto layouts = make_layouts({{5, 2}, {6, 3}});
+  CallShape shape = make_shape(Collective::kAllReduce);
+  shape.is_exact = false;
+  EXPECT_EQ(choose_plan({{layouts}}, shape).payload, Payload::kCanonical);
+  shape.count += 1;
+  EXPECT_EQ(choose_plan({{layouts}}, shape).payload, Payload::kCombined);
 }
 
 TEST(Planner, ReplayLayoutTakesAtMostThreeApplicationsARank) {
