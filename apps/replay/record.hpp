@@ -1,6 +1,7 @@
 // The output record, and the digest of a sequence of records.
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cstdint>
 
@@ -35,7 +36,14 @@ static_assert(sizeof(Record) == 64, "no padding");
 
 // The digest is the sum of these hashes modulo 2^64, so ranks can add their parts in any order.
 [[nodiscard]] inline std::uint64_t hash_record(const Record& record, std::uint64_t offset) noexcept {
-  return hash_object(record, offset);
+  // These are the record's own bytes. As whole words they stay in registers; a load of the three narrow fields at
+  // once would wait until their stores have retired.
+  const auto get_low = [&](std::size_t index) { return static_cast<std::uint64_t>(record.state[index]); };
+  const auto get_high = [&](std::size_t index) { return static_cast<std::uint64_t>(record.state[index] >> 64U); };
+  const std::uint64_t tag = record.book | std::uint64_t{record.kind} << 32U | std::uint64_t{record.leg} << 48U;
+  const std::array words{record.event_index, tag,            get_low(kPosition), get_high(kPosition),
+                         get_low(kCash),     get_high(kCash), get_low(kFees),     get_high(kFees)};
+  return hash_object(words, offset);
 }
 
 }  // namespace rankscan::replay

@@ -24,9 +24,16 @@ struct FeeRate {
 
 // Cannot overflow: the fee is at most the notional, which is below 2^126.
 [[nodiscard]] inline Int128 compute_fee(std::int64_t quantity, std::int64_t price, FeeRate rate) noexcept {
-  // Splitting each factor at the scale leaves only 64-bit divisions by a constant, which compile to multiplications.
   const auto units = static_cast<std::uint64_t>(std::abs(quantity));
   const auto unit_price = static_cast<std::uint64_t>(std::abs(price));
+  // Prices and rates rarely use all their decimals, and then the fee of one unit is exact.
+  std::uint64_t product = 0;
+  if (!__builtin_mul_overflow(unit_price, rate.numerator, &product)) [[likely]] {
+    if (const std::uint64_t quotient = product / kFeeRateScale; quotient * kFeeRateScale == product) [[likely]] {
+      return static_cast<Int128>(static_cast<__uint128_t>(units) * quotient);
+    }
+  }
+  // Splitting each factor at the scale leaves only 64-bit divisions by a constant, which compile to multiplications.
   const std::uint64_t fraction_product = unit_price % kFeeRateScale * rate.numerator;
   const std::uint64_t unit_fee = unit_price / kFeeRateScale * rate.numerator + fraction_product / kFeeRateScale;
   const std::uint64_t remainder = fraction_product % kFeeRateScale;

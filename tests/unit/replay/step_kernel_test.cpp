@@ -69,6 +69,7 @@ TEST(StepKernel, OverflowNamesTheEventAndTheBook) {
 
 TEST(RecordHash, DependsOnTheOffsetAndOnEveryBit) {
   const Record record{1, 2, 3, 1, {4, -5, 6}};
+  EXPECT_EQ(hash_record(record, 10), XXH3_64bits_withSeed(&record, sizeof(record), 10));
   EXPECT_NE(hash_record(record, 10), hash_record(record, 11));
   for (std::size_t bit = 0; bit < 8 * sizeof(Record); ++bit) {
     auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof(Record)>>(record);
