@@ -88,7 +88,7 @@ void RankReplay::run_step() {
   const std::span<AffineMap> maps = kernel_.fold_events(partition_.get_range(state_.step, rank_));
   maps[kDigestLowCounter].counter = static_cast<std::uint32_t>(previous_digest_);
   maps[kDigestHighCounter].counter = static_cast<std::uint32_t>(previous_digest_ >> kHalfDigestBits);
-  maps[kSignalCounter].counter = output_ ? output_->get_signals() : 0;
+  maps[kSignalCounter].counter = output_ ? output_->get_signals(is_history_step()) : 0;
 
   Request& request = requests_[state_.step % 2];
   request = start_scan(maps);
@@ -103,7 +103,10 @@ void RankReplay::run_step() {
                    (static_cast<std::uint64_t>(total[kDigestHighCounter].counter) << kHalfDigestBits);
   on_committed(signals);
   replay_events(value.get_prefix<AffineMap>(), maps[kRecordCounter].counter);
-  kernel_.apply_total(total, state_);
+  ++state_.step;
+  if (rank_ == 0 || is_history_step() || state_.step == partition_.step_count) {
+    store_total(total, state_);
+  }
   timer_.record_step();
   if (observer_ != nullptr) {
     observer_->on_step(state_.step);
@@ -116,19 +119,22 @@ void RankReplay::run_step() {
 
 // A blocking call copies its outputs, and a deferred call is read where the library computed it.
 Request RankReplay::start_scan(std::span<const AffineMap> maps) {
+  if (rank_ == 0) {
+    load_initial_value(state_, initial_);
+  }
+  const CallOptions<AffineMap> options = with_initial(initial_, commit_);
   if (commit_ == Commit::kDeferred) {
-    return communicator_.start_exclusive_scan_with_total(maps, {}, {}, operation_, commit_);
+    return communicator_.start_exclusive_scan_with_total(maps, {}, {}, operation_, options);
   }
   outputs_.resize(2 * maps.size());
   const std::span<AffineMap> outputs = outputs_;
   return communicator_.start_exclusive_scan_with_total(maps, outputs.first(maps.size()), outputs.last(maps.size()),
-                                                       operation_, commit_);
+                                                       operation_, options);
 }
 
-// All steps before state_.step are committed, and state_ is their complete result.
+// All steps before state_.step are committed, and at a history step state_ is their complete result.
 void RankReplay::on_committed(std::int64_t signals) {
-  const bool is_history_step = (state_.step & (history_interval_ - 1)) == 0;
-  if (is_history_step) {
+  if (is_history_step()) {
     history_.add_recent(state_);
   }
   if (!output_) {
@@ -137,7 +143,7 @@ void RankReplay::on_committed(std::int64_t signals) {
   if (state_.step > first_step_) {
     output_->get_writer().commit_step(state_.step - 1);
   }
-  if (is_history_step) {
+  if (is_history_step()) {
     output_->get_writer().flush();
   }
   const Snapshot* saved = output_->on_signals(signals, state_);
@@ -148,9 +154,9 @@ void RankReplay::on_committed(std::int64_t signals) {
 
 void RankReplay::replay_events(std::span<const AffineMap> prefix, std::uint64_t record_count) {
   Record* records = output_ ? output_->get_writer().begin_extent(state_.step, record_count) : nullptr;
-  previous_digest_ = kernel_.replay_events(prefix, state_, records);
+  previous_digest_ = kernel_.replay_events(prefix, records);
   if (records != nullptr) {
-    output_->get_writer().end_extent(state_.record_count + prefix[kRecordCounter].counter, previous_digest_);
+    output_->get_writer().end_extent(prefix[kRecordCounter].counter, previous_digest_);
   }
 }
 

@@ -36,6 +36,7 @@ class RankReplay {
  private:
   void check_same_parameters();
   void restore_state(bool is_host_leader);
+  [[nodiscard]] bool is_history_step() const noexcept { return (state_.step & (history_interval_ - 1)) == 0; }
   void run_step();
   Request start_scan(std::span<const AffineMap> maps);
   void on_committed(std::int64_t signals);
@@ -52,6 +53,7 @@ class RankReplay {
   Commit commit_;
   std::uint64_t history_interval_;  // A power of two, in steps.
   // Its digest lacks the previous step, whose part on this rank is previous_digest_, until that has been scanned.
+  // Its books and record count are current only on rank 0, at history steps and at the end.
   Snapshot state_;
   std::uint64_t previous_digest_ = 0;
   apps::StepTimer timer_;
@@ -61,6 +63,7 @@ class RankReplay {
 
   std::uint64_t first_step_ = 0;
   bool is_timer_started_ = false;
+  std::vector<AffineMap> initial_;  // Empty except on rank 0.
   std::vector<AffineMap> outputs_;  // The prefix and the total of a blocking call.
   RunIdentity identity_;
   SnapshotHistory history_;

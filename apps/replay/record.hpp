@@ -41,8 +41,9 @@ static_assert(sizeof(Record) == 64, "no padding");
   const auto get_low = [&](std::size_t index) { return static_cast<std::uint64_t>(record.state[index]); };
   const auto get_high = [&](std::size_t index) { return static_cast<std::uint64_t>(record.state[index] >> 64U); };
   const std::uint64_t tag = record.book | std::uint64_t{record.kind} << 32U | std::uint64_t{record.leg} << 48U;
-  const std::array words{record.event_index, tag,            get_low(kPosition), get_high(kPosition),
-                         get_low(kCash),     get_high(kCash), get_low(kFees),     get_high(kFees)};
+  const std::array words{
+      record.event_index, tag, get_low(kPosition), get_high(kPosition), get_low(kCash), get_high(kCash), get_low(kFees),
+      get_high(kFees)};
   return hash_object(words, offset);
 }
 

@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::size_t kWordBits = 64;
 
+std::size_t get_map_count(std::size_t book_count) { return std::max<std::size_t>(book_count, kCounterCount); }
+
 // An event is an elementary row operation, on a state and on a map alike, so no matrix product is needed.
 void add_row(AffineState& state, std::size_t target, std::size_t source, std::int64_t factor) {
   add_checked(state[target], multiply_checked(state[source], factor));
@@ -72,10 +74,25 @@ void apply_event(const Event& event, FeeRate fee_rate, Rows& rows, LegVisitor&& 
 
 }  // namespace
 
+void load_initial_value(const Snapshot& snapshot, std::vector<AffineMap>& initial) {
+  initial.resize(get_map_count(snapshot.books.size()), {.linear = {}});
+  for (std::size_t book = 0; book < snapshot.books.size(); ++book) {
+    initial[book].translation = snapshot.books[book];
+  }
+  initial[kRecordCounter].counter = static_cast<std::int64_t>(snapshot.record_count);
+}
+
+void store_total(std::span<const AffineMap> total, Snapshot& snapshot) noexcept {
+  for (std::size_t book = 0; book < snapshot.books.size(); ++book) {
+    snapshot.books[book] = total[book].translation;
+  }
+  snapshot.record_count = total[kRecordCounter].counter;
+}
+
 StepKernel::StepKernel(const InputConfig& config)
     : source_(config),
       fee_rate_(config.fee_rate),
-      maps_(std::max<std::size_t>(source_.get_book_count(), kCounterCount)),
+      maps_(get_map_count(source_.get_book_count())),
       states_(source_.get_book_count()),
       touched_books_((source_.get_book_count() + kWordBits - 1) / kWordBits) {}
 
@@ -113,13 +130,12 @@ void StepKernel::visit_events(Visitor&& visit) {
   return maps_;
 }
 
-[[gnu::flatten]] std::uint64_t StepKernel::replay_events(std::span<const AffineMap> prefix, const Snapshot& start,
-                                                         Record* records) {
+[[gnu::flatten]] std::uint64_t StepKernel::replay_events(std::span<const AffineMap> prefix, Record* records) {
   if (range_.begin == range_.end) {
     return 0;
   }
-  visit_touched_books([&](std::size_t book) { states_[book] = apply_book_map(prefix[book], start, book); });
-  std::uint64_t offset = start.record_count + prefix[kRecordCounter].counter;
+  visit_touched_books([&](std::size_t book) { states_[book] = prefix[book].translation; });
+  std::uint64_t offset = prefix[kRecordCounter].counter;
   std::uint64_t digest = 0;
   visit_events([&](std::uint64_t index, const Event& event) {
     AffineState& state = states_[event.book];
@@ -132,23 +148,6 @@ void StepKernel::visit_events(Visitor&& visit) {
     });
   });
   return digest;
-}
-
-void StepKernel::apply_total(std::span<const AffineMap> total, Snapshot& snapshot) const {
-  for (std::size_t book = 0; book < snapshot.books.size(); ++book) {
-    snapshot.books[book] = apply_book_map(total[book], snapshot, book);
-  }
-  snapshot.record_count += total[kRecordCounter].counter;
-  ++snapshot.step;
-}
-
-AffineState StepKernel::apply_book_map(const AffineMap& map, const Snapshot& start, std::size_t book) const {
-  try {
-    return apply_map(map, start.books[book]);
-  } catch (const std::overflow_error& error) {
-    throw std::overflow_error(
-        fmt::format("overflow in step {} of book {}: {}", start.step, source_.get_symbol(book), error.what()));
-  }
 }
 
 }  // namespace rankscan::replay

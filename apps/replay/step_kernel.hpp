@@ -23,7 +23,13 @@ enum CounterIndex : std::size_t {
   kCounterCount,
 };
 
-// Methods throw std::overflow_error, naming the event or the book, if a result is not representable.
+// The scan starts from constant maps that yield the carried state. Every prefix and the total are then constant as
+// well, and their translations are states: no rank has to apply a map. `initial` is resized to the scanned vector.
+void load_initial_value(const Snapshot& snapshot, std::vector<AffineMap>& initial);
+// Sets the books and the record count of `snapshot` from the total of such a scan.
+void store_total(std::span<const AffineMap> total, Snapshot& snapshot) noexcept;
+
+// Methods throw std::overflow_error, naming the event and the book, if a result is not representable.
 class StepKernel {
  public:
   explicit StepKernel(const InputConfig& config);
@@ -33,19 +39,15 @@ class StepKernel {
   // Returns this rank's input of the scan, with kRecordCounter set. The caller sets the other counters.
   std::span<AffineMap> fold_events(EventRange range);
 
-  // Replays the events of the latest fold from the state that `prefix` makes of `start`, and returns the digest of
-  // their records. Stores the records in `records` unless it is null.
-  std::uint64_t replay_events(std::span<const AffineMap> prefix, const Snapshot& start, Record* records);
-
-  // Advances the step, the record count and the books of `snapshot`, but not its digest.
-  void apply_total(std::span<const AffineMap> total, Snapshot& snapshot) const;
+  // Replays the events of the latest fold, and returns the digest of their records. `prefix` comes from a scan whose
+  // initial value was set by load_initial_value. Stores the records in `records` unless it is null.
+  std::uint64_t replay_events(std::span<const AffineMap> prefix, Record* records);
 
  private:
   template <typename Visitor>
   void visit_touched_books(Visitor&& visit) const;
   template <typename Visitor>
   void visit_events(Visitor&& visit);
-  [[nodiscard]] AffineState apply_book_map(const AffineMap& map, const Snapshot& start, std::size_t book) const;
 
   EventSource source_;
   FeeRate fee_rate_;

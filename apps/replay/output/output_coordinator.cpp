@@ -32,8 +32,8 @@ std::uint64_t OutputCoordinator::open(bool is_host_leader) {
   return reduce_minimum(communicator_, writer_.get_step_count());
 }
 
-std::int64_t OutputCoordinator::get_signals() const {
-  const bool is_due = communicator_.rank() == 0 && phase_ == Phase::kIdle &&
+std::int64_t OutputCoordinator::get_signals(bool has_snapshot) const {
+  const bool is_due = has_snapshot && communicator_.rank() == 0 && phase_ == Phase::kIdle &&
                       std::chrono::steady_clock::now() - checkpoint_time_ >= checkpoint_interval_;
   return (is_due ? kCheckpointRequest : 0) + (writer_.is_complete() ? 0 : kBusyRank) +
          (writer_.is_congested() ? kCongestedRank : 0);

@@ -23,8 +23,8 @@ class OutputCoordinator {
   // Collective, at the start and after each recovery. Returns the number of steps whose output every rank has.
   std::uint64_t open(bool is_host_leader);
 
-  // This rank's contribution to the signal counter of a step.
-  [[nodiscard]] std::int64_t get_signals() const;
+  // This rank's contribution to the signal counter of a step. A checkpoint starts only if all ranks have a snapshot.
+  [[nodiscard]] std::int64_t get_signals(bool has_snapshot) const;
   // Takes the counter's total. All steps before `committed` are committed. Returns a snapshot that just became saved.
   const Snapshot* on_signals(std::int64_t total, const Snapshot& committed);
 

@@ -18,17 +18,19 @@ Snapshot replay_in_parts(const InputConfig& config, const Partition& partition, 
   StepKernel kernel(config);
   Snapshot state{.books = std::vector<AffineState>(config.book_count)};
   while (state.step < partition.step_count) {
-    std::vector<AffineMap> prefix(std::max<std::size_t>(config.book_count, kCounterCount));
+    std::vector<AffineMap> prefix;
+    load_initial_value(state, prefix);
     for (std::uint64_t rank = 0; rank < partition.rank_count; ++rank) {
       const std::span<const AffineMap> maps = kernel.fold_events(partition.get_range(state.step, rank));
       const std::size_t offset = records.size();
       records.resize(offset + maps[kRecordCounter].counter);
-      state.digest += kernel.replay_events(prefix, state, records.data() + offset);
+      state.digest += kernel.replay_events(prefix, records.data() + offset);
       std::vector<AffineMap> next(prefix.size());
       compose_maps(prefix, maps, next);
       prefix = next;
     }
-    kernel.apply_total(prefix, state);
+    store_total(prefix, state);
+    ++state.step;
   }
   state.step = 0;
   return state;
@@ -61,9 +63,10 @@ TEST(StepKernel, FoldsMapsThatDoNotCommute) {
 
 TEST(StepKernel, OverflowNamesTheEventAndTheBook) {
   StepKernel kernel({.event_count = 1000, .book_count = 1});
-  const std::vector<AffineMap> prefix(kernel.fold_events({0, 1000}).size());
-  const Snapshot start{.books = {{Int128{1} << 120U, 0, 0}}};
-  EXPECT_THAT([&] { kernel.replay_events(prefix, start, nullptr); },
+  kernel.fold_events({0, 1000});
+  std::vector<AffineMap> prefix;
+  load_initial_value({.books = {{Int128{1} << 120U, 0, 0}}}, prefix);
+  EXPECT_THAT([&] { kernel.replay_events(prefix, nullptr); },
               ThrowsMessage<std::overflow_error>(testing::AllOf(HasSubstr("at event"), HasSubstr("BOOK-0"))));
 }
 
