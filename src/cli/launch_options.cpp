@@ -100,7 +100,8 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
   add_duration_option(command, "--timeout", options.timeout_ns, "Time limit of a call, or none (default: 2s)");
   add_duration_option(command, "--recover-timeout", options.recover_timeout_ns,
                       "Time limit of connect, split and recover (default: 1min, or 5min with --nodes)");
-  command.add_option("--trace", options.trace_file, "Write a Perfetto timeline of calls, rounds and recoveries")->type_name("FILE");
+  command.add_option("--trace", options.trace_file, "Write a Perfetto timeline of calls, rounds and recoveries")
+      ->type_name("FILE");
   command.add_option("--max-restarts", options.max_restarts, "Restarts of each rank after a signal or a crash")
       ->check(CLI::NonNegativeNumber)
       ->capture_default_str();

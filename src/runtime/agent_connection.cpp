@@ -27,7 +27,8 @@ AgentOptions make_agent_options(ForeignJob& job, const std::string& socket_name)
     options.network = bind_loopback_network();
   } else {
     options.key = job.key.value();
-    options.network = job.network ? std::move(*job.network) : bind_cluster_network(job.options.rendezvous, job.rank == 0);
+    options.network =
+        job.network ? std::move(*job.network) : bind_cluster_network(job.options.rendezvous, job.rank == 0);
   }
   options.listener = listen_on_unix_socket(socket_name);
   return options;
@@ -36,10 +37,7 @@ AgentOptions make_agent_options(ForeignJob& job, const std::string& socket_name)
 // The agent must not keep the application's descriptors open or run its signal handlers. A launcher waits for the end
 // of its ranks' output, so the standard descriptors are replaced too.
 void detach_from_application(const AgentOptions& options) {
-  const auto [low, high] = std::minmax({options.listener.get(), options.network.socket.get()});
-  for (const auto& [first, last] : {std::pair(0, low - 1), std::pair(low + 1, high - 1), std::pair(high + 1, INT_MAX)}) {
-    if (first <= last) ::close_range(first, last, 0);
-  }
+  close_other_descriptors({options.listener.get(), options.network.socket.get()});
   // Each call takes the lowest free number; those above the standard descriptors are not needed.
   for (int descriptor = 0; descriptor >= 0 && descriptor <= STDERR_FILENO;) descriptor = ::open("/dev/null", O_RDWR);
   for (int signal = 1; signal < NSIG; ++signal) std::signal(signal, SIG_DFL);

@@ -22,12 +22,22 @@ struct LauncherVariables {
 
 // Innermost first: torchrun and mpirun can run inside a Slurm step, whose variables their ranks inherit.
 constexpr std::array<LauncherVariables, 4> kLaunchers = {{
-    {"RANK", "WORLD_SIZE", "LOCAL_RANK", "LOCAL_WORLD_SIZE",
+    {"RANK",
+     "WORLD_SIZE",
+     "LOCAL_RANK",
+     "LOCAL_WORLD_SIZE",
      {"MASTER_ADDR", "MASTER_PORT", "TORCHELASTIC_RESTART_COUNT", "GROUP_RANK"}},
-    {"OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_LOCAL_SIZE",
+    {"OMPI_COMM_WORLD_RANK",
+     "OMPI_COMM_WORLD_SIZE",
+     "OMPI_COMM_WORLD_LOCAL_RANK",
+     "OMPI_COMM_WORLD_LOCAL_SIZE",
      {"PMIX_NAMESPACE", "PMIX_SERVER_URI2", "PMIX_SERVER_URI4"}},
     {"PMI_RANK", "PMI_SIZE", "MPI_LOCALRANKID", "MPI_LOCALNRANKS", {"PMI_PORT"}},
-    {"SLURM_PROCID", "SLURM_STEP_NUM_TASKS", "SLURM_LOCALID", nullptr, {"SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_NODEID"}},
+    {"SLURM_PROCID",
+     "SLURM_STEP_NUM_TASKS",
+     "SLURM_LOCALID",
+     nullptr,
+     {"SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_NODEID"}},
 }};
 
 constexpr int kSlurmFirstPort = 10000;
@@ -127,7 +137,8 @@ LaunchOptions read_launch_options(const Environment& environment) {
                         .key_file = environment("RANKSCAN_KEY_FILE").value_or(""),
                         .core_count = get_count_variable(environment, "RANKSCAN_CORES").value_or(0),
                         .is_pinning_disabled = get_count_variable(environment, "RANKSCAN_NO_PIN").value_or(0) != 0};
-  const auto agreement = parse_variable(environment, "RANKSCAN_AGREEMENT", "uniform, survivors or none", parse_agreement);
+  const auto agreement =
+      parse_variable(environment, "RANKSCAN_AGREEMENT", "uniform, survivors or none", parse_agreement);
   options.has_agreement = agreement.has_value();
   plan::PlanSettings& settings = options.plan.settings;
   settings.agreement = agreement.value_or(settings.agreement);
@@ -142,7 +153,8 @@ LaunchOptions read_launch_options(const Environment& environment) {
 }
 
 ForeignJob detect_foreign_job(const Environment& environment) {
-  ForeignJob job{.options = read_launch_options(environment), .identity = std::to_string(transport::generate_random_id())};
+  ForeignJob job{.options = read_launch_options(environment),
+                 .identity = std::to_string(transport::generate_random_id())};
   const auto* const launcher = std::ranges::find_if(kLaunchers, [&](const LauncherVariables& candidate) {
     // srun --mpi=pmi2 sets PMI_RANK too, without Hydra's other variables.
     const bool is_slurm_pmi = &candidate == &kLaunchers[2] && !environment(candidate.local_size);
@@ -153,8 +165,9 @@ ForeignJob detect_foreign_job(const Environment& environment) {
 
   if (job.options.rendezvous.empty()) job.options.rendezvous = find_default_rendezvous(environment);
   if (job.options.rendezvous.empty()) {
-    throw Error(StatusCode::kInvalidArgument, "the job has several hosts: set RANKSCAN_RENDEZVOUS to HOST:PORT, where "
-                                              "HOST is the host of rank 0 and PORT is a free UDP port");
+    throw Error(StatusCode::kInvalidArgument,
+                "the job has several hosts: set RANKSCAN_RENDEZVOUS to HOST:PORT, where "
+                "HOST is the host of rank 0 and PORT is a free UDP port");
   }
   if (job.options.key_file.empty()) {
     throw Error(StatusCode::kInvalidArgument,

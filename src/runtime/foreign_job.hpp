@@ -23,9 +23,9 @@ struct ForeignJob {
   LaunchOptions options;
   int rank = 0;
   int local_rank_count = 1;
-  bool is_first_local_rank = true;  // It starts the agent, and its rank is the host's identifier.
-  std::string identity;             // Equal on the ranks of a host, and different from any other running job's.
-  std::optional<protocol::Key> key;      // From a Bootstrap. Otherwise several hosts need options.key_file.
+  bool is_first_local_rank = true;     // It starts the agent, and its rank is the host's identifier.
+  std::string identity;                // Equal on the ranks of a host, and different from any other running job's.
+  std::optional<protocol::Key> key;    // From a Bootstrap. Otherwise several hosts need options.key_file.
   std::optional<HostNetwork> network;  // Bound by a Bootstrap's rank 0. Otherwise by options.rendezvous.
 
   [[nodiscard]] bool spans_machines() const { return local_rank_count < options.rank_count; }

@@ -28,7 +28,8 @@ void Calibrator::start_round(Nanoseconds now) {
   if (is_complete_) return;
   const auto round_index = static_cast<std::uint32_t>(rounds_.size());
   const int size = round_index % 2 == 0 ? 1 : kBurstSize;
-  for (int ping = 0; ping < size; ++ping) outbox_.emplace_back(peers_[ping_count_++ % peers_.size()], Ping{round_index});
+  for (int ping = 0; ping < size; ++ping)
+    outbox_.emplace_back(peers_[ping_count_++ % peers_.size()], Ping{round_index});
   rounds_.push_back({.start_time = now, .pending_count = size});
   round_deadline_ = std::min(now + kRoundTimeoutNs, end_time_);
 }

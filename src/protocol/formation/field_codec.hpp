@@ -18,10 +18,14 @@ namespace rankscan::protocol {
 static_assert(std::endian::native == std::endian::little, "the wire format is little-endian");
 
 template <typename Value>
-concept HasFields = requires(Value& value) { Value::get_fields(value); };
+concept HasFields = requires(Value& value) {
+  Value::get_fields(value);
+};
 
 template <typename Value>
-concept ResizableSequence = requires(Value& value) { value.resize(0); };
+concept ResizableSequence = requires(Value& value) {
+  value.resize(0);
+};
 
 class FieldWriter {
  public:

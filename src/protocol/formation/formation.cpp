@@ -5,6 +5,9 @@
 namespace rankscan::protocol {
 namespace {
 
+// After this many announcements without an answer, the root itself counts as the missing host.
+constexpr int kMaxUnansweredCount = 4;
+
 // The list of missing ranks is left out: it changes with each attachment, and travels with the next announcement.
 auto get_announced_fields(const HostState& state) {
   return std::tuple(state.settings, state.is_waiting, state.offer.has_value(), state.departure, state.is_finished);
@@ -102,6 +105,7 @@ void Formation::on_body(Nanoseconds now, const Sender& sender, const Challenge& 
 void Formation::on_body(Nanoseconds now, const Sender& sender, const Progress& progress) {
   if (sender.peer.host_id != options_.root_host_id || sender.generation != get_generation()) return;
   if (progress.version > 0) outbox_.emplace_back(sender.peer, ProgressAck{progress.version});
+  unanswered_count_ = 0;
   progress_.missing_hosts = progress.missing_hosts;
   progress_.is_released |= progress.is_released;
   merge_departure(departure_, progress.departure);
@@ -187,6 +191,7 @@ void Formation::send_announcements(Nanoseconds now) {
     // A withdrawn offer is announced once. If that is lost, the next epoch fails at once and the ranks recover again.
     if (!root_ || progress_.missing_hosts.empty()) return;
   }
+  if (++unanswered_count_ > kMaxUnansweredCount) progress_.missing_hosts.clear();
   if (root_) outbox_.emplace_back(*root_, Announce{sequence_, root_->address, state_});
   if (is_member()) return;
   for (const Peer& contact : contacts_) {

@@ -84,7 +84,8 @@ class Formation {
   HostState state_;
   std::uint64_t sequence_ = 1;
   BackoffTimer announce_timer_;
-  Progress progress_;  // The root's latest.
+  Progress progress_;         // The root's latest.
+  int unanswered_count_ = 0;  // Announcements since then.
   std::optional<Departure> departure_;
   std::vector<int> replaced_hosts_;
   bool has_heard_from_peer_ = false;

@@ -1,7 +1,8 @@
 // The messages by which agents form the epochs of a communicator.
 //
 // A host identifier is fixed for the job: the node rank, or under a foreign launcher the host's lowest rank. An
-// incarnation is a random, nonzero value that an agent draws when it starts. The root is the communicator's lowest host.
+// incarnation is a random, nonzero value that an agent draws when it starts. The root is the communicator's lowest
+// host.
 #pragma once
 
 #include <optional>

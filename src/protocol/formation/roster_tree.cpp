@@ -80,7 +80,8 @@ void RosterTree::retransmit(Nanoseconds now) {
   const std::size_t earlier_message_count = outbox_.size();
   for (const auto& [child, phase] : child_phases_) {
     if (phase == TreePhase::kUnknown) outbox_.emplace_back(roster_.hosts[child], roster_);
-    if (phase != TreePhase::kStarted && is_started()) outbox_.emplace_back(roster_.hosts[child], Start{roster_.epoch_id});
+    if (phase != TreePhase::kStarted && is_started())
+      outbox_.emplace_back(roster_.hosts[child], Start{roster_.epoch_id});
   }
   if (!is_started()) send_ack();
   send_pings(unanswered_hosts_);

@@ -22,7 +22,8 @@ constexpr Nanoseconds kClusterStartTimeoutNs = 20 * kNanosecondsPerSecond;
 
 protocol::JobSettings resolve_settings(const AgentOptions& options, const Hello& hello) {
   const LaunchOptions& job = options.job;
-  protocol::JobSettings settings{job.rank_count, options.host_count, job.plan.settings, job.plan.is_flat, job.timeout_ns};
+  protocol::JobSettings settings{job.rank_count, options.host_count, job.plan.settings, job.plan.is_flat,
+                                 job.timeout_ns};
   if (job.timeout_ns == 0) settings.timeout_ns = hello.timeout_ns.value_or(kDefaultTimeoutNs);
   if (!job.has_agreement && hello.agreement) settings.plan.agreement = *hello.agreement;
   return settings;
@@ -41,12 +42,12 @@ std::uint32_t get_max_payload_bytes(const protocol::Address& peer) {
 Agent::Agent(AgentOptions options)
     : options_(std::move(options)),
       incarnation_(transport::generate_random_id() | 1U),
-      server_(std::move(options_.listener),
-              {options_.is_rank_process,
-               [this](int job_rank, const RankMessage& message) {
-                 std::visit([&](const auto& body) { on_message(job_rank, body); }, message);
-               },
-               [this](int job_rank) { on_disconnect(job_rank); }}),
+      server_(std::move(options_.listener), {options_.is_rank_process,
+                                             [this](int job_rank, const RankMessage& message) {
+                                               std::visit([&](const auto& body) { on_message(job_rank, body); },
+                                                          message);
+                                             },
+                                             [this](int job_rank) { on_disconnect(job_rank); }}),
       socket_(options_, {[this](std::uint64_t epoch_id) { return find_epoch(epoch_id); },
                          [this](const auto& source, const auto& message) { on_formation_message(source, message); }}),
       context_{.options = options_, .server = server_, .socket = socket_} {
@@ -61,12 +62,12 @@ Agent::Agent(AgentOptions options)
   for (const int job_rank : options_.local_ranks) get_job_communicator().add_member(job_rank, job_rank);
 
   const bool is_virtual = job.virtual_node_count > 0;
-  context_.cores = assign_cores(get_allowed_cores(),
-                                {.machine_rank_count = is_virtual ? job.rank_count : options_.local_rank_count,
-                                 .host_count = is_virtual ? job.virtual_node_count : 1,
-                                 .host = is_virtual ? options_.host_id : 0,
-                                 .cores_per_host = job.core_count,
-                                 .may_pin = !job.is_pinning_disabled});
+  context_.cores =
+      assign_cores(get_allowed_cores(), {.machine_rank_count = is_virtual ? job.rank_count : options_.local_rank_count,
+                                         .host_count = is_virtual ? job.virtual_node_count : 1,
+                                         .host = is_virtual ? options_.host_id : 0,
+                                         .cores_per_host = job.core_count,
+                                         .may_pin = !job.is_pinning_disabled});
 }
 
 protocol::FormationOptions Agent::make_formation_options() const {
@@ -81,7 +82,8 @@ protocol::FormationOptions Agent::make_formation_options() const {
 
 void Agent::run_once(Nanoseconds deadline, int wake_descriptor) {
   deadline = std::min(deadline, socket_.get_next_deadline());
-  for (const auto& [id, communicator] : communicators_) deadline = std::min(deadline, communicator->get_next_deadline());
+  for (const auto& [id, communicator] : communicators_)
+    deadline = std::min(deadline, communicator->get_next_deadline());
   for (const auto& [job_rank, time] : disconnected_ranks_) deadline = std::min(deadline, time);
   const Nanoseconds wait_ns = std::max<Nanoseconds>(deadline - get_monotonic_time(), 0);
   const timespec timeout{wait_ns / kNanosecondsPerSecond, wait_ns % kNanosecondsPerSecond};
@@ -109,7 +111,8 @@ void Agent::on_tick() {
     }
     communicator->on_tick(now);
   }
-  std::erase_if(communicators_, [now](const auto& entry) { return entry.first != 0 && entry.second->is_disposable(now); });
+  std::erase_if(communicators_,
+                [now](const auto& entry) { return entry.first != 0 && entry.second->is_disposable(now); });
 
   const std::optional<std::string> mismatch = socket_.describe_mismatch();
   if (mismatch && !get_job_communicator().get_epoch() && !std::exchange(has_reported_mismatch_, true)) {
@@ -221,7 +224,8 @@ void Agent::on_disconnect(int job_rank) {
     if (!has_closed) disconnected_ranks_[job_rank] = get_monotonic_time() + kExitStatusDelayNs;
     return;
   }
-  const std::string description = has_closed ? "has closed its communicator" : "exited without closing its communicator";
+  const std::string description =
+      has_closed ? "has closed its communicator" : "exited without closing its communicator";
   fail_member(job_rank, description);
   record_departure({fmt::format("rank {} {}", job_rank, description), has_closed ? EXIT_SUCCESS : EXIT_FAILURE});
   if (!server_.has_connections()) finish();
@@ -247,7 +251,9 @@ Agent::RankState Agent::on_rank_exit(int job_rank, const std::string& descriptio
   return state;
 }
 
-void Agent::record_departure(const protocol::Departure& departure) { get_job_communicator().record_departure(departure); }
+void Agent::record_departure(const protocol::Departure& departure) {
+  get_job_communicator().record_departure(departure);
+}
 
 void Agent::finish() { get_job_communicator().finish(get_monotonic_time()); }
 
@@ -258,9 +264,7 @@ bool Agent::is_view_change_pending() const {
   return epoch != nullptr && epoch->is_frozen() && !epoch->is_decided();
 }
 
-bool Agent::is_done() const {
-  return get_job_communicator().is_disposable(get_monotonic_time());
-}
+bool Agent::is_done() const { return get_job_communicator().is_disposable(get_monotonic_time()); }
 
 HostedCommunicator* Agent::find_communicator(std::uint64_t communicator_id) const {
   const auto entry = communicators_.find(communicator_id);

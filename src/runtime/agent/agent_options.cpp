@@ -18,14 +18,17 @@ std::uint16_t add_to_port(std::uint16_t port, int offset) {
 
 }  // namespace
 
-HostNetwork bind_loopback_network() { return {.socket = transport::bind_udp_socket(transport::get_loopback_address())}; }
+HostNetwork bind_loopback_network() {
+  return {.socket = transport::bind_udp_socket(transport::get_loopback_address())};
+}
 
 HostNetwork bind_cluster_network(const std::string& rendezvous, bool is_first_host) {
   const protocol::Address contact = transport::resolve_host_and_port(rendezvous);
   const protocol::Address local = names_loopback(rendezvous) ? contact : transport::get_wildcard_address(contact);
   const transport::PortRange other_ports{add_to_port(contact.port, 1), add_to_port(contact.port, kPortRangeSize - 1)};
   // Another host on the first host's machine leaves the rendezvous port to it.
-  const bool is_contact_local = transport::is_loopback(contact) || transport::find_route(contact).local.ip == contact.ip;
+  const bool is_contact_local =
+      transport::is_loopback(contact) || transport::find_route(contact).local.ip == contact.ip;
   const std::uint16_t first_port = is_contact_local && !is_first_host ? other_ports.first : contact.port;
   return {.socket = transport::bind_udp_socket(local, {first_port, other_ports.last}),
           .contacts = {contact},

@@ -68,7 +68,9 @@ void HostedCommunicator::on_member_lost(Nanoseconds now, int job_rank, StatusCod
 }
 
 void HostedCommunicator::record_departure(const protocol::Departure& departure) {
-  has_changed_ |= protocol::merge_departure(departure_, departure);
+  const std::string reason = wait_error_.empty() ? "" : fmt::format(" ({})", wait_error_);
+  has_changed_ |=
+      protocol::merge_departure(departure_, protocol::Departure{departure.message + reason, departure.exit_status});
 }
 
 void HostedCommunicator::start_view_change(Nanoseconds now, const protocol::Cause& cause) {
@@ -90,7 +92,8 @@ void HostedCommunicator::on_host_replaced(Nanoseconds now, int host_id) {
 
 void HostedCommunicator::finish(Nanoseconds now) {
   has_changed_ |= !std::exchange(is_finished_, true);
-  if (const std::string summary = monitor_ ? monitor_->format_summary() : ""; !summary.empty()) print_diagnostic(summary);
+  if (const std::string summary = monitor_ ? monitor_->format_summary() : ""; !summary.empty())
+    print_diagnostic(summary);
   monitor_.reset();
   linger_start_time_ = std::min(linger_start_time_, now);
 }
@@ -176,7 +179,8 @@ void HostedCommunicator::adopt_new_epoch(Nanoseconds now) {
   const protocol::Roster& roster = formation_.get_roster().value();
   if (epoch_ && epoch_->get_config().settings.epoch_id == roster.epoch_id) return;
   create_epoch(roster);
-  if (is_job_communicator_ && !monitor_) monitor_.emplace(epoch_->get_config(), member_count_, context_.cores, context_.server);
+  if (is_job_communicator_ && !monitor_)
+    monitor_.emplace(epoch_->get_config(), member_count_, context_.cores, context_.server);
   if (monitor_) monitor_->on_new_epoch();
   if (context_.options.network.spans_machines && roster.hosts.size() > 1) {
     formation_.get_tree().warm_paths(now, list_peer_hosts(epoch_->get_config()));
@@ -191,6 +195,7 @@ void HostedCommunicator::adopt_new_epoch(Nanoseconds now) {
     }
   }
   has_assigned_members_ = true;
+  wait_error_.clear();
   has_changed_ = true;
 }
 
@@ -255,10 +260,13 @@ void HostedCommunicator::check_wait(Nanoseconds now) {
   if (const std::optional<protocol::Departure>& departure = formation_.get_departure()) {
     fail_waiting_members(departure->message);
   } else if (is_rejected && now - wait_start_time_ >= kMismatchTimeoutNs) {
-    fail_waiting_members(*mismatch);
+    wait_error_ = *mismatch;
+    linger_start_time_ = std::min(linger_start_time_, wait_start_time_);
+    fail_waiting_members(wait_error_);
   } else if (now - wait_start_time_ >= timeout_ns) {
-    fail_waiting_members(fmt::format("waited {} (--recover-timeout) for {}{}", format_duration(timeout_ns),
-                                     formation_.describe_missing_hosts(), mismatch ? "; " + *mismatch : ""));
+    wait_error_ = fmt::format("waited {} (--recover-timeout) for {}{}", format_duration(timeout_ns),
+                              formation_.describe_missing_hosts(), mismatch ? "; " + *mismatch : "");
+    fail_waiting_members(wait_error_);
   }
 }
 
@@ -304,7 +312,8 @@ Nanoseconds HostedCommunicator::get_next_deadline() const {
   if (has_changed_) return 0;
   const Nanoseconds timeout_ns = get_recover_timeout(context_.options.job, context_.options.network.spans_machines);
   return std::min({formation_.get_next_deadline(), epoch_ ? epoch_->get_next_deadline() : kNever,
-                   add_duration(wait_start_time_, timeout_ns), get_linger_deadline(), is_monitored() ? monitor_->get_next_deadline() : kNever});
+                   add_duration(wait_start_time_, timeout_ns), get_linger_deadline(),
+                   is_monitored() ? monitor_->get_next_deadline() : kNever});
 }
 
 }  // namespace rankscan::runtime

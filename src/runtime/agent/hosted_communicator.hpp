@@ -90,6 +90,7 @@ class HostedCommunicator {
   std::map<int, Member> members_;  // By job rank.
   bool has_changed_ = true;        // Since the last update_host_state.
   std::optional<protocol::Departure> departure_;
+  std::string wait_error_;  // Why the latest wait for an epoch timed out. Other hosts get it with the departure.
   bool is_finished_ = false;
   protocol::Nanoseconds wait_start_time_ = protocol::kNever;
   protocol::Nanoseconds linger_start_time_ = protocol::kNever;

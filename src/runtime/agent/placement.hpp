@@ -9,8 +9,8 @@
 namespace rankscan::runtime {
 
 struct HostCores {
-  std::vector<int> cores;     // Not empty. A core repeats if the host is given more cores than exist.
-  double users_per_core = 1;  // Above 1 if the machine's hosts together have more cores than exist.
+  std::vector<int> cores;          // Not empty. A core repeats if the host is given more cores than exist.
+  double users_per_core = 1;       // Above 1 if the machine's hosts together have more cores than exist.
   bool is_oversubscribed = false;  // The machine has more ranks than cores.
   bool should_pin = false;
 };

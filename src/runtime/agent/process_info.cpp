@@ -72,6 +72,15 @@ void raise_descriptor_limit(std::size_t required_count, std::string_view purpose
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+void close_other_descriptors(const std::set<int>& kept_descriptors) {
+  int first = 0;
+  for (const int descriptor : kept_descriptors) {
+    if (first < descriptor) ::close_range(first, descriptor - 1, 0);
+    first = descriptor + 1;
+  }
+  ::close_range(first, ~0U, 0);
+}
+
 void print_diagnostic(std::string_view message) {
   const std::string line = fmt::format("rankscan: {}\n", message);
   [[maybe_unused]] const ssize_t written_bytes = ::write(STDERR_FILENO, line.data(), line.size());

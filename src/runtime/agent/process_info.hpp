@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -19,6 +20,9 @@ void set_allowed_cores(const std::vector<int>& cores, pid_t process = 0);
 
 // Raises the soft limit to the hard limit. Throws Error(kResourceExhausted) if that is below `required_count`.
 void raise_descriptor_limit(std::size_t required_count, std::string_view purpose);
+
+// Async-signal-safe.
+void close_other_descriptors(const std::set<int>& kept_descriptors);
 
 // Writes "rankscan: MESSAGE" as one line to standard error, without the C library's locks or buffers.
 void print_diagnostic(std::string_view message);

@@ -60,7 +60,9 @@ struct AttachReply {
   int core = kNoCore;
   int descriptor_count = 0;
 
-  static auto get_fields(auto& self) { return std::tie(self.request_id, self.code, self.message, self.rank, self.core, self.descriptor_count); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.request_id, self.code, self.message, self.rank, self.core, self.descriptor_count);
+  }
 };
 
 }  // namespace rankscan::runtime

@@ -103,7 +103,8 @@ void RankServer::disconnect(int job_rank) {
 
 void RankServer::send_reply(int job_rank, const AttachReply& reply, std::span<const int> descriptors) {
   const auto entry = sockets_by_rank_.find(job_rank);
-  if (entry == sockets_by_rank_.end() || send_packet(entry->second, protocol::encode_fields(reply), descriptors)) return;
+  if (entry == sockets_by_rank_.end() || send_packet(entry->second, protocol::encode_fields(reply), descriptors))
+    return;
   const std::string message = "cannot pass descriptors to the rank: " + std::generic_category().message(errno);
   send_packet(entry->second,
               protocol::encode_fields(AttachReply{reply.request_id, StatusCode::kResourceExhausted, message}));

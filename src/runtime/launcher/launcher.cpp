@@ -19,7 +19,6 @@ using protocol::kNever;
 
 constexpr int kUsageStatus = 2;
 constexpr int kCommandNotFoundStatus = 127;
-constexpr int kSignalStatusOffset = 128;
 
 void validate_options(const LaunchOptions& options) {
   if (options.get_host_count() > options.rank_count) {
@@ -40,7 +39,9 @@ std::size_t count_required_descriptors(const LaunchOptions& options) {
   const std::size_t local_rank_count = (options.rank_count - 1) / options.get_host_count() + 1;
   // A connection; two pipes; and the sockets of the current and the next epoch.
   const std::size_t count_per_rank = 1 + (options.is_output_labelled ? 2 : 0) + (options.plan.is_flat ? 2 : 0);
-  return kFixedCount + std::max<std::size_t>(local_rank_count * count_per_rank, options.virtual_node_count);
+  const std::size_t spawn_count = options.is_output_labelled ? std::min(local_rank_count, kMaxSpawnBatchSize) : 0;
+  return kFixedCount +
+         std::max<std::size_t>(local_rank_count * count_per_rank + spawn_count, options.virtual_node_count);
 }
 
 // The launcher's environment without the variables that describe a rank of an enclosing job.
@@ -159,6 +160,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
   ::prctl(PR_SET_PDEATHSIG, SIGTERM);
   if (::getppid() != launcher) return;
   ::prctl(PR_SET_NAME, "rankscan-agent");
+  // The agent and its ranks are a background process group, which must still be able to write to the terminal.
   std::signal(SIGTTOU, SIG_IGN);
 
   Host host = std::move(hosts_[index]);

@@ -14,7 +14,7 @@
 namespace rankscan::runtime {
 namespace {
 
-constexpr std::size_t kReadBytes = 65536;          // The default capacity of a pipe.
+constexpr std::size_t kReadBytes = 65536;           // The default capacity of a pipe.
 constexpr std::size_t kMaxLineBytes = 1024 * 1024;  // A longer line is split.
 
 bool write_text(int destination, std::string_view text) {
@@ -34,7 +34,8 @@ bool write_lines(int destination, const std::string& label, std::string& text) {
   std::string batch;
   std::size_t start = 0;
   for (std::size_t end = 0; (end = text.find('\n', start)) != std::string::npos; start = end + 1) {
-    if (batch.size() + label.size() + end + 1 - start > PIPE_BUF && !write_text(destination, std::exchange(batch, {}))) {
+    if (batch.size() + label.size() + end + 1 - start > PIPE_BUF &&
+        !write_text(destination, std::exchange(batch, {}))) {
       return false;
     }
     batch.append(label).append(text, start, end + 1 - start);

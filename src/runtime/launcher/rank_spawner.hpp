@@ -5,6 +5,8 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -20,21 +22,44 @@ struct RankCommand {
   bool is_output_labelled = true;
 };
 
+struct RankLaunch {
+  int rank = 0;
+  int local_rank = 0;
+  int restart_count = 0;
+};
+
+// A batch needs two more descriptors for each rank while it is being started.
+inline constexpr std::size_t kMaxSpawnBatchSize = 512;
+
 class RankSpawner {
  public:
   explicit RankSpawner(RankCommand command);
 
-  // The process is killed when the calling thread exits. Throws Error(kResourceExhausted).
-  pid_t spawn(int rank, int local_rank, int restart_count);
+  // Returns each rank's process, or a negated errno. The processes are children of the calling thread, and are killed
+  // when it exits. Throws Error(kResourceExhausted), before any process has started.
+  std::vector<pid_t> spawn(std::span<const RankLaunch> launches);
 
  private:
+  struct ChildSetup;
+
+  void prepare_child(const RankLaunch& launch, ChildSetup& setup);
+  [[noreturn]] void execute_rank(const ChildSetup& setup) const;
+  void fork_ranks(std::span<const ChildSetup> setups, int clone_flags, std::span<pid_t> processes) const;
+  void fork_ranks_in_parallel(std::span<const ChildSetup> setups, std::span<pid_t> processes) const;
+
   RankCommand command_;
+  std::vector<char*> arguments_;
+  std::string failure_message_;
+  pid_t parent_ = ::getpid();
+  std::set<int> inherited_descriptors_;
   transport::FileDescriptor null_input_;
   std::optional<OutputRelay> relay_;
 };
 
 // Searches PATH as a shell does. Returns nullopt if there is no such executable file.
 std::optional<std::string> find_executable(const std::string& program);
+
+inline constexpr int kSignalStatusOffset = 128;
 
 struct ProcessExit {
   int exit_status = 0;  // 128 + N after signal N.

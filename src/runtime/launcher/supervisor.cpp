@@ -14,8 +14,6 @@ using transport::get_monotonic_time;
 
 // After a rank has failed for good, the others have this long, plus the call timeout, to report it and exit.
 constexpr Nanoseconds kFailureGraceNs = 10'000'000'000;
-// The agent keeps voting and answering between batches.
-constexpr Nanoseconds kSpawnBatchNs = 20'000'000;
 
 }  // namespace
 
@@ -60,18 +58,23 @@ void Supervisor::run() {
   }
 }
 
+// Starts one batch, so that the agent keeps answering.
 void Supervisor::spawn_pending_ranks() {
-  const Nanoseconds batch_end = get_monotonic_time() + kSpawnBatchNs;
-  while (!pending_ranks_.empty() && get_monotonic_time() < batch_end) {
+  std::vector<RankLaunch> launches;
+  for (; !pending_ranks_.empty() && launches.size() < kMaxSpawnBatchSize; pending_ranks_.pop_front()) {
     const int rank = pending_ranks_.front();
-    pending_ranks_.pop_front();
-    Rank& state = ranks_[rank];
-    try {
-      state.process = spawner_.spawn(rank, rank - first_rank_, state.restart_count + host_restart_count_);
-      ranks_by_process_[state.process] = rank;
-    } catch (const Error& error) {
-      abandon_host({error.what(), EXIT_FAILURE});
+    launches.push_back({rank, rank - first_rank_, ranks_[rank].restart_count + host_restart_count_});
+  }
+  const std::vector<pid_t> processes = spawner_.spawn(launches);
+  for (std::size_t index = 0; index < launches.size(); ++index) {
+    const int rank = launches[index].rank;
+    if (processes[index] < 0) {
+      abandon_host({fmt::format("cannot start rank {}: {}", rank, std::generic_category().message(-processes[index])),
+                    EXIT_FAILURE});
+      continue;
     }
+    ranks_[rank].process = processes[index];
+    ranks_by_process_[processes[index]] = rank;
   }
 }
 
