@@ -91,7 +91,7 @@ def list_launches(peer: Peer, rank_count: int, reference: MpiReference) -> list[
     if not peer.is_open_mpi and rank_count > MPICH_MAX_RANK_COUNT:
         return []
     uses_ulfm = "+agree" in peer.resolve_mode(reference.mode)
-    has_other_algorithm = peer.is_open_mpi and reference.is_long_vector and reference.mode in ("exscan", "scan")
+    has_other_algorithm = peer.is_open_mpi and reference.is_long_vector and "scan" in reference.mode
     return [
         Launch(peer, rank_count, reference.transport, uses_ulfm, reference.is_long_vector, uses_recursive_doubling)
         for uses_recursive_doubling in ((True, False) if has_other_algorithm else (True,))

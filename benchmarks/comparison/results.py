@@ -36,7 +36,7 @@ class RowResult:
 
     def find_fastest_reference(self) -> Optional[str]:
         names = [name for name, series in self.references.items() if series.records]
-        return min(names, key=lambda name: self.references[name].compute_median(), default=None)
+        return min(names, key=lambda name: self.references[name].compute_median()) if names else None
 
     def compute_ratios(self) -> list[float]:
         """Returns the fastest reference's mean over rankscan's, for each repetition that has both."""

@@ -90,8 +90,14 @@ def list_short_vector_rows(rank_count: int, elements: int) -> list[Row]:
 def list_long_vector_rows(rank_count: int, mebibytes: int) -> list[Row]:
     elements = (mebibytes << 20) // ELEMENT_BYTES
     iterations = max(3, 128 // mebibytes)
-    calls = [("exclusive-scan", "exscan", 2), ("inclusive-scan", "scan", 2), ("reduce", "reduce", 1),
-             ("all-reduce", "allreduce", 1)]
+    calls = [
+        ("exclusive-scan", "exscan", 2),
+        # In a linear scan the low ranks never wait, so consecutive calls overlap. The barrier prevents that.
+        ("exclusive-scan", "exscan+barrier", None),
+        ("inclusive-scan", "scan", 2),
+        ("reduce", "reduce", 1),
+        ("all-reduce", "allreduce", 1),
+    ]
     return [
         Row(f"long-{mebibytes}mib", rank_count, collective, "blocking", elements, iterations,
             MpiReference(mode, is_long_vector=True), target_ratio)

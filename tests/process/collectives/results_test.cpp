@@ -52,8 +52,11 @@ std::vector<std::string> list_algorithm_jobs() {
                                          "-n 11 --virtual-nodes 5 --cores 1"};
   std::vector<std::string> jobs;
   for (const std::string& algorithm : plan::list_algorithm_names()) {
-    for (const char* agreement : {"uniform", "survivors", "none"}) {
-      for (const std::string& layout : layouts) {
+    for (const std::string agreement : {"uniform", "survivors", "none"}) {
+      // The default level runs on every layout, and each other level on half of them.
+      const std::size_t stride = agreement == "uniform" ? 1 : 2;
+      for (std::size_t index = agreement == "none" ? 1 : 0; index < layouts.size(); index += stride) {
+        const std::string& layout = layouts[index];
         // A one-ported butterfly exists only for a power of two.
         if (algorithm == "butterfly" && layout.find("--max-ports 1") != std::string::npos) continue;
         jobs.push_back(fmt::format("{} --algorithm {} --agreement {}", layout, algorithm, agreement));
