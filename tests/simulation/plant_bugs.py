@@ -15,7 +15,7 @@ PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 
 class Bug(NamedTuple):
     name: str
-    file_name: str  # In src/protocol.
+    file_name: str  # Relative to src/protocol.
     original: str
     replacement: str
 
@@ -25,8 +25,6 @@ BUGS = [
     Bug("initial-value-is-appended", "rank_engine.cpp", "context, lower, upper,", "context, upper, lower,"),
     Bug("duplicate-counts-as-fragment", "mailbox.cpp", "if ((bits & bit) != std::byte{0}) {",
         "if ((bits & bit) != std::byte{0} && message->missing_fragment_count == 0) {"),
-    Bug("old-duplicate-resets-inbox", "mailbox.cpp", "if (header->key.step < inbox.step) return false;",
-        "if (header->key.step < inbox.step) inbox.step = 0;"),
     Bug("entry-reused-early", "rank_engine.cpp", "record_finished_everywhere(run.step - 1)",
         "record_finished_everywhere(run.step)"),
     Bug("deferred-call-commits-at-once", "rank_engine.cpp", "pending.call.commit == Commit::kBlocking ||", "true ||"),
@@ -41,6 +39,8 @@ BUGS = [
     Bug("cut-commits-unprepared-step", "step_window.cpp", "kStepMask) >= run.step", "kStepMask) + 1 >= run.step"),
     Bug("publish-wakes-only-if-armed", "host_control.cpp", "notify_unconditionally(", "notify("),
     Bug("no-retransmission", "host_control.cpp", "if (sent_count == 0) return;", "return;"),
+    Bug("rounding-operator-is-exact", "plan_cache.cpp", ".is_exact = signature.is_exact != 0", ".is_exact = true"),
+    Bug("round-bound-ignored", "../plan/planner.cpp", "is_pipelined ? 0 : candidate.excess_rounds", "0"),
     Bug("cut-is-the-greatest", "proposal.cpp", "least_prepared = std::min(least_prepared, report.prepared);",
         "least_prepared = least_prepared == kNoStep ? report.prepared : std::max(least_prepared, report.prepared);"),
     Bug("cut-ignores-invalid-step", "proposal.cpp", "choose_cut(root_cause.invalid_step)", "choose_cut(kNoStep)"),
