@@ -25,7 +25,7 @@ std::vector<std::pair<std::string_view, std::string>> list_settings(const JobSet
           {"--lane-radix", std::to_string(settings.plan.lane_radix)},
           {"--segment-bytes", std::to_string(settings.plan.segment_bytes)},
           {"--parenthesisation", std::string(plan::get_parenthesisation_name(settings.plan.parenthesisation))},
-          {"--flat", settings.is_flat ? "on" : "off"}};
+          {"--flat", settings.is_flat ? "set" : "unset"}};
 }
 
 }  // namespace

@@ -108,6 +108,7 @@ void Agent::on_tick() {
       communicator->update_directory(get_job_communicator().get_formation().get_roster().value());
       const std::optional<protocol::Departure> departure = get_departure();
       if (departure && departure->exit_status != 0) communicator->record_departure(*departure);
+      if (communicator->get_departure() && !communicator->has_open_members()) communicator->finish(now);
     }
     communicator->on_tick(now);
   }
@@ -215,7 +216,6 @@ void Agent::on_message(int job_rank, const CloseNotice& notice) {
   communicator->on_close(job_rank);
   if (notice.communicator_id == 0) return;
   communicator->record_departure({fmt::format("rank {} of the job has closed the communicator", job_rank)});
-  if (communicator->have_all_closed()) communicator->finish(get_monotonic_time());
 }
 
 void Agent::on_disconnect(int job_rank) {

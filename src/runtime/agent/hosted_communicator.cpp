@@ -196,6 +196,7 @@ void HostedCommunicator::adopt_new_epoch(Nanoseconds now) {
   }
   has_assigned_members_ = true;
   wait_error_.clear();
+  if (!is_finished_) linger_start_time_ = kNever;
   has_changed_ = true;
 }
 
@@ -288,8 +289,8 @@ bool HostedCommunicator::has_closed(int job_rank) const {
   return has_member(job_rank) && members_.at(job_rank).state == MemberState::kClosed;
 }
 
-bool HostedCommunicator::have_all_closed() const {
-  return std::ranges::all_of(members_, [](const auto& entry) { return entry.second.state == MemberState::kClosed; });
+bool HostedCommunicator::has_open_members() const {
+  return std::ranges::any_of(members_, [this](const auto& entry) { return is_open(entry.first); });
 }
 
 std::optional<protocol::Departure> HostedCommunicator::get_departure() const {

@@ -47,7 +47,7 @@ class HostedCommunicator {
   [[nodiscard]] bool has_member(int job_rank) const { return members_.contains(job_rank); }
   [[nodiscard]] bool is_open(int job_rank) const;
   [[nodiscard]] bool has_closed(int job_rank) const;
-  [[nodiscard]] bool have_all_closed() const;
+  [[nodiscard]] bool has_open_members() const;
   [[nodiscard]] std::optional<protocol::Departure> get_departure() const;
   // Finished, and either no host needs this one or the linger time has passed.
   [[nodiscard]] bool is_disposable(protocol::Nanoseconds now) const;

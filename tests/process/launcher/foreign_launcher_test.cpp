@@ -1,0 +1,63 @@
+#include <memory>
+
+#include "job_output.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(ForeignLauncher, ProgramAloneIsAJobOfOneRank) {
+  const ProcessResult result = Subprocess({get_program_path("recovering_rank"), "split=1"}, {"PATH="}).wait();
+  expect_finished(result, 1);
+  EXPECT_THAT(result.standard_output, HasSubstr("rank=0 size=1"));
+}
+
+void check_mpi_launcher(std::vector<std::string> command) {
+  command.insert(command.end(), {"-n", "3", get_program_path("recovering_rank"), "split=2"});
+  expect_finished(Subprocess(command, {"RANKSCAN_TIMEOUT=30s"}).wait(), 3);
+}
+
+TEST(ForeignLauncher, OpenMpi) { check_mpi_launcher({"mpirun.openmpi", "--allow-run-as-root", "--oversubscribe"}); }
+
+TEST(ForeignLauncher, Mpich) { check_mpi_launcher({"mpiexec.mpich"}); }
+
+// Six ranks, placed round-robin on two hosts.
+std::vector<ProcessResult> run_with_torchrun_variables(std::vector<std::string> arguments) {
+  const TemporaryDirectory directory;
+  const std::string key_file = create_key_file(directory);
+  arguments.insert(arguments.begin(), get_program_path("recovering_rank"));
+  std::vector<std::unique_ptr<Subprocess>> ranks;
+  const std::string rendezvous = make_rendezvous();
+  for (int rank = 5; rank >= 0; --rank) {
+    ranks.push_back(std::make_unique<Subprocess>(
+        arguments,
+        std::vector<std::string>{"RANK=" + std::to_string(rank), "WORLD_SIZE=6", "LOCAL_WORLD_SIZE=3",
+                                 "LOCAL_RANK=" + std::to_string(rank / 2), "GROUP_RANK=" + std::to_string(rank % 2),
+                                 "MASTER_ADDR=" + rendezvous.substr(0, rendezvous.find(':')), "MASTER_PORT=9000",
+                                 "RANKSCAN_TIMEOUT=30s", "RANKSCAN_KEY_FILE=" + key_file}));
+  }
+  std::vector<ProcessResult> results;
+  results.reserve(ranks.size());
+  for (const auto& rank : ranks) results.push_back(rank->wait());
+  return results;
+}
+
+TEST(ForeignLauncher, TorchrunVariablesWithRoundRobinPlacement) {
+  for (const ProcessResult& result : run_with_torchrun_variables({"split=3"})) {
+    expect_finished(result, 1);
+    EXPECT_THAT(result.standard_output, HasSubstr("size=6 hosts=2"));
+  }
+}
+
+TEST(ForeignLauncher, AgentOutlivesTheRankThatStartedIt) {
+  std::vector<ProcessResult> results = run_with_torchrun_variables({"fault=kill", "victim=0", "recoveries=1"});
+  results.pop_back();
+  for (const ProcessResult& result : results) {
+    EXPECT_THAT(result.standard_output, HasSubstr("failed rank-failed: rank 0 exited without closing"));
+    EXPECT_THAT(result.standard_output, HasSubstr("error: cannot assemble all ranks: rank 0 exited"));
+  }
+}
+
+}  // namespace
+}  // namespace rankscan::test

@@ -1,0 +1,132 @@
+// A rank that runs checked, non-commutative scans, recovers from failures, and prints one line for each event.
+//
+// Arguments are NAME=VALUE:
+//   steps=N        Scans in each epoch. Default 10.
+//   recoveries=N   Keeps scanning until the communicator has recovered N times. Default 0.
+//   fault=KIND     kill, exit (status 3, without closing), stop, or kill-agent; on `victim` at step 3, in each of the
+//                  first `faults` epochs (default 1).
+//   split=N        Scans in N sub-communicators, in reverse rank order, too.
+//   sleep=SECONDS  Rank 0 sleeps before its first scan.
+#include <fmt/format.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdio>
+#include <map>
+#include <rankscan/rankscan.hpp>
+#include <thread>
+
+namespace {
+
+// x -> factor * x + offset, modulo 2^64.
+struct Map {
+  std::uint64_t factor = 1;
+  std::uint64_t offset = 0;
+
+  bool operator==(const Map&) const = default;
+};
+
+Map compose(const Map& lower, const Map& upper) noexcept {
+  return {upper.factor * lower.factor, upper.factor * lower.offset + upper.offset};
+}
+
+Map make_input(std::uint64_t rank, std::uint64_t step) { return {2 * (rank + step) + 3, rank * rank + step + 1}; }
+
+void print_line(const std::string& line) {
+  std::puts(line.c_str());
+  std::fflush(stdout);
+}
+
+class Arguments {
+ public:
+  Arguments(int argc, char** argv) {
+    for (const std::string argument : std::span(argv + 1, argv + argc)) {
+      values_[argument.substr(0, argument.find('='))] = argument.substr(argument.find('=') + 1);
+    }
+  }
+  [[nodiscard]] std::string get_text(const std::string& name) const {
+    return values_.contains(name) ? values_.at(name) : "";
+  }
+  [[nodiscard]] std::uint64_t get_number(const std::string& name, std::uint64_t default_value = 0) const {
+    return values_.contains(name) ? std::stoull(values_.at(name)) : default_value;
+  }
+
+ private:
+  std::map<std::string, std::string> values_;
+};
+
+rankscan::Status run_checked_scan(rankscan::Communicator& communicator, std::uint64_t step) {
+  static const auto operation = rankscan::make_operator<Map>(
+      "compose", Map{}, [](const Map& lower, const Map& upper) noexcept { return compose(lower, upper); });
+  const std::vector<Map> input = {make_input(communicator.rank(), step)};
+  std::vector<Map> prefix(1);
+  rankscan::Status status = communicator.exclusive_scan(input, prefix, operation);
+  Map expected;
+  for (int rank = 0; rank < communicator.rank(); ++rank) expected = compose(expected, make_input(rank, step));
+  if (status.ok() && prefix[0] != expected) throw std::logic_error("wrong prefix");
+  return status;
+}
+
+void inject_fault(const std::string& kind) {
+  print_line(fmt::format("fault time_ns={}", std::chrono::steady_clock::now().time_since_epoch().count()));
+  if (kind == "kill") std::raise(SIGKILL);
+  if (kind == "exit") ::_exit(3);
+  if (kind == "stop") std::raise(SIGSTOP);
+  if (kind == "kill-agent") ::kill(::getppid(), SIGKILL);
+}
+
+rankscan::Status run_epoch(rankscan::Communicator& communicator, const Arguments& arguments) {
+  const std::uint64_t epoch = communicator.get_recovery_count();
+  const bool is_victim = !arguments.get_text("fault").empty() && epoch < arguments.get_number("faults", 1) &&
+                         static_cast<std::uint64_t>(communicator.rank()) == arguments.get_number("victim");
+  std::optional<rankscan::Communicator> group;
+  try {
+    if (const auto group_count = static_cast<int>(arguments.get_number("split")); group_count > 0) {
+      group = communicator.split(communicator.rank() % group_count, -communicator.rank());
+    }
+  } catch (const rankscan::Error& error) {
+    return error.status();
+  }
+  const bool expects_failure = epoch < arguments.get_number("recoveries");
+  for (std::uint64_t step = 0; expects_failure || step < arguments.get_number("steps", 10); ++step) {
+    if (is_victim && step == 3) inject_fault(arguments.get_text("fault"));
+    if (rankscan::Status status = run_checked_scan(communicator, step); !status.ok()) return status;
+    if (rankscan::Status status = group ? run_checked_scan(*group, step) : rankscan::Status(); !status.ok())
+      return status;
+  }
+  return {};
+}
+
+int count_allowed_cores() {
+  cpu_set_t mask;
+  ::sched_getaffinity(0, sizeof mask, &mask);
+  return CPU_COUNT(&mask);
+}
+
+int run_rank(const Arguments& arguments) {
+  rankscan::Communicator communicator = rankscan::Communicator::connect();
+  print_line(fmt::format("connected rank={} size={} hosts={} cores={} pid={} agent={}", communicator.rank(),
+                         communicator.size(), communicator.get_host_count(), count_allowed_cores(), ::getpid(),
+                         ::getppid()));
+  if (communicator.rank() == 0) std::this_thread::sleep_for(std::chrono::seconds(arguments.get_number("sleep")));
+  for (rankscan::Status status; !(status = run_epoch(communicator, arguments)).ok();) {
+    print_line(fmt::format("failed {}: {} time_ns={}", rankscan::get_code_name(status.code()), status.message(),
+                           std::chrono::steady_clock::now().time_since_epoch().count()));
+    communicator.recover().throw_if_failed();
+  }
+  print_line(fmt::format("finished recoveries={} time_ns={}", communicator.get_recovery_count(),
+                         std::chrono::steady_clock::now().time_since_epoch().count()));
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  try {
+    return run_rank(Arguments(argc, argv));
+  } catch (const std::exception& error) {
+    print_line(fmt::format("error: {}", error.what()));
+    return EXIT_FAILURE;
+  }
+}

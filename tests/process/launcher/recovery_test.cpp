@@ -1,0 +1,108 @@
+#include <csignal>
+#include <memory>
+
+#include "job_output.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::Each;
+using testing::HasSubstr;
+using testing::SizeIs;
+
+TEST(Recovery, RestartsOnlyTheCrashedRankAndPrintsEachFailureOnce) {
+  for (const std::string fault : {"kill", "exit"}) {
+    const ProcessResult result = run_job("-n 6 --virtual-nodes 3 --max-restarts 2 --timeout 30s",
+                                         {"fault=" + fault, "victim=3", "faults=2", "recoveries=2"});
+    expect_finished(result, 6, 2);
+    EXPECT_THAT(find_matches(result.standard_output, "connected"), SizeIs(8));
+    EXPECT_THAT(find_matches(result.standard_output, "failed rank-failed: rank 3 "), SizeIs(10));
+    EXPECT_THAT(find_matches(result.standard_error, "rank-failed: rank 3 "), SizeIs(2));
+  }
+}
+
+TEST(Recovery, FailsEverywhereWhenNoRestartRemains) {
+  const ProcessResult result =
+      run_job("-n 3 --virtual-nodes 3 --timeout 30s --recover-timeout 1h", {"fault=kill", "victim=2", "recoveries=1"});
+  EXPECT_EQ(result.exit_status, 128 + SIGKILL) << result;
+  EXPECT_THAT(find_matches(result.standard_output, "error: .*rank 2 was killed by signal 9"), SizeIs(2)) << result;
+}
+
+TEST(Recovery, RestartsTheAgentOfAnyVirtualNode) {
+  for (const std::string victim : {"0", "5"}) {
+    expect_finished(run_job("-n 6 --virtual-nodes 3 --max-restarts 1 --timeout 30s",
+                            {"fault=kill-agent", "victim=" + victim, "recoveries=1"}),
+                    6, 1);
+  }
+}
+
+TEST(Recovery, EndsTheJobWhenAnAgentCannotBeRestarted) {
+  const ProcessResult result =
+      run_job("-n 3 --virtual-nodes 3 --recover-timeout 1h", {"fault=kill-agent", "victim=0", "recoveries=1"});
+  EXPECT_EQ(result.exit_status, 128 + SIGKILL) << result;
+  EXPECT_THAT(find_matches(result.standard_output, "error: .*the agent of host 0"), SizeIs(2)) << result;
+}
+
+TEST(Recovery, ConnectNamesARankThatExitedWithoutConnecting) {
+  const ProcessResult result =
+      run_rankscan("run -n 2 --virtual-nodes 2 --recover-timeout 1h --",
+                   {"sh", "-c", "[ $RANKSCAN_RANK = 1 ] || exec $0", get_program_path("recovering_rank")});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_output, HasSubstr("rank 1 exited with status 0"));
+}
+
+// Three launchers on one machine. Node 0 binds the rendezvous port, and the others bind the following ports.
+class RealNodes : public testing::Test {
+ protected:
+  std::unique_ptr<Subprocess> start_node(int node, const std::string& options,
+                                         const std::vector<std::string>& arguments = {},
+                                         const std::string& rendezvous = make_rendezvous()) {
+    const std::string key_option = options.find("--key-file") == std::string::npos ? " --key-file " + key_file_ : "";
+    return std::make_unique<Subprocess>(make_run_command("-n 6 --nodes 3 --node-rank " + std::to_string(node) +
+                                                             " --rendezvous " + rendezvous + key_option + " " + options,
+                                                         arguments));
+  }
+
+  [[nodiscard]] const TemporaryDirectory& get_directory() const { return directory_; }
+
+ private:
+  TemporaryDirectory directory_;
+  std::string key_file_ = create_key_file(directory_);
+};
+
+TEST_F(RealNodes, ReplaceTheFirstHostThroughASurvivor) {
+  std::vector<std::unique_ptr<Subprocess>> nodes;
+  for (const int node : {0, 1, 2}) nodes.push_back(start_node(node, "--timeout 30s", {"recoveries=1"}));
+  for (const auto& node : nodes) ASSERT_TRUE(wait_for_matches(*node, "connected", 2));
+  nodes[0].reset();
+  nodes[0] = start_node(0, "--timeout 30s", {"recoveries=1"}, make_rendezvous(9001));
+  for (const auto& node : nodes) expect_finished(node->wait(), 2, 1);
+}
+
+TEST_F(RealNodes, ReturnTheStatusOfARemoteFailure) {
+  std::vector<std::unique_ptr<Subprocess>> nodes;
+  for (const int node : {2, 1, 0})
+    nodes.push_back(start_node(node, "--timeout 30s", {"fault=exit", "victim=5", "recoveries=1"}));
+  for (const auto& node : nodes) EXPECT_EQ(node->wait().exit_status, 3);
+}
+
+TEST_F(RealNodes, RefuseUnequalTimeouts) {
+  const std::array nodes = {start_node(0, ""), start_node(1, ""), start_node(2, "--timeout 3s")};
+  for (const auto& node : nodes) {
+    const ProcessResult result = node->wait();
+    EXPECT_EQ(result.exit_status, 1);
+    EXPECT_THAT(result.standard_error, testing::ContainsRegex("settings differ: --timeout is .*3s on host 2"));
+  }
+}
+
+TEST_F(RealNodes, NameAMissingHostAndAWrongKey) {
+  const std::array nodes = {start_node(0, "--recover-timeout 2s"), start_node(1, ""),
+                            start_node(2, "--key-file " + create_key_file(get_directory(), "other.key"))};
+  const std::array errors = {nodes[0]->wait().standard_error, nodes[1]->wait().standard_error,
+                             nodes[2]->wait().standard_error};
+  EXPECT_THAT(errors, Each(HasSubstr("uses a different job key")));
+  EXPECT_THAT(errors[1], HasSubstr("for host 2"));
+}
+
+}  // namespace
+}  // namespace rankscan::test
