@@ -54,7 +54,10 @@ class Launch:
             flags = self.make_open_mpi_flags(is_oversubscribed)
         else:
             flags = [] if is_oversubscribed else ["-bind-to", "core"]
-        return [str(self.peer.launcher), "-n", str(self.rank_count), *flags, str(self.peer.program)]
+        # Before version 5, MPICH has no progress throttle, and its blocking calls spin for whole time slices.
+        needs_yield = is_oversubscribed and not self.peer.is_open_mpi and self.peer.major_version < 5
+        program = [str(self.peer.program), "--wait", "yield" if needs_yield else "block"]
+        return [str(self.peer.launcher), "-n", str(self.rank_count), *flags, *program]
 
     def make_open_mpi_flags(self, is_oversubscribed: bool) -> list[str]:
         shared_memory = "sm" if self.peer.major_version >= 5 else "vader"
