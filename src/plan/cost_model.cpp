@@ -7,9 +7,9 @@
 namespace rankscan::plan {
 namespace {
 
-constexpr double kSpinningSignalNs = 400;    // From a signal to the end of the kAwait of a lane that spins.
-constexpr double kSleepingSignalNs = 8'000;  // The same, if the lane may have yielded its core.
-constexpr double kRemoteReadNs = 100;        // A further flag and the first line of a vector, from another core.
+constexpr double kSpinningSignalNs = 400;     // From a signal to the end of the kAwait of a lane that spins.
+constexpr double kSleepingSignalNs = 25'000;  // The same, if the lane may have yielded its core.
+constexpr double kRemoteReadNs = 100;         // A further flag and the first line of a vector, from another core.
 constexpr double kPrefetchedReadNs = 40;
 constexpr double kRemoteByteNs = 0.1;
 constexpr double kCopyByteNs = 0.06;
@@ -114,6 +114,8 @@ Duration CostModel::estimate_lanes(LaneOption option, const PatternNeeds& needs,
     duration = duration + Duration{fold_ns, fold_ns};
   }
   duration.latency_ns += signal_count * get_signal_ns();
+  // A lane that sleeps does so on its oldest segment, so the signals of different segments do not overlap.
+  if (shares_cores()) duration.busy_ns += signal_count * get_signal_ns();
   return duration;
 }
 

@@ -1,4 +1,4 @@
-// Estimates the time of each level of a plan for one segment. journal/cost-model.md has the measurements behind it.
+// Estimates the time of each level of a plan for one segment. journal/cost-model.md compares it with measurements.
 #pragma once
 
 #include <cstdint>

@@ -1,0 +1,52 @@
+# The planner's cost model
+
+## Problem
+The fewest rounds are not the fastest: on 64 real machines, raw patterns took 10.1 ms in 6 one-ported hops, 7.6 ms in 2
+hops of radix 8, and 11.4 ms in one all-to-all hop. The model needs a cost for each message beside the latency, and all
+ranks must reach the same choice without talking.
+
+## Decisions
+- The round bound is a constraint, and time is minimised within it. If no plan meets the bound, the least excess wins.
+- A measured operator cost below about three times that of checked affine maps does not affect the pattern between
+  endpoints. Otherwise noise flips near-ties (`butterfly` and `circulant` differ by 0.2% at 64 hosts), and
+  `rankscan plan` could not predict `rankscan bench`.
+- Endpoints that share a core pay for each other's mean work. That makes `tree` the default for 1,000 flat ranks on 32
+  cores: about 2,000 messages a phase, and more applications on the leaders (43) than `two-phase` has anywhere.
+- The constants between cores are estimates from the 0.28 µs transfer of a cache line, not fits.
+
+## Measurements
+`rankscan bench`, exclusive scan of affine maps, median call in ms of three alternating runs. The 32 cores were shared
+with 6 to 22 other runnable threads.
+
+| 24 ranks, a core each, 4 MiB | Runs | Estimate |
+|---|---|---|
+| `sliced`, 32 KiB segments (default) | 8.4, 7.7, 6.3 | 3.2 |
+| `sliced`, 256 KiB | 6.8, 7.5, 7.8 | 4.3 |
+| `chain`, 8 KiB | 6.8, 6.8, 6.7 | 4.0 |
+| `sklansky`, 16 KiB | 9.4, 9.2, 10.4 | 10.7 |
+
+| 16 endpoints over loopback, 4 MiB | Runs | Estimate |
+|---|---|---|
+| `linear`, 64 KiB (default) | 11.6, 10.7, 9.1 | 10.1 |
+| `linear`, 256 KiB | 11.5, 12.0, 12.3 | 13.2 |
+| `two-tree`, 64 KiB | 12.2, 11.7, 15.2 | 14.8 |
+| `two-tree`, 16 KiB | 12.4, 12.4, 13.1 | 15.1 |
+| `binary-tree`, 64 KiB | 17.4, 17.0, 18.1 | 21.6 |
+
+| 128 ranks on 32 lanes, 1 MiB | Runs | First estimate |
+|---|---|---|
+| `chain`, 16 KiB | 77, 88, 92 | 6.2 |
+| `chain`, 32 KiB (the first default) | 48, 60, 56 | 5.9 |
+| `chain`, 64 KiB | 47, 43, 44 | 6.0 |
+| `sklansky`, 256 KiB | 44, 31, 35 | 6.4 |
+| `sklansky`, unpipelined | 44, 33, 39 | 6.4 |
+
+## A wrong guess
+The first model let 16 segments in flight hide a chain's 32 dependent signals. With several ranks on a core that does
+not happen: time grew with the segment count. A likely cause is that a leader sleeps on its oldest segment only. The
+model now charges 25 µs for each such signal and no overlap, and chooses unpipelined `sklansky` for the last table.
+Its absolute estimate there is still six times too low; it has no term for memory bandwidth.
+
+## Not measured
+Radix and shape for short vectors. Every attempt ran beside 30 to 3,800 runnable threads, and a 24-rank call varied
+from 8 µs to 17 ms between runs of one plan. `journal/sliced-lanes.md` compares the lane shapes.
