@@ -23,4 +23,5 @@ target_link_options(rankscan PRIVATE LINKER:--exclude-libs,ALL)
 target_compile_features(rankscan PUBLIC cxx_std_20)
 set_target_properties(rankscan PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
 
+add_subdirectory(c_api)
 add_subdirectory(cli)

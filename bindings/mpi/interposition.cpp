@@ -1,0 +1,181 @@
+// The MPI functions that this library replaces. Each one executes the call or forwards it to its PMPI_ counterpart.
+#include <mpi.h>
+
+#include <atomic>
+#include <cinttypes>
+#include <cstdio>
+#include <cstdlib>
+#include <mutex>
+#include <new>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "communicator_registry.hpp"
+#include "datatype.hpp"
+#include "job.hpp"
+#include "rankscan/rankscan_mpi.h"
+#include "reduction.hpp"
+
+namespace rankscan::mpi {
+namespace {
+
+// Null before MPI_Init, and if the job is not connected. Never deleted: MPI_Finalize may delete attributes late.
+CommunicatorRegistry* registry = nullptr;
+MPI_Comm private_world = MPI_COMM_NULL;
+std::size_t max_bytes = 0;
+std::atomic<std::uint64_t> executed_calls = 0;
+std::atomic<std::uint64_t> forwarded_calls = 0;
+
+void print_report() {
+  const char* variable = std::getenv("RANKSCAN_MPI_REPORT");
+  int rank = 0;
+  PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  if (rank != 0 || variable == nullptr || std::string_view(variable) == "0") return;
+  std::fprintf(stderr, "rankscan_mpi: rank 0 executed %" PRIu64 " calls and forwarded %" PRIu64 "\n",
+               executed_calls.load(), forwarded_calls.load());
+}
+
+int on_finalize(MPI_Comm, int, void*, void*) {
+  print_report();
+  if (registry != nullptr) registry->close();
+  return PMPI_Comm_free(&private_world);
+}
+
+int finish_initialization(int init_result) {
+  if (init_result != MPI_SUCCESS) return init_result;
+  PMPI_Comm_dup(MPI_COMM_WORLD, &private_world);
+  create_datatype_key();
+  max_bytes = agree_on_max_bytes(private_world);
+  if (auto world = max_bytes == 0 ? std::nullopt : connect_job(private_world)) {
+    registry = new CommunicatorRegistry(std::move(*world));
+  }
+  // MPI_Finalize deletes the attributes of MPI_COMM_SELF in reverse order, so this one follows the program's own,
+  // whose callbacks may still call collectives.
+  int key = MPI_KEYVAL_INVALID;
+  PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, &on_finalize, &key, nullptr);
+  PMPI_Comm_set_attr(MPI_COMM_SELF, key, nullptr);
+  return PMPI_Comm_free_keyval(&key);
+}
+
+// Codes cannot be freed and their number is limited, so each error class has one, whose text is the latest failure's.
+int make_error_code(const Status& status) {
+  static std::mutex mutex;
+  static int argument_code = MPI_SUCCESS;
+  static int other_code = MPI_SUCCESS;
+  const std::lock_guard lock(mutex);
+  const bool is_argument_error =
+      status.code() == StatusCode::kMismatch || status.code() == StatusCode::kInvalidArgument;
+  const int error_class = is_argument_error ? MPI_ERR_ARG : MPI_ERR_OTHER;
+  int& code = is_argument_error ? argument_code : other_code;
+  if (code == MPI_SUCCESS && PMPI_Add_error_code(error_class, &code) != MPI_SUCCESS) return error_class;
+  PMPI_Add_error_string(code, ("rankscan: " + status.message()).substr(0, MPI_MAX_ERROR_STRING - 1).c_str());
+  return code;
+}
+
+// Returns nullopt if the call is to be forwarded.
+std::optional<Status> try_execute_call(const Arguments& arguments) {
+  if (registry == nullptr) return std::nullopt;
+  const std::optional<Reduction> reduction = classify_reduction(arguments, max_bytes);
+  Communicator* communicator = reduction ? registry->find_communicator(arguments.communicator) : nullptr;
+  if (communicator == nullptr || !has_valid_buffers(arguments, *communicator)) return std::nullopt;
+  Status status = execute_reduction(arguments, *reduction, *communicator);
+  if (!status.ok()) registry->mark_failed(*communicator);
+  return status;
+}
+
+template <typename Forward>
+int dispatch_call(const Arguments& arguments, const Forward& forward_call) {
+  std::optional<Status> status;
+  try {
+    status = try_execute_call(arguments);
+  } catch (const std::bad_alloc&) {
+    status.emplace(StatusCode::kResourceExhausted, "out of memory");
+  }
+  (status ? executed_calls : forwarded_calls).fetch_add(1, std::memory_order_relaxed);
+  if (!status) return forward_call();
+  if (status->ok()) return MPI_SUCCESS;
+  const int code = make_error_code(*status);
+  PMPI_Comm_call_errhandler(arguments.communicator, code);
+  return code;
+}
+
+// For the three collectives without a root.
+template <typename Count, typename Function>
+int dispatch_rootless_call(Collective collective, Function* pmpi_function, const void* send_buffer,
+                           void* receive_buffer, Count count, MPI_Datatype datatype, MPI_Op operation,
+                           MPI_Comm communicator) {
+  return dispatch_call({collective, send_buffer, receive_buffer, count, datatype, operation, communicator}, [&] {
+    return pmpi_function(send_buffer, receive_buffer, count, datatype, operation, communicator);
+  });
+}
+
+}  // namespace
+}  // namespace rankscan::mpi
+
+using rankscan::Collective;
+using namespace rankscan::mpi;
+
+// The parameter names are those of the MPI standard.
+extern "C" {
+
+void rankscan_mpi_get_call_counts(uint64_t* executed_count, uint64_t* forwarded_count) {
+  *executed_count = executed_calls;
+  *forwarded_count = forwarded_calls;
+}
+
+RANKSCAN_EXPORT int MPI_Init(int* argc, char*** argv) { return finish_initialization(PMPI_Init(argc, argv)); }
+
+RANKSCAN_EXPORT int MPI_Init_thread(int* argc, char*** argv, int required, int* provided) {
+  return finish_initialization(PMPI_Init_thread(argc, argv, required, provided));
+}
+
+RANKSCAN_EXPORT int MPI_Exscan(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op,
+                               MPI_Comm comm) {
+  return dispatch_rootless_call(Collective::kExclusiveScan, &PMPI_Exscan, sendbuf, recvbuf, count, datatype, op, comm);
+}
+
+RANKSCAN_EXPORT int MPI_Scan(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op,
+                             MPI_Comm comm) {
+  return dispatch_rootless_call(Collective::kInclusiveScan, &PMPI_Scan, sendbuf, recvbuf, count, datatype, op, comm);
+}
+
+RANKSCAN_EXPORT int MPI_Allreduce(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op,
+                                  MPI_Comm comm) {
+  return dispatch_rootless_call(Collective::kAllReduce, &PMPI_Allreduce, sendbuf, recvbuf, count, datatype, op, comm);
+}
+
+RANKSCAN_EXPORT int MPI_Reduce(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op,
+                               int root, MPI_Comm comm) {
+  return dispatch_call({Collective::kReduce, sendbuf, recvbuf, count, datatype, op, comm, root},
+                       [&] { return PMPI_Reduce(sendbuf, recvbuf, count, datatype, op, root, comm); });
+}
+
+// A large-count call on one rank may match an ordinary call on another, so both forms make the same choice.
+#if MPI_VERSION >= 4
+
+RANKSCAN_EXPORT int MPI_Exscan_c(const void* sendbuf, void* recvbuf, MPI_Count count, MPI_Datatype datatype, MPI_Op op,
+                                 MPI_Comm comm) {
+  return dispatch_rootless_call(Collective::kExclusiveScan, &PMPI_Exscan_c, sendbuf, recvbuf, count, datatype, op,
+                                comm);
+}
+
+RANKSCAN_EXPORT int MPI_Scan_c(const void* sendbuf, void* recvbuf, MPI_Count count, MPI_Datatype datatype, MPI_Op op,
+                               MPI_Comm comm) {
+  return dispatch_rootless_call(Collective::kInclusiveScan, &PMPI_Scan_c, sendbuf, recvbuf, count, datatype, op, comm);
+}
+
+RANKSCAN_EXPORT int MPI_Allreduce_c(const void* sendbuf, void* recvbuf, MPI_Count count, MPI_Datatype datatype,
+                                    MPI_Op op, MPI_Comm comm) {
+  return dispatch_rootless_call(Collective::kAllReduce, &PMPI_Allreduce_c, sendbuf, recvbuf, count, datatype, op, comm);
+}
+
+RANKSCAN_EXPORT int MPI_Reduce_c(const void* sendbuf, void* recvbuf, MPI_Count count, MPI_Datatype datatype, MPI_Op op,
+                                 int root, MPI_Comm comm) {
+  return dispatch_call({Collective::kReduce, sendbuf, recvbuf, count, datatype, op, comm, root},
+                       [&] { return PMPI_Reduce_c(sendbuf, recvbuf, count, datatype, op, root, comm); });
+}
+
+#endif
+
+}  // extern "C"

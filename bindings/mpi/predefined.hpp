@@ -1,0 +1,33 @@
+// MPI's predefined operators and the datatypes that the standard allows for each.
+#pragma once
+
+#include <mpi.h>
+
+#include <cstddef>
+#include <optional>
+#include <string_view>
+
+#include "rankscan/builtin_operators.hpp"
+
+namespace rankscan::mpi {
+
+struct PredefinedOperator {
+  MPI_Op handle;
+  std::string_view name;
+  unsigned type_groups;  // A bit for each allowed group of datatypes.
+  std::optional<BuiltinOperator> builtin;
+};
+
+struct PredefinedType {
+  MPI_Datatype handle;
+  unsigned group;
+  std::optional<DataType> data_type;
+};
+
+// Returns null for a user's operator.
+const PredefinedOperator* find_predefined_operator(MPI_Op handle);
+
+// Returns null for a derived datatype, and for one that only Fortran has.
+const PredefinedType* find_predefined_type(MPI_Datatype handle);
+
+}  // namespace rankscan::mpi

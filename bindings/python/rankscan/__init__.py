@@ -1,0 +1,18 @@
+"""Scans and reductions across processes, on NumPy arrays, with an all-or-nothing outcome."""
+
+from . import affine
+from ._core import (
+    AFFINE, BITWISE_AND, BITWISE_OR, BITWISE_XOR, LOGICAL_AND, LOGICAL_OR, LOGICAL_XOR, MAX, MIN, PRODUCT, SUM,
+    Communicator, Operator, Request, __version__, connect,
+)
+from ._errors import (
+    CallInterruptedError, CallTimeoutError, Error, EvictedError, InvalidArgumentError, MismatchError, NoQuorumError,
+    OperatorFailedError, RankFailedError, ResourceExhaustedError, UnavailableError,
+)
+
+__all__ = [
+    "AFFINE", "BITWISE_AND", "BITWISE_OR", "BITWISE_XOR", "LOGICAL_AND", "LOGICAL_OR", "LOGICAL_XOR", "MAX", "MIN",
+    "PRODUCT", "SUM", "Communicator", "Operator", "Request", "__version__", "connect", "CallInterruptedError",
+    "CallTimeoutError", "Error", "EvictedError", "InvalidArgumentError", "MismatchError", "NoQuorumError",
+    "OperatorFailedError", "RankFailedError", "ResourceExhaustedError", "UnavailableError", "affine",
+]

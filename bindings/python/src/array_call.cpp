@@ -1,0 +1,115 @@
+#include "array_call.hpp"
+
+#include <stdexcept>
+
+#include "array_operator.hpp"
+
+namespace rankscan::python {
+namespace {
+
+py::array borrow_array(py::handle array) { return py::reinterpret_borrow<py::array>(array); }
+
+// Copies only what is not a C-contiguous array already.
+py::array convert_input(py::handle value, const char* parameter_name) {
+  py::array array = py::array::ensure(value, py::array::c_style);
+  if (!array) throw std::invalid_argument(std::string(parameter_name) + " cannot be converted to an array");
+  return array;
+}
+
+// `contents` is copied if it is not null.
+py::array make_array_like(const py::array& model, const void* contents = nullptr) {
+  return {model.dtype(), py::array::ShapeContainer(model.shape(), model.shape() + model.ndim()), contents};
+}
+
+void check_same_elements(const py::array& array, const py::array& input, const char* parameter_name) {
+  if (array.dtype().equal(input.dtype()) && array.size() == input.size()) return;
+  throw std::invalid_argument(py::str("{} has {} elements of dtype {}; the input has {} of dtype {}")
+                                  .format(parameter_name, array.size(), array.dtype(), input.size(), input.dtype()));
+}
+
+py::array require_writable_array(py::handle value, const char* parameter_name) {
+  if (py::isinstance<py::array>(value)) {
+    py::array array = borrow_array(value);
+    if (array.writeable() && (array.flags() & py::array::c_style) != 0) return array;
+  }
+  throw std::invalid_argument(std::string(parameter_name) + " must be a writable, C-contiguous numpy.ndarray");
+}
+
+py::array prepare_output(py::handle value, const py::array& input, const char* parameter_name) {
+  if (value.is_none()) return make_array_like(input);
+  py::array output = require_writable_array(value, parameter_name);
+  check_same_elements(output, input, parameter_name);
+  return output;
+}
+
+void* get_address(const py::object& array) { return array ? const_cast<void*>(borrow_array(array).data()) : nullptr; }
+
+}  // namespace
+
+ArrayCall::ArrayCall(const CallArguments& arguments, int rank)
+    : call_{.collective = arguments.collective,
+            .commit = arguments.is_deferred ? Commit::kDeferred : Commit::kBlocking,
+            .root = arguments.root} {
+  try {
+    if (arguments.collective == Collective::kBroadcast) {
+      bind_broadcast(arguments.input);
+    } else if (arguments.collective != Collective::kBarrier) {
+      bind_reduction(arguments, rank);
+    }
+  } catch (const std::invalid_argument& error) {
+    argument_error_ = error.what();
+    call_.argument_error = argument_error_.c_str();
+  }
+  call_.input = get_address(input_);
+  call_.prefix = get_address(prefix_);
+  call_.total = get_address(total_);
+  call_.initial = get_address(initial_);
+}
+
+void ArrayCall::bind_reduction(const CallArguments& arguments, int rank) {
+  if (!py::isinstance<ArrayOperator>(arguments.operation)) {
+    throw std::invalid_argument("operator must be a rankscan.Operator, such as rankscan.SUM");
+  }
+  const py::array input = convert_input(arguments.input, "input");
+  input_ = input;
+  operation_ = py::reinterpret_borrow<py::object>(arguments.operation);
+  call_.operation = operation_.cast<const ArrayOperator&>().get_view(input);
+  call_.count = input.nbytes() / call_.operation.element_bytes;
+
+  const Collective collective = arguments.collective;
+  if (collective != Collective::kReduce && collective != Collective::kAllReduce) {
+    prefix_ = prepare_output(arguments.prefix, input, "out");
+  }
+  if (collective == Collective::kExclusiveScanWithTotal) {
+    total_ = prepare_output(arguments.total, input, "total_out");
+  } else if (collective == Collective::kAllReduce || (collective == Collective::kReduce && rank == arguments.root)) {
+    total_ = prepare_output(arguments.total, input, "out");
+  }
+  if (rank == 0 && !arguments.initial.is_none()) {
+    initial_ = convert_input(arguments.initial, "initial");
+    check_same_elements(borrow_array(initial_), input, "initial");
+  }
+}
+
+void ArrayCall::bind_broadcast(py::handle buffer) {
+  const py::array array = require_writable_array(buffer, "buffer");
+  check_plain_data(array, "buffer");
+  input_ = total_ = array;
+  call_.count = array.size();
+  call_.operation.element_bytes = array.itemsize();
+}
+
+py::object ArrayCall::copy_result(const Provisional& value) const {
+  const auto copy_output = [](const py::object& output, std::span<const std::byte> bytes) -> py::object {
+    return output ? make_array_like(borrow_array(output), bytes.data()) : py::object();
+  };
+  return combine_outputs(copy_output(prefix_, value.prefix), copy_output(total_, value.total));
+}
+
+py::object ArrayCall::combine_outputs(const py::object& prefix, const py::object& total) {
+  if (prefix && total) return py::make_tuple(prefix, total);
+  if (prefix) return prefix;
+  return total ? total : py::none();
+}
+
+}  // namespace rankscan::python

@@ -1,0 +1,53 @@
+// Builds a Call on the memory of NumPy arrays.
+#pragma once
+
+#include <pybind11/numpy.h>
+
+#include <string>
+
+#include "interpreter.hpp"
+#include "rankscan/call.hpp"
+#include "rankscan/request.hpp"
+
+namespace rankscan::python {
+
+struct CallArguments {
+  Collective collective = Collective::kBarrier;
+  py::handle input = Py_None;
+  py::handle operation = Py_None;
+  py::handle prefix = Py_None;  // None allocates an output that the collective has.
+  py::handle total = Py_None;
+  py::handle initial = Py_None;
+  int root = 0;
+  bool is_deferred = false;
+};
+
+// Keeps the arrays and the operator alive. Invalid arguments become Call::argument_error, so that all ranks raise the
+// same exception and none waits for its timeout.
+class ArrayCall {
+ public:
+  ArrayCall(const CallArguments& arguments, int rank);
+  ArrayCall(const ArrayCall&) = delete;
+  ArrayCall& operator=(const ArrayCall&) = delete;
+
+  [[nodiscard]] const Call& get_call() const { return call_; }
+  // What the Python method returns: an output, a pair of outputs, or None.
+  [[nodiscard]] py::object get_result() const { return combine_outputs(prefix_, total_); }
+  // The same for copies of `value`, whose views end at the next call.
+  [[nodiscard]] py::object copy_result(const Provisional& value) const;
+
+ private:
+  void bind_reduction(const CallArguments& arguments, int rank);
+  void bind_broadcast(py::handle buffer);
+  static py::object combine_outputs(const py::object& prefix, const py::object& total);
+
+  Call call_;
+  std::string argument_error_;
+  py::object input_;  // Each is null if the call lacks it.
+  py::object operation_;
+  py::object prefix_;
+  py::object total_;
+  py::object initial_;
+};
+
+}  // namespace rankscan::python

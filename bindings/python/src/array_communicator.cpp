@@ -1,0 +1,148 @@
+#include "array_communicator.hpp"
+
+#include <set>
+#include <stdexcept>
+#include <utility>
+
+namespace rankscan::python {
+namespace {
+
+std::set<ArrayCommunicator*> open_communicators;
+
+Status record_outcome(StartedCall& call, const Status& status) {
+  call.outcome = status;
+  call.request = {};
+  return status;
+}
+
+class BusyScope {
+ public:
+  explicit BusyScope(bool& is_busy) : is_busy_(is_busy) { is_busy_ = true; }
+  BusyScope(const BusyScope&) = delete;
+  BusyScope& operator=(const BusyScope&) = delete;
+  ~BusyScope() { is_busy_ = false; }
+
+ private:
+  bool& is_busy_;
+};
+
+}  // namespace
+
+ArrayCommunicator::ArrayCommunicator(Communicator communicator)
+    : communicator_(std::move(communicator)), rank_(communicator_->rank()), size_(communicator_->size()) {
+  open_communicators.insert(this);
+}
+
+ArrayCommunicator::~ArrayCommunicator() {
+  open_communicators.erase(this);
+  try {
+    close();
+  } catch (py::error_already_set& error) {
+    error.discard_as_unraisable("rankscan.Communicator.close");
+  }
+}
+
+void ArrayCommunicator::close_all() {
+  while (!open_communicators.empty()) {
+    ArrayCommunicator* communicator = open_communicators.extract(open_communicators.begin()).value();
+    if (!communicator->is_busy_) communicator->close();
+  }
+}
+
+Communicator& ArrayCommunicator::get_communicator() {
+  if (is_busy_) throw std::runtime_error("the communicator is in a call; one thread at a time may use it");
+  if (!communicator_) throw py::value_error("the communicator is closed");
+  return *communicator_;
+}
+
+template <typename Function>
+void ArrayCommunicator::run_exclusively(const Function& function) {
+  Communicator& communicator = get_communicator();
+  const BusyScope scope(is_busy_);
+  run_without_gil([&] { return function(communicator); });
+}
+
+py::object ArrayCommunicator::run(const CallArguments& arguments) {
+  const ArrayCall arrays(arguments, rank_);
+  run_exclusively([&](Communicator& communicator) { return communicator.run(arrays.get_call()); });
+  return arrays.get_result();
+}
+
+std::shared_ptr<StartedCall> ArrayCommunicator::start(const CallArguments& arguments) {
+  auto call = std::make_shared<StartedCall>(arguments, rank_);
+  get_communicator();
+  while (!incomplete_calls_.empty() && incomplete_calls_.front()->outcome) {
+    // Releasing an array can run Python code, so the list is consistent first.
+    const std::shared_ptr<StartedCall> completed = std::move(incomplete_calls_.front());
+    incomplete_calls_.pop_front();
+  }
+  incomplete_calls_.push_back(call);
+  run_exclusively([&](Communicator& communicator) {
+    call->request = communicator.start(call->arrays.get_call());
+    return Status();
+  });
+  return call;
+}
+
+py::object ArrayCommunicator::wait(StartedCall& call) {
+  if (is_busy_ || !call.outcome) {
+    run_exclusively([&](Communicator&) { return record_outcome(call, call.request.wait()); });
+  }
+  call.outcome->throw_if_failed();
+  return call.arrays.get_result();
+}
+
+bool ArrayCommunicator::test(StartedCall& call) {
+  if (is_busy_ || !call.outcome) {
+    run_exclusively([&](Communicator&) {
+      const std::optional<Status> outcome = call.request.test();
+      return outcome ? record_outcome(call, *outcome) : Status();
+    });
+  }
+  if (call.outcome) call.outcome->throw_if_failed();
+  return call.outcome.has_value();
+}
+
+py::object ArrayCommunicator::wait_provisional(StartedCall& call) {
+  if (call.arrays.get_call().commit == Commit::kBlocking || (!is_busy_ && call.outcome)) return wait(call);
+  Provisional value;
+  run_exclusively([&](Communicator&) {
+    value = call.request.wait_provisional();
+    return value.status;
+  });
+  const BusyScope scope(is_busy_);  // NumPy may release the GIL while it copies the views.
+  return call.arrays.copy_result(value);
+}
+
+void ArrayCommunicator::recover() {
+  run_exclusively([&](Communicator& communicator) {
+    wait_for_incomplete_calls();
+    return communicator.recover();
+  });
+}
+
+std::shared_ptr<ArrayCommunicator> ArrayCommunicator::split(int color, int key) {
+  std::optional<Communicator> child;
+  run_exclusively([&](Communicator& communicator) {
+    child = communicator.split(color, key);
+    return Status();
+  });
+  return child ? std::make_shared<ArrayCommunicator>(std::move(*child)) : nullptr;
+}
+
+void ArrayCommunicator::close() {
+  if (!is_busy_ && !communicator_) return;
+  run_exclusively([&](Communicator&) {
+    wait_for_incomplete_calls();
+    communicator_.reset();
+    return Status();
+  });
+}
+
+void ArrayCommunicator::wait_for_incomplete_calls() {
+  for (const std::shared_ptr<StartedCall>& call : incomplete_calls_) {
+    if (!call->outcome) static_cast<void>(record_outcome(*call, call->request.wait()));
+  }
+}
+
+}  // namespace rankscan::python

@@ -1,0 +1,65 @@
+// rankscan.Communicator and rankscan.Request. All state is guarded by the GIL.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "array_call.hpp"
+#include "rankscan/communicator.hpp"
+
+namespace rankscan::python {
+
+struct StartedCall {
+  StartedCall(const CallArguments& arguments, int rank) : arrays(arguments, rank) {}
+
+  ArrayCall arrays;
+  Request request;  // Reset once there is an outcome, so that destruction never enters the library.
+  std::optional<Status> outcome;
+};
+
+class ArrayCommunicator {
+ public:
+  explicit ArrayCommunicator(Communicator communicator);
+  ArrayCommunicator(const ArrayCommunicator&) = delete;
+  ArrayCommunicator& operator=(const ArrayCommunicator&) = delete;
+  ~ArrayCommunicator();
+
+  // Closes every communicator that no thread is using. Python does not destroy all objects at exit, and a process that
+  // exits with an open communicator has failed.
+  static void close_all();
+
+  [[nodiscard]] int get_rank() const { return rank_; }
+  [[nodiscard]] int get_size() const { return size_; }
+  // Throws if the communicator is closed, or is in a call on another thread or further up the stack.
+  Communicator& get_communicator();
+
+  py::object run(const CallArguments& arguments);
+  std::shared_ptr<StartedCall> start(const CallArguments& arguments);
+  py::object wait(StartedCall& call);
+  bool test(StartedCall& call);
+  py::object wait_provisional(StartedCall& call);
+  void recover();
+  std::shared_ptr<ArrayCommunicator> split(int color, int key);
+  // Waits for incomplete requests first.
+  void close();
+
+ private:
+  template <typename Function>
+  void run_exclusively(const Function& function);
+  void wait_for_incomplete_calls();
+
+  std::optional<Communicator> communicator_;
+  int rank_;
+  int size_;
+  bool is_busy_ = false;
+  // The library may write the arrays of these calls, so they outlive a Request that Python has dropped.
+  std::list<std::shared_ptr<StartedCall>> incomplete_calls_;
+};
+
+struct ArrayRequest {
+  std::shared_ptr<ArrayCommunicator> communicator;
+  std::shared_ptr<StartedCall> call;
+};
+
+}  // namespace rankscan::python

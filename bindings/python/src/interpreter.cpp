@@ -1,0 +1,28 @@
+#include "interpreter.hpp"
+
+#include <string>
+
+namespace rankscan::python {
+
+std::function<bool()> make_signal_check() {
+  const auto main_thread = py::module_::import("threading").attr("main_thread")().attr("ident").cast<unsigned long>();
+  return [main_thread] {
+    if (PyThread_get_thread_ident() != main_thread) return true;  // Only the main thread runs signal handlers.
+    const py::gil_scoped_acquire acquire;
+    if (PyErr_CheckSignals() != 0) pending_interrupt = std::make_exception_ptr(py::error_already_set());
+    return !pending_interrupt;
+  };
+}
+
+void set_python_error(const Status& status) {
+  py::list failed_ranks;
+  for (const int rank : status.failed_ranks()) failed_ranks.append(rank);
+  // A message is truncated at a byte limit, possibly inside a character.
+  const py::object message = py::bytes(status.message()).attr("decode")("utf-8", "replace");
+  const py::object error = py::module_::import("rankscan._errors")
+                               .attr("make_error")(get_code_name(status.code()), message, status.sequence(),
+                                                   failed_ranks, status.is_transient());
+  PyErr_SetObject(py::type::handle_of(error).ptr(), error.ptr());
+}
+
+}  // namespace rankscan::python

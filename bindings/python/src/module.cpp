@@ -1,0 +1,197 @@
+// The extension module rankscan._core. _core.pyi has its types.
+#include <pybind11/numpy.h>
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+
+#include <chrono>
+#include <cmath>
+#include <map>
+#include <string>
+
+#include "array_communicator.hpp"
+#include "array_operator.hpp"
+#include "rankscan/affine.hpp"
+
+namespace rankscan::python {
+namespace {
+
+using namespace pybind11::literals;
+using CommunicatorPointer = std::shared_ptr<ArrayCommunicator>;
+using CommunicatorClass = py::class_<ArrayCommunicator, CommunicatorPointer>;
+
+std::chrono::nanoseconds convert_timeout(double seconds) {
+  if (std::isnan(seconds) || seconds <= 0) {
+    throw py::value_error(py::str("timeout is {}; expected a positive number of seconds").format(seconds));
+  }
+  const std::chrono::duration<double> timeout(seconds);
+  return timeout >= kNoTimeout ? kNoTimeout : std::chrono::ceil<std::chrono::nanoseconds>(timeout);
+}
+
+Agreement parse_agreement(const std::string& name) {
+  if (name == "uniform") return Agreement::kUniform;
+  if (name == "survivors") return Agreement::kSurvivors;
+  if (name == "none") return Agreement::kNone;
+  throw py::value_error("agreement is '" + name + "'; expected 'uniform', 'survivors' or 'none'");
+}
+
+CommunicatorPointer connect_job(std::optional<double> timeout, const std::optional<std::string>& agreement) {
+  ConnectOptions options{.on_idle = make_signal_check()};
+  if (timeout) options.timeout = convert_timeout(*timeout);
+  if (agreement) options.agreement = parse_agreement(*agreement);
+  std::optional<Communicator> communicator;
+  run_without_gil([&] {
+    communicator = Communicator::connect(options);
+    return Status();
+  });
+  return std::make_shared<ArrayCommunicator>(std::move(*communicator));
+}
+
+py::dict get_statistics(ArrayCommunicator& self) {
+  const Statistics value = self.get_communicator().get_statistics();
+  return py::dict("calls"_a = value.calls, "rounds"_a = value.rounds, "applications"_a = value.applications,
+                  "bytes"_a = value.bytes, "messages"_a = value.messages,
+                  "retransmission_requests"_a = value.retransmission_requests, "barriers"_a = value.barriers,
+                  "max_rounds"_a = value.max_rounds, "max_hops"_a = value.max_hops, "max_ports"_a = value.max_ports,
+                  "max_applications"_a = value.max_applications,
+                  "max_shared_memory_steps"_a = value.max_shared_memory_steps);
+}
+
+// Defines the method `name`, and `start_name` with the further keyword `deferred`. `describe` maps the parameters,
+// which `annotations` name, to CallArguments.
+template <typename... Parameters, typename... Annotations>
+void define_collective(CommunicatorClass& type, const std::string& name, const char* documentation,
+                       CallArguments (*describe)(Parameters...), const Annotations&... annotations) {
+  type.def(
+      name.c_str(),
+      [describe](ArrayCommunicator& self, Parameters... parameters) { return self.run(describe(parameters...)); },
+      annotations..., documentation);
+  type.def(("start_" + name).c_str(),
+           [describe](const CommunicatorPointer& self, Parameters... parameters, bool is_deferred) {
+             CallArguments arguments = describe(parameters...);
+             arguments.is_deferred = is_deferred;
+             return ArrayRequest{self, self->start(arguments)};
+           },
+           annotations..., "deferred"_a = false, "Start the call and return its Request.");
+}
+
+template <Collective kCollective>
+CallArguments describe_scan(py::handle input, py::handle operation, py::handle out, py::handle initial) {
+  return {.collective = kCollective, .input = input, .operation = operation, .prefix = out, .initial = initial};
+}
+
+CallArguments describe_scan_with_total(py::handle input, py::handle operation, py::handle out, py::handle total_out,
+                                       py::handle initial) {
+  return {Collective::kExclusiveScanWithTotal, input, operation, out, total_out, initial};
+}
+
+CallArguments describe_reduce(py::handle input, py::handle operation, int root, py::handle out, py::handle initial) {
+  return {Collective::kReduce, input, operation, Py_None, out, initial, root};
+}
+
+CallArguments describe_all_reduce(py::handle input, py::handle operation, py::handle out, py::handle initial) {
+  return {Collective::kAllReduce, input, operation, Py_None, out, initial};
+}
+
+CallArguments describe_broadcast(py::handle buffer, int root) {
+  return {.collective = Collective::kBroadcast, .input = buffer, .root = root};
+}
+
+CallArguments describe_barrier() { return {}; }
+
+void define_collectives(CommunicatorClass& type) {
+  const py::arg input("input");
+  const py::arg operation("operator");
+  const py::arg_v out("out", py::none());
+  const py::arg_v initial("initial", py::none());
+  define_collective(type, "exclusive_scan", "Combine the inputs of all lower ranks. Rank 0 gets the identity.",
+                    &describe_scan<Collective::kExclusiveScan>, input, operation, out, initial);
+  define_collective(type, "exclusive_scan_with_total", "Return the exclusive prefix and the total of all ranks.",
+                    &describe_scan_with_total, input, operation, out, "total_out"_a = py::none(), initial);
+  define_collective(type, "inclusive_scan", "Combine the inputs of all lower ranks and this one.",
+                    &describe_scan<Collective::kInclusiveScan>, input, operation, out, initial);
+  define_collective(type, "reduce", "Return the total on root, and None on other ranks.", &describe_reduce, input,
+                    operation, "root"_a, out, initial);
+  define_collective(type, "all_reduce", "Return the total, with the same bits on every rank.", &describe_all_reduce,
+                    input, operation, out, initial);
+  define_collective(type, "broadcast", "Overwrite buffer with that of root, and return it.", &describe_broadcast,
+                    "buffer"_a, "root"_a);
+  define_collective(type, "barrier", "Wait for all ranks.", &describe_barrier);
+}
+
+void define_communicator(py::module_& module) {
+  py::class_<ArrayRequest>(module, "Request", "A call in flight. Its arrays belong to it until it completes.")
+      .def(
+          "wait", [](ArrayRequest& self) { return self.communicator->wait(*self.call); },
+          "Return the agreed result, or raise the agreed failure.")
+      .def(
+          "test", [](ArrayRequest& self) { return self.communicator->test(*self.call); },
+          "Return whether the call is complete, or raise the agreed failure. Does not block.")
+      .def(
+          "wait_provisional", [](ArrayRequest& self) { return self.communicator->wait_provisional(*self.call); },
+          "Return a copy of a deferred call's result before it is agreed.");
+
+  CommunicatorClass type(module, "Communicator", "An ordered group of processes. Create one with connect().");
+  type.def_property_readonly("rank", &ArrayCommunicator::get_rank)
+      .def_property_readonly("size", &ArrayCommunicator::get_size)
+      .def("get_recovery_count", [](ArrayCommunicator& self) { return self.get_communicator().get_recovery_count(); })
+      .def("get_statistics", &get_statistics)
+      .def("reset_statistics", [](ArrayCommunicator& self) { self.get_communicator().reset_statistics(); })
+      .def("recover", &ArrayCommunicator::recover, "Wait until all ranks are present again after a failure.")
+      .def("split", &ArrayCommunicator::split, "color"_a, "key"_a = 0,
+           "Group the ranks by color, ordered by key. A negative color gives None.")
+      .def("close", &ArrayCommunicator::close, "Wait for incomplete requests and leave the group.")
+      .def("__enter__", [](const CommunicatorPointer& self) { return self; })
+      .def("__exit__", [](ArrayCommunicator& self, const py::args&) { self.close(); });
+  define_collectives(type);
+
+  module.def("connect", &connect_job, py::kw_only(), "timeout"_a = py::none(), "agreement"_a = py::none(),
+             "Join the job that the launcher's environment describes, or a job of one rank.");
+  py::module_::import("atexit").attr("register")(py::cpp_function(&ArrayCommunicator::close_all));
+}
+
+void define_operators(py::module_& module) {
+  py::class_<ArrayOperator>(module, "Operator", "An associative function; its first operand is from the lower ranks.")
+      .def(py::init([](std::string name, py::function function, const py::object& identity, bool is_exact,
+                       bool is_element_wise) {
+             return std::make_unique<ArrayOperator>(std::move(name), std::move(function), identity,
+                                                    OperatorOptions{is_exact, is_element_wise});
+           }),
+           "name"_a, "function"_a, "identity"_a, py::kw_only(), "exact"_a = false, "element_wise"_a = false)
+      .def_property_readonly("name", &ArrayOperator::get_name);
+
+  using enum BuiltinOperator;
+  const std::map<std::string, BuiltinOperator> builtins = {{"SUM", kSum},
+                                                           {"PRODUCT", kProduct},
+                                                           {"MIN", kMin},
+                                                           {"MAX", kMax},
+                                                           {"BITWISE_AND", kBitwiseAnd},
+                                                           {"BITWISE_OR", kBitwiseOr},
+                                                           {"BITWISE_XOR", kBitwiseXor},
+                                                           {"LOGICAL_AND", kLogicalAnd},
+                                                           {"LOGICAL_OR", kLogicalOr},
+                                                           {"LOGICAL_XOR", kLogicalXor}};
+  for (const auto& [name, kind] : builtins) module.attr(name.c_str()) = std::make_unique<ArrayOperator>(name, kind);
+
+  static const AffineOperator affine = make_affine_operator();
+  const py::dtype affine_dtype = py::module_::import("rankscan.affine").attr("MAP_DTYPE");
+  if (affine_dtype.itemsize() != sizeof(AffineMap)) throw py::import_error("MAP_DTYPE differs in size from AffineMap");
+  module.attr("AFFINE") = std::make_unique<ArrayOperator>(affine.get_view(), affine_dtype);
+}
+
+void translate_error(std::exception_ptr exception) {
+  try {
+    std::rethrow_exception(std::move(exception));
+  } catch (const Error& error) {
+    set_python_error(error.status());
+  }
+}
+
+}  // namespace
+}  // namespace rankscan::python
+
+PYBIND11_MODULE(_core, module) {
+  module.attr("__version__") = RANKSCAN_VERSION;
+  pybind11::register_local_exception_translator(&rankscan::python::translate_error);
+  rankscan::python::define_operators(module);
+  rankscan::python::define_communicator(module);
+}

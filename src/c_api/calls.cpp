@@ -1,0 +1,129 @@
+#include <memory>
+#include <optional>
+
+#include "c_api/handles.hpp"
+
+namespace rankscan::c_api {
+namespace {
+
+static_assert(RANKSCAN_REDUCE == static_cast<int>(Collective::kReduce));
+static_assert(RANKSCAN_BARRIER == static_cast<int>(Collective::kBarrier));
+static_assert(RANKSCAN_COMMIT_DEFERRED == static_cast<int>(Commit::kDeferred));
+
+const char* find_argument_error(const rankscan_call* call) {
+  if (call == nullptr) return "call is NULL";
+  if (call->struct_size != sizeof(*call)) return "call->struct_size differs from sizeof(rankscan_call)";
+  if (call->collective < 0 || call->collective > RANKSCAN_BARRIER) return "call->collective is not a collective";
+  if (call->commit < 0 || call->commit > RANKSCAN_COMMIT_DEFERRED) return "call->commit is not a commit mode";
+  if (call->collective < RANKSCAN_BROADCAST && call->operation == nullptr) return "operation is NULL";
+  return nullptr;
+}
+
+// An invalid call still takes part, so that it fails on all ranks and none waits for its timeout.
+Call convert_call(const rankscan_call* call) {
+  if (const char* error = find_argument_error(call)) return {.argument_error = error};
+  const auto commit = static_cast<Commit>(call->commit);
+  if (call->collective == RANKSCAN_BARRIER) return {.commit = commit};
+  return {.collective = static_cast<Collective>(call->collective),
+          .commit = commit,
+          .root = call->root,
+          .count = call->count,
+          .input = call->input,
+          .prefix = call->prefix,
+          .total = call->total,
+          .initial = call->initial,
+          .operation = call->collective == RANKSCAN_BROADCAST ? OperatorView{} : call->operation->view};
+}
+
+rankscan_code run_blocking_call(rankscan_communicator* communicator, std::int32_t collective, const void* input,
+                                void* prefix, void* total, std::size_t count, const rankscan_operator* operation,
+                                int root = 0) {
+  const rankscan_call call{.struct_size = sizeof(rankscan_call),
+                           .collective = collective,
+                           .root = root,
+                           .count = count,
+                           .input = input,
+                           .prefix = prefix,
+                           .total = total,
+                           .operation = operation};
+  return rankscan_run(communicator, &call);
+}
+
+}  // namespace
+}  // namespace rankscan::c_api
+
+using namespace rankscan;
+using namespace rankscan::c_api;
+
+rankscan_code rankscan_run(rankscan_communicator* communicator, const rankscan_call* call) {
+  return invoke_guarded(
+      [&] { return dereference_argument(communicator, "communicator").communicator.run(convert_call(call)); });
+}
+
+rankscan_code rankscan_exclusive_scan(rankscan_communicator* communicator, const void* input, void* prefix,
+                                      size_t count, const rankscan_operator* operation) {
+  return run_blocking_call(communicator, RANKSCAN_EXCLUSIVE_SCAN, input, prefix, nullptr, count, operation);
+}
+
+rankscan_code rankscan_exclusive_scan_with_total(rankscan_communicator* communicator, const void* input, void* prefix,
+                                                 void* total, size_t count, const rankscan_operator* operation) {
+  return run_blocking_call(communicator, RANKSCAN_EXCLUSIVE_SCAN_WITH_TOTAL, input, prefix, total, count, operation);
+}
+
+rankscan_code rankscan_inclusive_scan(rankscan_communicator* communicator, const void* input, void* prefix,
+                                      size_t count, const rankscan_operator* operation) {
+  return run_blocking_call(communicator, RANKSCAN_INCLUSIVE_SCAN, input, prefix, nullptr, count, operation);
+}
+
+rankscan_code rankscan_reduce(rankscan_communicator* communicator, const void* input, void* total, size_t count,
+                              const rankscan_operator* operation, int root) {
+  return run_blocking_call(communicator, RANKSCAN_REDUCE, input, nullptr, total, count, operation, root);
+}
+
+rankscan_code rankscan_all_reduce(rankscan_communicator* communicator, const void* input, void* total, size_t count,
+                                  const rankscan_operator* operation) {
+  return run_blocking_call(communicator, RANKSCAN_ALL_REDUCE, input, nullptr, total, count, operation);
+}
+
+rankscan_code rankscan_broadcast(rankscan_communicator* communicator, void* buffer, size_t byte_count, int root) {
+  return run_blocking_call(communicator, RANKSCAN_BROADCAST, buffer, nullptr, buffer, byte_count, nullptr, root);
+}
+
+rankscan_code rankscan_barrier(rankscan_communicator* communicator) {
+  return run_blocking_call(communicator, RANKSCAN_BARRIER, nullptr, nullptr, nullptr, 0, nullptr);
+}
+
+rankscan_code rankscan_start(rankscan_communicator* communicator, const rankscan_call* call,
+                             rankscan_request** request) {
+  return invoke_guarded([&] {
+    dereference_argument(request, "request") = nullptr;
+    auto created = std::make_unique<rankscan_request>();
+    created->request = dereference_argument(communicator, "communicator").communicator.start(convert_call(call));
+    *request = created.release();
+    return Status();
+  });
+}
+
+rankscan_code rankscan_wait(rankscan_request* request) {
+  return invoke_guarded([&] { return dereference_argument(request, "request").request.wait(); });
+}
+
+rankscan_code rankscan_test(rankscan_request* request, int* is_complete) {
+  return invoke_guarded([&] {
+    dereference_argument(is_complete, "is_complete") = 0;
+    const std::optional<Status> outcome = dereference_argument(request, "request").request.test();
+    *is_complete = outcome ? 1 : 0;
+    return outcome.value_or(Status());
+  });
+}
+
+rankscan_code rankscan_wait_provisional(rankscan_request* request, const void** prefix, const void** total) {
+  return invoke_guarded([&] {
+    const Provisional value = dereference_argument(request, "request").request.wait_provisional();
+    if (prefix != nullptr) *prefix = value.prefix.data();
+    if (total != nullptr) *total = value.total.data();
+    return value.status;
+  });
+}
+
+void rankscan_destroy_request(rankscan_request* request) { delete request; }

@@ -1,0 +1,95 @@
+#include <fmt/format.h>
+
+#include <optional>
+#include <utility>
+
+#include "c_api/handles.hpp"
+
+namespace rankscan::c_api {
+namespace {
+
+std::optional<Agreement> convert_agreement(std::int32_t agreement) {
+  switch (agreement) {
+    case 0:
+      return std::nullopt;
+    case RANKSCAN_AGREEMENT_UNIFORM:
+      return Agreement::kUniform;
+    case RANKSCAN_AGREEMENT_SURVIVORS:
+      return Agreement::kSurvivors;
+    case RANKSCAN_AGREEMENT_NONE:
+      return Agreement::kNone;
+    default:
+      throw Error(StatusCode::kInvalidArgument,
+                  fmt::format("options->agreement is {}, expected 0 or a RANKSCAN_AGREEMENT_ constant", agreement));
+  }
+}
+
+ConnectOptions convert_options(const rankscan_connect_options& options) {
+  check_struct_size(options.struct_size, sizeof(options), "options");
+  if (options.timeout_ns < 0) {
+    throw Error(StatusCode::kInvalidArgument, fmt::format("options->timeout_ns is negative: {}", options.timeout_ns));
+  }
+  ConnectOptions result{.agreement = convert_agreement(options.agreement)};
+  if (options.timeout_ns > 0) result.timeout = std::chrono::nanoseconds(options.timeout_ns);
+  if (options.on_idle != nullptr) result.on_idle = [options] { return options.on_idle(options.idle_context) != 0; };
+  return result;
+}
+
+}  // namespace
+}  // namespace rankscan::c_api
+
+using namespace rankscan;
+using namespace rankscan::c_api;
+
+rankscan_code rankscan_connect(const rankscan_connect_options* options, rankscan_communicator** communicator) {
+  return invoke_guarded([&] {
+    dereference_argument(communicator, "communicator") = nullptr;
+    *communicator = new rankscan_communicator{
+        Communicator::connect(options == nullptr ? ConnectOptions{} : convert_options(*options))};
+    return Status();
+  });
+}
+
+void rankscan_close(rankscan_communicator* communicator) { delete communicator; }
+
+rankscan_code rankscan_recover(rankscan_communicator* communicator) {
+  return invoke_guarded([&] { return dereference_argument(communicator, "communicator").communicator.recover(); });
+}
+
+rankscan_code rankscan_split(rankscan_communicator* communicator, int color, int key, rankscan_communicator** child) {
+  return invoke_guarded([&] {
+    dereference_argument(child, "child") = nullptr;
+    auto result = dereference_argument(communicator, "communicator").communicator.split(color, key);
+    if (result) *child = new rankscan_communicator{std::move(*result)};
+    return Status();
+  });
+}
+
+int rankscan_get_rank(const rankscan_communicator* communicator) { return communicator->communicator.rank(); }
+
+int rankscan_get_size(const rankscan_communicator* communicator) { return communicator->communicator.size(); }
+
+uint64_t rankscan_get_recovery_count(const rankscan_communicator* communicator) {
+  return communicator->communicator.get_recovery_count();
+}
+
+rankscan_code rankscan_get_statistics(const rankscan_communicator* communicator, rankscan_statistics* statistics) {
+  return invoke_guarded([&] {
+    check_struct_size(dereference_argument(statistics, "statistics").struct_size, sizeof(*statistics), "statistics");
+    const Statistics source = dereference_argument(communicator, "communicator").communicator.get_statistics();
+    *statistics = {.struct_size = sizeof(*statistics),
+                   .calls = source.calls,
+                   .rounds = source.rounds,
+                   .applications = source.applications,
+                   .bytes = source.bytes,
+                   .messages = source.messages,
+                   .retransmission_requests = source.retransmission_requests,
+                   .barriers = source.barriers,
+                   .max_rounds = source.max_rounds,
+                   .max_hops = source.max_hops,
+                   .max_ports = source.max_ports,
+                   .max_applications = source.max_applications,
+                   .max_shared_memory_steps = source.max_shared_memory_steps};
+    return Status();
+  });
+}

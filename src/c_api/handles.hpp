@@ -1,0 +1,57 @@
+// The types behind the C API's opaque handles, and the boundary that no exception crosses.
+#pragma once
+
+#include <cstddef>
+#include <cstring>
+#include <string>
+#include <vector>
+
+#include "rankscan/communicator.hpp"
+#include "rankscan/rankscan.h"
+
+struct rankscan_communicator {
+  rankscan::Communicator communicator;
+};
+
+struct rankscan_request {
+  rankscan::Request request;
+};
+
+struct rankscan_operator {
+  rankscan::OperatorView view;
+  // What the view of a user's operator refers to.
+  std::string name;
+  std::vector<std::max_align_t> identity;
+  rankscan_operator_function function = nullptr;
+  void* context = nullptr;
+};
+
+namespace rankscan::c_api {
+
+// Returns the code of `status`, and keeps a failure as the calling thread's latest.
+rankscan_code record_status(const Status& status) noexcept;
+
+// Records the exception that is being handled.
+rankscan_code record_current_exception() noexcept;
+
+// `function` returns a Status or throws.
+template <typename Function>
+rankscan_code invoke_guarded(const Function& function) noexcept {
+  try {
+    return record_status(function());
+  } catch (...) {
+    return record_current_exception();
+  }
+}
+
+template <typename T>
+T& dereference_argument(T* pointer, const char* parameter_name) {
+  if (pointer == nullptr) throw Error(StatusCode::kInvalidArgument, std::string(parameter_name) + " is NULL");
+  return *pointer;
+}
+
+// Throws unless `struct_size` is that of this library's header. A later version that appends a field must also
+// accept the earlier sizes, and read the missing fields as zero.
+void check_struct_size(std::size_t struct_size, std::size_t expected_size, const char* parameter_name);
+
+}  // namespace rankscan::c_api

@@ -1,0 +1,67 @@
+#include <fmt/format.h>
+
+#include <exception>
+#include <new>
+
+#include "c_api/handles.hpp"
+
+namespace rankscan::c_api {
+namespace {
+
+static_assert(RANKSCAN_TIMED_OUT == static_cast<int>(StatusCode::kTimeout));
+static_assert(RANKSCAN_OPERATOR_FAILED == static_cast<int>(StatusCode::kOperatorFailed));
+static_assert(RANKSCAN_UNAVAILABLE == static_cast<int>(StatusCode::kUnavailable));
+
+thread_local Status latest_failure;
+
+// Built in advance, because reporting a failed allocation must not allocate.
+const Status kOutOfMemory(StatusCode::kResourceExhausted, "memory allocation failed");
+
+Status convert_current_exception() {
+  try {
+    throw;
+  } catch (const Error& error) {
+    return error.status();
+  } catch (const std::bad_alloc&) {
+    return kOutOfMemory;
+  } catch (const std::exception& error) {
+    return {StatusCode::kUnavailable, error.what()};
+  }
+}
+
+}  // namespace
+
+rankscan_code record_status(const Status& status) noexcept {
+  if (status.ok()) return RANKSCAN_OK;
+  latest_failure = status;
+  return static_cast<rankscan_code>(status.code());
+}
+
+rankscan_code record_current_exception() noexcept { return record_status(convert_current_exception()); }
+
+void check_struct_size(std::size_t struct_size, std::size_t expected_size, const char* parameter_name) {
+  if (struct_size == expected_size) return;
+  throw Error(StatusCode::kInvalidArgument,
+              fmt::format("{}->struct_size is {}, expected {}", parameter_name, struct_size, expected_size));
+}
+
+}  // namespace rankscan::c_api
+
+using rankscan::StatusCode;
+using rankscan::c_api::latest_failure;
+
+// The names are string literals, so the view is null-terminated.
+const char* rankscan_get_code_name(rankscan_code code) { return get_code_name(static_cast<StatusCode>(code)).data(); }
+
+int rankscan_is_transient(rankscan_code code) {
+  return rankscan::Status(static_cast<StatusCode>(code), {}).is_transient() ? 1 : 0;
+}
+
+const char* rankscan_get_error_message() { return latest_failure.message().c_str(); }
+
+uint64_t rankscan_get_error_sequence() { return latest_failure.sequence(); }
+
+const int* rankscan_get_failed_ranks(size_t* rank_count) {
+  if (rank_count != nullptr) *rank_count = latest_failure.failed_ranks().size();
+  return latest_failure.failed_ranks().data();
+}
