@@ -3,6 +3,7 @@ find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
 add_subdirectory(fuzz)
+add_subdirectory(bindings)
 add_subdirectory(process)
 
 # Each directory tests/unit/NAME becomes the executable NAME_tests, whose tests have the label NAME.

@@ -1,0 +1,142 @@
+/* One rank of the C API's test. It is compiled as C99, linked to the shared library, and run with at least 3 ranks. */
+#include <rankscan/rankscan.h>
+#include <string.h>
+
+#include "digit_map.h"
+
+static const DigitMap kIdentity = {1, 0};
+static rankscan_communicator* world;
+static rankscan_operator* compose;
+static int rank;
+static int size;
+
+static const char* apply_compose(void* context, const void* lower, const void* upper, void* result, size_t count) {
+  const DigitMap* lower_maps = lower;
+  const DigitMap* upper_maps = upper;
+  for (size_t index = 0; index < count; ++index) {
+    if (upper_maps[index].scale == 0) return context;
+    ((DigitMap*)result)[index] = compose_maps(lower_maps[index], upper_maps[index]);
+  }
+  return NULL;
+}
+
+static void check_failure(rankscan_code code, rankscan_code expected_code, const char* expected_text) {
+  if (code != expected_code) fprintf(stderr, "%s: %s\n", rankscan_get_code_name(code), rankscan_get_error_message());
+  CHECK(code == expected_code && !rankscan_is_transient(code));
+  CHECK(strstr(rankscan_get_error_message(), expected_text) != NULL);
+}
+
+static void check_vector(const DigitMap* maps, size_t count, int rank_count) {
+  for (size_t index = 0; index < count; ++index) CHECK(are_equal(maps[index], fold_inputs(rank_count, index)));
+}
+
+static void test_collectives_equal_the_sequential_fold(size_t count) {
+  DigitMap* input = calloc(3 * count, sizeof(DigitMap));
+  DigitMap* prefix = input + count;
+  DigitMap* total = prefix + count;
+  for (size_t index = 0; index < count; ++index) input[index] = make_input(rank, index);
+  CHECK(rankscan_reduce(world, input, rank == 1 ? total : NULL, count, compose, 1) == RANKSCAN_OK);
+  if (rank == 1) check_vector(total, count, size);
+  CHECK(rankscan_broadcast(world, total, count * sizeof(DigitMap), 1) == RANKSCAN_OK);
+  check_vector(total, count, size);
+  CHECK(rankscan_exclusive_scan(world, input, total, count, compose) == RANKSCAN_OK);
+  check_vector(total, count, rank);
+  CHECK(rankscan_inclusive_scan(world, input, prefix, count, compose) == RANKSCAN_OK);
+  check_vector(prefix, count, rank + 1);
+  CHECK(rankscan_exclusive_scan_with_total(world, input, prefix, total, count, compose) == RANKSCAN_OK);
+  check_vector(prefix, count, rank);
+  check_vector(total, count, size);
+  CHECK(rankscan_all_reduce(world, input, input, count, compose) == RANKSCAN_OK);
+  check_vector(input, count, size);
+  free(input);
+}
+
+static void test_deferred_call_exposes_its_value_before_the_output(void) {
+  const DigitMap input = make_input(rank, 0);
+  const DigitMap initial = {1, 7};
+  const DigitMap expected = compose_maps(initial, fold_inputs(size, 0));
+  DigitMap total = kIdentity;
+  const rankscan_call call = {.struct_size = sizeof(call),
+                              .collective = RANKSCAN_ALL_REDUCE,
+                              .commit = RANKSCAN_COMMIT_DEFERRED,
+                              .count = 1,
+                              .input = &input,
+                              .total = &total,
+                              .initial = &initial,
+                              .operation = compose};
+  rankscan_request* request = NULL;
+  const void* view = NULL;
+  CHECK(rankscan_start(world, &call, &request) == RANKSCAN_OK);
+  CHECK(rankscan_wait_provisional(request, NULL, &view) == RANKSCAN_OK);
+  CHECK(are_equal(*(const DigitMap*)view, expected) && are_equal(total, kIdentity));
+  for (int is_complete = 0; !is_complete;) CHECK(rankscan_test(request, &is_complete) == RANKSCAN_OK);
+  CHECK(rankscan_wait(request) == RANKSCAN_OK && are_equal(total, expected));
+  rankscan_destroy_request(request);
+}
+
+static void test_affine_map_has_the_library_layout(void) {
+  rankscan_affine_map map = {{{1, 0, 0}, {0, 10, 0}, {0, 0, 1}}, 1, {0, rank + 1, 0}};
+  CHECK(rankscan_all_reduce(world, &map, &map, 1, rankscan_get_affine_operator()) == RANKSCAN_OK);
+  CHECK(map.counter == size && map.translation[1] == fold_inputs(size, 0).offset);
+}
+
+static void test_split_orders_by_key(void) {
+  rankscan_communicator* child = NULL;
+  CHECK(rankscan_split(world, rank == 0 ? -1 : 0, -rank, &child) == RANKSCAN_OK);
+  CHECK((child == NULL) == (rank == 0));
+  if (child != NULL) {
+    CHECK(rankscan_get_rank(child) == size - 1 - rank && rankscan_get_size(child) == size - 1);
+    CHECK(rankscan_barrier(child) == RANKSCAN_OK);
+  }
+  rankscan_close(child);
+}
+
+static void test_failures_reach_all_ranks_and_leave_the_output(void) {
+  const DigitMap input = {rank == size - 1 ? 0 : 1, 5};
+  DigitMap total = kIdentity;
+  check_failure(rankscan_all_reduce(world, &input, &total, 1, compose), RANKSCAN_OPERATOR_FAILED, "scale is zero");
+  CHECK(are_equal(total, kIdentity) && rankscan_recover(world) == RANKSCAN_OK);
+
+  check_failure(rankscan_all_reduce(world, &input, &total, 1, rank == 1 ? NULL : compose), RANKSCAN_INVALID_ARGUMENT,
+                "operation is NULL");
+  size_t failed_count = 0;
+  const int* failed_ranks = rankscan_get_failed_ranks(&failed_count);
+  CHECK(failed_count == 1 && failed_ranks[0] == 1 && rankscan_get_error_sequence() == 1);
+  CHECK(rankscan_recover(world) == RANKSCAN_OK && rankscan_get_recovery_count(world) == 2);
+}
+
+static void test_invalid_local_arguments_are_refused(void) {
+  rankscan_operator* operation = NULL;
+  rankscan_communicator* communicator = NULL;
+  const rankscan_connect_options options = {.struct_size = 1};
+  CHECK(rankscan_get_builtin_operator(RANKSCAN_BITWISE_OR, RANKSCAN_FLOAT64) == NULL);
+  CHECK(rankscan_get_builtin_operator(-1, RANKSCAN_INT8) == NULL);
+  check_failure(rankscan_create_operator("empty", apply_compose, NULL, NULL, 0, 0, &operation),
+                RANKSCAN_INVALID_ARGUMENT, "element_bytes is 0");
+  check_failure(rankscan_connect(&options, &communicator), RANKSCAN_INVALID_ARGUMENT, "struct_size is 1");
+  check_failure(rankscan_barrier(NULL), RANKSCAN_INVALID_ARGUMENT, "communicator is NULL");
+}
+
+int main(void) {
+  static char error_message[] = "scale is zero";
+  CHECK(rankscan_connect(NULL, &world) == RANKSCAN_OK);
+  CHECK(rankscan_create_operator("compose", apply_compose, error_message, &kIdentity, sizeof(DigitMap),
+                                 RANKSCAN_OPERATOR_EXACT | RANKSCAN_OPERATOR_ELEMENT_WISE, &compose) == RANKSCAN_OK);
+  rank = rankscan_get_rank(world);
+  size = rankscan_get_size(world);
+
+  test_collectives_equal_the_sequential_fold(3);
+  rankscan_statistics statistics = {.struct_size = sizeof(statistics)};
+  CHECK(rankscan_get_statistics(world, &statistics) == RANKSCAN_OK && statistics.calls == 6);
+  test_collectives_equal_the_sequential_fold(100003);
+  test_deferred_call_exposes_its_value_before_the_output();
+  test_affine_map_has_the_library_layout();
+  test_split_orders_by_key();
+  test_failures_reach_all_ranks_and_leave_the_output();
+  test_collectives_equal_the_sequential_fold(1);
+  test_invalid_local_arguments_are_refused();
+
+  rankscan_destroy_operator(compose);
+  rankscan_close(world);
+  return EXIT_SUCCESS;
+}

@@ -1,0 +1,32 @@
+# cmake -DNM=nm -DLIBRARY=librankscan.so -DINCLUDE_DIRECTORY=include/rankscan -P check_exports.cmake
+# The library exports exactly the C functions of rankscan.h, and only those C++ names that a public header exports.
+cmake_minimum_required(VERSION 3.25)
+execute_process(COMMAND ${NM} --dynamic --defined-only --demangle --format=just-symbols ${LIBRARY}
+                OUTPUT_VARIABLE symbols COMMAND_ERROR_IS_FATAL ANY)
+string(REPLACE "[abi:cxx11]" "" symbols "${symbols}")
+string(REGEX MATCHALL "[^\n]+" symbols "${symbols}")
+list(REMOVE_ITEM symbols RANKSCAN_0)
+
+file(READ ${INCLUDE_DIRECTORY}/rankscan.h c_header)
+string(REGEX MATCHALL "rankscan_[a-z_]+\\(" c_functions "${c_header}")
+list(TRANSFORM c_functions REPLACE "\\($" "@@RANKSCAN_0")
+foreach(function IN LISTS c_functions)
+  if(NOT function IN_LIST symbols)
+    message(SEND_ERROR "${function} is declared and not exported")
+  endif()
+endforeach()
+list(REMOVE_ITEM symbols ${c_functions})
+
+file(GLOB headers ${INCLUDE_DIRECTORY}/*.hpp)
+set(declarations)
+foreach(header IN LISTS headers)
+  file(STRINGS ${header} lines REGEX "RANKSCAN_EXPORT|gnu::visibility")
+  string(APPEND declarations "${lines}\n")
+endforeach()
+foreach(symbol IN LISTS symbols)
+  if(NOT symbol MATCHES "^([a-z ]+ for )?rankscan::([A-Za-z_]+).*@@RANKSCAN_0$")
+    message(SEND_ERROR "${symbol} is exported and is not a versioned name in the namespace rankscan")
+  elseif(NOT declarations MATCHES " ${CMAKE_MATCH_2}[ (]")
+    message(SEND_ERROR "${symbol} is exported and is not public")
+  endif()
+endforeach()

@@ -1,0 +1,144 @@
+"""One rank of the Python tests: `rank_program.py NAME` runs check_NAME on the communicator of the job."""
+
+import functools
+import os
+import signal
+import sys
+import threading
+
+import numpy as np
+import pytest
+
+import rankscan
+
+COMPOSE = rankscan.Operator("compose", lambda lower, upper: upper @ lower, np.eye(2, dtype=np.int64), exact=True,
+                            element_wise=True)
+
+
+def make_input(rank, count=3):
+    matrices = np.tile(np.array([[10, rank + 1], [0, 1]]), (count, 1, 1))
+    matrices[:, 0, 1] += np.arange(count)
+    return matrices
+
+
+def fold_inputs(rank_count, count=3):
+    identities = np.tile(np.eye(2, dtype=np.int64), (count, 1, 1))
+    return functools.reduce(lambda lower, rank: make_input(rank, count) @ lower, range(rank_count), identities)
+
+
+def check_collectives(world):
+    for count in (0, 3, 40_001):
+        matrices, expected_total = make_input(world.rank, count), fold_inputs(world.size, count)
+        assert np.array_equal(world.exclusive_scan(matrices, COMPOSE), fold_inputs(world.rank, count))
+        assert np.array_equal(world.inclusive_scan(matrices, COMPOSE), fold_inputs(world.rank + 1, count))
+        prefix, total = world.start_exclusive_scan_with_total(matrices, COMPOSE).wait()
+        assert np.array_equal(prefix, fold_inputs(world.rank, count)) and np.array_equal(total, expected_total)
+        total = world.reduce(matrices, COMPOSE, root=1)
+        assert np.array_equal(total, expected_total) if world.rank == 1 else total is None
+        assert world.all_reduce(matrices, COMPOSE, out=matrices) is matrices
+        assert np.array_equal(matrices, expected_total)
+    assert np.array_equal(world.broadcast(make_input(world.rank), root=2), make_input(2))
+    total = world.all_reduce(make_input(world.rank), COMPOSE, initial=make_input(8))
+    assert np.array_equal(total, fold_inputs(world.size) @ make_input(8))
+
+
+def check_builtin_operators(world):
+    references = {rankscan.SUM: np.add, rankscan.PRODUCT: np.multiply, rankscan.MIN: np.minimum,
+                  rankscan.MAX: np.maximum}
+    for dtype in ("i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f4", "f8"):
+        inputs = (np.arange(world.size * 4).reshape(world.size, 4) - 5).astype(dtype)
+        for operator, reference in references.items():
+            strided_input = inputs[world.rank, ::2]
+            expected = reference.reduce(inputs[:world.rank + 1, ::2], dtype=dtype)
+            assert np.array_equal(world.inclusive_scan(strided_input, operator), expected)
+    assert world.all_reduce([True, world.rank != 1], rankscan.LOGICAL_AND).tolist() == [True, False]
+    assert world.all_reduce(1 << world.rank, rankscan.BITWISE_OR) == (1 << world.size) - 1
+
+
+def check_affine_operator(world):
+    maps = rankscan.affine.make_maps(2, np.diag([1, 10, 1]), [0, -(world.rank + 1) << 70, 0], counter=1)
+    total = world.all_reduce(maps, rankscan.AFFINE)
+    assert rankscan.affine.apply_maps(total, [4, 0, 5]).tolist() == [[4, -123 << 70, 5]] * 2
+    assert total["counter"].tolist() == [3, 3]
+    with pytest.raises(rankscan.OperatorFailedError, match="overflow"):
+        world.all_reduce(rankscan.affine.make_maps(1, np.diag([1 << 40] * 3)), rankscan.AFFINE)
+
+
+def check_deferred_commit(world):
+    out = np.zeros((3, 2, 2), np.int64)
+    request = world.start_all_reduce(make_input(world.rank), COMPOSE, out=out, deferred=True)
+    provisional = request.wait_provisional()
+    assert not out.any()
+    world.start_exclusive_scan(make_input(0), COMPOSE)  # Its arrays must outlive the dropped request.
+    world.barrier()
+    while not request.test():
+        pass
+    assert request.wait() is out
+    assert np.array_equal(out, fold_inputs(world.size)) and np.array_equal(provisional, out)
+
+
+def check_split(world):
+    child = world.split(-1 if world.rank == 0 else 0, key=-world.rank)
+    assert (child is None) == (world.rank == 0)
+    if child:
+        assert np.array_equal(child.all_reduce(make_input(world.rank), COMPOSE), make_input(1) @ make_input(2))
+
+
+def check_invalid_arguments(world):
+    valid = {"input": np.ones(4), "operator": rankscan.SUM, "out": np.zeros(4)}
+    cases = [({"out": np.zeros(5)}, "out has 5 elements"), ({"out": np.zeros(8)[::2]}, "C-contiguous"),
+             ({"out": np.frombuffer(bytes(32))}, "writable"), ({"out": np.zeros(4, np.int64)}, "dtype int64"),
+             ({"input": np.ones(4, ">f8")}, "dtype >f8"), ({"input": [None] * 4}, "dtype object"),
+             ({"operator": rankscan.BITWISE_OR}, "not defined"), ({"operator": COMPOSE}, "expects elements"),
+             ({"operator": max}, "rankscan.Operator")]
+    for change, message in cases:
+        with pytest.raises(rankscan.InvalidArgumentError, match=message) as raised:
+            world.all_reduce(**(valid | change if world.rank == 1 else valid))
+        assert (raised.value.failed_ranks, raised.value.sequence, raised.value.is_transient) == ((1,), 1, False)
+        assert not valid["out"].any()
+        world.recover()
+    with pytest.raises(rankscan.MismatchError, match="count"):
+        world.all_reduce(np.ones(world.rank + 1), rankscan.SUM)
+
+
+def check_operator_failures(world):
+    cases = [(lambda lower, upper: 1 // 0, "ZeroDivisionError"), (lambda lower, upper: lower / 2, "dtype float64"),
+             (lambda lower, upper: lower[:1], "shape"), (lambda lower, upper: world.barrier(), "is in a call")]
+    for function, message in cases:
+        with pytest.raises(rankscan.OperatorFailedError, match=message):
+            world.all_reduce([1, 2], rankscan.Operator("faulty", function, 0))
+        world.recover()
+
+
+def check_interrupt(world):
+    """Rank 0's second thread can see the call and send SIGINT only if the waiting thread has released the GIL."""
+    def interrupt_call():
+        with pytest.raises(RuntimeError, match="is in a call"):
+            while True:
+                world.get_statistics()
+        os.kill(os.getpid(), signal.SIGINT)
+
+    other = world.split(0)
+    if world.rank == 0:
+        threading.Thread(target=interrupt_call).start()
+        with pytest.raises(KeyboardInterrupt):
+            world.barrier()
+    other.barrier()
+    with pytest.raises(rankscan.CallInterruptedError):
+        world.barrier()
+
+
+def check_restart(world):
+    if world.get_recovery_count() == 0:
+        if world.rank == 1:
+            os.kill(os.getpid(), signal.SIGKILL)
+        with pytest.raises(rankscan.RankFailedError) as raised:
+            world.barrier()
+        assert raised.value.failed_ranks == (1,) and raised.value.is_transient
+        world.recover()
+    assert np.array_equal(world.exclusive_scan(make_input(world.rank), COMPOSE), fold_inputs(world.rank))
+
+
+if __name__ == "__main__":
+    communicator = rankscan.connect()  # Not closed here: the package closes it at exit.
+    globals()[f"check_{sys.argv[1]}"](communicator)

@@ -1,0 +1,86 @@
+"""Tests of the Python package. RANKSCAN_BUILD_DIRECTORY names the CMake build."""
+
+import math
+import os
+import pickle
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import rankscan
+
+BUILD_DIRECTORY = Path(os.environ["RANKSCAN_BUILD_DIRECTORY"])
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[3]
+TIMEOUT_SECONDS = 100
+
+
+def run_command(*arguments, **options):
+    result = subprocess.run(arguments, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, **options)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+@pytest.mark.parametrize("name, launch_options", [
+    ("collectives", ""), ("collectives", "--virtual-nodes 2"), ("builtin_operators", ""), ("affine_operator", ""),
+    ("deferred_commit", "--virtual-nodes 3"), ("split", ""), ("invalid_arguments", ""), ("operator_failures", ""),
+    ("interrupt", ""), ("restart", "--max-restarts 1"),
+])
+def test_three_ranks(name, launch_options):
+    run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", *launch_options.split(), "--",
+                sys.executable, Path(__file__).with_name("rank_program.py"), name)
+
+
+def test_process_without_launcher_is_a_job_of_one_rank():
+    with rankscan.connect(timeout=math.inf) as communicator:
+        assert (communicator.rank, communicator.size) == (0, 1)
+        assert communicator.exclusive_scan([5.0], rankscan.MIN).tolist() == [math.inf]
+        request = communicator.start_all_reduce([5], rankscan.SUM)
+    assert request.wait().tolist() == [5]
+    with pytest.raises(ValueError, match="closed"):
+        communicator.barrier()
+
+
+@pytest.mark.parametrize("options", [{"timeout": 0}, {"timeout": math.nan}, {"agreement": "all"}])
+def test_connect_refuses_invalid_options(options):
+    with pytest.raises(ValueError, match=next(iter(options))):
+        rankscan.connect(**options)
+
+
+@pytest.mark.parametrize("identity", [None, []])
+def test_operator_refuses_an_identity_that_cannot_be_sent(identity):
+    with pytest.raises(ValueError, match="identity"):
+        rankscan.Operator("add", np.add, identity)
+
+
+@pytest.mark.parametrize("coefficients, error", [
+    ({"translation": 0.5}, TypeError), ({"translation": 1 << 127}, OverflowError),
+    ({"linear": 1 << 63}, OverflowError), ({"counter": np.array([1 << 63], np.uint64)}, OverflowError),
+])
+def test_affine_coefficients_are_never_rounded_or_wrapped(coefficients, error):
+    with pytest.raises(error):
+        rankscan.affine.make_maps(1, **coefficients)
+
+
+def test_error_keeps_its_status_when_pickled():
+    error = pickle.loads(pickle.dumps(rankscan.RankFailedError("rank 2 exited", 7, [2], True)))
+    assert (error.code, error.sequence, error.failed_ranks, str(error)) == ("rank-failed", 7, (2,), "rank 2 exited")
+
+
+def test_installed_wheel_runs_an_example(tmp_path):
+    environment = {name: value for name, value in os.environ.items() if name != "PYTHONPATH"}
+    source = shutil.copytree(SOURCE_DIRECTORY / "bindings/python", tmp_path / "source/bindings/python",
+                             ignore=shutil.ignore_patterns("build"))
+    shutil.copy(SOURCE_DIRECTORY / "CMakeLists.txt", tmp_path / "source")
+    run_command(sys.executable, "-m", "pip", "wheel", "--no-build-isolation", "--no-deps", "--no-index", "--wheel-dir",
+                tmp_path, source, env=environment)
+    run_command(sys.executable, "-m", "venv", "--system-site-packages", "--without-pip", tmp_path / "venv")
+    python = tmp_path / "venv/bin/python"
+    run_command(python, "-m", "pip", "install", "--no-index", *tmp_path.glob("*.whl"), env=environment)
+    output = run_command(python.with_name("rankscan"), "run", "-n", "4", "--", python,
+                         SOURCE_DIRECTORY / "examples/balances.py", env=environment, cwd=tmp_path)
+    assert "rank 3: inherits 811" in output
+    assert list(tmp_path.glob("venv/lib/*/site-packages/rankscan/_core.pyi"))
