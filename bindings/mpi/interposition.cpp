@@ -58,17 +58,17 @@ int finish_initialization(int init_result) {
   return PMPI_Comm_free_keyval(&key);
 }
 
-// Codes cannot be freed and their number is limited, so each error class has one, whose text is the latest failure's.
+// Codes cannot be freed and their number is limited, so there is one, whose text is the latest failure's. It has a
+// class of its own, because MPICH 4.0 loses the text of a code that is added to a predefined class.
 int make_error_code(const Status& status) {
   static std::mutex mutex;
-  static int argument_code = MPI_SUCCESS;
-  static int other_code = MPI_SUCCESS;
+  static int code = MPI_SUCCESS;
   const std::lock_guard lock(mutex);
-  const bool is_argument_error =
-      status.code() == StatusCode::kMismatch || status.code() == StatusCode::kInvalidArgument;
-  const int error_class = is_argument_error ? MPI_ERR_ARG : MPI_ERR_OTHER;
-  int& code = is_argument_error ? argument_code : other_code;
-  if (code == MPI_SUCCESS && PMPI_Add_error_code(error_class, &code) != MPI_SUCCESS) return error_class;
+  if (code == MPI_SUCCESS) {
+    int error_class = MPI_ERR_OTHER;
+    PMPI_Add_error_class(&error_class);
+    if (PMPI_Add_error_code(error_class, &code) != MPI_SUCCESS) return MPI_ERR_OTHER;
+  }
   PMPI_Add_error_string(code, ("rankscan: " + status.message()).substr(0, MPI_MAX_ERROR_STRING - 1).c_str());
   return code;
 }

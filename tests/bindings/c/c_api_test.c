@@ -97,8 +97,8 @@ static void test_failures_reach_all_ranks_and_leave_the_output(void) {
   check_failure(rankscan_all_reduce(world, &input, &total, 1, compose), RANKSCAN_OPERATOR_FAILED, "scale is zero");
   CHECK(are_equal(total, kIdentity) && rankscan_recover(world) == RANKSCAN_OK);
 
-  check_failure(rankscan_all_reduce(world, &input, &total, 1, rank == 1 ? NULL : compose), RANKSCAN_INVALID_ARGUMENT,
-                "operation is NULL");
+  check_failure(rankscan_all_reduce(world, &kIdentity, &total, 1, rank == 1 ? NULL : compose),
+                RANKSCAN_INVALID_ARGUMENT, "operation is NULL");
   size_t failed_count = 0;
   const int* failed_ranks = rankscan_get_failed_ranks(&failed_count);
   CHECK(failed_count == 1 && failed_ranks[0] == 1 && rankscan_get_error_sequence() == 1);

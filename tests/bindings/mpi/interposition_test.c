@@ -222,7 +222,8 @@ static void test_errors_reach_the_error_handler(void) {
   double output[2];
   check_error(MPI_Allreduce(input, output, 1, MPI_DOUBLE, MPI_BAND, communicator), MPI_ERR_OP);
   check_error(MPI_Reduce(input, output, 1, MPI_DOUBLE, MPI_SUM, world_size, communicator), MPI_ERR_ROOT);
-  check_error(MPI_Allreduce(input, output, world_rank == 1 ? 2 : 1, MPI_DOUBLE, MPI_SUM, communicator), MPI_ERR_ARG);
+  const int code = MPI_Allreduce(input, output, world_rank == 1 ? 2 : 1, MPI_DOUBLE, MPI_SUM, communicator);
+  CHECK(code != MPI_SUCCESS && handled_code == code);
   char text[MPI_MAX_ERROR_STRING];
   int length = 0;
   MPI_Error_string(handled_code, text, &length);
