@@ -9,9 +9,10 @@ namespace {
 constexpr int kBatchSize = 32;
 // Only the next few positions get heartbeats. The takeover timers of later ones are longer than a whole view change.
 constexpr int kStandbyCount = 16;
-// Hosts that have not answered this many intervals after the freeze are left out, if they were asked at least twice.
-constexpr Nanoseconds kCollectionIntervalCount = 6;
-constexpr Nanoseconds kMinCollectionIntervalCount = 2;
+// A silent host is left out once so many intervals have passed since the freeze, and since a quorum first answered, and
+// it has been asked twice.
+constexpr Nanoseconds kIntervalsAfterFreeze = 6;
+constexpr Nanoseconds kIntervalsAfterQuorum = 2;
 constexpr int kMinCollectionPassCount = 2;
 // The pause after a pass doubles after every so many passes. A phase without a quorum by then has stalled.
 constexpr int kPassesPerBackoff = 4;
@@ -24,8 +25,6 @@ Coordinator::Coordinator(const EpochConfig& config, const ViewChangeSchedule& sc
     : config_(config),
       schedule_(schedule),
       host_names_(host_names),
-      collection_deadline_(std::max(kCollectionIntervalCount * schedule.get_interval(),
-                                    now + kMinCollectionIntervalCount * schedule.get_interval())),
       has_promised_(schedule.get_host_count()),
       heartbeat_time_(now + schedule.get_interval() / 2) {}
 
@@ -63,6 +62,7 @@ void Coordinator::on_reply(Nanoseconds now, const ViewChangeMessage& reply) {
 
   if (is_promise) {
     on_promise(reply);
+    if (has_phase_quorum()) start_collection_timer(now);
     propose_if_ready(now);
   } else if (is_vote) {
     if (has_phase_quorum()) begin_distribution(now, message_.proposal);
@@ -84,12 +84,20 @@ void Coordinator::on_promise(const ViewChangeMessage& promise) {
   }
 }
 
+// When a partition heals, the replies beyond the first quorum are only just behind it.
+void Coordinator::start_collection_timer(Nanoseconds now) {
+  if (has_collection_expired_ || collection_deadline_ != kNever) return;
+  const Nanoseconds interval_ns = schedule_.get_interval();
+  collection_deadline_ = std::max(kIntervalsAfterFreeze * interval_ns, now + kIntervalsAfterQuorum * interval_ns);
+  pass_count_ = 0;
+  pass_time_ = std::min(pass_time_, now + interval_ns / 2);
+}
+
 void Coordinator::propose_if_ready(Nanoseconds now) {
   if (message_.type != MessageType::kPrepare || !has_phase_quorum()) return;
   if (highest_accepted_ballot_ == 0) {
     const bool has_all_reports = static_cast<int>(reports_.size()) == schedule_.get_host_count();
-    const bool has_collection_ended =
-        collection_deadline_ == kNever && collection_pass_count_ >= kMinCollectionPassCount;
+    const bool has_collection_ended = has_collection_expired_ && collection_pass_count_ >= kMinCollectionPassCount;
     if (!has_all_reports && !has_collection_ended) return;
     message_.proposal = compose_proposal(config_, host_names_, reports_);
   }
@@ -97,7 +105,10 @@ void Coordinator::propose_if_ready(Nanoseconds now) {
 }
 
 void Coordinator::on_tick(Nanoseconds now, const SendFunction& send) {
-  if (now >= collection_deadline_) collection_deadline_ = kNever;
+  if (now >= collection_deadline_) {
+    collection_deadline_ = kNever;
+    has_collection_expired_ = true;
+  }
   // A pass counts only when the pause after it has ended, since its replies arrive during that pause.
   if (now >= pass_time_ && pass_offset_ == schedule_.get_host_count()) {
     pass_offset_ = 0;

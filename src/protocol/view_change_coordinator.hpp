@@ -39,6 +39,7 @@ class Coordinator {
  private:
   void begin_phase(Nanoseconds now, MessageType type);
   void on_promise(const ViewChangeMessage& promise);
+  void start_collection_timer(Nanoseconds now);
   void propose_if_ready(Nanoseconds now);
   void continue_pass(Nanoseconds now, const SendFunction& send);
   void send_heartbeats(const SendFunction& send) const;
@@ -50,8 +51,9 @@ class Coordinator {
   std::span<const std::string> host_names_;
 
   ReportsByHost reports_;
-  Nanoseconds collection_deadline_;  // kNever once it has passed.
-  int collection_pass_count_ = 0;    // Over all ballots.
+  Nanoseconds collection_deadline_ = kNever;
+  bool has_collection_expired_ = false;
+  int collection_pass_count_ = 0;  // Over all ballots.
   Ballot highest_accepted_ballot_ = 0;
   std::vector<bool> has_promised_;  // By host, in any ballot.
   bool is_any_host_behind_ = false;

@@ -80,6 +80,17 @@ TEST(ViewChange, HostsThatGaveUpStillVote) {
   EXPECT_EQ(cluster.get_decision(2).code, StatusCode::kTimeout);
 }
 
+TEST(ViewChange, HealedCoordinatorWaitsForMoreThanTheFirstQuorum) {
+  ViewChangeCluster cluster(8);
+  cluster.is_link_up = [](int source, int) { return source != 0; };
+  cluster.start_host(0, make_exit_cause(1));
+  cluster.run_for(cluster.get_allowance() / 2);
+  cluster.is_link_up = [](int, int) { return true; };
+  cluster.run_for(cluster.get_allowance());
+  expect_agreement(cluster, 0, 8);
+  EXPECT_THAT(cluster.get_decision(0).failed_ranks, ElementsAre(1));
+}
+
 TEST(ViewChange, PauseDoesNotConsumeTheAllowance) {
   ViewChangeCluster cluster(5);
   cluster.is_link_up = [](int source, int destination) { return source != 3 && destination != 3; };
