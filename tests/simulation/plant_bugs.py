@@ -18,6 +18,7 @@ class Bug(NamedTuple):
     file_name: str  # Relative to src/protocol.
     original: str
     replacement: str
+    first_seed: int = 0  # Near a known seed, for a bug that fewer than one seed in 30,000 shows.
 
 
 BUGS = [
@@ -33,7 +34,7 @@ BUGS = [
     Bug("committed-wait-skips-barrier", "rank_engine.cpp", "&& !pending.is_commit_requested)",
         "&& !pending.is_commit_requested && !has_reached_goal())"),
     Bug("step-beyond-cut-reuses-entry", "rank_engine.cpp", "if (is_decided_ && last_step_ >= cut_) return false;", ""),
-    Bug("decided-lane-confirms", "lane_executor.cpp", "if (is_confirmed) break;", ""),
+    Bug("decided-lane-confirms", "lane_executor.cpp", "if (is_confirmed) break;", "", first_seed=709_000),
     Bug("deadline-ignores-allowance", "rank_engine.cpp", "settings.timeout_ns - settings.allowance_ns -",
         "settings.timeout_ns -"),
     Bug("cut-commits-unprepared-step", "step_window.cpp", "kStepMask) >= run.step", "kStepMask) + 1 >= run.step"),
@@ -67,7 +68,8 @@ def find_violation(bug: Bug, source_directory: Path, seed_count: int, job_count:
     path.write_text(text.replace(bug.original, bug.replacement))
     simulator = build_simulator(source_directory, job_count)
     path.write_text(text)
-    result = subprocess.run([simulator, "--seeds", str(seed_count)], capture_output=True, text=True, check=False)
+    command = [str(simulator), "--first-seed", str(bug.first_seed), "--seeds", str(seed_count)]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
     match = re.match(r"violation of (\w+):.*\nseed (\d+)", result.stdout)
     return f"{match[1]}, seed {match[2]}" if match else None
 

@@ -13,7 +13,7 @@ namespace rankscan::simulation {
 namespace {
 
 constexpr int kMaxSmallEndpointCount = 9;
-constexpr std::uint64_t kLargeCount = 130;
+constexpr std::uint64_t kLongCount = 50;
 constexpr Nanoseconds kShortTimeoutNs = 400 * kMillisecond;
 constexpr Nanoseconds kLongTimeoutNs = 2000 * kMillisecond;
 
@@ -72,7 +72,7 @@ CallSpec draw_call(Random& random, const Job& job) {
   CallSpec call{.collective = draw_enumerator(random, Collective::kBarrier),
                 .commit = random.draw_percent(45) ? Commit::kDeferred : Commit::kBlocking,
                 .root = random.draw_index(job.get_rank_count()),
-                .count = random.draw_one_of<std::uint64_t>({0, 1, 1, 1, 2, 2, 8, 8, 8, 8, 50, kLargeCount}),
+                .count = random.draw_one_of<std::uint64_t>({0, 1, 1, 1, 2, 2, 8, 8, 8, 8, kLongCount, 130}),
                 .is_exact = random.draw_percent(60),
                 .can_fail = random.draw_percent(is_survivors ? 10 : 50),
                 .is_element_wise = random.draw_percent(85),
@@ -86,13 +86,16 @@ CallSpec draw_call(Random& random, const Job& job) {
 void draw_calls(Random& random, Job& job) {
   const bool is_series = !is_large(job) && random.draw_percent(4);
   const int call_count = is_series ? 40 : random.draw_between(1, is_large(job) ? 3 : 7);
-  if (is_series) set_timeout(job.config.settings, kLongTimeoutNs);  // One wait can span the whole series.
   const int repeat_percent = is_series ? 97 : random.draw_one_of({0, 50, 95});
   while (static_cast<int>(job.calls.size()) < call_count) {
     const bool is_repeat = !job.calls.empty() && random.draw_percent(repeat_percent);
     job.calls.push_back(is_repeat ? job.calls.back() : draw_call(random, job));
     if (is_series) job.calls.back().count = std::min<std::uint64_t>(job.calls.back().count, 2);
   }
+  // One wait can span all steps of the job, and must fit the timeout without faults.
+  const bool has_long_pipeline = job.config.settings.plan.segment_bytes != 0 &&
+                                 std::ranges::max(job.calls, {}, &CallSpec::count).count >= kLongCount;
+  if (is_series || has_long_pipeline) set_timeout(job.config.settings, kLongTimeoutNs);
 }
 
 void draw_actions(Random& random, Job& job) {
