@@ -145,9 +145,9 @@ LaunchOptions read_launch_options(const Environment& environment) {
   settings.algorithm = parse_variable(environment, "RANKSCAN_ALGORITHM", "an algorithm name", plan::parse_algorithm)
                            .value_or(settings.algorithm);
   settings.max_ports = get_count_variable(environment, "RANKSCAN_MAX_PORTS").value_or(0);
-  settings.parenthesisation =
-      parse_variable(environment, "RANKSCAN_PARENTHESISATION", "auto, canonical or layout", plan::parse_parenthesisation)
-          .value_or(settings.parenthesisation);
+  settings.parenthesisation = parse_variable(environment, "RANKSCAN_PARENTHESISATION", "auto, canonical or layout",
+                                             plan::parse_parenthesisation)
+                                  .value_or(settings.parenthesisation);
   options.plan.is_flat = get_count_variable(environment, "RANKSCAN_FLAT").value_or(0) != 0;
   return options;
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 namespace rankscan::protocol {
 namespace {
 
@@ -145,8 +147,8 @@ std::optional<Roster> Assembler::try_assemble(Nanoseconds now) {
 }
 
 std::vector<int> Assembler::list_silent_hosts() const {
-  std::vector<int> host_ids;
-  for (int host_id = 0; host_id < options_.host_count; ++host_id) host_ids.push_back(host_id);
+  std::vector<int> host_ids(options_.host_count);
+  std::iota(host_ids.begin(), host_ids.end(), 0);
   if (host_ids.empty()) {
     for (const auto& [host_id, peer] : directory_) host_ids.push_back(host_id);
   }

@@ -14,7 +14,8 @@ namespace rankscan::runtime {
 class HostMonitor {
  public:
   // `config` is of the job's communicator. `cores` and `server` outlive the monitor.
-  HostMonitor(const protocol::EpochConfig& config, int local_rank_count, const HostCores& cores, const RankServer& server);
+  HostMonitor(const protocol::EpochConfig& config, int local_rank_count, const HostCores& cores,
+              const RankServer& server);
 
   void on_tick(protocol::Nanoseconds now, const protocol::HostControl& control);
   // Restarted ranks have bound themselves to their lane's core, and the new shared memory has no flags.
