@@ -1,0 +1,47 @@
+# Forming epochs
+
+## Problem
+Start-up, `split` and `recover` all need the hosts of a communicator to agree on addresses, ports and layout, with no
+disk, although any host (the first one too) can be replaced at another address in between.
+
+## Design, and the options rejected
+These were decided by argument; only the chosen design was built and measured.
+
+- **Announcements go straight to the lowest host.** A tree for this direction needs addresses that nobody has at
+  start-up. The retransmission interval grows to 2 ms a host, which bounds the root's load at 500 messages a second.
+- **The roster goes down a tree of fan-out 32, readiness comes up, and a start signal goes down.** Starting ranks on
+  receipt of the roster is one wave shorter, but on a network that delays first packets by seconds, early hosts would
+  spend their first call's timeout waiting for late ones. A host whose parent died gets the roster from the root, in
+  answer to its next announcement, and starts by itself after a timeout.
+- **Incarnations are random, not ordered.** Ordering by wall-clock time fails under clock skew. A set of retired
+  incarnations lets a delayed message of a dead agent retire the live one. Instead each message names the receiver's
+  incarnation and the sender's roster generation. That costs one round trip at start-up, and also excludes datagrams of
+  an earlier job with the same key file.
+- **One message serves as configuration and as history.** A host adopts a roster that lists its incarnation. Any other
+  roster only tells a replacement the generation, lanes and costs to keep, so any survivor can serve it.
+- **The old epoch is dropped when the next is adopted.** A roster proves that all ranks have left the old epoch, so a
+  linger time is needed only at the end of a communicator.
+- **The linger time counts from the first departure on any host.** Counting from a host's own finish makes the last host
+  wait the whole time for a root that has already left.
+- **A host out of restarts is represented by an agent without ranks.** The launcher needs no second channel to tell the
+  other hosts, on virtual or real nodes.
+- **Costs are measured only between machines, or with an emulated delay.** On plain loopback the defaults apply, so that
+  `rankscan plan` predicts what `bench` runs.
+
+## Measurements
+Datagrams for the first epoch and the following idle minute, in the simulated network of `tests/unit/formation`, without
+loss, at 60,000 bytes a datagram, calibration (270) included:
+
+| Hosts | 16 | 256 | 1,000 |
+|---|---|---|---|
+| Datagrams | 392 | 2,319 | 8,295 |
+
+The roster has 48 bytes a host, so its bytes grow as h²: at MTU 1500 and 1,000 hosts, each host receives about 35
+fragments. Fragments are keyed by the message's hash, so retransmissions complete one another; the tests form 70 hosts
+at 30% loss.
+
+## What was wrong at first
+- When node 0 timed out, the other hosts reported only "rank 0 exited with status 1". The reason now travels with the
+  departure.
+- A host with a wrong key waited 5 s, and then lingered 5 s more for a root that could never answer.
+- A sub-communicator whose member was killed was never freed, because it waited for all local members to close it.
