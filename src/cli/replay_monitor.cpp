@@ -42,6 +42,11 @@ std::string ReplayMonitor::get_path() const { return fmt::format("/proc/{}/fd/{}
 
 double ReplayMonitor::get_elapsed_seconds() const noexcept { return get_monotonic_seconds() - launch_seconds_; }
 
+double ReplayMonitor::get_recovery_seconds() const noexcept {
+  return progress_.recovery_seconds +
+         (progress_.is_recovering ? get_elapsed_seconds() - progress_.furthest_seconds : 0);
+}
+
 void ReplayMonitor::write_result(const std::string& text) {
   if (text.size() > kMaxResultBytes) {
     throw std::length_error(fmt::format("the result has {} bytes; the limit is {}", text.size(), kMaxResultBytes));

@@ -35,6 +35,9 @@ class ReplayMonitor final : public replay::Observer {
   [[nodiscard]] const ReplayProgress& get_progress() const noexcept { return progress_; }
   [[nodiscard]] double get_elapsed_seconds() const noexcept;
 
+  // Includes a recovery that no new step has followed, such as one after the last step.
+  [[nodiscard]] double get_recovery_seconds() const noexcept;
+
   void write_result(const std::string& text);
   // Empty until write_result has returned.
   [[nodiscard]] std::string read_result() const;

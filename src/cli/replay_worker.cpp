@@ -81,7 +81,7 @@ class ReplayWorker {
                    {"step_count", result.snapshot.step},
                    {"first_step", progress.first_step.load()},
                    {"recovery_count", communicator_.get_recovery_count()},
-                   {"recovery_seconds", progress.recovery_seconds.load()},
+                   {"recovery_seconds", monitor.get_recovery_seconds()},
                    {"verified", false}});
     object.update(describe_snapshot(result.snapshot, replay_->get_source()));
     return object;
