@@ -38,8 +38,8 @@ class EndpointPort {
   void set_repair_host(int host) { repair_host_ = host; }
 
   void record_request() { mailbox_.get_loss_estimator().record_request(); }
-  [[nodiscard]] Nanoseconds get_request_delay() const {
-    return mailbox_.get_loss_estimator().get_request_delay(segment_.get_settings());
+  [[nodiscard]] Nanoseconds get_request_delay(std::uint64_t bytes_in_flight) const {
+    return mailbox_.get_loss_estimator().get_request_delay(segment_.get_settings(), bytes_in_flight);
   }
 
  private:

@@ -18,9 +18,11 @@ class LossEstimator {
 
   // How long the socket must be silent before the first request. A needless request costs two messages, and on a busy
   // network those delay others, so the delay settles where about one step in a hundred has a request.
-  [[nodiscard]] Nanoseconds get_request_delay(const EpochSettings& settings) const {
+  [[nodiscard]] Nanoseconds get_request_delay(const EpochSettings& settings, std::uint64_t bytes_in_flight) const {
     constexpr double kMinBaseDelayNs = 1e6;
-    const double base_delay = std::max(kMinBaseDelayNs, 8 * settings.costs.latency_ns);
+    const double base_delay =
+        std::max(kMinBaseDelayNs,
+                 4 * (settings.costs.latency_ns + static_cast<double>(bytes_in_flight) * settings.costs.byte_ns));
     return static_cast<Nanoseconds>(base_delay * (1 + extra_delay_));
   }
 

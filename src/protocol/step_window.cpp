@@ -136,7 +136,8 @@ StepWindow::TimerResult StepWindow::run_timers(Nanoseconds now) {
   if (stall_time_ == 0 || awaits_message != is_stalled_on_message_) {
     stall_time_ = now;
     is_stalled_on_message_ = awaits_message;
-    retry_interval_ = awaits_message ? executor_.get_port().get_request_delay() : kMismatchCheckDelay;
+    retry_interval_ =
+        awaits_message ? executor_.get_port().get_request_delay(size_ * get_oldest().value_bytes) : kMismatchCheckDelay;
     retry_time_ = now + retry_interval_;
   }
   const bool is_retry_due = now >= retry_time_;

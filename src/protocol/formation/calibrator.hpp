@@ -1,7 +1,7 @@
-// Measures the latency and the per-message overhead between the root and other hosts.
+// Measures the latency, the per-message overhead and the per-byte cost between the root and other hosts.
 //
-// Rounds alternate between one ping, which takes a round trip, and a burst, which takes a round trip plus the overhead
-// of each further message.
+// Three kinds of round alternate: one ping, which takes a round trip; a burst, which also takes the overhead of each
+// further message; and a burst of large pings, which also takes the cost of their bytes.
 #pragma once
 
 #include "protocol/formation/messages.hpp"
@@ -34,8 +34,7 @@ class Calibrator {
   std::size_t ping_count_ = 0;
   bool is_complete_ = false;
   std::vector<Round> rounds_;
-  std::vector<Nanoseconds> single_durations_ns_;
-  std::vector<Nanoseconds> burst_durations_ns_;
+  std::array<std::vector<Nanoseconds>, 3> durations_ns_;  // By kind of round.
 };
 
 }  // namespace rankscan::protocol

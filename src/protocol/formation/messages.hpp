@@ -158,6 +158,9 @@ inline constexpr std::uint32_t kWarmUpRound = UINT32_MAX;
 
 struct Ping {
   std::uint32_t round = 0;  // A calibration round, or kWarmUpRound.
+  std::vector<std::array<std::byte, 1024>> padding;
+
+  static auto get_fields(auto& self) { return std::tie(self.round, self.padding); }
 };
 
 struct Pong {
