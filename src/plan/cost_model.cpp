@@ -122,14 +122,14 @@ Duration CostModel::estimate_lanes(LaneOption option, const PatternNeeds& needs,
 Duration CostModel::estimate_endpoints(const PatternCounts& counts, double nodes_per_vector) const {
   const double vector_bytes = nodes_per_vector * bytes_;
   const bool overflows = counts.ports * vector_bytes > get_usable_buffer_bytes(costs_);
-  const double vector_ns = vector_bytes * costs_.byte_ns * (overflows ? kOverflowFactor : 1);
+  const double vector_ns = vector_bytes * costs_.load_factor * costs_.byte_ns * (overflows ? kOverflowFactor : 1);
   const auto estimate_load = [&](const PatternCounts::Load& load) {
     return load.messages * costs_.message_overhead_ns + load.vectors * vector_ns +
            load.applications * network_application_ns_;
   };
   // Endpoints that share a core wait for each other's work, whether or not it is on the critical path.
   const double contention_ns = (costs_.lanes_per_core - 1) * estimate_load(counts.mean_endpoint);
-  const double transit_ns = std::max(0.0, costs_.latency_ns - costs_.message_overhead_ns);
+  const double transit_ns = std::max(0.0, costs_.load_factor * costs_.latency_ns - costs_.message_overhead_ns);
   return {counts.hops * transit_ns + estimate_load(counts.critical_path) + contention_ns,
           estimate_load(counts.busiest_endpoint) + contention_ns};
 }

@@ -81,10 +81,11 @@ struct PlanSettings {
 
 // Measured when the job starts, then pinned. Trivially copyable.
 struct CostParameters {
-  double latency_ns = 20'000;                    // One hop between endpoints, wake-up included.
-  double message_overhead_ns = 4'000;            // Each further message that an endpoint sends and receives in a round.
-  double byte_ns = 1;                            // Each payload byte between endpoints, encryption included.
-  double lanes_per_core = 1;                     // Above 1 if lanes share cores, as virtual nodes and `--flat` can.
+  double latency_ns = 20'000;          // One hop between endpoints, wake-up included.
+  double message_overhead_ns = 4'000;  // Each further message that an endpoint sends and receives in a round.
+  double byte_ns = 1;                  // Each payload byte between endpoints, encryption included.
+  double load_factor = 1;              // A hop and a byte take this many times longer while all endpoints communicate.
+  double lanes_per_core = 1;           // Above 1 if lanes share cores, as virtual nodes and `--flat` can.
   std::uint64_t receive_buffer_bytes = 212'992;  // The least socket buffer; it bounds the pipeline window.
 };
 

@@ -22,7 +22,7 @@ class LossEstimator {
     constexpr double kMinBaseDelayNs = 1e6;
     const double base_delay =
         std::max(kMinBaseDelayNs,
-                 4 * (settings.costs.latency_ns + static_cast<double>(bytes_in_flight) * settings.costs.byte_ns));
+                 8 * (settings.costs.latency_ns + static_cast<double>(bytes_in_flight) * settings.costs.byte_ns));
     return static_cast<Nanoseconds>(base_delay * (1 + extra_delay_));
   }
 

@@ -56,13 +56,14 @@ plan::CostParameters Calibrator::get_costs() const {
   const auto& [singles, bursts, large_bursts] = durations_ns_;
   // Without any reply, the time limit is a lower bound of the round trip.
   const double round_trip_ns = singles.empty() ? kTimeLimitNs : compute_median(singles);
-  costs.latency_ns = kLoadFactor * round_trip_ns / 2;
+  costs.latency_ns = round_trip_ns / 2;
+  costs.load_factor = kLoadFactor;
   if (bursts.empty()) return costs;
   const double burst_ns = compute_median(bursts);
   costs.message_overhead_ns = std::max((burst_ns - round_trip_ns) / (kBurstSize - 1), kLeastOverheadNs);
   if (large_bursts.empty()) return costs;
   const double byte_ns = (compute_median(large_bursts) - burst_ns) / (kBurstSize * kPaddingKibibytes * 1024);
-  costs.byte_ns = std::max(costs.byte_ns, kLoadFactor * byte_ns);
+  costs.byte_ns = std::max(costs.byte_ns, byte_ns);
   return costs;
 }
 

@@ -29,14 +29,6 @@ protocol::JobSettings resolve_settings(const AgentOptions& options, const Hello&
   return settings;
 }
 
-std::uint32_t get_max_payload_bytes(const protocol::Address& peer) {
-  try {
-    return transport::find_route(peer).max_payload_bytes;
-  } catch (const Error&) {
-    return UINT32_MAX;  // The peer's own offer bounds it.
-  }
-}
-
 }  // namespace
 
 Agent::Agent(AgentOptions options)

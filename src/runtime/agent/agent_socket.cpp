@@ -12,6 +12,14 @@ constexpr std::uint32_t kSafePayloadBytes = 1232;
 
 }  // namespace
 
+std::uint32_t get_max_payload_bytes(const protocol::Address& peer) {
+  try {
+    return transport::find_route(peer).max_payload_bytes;
+  } catch (const Error&) {
+    return UINT32_MAX;  // The peer's own offer bounds it.
+  }
+}
+
 AgentSocket::AgentSocket(const AgentOptions& options, Handlers handlers)
     : socket_(options.network.socket.get()),
       handlers_(std::move(handlers)),
@@ -59,7 +67,12 @@ void AgentSocket::deliver(std::optional<std::uint64_t> epoch_id, const protocol:
 
 void AgentSocket::send(const protocol::AddressedMessage& message) {
   const auto* const roster = std::get_if<protocol::Roster>(&message.message.body);
-  const std::uint32_t payload_bytes = roster != nullptr ? roster->max_payload_bytes : kSafePayloadBytes;
+  std::uint32_t payload_bytes = roster != nullptr ? roster->max_payload_bytes : kSafePayloadBytes;
+  // A large ping measures the datagrams that calls will use.
+  if (const auto* ping = std::get_if<protocol::Ping>(&message.message.body);
+      ping != nullptr && !ping->padding.empty()) {
+    payload_bytes = std::min(get_max_payload_bytes(message.destination), transport::kMaxUdpPayloadBytes);
+  }
   for (const auto& fragment : protocol::split_into_fragments(protocol::encode_fields(message.message),
                                                              payload_bytes - transport::kControlOverheadBytes)) {
     channel_.send(message.destination, fragment);

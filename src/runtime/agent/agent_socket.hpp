@@ -13,6 +13,9 @@ namespace rankscan::runtime {
 
 class HostEpoch;
 
+// Of the path to `peer`, or UINT32_MAX if this host has no route to it.
+std::uint32_t get_max_payload_bytes(const protocol::Address& peer);
+
 class AgentSocket {
  public:
   struct Handlers {

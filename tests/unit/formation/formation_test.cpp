@@ -26,7 +26,7 @@ void form_first_epoch(FormationNetwork& network, int host_count) {
 }
 
 TEST(Formation, DatagramCountIsLinearInTheHostCount) {
-  constexpr std::size_t kCalibrationDatagramCount = 270;
+  constexpr std::size_t kCalibrationDatagramCount = 680;  // 20 times 17 pings, and their replies.
   for (const int host_count : {16, 256, 1000}) {
     FormationNetwork network(host_count, {}, 60000);
     form_first_epoch(network, host_count);
