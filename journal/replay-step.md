@@ -57,7 +57,8 @@ Each row includes the rows above it.
 ## Not reached
 The goal was a few nanoseconds an event. With warm caches it was 12 ns for the fold and 21 ns for the replay, before the
 last three changes. Vectorising the generator and the hash over a part is the next thing to try. A comparison with `bench`
-at 4,096 ranks was attempted twice and ran into its time limit on the loaded machine, `bench` included.
+at 4,096 ranks needs an idle machine. Two attempts ran into their time limits. A third, of 300 steps with every core busy
+with other work, gave a mean step of 53 ms for the replay and 40 ms for `bench`, which measures mostly that other work.
 
 The sequential reference took 64.6 s for 3 billion events (seed 1, 8 books, digest `d61f836dbc6e0fa3`), and equalled a run
 of 20,000 steps on 4 ranks. It runs in the launcher after the ranks have exited, so no timeout applies to it.
