@@ -13,4 +13,6 @@ set(RANKSCAN_SANITIZERS "" CACHE STRING "The argument of -fsanitize for all targ
 if(RANKSCAN_SANITIZERS)
   add_compile_options(-fsanitize=${RANKSCAN_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${RANKSCAN_SANITIZERS})
+  # A C program that loads the library must provide the C++ part of the sanitizer runtime.
+  add_link_options("$<$<LINK_LANG_AND_ID:C,Clang>:-fsanitize-link-c++-runtime;-lstdc++>")
 endif()
