@@ -1,12 +1,16 @@
 # Registers tests that run programs of the bindings, for examples/ and tests/bindings/.
 include_guard(GLOBAL)
 
-# Sets `launcher` to the command that starts `rank_count` ranks under an MPI implementation, on loopback only.
+# Sets `launcher` to the command that starts `rank_count` ranks under an MPI implementation, on this host only.
 function(get_mpi_launcher implementation rank_count launcher)
   find_program(RANKSCAN_MPIEXEC_${implementation} NAMES mpiexec.${implementation} mpiexec NAMES_PER_DIR
                HINTS ${${implementation}_PREFIX}/bin REQUIRED)
   set(openmpi_options --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1 --mca pml ob1
-                      --mca btl ^openib,ofi,uct --mca btl_tcp_if_include lo --mca oob_tcp_if_include lo)
+                      --mca btl ^openib,ofi,tcp,uct)
+  # Open MPI 5 rejects this setting. On one host it sends no out-of-band message.
+  if(openmpi_VERSION VERSION_LESS 5)
+    list(APPEND openmpi_options --mca oob_tcp_if_include lo)
+  endif()
   set(mpich_options -iface lo -genv UCX_TLS self,sm)
   set(${launcher} ${RANKSCAN_MPIEXEC_${implementation}} ${${implementation}_options} -n ${rank_count} PARENT_SCOPE)
 endfunction()

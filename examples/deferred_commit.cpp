@@ -4,7 +4,6 @@
 #include <array>
 #include <cstdint>
 #include <iostream>
-#include <rankscan/builtin_operators.hpp>
 #include <rankscan/rankscan.hpp>
 #include <utility>
 

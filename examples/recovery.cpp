@@ -4,7 +4,6 @@
 #include <csignal>
 #include <cstdint>
 #include <iostream>
-#include <rankscan/builtin_operators.hpp>
 #include <rankscan/rankscan.hpp>
 
 constexpr std::int64_t kStepCount = 10;

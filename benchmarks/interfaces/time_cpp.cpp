@@ -5,7 +5,6 @@
 #include <chrono>
 #include <cstdint>
 #include <iostream>
-#include <rankscan/builtin_operators.hpp>
 #include <rankscan/rankscan.hpp>
 #include <string>
 #include <vector>

@@ -1,3 +1,5 @@
+from __future__ import annotations
+
 from collections.abc import Callable
 from typing import Any, Generic, Literal, TypeVar
 
@@ -50,39 +52,49 @@ class Communicator:
     def close(self) -> None: ...
     def __enter__(self) -> Communicator: ...
     def __exit__(self, *exception_info: object) -> None: ...
+
     def exclusive_scan(
         self, input: ArrayLike, operator: Operator, out: _Array | None = None, initial: ArrayLike | None = None,
     ) -> _Array: ...
+
     def start_exclusive_scan(
         self, input: ArrayLike, operator: Operator, out: _Array | None = None, initial: ArrayLike | None = None,
         deferred: bool = False,
     ) -> Request[_Array]: ...
+
     def exclusive_scan_with_total(
         self, input: ArrayLike, operator: Operator, out: _Array | None = None, total_out: _Array | None = None,
         initial: ArrayLike | None = None,
     ) -> tuple[_Array, _Array]: ...
+
     def start_exclusive_scan_with_total(
         self, input: ArrayLike, operator: Operator, out: _Array | None = None, total_out: _Array | None = None,
         initial: ArrayLike | None = None, deferred: bool = False,
     ) -> Request[tuple[_Array, _Array]]: ...
+
     def inclusive_scan(
         self, input: ArrayLike, operator: Operator, out: _Array | None = None, initial: ArrayLike | None = None,
     ) -> _Array: ...
+
     def start_inclusive_scan(
         self, input: ArrayLike, operator: Operator, out: _Array | None = None, initial: ArrayLike | None = None,
         deferred: bool = False,
     ) -> Request[_Array]: ...
+
     def reduce(
         self, input: ArrayLike, operator: Operator, root: int, out: _Array | None = None,
         initial: ArrayLike | None = None,
     ) -> _Array | None: ...
+
     def start_reduce(
         self, input: ArrayLike, operator: Operator, root: int, out: _Array | None = None,
         initial: ArrayLike | None = None, deferred: bool = False,
     ) -> Request[_Array | None]: ...
+
     def all_reduce(
         self, input: ArrayLike, operator: Operator, out: _Array | None = None, initial: ArrayLike | None = None,
     ) -> _Array: ...
+
     def start_all_reduce(
         self, input: ArrayLike, operator: Operator, out: _Array | None = None, initial: ArrayLike | None = None,
         deferred: bool = False,

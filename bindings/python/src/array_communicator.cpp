@@ -38,7 +38,11 @@ ArrayCommunicator::~ArrayCommunicator() {
   try {
     close();
   } catch (py::error_already_set& error) {
-    error.discard_as_unraisable("rankscan.Communicator.close");
+    error.restore();
+    PyErr_WriteUnraisable(nullptr);
+  } catch (const std::exception& error) {
+    PyErr_SetString(PyExc_RuntimeError, error.what());
+    PyErr_WriteUnraisable(nullptr);
   }
 }
 
