@@ -33,6 +33,7 @@ ArrayCommunicator::ArrayCommunicator(Communicator communicator)
   open_communicators.insert(this);
 }
 
+// NOLINTNEXTLINE(bugprone-exception-escape): restore() throws only if it is called twice.
 ArrayCommunicator::~ArrayCommunicator() {
   open_communicators.erase(this);
   try {

@@ -23,7 +23,7 @@ class ArrayCommunicator {
   explicit ArrayCommunicator(Communicator communicator);
   ArrayCommunicator(const ArrayCommunicator&) = delete;
   ArrayCommunicator& operator=(const ArrayCommunicator&) = delete;
-  ~ArrayCommunicator();
+  ~ArrayCommunicator();  // NOLINT(bugprone-exception-escape)
 
   // Closes every communicator that no thread is using. Python does not destroy all objects at exit, and a process that
   // exits with an open communicator has failed.
