@@ -4,6 +4,7 @@ include(GoogleTest)
 
 add_subdirectory(fuzz)
 add_subdirectory(bindings)
+add_subdirectory(history)
 add_subdirectory(process)
 
 # Each directory tests/unit/NAME becomes the executable NAME_tests, whose tests have the label NAME.

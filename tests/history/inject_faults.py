@@ -1,0 +1,49 @@
+#!/usr/bin/env python3
+"""Sends SIGKILL and SIGSTOP to the processes of a job at seeded instants, and checks what the ranks observed.
+
+The logs of a scenario with a violation are kept.
+"""
+
+import argparse
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from faults import FaultInjector
+from recorder_run import run_recorder
+from replay_run import run_replays
+from scenarios import SCENARIOS
+
+
+def run_scenario(name: str, seed: int, fault_count: int, binary_directory: Path) -> bool:
+    scenario = SCENARIOS[name]
+    directory = Path(tempfile.mkdtemp(prefix=f"rankscan-history-{name}-{seed}-"))
+    with (directory / "faults").open("w") as log:
+        injector = FaultInjector(scenario.faults, scenario.max_pause_s, seed, log)
+        run_job = run_replays if scenario.is_replay else run_recorder
+        report = run_job(scenario, injector, fault_count, binary_directory, directory)
+    print(f"{name}, seed {seed}: {injector.counts.total()} faults {dict(injector.counts)}\n{report.format()}", flush=True)
+    if report.violations:
+        print(f"The logs are in {directory}", flush=True)
+    else:
+        shutil.rmtree(directory)
+    return not report.violations
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=f"default: all of {', '.join(SCENARIOS)}")
+    parser.add_argument("--faults", type=int, default=100, help="the least number of faults in each scenario")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--binary-directory", type=Path, default=Path(__file__).parents[2] / "build/release/bin")
+    arguments = parser.parse_args()
+    if unknown_names := sorted(set(arguments.scenarios) - set(SCENARIOS)):
+        parser.error(f"unknown scenarios {unknown_names}; expected some of {list(SCENARIOS)}")
+    results = [run_scenario(name, arguments.seed, arguments.faults, arguments.binary_directory.resolve())
+               for name in arguments.scenarios or SCENARIOS]
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,97 @@
+"""A job of real processes on this machine, and signals to its agents and ranks."""
+
+import contextlib
+import dataclasses
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+from typing import Callable, Optional
+
+POLL_INTERVAL_S = 0.002
+
+
+def wait_until(condition: Callable[[], bool], timeout_s: float) -> bool:
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(POLL_INTERVAL_S)
+    return True
+
+
+def read_process_file(pid: int, name: str) -> str:
+    """Returns an empty string if the process has exited."""
+    try:
+        return Path(f"/proc/{pid}/{name}").read_text(errors="replace")
+    except (FileNotFoundError, ProcessLookupError, PermissionError):
+        return ""
+
+
+@dataclasses.dataclass(frozen=True)
+class Process:
+    pid: int
+    parent_pid: int
+
+    def get_state(self) -> str:
+        """Returns the state letter of proc(5), or "X" if this process no longer exists."""
+        fields = read_process_file(self.pid, "stat").rpartition(")")[2].split()
+        return fields[0] if fields and int(fields[1]) == self.parent_pid else "X"
+
+    def list_children(self) -> list["Process"]:
+        return [Process(int(pid), self.pid) for pid in read_process_file(self.pid, f"task/{self.pid}/children").split()]
+
+    def send_signal(self, number: signal.Signals) -> bool:
+        """Returns False if the process has exited. The descriptor and the parent's identity guard against pid reuse."""
+        with contextlib.suppress(ProcessLookupError), open(os.pidfd_open(self.pid), "rb", buffering=0) as descriptor:
+            if self.get_state() not in "XZ":
+                signal.pidfd_send_signal(descriptor.fileno(), number)
+                return True
+        return False
+
+
+class Job:
+    """Runs a `rankscan` command, with its standard output and error in files of `directory`."""
+
+    def __init__(self, command: list[str], directory: Path) -> None:
+        self.output_path = directory / "stdout"
+        self.error_path = directory / "stderr"
+        with self.output_path.open("w") as output, self.error_path.open("a") as error:
+            self._launcher = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=error)
+
+    def __enter__(self) -> "Job":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.kill()
+
+    def is_running(self) -> bool:
+        return self._launcher.poll() is None
+
+    def wait_for_exit(self, timeout_s: float) -> Optional[int]:
+        wait_until(lambda: not self.is_running(), timeout_s)
+        return self._launcher.poll()
+
+    def list_agents(self) -> list[Process]:
+        children = Process(self._launcher.pid, os.getpid()).list_children() if self.is_running() else []
+        return [child for child in children if read_process_file(child.pid, "comm") == "rankscan-agent\n"]
+
+    def list_ranks(self) -> list[Process]:
+        return [child for agent in self.list_agents() for child in agent.list_children()
+                if "RANKSCAN_RANK=" in read_process_file(child.pid, "environ")]
+
+    def continue_processes(self) -> None:
+        for agent in self.list_agents():
+            for process in [agent, *agent.list_children()]:
+                if process.get_state() == "T":
+                    process.send_signal(signal.SIGCONT)
+
+    def kill(self) -> None:
+        """Kills all processes of the job, without letting any of them react."""
+        self._launcher.send_signal(signal.SIGSTOP)
+        for agent in self.list_agents():
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(agent.pid, signal.SIGKILL)
+        self._launcher.kill()
+        self._launcher.wait()

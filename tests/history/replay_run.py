@@ -1,0 +1,70 @@
+"""Runs `rankscan replay` under faults, and compares its result and its files with those of a fault-free run."""
+
+import hashlib
+import json
+import shutil
+import time
+from pathlib import Path
+from typing import Any, Optional
+
+from check_history import Report, Violation
+from faults import FaultInjector
+from job import Job
+from scenarios import Scenario
+
+REPLAY_OPTIONS = "--generate 1500000 --steps 6000 --checkpoint-interval 50ms --json --resume".split()
+EXIT_TIMEOUT_S = 120
+MAX_BURST_GAP_S = 0.15
+MAX_BURST_COUNT = 12  # Of one replay; later ones are left out, so that it must finish.
+JOB_KILL_PROBABILITY = 0.15
+
+
+def describe_result(job: Job, output_directory: Path) -> Optional[dict[str, Any]]:
+    """Waits for `job`. Returns its digest, its books and a hash of each of its files, or None if it failed."""
+    if job.wait_for_exit(EXIT_TIMEOUT_S) != 0:
+        return None
+    result = json.loads(job.output_path.read_text())
+    hashes = {path.name: hashlib.sha1(path.read_bytes()).hexdigest() for path in sorted(output_directory.iterdir())}
+    return {key: result[key] for key in ("digest", "record_count", "books")} | hashes
+
+
+def replay_with_faults(command: list[str], scenario: Scenario, injector: FaultInjector, directory: Path) -> Job:
+    """Returns the last of the jobs, which may still be running."""
+    job = Job(command, directory)
+    try:
+        for _ in range(MAX_BURST_COUNT):
+            time.sleep(injector.random.uniform(0, MAX_BURST_GAP_S))
+            if not job.is_running():
+                break
+            if injector.random.random() < JOB_KILL_PROBABILITY:
+                job.kill()
+                injector.counts["SIGKILL job"] += 1
+                job = Job(command, directory)
+            else:
+                injector.inject_burst(job, max_agent_kills=scenario.host_count)
+    except BaseException:
+        job.kill()
+        raise
+    return job
+
+
+def run_replays(scenario: Scenario, injector: FaultInjector, fault_count: int, binary_directory: Path,
+                directory: Path) -> Report:
+    output_directory = directory / "output"
+    replay = [str(binary_directory / "rankscan"), "replay", *REPLAY_OPTIONS, "--output", str(output_directory)]
+    with Job([*replay, "-n", str(scenario.rank_count), "--verify"], directory) as job:
+        expected = describe_result(job, output_directory)
+    if expected is None:
+        return Report([Violation("progress", f"the fault-free replay failed; see {job.error_path}")])
+    report = Report()
+    while not report.violations and injector.counts.total() < fault_count:
+        shutil.rmtree(output_directory)
+        with replay_with_faults([*replay, *scenario.get_launch_options()], scenario, injector, directory) as job:
+            actual = describe_result(job, output_directory)
+            exit_status = job.wait_for_exit(0)
+        report.status_counts["replays"] += 1
+        if actual is None:
+            report.violations.append(Violation("progress", f"the replay's exit status is {exit_status}"))
+        elif differences := [key for key in expected | actual if expected.get(key) != actual.get(key)]:
+            report.violations.append(Violation("same replay", f"{differences} differ from the fault-free run"))
+    return report

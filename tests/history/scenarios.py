@@ -1,0 +1,54 @@
+"""The layouts and fault mixes of inject_faults.py."""
+
+import dataclasses
+from signal import SIGKILL, SIGSTOP
+
+from check_history import AGREED_FAILURES, LOCAL_FAILURES
+from faults import Fault
+
+RANK_KILLS = (Fault("rank", SIGKILL), Fault("running-rank", SIGKILL))
+RANK_STOPS = (Fault("rank", SIGSTOP), Fault("running-rank", SIGSTOP))
+LEADER_KILL = Fault("leader", SIGKILL)
+LEADER_STOP = Fault("leader", SIGSTOP)
+HOST_STOPS = (Fault("agent", SIGSTOP), Fault("host", SIGSTOP))
+REPLAY_FAULTS = (*RANK_KILLS, *RANK_STOPS, *HOST_STOPS, Fault("agent", SIGKILL))
+ALL_FAULTS = (*REPLAY_FAULTS, LEADER_KILL, LEADER_STOP)
+
+
+@dataclasses.dataclass(frozen=True)
+class Scenario:
+    rank_count: int
+    host_count: int = 1
+    options: str = ""
+    faults: tuple[Fault, ...] = ALL_FAULTS
+    allowed_failures: frozenset[str] = AGREED_FAILURES | LOCAL_FAILURES
+    timeout_ms: int = 600
+    max_pause_s: float = 0.9
+    is_replay: bool = False
+
+    def get_launch_options(self) -> list[str]:
+        hosts = f"--virtual-nodes {self.host_count}" if self.host_count > 1 else ""
+        return f"-n {self.rank_count} {hosts} --timeout {self.timeout_ms}ms --max-restarts 100000 {self.options}".split()
+
+
+SCENARIOS = {
+    "one-host": Scenario(7, options="--cores 2"),
+    "two-hosts": Scenario(6, 2),
+    "hosts": Scenario(13, 4),
+    "lossy-hosts": Scenario(7, 3, "--link-loss 2 --link-delay 100us --link-jitter 300us"),
+    "flat": Scenario(6, 3, "--flat --link-loss 1"),
+    # While all agents run, every rank is live.
+    "rank-faults": Scenario(24, 5, faults=(*RANK_KILLS, *RANK_STOPS, LEADER_KILL, LEADER_STOP),
+                            allowed_failures=AGREED_FAILURES),
+    # A dead rank is reported as such, without the timeout.
+    "kills": Scenario(11, 3, "--link-loss 1", (*RANK_KILLS, LEADER_KILL), frozenset({"rank-failed"}), timeout_ms=2000),
+    "one-host-kills": Scenario(32, 1, "", (*RANK_KILLS, LEADER_KILL), frozenset({"rank-failed"}), timeout_ms=2000),
+    # A pause that ends before the deadline fails no call.
+    "pauses": Scenario(9, 3, "--link-loss 1", (*RANK_STOPS, *HOST_STOPS, LEADER_STOP), frozenset(), timeout_ms=2000,
+                       max_pause_s=0.3),
+    "survivors": Scenario(6, 3, "--agreement survivors", (*RANK_KILLS, LEADER_KILL),
+                          frozenset({"rank-failed", "evicted"})),
+    "replay-one-host": Scenario(7, faults=REPLAY_FAULTS, is_replay=True),
+    "replay-hosts": Scenario(7, 3, "--link-loss 1", REPLAY_FAULTS, is_replay=True),
+    "replay-kills": Scenario(12, 4, "", (*RANK_KILLS, Fault("agent", SIGKILL)), is_replay=True),
+}

@@ -1,0 +1,111 @@
+"""The checker accepts a real history, and rejects each doctored copy of it for the right reason."""
+
+import copy
+import json
+import os
+import signal
+from pathlib import Path
+from typing import Any, Callable
+
+import pytest
+
+from check_history import LOCAL_FAILURES, check_history
+from job import Job, wait_until
+from recorder_run import wait_for_progress
+
+Record = dict[str, Any]
+Logs = dict[str, list[Record]]
+
+RANK_COUNT = 3
+TIMEOUT_NS = 60 * 10**9
+# Enough for two periods of the recorder's cases.
+LEAST_LINE_COUNT = 600
+
+
+@pytest.fixture(scope="module")
+def recorded_logs(tmp_path_factory: pytest.TempPathFactory) -> Logs:
+    """The history of a job in which one rank was killed."""
+    binary_directory = Path(os.environ["RANKSCAN_BINARY_DIRECTORY"])
+    directory = tmp_path_factory.mktemp("history")
+    with Job([str(binary_directory / "rankscan"), "run", "-n", str(RANK_COUNT), "--timeout", f"{TIMEOUT_NS}ns",
+              "--max-restarts", "1", "--", str(binary_directory / "history_recorder"), str(directory)],
+             directory) as job:
+        assert wait_for_progress(job, directory, RANK_COUNT)
+        assert wait_until(lambda: next(directory.glob("rank-0-*")).read_text().count("\n") > LEAST_LINE_COUNT, 60)
+        assert job.list_ranks()[0].send_signal(signal.SIGKILL)
+        assert wait_until(lambda: len(list(directory.glob("rank-*"))) > RANK_COUNT, 60)
+        (directory / "stop").touch()
+        assert job.wait_for_exit(60) == 0
+    return {path.name: [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+            for path in sorted(directory.glob("rank-*"))}
+
+
+def find_call(logs: Logs, **fields: object) -> Record:
+    return next(record for records in logs.values() for record in records if fields.items() <= record.items())
+
+
+def find_total(logs: Logs, arithmetic: str) -> list[int]:
+    total: list[int] = find_call(logs, status="ok", collective="all-reduce", arithmetic=arithmetic)["outputs"][1]
+    return total
+
+
+def flip_bit(words: list[int], index: int, bit: int = 0) -> None:
+    words[index] ^= 1 << bit
+
+
+def list_violated_promises(logs: Logs, directory: Path, **options: frozenset[str]) -> set[str]:
+    for name, records in logs.items():
+        (directory / name).write_text("".join(json.dumps(record) + "\n" for record in records))
+    return {violation.promise for violation in check_history(directory, RANK_COUNT, TIMEOUT_NS, **options).violations}
+
+
+def corrupt_provisional_value(logs: Logs) -> None:
+    call = next(record for records in logs.values() for record in records
+                if record.get("arithmetic") == "exact" and record.get("provisional", [None])[0])
+    flip_bit(call["provisional"][0], 0)
+
+
+def append_success_after_failure(logs: Logs) -> None:
+    failure = find_call(logs, status="rank-failed")
+    records = next(records for records in logs.values() if any(record is failure for record in records))
+    index = max(index for index, record in enumerate(records) if record.get("epoch") == failure["epoch"])
+    success = find_call(logs, status="ok", collective="barrier") | {"sequence": records[index]["sequence"] + 100}
+    records.insert(index + 1, success)
+
+
+DEFECTS: dict[str, tuple[str, Callable[[Logs], object]]] = {
+    "wrong checksum": ("exact", lambda logs: flip_bit(find_total(logs, "exact"), 0)),
+    "wrong minimum": ("exact", lambda logs: flip_bit(find_total(logs, "minimum"), 2)),
+    "wrong double": ("exact", lambda logs: flip_bit(find_total(logs, "rounding"), 2, bit=30)),
+    "wrong provisional value": ("exact", corrupt_provisional_value),
+    "missing output": ("exact", lambda logs: find_call(logs, collective="inclusive-scan").update(outputs=[None, None])),
+    "other last bit": ("reproducible", lambda logs: flip_bit(find_total(logs, "rounding"), 2)),
+    "other prefix in a rerun": ("reproducible", lambda logs: flip_bit(
+        find_call(logs, collective="inclusive-scan", arithmetic="rounding")["outputs"][0], 0)),
+    "mixed outcome": ("one outcome", lambda logs: find_call(logs, status="ok").update(status="timeout")),
+    "other message": ("one outcome", lambda logs: find_call(logs, status="rank-failed")["failure"].update(message="")),
+    "other ranks": ("one outcome", lambda logs: find_call(logs, status="rank-failed")["failure"].update(ranks=[])),
+    "other sequence": ("sequence", lambda logs: find_call(logs, status="rank-failed")["failure"].update(sequence=0)),
+    "success after a failure": ("sticky failure", append_success_after_failure),
+    "permanent failure": ("status", lambda logs: find_call(logs, status="rank-failed").update(status="mismatch")),
+    "changed buffer": ("unchanged buffers", lambda logs: find_call(logs, status="rank-failed").update(is_damaged=True)),
+    "late return": ("timeout", lambda logs: find_call(logs, event="call").update(wait_ns=TIMEOUT_NS + 1)),
+    "extra round": ("round bound", lambda logs: find_call(logs, collective="all-reduce").update(rounds=3)),
+    "unfinished rank": ("progress", lambda logs: logs[max(logs)].pop()),
+}
+
+
+def test_accepts_a_real_history(recorded_logs: Logs, tmp_path: Path) -> None:
+    assert list_violated_promises(recorded_logs, tmp_path) == set()
+
+
+def test_rejects_a_failure_that_the_scenario_excludes(recorded_logs: Logs, tmp_path: Path) -> None:
+    assert list_violated_promises(recorded_logs, tmp_path, allowed_failures=LOCAL_FAILURES) == {"status"}
+
+
+@pytest.mark.parametrize("defect", DEFECTS)
+def test_rejects_a_doctored_history(recorded_logs: Logs, tmp_path: Path, defect: str) -> None:
+    promise, apply_defect = DEFECTS[defect]
+    logs = copy.deepcopy(recorded_logs)
+    apply_defect(logs)
+    assert promise in list_violated_promises(logs, tmp_path)
