@@ -124,9 +124,9 @@ class Checker:
             return
         if call.status not in self._allowed_failures:
             yield Violation("status", f"expected ok or one of {sorted(self._allowed_failures)}: {call}")
-        first_failure = self._first_failures.setdefault(key, call)
-        if call.status in AGREED_FAILURES and call.failure and call.failure["sequence"] != first_failure.sequence:
-            yield Violation("sequence", f"expected the failure of call {first_failure.sequence}: {call}")
+        self._first_failures.setdefault(key, call)
+        if call.status in AGREED_FAILURES and call.failure and call.failure["sequence"] != call.sequence:
+            yield Violation("sequence", f"the status names another call: {call}")
 
     def _check_bounds(self, call: Call) -> Iterator[Violation]:
         if call.is_damaged:

@@ -9,7 +9,7 @@ import gzip
 import heapq
 import json
 from pathlib import Path
-from typing import Any, Iterator, Optional
+from typing import Any, Iterable, Iterator, Optional
 
 Outputs = list[Optional[list[int]]]  # The prefix and the total, each a model.Output or None.
 
@@ -49,12 +49,12 @@ class History:
         self.paths = sorted(directory.rglob("rank-*.jsonl*"))
         self.finished_ranks: set[int] = set()  # Complete after read_calls() is exhausted.
 
-    def read_calls(self) -> Iterator[Call]:
+    def read_calls(self) -> Iterable[Call]:
         """Yields the calls of all processes, ordered by Call.key."""
         return heapq.merge(*map(self._read_log, self.paths), key=lambda call: call.key)
 
     def _read_log(self, path: Path) -> Iterator[Call]:
-        process: dict[str, int] = {}
+        process: dict[str, Any] = {}
         with gzip.open(path, "rt") if path.suffix == ".gz" else path.open() as lines:
             for line in lines:
                 if not line.endswith("\n"):

@@ -23,7 +23,8 @@ def run_scenario(name: str, seed: int, fault_count: int, binary_directory: Path)
         injector = FaultInjector(scenario.faults, scenario.max_pause_s, seed, log)
         run_job = run_replays if scenario.is_replay else run_recorder
         report = run_job(scenario, injector, fault_count, binary_directory, directory)
-    print(f"{name}, seed {seed}: {injector.counts.total()} faults {dict(injector.counts)}\n{report.format()}", flush=True)
+    print(f"{name}, seed {seed}: {injector.counts.total()} faults {dict(injector.counts)}")
+    print(report.format(), flush=True)
     if report.violations:
         print(f"The logs are in {directory}", flush=True)
     else:

@@ -20,7 +20,7 @@ def has_succeeded_since(path: Path, time_ns: int) -> bool:
         log.seek(max(0, path.stat().st_size - TAIL_BYTES))
         lines = log.read().split(b"\n")[1:-1]
     record = json.loads(lines[-1]) if lines else {}
-    return record.get("status") == "ok" and record["start_ns"] > time_ns
+    return record.get("status") == "ok" and int(record["start_ns"]) > time_ns
 
 
 def wait_for_progress(job: Job, directory: Path, rank_count: int) -> bool:

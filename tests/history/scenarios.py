@@ -28,7 +28,8 @@ class Scenario:
 
     def get_launch_options(self) -> list[str]:
         hosts = f"--virtual-nodes {self.host_count}" if self.host_count > 1 else ""
-        return f"-n {self.rank_count} {hosts} --timeout {self.timeout_ms}ms --max-restarts 100000 {self.options}".split()
+        limits = f"--timeout {self.timeout_ms}ms --max-restarts 100000"
+        return f"-n {self.rank_count} {hosts} {limits} {self.options}".split()
 
 
 SCENARIOS = {
