@@ -7,10 +7,13 @@
 namespace rankscan::protocol {
 namespace {
 
-// An eighth of the allowance is kept in reserve, so that a rank that gives up is scheduled within the timeout.
+// A reserve lets a rank that gives up be scheduled within the timeout. Scheduling delays on a busy machine do not
+// shrink with the timeout, so the reserve has a floor.
 Nanoseconds compute_deadline_interval(const EpochSettings& settings) {
+  constexpr Nanoseconds kMinReserveNs = 60'000'000;
   if (settings.timeout_ns == kNever) return kNever;
-  return std::max(settings.timeout_ns - settings.allowance_ns - settings.allowance_ns / 8, settings.timeout_ns / 8);
+  const Nanoseconds reserve_ns = std::max(settings.allowance_ns / 8, std::min(kMinReserveNs, settings.timeout_ns / 8));
+  return std::max(settings.timeout_ns - settings.allowance_ns - reserve_ns, settings.timeout_ns / 8);
 }
 
 }  // namespace
