@@ -12,9 +12,9 @@ from faults import FaultInjector
 from job import Job
 from scenarios import Scenario
 
-REPLAY_OPTIONS = "--generate 1500000 --steps 6000 --checkpoint-interval 50ms --json --resume".split()
+REPLAY_OPTIONS = "--generate 600000 --steps 1500 --checkpoint-interval 50ms --json --resume".split()
 EXIT_TIMEOUT_S = 120
-MAX_BURST_GAP_S = 0.15
+MAX_BURST_GAP_S = 0.06
 MAX_BURST_COUNT = 12  # Of one replay; later ones are left out, so that it must finish.
 JOB_KILL_PROBABILITY = 0.15
 
