@@ -45,3 +45,12 @@ at 30% loss.
   departure.
 - A host with a wrong key waited 5 s, and then lingered 5 s more for a root that could never answer.
 - A sub-communicator whose member was killed was never freed, because it waited for all local members to close it.
+- Killing random ranks and agents (about 200 kills in 12 s, 3% loss, a split in each epoch) stalled one run of three.
+  A rank had died between the all-gather of a split and the sub-communicator's formation. Its replacement waited in
+  `connect` and the others in `split`, until the recover timeout. A transient failure of the job's communicator now fails
+  splits in progress.
+- The same test then ended three runs of eight with "host 2 has been replaced". A restarted agent had learned roster g,
+  and roster g + 1 was built from its dead predecessor's announcement. Now only a former member concludes that it was
+  replaced.
+
+After these fixes, 16 such runs with about 3,200 kills in all had no stall, no error and no wrong prefix.

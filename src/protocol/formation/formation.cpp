@@ -137,7 +137,8 @@ void Formation::on_body(Nanoseconds now, const Sender& /*sender*/, const Roster&
 void Formation::accept_roster(Nanoseconds now, Roster roster) {
   const std::optional<int> host = roster.find_host(options_.self.host_id);
   const bool is_listed = host && roster.hosts[*host].incarnation == options_.self.incarnation;
-  if (!is_listed && roster_) {
+  // A host that has never been a member only learns: the roster may name a predecessor that died after announcing.
+  if (!is_listed && is_member()) {
     departure_ = Departure{fmt::format("host {} has been replaced by another agent", options_.self.host_id), 1};
     is_excluded_ = true;
     return;

@@ -96,12 +96,7 @@ void Agent::on_tick() {
     return now >= entry.second;
   });
   for (const auto& [id, communicator] : communicators_) {
-    if (id != 0) {
-      communicator->update_directory(get_job_communicator().get_formation().get_roster().value());
-      const std::optional<protocol::Departure> departure = get_departure();
-      if (departure && departure->exit_status != 0) communicator->record_departure(*departure);
-      if (communicator->get_departure() && !communicator->has_open_members()) communicator->finish(now);
-    }
+    if (id != 0) update_sub_communicator(now, *communicator);
     communicator->on_tick(now);
   }
   std::erase_if(communicators_,
@@ -111,6 +106,21 @@ void Agent::on_tick() {
   if (mismatch && !get_job_communicator().get_epoch() && !std::exchange(has_reported_mismatch_, true)) {
     print_diagnostic("warning: " + *mismatch);
   }
+}
+
+void Agent::update_sub_communicator(Nanoseconds now, HostedCommunicator& communicator) const {
+  const HostedCommunicator& job = get_job_communicator();
+  communicator.update_directory(job.get_formation().get_roster().value());
+  // A restarted member knows nothing of a split in progress; it waits in connect() for the others to recover the job.
+  if (const HostEpoch* const epoch = job.get_epoch()) {
+    const std::optional<protocol::Decision>& decision = epoch->get_decision();
+    if (decision && Status(decision->code, "").is_transient()) {
+      communicator.abort_first_formation(now, decision->code, decision->message);
+    }
+  }
+  const std::optional<protocol::Departure> departure = get_departure();
+  if (departure && departure->exit_status != 0) communicator.record_departure(*departure);
+  if (communicator.get_departure() && !communicator.has_open_members()) communicator.finish(now);
 }
 
 void Agent::on_formation_message(const protocol::Address& source, const protocol::FormationMessage& message) {
@@ -253,7 +263,7 @@ std::optional<protocol::Departure> Agent::get_departure() const { return get_job
 
 bool Agent::is_view_change_pending() const {
   const HostEpoch* const epoch = get_job_communicator().get_epoch();
-  return epoch != nullptr && epoch->is_frozen() && !epoch->is_decided();
+  return epoch != nullptr && epoch->is_frozen() && !epoch->get_decision();
 }
 
 bool Agent::is_done() const { return get_job_communicator().is_disposable(get_monotonic_time()); }

@@ -43,6 +43,7 @@ class Agent {
   void on_formation_message(const protocol::Address& source, const protocol::FormationMessage& message);
   void fail_member(int job_rank, const std::string& description);
   void on_tick();
+  void update_sub_communicator(protocol::Nanoseconds now, HostedCommunicator& communicator) const;
 
   void add_foreign_rank(int job_rank);
   HostedCommunicator* create_sub_communicator(const AttachRequest& request);

@@ -26,7 +26,7 @@ class HostEpoch final : private protocol::Platform {
 
   [[nodiscard]] protocol::Nanoseconds get_next_deadline() const { return view_change_.get_next_deadline(); }
   [[nodiscard]] bool is_frozen() const { return view_change_.is_frozen(); }
-  [[nodiscard]] bool is_decided() const { return is_published_; }
+  [[nodiscard]] const std::optional<protocol::Decision>& get_decision() const { return view_change_.get_decision(); }
   [[nodiscard]] const protocol::EpochConfig& get_config() const { return config_; }
   [[nodiscard]] const protocol::HostControl& get_control() const { return control_; }
   // The shared memory, then the socket if there is one. `local_endpoint` counts this host's endpoints.

@@ -50,6 +50,7 @@ void HostedCommunicator::on_attach(Nanoseconds now, int job_rank, std::uint64_t 
   }
   member.state = MemberState::kWaiting;
   member.request_id = request_id;
+  if (std::exchange(is_finished_, false)) linger_start_time_ = kNever;
   has_changed_ = true;
 }
 
@@ -88,6 +89,12 @@ void HostedCommunicator::on_host_replaced(Nanoseconds now, int host_id) {
   }
   cause.message = fmt::format("host {} was lost, with {}", host_id, protocol::format_index_list("rank", cause.ranks));
   start_view_change(now, cause);
+}
+
+void HostedCommunicator::abort_first_formation(Nanoseconds now, StatusCode code, const std::string& message) {
+  if (formation_.get_roster() || !has_open_members()) return;
+  fail_waiting_members(message, code);
+  finish(now);
 }
 
 void HostedCommunicator::finish(Nanoseconds now) {
@@ -271,12 +278,11 @@ void HostedCommunicator::check_wait(Nanoseconds now) {
   }
 }
 
-void HostedCommunicator::fail_waiting_members(const std::string& message) {
+void HostedCommunicator::fail_waiting_members(const std::string& message, StatusCode code) {
   for (const int job_rank : list_job_ranks(MemberState::kWaiting, true)) {
     Member& member = members_.at(job_rank);
     member.state = MemberState::kAbsent;
-    context_.server.send_reply(job_rank,
-                               {member.request_id, StatusCode::kUnavailable, "cannot assemble all ranks: " + message});
+    context_.server.send_reply(job_rank, {member.request_id, code, "cannot assemble all ranks: " + message});
   }
   has_changed_ = true;
 }

@@ -39,6 +39,8 @@ class HostedCommunicator {
   void record_departure(const protocol::Departure& departure);
   void start_view_change(protocol::Nanoseconds now, const protocol::Cause& cause);
   void on_host_replaced(protocol::Nanoseconds now, int host_id);
+  // Fails the members that wait for the first epoch. It has no effect once there is one.
+  void abort_first_formation(protocol::Nanoseconds now, StatusCode code, const std::string& message);
   // No member will use the communicator again.
   void finish(protocol::Nanoseconds now);
   void on_tick(protocol::Nanoseconds now);
@@ -74,7 +76,7 @@ class HostedCommunicator {
   void adopt_new_epoch(protocol::Nanoseconds now);
   void create_epoch(const protocol::Roster& roster);
   void reply_to_assigned_members();
-  void fail_waiting_members(const std::string& message);
+  void fail_waiting_members(const std::string& message, StatusCode code = StatusCode::kUnavailable);
   [[nodiscard]] bool is_monitored() const { return monitor_ && epoch_ && !epoch_->is_frozen(); }
   void check_wait(protocol::Nanoseconds now);
   [[nodiscard]] std::vector<int> list_job_ranks(MemberState state, bool is_equal) const;

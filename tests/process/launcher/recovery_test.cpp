@@ -36,6 +36,14 @@ TEST(Recovery, RestartsTheAgentOfAnyVirtualNode) {
   }
 }
 
+TEST(Recovery, MemberThatDiesDuringASplitDoesNotBlockTheOthers) {
+  for (const std::string fault : {"kill", "kill-agent"}) {
+    expect_finished(run_job("-n 3 --virtual-nodes 3 --max-restarts 1 --timeout 30s --recover-timeout 1h",
+                            {"fault=" + fault, "victim=1", "subgroup=1", "recoveries=1"}),
+                    3, 1);
+  }
+}
+
 TEST(Recovery, EndsTheJobWhenAnAgentCannotBeRestarted) {
   const ProcessResult result =
       run_job("-n 3 --virtual-nodes 3 --recover-timeout 1h", {"fault=kill-agent", "victim=0", "recoveries=1"});

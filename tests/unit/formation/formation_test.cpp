@@ -146,6 +146,21 @@ TEST(Formation, HostThatDiesAfterAnnouncingDoesNotBlockItsSubtree) {
   EXPECT_TRUE(network.run_until_started(1));
 }
 
+TEST(Formation, ReplacementContinuesAfterARosterThatNamesItsDeadPredecessor) {
+  FormationNetwork network(3, {});
+  form_first_epoch(network, 3);
+  network.attach_hosts(1, 3);
+  network.run_for(kSecondNs);
+  Formation& replacement = network.start_agent(2, 3, 1);
+  network.attach_hosts(2, 3);
+  ASSERT_TRUE(network.run_until([&] { return replacement.get_roster().has_value(); }));
+  network.attach_hosts(0, 1);
+  ASSERT_TRUE(network.run_until([&] { return get_roster(network, 3).generation == 2; }));
+  EXPECT_FALSE(replacement.is_member());
+  network.attach_hosts(0, 2);
+  EXPECT_TRUE(network.run_until_started(3));
+}
+
 TEST(Formation, ReplacedAgentThatReturnsIsExcluded) {
   FormationNetwork network(3, {});
   form_first_epoch(network, 3);

@@ -6,16 +6,17 @@
 //   fault=KIND     kill, exit (status 3, without closing), stop, or kill-agent; on `victim` at step 3, in each of the
 //                  first `faults` epochs (default 1).
 //   split=N        Scans in N sub-communicators, in reverse rank order, too.
-//   sleep=SECONDS  Rank 0 sleeps before its first scan.
+//   subgroup=1     Each epoch begins by forming a subgroup of all ranks; the fault comes before that instead.
 #include <fmt/format.h>
 #include <sched.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <csignal>
 #include <cstdio>
 #include <map>
+#include <numeric>
 #include <rankscan/rankscan.hpp>
-#include <thread>
 
 namespace {
 
@@ -82,6 +83,12 @@ rankscan::Status run_epoch(rankscan::Communicator& communicator, const Arguments
                          static_cast<std::uint64_t>(communicator.rank()) == arguments.get_number("victim");
   std::optional<rankscan::Communicator> group;
   try {
+    if (arguments.get_number("subgroup") != 0) {
+      if (is_victim) inject_fault(arguments.get_text("fault"));
+      std::vector<int> ranks(communicator.size());
+      std::iota(ranks.begin(), ranks.end(), 0);
+      group = communicator.create_subgroup(ranks, epoch);
+    }
     if (const auto group_count = static_cast<int>(arguments.get_number("split")); group_count > 0) {
       group = communicator.split(communicator.rank() % group_count, -communicator.rank());
     }
@@ -109,7 +116,6 @@ int run_rank(const Arguments& arguments) {
   print_line(fmt::format("connected rank={} size={} hosts={} cores={} pid={} agent={}", communicator.rank(),
                          communicator.size(), communicator.get_host_count(), count_allowed_cores(), ::getpid(),
                          ::getppid()));
-  if (communicator.rank() == 0) std::this_thread::sleep_for(std::chrono::seconds(arguments.get_number("sleep")));
   for (rankscan::Status status; !(status = run_epoch(communicator, arguments)).ok();) {
     print_line(fmt::format("failed {}: {} time_ns={}", rankscan::get_code_name(status.code()), status.message(),
                            std::chrono::steady_clock::now().time_since_epoch().count()));
