@@ -12,7 +12,7 @@ namespace {
 // With more late ranks than this, the step is simply in progress.
 constexpr int kMaxLateRankCount = 4;
 constexpr std::size_t kMaxNamedRankCount = 5;
-constexpr protocol::Nanoseconds kMinCostNs = 100'000'000;
+constexpr std::uint64_t kMinSampleCount = 10;
 constexpr int kMinCostPercent = 5;
 
 }  // namespace
@@ -23,6 +23,7 @@ void StragglerLog::record_sample(const protocol::ProgressSample& sample, protoco
   if (late_count > std::clamp(local_rank_count_ / 2, 1, kMaxLateRankCount)) return;
   for (const int rank : sample.late_ranks) {
     Record& record = records_[rank];
+    ++record.sample_count;
     record.cost_ns += interval_ns / late_count;
     if (std::exchange(record.latest_step, sample.step) != sample.step) ++record.step_count;
   }
@@ -31,7 +32,7 @@ void StragglerLog::record_sample(const protocol::ProgressSample& sample, protoco
 std::string StragglerLog::format_summary() const {
   std::vector<std::pair<int, Record>> ranked(records_.begin(), records_.end());
   std::erase_if(ranked, [&](const auto& item) {
-    return item.second.cost_ns < std::max(kMinCostNs, elapsed_ns_ / 100 * kMinCostPercent);
+    return item.second.sample_count < kMinSampleCount || item.second.cost_ns < elapsed_ns_ / 100 * kMinCostPercent;
   });
   if (ranked.empty()) return {};
   std::ranges::sort(ranked, std::greater<>(), [](const auto& item) { return item.second.cost_ns; });

@@ -22,6 +22,7 @@ class StragglerLog {
  private:
   struct Record {
     protocol::Nanoseconds cost_ns = 0;
+    std::uint64_t sample_count = 0;
     std::uint64_t step_count = 0;
     protocol::Step latest_step = 0;
   };
