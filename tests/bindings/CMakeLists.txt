@@ -11,6 +11,8 @@ endforeach()
 add_binding_test(c_api.exported_symbols COMMAND ${CMAKE_COMMAND} -DNM=${CMAKE_NM} -DLIBRARY=$<TARGET_FILE:rankscan>
                  -DINCLUDE_DIRECTORY=${PROJECT_SOURCE_DIR}/include/rankscan
                  -P ${CMAKE_CURRENT_SOURCE_DIR}/c/check_exports.cmake)
+# The check reads the output of GNU nm, and concerns the release library.
+set_property(TEST c_api.exported_symbols APPEND PROPERTY LABELS no-sanitizer)
 
 if(RANKSCAN_PYTHON)
   add_binding_test(python.package COMMAND env RANKSCAN_BUILD_DIRECTORY=${PROJECT_BINARY_DIR} ${RANKSCAN_PYTHON}
