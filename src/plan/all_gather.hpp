@@ -1,7 +1,7 @@
 // The messages of an Algorithm::kAllGather plan, which implements Agreement::kSurvivors.
 //
 // Every message is a run of endpoint inputs, and a finished endpoint has all of them in slots of kNetworkLane. So any
-// finished endpoint can rebuild any message.
+// finished endpoint can repair any other.
 #pragma once
 
 #include <vector>
@@ -20,13 +20,9 @@ struct GatherMessage {
 // The one message that `receiver` gets in `round`, which is below ceil(log2 h).
 GatherMessage describe_gather_message(int endpoint_count, int receiver, int round);
 
-// Where the finished endpoint `holder` has the input of endpoint `source`: one slot, none without payload, or several
-// in a canonical plan.
-std::vector<ValueRef> locate_endpoint_input(const Topology& topology, const Plan& plan, int holder, int source);
-
-// Where the finished endpoint `holder` has the values of the message that `receiver` gets in `round`, in order.
-std::vector<ValueRef> locate_gather_message(const Topology& topology, const Plan& plan, int holder, int receiver,
-                                            int round);
+// Where the finished endpoint `holder` has the inputs of all endpoints, in order. Each input is one slot, none
+// without payload, or several in a canonical plan.
+std::vector<ValueRef> locate_gathered_values(const Topology& topology, const Plan& plan, int holder);
 
 // The slots that hold the inputs of all endpoints below `end_endpoint`.
 int count_gathered_values(const Topology& topology, const Plan& plan, int end_endpoint);

@@ -16,7 +16,9 @@ namespace rankscan::protocol {
 
 static_assert(std::endian::native == std::endian::little, "headers and elements are sent in little-endian order");
 
-enum class DatagramKind : std::uint8_t { kOriginal = 1, kRetransmission = 2, kRequest = 3 };
+// kRepairRequest asks for every endpoint's input of a committed kSurvivors step. Its key has only `step`, and in
+// `receiver` the index of the host whose agent gets the answer.
+enum class DatagramKind : std::uint8_t { kOriginal = 1, kRetransmission = 2, kRequest = 3, kRepairRequest = 4 };
 
 struct MessageKey {
   Step step = 0;

@@ -32,7 +32,7 @@ struct Cause {
 struct HostReport {
   Step prepared = 0;  // The least over the host's lanes.
   // The greatest step that a lane has prepared under Agreement::kSurvivors, where preparing is committing. The cut
-  // covers it, and this host can rebuild each of its messages.
+  // covers it, and this host holds every endpoint's input of it.
   Step committed = 0;
   Cause cause;
   Step least_entered = 0;  // The least and the greatest step that a rank of the host has entered.

@@ -131,7 +131,6 @@ void EndpointPort::request_missing_messages(const StepRun& run) {
     const int host = segment_.get_topology().endpoints[instruction.peer].host;
     const std::array parts{get_header_bytes(header), received.bitmap};
     network_.send(segment_.get_agent_address(host), parts);
-    if (repair_host_ >= 0 && repair_host_ != host) network_.send(segment_.get_agent_address(repair_host_), parts);
     ++statistics_.retransmission_requests;
   }
   network_.flush();

@@ -34,9 +34,6 @@ class EndpointPort {
   // Asks the senders' agents for what the consecutive kReceive instructions at the run's position lack.
   void request_missing_messages(const StepRun& run);
 
-  // From now on, requests also go to `host`, which can rebuild the messages of senders that are gone.
-  void set_repair_host(int host) { repair_host_ = host; }
-
   void record_request() { mailbox_.get_loss_estimator().record_request(); }
   [[nodiscard]] Nanoseconds get_request_delay(std::uint64_t bytes_in_flight) const {
     return mailbox_.get_loss_estimator().get_request_delay(segment_.get_settings(), bytes_in_flight);
@@ -49,7 +46,6 @@ class EndpointPort {
 
   Segment segment_;
   int endpoint_;
-  int repair_host_ = -1;
   std::span<const LaneView> lanes_;
   Platform& platform_;
   Observer* observer_;

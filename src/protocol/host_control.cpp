@@ -1,7 +1,6 @@
 #include "protocol/host_control.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "plan/all_gather.hpp"
@@ -68,6 +67,21 @@ void HostControl::publish(const Decision& decision) {
   segment_.write_decision(decision);
   // All flags are set before any wake-up, because a leader sleeps on the word of another lane.
   for (const LaneView& lane : local_lanes_) lane.control->state.fetch_or(LaneControl::kFrozen | LaneControl::kDecided);
+  wake_ranks();
+
+  const bool has_lagging_lane = std::ranges::any_of(local_lanes_, [&](const LaneView& lane) {
+    return (lane.control->state.load() & LaneControl::kStepMask) < decision.cut;
+  });
+  if (decision.repair_host < 0 || !has_lagging_lane || segment_.get_topology().get_endpoint_count() == 1) return;
+  const int repair_host = committed_step_ == decision.cut ? segment_.get_settings().host : decision.repair_host;
+  fetcher_.emplace(segment_, network_, decision.cut, repair_host);
+}
+
+void HostControl::on_tick(Nanoseconds now) {
+  if (fetcher_) fetcher_->request_missing_fragments(now);
+}
+
+void HostControl::wake_ranks() {
   const int endpoint_count = segment_.get_topology().get_endpoint_count();
   for (int endpoint = 0; endpoint_count > 1 && endpoint < endpoint_count; ++endpoint) {
     // An empty datagram ends a socket wait. If it is lost, the next retransmission timer does.
@@ -93,16 +107,22 @@ void HostControl::set_migrated_ranks(bool has_migrated_ranks) const {
 }
 
 std::optional<Cause> HostControl::on_datagram(Bytes datagram) {
+  if (fetcher_ && fetcher_->store_fragment(datagram)) {
+    fetcher_.reset();
+    wake_ranks();
+  }
   const auto request = read_header<RequestHeader>(datagram);
-  if (!request || request->kind != DatagramKind::kRequest) return std::nullopt;
+  if (!request) return std::nullopt;
+  const Bytes bitmap = datagram.subspan(sizeof(RequestHeader));
+  if (request->kind == DatagramKind::kRepairRequest) answer_repair_request(*request, bitmap);
+  if (request->kind != DatagramKind::kRequest) return std::nullopt;
   const MessageKey& key = request->key;
   const plan::Topology topology = segment_.get_topology();
   const auto endpoint_count = static_cast<std::uint32_t>(topology.get_endpoint_count());
   if (key.sender >= endpoint_count || key.receiver >= endpoint_count || key.entry >= kEntryCount) return std::nullopt;
   const auto sender = static_cast<int>(key.sender);
   requested_step_ = std::max(requested_step_, key.step);
-  const Bytes bitmap = datagram.subspan(sizeof(RequestHeader));
-  if (repair(*request, bitmap) || !segment_.is_local(sender)) return std::nullopt;
+  if (!segment_.is_local(sender)) return std::nullopt;
 
   const LaneView lane = segment_.get_lane(sender, plan::kNetworkLane);
   const auto descriptor = lane.read_descriptor(static_cast<int>(key.entry), key.step);
@@ -121,8 +141,7 @@ void HostControl::retransmit(const RequestHeader& request, Bytes bitmap, const S
   const MessageKey& key = request.key;
   const auto sender = static_cast<int>(key.sender);
   const plan::Topology topology = segment_.get_topology();
-  const std::vector<LaneView> lanes = segment_.list_lanes(sender);
-  const EntryControl& entry = lanes[plan::kNetworkLane].entries[key.entry];
+  const EntryControl& entry = segment_.get_lane(sender, plan::kNetworkLane).entries[key.entry];
   const std::size_t sent_count = entry.sent_instruction_count.load();
   if (sent_count == 0) return;
 
@@ -135,33 +154,32 @@ void HostControl::retransmit(const RequestHeader& request, Bytes bitmap, const S
   });
   if (instruction == sent.end()) return;
 
-  write_message(request, bitmap, descriptor, lanes, get_message_values(program, *instruction));
+  write_message(segment_.get_endpoint_address(static_cast<int>(key.receiver)), request, bitmap, sender,
+                static_cast<int>(key.entry), descriptor, get_message_values(program, *instruction));
 }
 
-// Rebuilds any message of the kSurvivors step that this host has committed. Returns false for another step.
-bool HostControl::repair(const RequestHeader& request, Bytes bitmap) {
+void HostControl::answer_repair_request(const RequestHeader& request, Bytes bitmap) {
   const MessageKey& key = request.key;
+  if (key.step != committed_step_ || std::cmp_greater_equal(key.receiver, segment_.get_settings().host_count)) return;
   const plan::Topology topology = segment_.get_topology();
-  const auto round_count = std::bit_width(static_cast<unsigned>(topology.get_endpoint_count() - 1));
-  if (committed_step_ == 0 || key.step != committed_step_ || std::cmp_greater_equal(key.round, round_count))
-    return false;
-  const std::vector<LaneView> lanes = segment_.list_lanes(committed_endpoint_);
-  const auto descriptor = lanes[plan::kNetworkLane].read_descriptor(static_cast<int>(key.entry), key.step);
-  if (!descriptor || descriptor->hash != key.hash) return false;
-  write_message(request, bitmap, *descriptor, lanes,
-                plan::locate_gather_message(topology, descriptor->plan, committed_endpoint_,
-                                            static_cast<int>(key.receiver), static_cast<int>(key.round)));
-  return true;
+  if (committed_step_ == 0 || topology.get_endpoint_count() == 1) return;
+  const LaneView lane = segment_.get_lane(committed_endpoint_, plan::kNetworkLane);
+  for (int entry = 0; entry < kEntryCount; ++entry) {
+    const auto descriptor = lane.read_descriptor(entry, key.step);
+    if (!descriptor) continue;
+    write_message(segment_.get_agent_address(static_cast<int>(key.receiver)), request, bitmap, committed_endpoint_,
+                  entry, *descriptor, plan::locate_gathered_values(topology, descriptor->plan, committed_endpoint_));
+  }
 }
 
-void HostControl::write_message(const RequestHeader& request, Bytes bitmap, const StepDescriptor& descriptor,
-                                std::span<const LaneView> lanes, std::span<const plan::ValueRef> values) {
-  const MessageKey& key = request.key;
+void HostControl::write_message(const Address& destination, const RequestHeader& request, Bytes bitmap, int endpoint,
+                                int entry, const StepDescriptor& descriptor, std::span<const plan::ValueRef> values) {
+  const std::vector<LaneView> lanes = segment_.list_lanes(endpoint);
   std::vector<Bytes> parts;
-  collect_values(values, lanes, static_cast<int>(key.entry), descriptor.stride, descriptor.value_bytes, parts);
-  const std::uint32_t application_ns = lanes[plan::kNetworkLane].entries[key.entry].application_ns.load();
-  writer_.write(segment_.get_endpoint_address(static_cast<int>(key.receiver)),
-                {.kind = DatagramKind::kRetransmission, .key = key, .application_ns = application_ns}, parts,
+  collect_values(values, lanes, entry, descriptor.stride, descriptor.value_bytes, parts);
+  const std::uint32_t application_ns = lanes[plan::kNetworkLane].entries[entry].application_ns.load();
+  writer_.write(destination,
+                {.kind = DatagramKind::kRetransmission, .key = request.key, .application_ns = application_ns}, parts,
                 {request.first_fragment, bitmap});
   network_.flush();
 }

@@ -9,6 +9,7 @@
 #include "protocol/decision.hpp"
 #include "protocol/epoch_config.hpp"
 #include "protocol/platform.hpp"
+#include "protocol/repair_fetcher.hpp"
 #include "protocol/segment.hpp"
 
 namespace rankscan::protocol {
@@ -31,7 +32,13 @@ class HostControl {
   // Makes `decision` visible to the ranks and wakes them, those in a socket wait too. Only the first call has effect.
   void publish(const Decision& decision);
 
-  // Answers a retransmission request that arrived at the agent's address; also after a freeze or a decision.
+  // While a lane lacks a cut that the repair host has committed, requests that step's endpoint inputs. Call it after
+  // publish(), and again at get_next_deadline().
+  void on_tick(Nanoseconds now);
+  [[nodiscard]] Nanoseconds get_next_deadline() const { return fetcher_ ? fetcher_->get_request_time() : kNever; }
+
+  // Answers a retransmission or repair request that arrived at the agent's address; also after a freeze or a decision.
+  // Stores the answers to its own repair requests.
   // Returns a cause if the request shows mismatched calls; the agent then starts a view change with it.
   std::optional<Cause> on_datagram(Bytes datagram);
 
@@ -42,9 +49,10 @@ class HostControl {
   void set_migrated_ranks(bool has_migrated_ranks) const;
 
  private:
-  bool repair(const RequestHeader& request, Bytes bitmap);
-  void write_message(const RequestHeader& request, Bytes bitmap, const StepDescriptor& descriptor,
-                     std::span<const LaneView> lanes, std::span<const plan::ValueRef> values);
+  void wake_ranks();
+  void answer_repair_request(const RequestHeader& request, Bytes bitmap);
+  void write_message(const Address& destination, const RequestHeader& request, Bytes bitmap, int endpoint, int entry,
+                     const StepDescriptor& descriptor, std::span<const plan::ValueRef> values);
   void retransmit(const RequestHeader& request, Bytes bitmap, const StepDescriptor& descriptor);
 
   Segment segment_;
@@ -56,6 +64,7 @@ class HostControl {
   Step requested_step_ = 0;
   Step committed_step_ = 0;
   int committed_endpoint_ = 0;  // It has finished committed_step_, so it holds every endpoint's input.
+  std::optional<RepairFetcher> fetcher_;
 };
 
 }  // namespace rankscan::protocol

@@ -95,7 +95,8 @@ void RankEngine::run_steps() {
   while (true) {
     while (!is_halted_ && enter_next_step()) {
     }
-    if (is_halted_ || window_.get_size() == 0 || !window_.advance(cut_)) return;
+    if (is_halted_ || window_.get_size() == 0) return;
+    if (!window_.advance(cut_) && !(is_decided_ && recompute_cut())) return;
     const StepRun& run = window_.get_oldest();
     window_.remove_oldest();
     finish_step(run);
@@ -265,18 +266,18 @@ void RankEngine::finish_segment(const StepRun& run) {
 void RankEngine::finish_single_step(const StepRun& run) {
   PendingCall& pending = *head_;
   CachedPlan& cached = *run.cached;
-  if (run.value_bytes != 0) {
+  if (run.value_bytes != 0 && !run.is_recomputed) {
     const auto get_output = [&](int slot) {
       return slot < 0 ? nullptr : window_.get_lane().get_slot(run.entry, slot, cached.stride);
     };
     pending.prefix_value = get_output(cached.first_outputs.prefix);
     pending.total_value = get_output(cached.first_outputs.total);
-    if (cached.first_outputs.prefix == plan::ValueRef::kIdentity) {
-      std::byte* prefix = pending.reserve_staging().prefix;
-      if (pending.write_first_prefix(prefix, 0, run.element_count)) pending.prefix_value = prefix;
-    }
     pending.held_entry = run.entry;
     entry_holders_[run.entry] = &pending;
+  }
+  if (run.value_bytes != 0 && cached.first_outputs.prefix == plan::ValueRef::kIdentity) {
+    std::byte* prefix = pending.reserve_staging().prefix;
+    if (pending.write_first_prefix(prefix, 0, run.element_count)) pending.prefix_value = prefix;
   }
   // Every lane started this step after it had prepared the previous call, so this step is that call's confirmation.
   if (cached.plan.is_synchronizing || cached.plan.has_confirm) {

@@ -79,6 +79,7 @@ class RankEngine {
   void raise_current_exception();
   void evict();
   bool read_decision();
+  bool recompute_cut();
   void fail_if_beyond_cut();
   void fail(Decision failure);
   [[nodiscard]] bool is_committed(const PendingCall& pending) const;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/rank_engine.hpp"
+#include "protocol/recomputation.hpp"
 
 namespace rankscan::protocol {
 namespace {
@@ -94,8 +95,25 @@ bool RankEngine::read_decision() {
     return false;
   failure_ = segment_.read_decision();
   cut_ = failure_.cut;
-  window_.set_repair_host(failure_.repair_host);
+  window_.reset_backoff();
   is_decided_ = true;
+  return true;
+}
+
+// Finishes the oldest step without the endpoint's leaders, which may be dead or stopped, if it is a cut that a lane has
+// committed under kSurvivors. That commit proves that all ranks have written their inputs of this step. Returns false
+// for any other step, and until the agent has fetched the other endpoints' inputs.
+bool RankEngine::recompute_cut() {
+  StepRun& run = window_.get_oldest();
+  if (failure_.repair_host < 0 || run.step != cut_) return false;
+  if (run.value_bytes != 0) {
+    const Bytes endpoint_inputs = segment_.get_endpoint_inputs();
+    if (endpoint_inputs.empty() && segment_.get_topology().get_endpoint_count() > 1) return false;
+    const auto [prefix, total] = recompute_outputs(segment_, rank_, run, endpoint_inputs, head_->reserve_staging());
+    head_->prefix_value = prefix;
+    head_->total_value = total;
+  }
+  run.is_recomputed = true;
   return true;
 }
 

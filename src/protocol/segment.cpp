@@ -24,7 +24,7 @@ class OffsetCounter {
 };
 
 struct TableOffsets {
-  std::uint64_t endpoints, endpoint_addresses, agent_addresses, endpoint_regions, failed_ranks, end;
+  std::uint64_t endpoints, endpoint_addresses, agent_addresses, endpoint_regions, failed_ranks, repair_mailbox, end;
 };
 
 // Offsets inside a lane's control block, then inside the endpoint's region.
@@ -66,12 +66,15 @@ struct Segment::Header {
   StatusCode code;
   SharedText message;
   std::uint32_t failed_rank_count;
+  std::uint64_t endpoint_inputs_offset;
+  std::atomic<std::uint64_t> endpoint_inputs_bytes;
 };
 
 namespace {
 
 TableOffsets compute_table_offsets(const EpochConfig& config) {
   const std::size_t endpoint_count = config.endpoints.size();
+  const bool has_survivors = config.settings.plan.agreement == Agreement::kSurvivors;
   OffsetCounter counter;
   counter.reserve(sizeof(Segment::Header));
   return {.endpoints = counter.reserve(endpoint_count * sizeof(plan::EndpointLayout)),
@@ -79,6 +82,7 @@ TableOffsets compute_table_offsets(const EpochConfig& config) {
           .agent_addresses = counter.reserve(config.agent_addresses.size() * sizeof(Address)),
           .endpoint_regions = counter.reserve(endpoint_count * sizeof(std::uint64_t)),
           .failed_ranks = counter.reserve(plan::Topology{config.endpoints}.get_rank_count() * sizeof(int)),
+          .repair_mailbox = counter.reserve(has_survivors ? Mailbox::get_memory_bytes(config.settings) : 0),
           .end = counter.get_page_aligned_end()};
 }
 
@@ -223,6 +227,20 @@ Decision Segment::read_decision() const {
           .message = header_->message.get_string(),
           .failed_ranks = {failed_ranks, failed_ranks + header_->failed_rank_count},
           .repair_host = header_->repair_host};
+}
+
+std::byte* Segment::get_repair_mailbox_memory() const {
+  return get_address<std::byte>(header_->offsets.repair_mailbox);
+}
+
+void Segment::publish_endpoint_inputs(Bytes inputs) const {
+  header_->endpoint_inputs_offset = static_cast<std::uint64_t>(inputs.data() - get_address<std::byte>(0));
+  header_->endpoint_inputs_bytes.store(inputs.size());
+}
+
+Bytes Segment::get_endpoint_inputs() const {
+  const std::uint64_t byte_count = header_->endpoint_inputs_bytes.load();
+  return byte_count == 0 ? Bytes() : Bytes(get_address<std::byte>(header_->endpoint_inputs_offset), byte_count);
 }
 
 }  // namespace rankscan::protocol

@@ -1,6 +1,6 @@
 // The layout of one epoch's shared memory on one host.
 //
-//   header | tables | for each local endpoint: lane controls, rank records, mailbox, lane slots
+//   header | tables | repair mailbox | for each local endpoint: lane controls, rank records, mailbox, lane slots
 //
 // Capacities are for the largest step. Small steps touch only a few pages around each entry's origin.
 #pragma once
@@ -68,6 +68,12 @@ class Segment {
   // The writer sets LaneControl::kDecided afterwards, and a reader has seen it.
   void write_decision(const Decision& decision) const;
   [[nodiscard]] Decision read_decision() const;
+
+  // Agreement::kSurvivors only. The agent receives every endpoint's input of the cut in this mailbox, and then
+  // publishes `inputs`, a part of it. get_endpoint_inputs() is empty until then.
+  [[nodiscard]] std::byte* get_repair_mailbox_memory() const;
+  void publish_endpoint_inputs(Bytes inputs) const;
+  [[nodiscard]] Bytes get_endpoint_inputs() const;
 
   struct Header;
 

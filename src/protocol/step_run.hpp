@@ -30,6 +30,7 @@ struct StepRun {
   bool is_leader = false;
   bool is_started = false;
   bool is_prepared = false;
+  bool is_recomputed = false;  // The outputs are in the call's staging memory, not in the lane's slots.
 
   // The leader's execution state.
   std::uint32_t instruction_index = 0;

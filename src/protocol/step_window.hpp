@@ -41,11 +41,8 @@ class StepWindow {
   // step up to `cut` that the lane has prepared has finished too. Exceptions of the operator propagate.
   bool advance(Step cut);
 
-  // Requests missing messages from `host` too, without backoff.
-  void set_repair_host(int host) {
-    executor_.get_port().set_repair_host(host);
-    stall_time_ = 0;
-  }
+  // The next request for missing messages has no backoff.
+  void reset_backoff() { stall_time_ = 0; }
 
   [[nodiscard]] Blocker get_blocker() const;
 

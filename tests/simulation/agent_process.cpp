@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <array>
 #include <new>
 
@@ -55,8 +56,10 @@ void AgentProcess::run_turn() {
   }
   view_change_.on_tick(get_time());
   send_output();
+  control_.on_tick(get_time());
   wait_until_readable();
-  get_epoch().scheduler.schedule_turn(*this, causes_.empty() ? view_change_.get_next_deadline() : 0);
+  const Nanoseconds deadline = std::min(view_change_.get_next_deadline(), control_.get_next_deadline());
+  get_epoch().scheduler.schedule_turn(*this, causes_.empty() ? deadline : 0);
 }
 
 protocol::HostReport AgentProcess::freeze_host() {
@@ -77,7 +80,10 @@ void AgentProcess::send_output() {
     }
     send(config_.agent_addresses[message.host], std::array{protocol::Bytes(message.bytes)});
   }
-  if (const auto& decision = view_change_.get_decision()) control_.publish(*decision);
+  if (const auto& decision = view_change_.get_decision()) {
+    epoch.history.repair_host = std::max(epoch.history.repair_host, decision->repair_host);
+    control_.publish(*decision);
+  }
 }
 
 }  // namespace rankscan::simulation

@@ -164,10 +164,12 @@ class OutcomeChecker {
            (!affected_hosts_.contains(job_.find_host(rank)) || is_only_fault_a_host_pause());
   }
 
-  // Under kSurvivors the cut can exceed what a member has prepared, and a further fault can prevent the repair.
+  // Under kSurvivors the cut can exceed what a member has prepared, and only the loss of the repair host
+  // may prevent the repair.
   [[nodiscard]] bool can_finish_cut(int rank) const {
     if (history_.ranks[rank].is_interrupted) return false;
-    return settings_.plan.agreement == Agreement::kUniform || is_only_fault_a_host_pause();
+    if (is_only_fault_a_host_pause()) return true;
+    return settings_.plan.agreement != Agreement::kNone && !affected_hosts_.contains(history_.repair_host);
   }
 
   [[nodiscard]] bool are_faults_transient() const {

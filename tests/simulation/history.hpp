@@ -45,6 +45,7 @@ struct History {
   std::vector<RankHistory> ranks;
   std::vector<FaultRecord> faults;
   std::vector<int> silent_hosts;  // Of the decision.
+  int repair_host = -1;           // Of the decision.
   bool has_operator_failed = false;
   std::int64_t boundary_count = 0;
   std::int64_t recovery_boundary_count = 0;

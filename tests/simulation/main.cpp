@@ -13,12 +13,14 @@ struct Options {
   std::uint64_t seed_count = 1000;
   int endpoint_count = 0;
   int max_violation_count = 1;
+  bool is_survivors_only = false;
 };
 
 int run_seeds(const Options& options) {
   rankscan::simulation::Coverage coverage;
   int violation_count = 0;
   for (std::uint64_t index = 0; index < options.seed_count && violation_count < options.max_violation_count; ++index) {
+    if (options.is_survivors_only && !rankscan::simulation::uses_survivors(options.first_seed + index)) continue;
     ++coverage["seeds"];
     try {
       rankscan::simulation::simulate_seed(options.first_seed + index, options.endpoint_count, coverage);
@@ -44,6 +46,8 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
       ->check(CLI::Range(0, 16'384));
   app.add_option("--max-violations", options.max_violation_count, "Stop after this many violations")
       ->check(CLI::PositiveNumber);
+  app.add_flag("--survivors-only", options.is_survivors_only, "Skip seeds without a plan for --agreement survivors")
+      ->excludes("--endpoints");
   CLI11_PARSE(app, argument_count, arguments);
   return run_seeds(options);
 }

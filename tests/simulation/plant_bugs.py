@@ -46,6 +46,7 @@ BUGS = [
         "least_prepared = least_prepared == kNoStep ? report.prepared : std::max(least_prepared, report.prepared);"),
     Bug("cut-ignores-invalid-step", "proposal.cpp", "choose_cut(root_cause.invalid_step)", "choose_cut(kNoStep)"),
     Bug("cut-ignores-committed-step", "proposal.cpp", "std::max(least_prepared, greatest_committed)", "least_prepared"),
+    Bug("cut-is-not-recomputed", "rank_engine.cpp", "is_decided_ && recompute_cut()", "false"),
     Bug("any-half-is-a-quorum", "view_change_coordinator.cpp", "(has_answered_[0] ? 1 : 0)", "1"),
     Bug("accepted-proposal-ignored", "view_change.cpp", ".accepted_ballot = accepted_ballot_", ".accepted_ballot = 0"),
     Bug("pause-consumes-allowance", "view_change.cpp", "CreditedIntervalCount = 2", "CreditedIntervalCount = 999"),

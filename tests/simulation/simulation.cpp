@@ -64,6 +64,7 @@ class JobRunner {
  private:
   void record_coverage(const History& history) {
     ++coverage_["epochs"];
+    if (history.repair_host >= 0) ++coverage_["epochs with a repair host"];
     coverage_["boundaries"] += history.boundary_count;
     for (const FaultRecord& record : history.faults) {
       ++coverage_[record.fault.is_during_recovery ? "faults during recovery" : "faults"];
@@ -106,6 +107,12 @@ void simulate_seed(std::uint64_t seed, int endpoint_count, Coverage& coverage) {
                           .duration_ns = 2 * job.config.settings.timeout_ns,
                           .boundary_index = random.draw_between<std::int64_t>(0, boundary_count)});
   runner.run_checked_epoch(pause);
+}
+
+bool uses_survivors(std::uint64_t seed) {
+  const Job job = draw_job(seed, 0);
+  return std::ranges::any_of(
+      job.calls, [&](const CallSpec& call) { return choose_plan(job, call).agreement == Agreement::kSurvivors; });
 }
 
 void sweep_boundaries(std::uint64_t seed, Fault fault, std::int64_t max_boundary_count, Coverage& coverage) {

@@ -16,6 +16,9 @@ using Coverage = std::map<std::string, std::int64_t>;
 // is paused beyond the timeout. `endpoint_count` 0 draws a small layout. Throws Violation.
 void simulate_seed(std::uint64_t seed, int endpoint_count, Coverage& coverage);
 
+// Whether the seed's small job has a call whose plan implements Agreement::kSurvivors.
+bool uses_survivors(std::uint64_t seed);
+
 // For each boundary of the seed's fault-free epoch, one epoch with `fault` there. If `fault` is during recovery, a rank
 // is killed first, and the boundaries are those of that view change. A seed with more than `max_boundary_count` is
 // skipped. Throws Violation.

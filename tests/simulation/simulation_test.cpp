@@ -32,6 +32,17 @@ TEST(Simulation, RareInterleavingsKeepAllPromises) {
     EXPECT_GT(simulate_seeds(seed, 1, 0)["faults"], 0);
 }
 
+TEST(Simulation, SurvivorsFinishTheCutWithoutAKilledOrStoppedRank) {
+  for (const Nanoseconds duration_ns : {kNever, 600 * kMillisecond}) {
+    Coverage coverage;
+    for (std::uint64_t seed = 0; coverage["epochs with a repair host"] < 1000; ++seed) {
+      if (!uses_survivors(seed)) continue;
+      sweep_boundaries(seed, {.kind = FaultKind::kProcess, .duration_ns = duration_ns}, 500, coverage);
+    }
+    EXPECT_EQ(coverage["status evicted"], 0);
+  }
+}
+
 TEST(Simulation, SeedDeterminesTheRun) { EXPECT_EQ(simulate_seeds(7, 20, 0), simulate_seeds(7, 20, 0)); }
 
 class EveryBoundary : public testing::TestWithParam<std::tuple<FaultKind, Nanoseconds, bool>> {};

@@ -17,16 +17,6 @@ int count_input_values(const Topology& topology, const Plan& plan, int endpoint)
   return count_values(plan, topology.get_rank_count(), {layout.first_rank, layout.first_rank + layout.rank_count});
 }
 
-std::vector<ValueRef> locate_inputs(const Topology& topology, const Plan& plan, int holder, Range sources) {
-  const int first_slot = topology.endpoints[holder].get_rank_count(kNetworkLane);
-  const int end = count_gathered_values(topology, plan, sources.end);
-  std::vector<ValueRef> locations;
-  for (int offset = count_gathered_values(topology, plan, sources.first); offset < end; ++offset) {
-    locations.push_back({kNetworkLane, first_slot + offset});
-  }
-  return locations;
-}
-
 }  // namespace
 
 GatherMessage describe_gather_message(int endpoint_count, int receiver, int round) {
@@ -44,19 +34,10 @@ int count_gathered_values(const Topology& topology, const Plan& plan, int end_en
   return value_count;
 }
 
-std::vector<ValueRef> locate_endpoint_input(const Topology& topology, const Plan& plan, int holder, int source) {
-  return locate_inputs(topology, plan, holder, {source, source + 1});
-}
-
-std::vector<ValueRef> locate_gather_message(const Topology& topology, const Plan& plan, int holder, int receiver,
-                                            int round) {
-  const int endpoint_count = topology.get_endpoint_count();
-  const GatherMessage message = describe_gather_message(endpoint_count, receiver, round);
-  const int end = message.first_endpoint + message.input_count;
-  std::vector<ValueRef> locations =
-      locate_inputs(topology, plan, holder, {message.first_endpoint, std::min(end, endpoint_count)});
-  const std::vector<ValueRef> wrapped = locate_inputs(topology, plan, holder, {0, end - endpoint_count});
-  locations.insert(locations.end(), wrapped.begin(), wrapped.end());
+std::vector<ValueRef> locate_gathered_values(const Topology& topology, const Plan& plan, int holder) {
+  std::vector<ValueRef> locations(count_gathered_values(topology, plan, topology.get_endpoint_count()));
+  int slot = topology.endpoints[holder].get_rank_count(kNetworkLane);
+  for (ValueRef& location : locations) location = {kNetworkLane, slot++};
   return locations;
 }
 

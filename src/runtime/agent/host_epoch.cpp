@@ -38,11 +38,13 @@ std::optional<protocol::Decision> HostEpoch::on_tick(protocol::Nanoseconds now) 
     const std::array<protocol::Bytes, 1> parts = {message.bytes};
     link_.send(config_.agent_addresses[message.host], parts);
   }
+  control_.on_tick(now);
   // Before publishing, because the woken ranks compete with the agent for cores.
   link_.flush();
   const std::optional<protocol::Decision>& decision = view_change_.get_decision();
   if (!decision || std::exchange(is_published_, true)) return std::nullopt;
   control_.publish(*decision);
+  control_.on_tick(now);
   link_.flush();
   return decision;
 }

@@ -1,6 +1,7 @@
 // The agent's resources and state machines for one epoch of one communicator.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <vector>
 
@@ -24,7 +25,9 @@ class HostEpoch final : private protocol::Platform {
   // Runs timers, publishes the decision and sends. Returns the decision the first time that there is one.
   std::optional<protocol::Decision> on_tick(protocol::Nanoseconds now);
 
-  [[nodiscard]] protocol::Nanoseconds get_next_deadline() const { return view_change_.get_next_deadline(); }
+  [[nodiscard]] protocol::Nanoseconds get_next_deadline() const {
+    return std::min(view_change_.get_next_deadline(), control_.get_next_deadline());
+  }
   [[nodiscard]] bool is_frozen() const { return view_change_.is_frozen(); }
   [[nodiscard]] const std::optional<protocol::Decision>& get_decision() const { return view_change_.get_decision(); }
   [[nodiscard]] const protocol::EpochConfig& get_config() const { return config_; }

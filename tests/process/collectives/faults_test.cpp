@@ -126,10 +126,16 @@ TEST(SurvivorsFaults, KillsGiveOneOutcomeOnOneHostAndOnHostsOfOneRank) {
   }
 }
 
-// Known to fail: if a rank dies while it executes its host's part of a call that another host has completed, no rank
-// takes that part over. The host's other ranks wait for up to 10 s, and then return kEvicted.
-TEST(SurvivorsFaults, DISABLED_KillsGiveOneOutcomeOnHostsOfSeveralRanks) {
+// The victim can be the leader of a lane, in a call that another host has completed.
+TEST(SurvivorsFaults, KillsGiveOneOutcomeOnHostsOfSeveralRanks) {
   check_kills("--virtual-nodes 3 --agreement survivors", 12, {});
+}
+
+TEST(SurvivorsFaults, KillsGiveOneOutcomeWithSharedLanesLossAndFragmentedMessages) {
+  for (const std::string layout :
+       {"--virtual-nodes 2 --cores 1", "--virtual-nodes 3 --link-jitter 300us --link-loss 3"}) {
+    check_kills(layout + " --agreement survivors", 12, {.count = 5000, .is_in_place = true});
+  }
 }
 
 TEST_P(Faults, KillsDuringPipelinedCallsLeaveBuffersUnchanged) {

@@ -110,9 +110,14 @@ TEST(AllGather, AnyEndpointHoldsTheValuesOfAnyMessage) {
       for (const Instruction& instruction : program.instructions) {
         if (instruction.opcode == Opcode::kSend || instruction.opcode == Opcode::kReceive) {
           const int receiver = instruction.opcode == Opcode::kSend ? instruction.peer : endpoint;
+          const GatherMessage message =
+              describe_gather_message(topology.get_endpoint_count(), receiver, instruction.round);
+          std::vector<ValueRef> expected = locate_gathered_values(topology, plan, endpoint);
+          std::ranges::rotate(expected,
+                              expected.begin() + count_gathered_values(topology, plan, message.first_endpoint));
+          expected.resize(instruction.value_count);
           const auto first = program.message_values.begin() + instruction.first_value;
-          EXPECT_EQ(locate_gather_message(topology, plan, endpoint, receiver, instruction.round),
-                    std::vector(first, first + instruction.value_count));
+          EXPECT_EQ(std::vector(first, first + instruction.value_count), expected);
         }
       }
     }

@@ -1,0 +1,32 @@
+// Fetches every endpoint's input of a decision's cut from the repair host, under Agreement::kSurvivors.
+//
+// The agent is the only writer of the repair mailbox, so a dead or stopped rank cannot block the transfer.
+#pragma once
+
+#include "protocol/mailbox.hpp"
+#include "protocol/segment.hpp"
+
+namespace rankscan::protocol {
+
+class RepairFetcher {
+ public:
+  RepairFetcher(const Segment& segment, Network& network, Step step, int repair_host);
+
+  // Returns true if `datagram` completed the message. Segment::get_endpoint_inputs() then returns it.
+  bool store_fragment(Bytes datagram);
+
+  // Requests the missing fragments, with exponential backoff, if `now` has reached get_request_time().
+  void request_missing_fragments(Nanoseconds now);
+  [[nodiscard]] Nanoseconds get_request_time() const { return request_time_; }
+
+ private:
+  Segment segment_;
+  Network& network_;
+  Mailbox mailbox_;
+  MessageKey key_;
+  int repair_host_;
+  Nanoseconds request_time_ = 0;
+  Nanoseconds request_interval_ = 0;
+};
+
+}  // namespace rankscan::protocol
