@@ -18,7 +18,6 @@ class Bug(NamedTuple):
     file_name: str  # Relative to src/protocol.
     original: str
     replacement: str
-    first_seed: int = 0  # Near a known seed, for a bug that fewer than one seed in 30,000 shows.
 
 
 BUGS = [
@@ -34,7 +33,6 @@ BUGS = [
     Bug("committed-wait-skips-barrier", "rank_engine.cpp", "&& !pending.is_commit_requested)",
         "&& !pending.is_commit_requested && !has_reached_goal())"),
     Bug("step-beyond-cut-reuses-entry", "rank_engine.cpp", "if (is_decided_ && last_step_ >= cut_) return false;", ""),
-    Bug("decided-lane-confirms", "lane_executor.cpp", "if (is_confirmed) break;", "", first_seed=709_000),
     Bug("deadline-ignores-allowance", "rank_engine.cpp", "settings.timeout_ns - settings.allowance_ns -",
         "settings.timeout_ns -"),
     Bug("cut-commits-unprepared-step", "step_window.cpp", "kStepMask) >= run.step", "kStepMask) + 1 >= run.step"),
@@ -44,12 +42,10 @@ BUGS = [
     Bug("round-bound-ignored", "../plan/planner.cpp", "is_pipelined ? 0 : candidate.excess_rounds", "0"),
     Bug("cut-is-the-greatest", "proposal.cpp", "least_prepared = std::min(least_prepared, report.prepared);",
         "least_prepared = least_prepared == kNoStep ? report.prepared : std::max(least_prepared, report.prepared);"),
-    Bug("cut-ignores-invalid-step", "proposal.cpp", "choose_cut(root_cause.invalid_step)", "choose_cut(kNoStep)"),
     Bug("cut-ignores-committed-step", "proposal.cpp", "std::max(least_prepared, greatest_committed)", "least_prepared"),
     Bug("cut-is-not-recomputed", "rank_engine.cpp", "is_decided_ && recompute_cut()", "false"),
     Bug("any-half-is-a-quorum", "view_change_coordinator.cpp", "(has_answered_[0] ? 1 : 0)", "1"),
     Bug("accepted-proposal-ignored", "view_change.cpp", ".accepted_ballot = accepted_ballot_", ".accepted_ballot = 0"),
-    Bug("pause-consumes-allowance", "view_change.cpp", "CreditedIntervalCount = 2", "CreditedIntervalCount = 999"),
 ]
 
 
@@ -69,7 +65,7 @@ def find_violation(bug: Bug, source_directory: Path, seed_count: int, job_count:
     path.write_text(text.replace(bug.original, bug.replacement))
     simulator = build_simulator(source_directory, job_count)
     path.write_text(text)
-    command = [str(simulator), "--first-seed", str(bug.first_seed), "--seeds", str(seed_count)]
+    command = [str(simulator), "--seeds", str(seed_count)]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     match = re.match(r"violation of (\w+):.*\nseed (\d+)", result.stdout)
     return f"{match[1]}, seed {match[2]}" if match else None

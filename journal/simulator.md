@@ -1,0 +1,60 @@
+# The simulator and the Spin models
+
+## Problem
+
+The engine never blocks, so the obvious simulator calls `poll()` on each rank in turn. But then a poll is atomic, and a
+rank can never die between two sends of a round, or between an atomic update and its futex call. Those are the instants
+that matter.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Throw from `Network::send` to crash a rank | The engine catches every exception and writes a cause to shared memory, which a killed process does not. No pauses. |
+| A thread for each rank, with a baton | Two kernel switches for each turn, and 4,096 threads. Not built. |
+| A fiber for each rank | Two `swapcontext` calls, each a system call, for each turn. Not built. |
+| The event loop on a fiber, which a suspended process keeps | Chosen. A turn costs a switch only if it is suspended. |
+
+A small seed takes about 5 ms of CPU on a shared machine, 40% of it in the kernel, mostly page faults of the sparse
+shared memory. A seed at 4,096 endpoints takes about 10 s.
+
+The inexact operator returns a hash of its parenthesisation, so any change in the tree changes the bits. Floating-point
+sums would hide most changes.
+
+## What it found
+
+| Defect | Seen as | How rare |
+|---|---|---|
+| A leader killed inside `WakeWord::notify`, after it cleared the sleeper bit, left its lane asleep. The agent's wake-up saw the clear bit and did nothing. | A killed rank reported only at the deadline. Without a timeout, a hang. | 3 of 30,000 seeds |
+| A wait that a decision had already committed skipped its barrier, so the rank's next call took the barrier's step number. | A paused host evicted. A call that needs no message could have succeeded there alone. | 1 of 30,000 |
+| A rank that finished a step through the cut entered the next one and reused an entry. | A paused host evicted, because the messages it needed were gone. It could also have been sent the next call's input. | 1 of 72,000 |
+| The operator threw on rank 0's initial value, after the step counter had advanced, on a host that was not a member. | **A mixed outcome**: the agreed failure there, success on the members. | 1 of 200,000 |
+| After a decision a lane skipped the receives of its confirm barrier, but still made the sends. A peer took them as proof that all lanes had prepared. | A paused host evicted, as in the third row. | 2 of about 300,000 |
+
+Four of the five are on one path: a host that was not a member catches up. They share one cause: finishing a step
+through the cut proves less than finishing it through the barrier, and code that was written for the barrier drew the
+stronger conclusion. Three were visible only because the checker demands that a single paused host gets the same
+outcomes as the others. A checker that always accepts "outcome unknown" passes them. Every seed now ends with such an
+epoch, and the rare seeds are in the quick set.
+
+One more came from reading, and no seed has shown it: a step that agrees the operator cost must not skip its barrier
+below the cut, or the next plan can differ between ranks.
+
+## Planted bugs
+
+@PLANTED@
+
+One planted bug was dropped: a late duplicate that resets an inbox. Retransmission repairs that, so no promise breaks.
+
+## What was wrong in the simulator
+
+It reported a fault-free wait of 278 ms against a timeout of 400 ms as a lost wake-up. The wait covered 40 queued calls
+of a linear plan at 300 µs a hop, and was legitimate. Series of 40 calls now have a timeout of 2 s, with the same check.
+
+## Spin
+
+Channels for Paxos messages multiply the states by every order of delivery. The model instead keeps each sent message in
+the state, where any host may act on it at any time, which also covers loss and duplication. Three hosts and three
+ballots are 2.3 million states. The lane model takes Paxos as one atomic choice and spends its states on single memory
+accesses. The wake-word model was written after the simulator had found the first defect above; it reproduces it in 13
+steps, and shows that the unconditional wake-up is enough.
