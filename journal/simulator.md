@@ -16,7 +16,7 @@ that matter.
 | The event loop on a fiber, which a suspended process keeps | Chosen. A turn costs a switch only if it is suspended. |
 
 A small seed takes about 5 ms of CPU on a shared machine, 40% of it in the kernel, mostly page faults of the sparse
-shared memory. A seed at 4,096 endpoints takes about 10 s.
+shared memory. A seed at 4,096 endpoints takes about 15 s. The million seeds took 11 minutes on 12 shared cores.
 
 The inexact operator returns a hash of its parenthesisation, so any change in the tree changes the bits. Floating-point
 sums would hide most changes.
@@ -37,19 +37,54 @@ stronger conclusion. Three were visible only because the checker demands that a 
 outcomes as the others. A checker that always accepts "outcome unknown" passes them. Every seed now ends with such an
 epoch, and the rare seeds are in the quick set.
 
+It found two defects in the view change too, which `view-change.md` describes. And one violation in the final million
+seeds (930254) is open. The delay before a retransmission request grows by half with each request, even an answered
+one, and shrinks only when the inbox is reused. A host that is 19 steps behind, which `none` allows, ends up waiting 16
+times the base delay for each lost message. It needs 1.3 s after a partition of 115 ms, and the call times out.
+
 One more came from reading, and no seed has shown it: a step that agrees the operator cost must not skip its barrier
 below the cut, or the next plan can differ between ranks.
 
 ## Planted bugs
 
-@PLANTED@
+| Bug | Violated property | First seed |
+|---|---|---|
+| prepare-after-freeze | agreement | 46 |
+| initial-value-is-appended | exact | 0 |
+| duplicate-counts-as-fragment | liveness | 9 |
+| entry-reused-early | progress | 2 |
+| deferred-call-commits-at-once | agreement | 2 |
+| failed-call-writes-outputs | buffers | 2 |
+| committed-wait-skips-barrier | liveness | 99 |
+| step-beyond-cut-reuses-entry | liveness | 461 |
+| deadline-ignores-allowance | timeout | 0 |
+| cut-commits-unprepared-step | exact | 231 |
+| publish-wakes-only-if-armed | cause | 14535 |
+| no-retransmission | progress | 86 |
+| cut-is-the-greatest | liveness | 2 |
+| cut-ignores-committed-step | agreement | 9 |
+| any-half-is-a-quorum | agreement | 15 |
+| accepted-proposal-ignored | agreement | 340 |
+| rounding-operator-is-exact | reproducible | 43 |
+| round-bound-ignored | bounded | 95 |
 
-One planted bug was dropped: a late duplicate that resets an inbox. Retransmission repairs that, so no promise breaks.
+Four more were not found, and are not in the script:
+
+- A late duplicate resets an inbox (stopped after a few minutes). Retransmission repairs that, so no promise should break.
+- The cut ignores a reported invalid step (30,000 seeds). That needs every lane to prepare a mismatched call. A unit
+  test covers it.
+- A pause of the agent consumes its allowance (30,000 seeds). The checker allows "outcome unknown" on a host that had a
+  second fault. A unit test covers it.
+- A decided lane still sends its confirmations (the fifth defect; 32,000 seeds). Its fix had a second part, reading the
+  decision after each step, and with that in place the known seed passes. So the need for the first part rests on
+  reasoning alone.
 
 ## What was wrong in the simulator
 
 It reported a fault-free wait of 278 ms against a timeout of 400 ms as a lost wake-up. The wait covered 40 queued calls
-of a linear plan at 300 µs a hop, and was legitimate. Series of 40 calls now have a timeout of 2 s, with the same check.
+of a linear plan at 300 µs a hop, and was legitimate. The same happened with 264 pipelined segments in one
+wait (seed 543228), because the simulator charges all ranks' operator time to one clock. Both kinds of job now have a
+timeout of 2 s, with the same check.
 
 ## Spin
 

@@ -59,6 +59,10 @@ when a view change happens.
   was a standby whose promise was lost: it got no heartbeats until the second pass, 150 ms later, and took over.
 - A single host looped until it had acknowledged its own decision. Under `survivors` one of its lanes can be behind the
   cut, so it never did. The simulator hung on that within its first 2,000 seeds.
+- The wait for silent hosts first ended at a fixed time after the freeze. A coordinator whose partition healed later
+  proposed on the first quorum of replies, and named three healthy hosts as unreachable; one was evicted (simulator seed
+  641536). The wait now also lasts two intervals from the first quorum. No figure in the unit tests at 8, 64 or 1,000
+  hosts changed; the tables above were measured before that.
 
 ## Not built
 
