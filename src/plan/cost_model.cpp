@@ -17,6 +17,9 @@ constexpr double kContextSwitchNs = 4'000;
 constexpr double kStepNs = 1'500;
 constexpr double kCacheBytes = 1 << 21;
 constexpr double kTouchedSlotsPerRank = 4;
+// On a loaded network every message of a step delays it a little, on the critical path or not: it competes for shared
+// links, and it is one more chance of a slow delivery. Fitted on 64 and 256 machines; see journal/network-patterns.md.
+constexpr double kFabricParallelism = 128;
 constexpr int kMaxAllToAllLaneCount = 48;
 
 // An application that was not measured is assumed to cost as much as one of checked affine maps.
@@ -130,7 +133,9 @@ Duration CostModel::estimate_endpoints(const PatternCounts& counts, double nodes
   // Endpoints that share a core wait for each other's work, whether or not it is on the critical path.
   const double contention_ns = (costs_.lanes_per_core - 1) * estimate_load(counts.mean_endpoint);
   const double transit_ns = std::max(0.0, costs_.load_factor * costs_.latency_ns - costs_.message_overhead_ns);
-  return {counts.hops * transit_ns + estimate_load(counts.critical_path) + contention_ns,
+  const double fabric_ns = (costs_.load_factor - 1) * counts.endpoint_count * counts.mean_endpoint.messages *
+                           costs_.message_overhead_ns / kFabricParallelism;
+  return {counts.hops * transit_ns + estimate_load(counts.critical_path) + contention_ns + fabric_ns,
           estimate_load(counts.busiest_endpoint) + contention_ns};
 }
 

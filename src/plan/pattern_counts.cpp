@@ -142,7 +142,7 @@ void count_all_gather(int endpoint_count, PatternCounts& counts) {
 }  // namespace
 
 PatternCounts count_pattern(Algorithm algorithm, int endpoint_count, int radix, const PatternNeeds& needs) {
-  PatternCounts counts{.algorithm = algorithm, .radix = radix};
+  PatternCounts counts{.algorithm = algorithm, .radix = radix, .endpoint_count = endpoint_count};
   if (endpoint_count == 1) return counts;
   if (is_window_schedule(algorithm)) {
     count_window_scan(endpoint_count, needs, counts);

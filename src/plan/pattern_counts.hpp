@@ -16,6 +16,7 @@ struct PatternNeeds {
 struct PatternCounts {
   Algorithm algorithm = Algorithm::kAuto;
   int radix = 2;
+  int endpoint_count = 1;
 
   // Upper bounds on any endpoint.
   int rounds = 0;
