@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "protocol/epoch_config.hpp"
 
@@ -30,6 +31,11 @@ class LossEstimator {
   void record_request() { extra_delay_ = std::min(kMaxExtraDelay, (1 + extra_delay_) * kGrowth - 1); }
   void record_step() { extra_delay_ = std::max(0.0, (1 + extra_delay_) * kDecay - 1); }
 
+  // A retransmission filled a gap. More are likely to follow, as after a partition, so requests are prompt again.
+  void record_repair() { suspended_delay_ = std::max(suspended_delay_, std::exchange(extra_delay_, 0)); }
+  // The original of a repaired fragment arrived after all.
+  void record_late_original() { extra_delay_ = std::max(extra_delay_, std::exchange(suspended_delay_, 0)); }
+
   // A retransmission completed a message whose original never arrived.
   void record_loss(Step step) {
     constexpr Step kLossIntervalSteps = 64;
@@ -38,7 +44,7 @@ class LossEstimator {
       extend_redundancy(step + kRedundantStepCount);
     }
     last_loss_step_ = step;
-    extra_delay_ = std::max(0.0, (1 + extra_delay_) / (kGrowth * kGrowth) - 1);  // That request was needed.
+    suspended_delay_ = 0;
   }
 
   void extend_redundancy(Step end_step) { redundancy_end_step_ = std::max(redundancy_end_step_, end_step); }
@@ -53,6 +59,7 @@ class LossEstimator {
   static constexpr double kMaxExtraDelay = 15;
 
   double extra_delay_;  // In multiples of the base delay.
+  double suspended_delay_;
   Step last_loss_step_;
   Step redundancy_end_step_;
 };

@@ -123,12 +123,15 @@ bool Mailbox::store(const Datagram& datagram) {
   std::byte& bits = get_bitmap(*message)[header->fragment / 8];
   const std::byte bit = std::byte{1} << (header->fragment % 8);
   if ((bits & bit) != std::byte{0}) {
-    if (is_original) --message->original_deficit;
+    if (is_original && message->original_deficit-- > 0) get_loss_estimator().record_late_original();
     return false;
   }
   bits |= bit;
   --message->missing_fragment_count;
-  if (!is_original) ++message->original_deficit;
+  if (!is_original) {
+    ++message->original_deficit;
+    get_loss_estimator().record_repair();
+  }
   std::ranges::copy(payload,
                     inbox.get_arena() + message->payload_offset + std::size_t{header->fragment} * fragment_capacity_);
   message->delivery_time = std::max(message->delivery_time, datagram.delivery_time);
