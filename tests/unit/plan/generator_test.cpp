@@ -113,8 +113,8 @@ TEST(AllGather, AnyEndpointHoldsTheValuesOfAnyMessage) {
           const GatherMessage message =
               describe_gather_message(topology.get_endpoint_count(), receiver, instruction.round);
           std::vector<ValueRef> expected = locate_gathered_values(topology, plan, endpoint);
-          std::ranges::rotate(expected,
-                              expected.begin() + count_gathered_values(topology, plan, message.first_endpoint));
+          const int offset = count_gathered_values(topology, plan, message.first_endpoint);
+          std::rotate(expected.begin(), expected.begin() + offset, expected.end());
           expected.resize(instruction.value_count);
           const auto first = program.message_values.begin() + instruction.first_value;
           EXPECT_EQ(std::vector(first, first + instruction.value_count), expected);
