@@ -38,9 +38,11 @@ outcomes as the others. A checker that always accepts "outcome unknown" passes t
 epoch, and the rare seeds are in the quick set.
 
 It found two defects in the view change too, which `view-change.md` describes. And one violation in the final million
-seeds (930254) is open. The delay before a retransmission request grows by half with each request, even an answered
-one, and shrinks only when the inbox is reused. A host that is 19 steps behind, which `none` allows, ends up waiting 16
-times the base delay for each lost message. It needs 1.3 s after a partition of 115 ms, and the call times out.
+seeds (930254) was in the retransmission timer. The delay before a request grew by half with each request, even an
+answered one, and shrank only when the inbox was reused. A host that was 19 steps behind, which `none` allows, waited 16
+times the base delay for each lost message. It needed 1.3 s after a partition of 115 ms, and the call timed out. A lane
+now requests promptly again once a retransmission has filled a gap. That seed and seeds 0 to 23,999 pass with it; the
+million seeds were not repeated.
 
 One more came from reading, and no seed has shown it: a step that agrees the operator cost must not skip its barrier
 below the cut, or the next plan can differ between ranks.
