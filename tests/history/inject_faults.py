@@ -21,7 +21,7 @@ def run_scenario(name: str, seed: int, fault_count: int, binary_directory: Path)
     directory = Path(tempfile.mkdtemp(prefix=f"rankscan-history-{name}-{seed}-"))
     with (directory / "faults").open("w") as log:
         injector = FaultInjector(scenario.faults, scenario.max_pause_s, seed, log)
-        run_job = run_replays if scenario.is_replay else run_recorder
+        run_job = run_replays if scenario.replay_step_count > 0 else run_recorder
         report = run_job(scenario, injector, fault_count, binary_directory, directory)
     print(f"{name}, seed {seed}: {injector.counts.total()} faults {dict(injector.counts)}")
     print(report.format(), flush=True)

@@ -12,7 +12,8 @@ from faults import FaultInjector
 from job import Job
 from scenarios import Scenario
 
-REPLAY_OPTIONS = "--generate 600000 --steps 1500 --checkpoint-interval 50ms --json --resume".split()
+REPLAY_OPTIONS = "--checkpoint-interval 50ms --json --resume".split()
+STEP_EVENT_COUNT = 400
 EXIT_TIMEOUT_S = 120
 MAX_BURST_GAP_S = 0.06
 MAX_BURST_COUNT = 12  # Of one replay; later ones are left out, so that it must finish.
@@ -51,7 +52,9 @@ def replay_with_faults(command: list[str], scenario: Scenario, injector: FaultIn
 def run_replays(scenario: Scenario, injector: FaultInjector, fault_count: int, binary_directory: Path,
                 directory: Path) -> Report:
     output_directory = directory / "output"
-    replay = [str(binary_directory / "rankscan"), "replay", *REPLAY_OPTIONS, "--output", str(output_directory)]
+    replay = [str(binary_directory / "rankscan"), "replay", *REPLAY_OPTIONS, "--output", str(output_directory),
+              "--steps", str(scenario.replay_step_count),
+              "--generate", str(STEP_EVENT_COUNT * scenario.replay_step_count)]
     with Job([*replay, "-n", str(scenario.rank_count), "--verify"], directory) as job:
         expected = describe_result(job, output_directory)
     if expected is None:

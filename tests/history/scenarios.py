@@ -24,7 +24,7 @@ class Scenario:
     allowed_failures: frozenset[str] = AGREED_FAILURES | LOCAL_FAILURES
     timeout_ms: int = 600
     max_pause_s: float = 0.9
-    is_replay: bool = False
+    replay_step_count: int = 0  # If positive, the job is `rankscan replay` instead of the recorder.
 
     def get_launch_options(self) -> list[str]:
         hosts = f"--virtual-nodes {self.host_count}" if self.host_count > 1 else ""
@@ -49,7 +49,10 @@ SCENARIOS = {
                        max_pause_s=0.3),
     "survivors": Scenario(6, 3, "--agreement survivors", (*RANK_KILLS, LEADER_KILL),
                           frozenset({"rank-failed", "evicted"})),
-    "replay-one-host": Scenario(7, faults=REPLAY_FAULTS, is_replay=True),
-    "replay-hosts": Scenario(7, 3, "--link-loss 1", REPLAY_FAULTS, is_replay=True),
-    "replay-kills": Scenario(12, 4, "", (*RANK_KILLS, Fault("agent", SIGKILL)), is_replay=True),
+    "replay-one-host": Scenario(7, faults=REPLAY_FAULTS, replay_step_count=1500),
+    "replay-hosts": Scenario(7, 3, "--link-loss 1", REPLAY_FAULTS, replay_step_count=1500),
+    "replay-kills": Scenario(12, 4, "", (*RANK_KILLS, Fault("agent", SIGKILL)), replay_step_count=1500),
+    # The faults hit the start and the end of the job.
+    "short-replays": Scenario(6, 3, "", (*RANK_KILLS, Fault("agent", SIGKILL)), replay_step_count=10),
+    "short-one-host-replays": Scenario(6, 1, "", (*RANK_KILLS, Fault("agent", SIGKILL)), replay_step_count=10),
 }
