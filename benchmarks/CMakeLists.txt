@@ -11,3 +11,6 @@ find_package(benchmark REQUIRED)
 add_executable(operator_benchmark operator_benchmark.cpp)
 target_link_libraries(operator_benchmark PRIVATE rankscan_core benchmark::benchmark)
 add_subdirectory(interfaces)
+
+add_executable(fault_probe fault_probe.cpp)
+target_link_libraries(fault_probe PRIVATE rankscan_core)
