@@ -65,6 +65,7 @@ below the cut, or the next plan can differ between ranks.
 | no-retransmission | progress | 86 |
 | cut-is-the-greatest | liveness | 2 |
 | cut-ignores-committed-step | agreement | 9 |
+| cut-is-not-recomputed | liveness | 9 |
 | any-half-is-a-quorum | agreement | 15 |
 | accepted-proposal-ignored | agreement | 340 |
 | rounding-operator-is-exact | reproducible | 43 |

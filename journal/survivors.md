@@ -54,7 +54,8 @@ The work on a host is quadratic in its ranks. If all 4,096 recomputed, 32 cores 
 
 The checker now accepts `kEvicted` on a live, uninterrupted rank only if the repair host had a fault too.
 `rankscan_simulator --survivors-only` ran the 24,257 of 320,000 seeds that have a `survivors` plan: 109,204 epochs,
-19,483 of them with a repair host, and no violation. The planted bug `cut-is-not-recomputed` disables the recomputation.
+19,483 of them with a repair host, and no violation; nor had 22,072 further seeds.
+The planted bug `cut-is-not-recomputed` disables the recomputation.
 
 `rankscan bench -n P --virtual-nodes H --link-delay 1ms --operator sum --elements 128 --iterations 100`, one run each.
 Cells are rounds, then p50 and mean in ms.
