@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/agent/process_info.hpp"
 #include "transport/udp_socket.hpp"
 
 namespace rankscan::runtime {
@@ -54,7 +55,9 @@ RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t comm
       has_idle_callback_(static_cast<bool>(options.on_idle)),
       spin_ns_(choose_spin_duration(segment_)),
       max_yield_count_(choose_yield_count(segment_)),
-      engine_(segment_, attachment_.rank, *this, link_, statistics) {}
+      engine_(segment_, attachment_.rank, *this, link_, statistics) {
+  if (get_allowed_cores().size() > 1) contention_.emplace(get_system_scheduler());
+}
 
 Nanoseconds RankEpoch::get_time() { return transport::get_monotonic_time(); }
 
@@ -70,7 +73,7 @@ bool RankEpoch::test(protocol::PendingCall& pending, protocol::Goal goal) {
 
 void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) {
   Nanoseconds idle_time = 0;
-  Nanoseconds spin_end = 0;
+  Nanoseconds progress_time = 0;
   std::uint64_t spin_progress = UINT64_MAX;
   for (unsigned poll_count = 0; !engine_.poll(pending, goal); ++poll_count) {
     const protocol::Blocker blocker = engine_.get_blocker();
@@ -82,7 +85,8 @@ void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) 
                           !engine_.get_lane_control().has_migrated_ranks.load(std::memory_order_relaxed);
     // A wait that ends within the first polls reads no clock.
     constexpr unsigned kPollsPerClockRead = 32;
-    if (may_spin && blocker.word != nullptr && (poll_count + 1) % kPollsPerClockRead != 0) {
+    const bool is_core_shared = contention_ && contention_->is_core_shared();
+    if (may_spin && !is_core_shared && blocker.word != nullptr && (poll_count + 1) % kPollsPerClockRead != 0) {
       pause_processor();
       continue;
     }
@@ -91,10 +95,15 @@ void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) 
     Nanoseconds wake_time = engine_.run_timers(pending, now);
     if (has_idle_callback_) wake_time = std::min(wake_time, idle_time);
     if (std::exchange(spin_progress, engine_.get_progress_count()) != engine_.get_progress_count()) {
-      spin_end = now + spin_ns_;
+      progress_time = now;
     }
-    if (wake_time > now && !(may_spin && now < spin_end)) sleep(pending, goal, blocker, wake_time);
+    if (wake_time <= now || (may_spin && continue_spinning(now, now - progress_time))) continue;
+    sleep(pending, goal, blocker, wake_time);
   }
+}
+
+bool RankEpoch::continue_spinning(Nanoseconds now, Nanoseconds stall_ns) {
+  return stall_ns < spin_ns_ && (!contention_ || contention_->continue_spinning(now, stall_ns));
 }
 
 void RankEpoch::sleep(protocol::PendingCall& pending, protocol::Goal goal, const protocol::Blocker& blocker,

@@ -5,6 +5,7 @@
 
 #include "protocol/rank_engine.hpp"
 #include "rankscan/options.hpp"
+#include "runtime/contention_policy.hpp"
 #include "runtime/session.hpp"
 #include "transport/epoch_link.hpp"
 #include "transport/shared_memory.hpp"
@@ -32,6 +33,8 @@ class RankEpoch final : public protocol::Platform {
   protocol::Observer* get_observer() override { return observer_; }
 
  private:
+  // May yield the core. `stall_ns` is the time since the wait last progressed.
+  bool continue_spinning(protocol::Nanoseconds now, protocol::Nanoseconds stall_ns);
   // Returns when `blocker` may have changed, or at `wake_time`.
   void sleep(protocol::PendingCall& pending, protocol::Goal goal, const protocol::Blocker& blocker,
              protocol::Nanoseconds wake_time);
@@ -50,6 +53,7 @@ class RankEpoch final : public protocol::Platform {
   bool has_idle_callback_;
   protocol::Nanoseconds spin_ns_;
   unsigned max_yield_count_;
+  std::optional<ContentionPolicy> contention_;  // Only if the rank is not bound to one core.
   protocol::RankEngine engine_;
 };
 

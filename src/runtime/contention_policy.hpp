@@ -1,0 +1,48 @@
+// How a rank that is not bound to one core waits while other processes compete for its core. See journal/spinning.md.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/epoch_config.hpp"
+
+namespace rankscan::runtime {
+
+// The operating system's scheduler, for the calling thread.
+class Scheduler {
+ public:
+  virtual ~Scheduler() = default;
+  // The context switches so far at which the thread remained runnable, including those of yield_core().
+  virtual std::uint64_t count_preemptions() = 0;
+  // Returns the time at which the thread runs again.
+  virtual protocol::Nanoseconds yield_core() = 0;
+};
+
+Scheduler& get_system_scheduler();
+
+// Ranks that share a core and yield to each other lose microseconds in each step, where spinning would lose the whole
+// spin. But a yield to a CPU-bound process loses a time slice. So a rank spins while it has its core to itself, yields
+// while it is being preempted, and sleeps if its yields keep lasting a time slice.
+class ContentionPolicy {
+ public:
+  explicit ContentionPolicy(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // If true, the caller calls continue_spinning() after every poll.
+  [[nodiscard]] bool is_core_shared() const { return is_core_shared_; }
+
+  // May yield. `stall_ns` is the time since the wait last progressed. Returns false if the caller should sleep.
+  bool continue_spinning(protocol::Nanoseconds now, protocol::Nanoseconds stall_ns);
+
+ private:
+  void sample_preemptions(protocol::Nanoseconds now);
+  void record_slow_yield(protocol::Nanoseconds now);
+
+  Scheduler& scheduler_;
+  std::uint64_t preemption_count_ = 0;
+  protocol::Nanoseconds sample_time_ = 0;
+  protocol::Nanoseconds slow_yield_time_ = 0;
+  protocol::Nanoseconds sleep_end_ = 0;  // Until then, waits sleep instead of yielding.
+  int slow_yield_count_ = 0;             // In the current series.
+  bool is_core_shared_ = false;
+};
+
+}  // namespace rankscan::runtime
