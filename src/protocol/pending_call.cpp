@@ -1,11 +1,13 @@
 #include "protocol/pending_call.hpp"
 
 #include <fmt/format.h>
+#include <sys/mman.h>
 
 #include <bit>
 #include <cstring>
 
 #include "protocol/segment.hpp"
+#include "protocol/streaming_copy.hpp"
 
 namespace rankscan::protocol {
 namespace {
@@ -89,6 +91,8 @@ std::byte* StagingBuffer::reserve(std::uint64_t byte_count) {
   if (!memory_) {
     throw Error(StatusCode::kResourceExhausted, fmt::format("cannot allocate {} bytes to stage a result", byte_count));
   }
+  // Only a hint: it saves page faults in the first call, and TLB misses in all.
+  if (byte_count >= kMinStreamedResultBytes) ::madvise(memory_.get(), byte_count, MADV_HUGEPAGE);
   capacity_ = byte_count;
   return memory_.get();
 }
@@ -139,8 +143,9 @@ bool PendingCall::write_first_prefix(std::byte* destination, std::uint64_t first
 }
 
 void PendingCall::write_outputs() const {
-  if (prefix_value != nullptr && call.prefix != nullptr) std::memcpy(call.prefix, prefix_value, get_byte_count());
-  if (total_value != nullptr && call.total != nullptr) std::memcpy(call.total, total_value, get_byte_count());
+  const std::uint64_t byte_count = get_byte_count();
+  if (prefix_value != nullptr && call.prefix != nullptr) copy_result(call.prefix, prefix_value, byte_count, byte_count);
+  if (total_value != nullptr && call.total != nullptr) copy_result(call.total, total_value, byte_count, byte_count);
 }
 
 void validate_call(const Call& call, int rank, int rank_count) {

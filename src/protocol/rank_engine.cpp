@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "protocol/streaming_copy.hpp"
+
 namespace rankscan::protocol {
 namespace {
 
@@ -243,7 +245,8 @@ void RankEngine::finish_segment(const StepRun& run) {
   const std::uint64_t offset = run.first_element * cached.signature.element_bytes;
   const auto copy_output = [&](int slot, std::byte* destination) {
     if (slot < 0) return false;
-    std::memcpy(destination + offset, window_.get_lane().get_slot(run.entry, slot, cached.stride), run.value_bytes);
+    copy_result(destination + offset, window_.get_lane().get_slot(run.entry, slot, cached.stride), run.value_bytes,
+                pending.get_byte_count());
     return true;
   };
   const bool has_prefix =
