@@ -45,7 +45,8 @@ CostModel::CostModel(const CostParameters& costs, EndpointSize size, const CallS
     : costs_(costs),
       size_(size),
       element_count_(static_cast<double>(element_count)),
-      bytes_(static_cast<double>(element_count * shape.element_bytes)) {
+      bytes_(static_cast<double>(element_count * shape.element_bytes)),
+      sliced_application_ns_(shape.sliced_application_ns) {
   if (element_count == 0 || shape.collective == Collective::kBroadcast) return;
   const double default_ns = kDefaultApplicationNs + kDefaultApplicationByteNs * bytes_;
   const double measured_ns =
@@ -73,8 +74,11 @@ double CostModel::get_signal_ns() const { return shares_cores() ? kSleepingSigna
 
 Duration CostModel::estimate_sliced(std::uint64_t slice_elements, const PatternNeeds& needs) const {
   const double share = std::min(1.0, static_cast<double>(slice_elements) / element_count_);
-  // The time of a costly operator can be per call, and then a slice takes as long as the vector.
-  const double slice_application_ns = is_costly_ ? application_ns_ : share * application_ns_;
+  double slice_application_ns = share * application_ns_;
+  if (is_costly_) {
+    // Until slices and whole vectors have both been measured, the cost may be per call.
+    slice_application_ns = sliced_application_ns_ > 0 ? share * sliced_application_ns_ : application_ns_;
+  }
   const int output_count = (needs.prefix ? 1 : 0) + (needs.total ? 1 : 0);
   const double duration_ns =
       2 * get_signal_ns() + output_count * kRemoteByteNs * bytes_ +

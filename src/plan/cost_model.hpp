@@ -61,6 +61,7 @@ class CostModel {
   double bytes_;
   bool is_costly_ = false;
   double application_ns_ = 0;
+  double sliced_application_ns_;
   double network_application_ns_ = 0;
 };
 

@@ -100,6 +100,8 @@ struct CallShape {
   bool is_exact = true;  // If false, the parenthesisation depends on no measured cost, and all totals share one.
   bool is_element_wise = true;
   double application_ns = 0;  // One application on the whole vector as the ranks agreed it, or 0 before they have.
+  // The same, extrapolated from applications on slices, or 0. It is greater if part of the cost is per call.
+  double sliced_application_ns = 0;
 };
 
 // Trivially copyable: the agent reads it from shared memory and regenerates a program to retransmit a message.

@@ -18,6 +18,8 @@ bool uses_operator(Collective collective) {
   return collective != Collective::kBarrier && collective != Collective::kBroadcast;
 }
 
+bool can_calibrate(const plan::Plan& plan) { return plan.is_synchronizing && !plan.is_pipelined; }
+
 // Equivalent to comparing with make_signature(call), without hashing the operator's name.
 bool matches(const CachedPlan& cached, const Call& call) {
   const Signature& signature = cached.signature;
@@ -46,8 +48,7 @@ CachedPlan& PlanCache::find_plan(const Call& call) {
     cached->signature = make_signature(call);
     cached->operator_name = call.operation.name;
     choose_plan(*cached, 0);
-    cached->is_calibrating = uses_operator(call.collective) && call.count != 0 && cached->plan.is_synchronizing &&
-                             !cached->plan.is_pipelined;
+    cached->is_calibrating = uses_operator(call.collective) && call.count != 0 && can_calibrate(cached->plan);
     if (plans_.size() == kMaxPlanCount) plans_.pop_back();
     found = plans_.insert(plans_.end(), std::move(cached));
   }
@@ -68,8 +69,15 @@ CachedPlan& PlanCache::get_commit_plan() {
 void PlanCache::record_use(CachedPlan& cached, std::uint32_t agreed_application_ns) {
   ++cached.use_count;
   if (cached.use_count >= kMinCalibrationUses && agreed_application_ns != kUnknownCost) {
-    cached.is_calibrating = false;
-    choose_plan(cached, std::max(agreed_application_ns, 1U));
+    const std::uint32_t application_ns = std::max(agreed_application_ns, 1U);
+    const bool was_sliced = cached.plan.slice_elements != 0;
+    choose_plan(cached, application_ns);
+    cached.is_calibrating = was_sliced && cached.plan.slice_elements == 0 && can_calibrate(cached.plan);
+    if (cached.is_calibrating) {
+      cached.sliced_application_ns = application_ns;
+      cached.measured_application_ns = kUnknownCost;
+      cached.use_count = 0;
+    }
   }
   if (cached.use_count >= kMaxCalibrationUses) cached.is_calibrating = false;
 }
@@ -97,7 +105,8 @@ void PlanCache::choose_plan(CachedPlan& cached, std::uint32_t application_ns) co
                               .can_fail = signature.can_fail != 0,
                               .is_exact = signature.is_exact != 0,
                               .is_element_wise = signature.is_element_wise != 0,
-                              .application_ns = static_cast<double>(application_ns)};
+                              .application_ns = static_cast<double>(application_ns),
+                              .sliced_application_ns = static_cast<double>(cached.sliced_application_ns)};
   install_plan(cached, plan::choose_plan(context_, shape), application_ns);
 }
 

@@ -28,6 +28,8 @@ struct CachedPlan {
   bool is_calibrating = false;
   std::uint32_t use_count = 0;
   std::uint32_t measured_application_ns = kUnknownCost;  // The least that this rank has measured.
+  // If slices proved costly, the cost that they agreed. A second calibration then measures whole vectors.
+  std::uint32_t sliced_application_ns = 0;
   Signature signature;
   plan::Plan plan;
   std::vector<plan::LaneProgram> programs;  // One for each variant.
