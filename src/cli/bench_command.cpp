@@ -8,7 +8,8 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/runner.hpp"
-#include "cli/collective_names.hpp"
+#include "cli/call_options.hpp"
+#include "cli/integer_range.hpp"
 #include "cli/launch_options.hpp"
 #include "common/process_metrics.hpp"
 
@@ -19,13 +20,7 @@ constexpr const char* kWorkerCommand = "bench-worker";
 constexpr std::int64_t kMaxIterationCount = 100'000'000;
 
 // The launcher passes these to the ranks as one JSON argument.
-struct BenchOptions {
-  std::string collective = "exclusive-scan";
-  std::string commit = "blocking";
-  std::string operator_name = "affine";
-  int root = 0;
-  std::int64_t elements = 8;
-  protocol::Nanoseconds operator_cost_ns = 0;
+struct BenchOptions : CallOptions {
   std::int64_t iterations = 0;  // 0 selects the default.
   std::int64_t warmup = -1;     // -1 selects the default.
   bool is_json = false;
@@ -38,11 +33,9 @@ void resolve_options(BenchOptions& options, int rank_count) {
   if (options.root >= rank_count) {
     throw CLI::ValidationError("--root", fmt::format("{} is not below the rank count {}", options.root, rank_count));
   }
-  if (options.collective == "barrier") {
-    options.elements = 0;
-  }
-  const auto element_bytes = static_cast<std::int64_t>(
-      bench::get_element_model(bench::get_operator_names().at(options.operator_name)).operation.element_bytes);
+  options.elements = static_cast<std::int64_t>(options.get_element_count());
+  const auto element_bytes =
+      static_cast<std::int64_t>(bench::get_element_model(options.get_operator_kind()).operation.element_bytes);
   const std::int64_t max_elements = static_cast<std::int64_t>(kMaxCallBytes) / element_bytes;
   if (options.elements > max_elements) {
     throw CLI::ValidationError("--elements", fmt::format("{} exceeds the limit of {} elements of {} bytes",
@@ -59,11 +52,11 @@ void resolve_options(BenchOptions& options, int rank_count) {
 }
 
 bench::BenchSettings make_settings(const BenchOptions& options) {
-  return {.collective = get_collective_names().at(options.collective),
-          .commit = options.commit == "deferred" ? Commit::kDeferred : Commit::kBlocking,
-          .operator_kind = bench::get_operator_names().at(options.operator_name),
+  return {.collective = options.get_collective(),
+          .commit = options.get_commit(),
+          .operator_kind = options.get_operator_kind(),
           .root = options.root,
-          .count = static_cast<std::uint64_t>(options.elements),
+          .count = options.get_element_count(),
           .operator_cost = std::chrono::nanoseconds(options.operator_cost_ns),
           .iteration_count = static_cast<std::uint64_t>(options.iterations),
           .warmup_count = static_cast<std::uint64_t>(options.warmup)};
@@ -106,27 +99,13 @@ void add_worker_command(CLI::App& app, int& exit_status) {
 }
 
 void add_bench_options(CLI::App& command, BenchOptions& options) {
-  command.add_option("--collective", options.collective, "The collective to time")
-      ->check(CLI::IsMember(get_collective_names()))
-      ->capture_default_str();
-  command.add_option("--commit", options.commit, "With deferred, each call carries the previous call's agreement")
-      ->check(CLI::IsMember({"blocking", "deferred"}))
-      ->capture_default_str();
-  command.add_option("--operator", options.operator_name, "Exact affine maps, Q32.32 affine maps or a 64-bit sum")
-      ->check(CLI::IsMember(bench::get_operator_names()))
-      ->capture_default_str();
-  command.add_option("--root", options.root, "Root of reduce and broadcast")
-      ->check(CLI::NonNegativeNumber)
-      ->capture_default_str();
-  command.add_option("--elements", options.elements, "Elements in each rank's vector")
-      ->check(CLI::NonNegativeNumber)
-      ->capture_default_str();
+  add_call_options(command, options);
   add_duration_option(command, "--operator-cost", options.operator_cost_ns,
                       "Busy wait added to each application on a whole vector");
   command.add_option("--iterations", options.iterations, "Timed calls (default: 1000, or fewer for long vectors)")
-      ->check(CLI::Range(std::int64_t{1}, kMaxIterationCount));
+      ->check(make_integer_range(std::int64_t{1}, kMaxIterationCount));
   command.add_option("--warmup", options.warmup, "Untimed calls before them (default: a tenth as many)")
-      ->check(CLI::Range(std::int64_t{0}, kMaxIterationCount));
+      ->check(make_integer_range(std::int64_t{0}, kMaxIterationCount));
   command.add_flag("--json", options.is_json, "Print one JSON object");
 }
 

@@ -4,12 +4,12 @@
 
 #include <filesystem>
 
+#include "cli/integer_range.hpp"
 #include "runtime/launcher/launcher.hpp"
 
 namespace rankscan::cli {
 namespace {
 
-constexpr int kMaxRankCount = 1 << 20;
 constexpr int kMaxHostCount = 1 << 14;
 
 // Adds an option that `parse` converts to an optional, and passes the value to `store`.
@@ -24,10 +24,27 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const
   return command.add_option_function<std::string>(name, convert, description);
 }
 
+// While it exists, options that are added to `command` appear under `title` in the help text.
+class HelpSection {
+ public:
+  HelpSection(CLI::App& command, const std::string& title)
+      : defaults_(*command.option_defaults()), previous_title_(defaults_.get_group()) {
+    defaults_.group(title);
+  }
+  HelpSection(const HelpSection&) = delete;
+  HelpSection& operator=(const HelpSection&) = delete;
+  ~HelpSection() { defaults_.group(previous_title_); }
+
+ private:
+  CLI::OptionDefaults& defaults_;
+  std::string previous_title_;
+};
+
 CLI::Option* add_virtual_node_options(CLI::App& command, LaunchOptions& options) {
+  const HelpSection section(command, "Emulated hosts");
   auto* const nodes = command.add_option("--virtual-nodes", options.virtual_node_count,
                                          "Split this machine into hosts that communicate through sockets");
-  nodes->check(CLI::Range(1, kMaxHostCount));
+  nodes->check(make_integer_range(1, kMaxHostCount));
   add_duration_option(command, "--link-delay", options.link.delay_ns, "One-way delay between virtual nodes")
       ->needs(nodes);
   add_duration_option(command, "--link-jitter", options.link.jitter_ns, "Greatest random addition to the delay")
@@ -42,8 +59,9 @@ CLI::Option* add_virtual_node_options(CLI::App& command, LaunchOptions& options)
 }
 
 CLI::Option* add_real_node_options(CLI::App& command, LaunchOptions& options) {
+  const HelpSection section(command, "Several machines");
   auto* const nodes = command.add_option("--nodes", options.node_count, "Number of machines; run the command on each");
-  nodes->check(CLI::Range(1, kMaxHostCount));
+  nodes->check(make_integer_range(1, kMaxHostCount));
   for (CLI::Option* const option :
        {command.add_option("--node-rank", options.node_rank, "Index of this machine, from 0"),
         command.add_option("--rendezvous", options.rendezvous,
@@ -66,6 +84,7 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, pro
 }
 
 void add_plan_options(CLI::App& command, PlanOptions& options) {
+  const HelpSection section(command, "Plan options");
   plan::PlanSettings& settings = options.settings;
   const std::string algorithm_names = fmt::format("{}", fmt::join(plan::list_algorithm_names(), ", "));
   add_parsed_option(command, "--algorithm", "one of " + algorithm_names,
@@ -74,19 +93,19 @@ void add_plan_options(CLI::App& command, PlanOptions& options) {
   add_parsed_option(command, "--agreement", "uniform, survivors or none", "uniform (default), survivors or none",
                     runtime::parse_agreement, [&settings](Agreement value) { settings.agreement = value; });
   command.add_option("--max-ports", settings.max_ports, "Most messages that an endpoint sends in a round")
-      ->check(CLI::Range(1, kMaxRankCount));
+      ->check(make_integer_range(1, kMaxRankCount));
   command.add_flag("--flat", options.is_flat, "Make each rank an endpoint");
   command.add_option("--radix", settings.radix, "Radix of the pattern between endpoints")
-      ->check(CLI::Range(2, kMaxRankCount));
+      ->check(make_integer_range(2, kMaxRankCount));
   add_parsed_option(command, "--lane-shape", "auto, central, butterfly, sklansky, chain, fenwick or sliced",
-                    "Pattern between the cores of an endpoint (default: auto)", plan::parse_lane_shape,
-                    [&settings](plan::LaneShape value) { settings.lane_shape = value; });
+                    "Pattern between cores: auto, central, butterfly, sklansky, chain, fenwick, sliced",
+                    plan::parse_lane_shape, [&settings](plan::LaneShape value) { settings.lane_shape = value; });
   command.add_option("--lane-radix", settings.lane_radix, "Radix of the butterfly between cores")
-      ->check(CLI::Range(2, kMaxRankCount));
+      ->check(make_integer_range(2, kMaxRankCount));
   command.add_option("--segment-bytes", settings.segment_bytes, "Pipeline longer vectors in segments of this size")
-      ->check(CLI::Range(std::uint64_t{1}, kMaxSegmentBytes));
+      ->check(make_integer_range(std::uint64_t{1}, kMaxSegmentBytes));
   add_parsed_option(command, "--parenthesisation", "auto, canonical or layout",
-                    "With canonical, the bits of a rounding operator do not depend on the hosts",
+                    "auto, canonical (a rounding operator's bits do not depend on the hosts) or layout",
                     plan::parse_parenthesisation,
                     [&settings](plan::Parenthesisation value) { settings.parenthesisation = value; });
 }
@@ -94,21 +113,22 @@ void add_plan_options(CLI::App& command, PlanOptions& options) {
 void add_launch_options(CLI::App& command, LaunchOptions& options) {
   command.add_option("-n,--ranks", options.rank_count, "Number of ranks in the whole job")
       ->required()
-      ->check(CLI::Range(1, kMaxRankCount));
-  add_plan_options(command, options.plan);
-  command.get_option("--agreement")->each([&options](const std::string&) { options.has_agreement = true; });
+      ->check(make_integer_range(1, kMaxRankCount));
+  const HelpSection section(command, "Launch options");
   add_duration_option(command, "--timeout", options.timeout_ns, "Time limit of a call, or none (default: 2s)");
   add_duration_option(command, "--recover-timeout", options.recover_timeout_ns,
                       "Time limit of connect, split and recover (default: 1min, or 5min with --nodes)");
   command.add_option("--trace", options.trace_file, "Write a Perfetto timeline of calls, rounds and recoveries")
       ->type_name("FILE");
   command.add_option("--max-restarts", options.max_restarts, "Restarts of each rank after a signal or a crash")
-      ->check(CLI::NonNegativeNumber)
+      ->check(make_integer_range(0))
       ->capture_default_str();
   command.add_option("--cores", options.core_count, "Cores that each host uses (default: its affinity mask)")
-      ->check(CLI::Range(1, kMaxRankCount));
+      ->check(make_integer_range(1, kMaxRankCount));
   command.add_flag("--no-pin", options.is_pinning_disabled, "Do not bind ranks to cores");
   add_virtual_node_options(command, options)->excludes(add_real_node_options(command, options));
+  add_plan_options(command, options.plan);
+  command.get_option("--agreement")->each([&options](const std::string&) { options.has_agreement = true; });
 }
 
 std::string get_executable_path() { return std::filesystem::read_symlink("/proc/self/exe"); }

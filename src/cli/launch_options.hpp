@@ -9,6 +9,8 @@
 
 namespace rankscan::cli {
 
+inline constexpr int kMaxRankCount = 1 << 20;
+
 using runtime::LaunchOptions;
 using runtime::PlanOptions;
 

@@ -1,4 +1,6 @@
 // The entry point of the rankscan command.
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
 #include <cstdio>
 #include <cstdlib>
@@ -18,16 +20,30 @@ namespace {
 
 constexpr int kUsageExitStatus = 2;
 
+// CLI11 reports a misspelt subcommand as a missing one. After a misspelt option of `run`, it names the program instead.
+std::string describe_parse_error(const CLI::App* app, const CLI::Error& error) {
+  if (app->get_subcommands().empty()) {
+    const std::vector<std::string> unknown = app->remaining();
+    return (unknown.empty() ? "" : fmt::format("Unknown subcommand or option '{}'\n\n", unknown.front())) + app->help();
+  }
+  const std::vector<std::string> unknown = app->get_subcommands().front()->remaining();
+  const bool has_unknown_option = dynamic_cast<const CLI::ExtrasError*>(&error) != nullptr && !unknown.empty() &&
+                                  unknown.front().starts_with('-') && unknown.front() != "--";
+  return has_unknown_option ? CLI::FailureMessage::simple(app, CLI::ExtrasError({unknown.front()}))
+                            : CLI::FailureMessage::simple(app, error);
+}
+
 int run_command(int argc, char** argv) {
   CLI::App app("Scans and reductions with an all-or-nothing outcome", "rankscan");
   app.set_version_flag("--version", "rankscan " RANKSCAN_VERSION);
   app.require_subcommand(1);
+  app.failure_message(describe_parse_error);
 
   int exit_status = EXIT_SUCCESS;
-  add_convert_command(app, exit_status);
   add_run_command(app, exit_status);
   add_bench_command(app, exit_status);
   add_replay_command(app, exit_status);
+  add_convert_command(app, exit_status);
   add_records_command(app, exit_status);
   add_plan_command(app, exit_status);
   add_keygen_command(app, exit_status);

@@ -9,7 +9,8 @@
 #include <numeric>
 
 #include "bench/element_model.hpp"
-#include "cli/collective_names.hpp"
+#include "cli/call_options.hpp"
+#include "cli/integer_range.hpp"
 #include "cli/launch_options.hpp"
 #include "cli/plan_report.hpp"
 #include "runtime/agent/placement.hpp"
@@ -22,7 +23,6 @@ namespace rankscan::cli {
 namespace {
 
 // The verifier executes the programs of all ranks, and tracks dependencies between all pairs of lanes.
-constexpr int kMaxRankCount = 1 << 20;
 constexpr int kMaxLaneCount = 1 << 15;
 
 struct PlanCommandOptions {
@@ -30,12 +30,7 @@ struct PlanCommandOptions {
   int node_count = 1;
   int virtual_node_count = 0;
   int core_count = 0;
-  std::string collective = "exclusive-scan";
-  std::string commit = "blocking";
-  std::string operator_name = "affine";
-  int root = 0;
-  std::int64_t elements = 8;
-  protocol::Nanoseconds operator_cost_ns = 0;
+  CallOptions call;
   protocol::Nanoseconds latency_ns = static_cast<protocol::Nanoseconds>(plan::CostParameters().latency_ns);
   protocol::Nanoseconds message_overhead_ns =
       static_cast<protocol::Nanoseconds>(plan::CostParameters().message_overhead_ns);
@@ -88,15 +83,14 @@ std::uint64_t query_receive_buffer_bytes() {
   return transport::get_receive_buffer_bytes(transport::bind_udp_socket(transport::get_loopback_address()).get());
 }
 
-plan::CallShape make_shape(const PlanCommandOptions& options) {
-  const OperatorView operation =
-      bench::get_element_model(bench::get_operator_names().at(options.operator_name)).operation;
-  const Collective collective = get_collective_names().at(options.collective);
+plan::CallShape make_shape(const CallOptions& options) {
+  const OperatorView operation = bench::get_element_model(options.get_operator_kind()).operation;
+  const Collective collective = options.get_collective();
   const bool uses_operator = collective != Collective::kBarrier && collective != Collective::kBroadcast;
   return {.collective = collective,
-          .commit = options.commit == "deferred" ? Commit::kDeferred : Commit::kBlocking,
+          .commit = options.get_commit(),
           .root = options.root,
-          .count = collective == Collective::kBarrier ? 0 : static_cast<std::uint64_t>(options.elements),
+          .count = options.get_element_count(),
           .element_bytes = operation.element_bytes,
           .element_alignment = operation.element_alignment,
           .can_fail = uses_operator && operation.can_fail,
@@ -110,7 +104,7 @@ void show_plan(const PlanCommandOptions& options) {
   costs.latency_ns = static_cast<double>(options.latency_ns);
   costs.message_overhead_ns = static_cast<double>(options.message_overhead_ns);
   const std::vector<plan::EndpointLayout> layouts = build_layouts(options, costs);
-  PlanReport report{options.collective, {{layouts}, options.plan.settings, costs}, make_shape(options)};
+  PlanReport report{options.call.collective, {{layouts}, options.plan.settings, costs}, make_shape(options.call)};
   report.candidates = plan::rank_candidates(report.context, report.shape);
   report.verification = plan::verify_plan(report.context.topology, report.get_plan(), report.shape);
   if (!options.svg_path.empty()) {
@@ -124,7 +118,7 @@ void show_plan(const PlanCommandOptions& options) {
 }
 
 void add_layout_options(CLI::App& command, PlanCommandOptions& options) {
-  const CLI::Range count_range(1, kMaxRankCount);
+  const CLI::Validator count_range = make_integer_range(1, kMaxRankCount);
   command.add_option("-n,--ranks", options.rank_count, "Number of ranks")->required()->check(count_range);
   auto* const nodes = command.add_option("--nodes", options.node_count, "Number of machines")->check(count_range);
   command.add_option("--virtual-nodes", options.virtual_node_count, "Number of hosts that share one machine")
@@ -133,24 +127,8 @@ void add_layout_options(CLI::App& command, PlanCommandOptions& options) {
   command.add_option("--cores", options.core_count, "Cores of each host (default: this machine's)")->check(count_range);
 }
 
-void add_call_options(CLI::App& command, PlanCommandOptions& options) {
-  command.add_option("--collective", options.collective, "The collective to plan")
-      ->check(CLI::IsMember(get_collective_names()))
-      ->capture_default_str();
-  command.add_option("--commit", options.commit, "With deferred, the next call carries the agreement")
-      ->check(CLI::IsMember({"blocking", "deferred"}))
-      ->capture_default_str();
-  command.add_option("--operator", options.operator_name, "An operator of `rankscan bench`")
-      ->check(CLI::IsMember(bench::get_operator_names()))
-      ->capture_default_str();
-  command.add_option("--root", options.root, "Root of reduce and broadcast")->check(CLI::NonNegativeNumber);
-  command.add_option("--elements", options.elements, "Elements in each rank's vector")
-      ->check(CLI::NonNegativeNumber)
-      ->capture_default_str();
-}
-
 void add_cost_options(CLI::App& command, PlanCommandOptions& options) {
-  add_duration_option(command, "--operator-cost", options.operator_cost_ns, "One application on a whole vector");
+  add_duration_option(command, "--operator-cost", options.call.operator_cost_ns, "One application on a whole vector");
   add_duration_option(command, "--latency", options.latency_ns, "One hop between endpoints");
   add_duration_option(command, "--message-overhead", options.message_overhead_ns, "Each further message of a round");
   command.add_option("--byte-ns", options.costs.byte_ns, "Nanoseconds for each byte between endpoints")
@@ -159,7 +137,7 @@ void add_cost_options(CLI::App& command, PlanCommandOptions& options) {
   command
       .add_option("--receive-buffer", options.costs.receive_buffer_bytes,
                   "SO_RCVBUF of a socket (default: this machine's)")
-      ->check(CLI::PositiveNumber);
+      ->check(make_integer_range(std::uint64_t{1}));
 }
 
 }  // namespace
@@ -168,7 +146,7 @@ void add_plan_command(CLI::App& app, int& exit_status) {
   auto options = std::make_shared<PlanCommandOptions>();
   CLI::App* const command = app.add_subcommand("plan", "Show the plan of a call, and why it is chosen");
   add_layout_options(*command, *options);
-  add_call_options(*command, *options);
+  add_call_options(*command, options->call);
   add_plan_options(*command, options->plan);
   add_cost_options(*command, *options);
   command->add_option("--svg", options->svg_path, "Draw the schedule into this file")->type_name("FILE");

@@ -10,6 +10,7 @@
 #include <string>
 #include <system_error>
 
+#include "cli/integer_range.hpp"
 #include "replay/input/decimal.hpp"
 #include "replay/output/output_reader.hpp"
 
@@ -70,8 +71,12 @@ void add_records_command(CLI::App& app, int& /*exit_status*/) {
       ->required()
       ->check(CLI::ExistingDirectory);
   CLI::Option* check = command->add_flag("--check", options->is_check, "Only check all records against the digest");
-  command->add_option("--offset", options->offset, "The first record")->excludes(check);
-  command->add_option("--count", options->count, "The most records to print")->excludes(check);
+  command->add_option("--offset", options->offset, "The first record")
+      ->check(make_integer_range(std::uint64_t{0}))
+      ->excludes(check);
+  command->add_option("--count", options->count, "The most records to print")
+      ->check(make_integer_range(std::uint64_t{0}))
+      ->excludes(check);
   command->add_flag("--binary", options->is_binary, "Write the 64-byte records instead of CSV")->excludes(check);
   command->callback([options] { options->is_check ? check_records(*options) : print_records(*options); });
 }

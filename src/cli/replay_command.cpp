@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "cli/csv_options.hpp"
+#include "cli/integer_range.hpp"
 #include "cli/launch_options.hpp"
 #include "cli/replay_monitor.hpp"
 #include "cli/replay_report.hpp"
@@ -96,10 +97,13 @@ void add_input_options(CLI::App& command, ReplayOptions& options) {
   source->require_option(1);
   source->add_option("--trades", options.trades_path, "A CSV or binary trade file")->type_name("FILE");
   CLI::Option* generate = source->add_option("--generate", input.event_count, "Generate this many events")
-                              ->check(CLI::Range(std::uint64_t{0}, replay::kMaxEventCount));
-  command.add_option("--seed", input.seed, "The seed of generated events")->needs(generate)->capture_default_str();
+                              ->check(make_integer_range(std::uint64_t{0}, replay::kMaxEventCount));
+  command.add_option("--seed", input.seed, "The seed of generated events")
+      ->check(make_integer_range(std::uint64_t{0}))
+      ->needs(generate)
+      ->capture_default_str();
   command.add_option("--books", input.book_count, "The number of generated books; a file has one for each symbol")
-      ->check(CLI::Range(1U, replay::EventGenerator::kMaxBookCount))
+      ->check(make_integer_range(1U, replay::EventGenerator::kMaxBookCount))
       ->capture_default_str();
   command.add_option(
       "--fee-bps", options.fee_bps,
@@ -116,7 +120,7 @@ void add_replay_command(CLI::App& app, int& exit_status) {
   add_launch_options(*command, options->launch);
   add_input_options(*command, *options);
   command->add_option("--steps", config.step_count, "The number of steps; by default one for up to 150,000 events")
-      ->check(CLI::Range(std::uint64_t{1}, replay::kMaxStepCount));
+      ->check(make_integer_range(std::uint64_t{1}, replay::kMaxStepCount));
   CLI::Option* output = command->add_option("--output", config.output_directory, "Write records and checkpoints here")
                             ->type_name("DIRECTORY");
   command->add_flag("--resume", config.is_resumed, "Continue the run in the output directory")->needs(output);

@@ -15,7 +15,7 @@ void add_run_command(CLI::App& app, int& exit_status) {
   CLI::App* const command = app.add_subcommand("run", "Start a program as the ranks of a job");
   add_launch_options(*command, options->launch);
   command->add_flag("!--no-label", options->launch.is_output_labelled, "Do not prefix output lines with the rank");
-  command->add_option("program", options->program, "The program; its arguments follow")->required();
+  command->add_option("program", options->program, "The program and its arguments, after --")->required();
   // A list option would split an argument of the form [a,b].
   command->prefix_command();
   command->callback([command, options, &exit_status] {
@@ -23,6 +23,10 @@ void add_run_command(CLI::App& app, int& exit_status) {
     const auto separator = std::ranges::find(arguments, "--");
     const bool has_separator = arguments.size() > command->remaining_size();
     if (has_separator && separator != arguments.begin()) throw CLI::ExtrasError({arguments.begin(), separator});
+    if (!has_separator && !arguments.empty() && arguments.front().starts_with('-')) {
+      throw CLI::ValidationError(arguments.front(),
+                                 "unknown option; if it is the program's, put -- before the program");
+    }
     if (has_separator) arguments.erase(separator);
     arguments.insert(arguments.begin(), options->program);
     exit_status = launch_job(options->launch, arguments);
