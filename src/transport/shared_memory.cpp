@@ -22,6 +22,17 @@ namespace {
                      fmt::format("{} failed for {} bytes of shared memory", system_call, byte_count));
 }
 
+[[noreturn]] void throw_mapping_error(std::size_t byte_count) {
+  rlimit limit{};
+  if (errno == ENOMEM && ::getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY) {
+    throw Error(
+        StatusCode::kResourceExhausted,
+        fmt::format("cannot map {} bytes of shared memory within the address space limit (ulimit -v) of {} bytes",
+                    byte_count, limit.rlim_cur));
+  }
+  throw_memory_error("mmap", byte_count);
+}
+
 // Above RLIMIT_FSIZE, ftruncate would end the process with SIGXFSZ.
 void check_file_size_limit(std::size_t byte_count) {
   rlimit limit{};
@@ -50,7 +61,7 @@ SharedMapping::SharedMapping(const FileDescriptor& memory) {
   if (::fstat(memory.get(), &file_status) != 0) throw_memory_error("fstat", 0);
   byte_count_ = static_cast<std::size_t>(file_status.st_size);
   void* address = ::mmap(nullptr, byte_count_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, memory.get(), 0);
-  if (address == MAP_FAILED) throw_memory_error("mmap", byte_count_);
+  if (address == MAP_FAILED) throw_mapping_error(byte_count_);
   address_ = static_cast<std::byte*>(address);
   // A core dump would allocate every page of the sparse file, and contain the epoch key.
   ::madvise(address, byte_count_, MADV_DONTDUMP);

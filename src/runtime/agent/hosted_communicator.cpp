@@ -184,8 +184,15 @@ protocol::HostOffer HostedCommunicator::make_offer() {
 void HostedCommunicator::adopt_new_epoch(Nanoseconds now) {
   if (!formation_.is_member()) return;
   const protocol::Roster& roster = formation_.get_roster().value();
-  if (epoch_ && epoch_->get_config().settings.epoch_id == roster.epoch_id) return;
-  create_epoch(roster);
+  if (std::exchange(adopted_generation_, roster.generation) == roster.generation) return;
+  try {
+    create_epoch(roster);
+  } catch (const Error& error) {
+    // The waiting ranks report it. An exception would end the agent, and with it the host's other communicators.
+    epoch_.reset();
+    record_departure({fmt::format("host {}: {}", context_.options.host_id, error.what()), EXIT_FAILURE});
+    return;
+  }
   if (is_job_communicator_ && !monitor_)
     monitor_.emplace(epoch_->get_config(), member_count_, context_.cores, context_.server);
   if (monitor_) monitor_->on_new_epoch();

@@ -88,6 +88,7 @@ class HostedCommunicator {
   bool is_job_communicator_;
   std::set<int> host_ids_;
   std::uint64_t directory_generation_ = 0;
+  std::uint64_t adopted_generation_ = 0;
   protocol::Formation formation_;
   std::map<int, Member> members_;  // By job rank.
   bool has_changed_ = true;        // Since the last update_host_state.
