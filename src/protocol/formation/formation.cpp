@@ -230,8 +230,11 @@ Nanoseconds Formation::get_next_deadline() const {
 
 std::string Formation::describe_missing_hosts() const {
   if (assembler_) return assembler_->get_progress(options_.self.host_id).missing_hosts;
-  if (progress_.missing_hosts.empty()) return fmt::format("host {}, which does not answer", options_.root_host_id);
-  return progress_.missing_hosts;
+  if (!progress_.missing_hosts.empty()) return progress_.missing_hosts;
+  // For example, the rendezvous host name resolves to a loopback address on this machine.
+  const bool is_contact_suspect = !has_heard_from_peer_ && !options_.contacts.empty();
+  return fmt::format("host {}, which does not answer{}", options_.root_host_id,
+                     is_contact_suspect ? "; check that --rendezvous resolves to its address on this host" : "");
 }
 
 bool Formation::is_released() const {
