@@ -19,7 +19,8 @@ struct PendingCall;
 }
 
 // The exact value of a call whose outcome is not agreed yet. The views are valid until the communicator's next call
-// starts, or this request completes or is destroyed. A view of an output that the collective lacks is empty.
+// starts, or this request completes (recover() completes all) or is destroyed. A view of an output that the collective
+// lacks is empty.
 struct Provisional {
   Status status;
   std::span<const std::byte> prefix;
