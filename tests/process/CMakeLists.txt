@@ -5,6 +5,9 @@ target_include_directories(process_harness PUBLIC ${CMAKE_CURRENT_SOURCE_DIR} ${
 target_compile_definitions(process_harness PRIVATE RANKSCAN_BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"
                            PUBLIC RANKSCAN_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 target_link_libraries(process_harness PUBLIC rankscan_core GTest::gmock)
+if(RANKSCAN_SANITIZERS)
+  target_compile_definitions(process_harness PUBLIC RANKSCAN_HAS_SANITIZERS)
+endif()
 
 file(GLOB test_sources CONFIGURE_DEPENDS */*_test.cpp)
 list(TRANSFORM test_sources REPLACE "/[^/]*$" "" OUTPUT_VARIABLE directories)

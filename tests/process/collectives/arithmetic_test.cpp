@@ -4,9 +4,11 @@
 #include <algorithm>
 #include <numeric>
 #include <random>
+#include <regex>
 #include <thread>
 
 #include "collectives/rank_job.hpp"
+#include "harness/subprocess.hpp"
 #include "rankscan/builtin_operators.hpp"
 
 namespace rankscan::test {
@@ -97,8 +99,18 @@ TEST_P(Arithmetic, UserOperatorsGetAlignedOperands) {
   });
 }
 
-// Disabled because it needs 8 GiB. Run it with --gtest_also_run_disabled_tests.
-TEST(LongVectors, DISABLED_CountsAbove31BitsGiveExactResults) {
+std::uint64_t read_available_memory_bytes() {
+  const std::string text = read_file("/proc/meminfo");
+  std::smatch match;
+  return std::regex_search(text, match, std::regex(R"(MemAvailable: *(\d+) kB)")) ? std::stoull(match[1]) * 1024 : 0;
+}
+
+TEST(LongVectors, CountsAbove31BitsGiveExactResults) {
+  // Each rank has 2 GiB of values and 2 GiB of staging. The rest is for sanitizers and concurrent tests.
+  constexpr std::uint64_t kRequiredBytes = std::uint64_t{16} << 30U;
+  if (!is_rank_process() && read_available_memory_bytes() < kRequiredBytes) {
+    GTEST_SKIP() << "requires " << kRequiredBytes << " bytes of available memory";
+  }
   run_on_ranks("-n 2 --timeout 50s", [](Communicator& communicator) {
     std::vector<std::uint8_t> values((std::size_t{1} << 31U) + 1, communicator.rank() == 0 ? 1 : 2);
     values.back() *= 10;

@@ -111,6 +111,18 @@ std::vector<std::string> make_rankscan_command(std::string_view words,
   return command;
 }
 
+std::vector<std::string> make_isolated_command(const std::string& setup, const std::vector<std::string>& command) {
+  const std::string script = "PATH=$PATH:/usr/sbin:/sbin && ip link set lo up && " + setup + R"( && exec "$@")";
+  std::vector<std::string> arguments{"unshare", "--map-root-user", "--mount", "--net", "--uts", "sh", "-c", script,
+                                     "sh"};
+  arguments.insert(arguments.end(), command.begin(), command.end());
+  return arguments;
+}
+
+bool can_isolate(const std::string& setup) {
+  return Subprocess(make_isolated_command(setup, {"true"})).wait().exit_status == 0;
+}
+
 ProcessResult run_rankscan(std::string_view words, const std::vector<std::string>& extra_arguments) {
   return Subprocess(make_rankscan_command(words, extra_arguments)).wait();
 }

@@ -69,6 +69,13 @@ std::string get_program_path(std::string_view name);
 std::vector<std::string> make_rankscan_command(std::string_view words,
                                                const std::vector<std::string>& extra_arguments = {});
 
+// Returns a command that runs the shell command `setup`, then `command`, as root of new user, mount, network and host
+// name namespaces. The only network interface is loopback.
+std::vector<std::string> make_isolated_command(const std::string& setup, const std::vector<std::string>& command = {});
+
+// False if the kernel or a container refuses the namespaces or `setup`.
+bool can_isolate(const std::string& setup);
+
 // Runs make_rankscan_command(words, extra_arguments) to its end.
 ProcessResult run_rankscan(std::string_view words, const std::vector<std::string>& extra_arguments = {});
 

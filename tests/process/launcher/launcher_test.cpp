@@ -86,6 +86,15 @@ void expect_no_orphan(Subprocess& job, int signal) {
   EXPECT_TRUE(wait_until([&] { return std::ranges::none_of(processes, is_process_running); }));
 }
 
+// Rank 3 never connects, so the other ranks stay in connect().
+TEST_P(LauncherSignal, LeavesNoOrphanDuringStartUp) {
+  const std::string script = "echo pid=$$ agent=$PPID; [ $RANKSCAN_RANK = 3 ] && exec sleep 600; exec $0";
+  Subprocess job(make_rankscan_command("run -n 4 --virtual-nodes 2 --max-restarts 5 --",
+                                       {"sh", "-c", script, get_program_path("recovering_rank")}));
+  ASSERT_TRUE(wait_for_matches(job, "pid.*\n", 4));
+  expect_no_orphan(job, GetParam());
+}
+
 TEST_P(LauncherSignal, LeavesNoOrphanDuringScans) {
   Subprocess job(make_run_command("-n 4 --virtual-nodes 2 --max-restarts 5", {"steps=1000000000"}));
   ASSERT_TRUE(wait_for_matches(job, "connected.*\n", 4));

@@ -116,5 +116,24 @@ TEST(ReplayFullDisk, StopsTheJobAndLetsItResume) {
   EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).exit_status, 0);
 }
 
+// The file system exists only in the namespace, so the script copies what the failed job left in it.
+TEST(ReplayFullDisk, AFullFileSystemStopsTheJobAndLetsItResume) {
+  const TemporaryDirectory small_directory;
+  const TemporaryDirectory directory;
+  const std::string small_path = small_directory.get_path();
+  const std::string setup = "mount -t tmpfs -o size=2m none " + small_path;
+  if (!can_isolate(setup)) GTEST_SKIP() << "cannot mount a tmpfs in a user namespace";
+  const std::string job = "-n 4 --virtual-nodes 2 --generate 200000 --steps 2000 --checkpoint-interval 1ms --output ";
+  const std::string script = fmt::format(R"("$0" replay {0}{1}; status=$?; cp {1}/* {2}; exit $status)", job,
+                                         small_path, directory.get_path().string());
+  const ProcessResult failure =
+      Subprocess(make_isolated_command(setup, {"sh", "-c", script, get_program_path("rankscan")})).wait();
+  EXPECT_EQ(failure.exit_status, 1) << failure;
+  EXPECT_THAT(failure.standard_error, HasSubstr("No space left on device"));
+
+  EXPECT_EQ(run_replay(job + directory.get_path().string() + " --resume --verify")["verified"], true);
+  EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).exit_status, 0);
+}
+
 }  // namespace
 }  // namespace rankscan::test
