@@ -68,5 +68,7 @@ Cells are rounds, then p50 and mean in ms.
 | | 64, 16 | 4: 5.76, 4.64 | 4: 5.78, 4.63 | 8: 8.16, 7.36 | 2: 2.63, 2.52 |
 | All-reduce | 24, 24 | 5: 6.68, 5.56 | 5: 7.00, 5.57 | 10: 13.18, 11.07 | 2: 2.36, 2.30 |
 
+A deferred, one-ported `uniform` exclusive scan took 3: 4.4, 3.4 at 8 hosts, 4: 5.5, 4.5 at 16, and 5: 5.8, 6.5 at 24.
+
 Half the rounds halve the time of an all-reduce, but save only 33 to 38% of a scan's mean. At 24 hosts a one-ported scan
 sends 565 KB under `survivors` and 95 KB under `uniform`.
