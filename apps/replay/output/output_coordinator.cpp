@@ -25,9 +25,10 @@ std::uint64_t OutputCoordinator::open(bool is_host_leader) {
   phase_ = Phase::kIdle;
   // No rank creates a file before all ranks have accepted the directory. Once a recovery has happened, files of this
   // run can exist, and the inspection still refuses those of any other run.
-  writer_.start_inspection(must_be_new_ && communicator_.get_recovery_count() == 0);
+  const bool must_be_new = must_be_new_ && communicator_.get_recovery_count() == 0;
+  writer_.start_inspection(must_be_new);
   wait_for_completion();
-  writer_.start_opening(is_rejoining_);
+  writer_.start_opening(is_rejoining_, must_be_new);
   wait_for_completion();
   return reduce_minimum(communicator_, writer_.get_step_count());
 }

@@ -39,18 +39,18 @@ void OutputWriter::inspect_directory(bool must_be_new) {
   }
 }
 
-void OutputWriter::start_opening(bool trusts_checkpoint) {
-  ticket_ = io_thread_.submit([this, trusts_checkpoint] {
+void OutputWriter::start_opening(bool trusts_checkpoint, bool must_be_new) {
+  ticket_ = io_thread_.submit([this, trusts_checkpoint, must_be_new] {
     if (!file_) {
-      open_part(trusts_checkpoint);
+      open_part(trusts_checkpoint, must_be_new);
     }
   });
 }
 
-void OutputWriter::open_part(bool trusts_checkpoint) {
+void OutputWriter::open_part(bool trusts_checkpoint, bool must_be_new) {
   const std::uint64_t saved_step = stored_checkpoint_ ? stored_checkpoint_->snapshot.step : 0;
-  step_count_ =
-      file_.emplace(directory_, identity_, rank_, trusts_checkpoint ? saved_step : 0).get_initial_step_count();
+  step_count_ = file_.emplace(directory_, identity_, rank_, trusts_checkpoint ? saved_step : 0, must_be_new)
+                    .get_initial_step_count();
   // Records that are recomputed are not durable yet, so the checkpoint must stop claiming that they are.
   if (step_count_ < saved_step) {
     std::filesystem::remove(get_checkpoint_path(directory_));

@@ -22,7 +22,8 @@ class OutputWriter {
   // Reads the directory without changing it. Fails if it holds another run, or any run if `must_be_new`.
   void start_inspection(bool must_be_new);
   // Follows the inspection. With `trusts_checkpoint`, the records that the checkpoint covers are not read again.
-  void start_opening(bool trusts_checkpoint);
+  // With `must_be_new` it fails if a concurrent job has created the file since the inspection.
+  void start_opening(bool trusts_checkpoint, bool must_be_new);
   // Writes the committed steps and makes them durable. `is_final` also trims the file.
   void start_sync(bool is_final);
   void start_checkpoint(const Snapshot& snapshot, int host_index);
@@ -46,7 +47,7 @@ class OutputWriter {
 
  private:
   void inspect_directory(bool must_be_new);
-  void open_part(bool trusts_checkpoint);
+  void open_part(bool trusts_checkpoint, bool must_be_new);
 
   std::filesystem::path directory_;
   RunIdentity identity_;

@@ -21,8 +21,9 @@ std::filesystem::path create_durable_directory(const std::filesystem::path& dire
 }  // namespace
 
 PartFile::PartFile(const std::filesystem::path& directory, const RunIdentity& identity, std::uint64_t rank,
-                   std::uint64_t trusted_step)
-    : directory_(create_durable_directory(directory)), file_(File::open_for_writing(get_part_path(directory, rank))) {
+                   std::uint64_t trusted_step, bool must_be_new)
+    : directory_(create_durable_directory(directory)),
+      file_((must_be_new ? File::create_new : File::open_for_writing)(get_part_path(directory, rank))) {
   if (check_part_header(file_, identity, rank)) {
     find_intact_prefix(trusted_step);
     return;

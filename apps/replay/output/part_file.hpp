@@ -12,9 +12,9 @@ namespace rankscan::replay {
 class PartFile {
  public:
   // Creates the directory and the file if they are missing. The records of steps before `trusted_step` are known to
-  // be durable, so only their extent headers are checked.
+  // be durable, so only their extent headers are checked. With `must_be_new` it fails if the file exists.
   PartFile(const std::filesystem::path& directory, const RunIdentity& identity, std::uint64_t rank,
-           std::uint64_t trusted_step);
+           std::uint64_t trusted_step, bool must_be_new);
 
   // The number of intact steps that the constructor found.
   [[nodiscard]] std::uint64_t get_initial_step_count() const noexcept { return initial_step_count_; }
