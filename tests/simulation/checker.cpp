@@ -96,7 +96,7 @@ class OutcomeChecker {
       expected = StatusCode::kRankFailed;
       require(std::ranges::equal(status.failed_ranks(), std::array{killed_rank}), "cause: killed rank {} is not named",
               killed_rank);
-      require(record.end_time - history_.faults.front().time < settings_.timeout_ns / 4,
+      require(record.end_time - history_.faults.front().time < get_kill_report_bound(),
               "cause: rank {} learned of the killed rank {} only through a timeout", rank, killed_rank);
     }
     require(status.code() == expected, R"(cause: call {} is {} "{}" on rank {}; expected {})", call,
@@ -176,6 +176,11 @@ class OutcomeChecker {
     return script_.loss_percent == 0 && std::ranges::all_of(history_.faults, [&](const FaultRecord& record) {
              return record.fault.kind != FaultKind::kInterrupt && record.fault.duration_ns <= settings_.timeout_ns / 16;
            });
+  }
+
+  // It depends on the size of the job, so that a long timeout does not relax it.
+  [[nodiscard]] Nanoseconds get_kill_report_bound() const {
+    return (settings_.host_count > kMaxSmallEndpointCount ? 500 : 100) * kMillisecond;
   }
 
   [[nodiscard]] int find_only_killed_rank() const {

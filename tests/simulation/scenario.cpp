@@ -12,8 +12,7 @@
 namespace rankscan::simulation {
 namespace {
 
-constexpr int kMaxSmallEndpointCount = 9;
-constexpr std::uint64_t kLongCount = 50;
+constexpr std::uint64_t kMaxShortSegmentCount = 130;  // A job with 264 exceeded the short timeout without faults.
 constexpr Nanoseconds kShortTimeoutNs = 400 * kMillisecond;
 constexpr Nanoseconds kLongTimeoutNs = 2000 * kMillisecond;
 
@@ -72,7 +71,7 @@ CallSpec draw_call(Random& random, const Job& job) {
   CallSpec call{.collective = draw_enumerator(random, Collective::kBarrier),
                 .commit = random.draw_percent(45) ? Commit::kDeferred : Commit::kBlocking,
                 .root = random.draw_index(job.get_rank_count()),
-                .count = random.draw_one_of<std::uint64_t>({0, 1, 1, 1, 2, 2, 8, 8, 8, 8, kLongCount, 130}),
+                .count = random.draw_one_of<std::uint64_t>({0, 1, 1, 1, 2, 2, 8, 8, 8, 8, 50, 130}),
                 .is_exact = random.draw_percent(60),
                 .can_fail = random.draw_percent(is_survivors ? 10 : 50),
                 .is_element_wise = random.draw_percent(85),
@@ -80,6 +79,13 @@ CallSpec draw_call(Random& random, const Job& job) {
                 .has_initial = random.draw_percent(20)};
   if (is_large(job)) call.count = std::min<std::uint64_t>(call.count, 2);
   return call;
+}
+
+std::uint64_t count_forced_segments(const Job& job) {
+  const std::uint64_t segment_bytes = job.config.settings.plan.segment_bytes;
+  std::uint64_t byte_count = 0;
+  for (const CallSpec& call : job.calls) byte_count += call.count * sizeof(Element);
+  return segment_bytes == 0 ? 0 : byte_count / segment_bytes;
 }
 
 // A repeated call makes the engine calibrate and plan again; a long series exhausts the entries of shared memory.
@@ -93,9 +99,7 @@ void draw_calls(Random& random, Job& job) {
     if (is_series) job.calls.back().count = std::min<std::uint64_t>(job.calls.back().count, 2);
   }
   // One wait can span all steps of the job, and must fit the timeout without faults.
-  const bool has_long_pipeline = job.config.settings.plan.segment_bytes != 0 &&
-                                 std::ranges::max(job.calls, {}, &CallSpec::count).count >= kLongCount;
-  if (is_series || has_long_pipeline) set_timeout(job.config.settings, kLongTimeoutNs);
+  if (is_series || count_forced_segments(job) > kMaxShortSegmentCount) set_timeout(job.config.settings, kLongTimeoutNs);
 }
 
 void draw_actions(Random& random, Job& job) {

@@ -12,6 +12,8 @@
 
 namespace rankscan::simulation {
 
+inline constexpr int kMaxSmallEndpointCount = 9;
+
 struct CallSpec {
   Collective collective = Collective::kBarrier;
   Commit commit = Commit::kBlocking;
