@@ -118,12 +118,20 @@ bool EndpointPort::drain_socket() {
   return has_new_fragment;
 }
 
-void EndpointPort::request_missing_messages(const StepRun& run) {
+bool EndpointPort::has_gap(const StepRun& run) const {
+  return std::ranges::any_of(get_batch(run), [&](const plan::Instruction& instruction) {
+    const ReceivedMessage* message = mailbox_.find(make_key(run, instruction));
+    return message != nullptr && message->missing_fragment_count != 0;
+  });
+}
+
+void EndpointPort::request_missing_messages(const StepRun& run, bool is_limited_to_gaps) {
   const std::size_t max_bitmap_bytes = segment_.get_settings().max_datagram_bytes - sizeof(RequestHeader);
   for (const plan::Instruction& instruction : get_batch(run)) {
     const MessageKey key = make_key(run, instruction);
     const ReceivedMessage* message = mailbox_.find(key);
     if (message != nullptr && message->missing_fragment_count == 0) continue;
+    if (is_limited_to_gaps && message == nullptr) continue;
     const FragmentSet received =
         message == nullptr ? FragmentSet{} : mailbox_.get_received_fragments(*message, max_bitmap_bytes);
     const RequestHeader header{

@@ -32,12 +32,18 @@ class EndpointPort {
   bool drain_socket();
 
   // Asks the senders' agents for what the consecutive kReceive instructions at the run's position lack.
-  void request_missing_messages(const StepRun& run);
+  void request_missing_messages(const StepRun& run, bool is_limited_to_gaps);
 
   void record_request() { mailbox_.get_loss_estimator().record_request(); }
   [[nodiscard]] Nanoseconds get_request_delay(std::uint64_t bytes_in_flight) const {
     return mailbox_.get_loss_estimator().get_request_delay(segment_.get_settings(), bytes_in_flight);
   }
+
+  [[nodiscard]] Nanoseconds get_gap_request_delay() const {
+    return LossEstimator::get_gap_request_delay(segment_.get_settings());
+  }
+  // True if a message that `run` awaits has arrived in part. Its sender is then not late.
+  [[nodiscard]] bool has_gap(const StepRun& run) const;
 
  private:
   [[nodiscard]] MessageKey make_key(const StepRun& run, const plan::Instruction& instruction) const;

@@ -27,6 +27,12 @@ class LossEstimator {
     return static_cast<Nanoseconds>(base_delay * (1 + extra_delay_));
   }
 
+  // The same for a message that has arrived in part. All its fragments were sent together, so the rest is overdue.
+  [[nodiscard]] static Nanoseconds get_gap_request_delay(const EpochSettings& settings) {
+    constexpr double kMinDelayNs = 2e5;
+    return static_cast<Nanoseconds>(std::max(kMinDelayNs, 2 * settings.costs.latency_ns));
+  }
+
   // The delay expired.
   void record_request() { extra_delay_ = std::min(kMaxExtraDelay, (1 + extra_delay_) * kGrowth - 1); }
   void record_step() { extra_delay_ = std::max(0.0, (1 + extra_delay_) * kDecay - 1); }

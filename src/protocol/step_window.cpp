@@ -129,6 +129,22 @@ Blocker StepWindow::get_blocker() const {
   }
 }
 
+Nanoseconds StepWindow::run_gap_timer(Nanoseconds now) {
+  EndpointPort& port = executor_.get_port();
+  const bool is_due = gap_retry_time_ != 0 && now >= gap_retry_time_;
+  bool has_gap = false;
+  for (int index = 0; index < size_; ++index) {
+    const StepRun& run = get_run(index);
+    if (run.wait_reason != WaitReason::kMessage || !port.has_gap(run)) continue;
+    has_gap = true;
+    if (is_due) port.request_missing_messages(run, true);
+  }
+  if (!has_gap) return kNever;
+  if (gap_retry_time_ == 0) gap_retry_time_ = now + port.get_gap_request_delay();
+  if (is_due) gap_retry_time_ = now + std::max(2 * port.get_gap_request_delay(), now - stall_time_);
+  return gap_retry_time_;
+}
+
 StepWindow::TimerResult StepWindow::run_timers(Nanoseconds now) {
   TimerResult result;
   if (size_ == 0 || !get_oldest().is_leader) return result;
@@ -139,6 +155,7 @@ StepWindow::TimerResult StepWindow::run_timers(Nanoseconds now) {
     retry_interval_ =
         awaits_message ? executor_.get_port().get_request_delay(size_ * get_oldest().value_bytes) : kMismatchCheckDelay;
     retry_time_ = now + retry_interval_;
+    gap_retry_time_ = 0;
   }
   const bool is_retry_due = now >= retry_time_;
   if (is_retry_due) {
@@ -147,12 +164,12 @@ StepWindow::TimerResult StepWindow::run_timers(Nanoseconds now) {
     retry_interval_ = std::max(retry_interval_, std::min(2 * retry_interval_, LossEstimator::kMaxRequestInterval));
     retry_time_ = now + retry_interval_;
   }
-  result.next_time = retry_time_;
+  result.next_time = std::min(retry_time_, run_gap_timer(now));
   for (int index = 0; index < size_; ++index) {
     const StepRun& run = get_run(index);
     if (run.wait_reason == WaitReason::kDelivery) result.next_time = std::min(result.next_time, run.delivery_time);
     if (!is_retry_due) continue;
-    if (run.wait_reason == WaitReason::kMessage) executor_.get_port().request_missing_messages(run);
+    if (run.wait_reason == WaitReason::kMessage) executor_.get_port().request_missing_messages(run, false);
     if (run.wait_reason == WaitReason::kSignal && !result.cause) result.cause = executor_.find_mismatch(run);
   }
   if (size_ > 1) {

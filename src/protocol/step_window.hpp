@@ -58,6 +58,8 @@ class StepWindow {
   [[nodiscard]] std::optional<Cause> count_arrival(StepRun& run);
   [[nodiscard]] Cause describe_lane_mismatch(const StepRun& run) const;
   bool advance_led_steps(Step cut);
+  // Requests the gaps in long messages. Returns when it is next due, or kNever.
+  Nanoseconds run_gap_timer(Nanoseconds now);
   bool is_finished(StepRun& run, Step cut) const;
 
   // The members that a rank reads in every step come first, to touch few cache lines.
@@ -70,6 +72,7 @@ class StepWindow {
   Nanoseconds stall_time_ = 0;  // When run_timers first saw the current stall, or 0.
   Nanoseconds retry_time_ = 0;
   Nanoseconds retry_interval_ = 0;
+  Nanoseconds gap_retry_time_ = 0;
   bool is_stalled_on_message_ = false;
   Platform& platform_;
   std::array<StepRun, plan::kMaxWindow> runs_;
