@@ -142,9 +142,13 @@ nlohmann::ordered_json convert_to_json(const LoopReport& report) {
           {"private_memory_bytes", report.private_memory_bytes}};
 }
 
+std::string format_count(std::uint64_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
 std::string format_report(const LoopReport& report) {
   const Latency& latency = report.latency;
-  return fmt::format("ranks         {} on {} host(s)\n", report.rank_count, report.host_count) +
+  return fmt::format("ranks         {} on {}\n", report.rank_count, format_count(report.host_count, "host")) +
          fmt::format("algorithm     {}\n", report.algorithm) +
          fmt::format("latency       mean {:.2f} us, p50 {:.2f} us, p99 {:.2f} us, max {:.2f} us\n", latency.mean_us,
                      latency.p50_us, latency.p99_us, latency.max_us) +

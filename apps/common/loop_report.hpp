@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
+#include <string_view>
 
 #include "common/step_timer.hpp"
 #include "rankscan/communicator.hpp"
@@ -47,5 +48,8 @@ nlohmann::ordered_json convert_to_json(const LoopReport& report);
 
 // Returns the report as lines of text, each with a newline.
 std::string format_report(const LoopReport& report);
+
+// Returns, for example, "1 host" or "4 hosts".
+std::string format_count(std::uint64_t count, std::string_view noun);
 
 }  // namespace rankscan::apps

@@ -147,7 +147,8 @@ std::string format_rounds(const PlanReport& report) {
 std::string describe_verdict(const plan::Candidate& candidate, const plan::Candidate& chosen) {
   if (&candidate == &chosen) return "chosen";
   if (!candidate.plan.is_pipelined && candidate.excess_rounds > chosen.excess_rounds) return "exceeds the round bound";
-  return fmt::format("estimated {:.0f}% slower", 100 * (candidate.estimated_ns / chosen.estimated_ns - 1));
+  const double excess_percent = 100 * (candidate.estimated_ns / chosen.estimated_ns - 1);
+  return excess_percent < 1 ? "estimated within 1%" : fmt::format("estimated {:.0f}% slower", excess_percent);
 }
 
 std::string format_candidates(const PlanReport& report) {

@@ -4,20 +4,34 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 #include <vector>
 
+#include "common/loop_report.hpp"
 #include "replay/input/decimal.hpp"
 
 namespace rankscan::cli {
 namespace {
 
+using Row = std::array<std::string, 4>;
+
+// Pads the numbers of `column` on the right, so that right-aligning them aligns their decimal points.
+void pad_fractions(std::span<Row> rows, std::size_t column) {
+  const auto get_fraction_width = [column](const Row& row) {
+    return row[column].size() - std::min(row[column].find('.'), row[column].size());
+  };
+  std::size_t max_width = 0;
+  for (const Row& row : rows) max_width = std::max(max_width, get_fraction_width(row));
+  for (Row& row : rows) row[column].append(max_width - get_fraction_width(row), ' ');
+}
+
 std::string format_book_table(const nlohmann::ordered_json& books) {
-  using Row = std::array<std::string, 4>;
   std::vector<Row> rows{{"symbol", "position", "cash", "fees"}};
   for (const auto& book : books) {
     rows.push_back({book.at("symbol"), book.at("position"), book.at("cash"), book.at("fees")});
   }
   std::array<std::size_t, 4> widths{};
+  for (std::size_t column = 1; column < widths.size(); ++column) pad_fractions(std::span(rows).subspan(1), column);
   for (const Row& row : rows) {
     std::ranges::transform(row, widths, widths.begin(),
                            [](const std::string& cell, std::size_t width) { return std::max(width, cell.size()); });
@@ -50,13 +64,15 @@ std::string format_replay_summary(const nlohmann::ordered_json& result) {
   const auto get_number = [&](const char* key) { return result.at(key).get<double>(); };
   const auto get_text = [&](const char* key) { return result.at(key).get<std::string>(); };
   std::string text = format_book_table(result.at("books")) + "\n";
-  text += fmt::format("replayed    {} events in {} steps, on {} ranks and {} host(s)\n", get_count("trade_count"),
-                      get_count("step_count"), get_count("rank_count"), get_count("host_count"));
+  const auto format_count = [&](const char* key, const char* noun) { return apps::format_count(get_count(key), noun); };
+  text += fmt::format("replayed    {} in {}, on {} and {}\n", format_count("trade_count", "event"),
+                      format_count("step_count", "step"), format_count("rank_count", "rank"),
+                      format_count("host_count", "host"));
   text += fmt::format("time        {:.3f} s, after {:.3f} s of start-up\n", get_number("replay_seconds"),
                       get_number("startup_seconds"));
-  text +=
-      fmt::format("step        mean {:.1f} us, p50 {:.1f} us, p99 {:.1f} us; {} rounds ({})\n", get_number("mean_us"),
-                  get_number("p50_us"), get_number("p99_us"), get_count("rounds"), get_text("algorithm"));
+  text += fmt::format("step        mean {:.1f} us; slowest rank p50 {:.1f} us, p99 {:.1f} us; {} ({})\n",
+                      get_number("mean_us"), get_number("p50_us"), get_number("p99_us"),
+                      format_count("rounds", "round"), get_text("algorithm"));
   if (get_count("first_step") > 0) {
     text += fmt::format("resumed     at step {}\n", get_count("first_step"));
   }

@@ -240,7 +240,9 @@ void Launcher::signal_agents(int signal) const {
 int run_launcher(const LaunchOptions& options, const std::vector<std::string>& arguments) {
   const std::optional<std::string> executable = find_executable(arguments.at(0));
   if (!executable) {
-    print_diagnostic(fmt::format("error: {}: no such executable file", arguments[0]));
+    const std::string local_path = "./" + arguments[0];
+    const std::string hint = find_executable(local_path) ? " in PATH; did you mean " + local_path + "?" : "";
+    print_diagnostic(fmt::format("error: {}: no such executable file{}", arguments[0], hint));
     return kCommandNotFoundStatus;
   }
   try {
