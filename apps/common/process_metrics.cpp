@@ -11,12 +11,12 @@ namespace {
 
 constexpr const char* kLaunchTimeVariable = "RANKSCAN_LAUNCH_TIME";
 
+}  // namespace
+
 // The monotonic clock has one origin for all processes of a machine.
 double get_monotonic_seconds() {
   return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
 }
-
-}  // namespace
 
 void record_launch_time() {
   setenv(kLaunchTimeVariable, std::to_string(get_monotonic_seconds()).c_str(), 1);  // NOLINT(concurrency-mt-unsafe)

@@ -5,6 +5,8 @@
 
 namespace rankscan::apps {
 
+double get_monotonic_seconds();
+
 // Stores the current time in the environment, which launched ranks inherit. Call it before any thread starts.
 void record_launch_time();
 

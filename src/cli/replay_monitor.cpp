@@ -16,15 +16,13 @@ namespace {
 // The memory is sparse. The result, which follows the progress, fits 65,536 books with symbols of 255 bytes.
 constexpr std::size_t kMaxResultBytes = std::size_t{48} << 20U;
 
-double get_monotonic_seconds() { return static_cast<double>(transport::get_monotonic_time()) * 1e-9; }
-
 }  // namespace
 
 ReplayMonitor::ReplayMonitor(transport::FileDescriptor memory)
     : memory_(std::move(memory)),
       mapping_(memory_),
       progress_(*reinterpret_cast<ReplayProgress*>(mapping_.get_address())),
-      launch_seconds_(get_monotonic_seconds() - apps::get_seconds_since_launch()) {}
+      launch_seconds_(apps::get_monotonic_seconds() - apps::get_seconds_since_launch()) {}
 
 ReplayMonitor ReplayMonitor::create() {
   return ReplayMonitor(transport::create_shared_memory(sizeof(ReplayProgress) + kMaxResultBytes));
@@ -40,7 +38,7 @@ ReplayMonitor ReplayMonitor::open(const std::string& path) {
 
 std::string ReplayMonitor::get_path() const { return fmt::format("/proc/{}/fd/{}", getpid(), memory_.get()); }
 
-double ReplayMonitor::get_elapsed_seconds() const noexcept { return get_monotonic_seconds() - launch_seconds_; }
+double ReplayMonitor::get_elapsed_seconds() const noexcept { return apps::get_monotonic_seconds() - launch_seconds_; }
 
 double ReplayMonitor::get_recovery_seconds() const noexcept {
   return progress_.recovery_seconds +

@@ -57,14 +57,6 @@ static_assert(std::has_unique_object_representations_v<FragmentHeader>);
 static_assert(std::has_unique_object_representations_v<RequestHeader>);
 
 template <typename Header>
-std::optional<Header> read_header(Bytes datagram) {
-  if (datagram.size() < sizeof(Header)) return std::nullopt;
-  Header header;
-  std::memcpy(&header, datagram.data(), sizeof header);
-  return header;
-}
-
-template <typename Header>
 Bytes get_header_bytes(const Header& header) {
   return std::as_bytes(std::span(&header, 1));
 }

@@ -1,6 +1,7 @@
 // What the hosts of a communicator agree on when they begin an epoch.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <vector>
@@ -17,6 +18,12 @@ struct Address {
 
   bool operator==(const Address&) const = default;
 };
+
+inline bool is_loopback(const Address& address) {
+  constexpr std::array<std::uint8_t, 13> kIpv4Prefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 127};
+  constexpr std::array<std::uint8_t, 16> kIpv6Address = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
+  return std::equal(kIpv4Prefix.begin(), kIpv4Prefix.end(), address.ip.begin()) || address.ip == kIpv6Address;
+}
 
 struct LinkEmulation {
   Nanoseconds delay_ns = 0;

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <span>
 
@@ -13,6 +14,15 @@
 namespace rankscan::protocol {
 
 using Bytes = std::span<const std::byte>;
+
+// Returns nullopt if `bytes` is too short.
+template <typename Header>
+std::optional<Header> read_header(Bytes bytes) {
+  if (bytes.size() < sizeof(Header)) return std::nullopt;
+  Header header;
+  std::memcpy(&header, bytes.data(), sizeof header);
+  return header;
+}
 
 // An authenticated plaintext of this epoch, valid until the next receive.
 struct Datagram {

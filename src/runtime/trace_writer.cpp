@@ -8,11 +8,11 @@
 #include <array>
 #include <cerrno>
 #include <cstdlib>
-#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "protocol/signature.hpp"
 #include "transport/shared_memory.hpp"
+#include "transport/system_error.hpp"
 
 namespace rankscan::runtime {
 namespace {
@@ -41,7 +41,8 @@ nlohmann::json describe_outcome(const Status& outcome) {
 TraceFile::TraceFile(const std::string& path)
     : file_(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0666)) {
   if (!file_.is_open() || !append_text(file_, "[\n")) {
-    throw Error(StatusCode::kInvalidArgument, fmt::format("cannot write --trace {}: {}", path, std::strerror(errno)));
+    const int error_number = errno;
+    transport::throw_system_error(StatusCode::kInvalidArgument, error_number, "cannot write --trace " + path);
   }
 }
 
@@ -58,8 +59,9 @@ std::unique_ptr<TraceWriter> TraceWriter::open(int job_rank, std::uint64_t commu
   if (file.is_open()) append_text(file, "[\n");
   if (!file.is_open()) file = transport::FileDescriptor(::open(path, O_WRONLY | O_APPEND | O_CLOEXEC));
   if (!file.is_open()) {
-    throw Error(StatusCode::kInvalidArgument,
-                fmt::format("cannot write {}={}: {}", kTraceVariable, path, std::strerror(errno)));
+    const int error_number = errno;
+    transport::throw_system_error(StatusCode::kInvalidArgument, error_number,
+                                  fmt::format("cannot write {}={}", kTraceVariable, path));
   }
   return std::make_unique<TraceWriter>(std::move(file), job_rank, communicator_id);
 }

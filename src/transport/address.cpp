@@ -41,11 +41,6 @@ bool is_ipv4(const protocol::Address& address) {
   return std::equal(kIpv4Prefix.begin(), kIpv4Prefix.end(), address.ip.begin());
 }
 
-bool is_loopback(const protocol::Address& address) {
-  if (is_ipv4(address)) return address.ip[kIpv4Prefix.size()] == IN_LOOPBACKNET;
-  return std::memcmp(address.ip.data(), &in6addr_loopback, address.ip.size()) == 0;
-}
-
 protocol::Address resolve_address(const std::string& host, std::uint16_t port) {
   const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
   addrinfo* first = nullptr;

@@ -17,7 +17,6 @@ protocol::Address get_loopback_address(std::uint16_t port = 0);
 // All local addresses of the IP version of `peer`.
 protocol::Address get_wildcard_address(const protocol::Address& peer, std::uint16_t port = 0);
 bool is_ipv4(const protocol::Address& address);
-bool is_loopback(const protocol::Address& address);
 
 // Resolves a host name or a numeric address, and prefers IPv4. Throws Error(kUnavailable).
 protocol::Address resolve_address(const std::string& host, std::uint16_t port);

@@ -45,7 +45,7 @@ void ControlChannel::send(const protocol::Address& destination, protocol::Bytes 
 }
 
 std::optional<protocol::Datagram> ControlChannel::open(const RawDatagram& sealed) {
-  const std::optional<Preamble> preamble = read_header<Preamble>(sealed.bytes);
+  const std::optional<Preamble> preamble = protocol::read_header<Preamble>(sealed.bytes);
   if (!preamble || preamble->magic != Preamble().magic) return std::nullopt;
   if (preamble->kind == DatagramKind::kRejection) on_rejection(sealed);
 
@@ -56,7 +56,7 @@ std::optional<protocol::Datagram> ControlChannel::open(const RawDatagram& sealed
   if (preamble->version == kProtocolVersion) {
     if (std::optional<protocol::Datagram> datagram = decrypt(sealed.bytes)) return datagram;
   }
-  send_rejection(sealed.source, *read_header<ControlHeader>(sealed.bytes));
+  send_rejection(sealed.source, *protocol::read_header<ControlHeader>(sealed.bytes));
   return std::nullopt;
 }
 
@@ -90,7 +90,7 @@ void ControlChannel::send_rejection(const protocol::Address& peer, const Control
 }
 
 void ControlChannel::on_rejection(const RawDatagram& datagram) {
-  const std::optional<RejectionNotice> notice = read_header<RejectionNotice>(datagram.bytes);
+  const std::optional<RejectionNotice> notice = protocol::read_header<RejectionNotice>(datagram.bytes);
   if (!notice || notice->cookie != cookie_) return;
   mismatch_ = {datagram.source, notice->preamble.version};
   is_rejected_ = true;

@@ -29,7 +29,7 @@ AeadMessage split_datagram(std::span<std::byte> datagram) {
 
 std::optional<std::uint64_t> peek_epoch_id(protocol::Bytes sealed) {
   if (sealed.size() < kEpochOverheadBytes) return std::nullopt;
-  const EpochHeader header = *read_header<EpochHeader>(sealed);
+  const EpochHeader header = *protocol::read_header<EpochHeader>(sealed);
   if (header.preamble != EpochHeader().preamble) return std::nullopt;
   return header.epoch_id;
 }
@@ -86,7 +86,7 @@ std::optional<protocol::Datagram> EpochLink::open(protocol::Bytes sealed) {
 std::optional<protocol::Datagram> EpochLink::open_in_place(std::span<std::byte> sealed) {
   if (peek_epoch_id(sealed) != epoch_id_ || !aead_->open(split_datagram(sealed))) return std::nullopt;
   return protocol::Datagram{sealed.subspan(sizeof(EpochHeader), sealed.size() - kEpochOverheadBytes),
-                            read_header<EpochHeader>(sealed)->delivery_time};
+                            protocol::read_header<EpochHeader>(sealed)->delivery_time};
 }
 
 }  // namespace rankscan::transport

@@ -53,13 +53,4 @@ struct RejectionNotice {
   Cookie cookie{};
 };
 
-// Returns nullopt if `bytes` is too short.
-template <typename Header>
-std::optional<Header> read_header(protocol::Bytes bytes) {
-  if (bytes.size() < sizeof(Header)) return std::nullopt;
-  Header header;
-  std::memcpy(&header, bytes.data(), sizeof header);
-  return header;
-}
-
 }  // namespace rankscan::transport

@@ -5,12 +5,6 @@
 namespace rankscan::protocol {
 namespace {
 
-bool is_loopback(const Address& address) {
-  constexpr std::array<std::uint8_t, 13> kIpv4Prefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 127};
-  constexpr std::array<std::uint8_t, 16> kIpv6Address = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
-  return std::equal(kIpv4Prefix.begin(), kIpv4Prefix.end(), address.ip.begin()) || address.ip == kIpv6Address;
-}
-
 // A host's address is the source of its announcement, and the root's is their destination, so neither depends on what
 // a host name resolves to locally. Hosts on the root's machine take the root's address if the job has other machines.
 std::vector<Peer> list_hosts(const FormationOptions& options, const AnnouncedHosts& hosts) {

@@ -38,8 +38,7 @@ HostNetwork bind_cluster_network(const std::string& rendezvous, bool is_first_ho
   const protocol::Address local = names_loopback(rendezvous) ? contact : transport::get_wildcard_address(contact);
   const transport::PortRange other_ports{add_to_port(contact.port, 1), add_to_port(contact.port, kPortRangeSize - 1)};
   // Another host on the first host's machine leaves the rendezvous port to it.
-  const bool is_contact_local =
-      transport::is_loopback(contact) || transport::find_route(contact).local.ip == contact.ip;
+  const bool is_contact_local = protocol::is_loopback(contact) || transport::find_route(contact).local.ip == contact.ip;
   const std::uint16_t first_port = is_contact_local && !is_first_host ? other_ports.first : contact.port;
   return {.socket = transport::bind_udp_socket(local, {first_port, other_ports.last}),
           .contacts = {contact},

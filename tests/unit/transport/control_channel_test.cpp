@@ -86,7 +86,7 @@ TEST_F(ControlChannelTest, DiagnosesAnotherProtocolVersion) {
   sealed[offsetof(Preamble, version)] = 99;
   EXPECT_FALSE(open(sealed));
   EXPECT_THAT(server.describe_mismatch(), Optional(HasSubstr("protocol version 99")));
-  EXPECT_EQ(read_header<Preamble>(client_socket.receive().bytes), Preamble{.kind = DatagramKind::kRejection});
+  EXPECT_EQ(protocol::read_header<Preamble>(client_socket.receive().bytes), Preamble{.kind = DatagramKind::kRejection});
 }
 
 TEST_F(ControlChannelTest, SealsTheEmulatedDeliveryTime) {
