@@ -12,7 +12,7 @@ from faults import FaultInjector
 from job import Job
 from scenarios import Scenario
 
-REPLAY_OPTIONS = "--checkpoint-interval 50ms --json --resume".split()
+REPLAY_OPTIONS = "--checkpoint-interval 10ms --json --resume".split()
 STEP_EVENT_COUNT = 400
 EXIT_TIMEOUT_S = 120
 MAX_BURST_GAP_S = 0.06
