@@ -89,6 +89,20 @@ of a linear plan at 300 µs a hop, and was legitimate. The same happened with 26
 wait (seed 543228), because the simulator charges all ranks' operator time to one clock. Both kinds of job now have a
 timeout of 2 s, with the same check.
 
+## Independent check of the changed fault tests
+
+| Change | Justified | As strict | Action |
+|---|---|---|---|
+| Timeout of 2 s instead of 400 ms for 40-call series | Yes: the wait had no fault in it | No. The bound on reporting a killed rank was a quarter of the timeout, so it rose from 100 to 500 ms | The bound is 100 ms again for all small jobs |
+| The same for any job with a pipelined call of 50 or more elements | For the one seed, yes | No. One seed in a million needed it, and 3,289 of 40,000 got it | Only jobs with more than 130 segments get it: 270 of 40,000 |
+| Replays of the fault driver: 1,500 steps instead of 6,000 | The commit gives no reason beyond their length | The checks and the fault count are the same. But a replay took 68 to 129 ms, so it had one or two checkpoints for faults to hit | The checkpoint interval is 10 ms instead of 50 ms |
+| Calibration datagrams in the formation test: 680 instead of 270 | Yes: calibration went from 30 rounds to 60, of three kinds | Yes. Both are exact counts, 2 × 15 × 9 and 2 × 20 × 17, and the term for each host is still 12 | None |
+
+None of the changes had hidden a defect in these runs. Seeds 0 to 39,999 pass with the restored timeout, and 0 to 29,999
+with the restored bound too. The three replay scenarios pass at their earlier length (156 faults in 13 replays). Jobs
+that keep the long timeout still allow a fault-free wait of 1 s instead of 200 ms. A lost wake-up lasts until the
+deadline, so it is found under either.
+
 ## Spin
 
 Channels for Paxos messages multiply the states by every order of delivery. The model instead keeps each sent message in
