@@ -1,0 +1,50 @@
+# Message patterns and transports on real machines
+
+Virtual machines on a tunnelled network with an MTU of 60,000. Speeds drift by up to 2x within minutes, and one of the 64
+machines lost more than half of its time to other guests, so each list below is of separate runs. Means, in ms a step.
+
+## Raw patterns, 64 machines of 2 cores
+| Pattern | Hops | UDP, 1 KiB | UDP, 8 KiB | TCP, 1 KiB | TCP, 8 KiB |
+|---|---|---|---|---|---|
+| One-ported doubling | 6 | 12.6 | 9.9 | | |
+| Butterfly, radix 4 | 3 | 9.5 | 8.6 | | |
+| Butterfly, radix 8 | 2 | 8.9, 10.3, 9.9, 8.5, 6.9 | 8.1 | 8.3 | 8.4 |
+| All-gather, radix 8 | 2 | 7.6, 12.1 | 13.7 | | |
+| Tree, radix 4 | 6 | 12.1 | 11.5 | | |
+| Tree, radix 16 | 4 | 8.1, 11.3, 9.2, 9.8, 9.8 | 8.6 | 8.7 | 8.3 |
+| Star | 2 | 8.5, 8.1 | | | |
+
+**One port or k.** Seven ports take about 30% less than one. Among the patterns of two to four hops the differences are
+smaller than the drift.
+
+**UDP or TCP.** They tie for small messages. For large ones, six TCP rounds of 1 MiB took 92.6 ms raw, MPICH's Exscan
+over TCP took 100.8 ms, and our exclusive scan over UDP, encrypted and with agreement, 107.0 ms. At 16 MiB the UDP
+pipeline took 668 ms against MPICH's 3,252 ms. So the TCP path of the design was not built. It would have needed
+connections that any rank of a lane can take over in the middle of a message, and an agent that can resend into them.
+The price: the pipeline has a window but no congestion control.
+
+## The library, 4,096 ranks
+On 64 machines, deferred: butterfly of radix 8 took 10.9, 13.9 and 13.0 ms, and the three-round tree 10.9, 12.9 and
+14.1 ms in the same commands. Blocking calls took 24 to 26 ms with either, twice the deferred step, as their round
+count predicts; that is what deferred commit gains.
+
+With one rank a machine the library equals the raw pattern (9.9 ms against 9.9). The 64 ranks of a machine add 2.5 to
+4 ms, although they take only 0.18 ms a call when the machine runs them alone. The wrong guess was the second core's
+wake-up; using one core changed nothing. /proc/stat showed 18 µs of user and 23 µs of system time for each rank in a
+step, seven times the figure of the tight loop, and a trace showed 1.8 ms (median) between a machine's last receive and
+its next send, and 4.6 ms on the slowest machine. The likely cause is that caches and TLBs are cold after each wait.
+
+On 256 machines of one core the first planner chose badly:
+
+| Plan | Rounds | Messages in a step | Replay step |
+|---|---|---|---|
+| Butterfly, radix 16 (chosen) | 2 | 7,680 | 18.7 |
+| Circulant, radix 7 (chosen in another launch) | 3 | 4,352 | 14.2 |
+| Butterfly, radix 4 | 4 | 3,072 | 12.5 |
+| Tree, radix 16 | 3 | 720 | 11.2, 10.8 |
+| Raw tree, radix 16 | 4 | | 11.7, 10.7 |
+
+The time follows the total number of messages, about 1 µs each, more than the critical path. The cost model now charges
+every message 1/128 of its overhead on a measured network, and doubles the latency that an idle network shows. It also
+measures for 250 ms instead of 50, since ten samples had let noise choose the radix, and it measures the cost of a byte.
+With a power loss of one of the 256 machines, the failure was agreed after 1.6 s (timeout 2 s), and the replay verified.

@@ -1,0 +1,53 @@
+# How ranks wait when they outnumber the cores
+
+## Problem
+At 128 ranks a core a step is a round of context switches. The floor probe gives about 2 ms for a per-core futex
+barrier of 4,096 processes and 1.1 ms for pinned `sched_yield` polling, but one unrelated busy process raises them to
+16 and 83 ms. The first engine, with a futex for each lane, measured 2.1 to 3.3 ms (p50).
+
+All figures below come from a harness that forks pinned processes on the production engine, 8 elements of 128 bytes, 60
+to 500 calls each. Compilers shared the machine, so they are p50 values of single runs, and only large differences count.
+
+## Futex or yield
+| Followers wait by | 4,096 ranks, deferred | 1,000 ranks, blocking |
+|---|---|---|
+| Futex | 2.10 ms, 3.26 ms | 433 µs |
+| Futex, `SCHED_BATCH` | 2.53 ms | 429 µs, 427 µs |
+| One yield, then futex | 1.44 ms | 223 µs |
+| **Three yields, then futex** | 1.20 ms; 2.47 ms in a disturbed run | 222 µs |
+| Three yields, and a 100 µs scheduler slice | 5.25 ms | 288 µs |
+
+While the leader spins, the core runs each rank once in turn, so one yield normally spans the wait, and it saves the
+dequeue and the enqueue. The count is bounded, so a long wait is not a busy one. With a network level the leader sleeps
+on its socket, and the followers would only yield to each other, so they go to the futex at once.
+
+## One busy process
+The first guess was that the busy process wins whole time slices, and that a short slice for the ranks would preempt
+it. It did not help. With the busy process in the ranks' own session the step was only 2.6 ms; in another session it
+was 16.2 ms. The cause is group scheduling: a session's weight is divided among all the cores that it uses, so against
+another session the lane gets about 1/33 of its core.
+
+| With a busy process in another session | 4,096 ranks |
+|---|---|
+| Futex | 16.2 ms |
+| Three yields, then futex | 20.2 ms |
+| A session for each rank (3.2 ms without the busy process) | 4.8 ms |
+| Using 31 cores from the start, futex / yield | 2.6 / 3.1 ms |
+| One lane spread over the other cores, leaders spin | 5.5 ms |
+| The same, leaders do not spin, futex | 4.5 ms |
+| **The same, leaders do not spin, three yields** | 1.7 ms |
+
+A session for each rank taxes the quiet case, which is the normal one. Leaving a core unused costs only 3%, but helps
+against exactly one process, and halves a machine of two cores. So the agent samples the ranks' progress every 10 ms,
+and when one lane is the last four times in a row, it moves that lane's ranks to the other cores until /proc/stat shows
+the core idle. Leaders stop spinning meanwhile, because a guest may need their core. The same samples name stragglers,
+at no cost to the ranks; timestamps in every call were rejected because they would touch one more page in each rank.
+
+## On real machines
+With 64 ranks on each of 64 two-core machines, spinning through the whole wait made the step slower: 16.2 and 16.4 ms
+against 12.2 and 14.7 ms, and 10.2 and 11.1 against 9.5 and 10.2 ms with one rank a machine. The virtual machines share
+processors with their network's tunnels. So a leader spins for only 20 µs when a hop takes more than 200 µs.
+One lane instead of two (11.5, 13.8 ms) and no pinning (13.3, 14.5 ms) were within the noise of the default.
+
+Link-time optimization was tried for fewer code pages in a step. The static link did not finish in ten minutes, and
+was abandoned without a measurement.
