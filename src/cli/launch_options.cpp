@@ -24,24 +24,11 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const
   return command.add_option_function<std::string>(name, convert, description);
 }
 
-// While it exists, options that are added to `command` appear under `title` in the help text.
-class HelpSection {
- public:
-  HelpSection(CLI::App& command, const std::string& title)
-      : defaults_(*command.option_defaults()), previous_title_(defaults_.get_group()) {
-    defaults_.group(title);
-  }
-  HelpSection(const HelpSection&) = delete;
-  HelpSection& operator=(const HelpSection&) = delete;
-  ~HelpSection() { defaults_.group(previous_title_); }
-
- private:
-  CLI::OptionDefaults& defaults_;
-  std::string previous_title_;
-};
+// Options that are added to `command` from now on appear under `title` in the help text.
+void begin_help_section(CLI::App& command, const std::string& title) { command.option_defaults()->group(title); }
 
 CLI::Option* add_virtual_node_options(CLI::App& command, LaunchOptions& options) {
-  const HelpSection section(command, "Emulated hosts");
+  begin_help_section(command, "Emulated hosts");
   auto* const nodes = command.add_option("--virtual-nodes", options.virtual_node_count,
                                          "Split this machine into hosts that communicate through sockets");
   nodes->check(make_integer_range(1, kMaxHostCount));
@@ -59,7 +46,7 @@ CLI::Option* add_virtual_node_options(CLI::App& command, LaunchOptions& options)
 }
 
 CLI::Option* add_real_node_options(CLI::App& command, LaunchOptions& options) {
-  const HelpSection section(command, "Several machines");
+  begin_help_section(command, "Several machines");
   auto* const nodes = command.add_option("--nodes", options.node_count, "Number of machines; run the command on each");
   nodes->check(make_integer_range(1, kMaxHostCount));
   for (CLI::Option* const option :
@@ -84,7 +71,7 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, pro
 }
 
 void add_plan_options(CLI::App& command, PlanOptions& options) {
-  const HelpSection section(command, "Plan options");
+  begin_help_section(command, "Plan options");
   plan::PlanSettings& settings = options.settings;
   const std::string algorithm_names = fmt::format("{}", fmt::join(plan::list_algorithm_names(), ", "));
   add_parsed_option(command, "--algorithm", "one of " + algorithm_names,
@@ -108,13 +95,14 @@ void add_plan_options(CLI::App& command, PlanOptions& options) {
                     "auto, canonical (a rounding operator's bits do not depend on the hosts) or layout",
                     plan::parse_parenthesisation,
                     [&settings](plan::Parenthesisation value) { settings.parenthesisation = value; });
+  begin_help_section(command, "Options");  // The default section, for the command's own options.
 }
 
 void add_launch_options(CLI::App& command, LaunchOptions& options) {
   command.add_option("-n,--ranks", options.rank_count, "Number of ranks in the whole job")
       ->required()
       ->check(make_integer_range(1, kMaxRankCount));
-  const HelpSection section(command, "Launch options");
+  begin_help_section(command, "Launch options");
   add_duration_option(command, "--timeout", options.timeout_ns, "Time limit of a call, or none (default: 2s)");
   add_duration_option(command, "--recover-timeout", options.recover_timeout_ns,
                       "Time limit of connect, split and recover (default: 1min, or 5min with --nodes)");
