@@ -35,6 +35,7 @@ struct PlanCommandOptions {
   protocol::Nanoseconds message_overhead_ns =
       static_cast<protocol::Nanoseconds>(plan::CostParameters().message_overhead_ns);
   plan::CostParameters costs{.receive_buffer_bytes = 0};  // 0 selects that of this machine.
+  bool has_link_costs = false;
   PlanOptions plan;
   std::string svg_path;
   bool is_json = false;
@@ -95,14 +96,26 @@ plan::CallShape make_shape(const CallOptions& options) {
           .element_alignment = operation.element_alignment,
           .can_fail = uses_operator && operation.can_fail,
           .is_exact = operation.is_exact,
-          .application_ns = static_cast<double>(options.operator_cost_ns)};
+          .application_ns = static_cast<double>(options.operator_cost_ns),
+          .sliced_application_ns = static_cast<double>(options.operator_cost_ns)};
+}
+
+// Unless an option sets a cost between endpoints, a job on one machine has the costs that its agents would use.
+plan::CostParameters resolve_costs(const PlanCommandOptions& options) {
+  plan::CostParameters costs = options.costs;
+  costs.latency_ns = static_cast<double>(options.latency_ns);
+  costs.message_overhead_ns = static_cast<double>(options.message_overhead_ns);
+  if (!options.has_link_costs && options.node_count == 1 &&
+      !assign_host_cores(options, 0, options.rank_count).is_oversubscribed) {
+    costs = plan::kLoopbackCosts;
+  }
+  const std::uint64_t buffer_bytes = options.costs.receive_buffer_bytes;
+  costs.receive_buffer_bytes = buffer_bytes == 0 ? query_receive_buffer_bytes() : buffer_bytes;
+  return costs;
 }
 
 void show_plan(const PlanCommandOptions& options) {
-  plan::CostParameters costs = options.costs;
-  if (costs.receive_buffer_bytes == 0) costs.receive_buffer_bytes = query_receive_buffer_bytes();
-  costs.latency_ns = static_cast<double>(options.latency_ns);
-  costs.message_overhead_ns = static_cast<double>(options.message_overhead_ns);
+  plan::CostParameters costs = resolve_costs(options);
   const std::vector<plan::EndpointLayout> layouts = build_layouts(options, costs);
   PlanReport report{options.call.collective, {{layouts}, options.plan.settings, costs}, make_shape(options.call)};
   report.candidates = plan::rank_candidates(report.context, report.shape);
@@ -151,7 +164,9 @@ void add_plan_command(CLI::App& app, int& exit_status) {
   add_cost_options(*command, *options);
   command->add_option("--svg", options->svg_path, "Draw the schedule into this file")->type_name("FILE");
   command->add_flag("--json", options->is_json, "Print one JSON object");
-  command->callback([options, &exit_status] {
+  command->callback([command, options, &exit_status] {
+    options->has_link_costs =
+        command->count("--latency") + command->count("--message-overhead") + command->count("--byte-ns") > 0;
     show_plan(*options);
     exit_status = EXIT_SUCCESS;
   });

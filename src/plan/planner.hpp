@@ -89,6 +89,9 @@ struct CostParameters {
   std::uint64_t receive_buffer_bytes = 212'992;  // The least socket buffer; it bounds the pipeline window.
 };
 
+// Endpoints on one machine that have a core each. They spin, so a hop costs little beyond its system calls.
+inline constexpr CostParameters kLoopbackCosts{.latency_ns = 16'000, .message_overhead_ns = 12'000, .byte_ns = 2.5};
+
 struct CallShape {
   Collective collective = Collective::kBarrier;  // kBarrier is planned as an all-reduce without payload.
   Commit commit = Commit::kBlocking;

@@ -44,15 +44,6 @@ Agent::Agent(AgentOptions options)
                          [this](const auto& source, const auto& message) { on_formation_message(source, message); }}),
       context_{.options = options_, .server = server_, .socket = socket_} {
   const LaunchOptions& job = options_.job;
-  protocol::FormationOptions formation = make_formation_options();
-  formation.rank_count = job.rank_count;
-  formation.host_count = options_.host_count;
-  formation.contacts = options_.network.contacts;
-  // On one machine the defaults apply, so that `rankscan plan` predicts the plans.
-  if (!options_.network.spans_machines && job.link.delay_ns == 0) formation.costs.emplace();
-  communicators_[0] = std::make_unique<HostedCommunicator>(context_, std::move(formation), options_.local_rank_count);
-  for (const int job_rank : options_.local_ranks) get_job_communicator().add_member(job_rank, job_rank);
-
   const bool is_virtual = job.virtual_node_count > 0;
   context_.cores =
       assign_cores(get_allowed_cores(), {.machine_rank_count = is_virtual ? job.rank_count : options_.local_rank_count,
@@ -60,6 +51,17 @@ Agent::Agent(AgentOptions options)
                                          .host = is_virtual ? options_.host_id : 0,
                                          .cores_per_host = job.core_count,
                                          .may_pin = !job.is_pinning_disabled});
+
+  protocol::FormationOptions formation = make_formation_options();
+  formation.rank_count = job.rank_count;
+  formation.host_count = options_.host_count;
+  formation.contacts = options_.network.contacts;
+  // On one machine fixed costs apply, so that `rankscan plan` predicts the plans.
+  if (!options_.network.spans_machines && job.link.delay_ns == 0) {
+    formation.costs = context_.cores.is_oversubscribed ? plan::CostParameters{} : plan::kLoopbackCosts;
+  }
+  communicators_[0] = std::make_unique<HostedCommunicator>(context_, std::move(formation), options_.local_rank_count);
+  for (const int job_rank : options_.local_ranks) get_job_communicator().add_member(job_rank, job_rank);
 }
 
 protocol::FormationOptions Agent::make_formation_options() const {
