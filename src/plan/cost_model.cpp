@@ -12,6 +12,8 @@ constexpr double kSleepingSignalNs = 25'000;  // The same, if the lane may have 
 constexpr double kRemoteReadNs = 100;         // A further flag and the first line of a vector, from another core.
 constexpr double kPrefetchedReadNs = 40;
 constexpr double kRemoteByteNs = 0.1;
+// All lanes share the links between caches. Fitted on 24 lanes; see journal/large-vectors.md.
+constexpr double kInterconnectByteNs = 0.04;
 constexpr double kCopyByteNs = 0.06;
 constexpr double kContextSwitchNs = 4'000;
 constexpr double kStepNs = 1'500;
@@ -28,6 +30,21 @@ constexpr double kDefaultApplicationByteNs = 0.3;
 // Below this multiple of the default, a measured cost does not affect the pattern between endpoints. So rounds and
 // ports do not vary with measurement noise, and `rankscan plan` predicts them.
 constexpr double kCostlyApplicationFactor = 3;
+
+// The vectors that a lane reads from other cores, on average. Lanes that share a cache fetch the total once.
+double count_remote_vectors(LaneOption option, int lane_count, const PatternNeeds& needs) {
+  const double total_count = needs.total && !needs.is_reduce ? 0.25 : 0;
+  switch (option.shape) {
+    case LaneShape::kSliced:
+      return 1 + (needs.prefix ? 1 : 0) + total_count;
+    case LaneShape::kChain:
+      return 0.75 + total_count;  // The previous lane often shares a cache.
+    case LaneShape::kCentral:
+      return 2 + total_count;
+    default:
+      return 1 + compute_ceil_log(2, lane_count) / 2.0 + total_count;
+  }
+}
 
 }  // namespace
 
@@ -87,9 +104,17 @@ Duration CostModel::estimate_sliced(std::uint64_t slice_elements, const PatternN
 }
 
 Duration CostModel::estimate_lanes(LaneOption option, const PatternNeeds& needs, bool has_network) const {
+  if (size_.lane_count == 1) return {};
+  const Duration duration = option.shape == LaneShape::kSliced ? estimate_sliced(option.slice_elements, needs)
+                                                               : estimate_whole_vectors(option, needs, has_network);
+  if (shares_cores()) return duration;  // The bound was fitted with a core for each rank.
+  const double transfer_ns =
+      size_.lane_count * count_remote_vectors(option, size_.lane_count, needs) * bytes_ * kInterconnectByteNs;
+  return {std::max(duration.latency_ns, transfer_ns), std::max(duration.busy_ns, transfer_ns)};
+}
+
+Duration CostModel::estimate_whole_vectors(LaneOption option, const PatternNeeds& needs, bool has_network) const {
   const int lane_count = size_.lane_count;
-  if (lane_count == 1) return {};
-  if (option.shape == LaneShape::kSliced) return estimate_sliced(option.slice_elements, needs);
   const double read_ns = kRemoteReadNs + kRemoteByteNs * bytes_;
   const double fold_ns = read_ns + application_ns_;
   const int depth = compute_ceil_log(2, lane_count);
