@@ -13,6 +13,7 @@ namespace {
 using protocol::Nanoseconds;
 
 constexpr Nanoseconds kSampleIntervalNs = 1'000'000;
+constexpr std::uint64_t kMinPreemptionsForSleep = 4;  // In one sample. Kernel threads and the agent cause fewer.
 // A longer stall may be a wait for a rank that is runnable on this core.
 constexpr Nanoseconds kMaxSpinWithoutYieldNs = 50'000;
 // Below the scheduler's shortest time slice, and far above one step of another rank.
@@ -46,20 +47,22 @@ Scheduler& get_system_scheduler() {
 
 bool ContentionPolicy::continue_spinning(Nanoseconds now, Nanoseconds stall_ns) {
   if (now < sleep_end_) return stall_ns < kSpinBeforeSleepNs;
-  if (now - sample_time_ >= kSampleIntervalNs) sample_preemptions(now);
+  // The kernel moves a thread to an idle core when it wakes, but leaves two that yield to each other together.
+  if (now - sample_time_ >= kSampleIntervalNs && sample_preemptions(now) >= kMinPreemptionsForSleep) return false;
   if (!is_core_shared_ && stall_ns < kMaxSpinWithoutYieldNs) return true;
   const Nanoseconds resume_time = scheduler_.yield_core();
   if (resume_time - now < kSlowYieldNs) return true;
   // Without a preemption, the delay was the hypervisor's or a stop signal's.
-  sample_preemptions(resume_time);
-  if (is_core_shared_) record_slow_yield(resume_time);
+  if (sample_preemptions(resume_time) != 0) record_slow_yield(resume_time);
   return true;
 }
 
-void ContentionPolicy::sample_preemptions(Nanoseconds now) {
+std::uint64_t ContentionPolicy::sample_preemptions(Nanoseconds now) {
   sample_time_ = now;
   const std::uint64_t count = scheduler_.count_preemptions();
-  is_core_shared_ = std::exchange(preemption_count_, count) != count;
+  const std::uint64_t new_count = count - std::exchange(preemption_count_, count);
+  is_core_shared_ = new_count != 0;
+  return new_count;
 }
 
 void ContentionPolicy::record_slow_yield(Nanoseconds now) {

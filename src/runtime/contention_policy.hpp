@@ -33,7 +33,8 @@ class ContentionPolicy {
   bool continue_spinning(protocol::Nanoseconds now, protocol::Nanoseconds stall_ns);
 
  private:
-  void sample_preemptions(protocol::Nanoseconds now);
+  // Returns the preemptions since the previous sample.
+  std::uint64_t sample_preemptions(protocol::Nanoseconds now);
   void record_slow_yield(protocol::Nanoseconds now);
 
   Scheduler& scheduler_;
