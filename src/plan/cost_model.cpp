@@ -14,6 +14,7 @@ constexpr double kPrefetchedReadNs = 40;
 constexpr double kRemoteByteNs = 0.1;
 // All lanes share the links between caches. Fitted on 24 lanes; see journal/large-vectors.md.
 constexpr double kInterconnectByteNs = 0.04;
+constexpr double kSlicedSegmentLaneNs = 500;  // In each segment of a sliced pipeline, all lanes wait for the slowest.
 constexpr double kCopyByteNs = 0.06;
 constexpr double kContextSwitchNs = 4'000;
 constexpr double kStepNs = 1'500;
@@ -63,6 +64,7 @@ CostModel::CostModel(const CostParameters& costs, EndpointSize size, const CallS
       size_(size),
       element_count_(static_cast<double>(element_count)),
       bytes_(static_cast<double>(element_count * shape.element_bytes)),
+      is_pipelined_(element_count < shape.count),
       sliced_application_ns_(shape.sliced_application_ns) {
   if (element_count == 0 || shape.collective == Collective::kBroadcast) return;
   const double default_ns = kDefaultApplicationNs + kDefaultApplicationByteNs * bytes_;
@@ -108,8 +110,9 @@ Duration CostModel::estimate_lanes(LaneOption option, const PatternNeeds& needs,
   const Duration duration = option.shape == LaneShape::kSliced ? estimate_sliced(option.slice_elements, needs)
                                                                : estimate_whole_vectors(option, needs, has_network);
   if (shares_cores()) return duration;  // The bound was fitted with a core for each rank.
-  const double transfer_ns =
+  double transfer_ns =
       size_.lane_count * count_remote_vectors(option, size_.lane_count, needs) * bytes_ * kInterconnectByteNs;
+  if (option.shape == LaneShape::kSliced && is_pipelined_) transfer_ns += size_.lane_count * kSlicedSegmentLaneNs;
   return {std::max(duration.latency_ns, transfer_ns), std::max(duration.busy_ns, transfer_ns)};
 }
 

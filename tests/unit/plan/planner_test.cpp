@@ -167,7 +167,7 @@ TEST(Planner, CostlyOperatorGetsTheLeastApplicationDepth) {
 
 TEST(Planner, CheapElementWiseOperatorWithACoreEachIsSliced) {
   const auto layouts = make_layouts({{24, 24}});
-  for (const std::uint64_t count : {8, 64, 1 << 20}) {
+  for (const std::uint64_t count : {8, 64, 512}) {
     for (const bool is_exact : {true, false}) {
       CallShape shape = make_shape(Collective::kExclusiveScanWithTotal);
       shape.count = count;
@@ -177,6 +177,28 @@ TEST(Planner, CheapElementWiseOperatorWithACoreEachIsSliced) {
       EXPECT_LE(verify_plan({layouts}, plan, shape).counts.max_applications, is_exact ? 23 : 46);
     }
   }
+}
+
+TEST(Planner, LongScanWithACoreEachIsAPipelinedChain) {
+  const auto layouts = make_layouts({{24, 24}});
+  CallShape shape = make_shape(Collective::kExclusiveScanWithTotal);
+  shape.count = 1 << 20;
+  const Plan plan = choose_plan({{layouts}}, shape);
+  EXPECT_EQ(plan.lane_shape, LaneShape::kChain);
+  EXPECT_TRUE(plan.is_pipelined);
+  EXPECT_EQ(verify_plan({layouts}, plan, shape).counts.max_applications, 1);
+}
+
+TEST(Planner, CostlyOperatorIsSlicedOnlyIfItsCostIsPerElement) {
+  const auto layouts = make_layouts({{24, 24}});
+  CallShape shape = make_shape(Collective::kExclusiveScanWithTotal);
+  shape.count = 8;
+  shape.application_ns = 100'000;
+  EXPECT_EQ(choose_plan({{layouts}}, shape).lane_shape, LaneShape::kSklansky);
+  shape.sliced_application_ns = 8 * shape.application_ns;
+  EXPECT_EQ(choose_plan({{layouts}}, shape).lane_shape, LaneShape::kSklansky);
+  shape.sliced_application_ns = shape.application_ns;
+  EXPECT_EQ(choose_plan({{layouts}}, shape).lane_shape, LaneShape::kSliced);
 }
 
 TEST(Planner, SurvivorsIsOnePortedOrFallsBackToUniform) {
