@@ -50,3 +50,18 @@ Its absolute estimate there is still six times too low; it has no term for memor
 ## Not measured
 Radix and shape for short vectors. Every attempt ran beside 30 to 3,800 runnable threads, and a 24-rank call varied
 from 8 µs to 17 ms between runs of one plan. `journal/sliced-lanes.md` compares the lane shapes.
+
+## Loopback endpoints with a core each
+The default costs assumed a hop of 20 µs and 4 µs for a further message. Ranks that spin have no wake-up, so a message
+costs nearly as much as a hop. Mean µs of a deferred scan with total on 24 flat ranks, three alternating runs on an
+otherwise idle machine:
+
+| Plan | 8 elements | 64 elements |
+|---|---|---|
+| Default with the former costs | 99, 95, 96 | 212, 209, 217 |
+| Radix 3 | 82, 82, 82 | 209, 217, 218 |
+| `circulant`, radix 2 | 93, 95, 86 | 209, 211, 215 |
+| `butterfly`, radix 2 | 82, 71, 73 | 166, 173, 183 |
+| **Default with `kLoopbackCosts`** | 84, 78, 76 | 177, 174, 173 |
+
+At 8 elements that default is `circulant` of radix 2, so two rows are one plan, and their difference is noise.

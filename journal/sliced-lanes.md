@@ -35,5 +35,5 @@ far behind it. They tied, so the bytes moved between cores matter as much as the
 6.4 µs and 8.7 µs ten minutes apart, presumably as the hypervisor moved virtual CPUs, so only alternating runs compare.
 
 ## Limit
-A slice calls the operator L − 1 times, so an operator whose cost is per call, not per element, must not be sliced. The
-planner cannot tell the two apart, and uses Sklansky's circuit for every costly operator.
+A slice calls the operator L − 1 times, so an operator whose cost is per call, not per element, must not be sliced.
+`costly-operators.md` describes how the planner tells the two apart.

@@ -1,0 +1,60 @@
+# Long vectors on one host
+
+## Roofline
+An output may change only after the agreement, so each rank writes its result twice: to the staging buffer, then to the
+output. A probe in which 24 threads make just these two copies took, as the median of nine on a lightly shared machine:
+
+| Bytes for each thread | `memcpy` | Non-temporal stores, SSE2 | Non-temporal stores, AVX-512 |
+|---|---|---|---|
+| 1 MiB | 0.12 ms | 0.51 ms | 0.43 ms |
+| 16 MiB | 13.3 ms | 8.7 ms | 7.3 ms |
+
+The first guess was that these copies dominate. They do not: the sliced scan took 2.3 to 3.4 ns a byte at every size
+from 64 KiB, which fits the caches, to 16 MiB. That points to the traffic between caches as the limit. The sliced shape
+reads every byte from another core twice; the chain reads it once, from a neighbour.
+
+## Options
+Exclusive scan of affine maps on 24 ranks, median call in ms, two alternating runs on an otherwise idle 32-core virtual
+machine. Figures compare within one table.
+
+| Shape and segment, at first | 1 MiB | 16 MiB |
+|---|---|---|
+| Sliced, 32 KiB, 2 in flight (the former default) | 3.1, 3.0 | 56.6, 53.8 |
+| The same, with direct gather and huge pages | 3.0, 2.7 | 48.3, 50.7 |
+| The same, with non-temporal stores too | 4.1, 3.5 | 54.1, 56.1 |
+| Sliced, 128 KiB, all three | 3.7, 3.6 | 50.6, 48.1 |
+| The same, without direct gather | 3.5, 3.3 | 46.8, 45.6 |
+| The same, with direct gather and 1 in flight | 4.8, 4.0 | 61.7, 58.9 |
+| Sklansky, 32 KiB | 4.6, 4.4 | 58.6, 67.7 |
+| **Chain**, 16 KiB, 16 in flight | 2.2, 2.7 | 34.9, 37.2 |
+
+"Direct gather" copied the slices from the other lanes straight into the staging buffer, which saves one copy. With
+non-temporal stores it was slower, and it was not kept. Longer software prefetches and binding the ranks changed nothing.
+
+| The chain, each change by itself | 1 MiB, 16 KiB | 4 MiB, 16 KiB | 16 MiB, 32 KiB |
+|---|---|---|---|
+| Ordinary stores, small pages | 2.1, 2.5 | not run | 45.9, 51.1 |
+| Huge pages for staging | not run | 10.3, 11.4 | 49.8, 51.6 |
+| And non-temporal stores | 2.6, 2.8 | 9.2, 9.7 | 38.6, 43.6 |
+| 8 in flight, not 16 | 3.1, 2.5 | not run | not run |
+| 128 KiB segments | not run | not run | 52.5, 60.0 |
+
+So non-temporal stores start at 4 MiB. Huge pages made no measurable difference to a repeated call; they are kept for
+the page faults of the first, which were not timed.
+
+| Default, before and after | 64 KiB | 128 KiB | 256 KiB | 1 MiB | 16 MiB | 64 MiB |
+|---|---|---|---|---|---|---|
+| Before | 0.17, 0.16 | 0.28, 0.33 | 0.64, 0.64 | 3.1, 2.9 | 53.8, 58.7 | not run |
+| After | 0.16, 0.16 | 0.30, 0.30 | 0.49, 0.63 | 2.0, 2.1 | 35.6, 38.5 | 152 |
+
+The cost model now bounds a plan by its traffic between caches. At 1 MiB it still chose the sliced shape for all-reduce
+(3.1, 2.5 against the chain's 1.7, 1.7) and reduce (2.1, 1.9 against 1.4, 1.4), until it charged each sliced segment
+for its wait for the slowest lane.
+
+## Other layouts
+- Polling a pipeline every 20 µs instead of 200 µs changed single 1 MiB runs by −5% (24 ranks on 4 virtual nodes), +5%
+  (16 on 16) and −8% (128 ranks on one host). That is within the noise, so the interval stays.
+- With 128 ranks on 32 cores, the default took 29 ms at 1 MiB, and six forced plans 31 to 46 ms. Its estimate is still
+  far too low, because the traffic bound applies only with a core for each rank.
+- On virtual nodes the default is not always the best. With 24 ranks on 4 nodes at 64 KiB it took 0.60 ms, and
+  `two-tree` 0.46. With 16 on 16 at 1 MiB it took 7.6 ms, and 32 KiB segments 6.3.
