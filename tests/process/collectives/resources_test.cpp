@@ -52,8 +52,9 @@ TEST(Memory, VectorsLargerThanDevShmLeaveItEmpty) {
     Communicator communicator = Communicator::connect();
     expect_success(communicator, {.count = 65 * kMebibyte / sizeof(LinearMap)});
     EXPECT_TRUE(std::filesystem::is_empty("/dev/shm"));
+    print_record("finished");
   };
-  run_processes("-n 2 --timeout 50s", run_rank, make_isolated_command(setup));
+  expect_equal_records(run_processes("-n 2 --timeout 50s", run_rank, make_isolated_command(setup)), 2);
 }
 
 // The sanitizers' allocators end the process when they reach the limit.

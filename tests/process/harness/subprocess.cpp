@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <iterator>
@@ -51,9 +52,11 @@ std::ostream& operator<<(std::ostream& stream, const ProcessResult& result) {
 }
 
 Subprocess::Subprocess(std::vector<std::string> arguments, std::vector<std::string> environment) {
-  // getenv returns the first match, so the inherited entries go last.
+  // Of duplicate names getenv takes the first and a shell the last, so an overridden entry is left out.
   for (char** entry = environ; *entry != nullptr; ++entry) {
-    environment.emplace_back(*entry);
+    const std::string_view prefix(*entry, std::string_view(*entry).find('=') + 1);
+    const auto has_same_name = [prefix](const std::string& other) { return other.starts_with(prefix); };
+    if (std::ranges::none_of(environment, has_same_name)) environment.emplace_back(*entry);
   }
   const std::vector<char*> argument_pointers = get_pointers(arguments);
   const std::vector<char*> environment_pointers = get_pointers(environment);
