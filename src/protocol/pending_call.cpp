@@ -6,20 +6,15 @@
 #include <bit>
 #include <cstring>
 
+#include "plan/collective_traits.hpp"
 #include "protocol/segment.hpp"
 #include "protocol/streaming_copy.hpp"
 
 namespace rankscan::protocol {
 namespace {
 
-bool has_prefix(Collective collective) {
-  return collective == Collective::kExclusiveScan || collective == Collective::kExclusiveScanWithTotal ||
-         collective == Collective::kInclusiveScan;
-}
-
-bool has_total(Collective collective) {
-  return collective != Collective::kExclusiveScan && collective != Collective::kInclusiveScan;
-}
+using plan::has_prefix;
+using plan::has_total;
 
 template <typename... Arguments>
 [[noreturn, gnu::cold]] void refuse(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
