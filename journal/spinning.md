@@ -35,7 +35,10 @@ process 32 to 46, 24 ranks with ten busy processes 29 to 34, and two jobs 28 to 
   the plain spin, 10.5 to 11.0 bound, and 10.9 to 14.4 with the first version of the policy. Ignoring up to two
   preemptions a millisecond did not help (10.5 to 14.1), so kernel threads were not the cause. The likely one is two
   ranks that start on one core and never sleep, since the kernel looks for an idle core at a wake-up. So a rank that is
-  preempted often now sleeps once a millisecond. The table predates that change.
+  preempted often now sleeps once a millisecond. The table predates that change. On a quiet machine afterwards, eight
+  alternating runs took 7.8 to 8.7 µs with the plain spin, 8.0 to 8.8 with the first version, and 7.5 to 8.5 with the
+  sleep. The slow mode did not occur there in any version, so the explanation is unconfirmed, and the contended columns
+  were not measured again.
 
 ## Limit
 With a busy process on every core, a step takes about one time slice under this policy.
