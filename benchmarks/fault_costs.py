@@ -15,8 +15,7 @@ Sample = dict[str, float]
 
 COMMAND_TIMEOUT_S = 300
 LAYOUTS = ("-n 8", "-n 64 --virtual-nodes 8", "-n 4096", "-n 4096 --virtual-nodes 64")
-LOSS_LAYOUTS = ("-n 8 --virtual-nodes 8", "-n 64 --virtual-nodes 16", "-n 64 --virtual-nodes 16 --link-delay 500us",
-                "-n 4096 --virtual-nodes 64")
+LOSS_LAYOUTS = ("-n 8 --virtual-nodes 8", "-n 16 --virtual-nodes 16 --link-delay 500us", "-n 64 --virtual-nodes 16")
 STEP_OPTIONS = "--collective exclusive-scan-with-total --commit deferred"
 
 

@@ -1,0 +1,61 @@
+# The history check
+
+The simulator runs the protocol without sockets, signals, the launcher or disks. This check looks at real processes
+from outside, and was written from the headers and the documents, not from the implementation.
+
+## What is promised
+| Source | Promise | Checked by |
+|---|---|---|
+| Design | Exact; one outcome within the timeout; unchanged buffers; the same bits in a rerun; the round bound | Recorder |
+| `request.hpp` | A provisional value is exact | Recorder |
+| `communicator.hpp` | A failure persists until `recover()`; all ranks have one recovery count and the same total | Recorder |
+| `fault-tolerance.md` | A kill needs no timeout; a short pause fails nothing; ranks are live while all agents run | A set of allowed statuses for each scenario |
+| `cluster.md` | Ranks, agents and hosts come back, node 0 too | Progress after each burst; 17 machines |
+| `replay.md` | The same digest and files after any fault; saved output survives a power cut | Hashes of all files |
+| Design, headers | The bound on applications; overflow, mismatches and `split()` under faults | Not here; the simulator and the process tests |
+
+## Choices
+- **A linear checksum, not a hash.** Stale messages show only if inputs differ in every call, and Python cannot fold
+  40,001 elements for each. Element i has the offset a + i·b, which composition preserves, so a weighted sum of the
+  output has a closed form. Odd weights make any one wrong word visible.
+- **Floating-point inputs repeat** every 251 steps, so every repetition is a test of reproducibility.
+- **A heartbeat thread measures stopped time.** The driver's log of signals would not cover a frozen machine. The cost:
+  a starved caller whose heartbeat still runs counts as running.
+- **Leaders fault themselves.** A signal arms the operator, which only leaders apply. Random instants alone mostly hit
+  sleeping ranks.
+
+## Findings
+1. **`kNoQuorum` after the timeout** (fixed). With a stopped agent, ranks returned after 609 and 613 ms of 600. The
+   reserve for being scheduled was an eighth of the allowance, 19 ms, and the longest waits of the other scenarios were
+   586 to 594 ms. With a floor of 60 ms they are 540 to 550 ms. The default of 2 s is unchanged.
+2. **No progress for long vectors at 1% loss** (fixed). On 17 machines with 1,500-byte packets, one call of 640 KB
+   failed in 18 epochs in a row, until the loss ended. The checker accepted that, because every failure was agreed; it
+   showed in the launcher's messages. Loopback hid it: a datagram there has 60,000 bytes, so few messages lose one. The
+   request delay includes the transfer time of the window, times 8, times up to 16, and every hop paid it. A partly
+   received message proves that its sender is not late, so it now has its own timer.
+
+   | Rule; mean call in two launches | 1% loss, 2% reordering | No loss |
+   |---|---|---|
+   | Before | timeout of 10 s, twice | 66, 69 ms |
+   | Request after one latency if the last fragment has arrived | 843, 1,284 ms; a third launch 216 ms | 69, 65 ms |
+   | Request after two latencies if any fragment has arrived (kept) | 441, 201 ms | 62, 75 ms |
+
+   The launches with 216 and 201 ms chose `two-phase`, the others that finished `two-tree`. A second recorded run with
+   the fix, under the same loss, had no failure without an injected fault. In the simulator the same situation takes
+   189 to 406 ms, and times out without the timer (`loss_test.cpp`). Open: a message that is lost whole still waits long.
+3. **Starvation** (open). One campaign overlapped with a benchmark of 4,096 ranks. Five scenarios reported 406 statuses
+   that they exclude, all within that minute, and in epochs where the heartbeats show stalls of 0.15 to 2.2 s: the
+   ranks really were late. Two successful pipelined calls took 629 and 690 ms of 600. The likely cause is a caller
+   that waited for a core while its heartbeat did not; that is not proven. The checker was left as it is.
+4. **A vague message** (open). Once, a rank killed by SIGKILL was reported on all ranks as "exited without closing its
+   communicator". Probably the agent saw the end of the socket before SIGCHLD.
+
+A wrong guess in the checker: it expected every failed call to carry the sequence of the epoch's first failure.
+`status.hpp` promises each call's own, and the checker now demands that.
+
+## Missed targets
+- A 200 ms pause costs 200.55 ms at 8 ranks, where two steps are 10 µs. The figure includes the kernel's delivery of
+  SIGCONT and the waking of idle cores, which were not measured separately.
+- 1% loss costs 2.3 times at 8 virtual nodes without delay. Under loss every datagram is sent twice, and on loopback
+  the step is little but system calls. Sending both copies as one offloaded buffer would be cheaper, but they could
+  then be lost together; it was not tried.
