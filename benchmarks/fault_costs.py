@@ -48,7 +48,7 @@ class Benchmark:
                 os.kill(ranks[trial * len(ranks) // self._trial_count], signal.SIGKILL)
                 result = json.loads(launcher.communicate(timeout=COMMAND_TIMEOUT_S)[0])
             if result["digest"] != clean["digest"] or result["recovery_count"] != 1 or not result["recovery_seconds"]:
-                raise RuntimeError(f"expected the digest {clean['digest']} after one recovery between steps, got {result}")
+                raise RuntimeError(f"expected digest {clean['digest']} and one recovery between steps, got {result}")
             yield {"replay_recovery_ms": 1e3 * result["recovery_seconds"]}
 
     def measure_loss(self, layout: str) -> Iterator[Sample]:
