@@ -46,7 +46,8 @@ from outside, and was written from the headers and the documents, not from the i
 3. **Starvation** (open). One campaign overlapped with a benchmark of 4,096 ranks. Five scenarios reported 406 statuses
    that they exclude, all within that minute, and in epochs where the heartbeats show stalls of 0.15 to 2.2 s: the
    ranks really were late. Two successful pipelined calls took 629 and 690 ms of 600. The likely cause is a caller
-   that waited for a core while its heartbeat did not; that is not proven. The checker was left as it is.
+   that waited for a core while its heartbeat did not; that is not proven. The checker was left as it is. The same
+   seed without that benchmark had no violation in 1,547 faults.
 4. **A vague message** (open). Once, a rank killed by SIGKILL was reported on all ranks as "exited without closing its
    communicator". Probably the agent saw the end of the socket before SIGCHLD.
 
