@@ -17,6 +17,8 @@ constexpr double kSampleWeight = 0.2;
 constexpr double kVacateFraction = 0.55;  // Four late samples in a row reach it.
 // A lane that is late for longer than this in one step has a busy or stopped rank, which migration does not help.
 constexpr int kMaxSamplesOfOneStep = 3;
+// A busy process holds a core for milliseconds at a time, so faster steps show that there is none.
+constexpr protocol::Step kMaxStepsPerSample = 20;
 constexpr Nanoseconds kMinHoldNs = 200'000'000;
 constexpr Nanoseconds kMaxHoldNs = 5'000'000'000;
 
@@ -26,13 +28,14 @@ CoreBalancer::CoreBalancer(int lane_count, std::function<Nanoseconds(int)> get_i
     : get_idle_time_(std::move(get_idle_time)), lanes_(lane_count) {}
 
 bool CoreBalancer::record_sample(Nanoseconds now, protocol::Step step, const std::set<int>& late_lanes) {
-  unchanged_step_count_ = std::exchange(latest_step_, step) == step ? unchanged_step_count_ + 1 : 0;
+  const protocol::Step step_count = step - std::exchange(latest_step_, step);
+  unchanged_step_count_ = step_count == 0 ? unchanged_step_count_ + 1 : 0;
   const bool is_informative = unchanged_step_count_ < kMaxSamplesOfOneStep;
   // While most lanes are late, the step is simply in progress.
   const bool is_tail = late_lanes.size() * kLanesPerVacatedLane <= lanes_.size();
   bool has_changed = false;
   for (int index = 0; index < std::ssize(lanes_); ++index) {
-    const double sample = is_tail && late_lanes.contains(index) ? 1 : 0;
+    const double sample = is_tail && step_count <= kMaxStepsPerSample && late_lanes.contains(index) ? 1 : 0;
     if (is_informative) lanes_[index].late_fraction += kSampleWeight * (sample - lanes_[index].late_fraction);
     has_changed |= update_lane(index, now);
   }

@@ -1,5 +1,7 @@
 #include "runtime/agent/host_monitor.hpp"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -33,10 +35,12 @@ void HostMonitor::on_tick(protocol::Nanoseconds now, const protocol::HostControl
   // A longer interval is a recovery, or a pause of this agent.
   stragglers_.record_sample(sample, std::min(now - std::exchange(sample_time_, now), 2 * interval_ns_));
   if (!balancer_) return;
+  // The lane that this agent has just preempted is late because of the sample itself.
+  const int own_core = sched_getcpu();
   std::set<int> late_lanes;
   for (auto rank = sample.late_ranks.begin(); rank != sample.late_ranks.end();) {
     const int lane = endpoint_.find_lane(*rank);
-    late_lanes.insert(lane);
+    if (cores_.cores[lane] != own_core) late_lanes.insert(lane);
     rank = std::lower_bound(rank, sample.late_ranks.end(), endpoint_.get_first_rank(lane + 1));
   }
   if (balancer_->record_sample(now, sample.step, late_lanes) || is_placement_stale_) apply_placement(control);
