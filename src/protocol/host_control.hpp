@@ -45,7 +45,7 @@ class HostControl {
   // Reads the ranks' progress without disturbing them. A peer's retransmission request shows its progress too.
   [[nodiscard]] ProgressSample sample_progress() const;
 
-  // Stops or resumes the spinning of leaders, when ranks run on the cores of other lanes.
+  // Makes waiting leaders yield, while ranks run on the cores of other lanes.
   void set_migrated_ranks(bool has_migrated_ranks) const;
 
  private:

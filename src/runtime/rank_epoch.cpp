@@ -81,11 +81,13 @@ void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) 
       sched_yield();
       continue;
     }
-    const bool may_spin = blocker.is_leader && spin_ns_ != 0 &&
-                          !engine_.get_lane_control().has_migrated_ranks.load(std::memory_order_relaxed);
+    const bool may_spin = blocker.is_leader && spin_ns_ != 0;
+    // Ranks that the agent has moved here need the core while this leader waits for them.
+    const bool has_guests = may_spin && engine_.get_lane_control().has_migrated_ranks.load(std::memory_order_relaxed);
+    if (has_guests) sched_yield();
     // A wait that ends within the first polls reads no clock.
     constexpr unsigned kPollsPerClockRead = 32;
-    const bool is_core_shared = contention_ && contention_->is_core_shared();
+    const bool is_core_shared = has_guests || (contention_ && contention_->is_core_shared());
     if (may_spin && !is_core_shared && blocker.word != nullptr && (poll_count + 1) % kPollsPerClockRead != 0) {
       pause_processor();
       continue;
