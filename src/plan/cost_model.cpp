@@ -127,7 +127,8 @@ Duration CostModel::estimate_whole_vectors(LaneOption option, const PatternNeeds
     case LaneShape::kButterfly:
       for (const int radix : choose_level_radices(lane_count, option.radix)) {
         duration.busy_ns += (radix - 1) * fold_ns + (needs.prefix && signal_count > 0 ? application_ns_ : 0);
-        ++signal_count;
+        // Lanes of several ranks finish far apart, so a lane can sleep once for each peer that it awaits.
+        signal_count += size_.ranks_per_lane > 1 ? radix - 1 : 1;
       }
       duration.latency_ns = duration.busy_ns;
       break;

@@ -18,10 +18,14 @@ using protocol::Nanoseconds;
 Nanoseconds choose_spin_duration(const protocol::Segment& segment) {
   constexpr Nanoseconds kLongSpinNs = 1'000'000;
   constexpr Nanoseconds kShortSpinNs = 20'000;
+  constexpr Nanoseconds kSpinPerRankNs = 80'000;
   constexpr double kSlowLatencyNs = 200'000;
   const protocol::EpochSettings& settings = segment.get_settings();
   if (!settings.has_exclusive_cores) return 0;
-  return settings.costs.latency_ns > kSlowLatencyNs ? kShortSpinNs : kLongSpinNs;
+  if (settings.costs.latency_ns > kSlowLatencyNs) return kShortSpinNs;
+  // Lanes drift apart in proportion to their ranks, and a leader that sleeps makes its lane waste its yields.
+  const plan::EndpointLayout& endpoint = segment.get_topology().endpoints.front();
+  return std::max(kLongSpinNs, kSpinPerRankNs * endpoint.rank_count / endpoint.lane_count);
 }
 
 // While its leader spins, a lane's core runs each rank once a step in turn, so one sched_yield usually spans the whole
