@@ -48,3 +48,6 @@ The time follows the total number of messages, about 1 µs each, more than the c
 every message 1/128 of its overhead on a measured network, and doubles the latency that an idle network shows. It also
 measures for 250 ms instead of 50, since ten samples had let noise choose the radix, and it measures the cost of a byte.
 With a power loss of one of the 256 machines, the failure was agreed after 1.6 s (timeout 2 s), and the replay verified.
+
+On 1,000 machines the corrected model chose the radix-10 tree, at 16.4 ms. Forced, it took 15.9 ms, and the radix-32 tree
+18.1 ms. The raw patterns took 15.7 (tree, radix 10), 18.4 (butterfly, radix 10) and 21.7 ms (tree, radix 32).

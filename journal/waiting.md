@@ -43,6 +43,32 @@ and when one lane is the last four times in a row, it moves that lane's ranks to
 the core idle. Leaders stop spinning meanwhile, because a guest may need their core. The same samples name stragglers,
 at no cost to the ranks; timestamps in every call were rejected because they would touch one more page in each rank.
 
+## Three corrections, once the agent did this for real
+Measured with `rankscan bench`, deferred with total, means of single runs.
+
+1. **The sample caused what it saw.** On an idle machine 256 ranks took 520 to 570 µs, and the harness without an agent
+   60 to 70. The agent wakes on the same core each time and preempts that lane, so the lane was last in every sample and
+   was moved away. Ignoring the agent's own core, and samples more than 20 steps apart, gave 64 µs.
+2. **Sleeping leaders made migration cost a millisecond.** With a busy process, 256 and 1,000 ranks took 1,144 and
+   1,255 µs. With leaders that yield instead of sleeping they took 136 and 629 µs. At 4,096 ranks it made no measurable
+   difference (5.1 and 5.9 ms).
+3. **An all-to-all between lanes of 128 ranks.** The planner chose it for its two signals, but a leader can sleep once
+   for each peer. Two alternating runs at 4,096 ranks, while the futex barrier took 6.2 ms (p50 2.3 and 2.7):
+
+   | | Mean, ms | p50 of the slowest rank, ms |
+   |---|---|---|
+   | All-to-all, 1 ms spin | 5.8, 5.8 | 8.2, 7.8 |
+   | Without the balancer | 6.1, 5.8 | 8.3, 8.0 |
+   | And without yields | 5.2, 6.3 | 7.7, 8.7 |
+   | Without the balancer, 10 ms spin | 5.4, 6.0 | 6.8, 7.4 |
+   | **And the central shape** | 4.1, 5.2 | 4.3, 4.8 |
+
+   On this disturbed machine yields gained nothing. The spin now grows with the ranks of a lane, and the cost model
+   charges a butterfly for each peer.
+
+A figure of 3.4 ms for 64 ranks on 16 virtual nodes in the history check did not repeat (90 and 94 µs), so its loss
+ratio of 1.06 was dropped from the manual.
+
 ## On real machines
 With 64 ranks on each of 64 two-core machines, spinning through the whole wait made the step slower: 16.2 and 16.4 ms
 against 12.2 and 14.7 ms, and 10.2 and 11.1 against 9.5 and 10.2 ms with one rank a machine. The virtual machines share
