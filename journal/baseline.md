@@ -1,0 +1,24 @@
+# The baseline
+
+The tag `baseline` is commit `5d9715dc44a7`, the first with the whole replay, recovery and the cost model.
+
+## Figures
+`rankscan replay --generate 3000000000 --steps 20000`, in seconds, alternating with the later commit `fd061db3db5c` on a
+fresh 32-core virtual machine. All 14 replays gave the digest `d61f836dbc6e0fa3`, and the first runs on virtual nodes
+also passed `--verify`, at 3 rounds a step.
+
+| | `baseline` | `fd061db` |
+|---|---|---|
+| 4,096 ranks, one host | 43.3, 31.2, 30.6 | 39.3, 35.1, 30.4 |
+| 4,096 ranks, 64 virtual nodes | 84.2, 65.3, 58.4 | 68.8, 81.4, 60.5 |
+| 3,000 ranks, 64 virtual nodes | 49.2 | 67.8 |
+| Time that the virtual CPUs waited for the host, in each of the three runs | 108, 13, 4 | 92, 54, 3 |
+
+There is no measurable gain on these rows: the medians are 12% and 5% worse, inside the baseline's range, and the times
+follow the host's contention. The single pair at 3,000 ranks neither shows nor excludes a regression. The yielding wait,
+the sliced shape and static linking were already in the baseline; their gains are in their own entries. What came later
+concerns long vectors, contended cores, the choice of plan beyond 64 machines, and faults.
+
+On 64 real machines, a commit a few minutes older than the tag replayed and verified 2,000 steps on 4,096 ranks in 22.9 s
+(11.4 ms a step, 3 rounds). The comparison with Open MPI at 1,000 ranks was run only on a later commit: 5.1x at 8
+elements and 38x at 64, in one run.
