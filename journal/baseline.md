@@ -20,5 +20,10 @@ the sliced shape and static linking were already in the baseline; their gains ar
 concerns long vectors, contended cores, the choice of plan beyond 64 machines, and faults.
 
 On 64 real machines, a commit a few minutes older than the tag replayed and verified 2,000 steps on 4,096 ranks in 22.9 s
-(11.4 ms a step, 3 rounds). The comparison with Open MPI at 1,000 ranks was run only on a later commit: 5.1x at 8
-elements and 38x at 64, in one run.
+(11.4 ms a step, 3 rounds). The comparison with Open MPI at 1,000 ranks was run only on later commits: 5.1x at 8
+elements and 38x at 64 on a disturbed machine, then 16.5x and 15.8x on a quiet one.
+
+Three changes to waiting followed `fd061db` (see waiting.md), and were not timed against the baseline. Before the last
+of them, on a disturbed machine, 4,096 ranks took 4.4 ms against a futex barrier of 2.6 ms (1.7x); after it, on a quiet
+one, 2.4 ms against 1.06 ms (2.2x). Those two runs do not compare. At 64 elements the gap to the barrier is 4x or more.
+The likely cause is that 128 ranks' vectors of 8 KiB exceed a core's 1 MiB cache; it has not been profiled.
