@@ -1,4 +1,4 @@
-// The input and the output of a view change.
+// The cause and the outcome of a view change.
 //
 // A step is one execution of a plan: a call, a segment of a pipelined call, or an inserted barrier. Steps count from 1
 // in each epoch.
@@ -28,20 +28,6 @@ struct Cause {
   Step invalid_step = kNoStep;
 };
 
-// A host's state at the instant at which it froze.
-struct HostReport {
-  Step prepared = 0;  // The least over the host's lanes.
-  // The greatest step that a lane has prepared under Agreement::kSurvivors, where preparing is committing. The cut
-  // covers it, and this host holds every endpoint's input of it.
-  Step committed = 0;
-  Cause cause;
-  Step least_entered = 0;  // The least and the greatest step that a rank of the host has entered.
-  Step greatest_entered = 0;
-  std::vector<int> least_entered_ranks;
-  std::vector<int> leader_ranks;   // Ranks that were executing a lane program.
-  std::vector<int> stopped_ranks;  // The agent fills this in: leaders that the kernel reports as stopped.
-};
-
 // Steps up to `cut` succeed. Later steps fail with `code`, `message` and `failed_ranks`.
 // A host that is not live publishes kNoQuorum to its own ranks instead, with the highest cut that it knows to be safe.
 struct Decision {
@@ -50,6 +36,8 @@ struct Decision {
   std::string message;
   std::vector<int> failed_ranks;
   int repair_host = -1;  // If `cut` is a member's HostReport::committed, that member.
+  // LaneCall::hash of the members' call at `cut`, or 0 if all ranks are known to have made the same call.
+  std::uint64_t cut_hash = 0;
 
   bool operator==(const Decision&) const = default;
 };

@@ -1,6 +1,7 @@
 #include "protocol/host_control.hpp"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "plan/all_gather.hpp"
@@ -24,16 +25,27 @@ void add_rank_progress(const LaneView& lane, HostReport& report) {
   }
 }
 
-// The lane's latest prepared step of a kSurvivors plan. If its entry has been reused, all hosts have prepared it.
-Step find_committed_step(const LaneView& lane, Step prepared) {
-  Step committed = 0;
+// The steps up to `last_step` that the lane has started. If an entry has been reused, all ranks have finished its step.
+std::map<Step, StepDescriptor> list_retained_steps(const LaneView& lane, Step last_step) {
+  std::map<Step, StepDescriptor> steps;
   for (int entry = 0; entry < kEntryCount; ++entry) {
     const Step step = lane.entries[entry].started_step.load();
-    if (step > prepared || step <= committed) continue;
-    const auto descriptor = lane.read_descriptor(entry, step);
-    if (descriptor && descriptor->plan.agreement == Agreement::kSurvivors) committed = step;
+    if (step > last_step) continue;
+    if (const auto descriptor = lane.read_descriptor(entry, step)) steps.emplace(step, *descriptor);
   }
-  return committed;
+  return steps;
+}
+
+Step get_prepared_step(const LaneView& lane) { return lane.control->state.load() & LaneControl::kStepMask; }
+
+// Derived from words that the lane writes anyway, so that a fault-free step pays nothing for it. A leader sets
+// leader_end before it prepares a step and clears it at the end of the program, so the loads must be in this order.
+Step find_finished_step(const LaneView& lane) {
+  const Step prepared = get_prepared_step(lane);
+  const bool has_finished = lane.control->leader_end.load() == 0 ||
+                            std::ranges::any_of(std::span(lane.entered_steps, lane.rank_count),
+                                                [&](const auto& entered) { return entered.load() > prepared; });
+  return has_finished || prepared == 0 ? prepared : prepared - 1;
 }
 
 }  // namespace
@@ -47,19 +59,40 @@ HostControl::HostControl(std::byte* memory, const EpochConfig& config, Platform&
 
 HostReport HostControl::freeze() {
   HostReport report{.prepared = kNoStep, .least_entered = kNoStep};
-  const bool has_survivors = segment_.get_settings().plan.agreement == Agreement::kSurvivors;
   for (const LaneView& lane : local_lanes_) {
     const Step prepared = lane.control->state.fetch_or(LaneControl::kFrozen) & LaneControl::kStepMask;
     report.prepared = std::min(report.prepared, prepared);
     add_rank_progress(lane, report);
-    if (const Step committed = has_survivors ? find_committed_step(lane, prepared) : 0; committed > committed_step_) {
-      committed_step_ = committed;
-      committed_endpoint_ = segment_.get_topology().find_endpoint(lane.first_rank);
+  }
+  report.cause = segment_.read_cause();
+  for (const LaneView& lane : local_lanes_) {
+    for (const auto& [step, descriptor] : list_retained_steps(lane, get_prepared_step(lane))) {
+      if (step == report.prepared) {
+        compare_calls(step, report.prepared_call, {lane.first_rank, descriptor.hash, descriptor.signature},
+                      report.cause);
+      }
+      if (descriptor.plan.agreement == Agreement::kSurvivors && step > committed_step_) {
+        committed_step_ = step;
+        committed_endpoint_ = segment_.get_topology().find_endpoint(lane.first_rank);
+      }
     }
   }
   report.committed = committed_step_;
-  report.cause = segment_.read_cause();
   return report;
+}
+
+// The rules by which a rank commits: a confirm barrier confirms its own step, and a synchronizing step the previous
+// one.
+Step HostControl::find_confirmed_step() const {
+  Step confirmed = 0;
+  for (const LaneView& lane : local_lanes_) {
+    for (const auto& [step, descriptor] : list_retained_steps(lane, find_finished_step(lane))) {
+      const plan::Plan& plan = descriptor.plan;
+      if (plan.is_pipelined || !plan.is_synchronizing) continue;
+      confirmed = std::max(confirmed, plan.has_confirm ? step : step - 1);
+    }
+  }
+  return confirmed;
 }
 
 void HostControl::publish(const Decision& decision) {
@@ -69,9 +102,8 @@ void HostControl::publish(const Decision& decision) {
   for (const LaneView& lane : local_lanes_) lane.control->state.fetch_or(LaneControl::kFrozen | LaneControl::kDecided);
   wake_ranks();
 
-  const bool has_lagging_lane = std::ranges::any_of(local_lanes_, [&](const LaneView& lane) {
-    return (lane.control->state.load() & LaneControl::kStepMask) < decision.cut;
-  });
+  const bool has_lagging_lane =
+      std::ranges::any_of(local_lanes_, [&](const LaneView& lane) { return get_prepared_step(lane) < decision.cut; });
   if (decision.repair_host < 0 || !has_lagging_lane || segment_.get_topology().get_endpoint_count() == 1) return;
   const int repair_host = committed_step_ == decision.cut ? segment_.get_settings().host : decision.repair_host;
   fetcher_.emplace(segment_, network_, decision.cut, repair_host);

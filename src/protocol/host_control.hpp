@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "protocol/call_datagram.hpp"
-#include "protocol/decision.hpp"
 #include "protocol/epoch_config.hpp"
+#include "protocol/host_report.hpp"
 #include "protocol/platform.hpp"
 #include "protocol/repair_fetcher.hpp"
 #include "protocol/segment.hpp"
@@ -28,6 +28,9 @@ class HostControl {
   // After this no lane of the host prepares a step until a decision covers it. The report has the first cause that a
   // rank has written, if any. Call it once.
   HostReport freeze();
+
+  // The greatest step that a lane of this host knows every lane of the epoch to have prepared, or 0.
+  [[nodiscard]] Step find_confirmed_step() const;
 
   // Makes `decision` visible to the ranks and wakes them, those in a socket wait too. Only the first call has effect.
   void publish(const Decision& decision);

@@ -24,6 +24,10 @@ inline std::vector<IndexRange> find_ranges(std::vector<int> indices) {
   return ranges;
 }
 
+inline void append_indices(std::vector<int>& indices, const std::vector<int>& others) {
+  indices.insert(indices.end(), others.begin(), others.end());
+}
+
 inline void append_range(std::vector<int>& indices, IndexRange range) {
   for (int offset = 0; offset < range.count; ++offset) indices.push_back(range.first + offset);
 }

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -16,22 +15,6 @@ namespace {
 constexpr std::size_t kMaxPrintedRangeCount = 8;
 constexpr std::size_t kMaxPrintedNameCount = 4;
 constexpr std::size_t kMaxNameBytes = 48;
-// A cause leaves this much of the message for the hosts that the coordinator appends.
-constexpr std::size_t kMaxCauseBytes = 420;
-
-// A later code can cause an earlier one: an invalid argument shows as a mismatch to the peers, an interrupted rank
-// exits, and every failure makes its peers time out.
-int get_precedence(StatusCode code) {
-  static constexpr std::array kAscending = {
-      StatusCode::kOk,          StatusCode::kTimeout,        StatusCode::kRankFailed,
-      StatusCode::kInterrupted, StatusCode::kOperatorFailed, StatusCode::kResourceExhausted,
-      StatusCode::kMismatch,    StatusCode::kInvalidArgument};
-  return static_cast<int>(std::find(kAscending.begin(), kAscending.end(), code) - kAscending.begin());
-}
-
-void append_indices(std::vector<int>& indices, const std::vector<int>& others) {
-  indices.insert(indices.end(), others.begin(), others.end());
-}
 
 // For example "rank 3" or "ranks 0-7, 12 and 40 more".
 std::string format_indices(std::string_view noun, const std::vector<int>& indices) {
@@ -101,7 +84,7 @@ class ProposalComposer {
   Proposal compose() {
     Cause root_cause;
     for (const auto& [host, report] : reports_) merge_cause(root_cause, report.cause);
-    choose_cut(root_cause.invalid_step);
+    choose_cut(root_cause);
     proposal_.code = root_cause.code == StatusCode::kOk ? StatusCode::kTimeout : root_cause.code;
 
     if (proposal_.code == StatusCode::kTimeout) {
@@ -117,7 +100,8 @@ class ProposalComposer {
   }
 
  private:
-  void choose_cut(Step invalid_step) {
+  // Only the least prepared step can be mismatched: a lane begins the next one only after the confirm barrier.
+  void choose_cut(Cause& root_cause) {
     Step least_prepared = kNoStep;
     Step greatest_committed = 0;
     for (const auto& [host, report] : reports_) {
@@ -126,8 +110,15 @@ class ProposalComposer {
       greatest_committed = report.committed;
       proposal_.repair_host = host;
     }
-    proposal_.cut = std::min(std::max(least_prepared, greatest_committed), std::max<Step>(invalid_step, 1) - 1);
+    std::optional<LaneCall> call;
+    for (const auto& [host, report] : reports_) {
+      if (report.prepared != least_prepared || !report.prepared_call) continue;
+      compare_calls(least_prepared, call, *report.prepared_call, root_cause);
+    }
+    const Step last_valid_step = std::max<Step>(root_cause.invalid_step, 1) - 1;
+    proposal_.cut = std::min(std::max(least_prepared, greatest_committed), last_valid_step);
     if (proposal_.cut != greatest_committed) proposal_.repair_host = -1;
+    if (proposal_.cut == least_prepared && call) proposal_.cut_hash = call->hash;
   }
 
   void describe_root_cause(const Cause& cause) {
@@ -135,7 +126,7 @@ class ProposalComposer {
     for (const auto& [host, report] : reports_) {
       if (report.cause.code == cause.code) suspects.add_ranks(host, report.cause.ranks);
     }
-    proposal_.failed_ranks = suspects.ranks;
+    proposal_.failed_ranks = cause.ranks;
     std::string clause = truncate_text(cause.message, kMaxCauseBytes);
     if (clause.empty()) clause = get_code_name(cause.code);
     // A host can report a mismatch of another host's ranks, so the message does not place the ranks on the hosts.
@@ -143,8 +134,8 @@ class ProposalComposer {
       clause += fmt::format(" [reported by {}]", format_hosts(suspects.hosts, host_names_));
     }
     clauses_.push_back(std::move(clause));
-    if (normalize_indices(suspects.ranks).size() > 1) {
-      clauses_.push_back("affected: " + format_indices("rank", suspects.ranks));
+    if (normalize_indices(cause.ranks).size() > 1) {
+      clauses_.push_back("affected: " + format_indices("rank", cause.ranks));
     }
   }
 
@@ -215,16 +206,6 @@ class ProposalComposer {
 
 }  // namespace
 
-void merge_cause(Cause& cause, const Cause& other) {
-  const Step invalid_step = std::min(cause.invalid_step, other.invalid_step);
-  if (get_precedence(other.code) > get_precedence(cause.code)) {
-    cause = other;
-  } else if (other.code == cause.code) {
-    append_indices(cause.ranks, other.ranks);
-  }
-  cause.invalid_step = invalid_step;
-}
-
 Proposal compose_proposal(const EpochConfig& config, std::span<const std::string> host_names,
                           const ReportsByHost& reports) {
   return ProposalComposer(config, host_names, reports).compose();
@@ -233,17 +214,18 @@ Proposal compose_proposal(const EpochConfig& config, std::span<const std::string
 Decision expand_proposal(const EpochConfig& config, const Proposal& proposal) {
   std::vector<int> ranks = find_ranks_of_hosts(config, proposal.silent_hosts);
   append_indices(ranks, proposal.failed_ranks);
-  return {proposal.cut, proposal.code, proposal.message, normalize_indices(ranks), proposal.repair_host};
+  return {proposal.cut,         proposal.code,    proposal.message, normalize_indices(ranks),
+          proposal.repair_host, proposal.cut_hash};
 }
 
-Decision compose_no_quorum(const EpochConfig& config, std::span<const std::string> host_names,
-                           const HostReport& report) {
+Decision compose_no_quorum(const EpochConfig& config, std::span<const std::string> host_names, const HostReport& report,
+                           Step confirmed_step) {
   const EpochSettings& settings = config.settings;
   std::string message = fmt::format(
       "{} did not reach a majority of the {} hosts within {}, so the outcome on other hosts is unknown",
       format_hosts({settings.host}, host_names), settings.host_count, format_duration(settings.allowance_ns));
   if (!report.cause.message.empty()) message += "; local cause: " + truncate_text(report.cause.message, kMaxCauseBytes);
-  return {0, StatusCode::kNoQuorum, std::move(message), normalize_indices(report.cause.ranks)};
+  return {confirmed_step, StatusCode::kNoQuorum, std::move(message), normalize_indices(report.cause.ranks)};
 }
 
 }  // namespace rankscan::protocol

@@ -13,18 +13,15 @@ namespace rankscan::protocol {
 
 using ReportsByHost = std::map<int, HostReport>;
 
-// Keeps the cause that is more likely to be the root of the other, and the lower invalid step. Causes with the same
-// code unite their ranks.
-void merge_cause(Cause& cause, const Cause& other);
-
 // `reports` are those of the members. The result is within the limits of the encoding.
 Proposal compose_proposal(const EpochConfig& config, std::span<const std::string> host_names,
                           const ReportsByHost& reports);
 
 Decision expand_proposal(const EpochConfig& config, const Proposal& proposal);
 
-// What a host publishes to its own ranks when its allowance ends without a decision.
-Decision compose_no_quorum(const EpochConfig& config, std::span<const std::string> host_names,
-                           const HostReport& report);
+// What a host publishes to its own ranks when its allowance ends without a decision. Every decision covers
+// `confirmed_step`, so the steps up to it succeed.
+Decision compose_no_quorum(const EpochConfig& config, std::span<const std::string> host_names, const HostReport& report,
+                           Step confirmed_step);
 
 }  // namespace rankscan::protocol

@@ -97,7 +97,7 @@ void RankEngine::run_steps() {
   while (true) {
     while (!is_halted_ && enter_next_step()) {
     }
-    if (is_halted_ || window_.get_size() == 0) return;
+    if (is_halted_ || window_.get_size() == 0 || (is_decided_ && deviates_at_cut())) return;
     if (!window_.advance(cut_) && !(is_decided_ && recompute_cut())) return;
     const StepRun& run = window_.get_oldest();
     window_.remove_oldest();

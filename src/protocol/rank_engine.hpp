@@ -79,6 +79,7 @@ class RankEngine {
   void raise_current_exception();
   void evict();
   bool read_decision();
+  bool deviates_at_cut();
   bool recompute_cut();
   void fail_if_beyond_cut();
   void fail(Decision failure);

@@ -100,6 +100,13 @@ bool RankEngine::read_decision() {
   return true;
 }
 
+// The members could not compare their call with that of a host that did not report, so its ranks do it themselves.
+bool RankEngine::deviates_at_cut() {
+  if (failure_.cut_hash == 0 || window_.get_size() == 0) return false;
+  const StepRun& run = window_.get_oldest();
+  return run.step == cut_ && run.cached->hash != failure_.cut_hash;
+}
+
 // Finishes the oldest step without the endpoint's leaders, which may be dead or stopped, if it is a cut that a lane has
 // committed under kSurvivors. That commit proves that all ranks have written their inputs of this step. Returns false
 // for any other step, and until the agent has fetched the other endpoints' inputs.
@@ -122,7 +129,10 @@ void RankEngine::fail_if_beyond_cut() {
   if (is_failed_) return;
   // An exception can leave the active call's step outside the window, so the call's own step decides.
   const Step next_step = active_.cached != nullptr ? head_->outcome_step : last_step_ + 1 - window_.get_size();
-  if (next_step > cut_) {
+  if (deviates_at_cut()) {
+    failure_.message += fmt::format("; mismatched calls: rank {} made another call than those hosts", rank_);
+    evict();
+  } else if (next_step > cut_) {
     fail(failure_);
   } else if (is_halted_) {
     evict();

@@ -62,6 +62,7 @@ struct Segment::Header {
   std::atomic<int> cause_rank_end;  // One more than the rank whose record has the cause, or 0.
   std::atomic<bool> has_timeout;
   Step cut;
+  std::uint64_t cut_hash;
   int repair_host;
   StatusCode code;
   SharedText message;
@@ -211,6 +212,7 @@ Cause Segment::read_cause() const {
 
 void Segment::write_decision(const Decision& decision) const {
   header_->cut = decision.cut;
+  header_->cut_hash = decision.cut_hash;
   header_->repair_host = decision.repair_host;
   header_->code = decision.code;
   header_->message.assign(decision.message);
@@ -226,7 +228,8 @@ Decision Segment::read_decision() const {
           .code = header_->code,
           .message = header_->message.get_string(),
           .failed_ranks = {failed_ranks, failed_ranks + header_->failed_rank_count},
-          .repair_host = header_->repair_host};
+          .repair_host = header_->repair_host,
+          .cut_hash = header_->cut_hash};
 }
 
 std::byte* Segment::get_repair_mailbox_memory() const {

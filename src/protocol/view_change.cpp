@@ -17,15 +17,15 @@ constexpr Nanoseconds kMaxCreditedIntervalCount = 2;
 // Each observed ballot lengthens the takeover timer by an interval, up to this many. Without that, coordinators
 // keep preempting each other when a round trip is much slower than the schedule assumes.
 constexpr int kMaxTakeoverBackoff = 8;
+// So many intervals before it gives up, a host asks so many of its nearest hosts for a commit. The limit keeps the
+// traffic of a large minority linear, and a partition usually leaves neighbours connected.
+constexpr Nanoseconds kCommitQueryIntervalCount = 3;
+constexpr int kMaxQueriedHostCount = 32;
 
 }  // namespace
 
-ViewChange::ViewChange(const EpochConfig& config, std::function<HostReport()> freeze_host,
-                       std::vector<std::string> host_names)
-    : config_(config),
-      freeze_host_(std::move(freeze_host)),
-      host_names_(std::move(host_names)),
-      schedule_(config.settings) {}
+ViewChange::ViewChange(const EpochConfig& config, HostCallbacks host, std::vector<std::string> host_names)
+    : config_(config), host_(std::move(host)), host_names_(std::move(host_names)), schedule_(config.settings) {}
 
 void ViewChange::start(Nanoseconds now, const Cause& cause) {
   advance_clock(now);
@@ -52,8 +52,9 @@ void ViewChange::on_tick(Nanoseconds now) {
 
 Nanoseconds ViewChange::get_next_deadline() const {
   if (!is_frozen()) return kNever;
-  const Nanoseconds next_time = std::min({takeover_time_, request_time_, decision_ ? kNever : get_give_up_time(),
-                                          coordinator_ ? coordinator_->get_next_deadline() : kNever});
+  const Nanoseconds next_time =
+      std::min({takeover_time_, request_time_, decision_ ? kNever : std::min(commit_query_time_, get_give_up_time()),
+                coordinator_ ? coordinator_->get_next_deadline() : kNever});
   if (next_time == kNever) return kNever;
   return last_now_ + std::clamp<Nanoseconds>(next_time - clock_, 0, schedule_.get_interval());
 }
@@ -71,7 +72,9 @@ HostReport& ViewChange::freeze() {
   if (report_) return *report_;
   takeover_time_ = schedule_.get_own_position() * schedule_.get_interval();
   request_time_ = 0;
-  return report_.emplace(freeze_host_());
+  commit_query_time_ =
+      std::max(get_give_up_time() / 2, get_give_up_time() - kCommitQueryIntervalCount * schedule_.get_interval());
+  return report_.emplace(host_.freeze());
 }
 
 void ViewChange::run_until_idle() {
@@ -96,7 +99,10 @@ void ViewChange::run_timers() {
   if (coordinator_) {
     coordinator_->on_tick(clock_, [this](int host, const ViewChangeMessage& message) { send_message(host, message); });
   }
-  if (!decision_ && clock_ >= get_give_up_time()) decision_ = compose_no_quorum(config_, host_names_, freeze());
+  if (!decision_ && clock_ >= get_give_up_time()) {
+    decision_ = compose_no_quorum(config_, host_names_, freeze(), update_confirmed_step());
+  }
+  if (!decision_ && clock_ >= commit_query_time_) send_commit_queries();
   if (clock_ < request_time_) return;
   request_time_ = kNever;
   if (decision_) return;
@@ -105,14 +111,33 @@ void ViewChange::run_timers() {
   request_time_ = clock_ + get_request_interval();
 }
 
+void ViewChange::send_commit_queries() {
+  commit_query_time_ = kNever;
+  if (update_confirmed_step() >= freeze().prepared) return;
+  const int host_count = schedule_.get_host_count();
+  for (int index = 1; index <= std::min(host_count - 1, kMaxQueriedHostCount); ++index) {
+    const int offset = index % 2 == 1 ? (index + 1) / 2 : host_count - index / 2;
+    send_message((config_.settings.host + offset) % host_count,
+                 {.type = MessageType::kCommit, .confirmed_step = confirmed_step_});
+  }
+}
+
+Step ViewChange::update_confirmed_step() {
+  confirmed_step_ = std::max(confirmed_step_, host_.find_confirmed_step());
+  return confirmed_step_;
+}
+
 void ViewChange::dispatch_message(const ViewChangeMessage& message) {
   switch (message.type) {
     case MessageType::kRequest:
     case MessageType::kPrepare:
     case MessageType::kAccept:
     case MessageType::kHeartbeat:
+    case MessageType::kCommit:
       if (chosen_proposal_) {
         send_message(message.sender, {.type = MessageType::kDecide, .proposal = *chosen_proposal_});
+      } else if (message.type == MessageType::kCommit) {
+        on_commit(message);
       } else if (message.type != MessageType::kRequest) {
         on_coordinator_message(message);
       }
@@ -166,6 +191,12 @@ void ViewChange::on_decide(const ViewChangeMessage& message) {
   }
   send_message(message.sender,
                {.type = MessageType::kAcknowledge, .is_behind = freeze().prepared < message.proposal.cut});
+}
+
+void ViewChange::on_commit(const ViewChangeMessage& message) {
+  confirmed_step_ = std::max(confirmed_step_, message.confirmed_step);
+  if (update_confirmed_step() == message.confirmed_step) return;
+  send_message(message.sender, {.type = MessageType::kCommit, .confirmed_step = confirmed_step_});
 }
 
 void ViewChange::raise_promise(Ballot ballot) {

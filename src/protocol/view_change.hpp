@@ -27,12 +27,17 @@ struct OutgoingMessage {
   std::vector<std::byte> bytes;  // At most 1,200. The first byte is 0x80 or above, unlike any other datagram's.
 };
 
+struct HostCallbacks {
+  std::function<HostReport()> freeze;  // Called at most once, from start or on_message.
+  // The greatest step that a lane of the host knows every lane of the epoch to have prepared. It can grow after freeze.
+  std::function<Step()> find_confirmed_step;
+};
+
 class ViewChange {
  public:
-  // `config` outlives this object. `freeze_host` is called at most once, from start or on_message.
+  // `config` outlives this object.
   // `host_names` is empty or has one name for each host; error messages show them.
-  ViewChange(const EpochConfig& config, std::function<HostReport()> freeze_host,
-             std::vector<std::string> host_names = {});
+  ViewChange(const EpochConfig& config, HostCallbacks host, std::vector<std::string> host_names = {});
   ViewChange(const ViewChange&) = delete;
   ViewChange& operator=(const ViewChange&) = delete;
 
@@ -67,9 +72,12 @@ class ViewChange {
   void run_until_idle();
   void dispatch_local_messages();
   void run_timers();
+  void send_commit_queries();
   void dispatch_message(const ViewChangeMessage& message);
   void on_coordinator_message(const ViewChangeMessage& message);
   void on_decide(const ViewChangeMessage& message);
+  void on_commit(const ViewChangeMessage& message);
+  Step update_confirmed_step();
   void raise_promise(Ballot ballot);
   void defer_takeover();
   void begin_ballot();
@@ -78,7 +86,7 @@ class ViewChange {
   [[nodiscard]] Nanoseconds get_give_up_time() const;
 
   const EpochConfig& config_;
-  std::function<HostReport()> freeze_host_;
+  HostCallbacks host_;
   std::vector<std::string> host_names_;
   ViewChangeSchedule schedule_;
 
@@ -87,10 +95,12 @@ class ViewChange {
   Nanoseconds last_now_ = 0;
   Nanoseconds takeover_time_ = kNever;
   Nanoseconds request_time_ = kNever;
+  Nanoseconds commit_query_time_ = kNever;
   std::int64_t request_count_ = 0;
   int observed_ballot_count_ = 0;
 
   std::optional<HostReport> report_;
+  Step confirmed_step_ = 0;  // The greatest that this host or a peer has found.
   Ballot promised_ballot_ = 0;
   Ballot accepted_ballot_ = 0;
   Proposal accepted_proposal_;

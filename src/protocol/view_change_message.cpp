@@ -26,8 +26,8 @@ class Writer {
     bytes_.push_back(static_cast<std::byte>(value));
   }
 
-  void transfer_text(const std::string& text) {
-    const std::string truncated = truncate_text(text, kMaxTextBytes);
+  void transfer_text(const std::string& text, std::size_t max_bytes) {
+    const std::string truncated = truncate_text(text, max_bytes);
     transfer_integer(truncated.size());
     for (const char character : truncated) transfer_byte(character);
   }
@@ -57,6 +57,13 @@ class Writer {
 
   void transfer_optional_host(int host) { transfer_integer(host + 1); }
 
+  void transfer_call(const std::optional<LaneCall>& call) {
+    transfer_integer(call ? call->rank + 1 : 0);
+    if (!call) return;
+    transfer_integer(call->hash);
+    for (const std::byte byte : std::as_bytes(std::span(&call->signature, 1))) transfer_byte(byte);
+  }
+
   std::vector<std::byte> take_bytes() { return std::move(bytes_); }
 
  private:
@@ -79,8 +86,8 @@ class Reader {
     value = static_cast<T>(read_byte());
   }
 
-  void transfer_text(std::string& text) {
-    text.resize(read_integer(kMaxTextBytes));
+  void transfer_text(std::string& text, std::size_t max_bytes) {
+    text.resize(read_integer(max_bytes));
     for (char& character : text) transfer_byte(character);
   }
 
@@ -105,6 +112,13 @@ class Reader {
   }
 
   void transfer_optional_host(int& host) { host = static_cast<int>(read_integer(host_count_)) - 1; }
+
+  void transfer_call(std::optional<LaneCall>& call) {
+    const int rank = static_cast<int>(read_integer(rank_count_)) - 1;
+    if (rank < 0) return;
+    call = {.rank = rank, .hash = read_integer(UINT64_MAX)};
+    for (std::byte& byte : std::as_writable_bytes(std::span(&call->signature, 1))) transfer_byte(byte);
+  }
 
   [[nodiscard]] bool is_complete() const { return !has_error_ && bytes_.empty(); }
 
@@ -141,7 +155,7 @@ void transfer_report(auto& stream, auto& report) {
   stream.transfer_integer(report.prepared);
   stream.transfer_integer(report.committed);
   stream.transfer_integer(report.cause.code, kMaxCode);
-  stream.transfer_text(report.cause.message);
+  stream.transfer_text(report.cause.message, kMaxCauseBytes);
   stream.transfer_ranks(report.cause.ranks, kMaxReportRangeCount);
   stream.transfer_integer(report.cause.invalid_step);
   stream.transfer_integer(report.least_entered);
@@ -149,15 +163,17 @@ void transfer_report(auto& stream, auto& report) {
   stream.transfer_ranks(report.least_entered_ranks, kMaxReportRangeCount);
   stream.transfer_ranks(report.leader_ranks, kMaxReportRangeCount);
   stream.transfer_ranks(report.stopped_ranks, kMaxReportRangeCount);
+  stream.transfer_call(report.prepared_call);
 }
 
 void transfer_proposal(auto& stream, auto& proposal) {
   stream.transfer_integer(proposal.cut);
   stream.transfer_integer(proposal.code, kMaxCode);
-  stream.transfer_text(proposal.message);
+  stream.transfer_text(proposal.message, kMaxTextBytes);
   stream.transfer_ranks(proposal.failed_ranks, kMaxProposalRangeCount);
   stream.transfer_hosts(proposal.silent_hosts);
   stream.transfer_optional_host(proposal.repair_host);
+  stream.transfer_integer(proposal.cut_hash);
 }
 
 void transfer_message(auto& stream, auto& message) {
@@ -172,6 +188,7 @@ void transfer_message(auto& stream, auto& message) {
     transfer_proposal(stream, message.proposal);
   }
   if (message.type == MessageType::kAcknowledge) stream.transfer_integer(message.is_behind, 1);
+  if (message.type == MessageType::kCommit) stream.transfer_integer(message.confirmed_step);
 }
 
 }  // namespace
@@ -195,7 +212,7 @@ std::vector<std::byte> encode_message(const ViewChangeMessage& message) {
 std::optional<ViewChangeMessage> decode_message(Bytes bytes, int host_count, int rank_count) {
   if (bytes.empty()) return std::nullopt;
   const auto type = static_cast<MessageType>(bytes.front());
-  if (type < MessageType::kRequest || type > MessageType::kRelease) return std::nullopt;
+  if (type < MessageType::kRequest || type > MessageType::kCommit) return std::nullopt;
   Reader reader(bytes, host_count, rank_count);
   ViewChangeMessage message;
   transfer_message(reader, message);

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/decision.hpp"
+#include "protocol/host_report.hpp"
 #include "protocol/platform.hpp"
 
 namespace rankscan::protocol {
@@ -17,6 +17,7 @@ using Ballot = std::uint64_t;  // 0 precedes every coordinator's.
 inline constexpr std::size_t kMaxViewChangeMessageBytes = 1200;
 // The limits that keep a message within that size, for ranks below 2^21. The encoder truncates what exceeds them.
 inline constexpr std::size_t kMaxTextBytes = 640;
+inline constexpr std::size_t kMaxCauseBytes = 420;  // The coordinator appends hosts and ranks to a cause.
 inline constexpr std::size_t kMaxReportRangeCount = 20;
 inline constexpr std::size_t kMaxProposalRangeCount = 40;
 inline constexpr int kMaxListedHostCount = 2048;
@@ -29,6 +30,7 @@ struct Proposal {
   std::vector<int> failed_ranks;  // Ascending.
   std::vector<int> silent_hosts;  // Ascending. All their ranks count as failed too.
   int repair_host = -1;
+  std::uint64_t cut_hash = 0;
 
   bool operator==(const Proposal&) const = default;
 };
@@ -44,6 +46,7 @@ enum class MessageType : std::uint8_t {
   kDecide,
   kAcknowledge,
   kRelease,  // Every host has acknowledged, and none is behind.
+  kCommit,   // From a host that is about to give up, and in reply from a host that knows a later confirmed step.
 };
 
 struct ViewChangeMessage {
@@ -54,6 +57,7 @@ struct ViewChangeMessage {
   HostReport report;           // kPromise with accepted_ballot == 0.
   Proposal proposal;           // kAccept, kDecide, and kPromise with accepted_ballot != 0.
   bool is_behind = false;      // kAcknowledge: the sender froze before it prepared the cut.
+  Step confirmed_step = 0;     // kCommit: every lane of the epoch has prepared this step.
 };
 
 // Shortens `text` to at most `max_bytes`, at a UTF-8 character boundary, and marks the truncation.

@@ -17,13 +17,14 @@ HostReport make_report() {
           .least_entered = 7,
           .greatest_entered = 8,
           .least_entered_ranks = {4},
-          .leader_ranks = {5}};
+          .leader_ranks = {5},
+          .prepared_call = LaneCall{.rank = 4, .hash = 1}};
 }
 
 std::vector<ByteVector> make_messages() {
   const Proposal proposal{7, StatusCode::kTimeout, "host 2 is silent", {1, 2, 4}, {2}};
   std::vector<ByteVector> messages;
-  for (auto type = static_cast<int>(MessageType::kRequest); type <= static_cast<int>(MessageType::kRelease); ++type) {
+  for (auto type = static_cast<int>(MessageType::kRequest); type <= static_cast<int>(MessageType::kCommit); ++type) {
     for (int sender = 0; sender < kHostCount; ++sender) {
       for (const Ballot ballot : {1, 2, 3, 4, 5}) {
         messages.push_back(encode_message({.type = static_cast<MessageType>(type),
@@ -53,7 +54,7 @@ void run_harness(FuzzInput input) {
   for (int index = 0; index < kHostCount; ++index) {
     config.endpoints.push_back({index * kRanksPerHost, kRanksPerHost, 1, index});
   }
-  ViewChange view_change(config, make_report);
+  ViewChange view_change(config, {make_report, [] { return Step{6}; }});
 
   std::optional<Decision> decision;
   for (Nanoseconds now = 0; !input.is_empty(); now += static_cast<Nanoseconds>(input.take_index(64)) * 1'000'000) {

@@ -32,7 +32,7 @@ AgentProcess::AgentProcess(Epoch& epoch, int host)
       config_(make_host_config(epoch.job.config, host)),
       memory_(protocol::get_segment_bytes(config_)),
       control_(memory_.get_address(), config_, *this, *this),
-      view_change_(config_, [this] { return freeze_host(); }) {
+      view_change_(config_, {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_step(); }}) {
   wait_until_readable();
 }
 

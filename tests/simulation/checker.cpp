@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -46,7 +47,9 @@ class OutcomeChecker {
         check_liveness(call, rank, *record.status);
         check_cause(call, rank, record, *record.status);
         check_agreement(call, rank, *record.status, agreed_status);
+        check_mismatch(call, rank, *record.status);
       }
+      check_commit_is_shared(call);
     }
     if (history_.faults.empty() && !has_loss_ && !has_program_error()) {
       check_fault_free_bounds();
@@ -72,6 +75,31 @@ class OutcomeChecker {
             R"(agreement: call {} is {} "{}" on rank {} and {} "{}" on a lower rank)", call,
             get_code_name(status.code()), status.message(), rank, get_code_name(agreed_status->code()),
             agreed_status->message());
+  }
+
+  // Members cannot distinguish a silent host that made another call from one that has returned success.
+  void check_mismatch(int call, int rank, const Status& status) const {
+    const std::optional<Defect>& defect = script_.defect;
+    if (!defect || defect->call != call || !status.ok()) return;
+    require(rank != defect->rank && !is_member(defect->rank),
+            "mismatch: call {} succeeded on rank {}, although rank {} made another call", call, rank, defect->rank);
+  }
+
+  // On each side of a partition, no rank reports kNoQuorum for a call that succeeded well before on that side.
+  void check_commit_is_shared(int call) const {
+    if (has_loss_ || history_.faults.size() != 1 || history_.faults.front().fault.kind != FaultKind::kPartition) return;
+    if (settings_.plan.agreement != Agreement::kUniform || settings_.host_count > kMaxSmallEndpointCount) return;
+    std::map<bool, Nanoseconds> success_times{{false, kNever}, {true, kNever}};  // By side.
+    for (const StatusCode code : {StatusCode::kOk, StatusCode::kNoQuorum}) {
+      for (int rank = 0; rank < job_.get_rank_count(); ++rank) {
+        const CallRecord& record = history_.ranks[rank].calls[call];
+        if (!record.status || record.status->code() != code) continue;
+        Nanoseconds& success_time = success_times[affected_hosts_.contains(job_.find_host(rank))];
+        if (code == StatusCode::kOk) success_time = std::min(success_time, record.end_time);
+        require(code == StatusCode::kOk || success_time > record.end_time - settings_.allowance_ns / 2,
+                "liveness: rank {} has no quorum for call {}, which succeeded on a host that it reaches", rank, call);
+      }
+    }
   }
 
   void check_liveness(int call, int rank, const Status& status) const {
@@ -214,7 +242,6 @@ ValueChecker::ValueChecker(const Job& job) : job_(job) {
 void ValueChecker::check_values(const EpochScript& script, const History& history) {
   for (int rank = 0; rank < job_.get_rank_count(); ++rank) {
     for (int call = script.first_call; call < static_cast<int>(job_.calls.size()); ++call) {
-      if (script.defect && script.defect->call == call && script.defect->rank == rank) continue;
       const CallRecord& record = history.ranks[rank].calls[call];
       if (record.provisional_value) check_outputs(call, rank, *record.provisional_value);
       if (record.status && record.status->ok()) check_outputs(call, rank, record.outputs);

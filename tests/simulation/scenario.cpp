@@ -147,19 +147,9 @@ Fault draw_fault(Random& random, const Job& job, std::int64_t boundary_count) {
 void draw_program_error(Random& random, const Job& job, EpochScript& script) {
   if (random.draw_percent(50)) {
     script.operator_failure_period = random.draw_one_of<std::uint64_t>({1, 5, 20}) * job.get_rank_count();
-    return;
+  } else {
+    script.defect = draw_defect(random, job);
   }
-  const auto kind = draw_enumerator(random, DefectKind::kInvalidArgument);
-  const Defect defect{kind, random.draw_index(job.get_rank_count()),
-                      random.draw_index(static_cast<int>(job.calls.size()))};
-  const Collective collective = job.calls[defect.call].collective;
-  const bool has_root = collective == Collective::kReduce || collective == Collective::kBroadcast;
-  if (job.get_rank_count() == 1 && kind != DefectKind::kInvalidArgument) return;
-  if ((kind == DefectKind::kRoot && !has_root) || (kind == DefectKind::kCount && collective == Collective::kBarrier)) {
-    return;
-  }
-  // Without agreement, mismatched calls are undefined, as in MPI.
-  if (job.config.settings.plan.agreement != Agreement::kNone) script.defect = defect;
 }
 
 }  // namespace
@@ -179,6 +169,21 @@ Job draw_job(std::uint64_t seed, int endpoint_count) {
   const std::uint64_t max_count = std::ranges::max(job.calls, {}, &CallSpec::count).count + 1;
   settings.max_segment_bytes = protocol::round_up(2 * max_count * sizeof(Element), protocol::kPageBytes);
   return job;
+}
+
+std::optional<Defect> draw_defect(Random& random, const Job& job) {
+  const auto kind = draw_enumerator(random, DefectKind::kInvalidArgument);
+  const Defect defect{kind, random.draw_index(job.get_rank_count()),
+                      random.draw_index(static_cast<int>(job.calls.size()))};
+  const Collective collective = job.calls[defect.call].collective;
+  const bool has_root = collective == Collective::kReduce || collective == Collective::kBroadcast;
+  if (job.get_rank_count() == 1 && kind != DefectKind::kInvalidArgument) return std::nullopt;
+  if ((kind == DefectKind::kRoot && !has_root) || (kind == DefectKind::kCount && collective == Collective::kBarrier)) {
+    return std::nullopt;
+  }
+  // Without agreement, mismatched calls are undefined, as in MPI.
+  if (job.config.settings.plan.agreement == Agreement::kNone) return std::nullopt;
+  return defect;
 }
 
 EpochScript draw_fault_free_script(Random& random, const Job& job) {

@@ -89,6 +89,8 @@ struct EpochScript {
 
 // `endpoint_count` 0 draws a small layout.
 Job draw_job(std::uint64_t seed, int endpoint_count);
+// Returns nullopt if the drawn defect does not apply to the job.
+std::optional<Defect> draw_defect(Random& random, const Job& job);
 // Reordering, duplication and preemption only.
 EpochScript draw_fault_free_script(Random& random, const Job& job);
 // `boundary_count` is that of a fault-free epoch.

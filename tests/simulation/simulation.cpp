@@ -61,6 +61,14 @@ class JobRunner {
     return history;
   }
 
+  void run_with_fault_at_each_boundary(EpochScript script, const Fault& fault, std::int64_t boundary_count) {
+    script.faults.push_back(fault);
+    for (std::int64_t index = 0; index < boundary_count; ++index) {
+      script.faults.back().boundary_index = index;
+      run_checked_epoch(script);
+    }
+  }
+
  private:
   void record_coverage(const History& history) {
     ++coverage_["epochs"];
@@ -125,12 +133,18 @@ void sweep_boundaries(std::uint64_t seed, Fault fault, std::int64_t max_boundary
     script.faults.push_back({.boundary_index = boundary_count / 2});
     boundary_count = runner.run_checked_epoch(script).recovery_boundary_count;
   }
-  if (boundary_count > max_boundary_count) return;
-  script.faults.push_back(fault);
-  for (std::int64_t index = 0; index < boundary_count; ++index) {
-    script.faults.back().boundary_index = index;
-    runner.run_checked_epoch(script);
-  }
+  if (boundary_count <= max_boundary_count) runner.run_with_fault_at_each_boundary(script, fault, boundary_count);
+}
+
+void sweep_mismatched_epoch(std::uint64_t seed, Fault fault, std::int64_t max_boundary_count, Coverage& coverage) {
+  const Job job = draw_job(seed, 0);
+  Random random(~seed);
+  EpochScript script = draw_fault_free_script(random, job);
+  script.defect = draw_defect(random, job);
+  if (!script.defect || script.defect->kind == DefectKind::kInvalidArgument) return;
+  JobRunner runner(job, coverage);
+  const std::int64_t boundary_count = runner.run_checked_epoch(script).boundary_count;
+  if (boundary_count <= max_boundary_count) runner.run_with_fault_at_each_boundary(script, fault, boundary_count);
 }
 
 }  // namespace rankscan::simulation

@@ -24,4 +24,7 @@ bool uses_survivors(std::uint64_t seed);
 // skipped. Throws Violation.
 void sweep_boundaries(std::uint64_t seed, Fault fault, std::int64_t max_boundary_count, Coverage& coverage);
 
+// The same in an epoch in which one rank makes a mismatched call, so that `fault` can precede the detection.
+void sweep_mismatched_epoch(std::uint64_t seed, Fault fault, std::int64_t max_boundary_count, Coverage& coverage);
+
 }  // namespace rankscan::simulation

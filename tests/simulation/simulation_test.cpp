@@ -43,6 +43,16 @@ TEST(Simulation, SurvivorsFinishTheCutWithoutAKilledOrStoppedRank) {
   }
 }
 
+TEST(Simulation, SecondFaultDoesNotHideAMismatch) {
+  for (const FaultKind kind : {FaultKind::kInterrupt, FaultKind::kHost}) {
+    Coverage coverage;
+    for (std::uint64_t seed = 0; coverage["epochs"] < 5000; ++seed) {
+      sweep_mismatched_epoch(seed, {.kind = kind, .duration_ns = 600 * kMillisecond}, 200, coverage);
+    }
+    EXPECT_GT(coverage["status mismatch"], 0);
+  }
+}
+
 TEST(Simulation, SeedDeterminesTheRun) { EXPECT_EQ(simulate_seeds(7, 20, 0), simulate_seeds(7, 20, 0)); }
 
 class EveryBoundary : public testing::TestWithParam<std::tuple<FaultKind, Nanoseconds, bool>> {};

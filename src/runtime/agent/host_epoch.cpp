@@ -14,8 +14,8 @@ HostEpoch::HostEpoch(protocol::EpochConfig config, int agent_socket,
       mapping_(memory_),
       link_(agent_socket, config_.settings, transport::get_agent_sender_id(config_.settings.host)),
       control_(mapping_.get_address(), config_, *this, link_),
-      view_change_(
-          config_, [this] { return freeze_host(); }, std::move(host_names)) {}
+      view_change_(config_, {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_step(); }},
+                   std::move(host_names)) {}
 
 protocol::HostReport HostEpoch::freeze_host() {
   protocol::HostReport report = control_.freeze();

@@ -33,6 +33,17 @@ TEST_F(ComposeProposal, CutIsTheLeastPreparedStep) {
   EXPECT_EQ(compose_decision().cut, 4);
 }
 
+TEST_F(ComposeProposal, CutExcludesAStepThatMembersPreparedAsDifferentCalls) {
+  for (auto& [host, report] : reports_) report.prepared_call = {2 * host, 77, {.collective = Collective::kBroadcast}};
+  EXPECT_EQ(compose_decision().cut_hash, 77);
+  reports_[3].prepared_call = {6, 78, {.root = 6, .collective = Collective::kBroadcast}};
+  const Decision decision = compose_decision();
+  EXPECT_EQ(decision.cut, 4);
+  EXPECT_EQ(decision.code, StatusCode::kMismatch);
+  EXPECT_THAT(decision.message, testing::HasSubstr("root is 0 on rank 0 and 6 on rank 6"));
+  EXPECT_THAT(decision.failed_ranks, ElementsAre(0, 6));
+}
+
 TEST_F(ComposeProposal, CutCoversAStepThatAMemberCommitted) {
   reports_[2].committed = 6;
   EXPECT_EQ(compose_decision().cut, 6);

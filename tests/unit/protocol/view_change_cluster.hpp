@@ -37,6 +37,7 @@ class ViewChangeCluster {
   struct Host {
     EpochConfig config;
     HostReport report{.prepared = 7};
+    Step confirmed_step = 0;
     std::unique_ptr<ViewChange> view_change;
     std::deque<std::vector<std::byte>> socket;
     Nanoseconds busy_until = 0;  // Also pauses the host; kNever if it is down.
@@ -52,7 +53,8 @@ class ViewChangeCluster {
       Host& host = hosts[index];
       host.config = config;
       host.config.settings.host = index;
-      host.view_change = std::make_unique<ViewChange>(host.config, [&host] { return host.report; });
+      host.view_change = std::make_unique<ViewChange>(
+          host.config, HostCallbacks{[&host] { return host.report; }, [&host] { return host.confirmed_step; }});
     }
   }
 

@@ -23,7 +23,15 @@ ViewChangeMessage make_promise() {
   return {.type = MessageType::kPromise,
           .sender = 9,
           .ballot = 300,
-          .report = {41, 39, {StatusCode::kMismatch, "text", {1, 2, 7}, 42}, 40, 43, {3}, {4, 5}, {5}}};
+          .report = {41,
+                     39,
+                     {StatusCode::kMismatch, "text", {1, 2, 7}, 42},
+                     40,
+                     43,
+                     {3},
+                     {4, 5},
+                     {5},
+                     LaneCall{6, 99, {.root = 2}}}};
 }
 
 TEST(ViewChangeMessage, ReportSurvivesARoundTrip) {
@@ -31,12 +39,13 @@ TEST(ViewChangeMessage, ReportSurvivesARoundTrip) {
   const ViewChangeMessage decoded = decode_message(bytes, 10, 8).value_or(ViewChangeMessage{});
   EXPECT_EQ(encode_message(decoded), bytes);
   EXPECT_EQ(decoded.report.prepared, 41);
+  EXPECT_EQ(decoded.report.prepared_call.value_or(LaneCall{}).signature.root, 2);
   EXPECT_EQ(decoded.report.cause.invalid_step, 42);
   EXPECT_EQ(decoded.report.cause.ranks, (std::vector{1, 2, 7}));
 }
 
 TEST(ViewChangeMessage, ProposalSurvivesARoundTrip) {
-  const Proposal proposal{5, StatusCode::kTimeout, "text", {0, 1, 100}, {0, 7, 8, 999}, 998};
+  const Proposal proposal{5, StatusCode::kTimeout, "text", {0, 1, 100}, {0, 7, 8, 999}, 998, 12345};
   const auto decoded = decode_message(encode_message({.type = MessageType::kDecide, .proposal = proposal}), 1000, 101);
   EXPECT_EQ(decoded.value_or(ViewChangeMessage{}).proposal, proposal);
 }
@@ -46,7 +55,9 @@ TEST(ViewChangeMessage, LargestMessagesFitOneDatagram) {
   const std::string text(5000, 'x');
   ViewChangeMessage message{.type = MessageType::kPromise, .sender = kHostCount - 1, .ballot = Ballot{1} << 62U};
   message.report = {kNoStep, kNoStep, {StatusCode::kMismatch, text, ranks}, kNoStep, kNoStep, ranks, ranks, ranks};
+  message.report.prepared_call = {kRankCount - 1, UINT64_MAX};
   message.proposal = {kNoStep, StatusCode::kMismatch, text, ranks, {0, kMaxListedHostCount - 1, kHostCount - 1}};
+  message.proposal.cut_hash = UINT64_MAX;
   for (const Ballot accepted_ballot : {Ballot{0}, message.ballot}) {
     message.accepted_ballot = accepted_ballot;
     const auto bytes = encode_message(message);

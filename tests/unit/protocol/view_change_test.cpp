@@ -67,6 +67,19 @@ TEST(ViewChange, HalfIsAQuorumOnlyWithHostZero) {
   EXPECT_GT(cluster.hosts[3].decision_time, cluster.get_allowance() * 9 / 10);
 }
 
+TEST(ViewChange, MinorityTakesACommitOnlyFromAPeerThatItReaches) {
+  ViewChangeCluster cluster(7);
+  const auto get_side = [](int host) { return host / 3; };
+  cluster.is_link_up = [&](int source, int destination) { return get_side(source) == get_side(destination); };
+  cluster.hosts[4].confirmed_step = 7;
+  for (const int host : {0, 3, 5}) cluster.start_host(host);
+  cluster.run_for(cluster.get_allowance());
+  for (const int host : {0, 3, 5}) {
+    EXPECT_EQ(cluster.get_decision(host).code, StatusCode::kNoQuorum);
+    EXPECT_EQ(cluster.get_decision(host).cut, host == 0 ? 0 : 7);
+  }
+}
+
 TEST(ViewChange, HostsThatGaveUpStillVote) {
   ViewChangeCluster cluster(3);
   cluster.is_link_up = [](int, int) { return false; };
@@ -214,6 +227,15 @@ TEST_P(ViewChangeAtScale, DecidesWhenTheCoordinatorDiesMidway) {
   cluster_.run_for(2 * ViewChangeCluster::kHopNs + 3 * host_count_ * ViewChangeCluster::kSendCostNs / 2);
   cluster_.hosts[0].busy_until = kNever;
   expect_majority_to_decide(1);
+}
+
+TEST_P(ViewChangeAtScale, MinorityTakesANeighboursCommitWithLinearTraffic) {
+  for (int host = 0; host < host_count_ - minority_count_; ++host) cluster_.hosts[host].busy_until = kNever;
+  cluster_.hosts[host_count_ - minority_count_ / 2 - 1].confirmed_step = 7;
+  cluster_.start_all_hosts();
+  cluster_.run_for(2 * cluster_.get_allowance());
+  EXPECT_EQ(cluster_.get_decision(host_count_ - std::max(minority_count_ / 2, 1)).cut, 7);
+  EXPECT_LT(cluster_.message_count, 400 * host_count_);
 }
 
 TEST_P(ViewChangeAtScale, DecidesUnderTenPercentLoss) {
