@@ -1,28 +1,44 @@
 #include "replay/recovery_loop.hpp"
 
-#include <optional>
-#include <string>
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <new>
+#include <system_error>
 
 namespace rankscan::replay {
+namespace {
+
+StatusCode classify_error(const std::exception& error) {
+  constexpr std::array kResourceErrors{ENOSPC, EDQUOT, EFBIG, EMFILE, ENFILE, ENOMEM};
+  const auto* const system_error = dynamic_cast<const std::system_error*>(&error);
+  const bool is_resource_error = system_error != nullptr
+                                     ? std::ranges::count(kResourceErrors, system_error->code().value()) != 0
+                                     : dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
+  return is_resource_error ? StatusCode::kResourceExhausted : StatusCode::kInvalidArgument;
+}
+
+}  // namespace
 
 Status run_with_recovery(Communicator& communicator, const std::function<void()>& attempt,
                          const std::function<void(const Status&)>& on_failure) {
-  std::optional<std::string> local_error;
+  Status local_error;
   const auto run_guarded = [&](const auto& function) -> Status {
     try {
       function();
     } catch (const Error& error) {
       return error.status();
     } catch (const std::exception& error) {
-      local_error = error.what();
+      local_error = {classify_error(error), error.what()};
     }
     return {};
   };
   while (true) {
-    Status status = local_error ? Status() : run_guarded(attempt);
-    if (local_error) {
+    Status status = local_error.ok() ? run_guarded(attempt) : Status();
+    if (!local_error.ok()) {
       // If another fault is agreed first, the error is raised again after the recovery.
-      status = communicator.run({.argument_error = local_error->c_str()});
+      status = communicator.run(
+          {.argument_error = local_error.message().c_str(), .argument_error_code = local_error.code()});
     }
     if (!status.is_transient()) {
       return status;

@@ -144,7 +144,7 @@ void PendingCall::write_outputs() const {
 }
 
 void validate_call(const Call& call, int rank, int rank_count) {
-  if (call.argument_error != nullptr) refuse("{}", call.argument_error);
+  if (call.argument_error != nullptr) throw Error(call.argument_error_code, call.argument_error);
   if (call.collective > Collective::kBarrier || call.commit > Commit::kDeferred) {
     refuse("collective {} or commit {} is unknown", static_cast<int>(call.collective), static_cast<int>(call.commit));
   }

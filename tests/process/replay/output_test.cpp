@@ -110,6 +110,7 @@ TEST(ReplayFullDisk, StopsTheJobAndLetsItResume) {
   const ProcessResult failure = launcher.wait();
   EXPECT_EQ(failure.exit_status, 1) << failure;
   EXPECT_THAT(failure.standard_error, testing::AllOf(HasSubstr("part-00003"), HasSubstr("File too large")));
+  EXPECT_THAT(failure.standard_error, HasSubstr("resource-exhausted"));
   EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).exit_status, 0);
 
   EXPECT_EQ(run_replay(job + " --resume --verify")["verified"], true);
@@ -130,6 +131,7 @@ TEST(ReplayFullDisk, AFullFileSystemStopsTheJobAndLetsItResume) {
       Subprocess(make_isolated_command(setup, {"sh", "-c", script, get_program_path("rankscan")})).wait();
   EXPECT_EQ(failure.exit_status, 1) << failure;
   EXPECT_THAT(failure.standard_error, HasSubstr("No space left on device"));
+  EXPECT_THAT(failure.standard_error, HasSubstr("resource-exhausted"));
 
   EXPECT_EQ(run_replay(job + directory.get_path().string() + " --resume --verify")["verified"], true);
   EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).exit_status, 0);
