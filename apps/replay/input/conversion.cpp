@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <string>
 #include <thread>
-#include <utility>
 
+#include "replay/input/chunk_reader.hpp"
 #include "replay/input/csv_header.hpp"
 #include "replay/input/csv_reader.hpp"
 #include "replay/input/input_error.hpp"
@@ -16,36 +16,8 @@
 namespace rankscan::replay {
 namespace {
 
-constexpr std::size_t kChunkBytes = 1 << 20;
 constexpr std::size_t kHeaderSearchBytes = 256 << 10;
 constexpr unsigned kMaxThreadCount = 16;  // Beyond this, the thread that reads and writes is the limit.
-
-// Reads sequentially, so that the input may be a pipe. A chunk ends after a line feed if possible.
-class ChunkReader {
- public:
-  explicit ChunkReader(const std::filesystem::path& path) : file_(File::open_for_reading(path)) { take_chunk(); }
-
-  [[nodiscard]] const std::string& get_name() const noexcept { return file_.get_name(); }
-  // The text that follows the chunks taken so far. Empty at the end of the file.
-  [[nodiscard]] std::string_view peek_text() const noexcept { return buffer_; }
-
-  std::string take_chunk() {
-    const std::size_t line_feed = buffer_.rfind('\n');
-    const std::size_t chunk_bytes = line_feed == std::string::npos ? buffer_.size() : line_feed + 1;
-    std::string chunk = std::exchange(buffer_, buffer_.substr(chunk_bytes));
-    chunk.resize(chunk_bytes);
-    const std::size_t carried_bytes = buffer_.size();
-    buffer_.resize(kChunkBytes);
-    buffer_.resize(carried_bytes + file_.read_next(std::as_writable_bytes(std::span(buffer_).subspan(carried_bytes))));
-    return chunk;
-  }
-
-  void skip_bytes(std::size_t byte_count) { buffer_.erase(0, byte_count); }
-
- private:
-  File file_;
-  std::string buffer_;
-};
 
 // Matches half of the magic number, so that TradeFile diagnoses a file whose line ends were translated.
 bool is_binary_trade_file(std::string_view start) {
@@ -108,6 +80,10 @@ ConversionSummary convert_csv_file(const std::filesystem::path& csv_path, const 
 PreparedTradeFile::PreparedTradeFile(const std::filesystem::path& path, const CsvOptions& options) {
   ChunkReader input(path);
   if (is_binary_trade_file(input.peek_text())) {
+    if (!std::filesystem::is_regular_file(path)) {
+      throw InputError(fmt::format("{} is a binary trade file in a pipe; ranks read it by offset, so save it to a file",
+                                   input.get_name()));
+    }
     const TradeFile checked(path);  // Fails once here, and not in every rank.
     path_ = std::filesystem::canonical(path);
     return;

@@ -17,7 +17,7 @@ struct ConversionSummary {
   std::uint64_t fingerprint = 0;
 };
 
-// `output_path` must not exist. It is synchronised to disk on success and removed on failure. The header is written
+// `output_path` must not exist. It is synchronised to disk on success and removed on failure. The header is completed
 // last, so what a killed conversion leaves is not accepted as a trade file.
 ConversionSummary convert_csv_file(const std::filesystem::path& csv_path, const std::filesystem::path& output_path,
                                    const CsvOptions& options = {});

@@ -8,6 +8,7 @@
 
 #include "replay/input/csv_tokenizer.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/input/side.hpp"
 #include "replay/input/text.hpp"
 
 namespace rankscan::replay {
@@ -122,6 +123,21 @@ std::size_t find_next_line(std::string_view text, std::size_t offset) {
   return end + (text.substr(end).starts_with("\r\n") ? 2 : 1);
 }
 
+// Sorting or reversing a file moves its header down. The events above it must not be skipped as a title.
+void check_no_event_precedes(std::string_view text, const CsvHeader& header) {
+  const std::size_t side_index = header.field_indices[kSideColumn];
+  const std::size_t last_index = std::ranges::max(header.field_indices);
+  std::size_t offset = 0;
+  for (std::uint64_t line = 1; line < header.line; ++line, offset = find_next_line(text, offset)) {
+    const std::string_view record = get_first_record(text.substr(offset));
+    const std::vector<std::string> fields = read_first_row(record, header.delimiter);
+    if (fields.size() > last_index && find_side(fields[side_index]) != nullptr) {
+      throw InputError(fmt::format("line {}: the event {} precedes the header in line {}; move the header above it",
+                                   line, quote_value(record), header.line));
+    }
+  }
+}
+
 }  // namespace
 
 CsvHeader find_csv_header(std::string_view text, const CsvOptions& options) {
@@ -143,7 +159,9 @@ CsvHeader find_csv_header(std::string_view text, const CsvOptions& options) {
         "those that --symbol-column, --side-column, --quantity-column and --price-column select",
         kMaxHeaderLine));
   }
-  return resolve_columns(best, options);
+  const CsvHeader header = resolve_columns(best, options);
+  check_no_event_precedes(text, header);
+  return header;
 }
 
 }  // namespace rankscan::replay

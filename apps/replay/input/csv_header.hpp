@@ -22,7 +22,7 @@ struct CsvHeader {
 };
 
 // The header is the first row that has all the columns under one of the delimiters. `text` is the start of the file.
-// Throws InputError if there is none, or if a column is ambiguous.
+// Throws InputError if there is none, if a column is ambiguous, or if an event precedes it.
 [[nodiscard]] CsvHeader find_csv_header(std::string_view text, const CsvOptions& options);
 
 }  // namespace rankscan::replay

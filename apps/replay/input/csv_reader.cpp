@@ -19,21 +19,16 @@ CsvReader::CsvReader(const CsvHeader& header, const CsvOptions& options, TradeFi
       }) {}
 
 void CsvReader::add_chunk(std::string text) {
-  if (thread_count_ <= 1 || parser_.get_revision() == 0) {
+  if (thread_count_ <= 1 || !parser_.has_header()) {
     tokenizer_.parse_text(text);
     return;
   }
   if (pending_chunks_.size() == thread_count_) {
     retire_oldest_chunk();
   }
-  if (!snapshot_ || snapshot_->get_revision() != parser_.get_revision()) {
-    snapshot_ = std::make_shared<const RowParser>(parser_);
-  }
   PendingChunk& chunk = pending_chunks_.emplace_back(PendingChunk{.text = std::move(text)});
-  chunk.result =
-      std::async(std::launch::async, [&chunk_text = chunk.text, delimiter = delimiter_, snapshot = snapshot_] {
-        return parse_speculatively(chunk_text, delimiter, *snapshot);
-      });
+  chunk.result = std::async(std::launch::async, &parse_speculatively, std::string_view(chunk.text), delimiter_,
+                            parser_.make_chunk_parser());
 }
 
 const std::vector<std::string>& CsvReader::finish() {
@@ -61,6 +56,7 @@ std::optional<CsvReader::SpeculativeResult> CsvReader::parse_speculatively(std::
   if (!tokenizer.is_between_rows() || parser.get_revision() != initial_revision) {
     return std::nullopt;
   }
+  result.symbols = parser.get_symbols();
   result.line_count = tokenizer.get_line();
   return result;
 }
@@ -68,11 +64,14 @@ std::optional<CsvReader::SpeculativeResult> CsvReader::parse_speculatively(std::
 void CsvReader::retire_oldest_chunk() {
   PendingChunk& chunk = pending_chunks_.front();
   const std::optional<SpeculativeResult> result = chunk.result.get();
-  if (result && tokenizer_.is_between_rows()) {
-    for (const Event& event : result->events) {
+  const auto books =
+      result && tokenizer_.is_line_start(chunk.text) ? parser_.merge_symbols(result->symbols) : std::nullopt;
+  if (books) {
+    for (Event event : result->events) {
+      event.book = (*books)[event.book];
       writer_.append_event(event);
     }
-    tokenizer_.skip_lines(result->line_count);
+    tokenizer_.skip_rows(chunk.text, result->line_count);
   } else {
     tokenizer_.parse_text(chunk.text);
   }

@@ -1,15 +1,14 @@
 // Parses the chunks of a CSV file on several threads, with exactly the result and the errors of a sequential parse.
 //
-// A thread parses its chunk with a copy of the parser. Its events are used only if the chunk turns out to begin and
-// end between rows, and the copy neither failed nor learnt anything, such as a new symbol. Any other chunk is parsed
-// again in order.
+// A thread parses its chunk with a parser and a symbol table of its own. Its events are renumbered and used only if
+// the chunk turns out to begin and end between rows, and that parser neither failed nor inferred anything about the
+// decimal separator. Any other chunk is parsed again in order.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <deque>
 #include <future>
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -33,7 +32,8 @@ class CsvReader {
 
  private:
   struct SpeculativeResult {
-    std::vector<Event> events;
+    std::vector<Event> events;  // Their books are indices into `symbols`.
+    std::vector<std::string> symbols;
     std::uint64_t line_count = 0;
   };
   struct PendingChunk {
@@ -49,7 +49,6 @@ class CsvReader {
   TradeFileWriter& writer_;
   RowParser parser_;
   CsvTokenizer tokenizer_;
-  std::shared_ptr<const RowParser> snapshot_;  // Of parser_, for the threads to copy.
   std::deque<PendingChunk> pending_chunks_;
 };
 

@@ -43,6 +43,16 @@ void CsvTokenizer::finish() {
   check_errors();
 }
 
+bool CsvTokenizer::is_line_start(std::string_view next_text) const noexcept {
+  const bool may_complete_crlf = follows_carriage_return_ && next_text.find('\n') < next_text.find('\r');
+  return is_between_rows_ && !may_complete_crlf;
+}
+
+void CsvTokenizer::skip_rows(std::string_view text, std::uint64_t line_count) noexcept {
+  line_ += line_count;
+  follows_carriage_return_ = text.ends_with('\r');
+}
+
 void CsvTokenizer::check_errors() {
   if (exception_) {
     std::rethrow_exception(exception_);
@@ -93,7 +103,7 @@ void CsvTokenizer::on_row_end(int terminator, void* tokenizer) noexcept {
 void CsvTokenizer::deliver_row(int terminator) {
   const bool completes_crlf = follows_carriage_return_ && terminator == '\n' && fields_.empty();
   follows_carriage_return_ = terminator == '\r';
-  is_between_rows_ = terminator == '\n';
+  is_between_rows_ = true;
   if (completes_crlf) {
     return;
   }

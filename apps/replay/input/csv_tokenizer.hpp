@@ -36,11 +36,13 @@ class CsvTokenizer {
   void parse_text(std::string_view text);
   void finish();
 
-  // Whether the text so far ends with the line feed that ends a row.
+  // Whether the text so far ends with the line feed or the carriage return that ends a row.
   [[nodiscard]] bool is_between_rows() const noexcept { return is_between_rows_; }
+  // Whether a new tokenizer would find the same rows and lines in `next_text` as this one.
+  [[nodiscard]] bool is_line_start(std::string_view next_text) const noexcept;
   [[nodiscard]] std::uint64_t get_line() const noexcept { return line_; }
-  // Accounts for whole rows that were parsed elsewhere.
-  void skip_lines(std::uint64_t line_count) noexcept { line_ += line_count; }
+  // Accounts for `text`, whole rows of `line_count` lines that another tokenizer has parsed.
+  void skip_rows(std::string_view text, std::uint64_t line_count) noexcept;
 
  private:
   static void on_field(void* data, std::size_t size, void* tokenizer) noexcept;

@@ -3,53 +3,40 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <functional>
+#include <utility>
 
 #include "replay/input/input_error.hpp"
+#include "replay/input/side.hpp"
 #include "replay/input/text.hpp"
 
 namespace rankscan::replay {
-namespace {
+RowParser::RowParser(const CsvHeader& header, const CsvOptions& options)
+    : RowParser(header, {}, NumberReader(header.delimiter, options.decimal_separator), options.symbol_case) {}
 
-struct Side {
-  std::string_view name;  // Normalised.
-  EventKind kind;
-  bool is_sale = false;
-};
+RowParser::RowParser(const CsvHeader& header, std::vector<std::string> header_fields, NumberReader numbers,
+                     SymbolCase symbol_case)
+    : header_(header), header_fields_(std::move(header_fields)), numbers_(std::move(numbers)), symbols_(symbol_case) {}
 
-constexpr std::array<Side, 16> kSides{{
-    {"BUY", EventKind::kTrade},
-    {"SELL", EventKind::kTrade, true},
-    {"B", EventKind::kTrade},
-    {"S", EventKind::kTrade, true},
-    {"BOT", EventKind::kTrade},
-    {"SLD", EventKind::kTrade, true},
-    {"BOUGHT", EventKind::kTrade},
-    {"SOLD", EventKind::kTrade, true},
-    {"BUYTOCOVER", EventKind::kTrade},
-    {"SELLSHORT", EventKind::kTrade, true},
-    {"FINANCING", EventKind::kFinancing},
-    {"DIVIDEND", EventKind::kDividend},
-    {"SPLIT", EventKind::kSplit},
-    {"FEESETTLEMENT", EventKind::kFeeSettlement},
-    {"SETTLEFEES", EventKind::kFeeSettlement},
-    {"CLOSEOUT", EventKind::kCloseOut},
-}};
-
-const Side* find_side(std::string_view text) {
-  const std::string name = normalize_name(text);
-  const auto* const side = std::ranges::find(kSides, name, &Side::name);
-  return side == kSides.end() ? nullptr : side;
+RowParser RowParser::make_chunk_parser() const {
+  return {header_, header_fields_, numbers_, symbols_.get_symbol_case()};
 }
 
-}  // namespace
-
-RowParser::RowParser(const CsvHeader& header, const CsvOptions& options)
-    : header_(header), numbers_(header.delimiter, options.decimal_separator), symbols_(options.symbol_case) {}
+std::optional<std::vector<std::uint32_t>> RowParser::merge_symbols(std::span<const std::string> symbols) {
+  std::vector<std::uint32_t> books;
+  books.reserve(symbols.size());
+  try {
+    for (const std::string& symbol : symbols) {
+      books.push_back(symbols_.find_or_add_book(symbol, 0));
+    }
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+  return books;
+}
 
 std::optional<Event> RowParser::parse_row(const CsvRow& row) {
-  if (header_fields_.empty()) {
+  if (!has_header()) {
     header_fields_.assign(row.fields.begin(), row.fields.end());
   }
   if (std::ranges::equal(row.fields, header_fields_, equals_ignoring_case)) {

@@ -18,6 +18,7 @@ class SymbolTable {
   // Returns the book index. `line` is for the message of InputError.
   [[nodiscard]] std::uint32_t find_or_add_book(std::string_view symbol, std::uint64_t line);
   [[nodiscard]] const std::vector<std::string>& get_symbols() const noexcept { return symbols_; }
+  [[nodiscard]] SymbolCase get_symbol_case() const noexcept { return symbol_case_; }
 
  private:
   SymbolCase symbol_case_;

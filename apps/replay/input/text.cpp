@@ -38,6 +38,9 @@ std::string normalize_name(std::string_view text) {
 }
 
 bool is_printable_utf8(std::string_view text) {
+  if (std::ranges::all_of(text, is_visible_ascii)) {
+    return true;
+  }
   // fmt's debug format adds two quotes and escapes quotes, backslashes, unprintable characters and invalid UTF-8.
   const auto escape_count = std::ranges::count(text, '"') + std::ranges::count(text, '\\');
   return fmt::format("{:?}", text).size() == text.size() + 2 + escape_count;

@@ -44,6 +44,11 @@ void TradeFile::read_header() {
     throw InputError(fmt::format("{} has format version {}, expected {}; convert it again", file_.get_name(),
                                  header_.version, kTradeFileVersion));
   }
+  if (header_.header_checksum == 0 && header_.fingerprint == 0) {
+    throw InputError(fmt::format(
+        "{} is incomplete: its conversion has not finished; if it was interrupted, delete the file and convert again",
+        file_.get_name()));
+  }
   if (header_.header_checksum != compute_header_checksum(header_) ||
       header_.symbol_table_bytes > kMaxBookCount * (1 + kMaxSymbolBytes)) {
     throw_corrupt(file_, "the header is invalid");

@@ -4,6 +4,10 @@
 
 namespace rankscan::replay {
 
+TradeFileWriter::TradeFileWriter(File& file) : file_(file) { write_header(); }
+
+void TradeFileWriter::write_header() { file_.write_at(0, std::as_bytes(std::span(&header_, 1))); }
+
 void TradeFileWriter::append_bytes(std::span<const std::byte> bytes) {
   file_.write_at(offset_, bytes);
   offset_ += bytes.size();
@@ -29,7 +33,7 @@ TradeFileHeader TradeFileWriter::finish(std::span<const std::string> symbols) {
   header_.symbol_table_bytes = static_cast<std::uint32_t>(table.size());
   header_.symbol_table_checksum = compute_symbol_table_checksum(table);
   header_.header_checksum = compute_header_checksum(header_);
-  file_.write_at(0, std::as_bytes(std::span(&header_, 1)));
+  write_header();
   return header_;
 }
 

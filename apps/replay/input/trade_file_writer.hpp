@@ -13,8 +13,8 @@ namespace rankscan::replay {
 
 class TradeFileWriter {
  public:
-  // `file` is empty and outlives the writer.
-  explicit TradeFileWriter(File& file) : file_(file) {}
+  // `file` is empty and outlives the writer. Until finish(), its header has no checksum, which marks it as incomplete.
+  explicit TradeFileWriter(File& file);
 
   void append_event(const Event& event) {
     pending_events_.push_back(event);
@@ -30,6 +30,7 @@ class TradeFileWriter {
   // Part of the format: the fingerprint is chained over blocks of this size.
   static constexpr std::size_t kBlockEventCount = 16'384;
 
+  void write_header();
   void write_pending_events();
   void append_bytes(std::span<const std::byte> bytes);
 

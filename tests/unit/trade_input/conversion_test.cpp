@@ -5,11 +5,14 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <array>
 #include <system_error>
 
+#include "replay/input/chunk_reader.hpp"
 #include "replay/input/csv_tokenizer.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/trade_file.hpp"
+#include "replay/input/trade_file_writer.hpp"
 #include "unit/trade_input/temporary_file.hpp"
 
 namespace rankscan::replay {
@@ -120,6 +123,32 @@ TEST(ConversionTest, RejectsFilesThatAreNotTradeTables) {
   expect_error(std::string("\xFF\xFEs\0y\0", 6), "UTF-8");
 }
 
+TEST(ConversionTest, RejectsEventsAboveTheHeader) {
+  expect_error("A,buy,1,2\nB,sell,1,2\n" + kHeader, R"(line 1: the event "A,buy,1,2" precedes the header in line 3)");
+  expect_error("title\r\nA;split;2;\r\nsymbol;side;qty;price\r\nZ;buy;1;2\r\n", "line 2: the event");
+  EXPECT_EQ(convert_text("Report,buy\nDesk,7,Date,2024-01-02\n" + kHeader + "A,buy,1,2\n").size(), 1U);
+}
+
+TEST(ConversionTest, NamesAnInterruptedConversion) {
+  File file = make_temporary_file("");
+  TradeFileWriter writer(file);
+  for (int index = 0; index < 20'000; ++index) {
+    writer.append_event({});
+  }
+  EXPECT_THAT([&] { return PreparedTradeFile(file.get_descriptor_path()); },
+              ThrowsMessage<InputError>(HasSubstr("is incomplete")));
+}
+
+TEST(ConversionTest, NamesABinaryFileInAPipe) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  ASSERT_EQ(write(ends[1], kTradeFileMagic.data(), kTradeFileMagic.size()), std::ssize(kTradeFileMagic));
+  close(ends[1]);
+  EXPECT_THAT([&] { return PreparedTradeFile(fmt::format("/proc/self/fd/{}", ends[0])); },
+              ThrowsMessage<InputError>(HasSubstr("in a pipe")));
+  close(ends[0]);
+}
+
 TEST(ConversionTest, EnforcesTheLimits) {
   expect_error(kHeader + '"' + std::string(2 * kMaxRowBytes, 'x'), "line 2: the row exceeds the limit");
   expect_error(kHeader + std::string(2 * kMaxRowBytes, ','), "line 2: the row exceeds the limit");
@@ -144,6 +173,40 @@ TEST(ConversionTest, KeepsOrderAndLineNumbersAcrossChunks) {
   }
   EXPECT_TRUE(convert_text(text) == expected);
   expect_error(text + "S0,buy,x,1,\n", "line 500002:");
+}
+
+TEST(ConversionTest, NumbersBooksByFirstAppearanceAcrossChunksWithEveryLineEnd) {
+  constexpr std::uint32_t kRowCount = 200'000;
+  for (const char* line_end : {"\n", "\r\n", "\r"}) {
+    std::string text = fmt::format("symbol,side,quantity,price{}", line_end);
+    std::vector<Event> expected;
+    for (std::uint32_t row = 0; row < kRowCount; ++row) {
+      // Every 100th row has a new symbol, and the others have earlier ones in descending order.
+      const std::uint32_t book = row / 100 - row % 100 % (row / 100 + 1);
+      text += fmt::format("S{},buy,{},1{}", book, row, line_end);
+      expected.push_back({row * kQuantityScale, kPriceScale, book});
+    }
+    EXPECT_TRUE(convert_text(text) == expected);
+    expect_error(fmt::format("{0}T,buy,1,1{1}s7,buy,1,1{1}U,buy,1,1{1}", text, line_end),
+                 R"(line 200003: symbol "s7" differs from "S7")");
+  }
+}
+
+// A chunk that ends inside a row is parsed sequentially, and so is the next one.
+TEST(ChunkReaderTest, EndsEachChunkAfterARow) {
+  for (const std::string row : {"A,buy,1,12\r\n", "A,buy,1,1\r", "\"\n\n\n\"\"\n\n\n\",A,buy,1,1\n"}) {
+    std::string text;
+    while (text.size() < 3 * ChunkReader::kMaxChunkBytes) {
+      text += row;
+    }
+    ChunkReader reader(make_temporary_file(text).get_descriptor_path());
+    std::string joined_chunks;
+    while (!reader.peek_text().empty()) {
+      joined_chunks += reader.take_chunk();
+      EXPECT_EQ(joined_chunks.size() % row.size(), 0U);
+    }
+    EXPECT_TRUE(joined_chunks == text);
+  }
 }
 
 TEST(ConversionTest, NeverOverwritesOrLeavesAPartialOutput) {

@@ -1,0 +1,34 @@
+// Cuts a CSV file into chunks of whole rows. It reads sequentially, so that the file may be a pipe.
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "replay/input/file.hpp"
+
+namespace rankscan::replay {
+
+class ChunkReader {
+ public:
+  static constexpr std::size_t kMaxChunkBytes = 1 << 20;
+
+  explicit ChunkReader(const std::filesystem::path& path);
+
+  [[nodiscard]] const std::string& get_name() const noexcept { return file_.get_name(); }
+  // The text that follows the chunks taken so far. Empty at the end of the file.
+  [[nodiscard]] std::string_view peek_text() const noexcept { return buffer_; }
+  // Discards the start of peek_text(), such as a title.
+  void skip_bytes(std::size_t byte_count) { buffer_.erase(0, byte_count); }
+  // The chunk ends after a row, unless no row ends within kMaxChunkBytes.
+  [[nodiscard]] std::string take_chunk();
+
+ private:
+  void fill_buffer();
+
+  File file_;
+  std::string buffer_;
+};
+
+}  // namespace rankscan::replay
