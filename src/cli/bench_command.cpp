@@ -12,6 +12,7 @@
 #include "cli/integer_range.hpp"
 #include "cli/launch_options.hpp"
 #include "common/process_metrics.hpp"
+#include "runtime/launcher/launcher.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -103,9 +104,9 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
   add_duration_option(command, "--operator-cost", options.operator_cost_ns,
                       "Busy wait added to each application on a whole vector");
   command.add_option("--iterations", options.iterations, "Timed calls (default: 1000, or fewer for long vectors)")
-      ->check(make_integer_range(std::int64_t{1}, kMaxIterationCount));
+      ->transform(make_integer_range(std::int64_t{1}, kMaxIterationCount));
   command.add_option("--warmup", options.warmup, "Untimed calls before them (default: a tenth as many)")
-      ->check(make_integer_range(std::int64_t{0}, kMaxIterationCount));
+      ->transform(make_integer_range(std::int64_t{0}, kMaxIterationCount));
   command.add_flag("--json", options.is_json, "Print one JSON object");
 }
 
@@ -122,7 +123,8 @@ void add_bench_command(CLI::App& app, int& exit_status) {
   command->callback([options, launch, &exit_status] {
     resolve_options(*options, launch->rank_count);
     apps::record_launch_time();
-    exit_status = launch_job(*launch, {get_executable_path(), kWorkerCommand, nlohmann::json(*options).dump()});
+    exit_status =
+        runtime::run_launcher(*launch, {get_executable_path(), kWorkerCommand, nlohmann::json(*options).dump()});
   });
   add_worker_command(app, exit_status);
 }

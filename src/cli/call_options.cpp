@@ -40,10 +40,10 @@ void add_call_options(CLI::App& command, CallOptions& options) {
       ->check(CLI::IsMember(bench::get_operator_names()))
       ->capture_default_str();
   command.add_option("--root", options.root, "Root of reduce and broadcast")
-      ->check(make_integer_range(0))
+      ->transform(make_integer_range(0))
       ->capture_default_str();
   command.add_option("--elements", options.elements, "Elements in each rank's vector")
-      ->check(make_integer_range(std::int64_t{0}))
+      ->transform(make_integer_range(std::int64_t{0}))
       ->capture_default_str();
 }
 

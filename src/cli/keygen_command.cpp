@@ -9,7 +9,7 @@
 
 namespace rankscan::cli {
 
-void add_keygen_command(CLI::App& app, int& /*exit_status*/) {
+void add_keygen_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("keygen", "Create the key file of a job on several hosts");
   auto path = std::make_shared<std::string>();
   command->add_option("FILE", *path, "The file to create; it must not exist")->required();

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <filesystem>
 
 #include "cli/integer_range.hpp"
-#include "runtime/launcher/launcher.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -24,6 +24,16 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const
   return command.add_option_function<std::string>(name, convert, description);
 }
 
+// LaunchOptions takes 0 for the default, whereas a user may mean no limit.
+void add_timeout_option(CLI::App& command, const std::string& name, protocol::Nanoseconds& timeout_ns,
+                        const std::string& description) {
+  add_duration_option(command, name, timeout_ns, description)->check([](const std::string& text) {
+    return runtime::parse_duration(text) == 0
+               ? fmt::format("expected a positive duration, or none for no limit, got '{}'", text)
+               : "";
+  });
+}
+
 // Options that are added to `command` from now on appear under `title` in the help text.
 void begin_help_section(CLI::App& command, const std::string& title) { command.option_defaults()->group(title); }
 
@@ -31,14 +41,19 @@ CLI::Option* add_virtual_node_options(CLI::App& command, LaunchOptions& options)
   begin_help_section(command, "Emulated hosts");
   auto* const nodes = command.add_option("--virtual-nodes", options.virtual_node_count,
                                          "Split this machine into hosts that communicate through sockets");
-  nodes->check(make_integer_range(1, kMaxHostCount));
+  nodes->transform(make_integer_range(1, kMaxHostCount));
   add_duration_option(command, "--link-delay", options.link.delay_ns, "One-way delay between virtual nodes")
       ->needs(nodes);
   add_duration_option(command, "--link-jitter", options.link.jitter_ns, "Greatest random addition to the delay")
       ->needs(nodes);
   command
       .add_option_function<double>(
-          "--link-loss", [&options](double percent) { options.link.loss_probability = percent / 100; },
+          "--link-loss",
+          [&options](double percent) {
+            if (std::isnan(percent))
+              throw CLI::ValidationError("--link-loss", "expected a number from 0 to 100, got NaN");
+            options.link.loss_probability = percent / 100;
+          },
           "Percentage of datagrams dropped between virtual nodes")
       ->check(CLI::Range(0.0, 100.0))
       ->needs(nodes);
@@ -48,9 +63,10 @@ CLI::Option* add_virtual_node_options(CLI::App& command, LaunchOptions& options)
 CLI::Option* add_real_node_options(CLI::App& command, LaunchOptions& options) {
   begin_help_section(command, "Several machines");
   auto* const nodes = command.add_option("--nodes", options.node_count, "Number of machines; run the command on each");
-  nodes->check(make_integer_range(1, kMaxHostCount));
+  nodes->transform(make_integer_range(1, kMaxHostCount));
   for (CLI::Option* const option :
-       {command.add_option("--node-rank", options.node_rank, "Index of this machine, from 0"),
+       {command.add_option("--node-rank", options.node_rank, "Index of this machine, from 0")
+            ->transform(make_integer_range(0)),
         command.add_option("--rendezvous", options.rendezvous,
                            "HOST:PORT of node 0; on a replacement machine, of any surviving node"),
         command.add_option("--key-file", options.key_file, "The job key, from `rankscan keygen`")}) {
@@ -80,17 +96,17 @@ void add_plan_options(CLI::App& command, PlanOptions& options) {
   add_parsed_option(command, "--agreement", "uniform, survivors or none", "uniform (default), survivors or none",
                     runtime::parse_agreement, [&settings](Agreement value) { settings.agreement = value; });
   command.add_option("--max-ports", settings.max_ports, "Most messages that an endpoint sends in a round")
-      ->check(make_integer_range(1, kMaxRankCount));
+      ->transform(make_integer_range(1, kMaxRankCount));
   command.add_flag("--flat", options.is_flat, "Make each rank an endpoint");
   command.add_option("--radix", settings.radix, "Radix of the pattern between endpoints")
-      ->check(make_integer_range(2, kMaxRankCount));
+      ->transform(make_integer_range(2, kMaxRankCount));
   add_parsed_option(command, "--lane-shape", "auto, central, butterfly, sklansky, chain, fenwick or sliced",
                     "Pattern between cores: auto, central, butterfly, sklansky, chain, fenwick, sliced",
                     plan::parse_lane_shape, [&settings](plan::LaneShape value) { settings.lane_shape = value; });
   command.add_option("--lane-radix", settings.lane_radix, "Radix of the butterfly between cores")
-      ->check(make_integer_range(2, kMaxRankCount));
+      ->transform(make_integer_range(2, kMaxRankCount));
   command.add_option("--segment-bytes", settings.segment_bytes, "Pipeline longer vectors in segments of this size")
-      ->check(make_integer_range(std::uint64_t{1}, kMaxSegmentBytes));
+      ->transform(make_integer_range(std::uint64_t{1}, kMaxSegmentBytes));
   add_parsed_option(command, "--parenthesisation", "auto, canonical or layout",
                     "auto, canonical (a rounding operator's bits do not depend on the hosts) or layout",
                     plan::parse_parenthesisation,
@@ -101,18 +117,18 @@ void add_plan_options(CLI::App& command, PlanOptions& options) {
 void add_launch_options(CLI::App& command, LaunchOptions& options) {
   command.add_option("-n,--ranks", options.rank_count, "Number of ranks in the whole job")
       ->required()
-      ->check(make_integer_range(1, kMaxRankCount));
+      ->transform(make_integer_range(1, kMaxRankCount));
   begin_help_section(command, "Launch options");
-  add_duration_option(command, "--timeout", options.timeout_ns, "Time limit of a call, or none (default: 2s)");
-  add_duration_option(command, "--recover-timeout", options.recover_timeout_ns,
-                      "Time limit of connect, split and recover (default: 1min, or 5min with --nodes)");
+  add_timeout_option(command, "--timeout", options.timeout_ns, "Time limit of a call, or none (default: 2s)");
+  add_timeout_option(command, "--recover-timeout", options.recover_timeout_ns,
+                     "Time limit of connect, split and recover (default: 1min, or 5min with --nodes)");
   command.add_option("--trace", options.trace_file, "Write a Perfetto timeline of calls, rounds and recoveries")
       ->type_name("FILE");
   command.add_option("--max-restarts", options.max_restarts, "Restarts of each rank after a signal or a crash")
-      ->check(make_integer_range(0))
+      ->transform(make_integer_range(0))
       ->capture_default_str();
   command.add_option("--cores", options.core_count, "Cores that each host uses (default: its affinity mask)")
-      ->check(make_integer_range(1, kMaxRankCount));
+      ->transform(make_integer_range(1, kMaxRankCount));
   command.add_flag("--no-pin", options.is_pinning_disabled, "Do not bind ranks to cores");
   add_virtual_node_options(command, options)->excludes(add_real_node_options(command, options));
   add_plan_options(command, options.plan);
@@ -120,9 +136,5 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
 }
 
 std::string get_executable_path() { return std::filesystem::read_symlink("/proc/self/exe"); }
-
-int launch_job(const LaunchOptions& options, const std::vector<std::string>& arguments) {
-  return runtime::run_launcher(options, arguments);
-}
 
 }  // namespace rankscan::cli

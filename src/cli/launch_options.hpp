@@ -1,9 +1,8 @@
-// The PLAN and LAUNCH options that the subcommands share, and the entry point of the launcher.
+// The PLAN and LAUNCH options that the subcommands share.
 #pragma once
 
 #include <CLI/CLI.hpp>
 #include <string>
-#include <vector>
 
 #include "runtime/job_options.hpp"
 
@@ -14,7 +13,7 @@ inline constexpr int kMaxRankCount = 1 << 20;
 using runtime::LaunchOptions;
 using runtime::PlanOptions;
 
-// Adds --algorithm, --agreement, --max-ports and --flat. `options` must outlive `command`.
+// Adds the PLAN options, such as --algorithm. `options` must outlive `command`.
 void add_plan_options(CLI::App& command, PlanOptions& options);
 
 // Adds -n, the PLAN options and the LAUNCH options. The current values of `options` are the defaults.
@@ -26,9 +25,5 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, pro
 
 // The path of this executable, for a subcommand whose ranks run a hidden worker subcommand.
 std::string get_executable_path();
-
-// Runs `arguments` (the program, then its arguments) as this machine's ranks, and returns the job's exit status.
-// Reports errors on standard error and never writes to standard output itself. The caller must have no other thread.
-int launch_job(const LaunchOptions& options, const std::vector<std::string>& arguments);
 
 }  // namespace rankscan::cli

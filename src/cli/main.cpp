@@ -2,9 +2,11 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <cerrno>
 #include <cstdio>
 #include <cstdlib>
 #include <exception>
+#include <system_error>
 
 #include "cli/bench_command.hpp"
 #include "cli/convert_command.hpp"
@@ -33,6 +35,21 @@ std::string describe_parse_error(const CLI::App* app, const CLI::Error& error) {
                             : CLI::FailureMessage::simple(app, error);
 }
 
+// An unset shell variable must not silently select a default, such as no --output.
+void reject_empty_values(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    option->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) reject_empty_values(*subcommand);
+}
+
+// A result that a full disk has truncated is a failure.
+void flush_standard_output() {
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+  }
+}
+
 int run_command(int argc, char** argv) {
   CLI::App app("Scans and reductions with an all-or-nothing outcome", "rankscan");
   app.set_version_flag("--version", "rankscan " RANKSCAN_VERSION);
@@ -43,16 +60,18 @@ int run_command(int argc, char** argv) {
   add_run_command(app, exit_status);
   add_bench_command(app, exit_status);
   add_replay_command(app, exit_status);
-  add_convert_command(app, exit_status);
-  add_records_command(app, exit_status);
-  add_plan_command(app, exit_status);
-  add_keygen_command(app, exit_status);
+  add_convert_command(app);
+  add_records_command(app);
+  add_plan_command(app);
+  add_keygen_command(app);
+  reject_empty_values(app);
 
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == EXIT_SUCCESS ? EXIT_SUCCESS : kUsageExitStatus;
   }
+  flush_standard_output();
   return exit_status;
 }
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <fstream>
 #include <memory>
 #include <numeric>
@@ -132,12 +131,13 @@ void show_plan(const PlanCommandOptions& options) {
 
 void add_layout_options(CLI::App& command, PlanCommandOptions& options) {
   const CLI::Validator count_range = make_integer_range(1, kMaxRankCount);
-  command.add_option("-n,--ranks", options.rank_count, "Number of ranks")->required()->check(count_range);
-  auto* const nodes = command.add_option("--nodes", options.node_count, "Number of machines")->check(count_range);
+  command.add_option("-n,--ranks", options.rank_count, "Number of ranks")->required()->transform(count_range);
+  auto* const nodes = command.add_option("--nodes", options.node_count, "Number of machines")->transform(count_range);
   command.add_option("--virtual-nodes", options.virtual_node_count, "Number of hosts that share one machine")
-      ->check(count_range)
+      ->transform(count_range)
       ->excludes(nodes);
-  command.add_option("--cores", options.core_count, "Cores of each host (default: this machine's)")->check(count_range);
+  command.add_option("--cores", options.core_count, "Cores of each host (default: this machine's)")
+      ->transform(count_range);
 }
 
 void add_cost_options(CLI::App& command, PlanCommandOptions& options) {
@@ -150,12 +150,12 @@ void add_cost_options(CLI::App& command, PlanCommandOptions& options) {
   command
       .add_option("--receive-buffer", options.costs.receive_buffer_bytes,
                   "SO_RCVBUF of a socket (default: this machine's)")
-      ->check(make_integer_range(std::uint64_t{1}));
+      ->transform(make_integer_range(std::uint64_t{1}));
 }
 
 }  // namespace
 
-void add_plan_command(CLI::App& app, int& exit_status) {
+void add_plan_command(CLI::App& app) {
   auto options = std::make_shared<PlanCommandOptions>();
   CLI::App* const command = app.add_subcommand("plan", "Show the plan of a call, and why it is chosen");
   add_layout_options(*command, *options);
@@ -164,11 +164,10 @@ void add_plan_command(CLI::App& app, int& exit_status) {
   add_cost_options(*command, *options);
   command->add_option("--svg", options->svg_path, "Draw the schedule into this file")->type_name("FILE");
   command->add_flag("--json", options->is_json, "Print one JSON object");
-  command->callback([command, options, &exit_status] {
+  command->callback([command, options] {
     options->has_link_costs =
         command->count("--latency") + command->count("--message-overhead") + command->count("--byte-ns") > 0;
     show_plan(*options);
-    exit_status = EXIT_SUCCESS;
   });
 }
 

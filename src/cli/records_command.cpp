@@ -4,11 +4,9 @@
 
 #include <algorithm>
 #include <array>
-#include <cerrno>
 #include <cstdio>
 #include <memory>
 #include <string>
-#include <system_error>
 
 #include "cli/integer_range.hpp"
 #include "replay/input/decimal.hpp"
@@ -51,9 +49,6 @@ void print_records(const RecordsOptions& options) {
     }
     return offset < end_offset && std::ferror(stdout) == 0;
   });
-  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
-  }
 }
 
 void check_records(const RecordsOptions& options) {
@@ -64,7 +59,7 @@ void check_records(const RecordsOptions& options) {
 
 }  // namespace
 
-void add_records_command(CLI::App& app, int& /*exit_status*/) {
+void add_records_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("records", "Print the saved records of a replay as CSV, or check them");
   auto options = std::make_shared<RecordsOptions>();
   command->add_option("DIRECTORY", options->directory, "The replay's --output")
@@ -72,10 +67,10 @@ void add_records_command(CLI::App& app, int& /*exit_status*/) {
       ->check(CLI::ExistingDirectory);
   CLI::Option* check = command->add_flag("--check", options->is_check, "Only check all records against the digest");
   command->add_option("--offset", options->offset, "The first record")
-      ->check(make_integer_range(std::uint64_t{0}))
+      ->transform(make_integer_range(std::uint64_t{0}))
       ->excludes(check);
   command->add_option("--count", options->count, "The most records to print")
-      ->check(make_integer_range(std::uint64_t{0}))
+      ->transform(make_integer_range(std::uint64_t{0}))
       ->excludes(check);
   command->add_flag("--binary", options->is_binary, "Write the 64-byte records instead of CSV")->excludes(check);
   command->callback([options] { options->is_check ? check_records(*options) : print_records(*options); });

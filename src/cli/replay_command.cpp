@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <cstdlib>
+#include <filesystem>
 #include <memory>
 #include <optional>
 
@@ -16,6 +17,7 @@
 #include "common/process_metrics.hpp"
 #include "replay/input/conversion.hpp"
 #include "replay/sequential_replay.hpp"
+#include "runtime/launcher/launcher.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -62,7 +64,16 @@ int report_result(const ReplayOptions& options, nlohmann::ordered_json result) {
   return options.is_verified && result.at("verified") != true ? EXIT_FAILURE : EXIT_SUCCESS;
 }
 
+void check_trace_path(const ReplayOptions& options) {
+  std::error_code missing_file_error;
+  if (std::filesystem::equivalent(options.launch.trace_file, options.trades_path, missing_file_error)) {
+    throw CLI::ValidationError("--trace",
+                               options.launch.trace_file + " is the file of --trades, and would be overwritten");
+  }
+}
+
 int run_replay(ReplayOptions options) {
+  check_trace_path(options);
   apps::record_launch_time();
   replay::ReplayConfig& config = options.config;
   const char* default_fee_bps = options.trades_path.empty() ? kGeneratedFeeBps : "0";
@@ -79,7 +90,7 @@ int run_replay(ReplayOptions options) {
 
   const ReplayMonitor monitor = ReplayMonitor::create();
   options.launch.is_output_labelled = false;
-  const int job_status = launch_job(
+  const int job_status = runtime::run_launcher(
       options.launch, make_replay_worker_arguments({config, monitor.get_path(), options.launch.node_count > 0}));
   // A result is written only when the replay is complete and saved, so a later failure of a rank does not void it.
   const std::string result = monitor.read_result();
@@ -97,13 +108,13 @@ void add_input_options(CLI::App& command, ReplayOptions& options) {
   source->require_option(1);
   source->add_option("--trades", options.trades_path, "A CSV or binary trade file")->type_name("FILE");
   CLI::Option* generate = source->add_option("--generate", input.event_count, "Generate this many events")
-                              ->check(make_integer_range(std::uint64_t{0}, replay::kMaxEventCount));
+                              ->transform(make_integer_range(std::uint64_t{0}, replay::kMaxEventCount));
   command.add_option("--seed", input.seed, "The seed of generated events")
-      ->check(make_integer_range(std::uint64_t{0}))
+      ->transform(make_integer_range(std::uint64_t{0}))
       ->needs(generate)
       ->capture_default_str();
   command.add_option("--books", input.book_count, "The number of generated books; a file has one for each symbol")
-      ->check(make_integer_range(1U, replay::EventGenerator::kMaxBookCount))
+      ->transform(make_integer_range(1U, replay::EventGenerator::kMaxBookCount))
       ->capture_default_str();
   command.add_option(
       "--fee-bps", options.fee_bps,
@@ -120,7 +131,7 @@ void add_replay_command(CLI::App& app, int& exit_status) {
   add_launch_options(*command, options->launch);
   add_input_options(*command, *options);
   command->add_option("--steps", config.step_count, "The number of steps; by default one for up to 150,000 events")
-      ->check(make_integer_range(std::uint64_t{1}, replay::kMaxStepCount));
+      ->transform(make_integer_range(std::uint64_t{1}, replay::kMaxStepCount));
   CLI::Option* output = command->add_option("--output", config.output_directory, "Write records and checkpoints here")
                             ->type_name("DIRECTORY");
   command->add_flag("--resume", config.is_resumed, "Continue the run in the output directory")->needs(output);

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cli/launch_options.hpp"
+#include "runtime/launcher/launcher.hpp"
 
 namespace rankscan::cli {
 
@@ -29,7 +30,7 @@ void add_run_command(CLI::App& app, int& exit_status) {
     }
     if (has_separator) arguments.erase(separator);
     arguments.insert(arguments.begin(), options->program);
-    exit_status = launch_job(options->launch, arguments);
+    exit_status = runtime::run_launcher(options->launch, arguments);
   });
 }
 

@@ -17,7 +17,6 @@ namespace {
 
 using protocol::kNever;
 
-constexpr int kUsageStatus = 2;
 constexpr int kCommandNotFoundStatus = 127;
 
 void validate_options(const LaunchOptions& options) {
@@ -98,6 +97,10 @@ Launcher::Launcher(LaunchOptions options, RankCommand command)
     : options_(std::move(options)),
       command_(std::move(command)),
       key_(options_.node_count > 0 ? transport::read_key_file(options_.key_file) : transport::generate_key()) {
+  command_.on_output_error = [this](int error_number) {
+    board_->record_departure(
+        {"cannot write the ranks' output: " + std::generic_category().message(error_number), EXIT_FAILURE});
+  };
   ::getrlimit(RLIMIT_NOFILE, &command_.descriptor_limit);
   raise_descriptor_limit(count_required_descriptors(options_), fmt::format("{} ranks", options_.rank_count));
   bind_networks();
@@ -245,18 +248,13 @@ int run_launcher(const LaunchOptions& options, const std::vector<std::string>& a
     print_diagnostic(fmt::format("error: {}: no such executable file{}", arguments[0], hint));
     return kCommandNotFoundStatus;
   }
-  try {
-    validate_options(options);
-    std::fflush(nullptr);
-    return Launcher(options, {.executable = *executable,
-                              .arguments = arguments,
-                              .environment = copy_environment(),
-                              .is_output_labelled = options.is_output_labelled})
-        .run();
-  } catch (const Error& error) {
-    print_diagnostic(fmt::format("error: {}", error.what()));
-    return error.status().code() == StatusCode::kInvalidArgument ? kUsageStatus : EXIT_FAILURE;
-  }
+  validate_options(options);
+  std::fflush(nullptr);
+  return Launcher(options, {.executable = *executable,
+                            .arguments = arguments,
+                            .environment = copy_environment(),
+                            .is_output_labelled = options.is_output_labelled})
+      .run();
 }
 
 }  // namespace rankscan::runtime

@@ -8,7 +8,9 @@
 
 namespace rankscan::runtime {
 
-// Returns the job's exit status: that of the first rank that failed for good, 128 + N after signal N, or 0.
+// Runs `arguments` (the program, then its arguments) as this machine's ranks. The caller must have no other thread.
+// Returns the job's exit status: that of the first rank that failed permanently, 128 + N after signal N, or 0.
+// Throws Error if the job cannot start.
 int run_launcher(const LaunchOptions& options, const std::vector<std::string>& arguments);
 
 }  // namespace rankscan::runtime

@@ -46,8 +46,9 @@ bool write_lines(int destination, const std::string& label, std::string& text) {
 
 }  // namespace
 
-OutputRelay::OutputRelay()
-    : poller_(check_system_call(::epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")),
+OutputRelay::OutputRelay(ErrorHandler on_error)
+    : on_error_(std::move(on_error)),
+      poller_(check_system_call(::epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")),
       stop_event_(check_system_call(::eventfd(0, EFD_CLOEXEC), "create an eventfd")) {
   watch_descriptor(poller_.get(), stop_event_.get());
   thread_ = std::thread([this] { run(); });
@@ -94,11 +95,21 @@ bool OutputRelay::relay_available_text(Stream& stream) {
   if (read_bytes <= 0) return read_bytes < 0 && errno == EAGAIN;
   stream.incomplete_line.append(buffer.data(), read_bytes);
   if (stream.incomplete_line.size() > kMaxLineBytes) stream.incomplete_line += '\n';
-  return write_lines(stream.destination, stream.label, stream.incomplete_line);
+  return write_complete_lines(stream);
+}
+
+bool OutputRelay::write_complete_lines(Stream& stream) const {
+  if (write_lines(stream.destination, stream.label, stream.incomplete_line)) return true;
+  if (errno != EPIPE) on_error_(errno);
+  stream.incomplete_line.clear();
+  return false;
 }
 
 void OutputRelay::close_stream(Stream& stream) {
-  if (!stream.incomplete_line.empty()) write_lines(stream.destination, stream.label, stream.incomplete_line += '\n');
+  if (!stream.incomplete_line.empty()) {
+    stream.incomplete_line += '\n';
+    write_complete_lines(stream);
+  }
   const std::scoped_lock lock(mutex_);
   ::epoll_ctl(poller_.get(), EPOLL_CTL_DEL, stream.pipe.get(), nullptr);
   streams_.erase(stream.pipe.get());

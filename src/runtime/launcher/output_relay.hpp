@@ -2,7 +2,7 @@
 // slow reader blocks the ranks' writes and never the agent.
 #pragma once
 
-#include <memory>
+#include <functional>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -14,7 +14,10 @@ namespace rankscan::runtime {
 
 class OutputRelay {
  public:
-  OutputRelay();
+  // Called with errno if a destination fails for another reason than a closed pipe, such as a full disk.
+  using ErrorHandler = std::function<void(int error_number)>;
+
+  explicit OutputRelay(ErrorHandler on_error);
   OutputRelay(const OutputRelay&) = delete;
   OutputRelay& operator=(const OutputRelay&) = delete;
   // Copies what has been written so far.
@@ -33,8 +36,10 @@ class OutputRelay {
 
   void run();
   bool relay_available_text(Stream& stream);
+  bool write_complete_lines(Stream& stream) const;
   void close_stream(Stream& stream);
 
+  ErrorHandler on_error_;
   transport::FileDescriptor poller_;
   transport::FileDescriptor stop_event_;
   std::mutex mutex_;  // Guards the map. Only the thread uses or erases an element.

@@ -58,7 +58,7 @@ RankSpawner::RankSpawner(RankCommand command)
       null_input_(check_system_call(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null")) {
   append_pointers(command_.arguments, arguments_);
   arguments_.push_back(nullptr);
-  if (command_.is_output_labelled) relay_.emplace();
+  if (command_.is_output_labelled) relay_.emplace(command_.on_output_error);
 }
 
 std::vector<pid_t> RankSpawner::spawn(std::span<const RankLaunch> launches) {

@@ -20,6 +20,7 @@ struct RankCommand {
   std::vector<std::string> environment;  // NAME=VALUE. The spawner adds the variables that differ between ranks.
   rlimit descriptor_limit{};             // The user's, before the launcher raised its own.
   bool is_output_labelled = true;
+  OutputRelay::ErrorHandler on_output_error;
 };
 
 struct RankLaunch {
