@@ -1,0 +1,59 @@
+// Files that release 0.1.0 wrote still open, and its unfinished runs resume. stored/README.md describes them.
+#include <gmock/gmock.h>
+
+#include "replay/replay_job.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::EndsWith;
+
+constexpr int kSavedStep = 32;
+
+std::filesystem::path get_stored_path(const char* name) {
+  return std::filesystem::path(RANKSCAN_SOURCE_DIRECTORY) / "tests/process/replay/stored/0.1.0" / name;
+}
+
+// Resumes a copy of a stored run. Its files must end up equal to those of an uninterrupted run.
+nlohmann::json resume_stored_run(const char* name, const std::string& options, std::vector<std::string> arguments) {
+  const TemporaryDirectory resumed_directory;
+  const TemporaryDirectory new_directory;
+  std::filesystem::copy(get_stored_path(name), resumed_directory.get_path());
+  const std::string job = "-n 2 --steps 70 --verify " + options;
+  arguments.insert(arguments.end(), {"--output", new_directory.get_path()});
+  run_replay(job, arguments);
+  arguments.back() = resumed_directory.get_path();
+  nlohmann::json result = run_replay(job + " --resume", arguments);
+  EXPECT_EQ(result["first_step"], kSavedStep);
+  EXPECT_EQ(result["verified"], true);
+  EXPECT_EQ(hash_files(resumed_directory.get_path()), hash_files(new_directory.get_path()));
+  return result;
+}
+
+TEST(StoredFormats, SavedRecordsAreReadCompletely) {
+  EXPECT_EQ(run_rankscan("records --check", {get_stored_path("file-run")}).standard_output,
+            "32 records of 32 of 70 steps are intact, digest 386c5768431b1526\n");
+  EXPECT_EQ(run_rankscan("records --check", {get_stored_path("generated-run")}).standard_output,
+            "33 records of 32 of 70 steps are intact, digest 5f5999db6fd53c5d\n");
+  EXPECT_THAT(run_rankscan("records", {get_stored_path("file-run")}).standard_output,
+              EndsWith("\n31,31,2,trade,0,61.55,-5984.29111,1.1491081065\n"));
+}
+
+TEST(StoredFormats, ARunResumesFromTheBinaryTradeFileAndFromItsCsvFile) {
+  const nlohmann::json expected_books{
+      {{"symbol", "ACME"}, {"position", "34.62"}, {"cash", "-1182.13702"}, {"fees", "0.898314384"}},
+      {{"symbol", "Bäcker AG"}, {"position", "14.02"}, {"cash", "5145.798810815"}, {"fees", "0"}},
+      {{"symbol", "XYZ"}, {"position", "63.96"}, {"cash", "-6400.39244"}, {"fees", "2.15209392"}}};
+  for (const char* name : {"trades.bin", "trades.csv"}) {
+    const nlohmann::json result = resume_stored_run("file-run", "--fee-bps 1.5", {"--trades", get_stored_path(name)});
+    EXPECT_EQ(result["digest"], "7db38848d3dbd5a1") << name;
+    EXPECT_EQ(result["books"], expected_books) << name;
+  }
+}
+
+TEST(StoredFormats, ARunOfGeneratedEventsResumes) {
+  EXPECT_EQ(resume_stored_run("generated-run", "--generate 70 --seed 7 --books 3", {})["digest"], "112023801debde03");
+}
+
+}  // namespace
+}  // namespace rankscan::test
