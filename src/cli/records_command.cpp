@@ -1,12 +1,13 @@
 #include "cli/records_command.hpp"
 
-#include <fmt/core.h>
+#include <fmt/compile.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdio>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "cli/integer_range.hpp"
 #include "replay/input/decimal.hpp"
@@ -23,13 +24,19 @@ struct RecordsOptions {
   bool is_check = false;
 };
 
-void print_record(std::uint64_t offset, const replay::Record& record) {
-  constexpr std::array kKindNames{"trade", "financing", "dividend", "split", "fee-settlement", "close-out"};
-  fmt::print("{},{},{},{},{},{},{},{}\n", offset, record.event_index, record.book,
-             record.kind < kKindNames.size() ? kKindNames[record.kind] : "unknown", record.leg,
-             replay::format_decimal(record.state[kPosition], replay::kQuantityDecimals),
-             replay::format_decimal(record.state[kCash], replay::kMoneyDecimals),
-             replay::format_decimal(record.state[kFees], replay::kMoneyDecimals));
+void append_csv_row(std::string& text, std::uint64_t offset, const replay::Record& record) {
+  constexpr std::array<std::string_view, 6> kKindNames{"trade", "financing",      "dividend",
+                                                       "split", "fee-settlement", "close-out"};
+  std::array<char, 96> prefix;
+  text.append(prefix.data(),
+              fmt::format_to(prefix.data(), FMT_COMPILE("{},{},{},{},{},"), offset, record.event_index, record.book,
+                             record.kind < kKindNames.size() ? kKindNames[record.kind] : "unknown", record.leg));
+  replay::append_decimal(text, record.state[kPosition], replay::kQuantityDecimals);
+  text += ',';
+  replay::append_decimal(text, record.state[kCash], replay::kMoneyDecimals);
+  text += ',';
+  replay::append_decimal(text, record.state[kFees], replay::kMoneyDecimals);
+  text += '\n';
 }
 
 void print_records(const RecordsOptions& options) {
@@ -37,17 +44,20 @@ void print_records(const RecordsOptions& options) {
   if (!options.is_binary) {
     fmt::print("offset,event,book,kind,leg,position,cash,fees\n");
   }
-  replay::read_output(options.directory, options.offset, [&](std::uint64_t offset, auto records) {
-    for (const replay::Record& record : records) {
-      const bool is_selected = offset >= options.offset && offset < end_offset;
-      if (is_selected && options.is_binary) {
-        std::fwrite(&record, sizeof(record), 1, stdout);
-      } else if (is_selected) {
-        print_record(offset, record);
-      }
-      ++offset;
+  std::string text;
+  replay::read_output(options.directory, options.offset, [&](std::uint64_t first_offset, auto records) {
+    const std::uint64_t chunk_end = first_offset + records.size();
+    const std::uint64_t begin = std::clamp(options.offset, first_offset, chunk_end);
+    const auto selected = records.subspan(begin - first_offset, std::clamp(end_offset, begin, chunk_end) - begin);
+    if (options.is_binary) {
+      std::fwrite(selected.data(), sizeof(replay::Record), selected.size(), stdout);
+    } else {
+      text.clear();
+      for (std::size_t index = 0; index < selected.size(); ++index)
+        append_csv_row(text, begin + index, selected[index]);
+      std::fwrite(text.data(), 1, text.size(), stdout);
     }
-    return offset < end_offset && std::ferror(stdout) == 0;
+    return chunk_end < end_offset && std::ferror(stdout) == 0;
   });
 }
 

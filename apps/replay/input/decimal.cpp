@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <optional>
 
@@ -128,15 +129,39 @@ std::string describe_decimal_error(DecimalError error, int decimals) {
   return "is not a decimal number; write it as in 1234.5 or 1.2345e3";
 }
 
-std::string format_decimal(Int128 value, int decimals) {
+void append_decimal(std::string& text, Int128 value, int decimals) {
+  // The digits come from 64-bit halves, because each 128-bit division is a library call.
+  constexpr std::uint64_t kHalfScale = 10'000'000'000'000'000'000U;
+  constexpr std::size_t kHalfDigitCount = 19;
   const auto bits = static_cast<__uint128_t>(value);
-  std::string text = fmt::format("{:0{}}", value < 0 ? -bits : bits, decimals + 1);
-  text.insert(text.size() - decimals, 1, '.');
-  text.erase(text.find_last_not_of('0') + 1);
-  if (text.ends_with('.')) {
-    text.pop_back();
+  const __uint128_t magnitude = value < 0 ? -bits : bits;
+  const auto high = static_cast<std::uint64_t>(magnitude < kHalfScale ? 0 : magnitude / kHalfScale);
+  std::array<char, 3 * kHalfDigitCount> buffer;
+  buffer.fill('0');
+  const auto write_half = [](std::uint64_t half, char* end) {
+    const fmt::format_int digits(half);
+    return std::copy_backward(digits.data(), digits.data() + digits.size(), end);
+  };
+  const char* begin = write_half(static_cast<std::uint64_t>(magnitude - __uint128_t{high} * kHalfScale), buffer.end());
+  if (high != 0) {
+    begin = write_half(high, buffer.end() - kHalfDigitCount);
   }
-  return value < 0 ? '-' + text : text;
+  const char* const point = buffer.end() - decimals;
+  const std::string_view fraction(point, buffer.cend());
+  if (value < 0) {
+    text += '-';
+  }
+  text.append(std::string_view(std::min(begin, point - 1), point));
+  if (const std::size_t last_digit = fraction.find_last_not_of('0'); last_digit != std::string_view::npos) {
+    text += '.';
+    text.append(fraction.substr(0, last_digit + 1));
+  }
+}
+
+std::string format_decimal(Int128 value, int decimals) {
+  std::string text;
+  append_decimal(text, value, decimals);
+  return text;
 }
 
 }  // namespace rankscan::replay

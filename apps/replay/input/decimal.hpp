@@ -22,7 +22,9 @@ struct ParsedDecimal {
 // The predicate of a sentence whose subject is the value, such as "has more than 8 decimals".
 [[nodiscard]] std::string describe_decimal_error(DecimalError error, int decimals);
 
-// Formats value / 10^decimals without an exponent or trailing zeros: "-85.59277477", "12", "0".
+// Formats value / 10^decimals without an exponent or trailing zeros: "-85.59277477", "12", "0". `decimals` is at
+// most 38.
 [[nodiscard]] std::string format_decimal(Int128 value, int decimals);
+void append_decimal(std::string& text, Int128 value, int decimals);
 
 }  // namespace rankscan::replay

@@ -51,6 +51,18 @@ TEST(DecimalTest, FormatsWithoutTrailingZeros) {
   EXPECT_EQ(format_decimal(-(Int128{1} << 126) * 2, 16), "-17014118346046923173168.7303715884105728");
 }
 
+TEST(DecimalTest, FormatsAllDigitsOfWideValues) {
+  const Int128 power = Int128{10'000'000'000} * 1'000'000'000;
+  EXPECT_EQ(format_decimal(power - 1, 16), "999.9999999999999999");
+  EXPECT_EQ(format_decimal(power, 16), "1000");
+  EXPECT_EQ(format_decimal(-power - 7, 16), "-1000.0000000000000007");
+  std::mt19937_64 random(6);
+  for (int index = 0; index < 10'000; ++index) {
+    const Int128 value = draw_integer(random, 128);
+    ASSERT_EQ(format_decimal(value, 0), to_big_integer(value).str());
+  }
+}
+
 TEST(DecimalTest, ParsingInvertsFormatting) {
   std::mt19937_64 random(4);
   for (int index = 0; index < 10'000; ++index) {
