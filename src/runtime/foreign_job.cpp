@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <sys/socket.h>
 
-#include <charconv>
 #include <regex>
 
 #include "runtime/agent/unix_socket.hpp"
@@ -40,26 +39,10 @@ constexpr std::array<LauncherVariables, 4> kLaunchers = {{
      {"SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_NODEID"}},
 }};
 
+constexpr const LauncherVariables* kHydra = &kLaunchers[2];
+
 constexpr int kSlurmFirstPort = 10000;
 constexpr int kSlurmPortCount = 2000;
-
-[[noreturn]] void throw_invalid_variable(const std::string& name, std::string_view value, std::string_view expected) {
-  throw Error(StatusCode::kInvalidArgument, fmt::format("{} is '{}', expected {}", name, value, expected));
-}
-
-template <typename Parse>
-auto parse_variable(const Environment& environment, const std::string& name, std::string_view expected, Parse parse) {
-  const std::optional<std::string> text = environment(name);
-  const auto value = text ? parse(*text) : std::nullopt;
-  if (text && !value) throw_invalid_variable(name, *text, expected);
-  return value;
-}
-
-std::optional<int> parse_count(std::string_view text) {
-  int value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  return error == std::errc() && end == text.data() + text.size() && value >= 0 ? std::optional(value) : std::nullopt;
-}
 
 // The list has the form "4(x2),3": two nodes with 4 tasks, then one with 3.
 int get_slurm_local_size(const Environment& environment) {
@@ -79,7 +62,7 @@ std::string get_job_identity(const Environment& environment, const LauncherVaria
   for (const char* const name : launcher.identity) {
     if (name != nullptr) identity += environment(name).value_or("") + '\n';
   }
-  if (const std::optional<int> descriptor = get_count_variable(environment, "PMI_FD"); &launcher == &kLaunchers[2]) {
+  if (const std::optional<int> descriptor = get_count_variable(environment, "PMI_FD"); &launcher == kHydra) {
     identity += std::to_string(get_trusted_peer(descriptor.value_or(-1)).value_or(::getppid()));
   }
   return identity;
@@ -118,46 +101,12 @@ void read_placement(const Environment& environment, const LauncherVariables& lau
 
 }  // namespace
 
-std::optional<std::string> get_process_variable(const std::string& name) {
-  const char* const value = ::secure_getenv(name.c_str());
-  return value != nullptr && *value != '\0' ? std::optional<std::string>(value) : std::nullopt;
-}
-
-std::optional<int> get_count_variable(const Environment& environment, const std::string& name) {
-  return parse_variable(environment, name, "an integer of at least 0", parse_count);
-}
-
-LaunchOptions read_launch_options(const Environment& environment) {
-  const auto get_duration = [&](const std::string& name) {
-    return parse_variable(environment, name, "a duration with a unit, such as 2s, or none", parse_duration).value_or(0);
-  };
-  LaunchOptions options{.timeout_ns = get_duration("RANKSCAN_TIMEOUT"),
-                        .recover_timeout_ns = get_duration("RANKSCAN_RECOVER_TIMEOUT"),
-                        .rendezvous = environment("RANKSCAN_RENDEZVOUS").value_or(""),
-                        .key_file = environment("RANKSCAN_KEY_FILE").value_or(""),
-                        .core_count = get_count_variable(environment, "RANKSCAN_CORES").value_or(0),
-                        .is_pinning_disabled = get_count_variable(environment, "RANKSCAN_NO_PIN").value_or(0) != 0};
-  const auto agreement =
-      parse_variable(environment, "RANKSCAN_AGREEMENT", "uniform, survivors or none", parse_agreement);
-  options.has_agreement = agreement.has_value();
-  plan::PlanSettings& settings = options.plan.settings;
-  settings.agreement = agreement.value_or(settings.agreement);
-  settings.algorithm = parse_variable(environment, "RANKSCAN_ALGORITHM", "an algorithm name", plan::parse_algorithm)
-                           .value_or(settings.algorithm);
-  settings.max_ports = get_count_variable(environment, "RANKSCAN_MAX_PORTS").value_or(0);
-  settings.parenthesisation = parse_variable(environment, "RANKSCAN_PARENTHESISATION", "auto, canonical or layout",
-                                             plan::parse_parenthesisation)
-                                  .value_or(settings.parenthesisation);
-  options.plan.is_flat = get_count_variable(environment, "RANKSCAN_FLAT").value_or(0) != 0;
-  return options;
-}
-
 ForeignJob detect_foreign_job(const Environment& environment) {
   ForeignJob job{.options = read_launch_options(environment),
                  .identity = std::to_string(transport::generate_random_id())};
   const auto* const launcher = std::ranges::find_if(kLaunchers, [&](const LauncherVariables& candidate) {
     // srun --mpi=pmi2 sets PMI_RANK too, without Hydra's other variables.
-    const bool is_slurm_pmi = &candidate == &kLaunchers[2] && !environment(candidate.local_size);
+    const bool is_slurm_pmi = &candidate == kHydra && !environment(candidate.local_size);
     return environment(candidate.rank) && environment(candidate.size) && !is_slurm_pmi;
   });
   if (launcher != kLaunchers.end()) read_placement(environment, *launcher, job);

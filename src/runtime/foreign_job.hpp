@@ -1,23 +1,13 @@
 // Describes a job that another launcher started, from its environment variables or through a Bootstrap.
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 
 #include "runtime/agent/agent_options.hpp"
+#include "runtime/environment.hpp"
 
 namespace rankscan::runtime {
-
-// Returns the value of an environment variable, or nullopt if it is unset or empty.
-using Environment = std::function<std::optional<std::string>(const std::string& name)>;
-
-std::optional<std::string> get_process_variable(const std::string& name);
-// Returns nullopt if the variable is unset. Throws Error(kInvalidArgument) if it is not an integer of at least 0.
-std::optional<int> get_count_variable(const Environment& environment, const std::string& name);
-
-// Reads RANKSCAN_TIMEOUT and the other equivalents of the LAUNCH options. Throws Error(kInvalidArgument).
-LaunchOptions read_launch_options(const Environment& environment);
 
 struct ForeignJob {
   LaunchOptions options;

@@ -84,7 +84,7 @@ class Launcher {
   LaunchOptions options_;
   RankCommand command_;
   protocol::Key key_;
-  std::shared_ptr<JobBoard> board_ = JobBoard::create();
+  std::shared_ptr<JobStatus> job_status_ = JobStatus::create();
   std::optional<TraceFile> trace_;
   SignalSource signals_;
   std::vector<Host> hosts_;
@@ -98,7 +98,7 @@ Launcher::Launcher(LaunchOptions options, RankCommand command)
       command_(std::move(command)),
       key_(options_.node_count > 0 ? transport::read_key_file(options_.key_file) : transport::generate_key()) {
   command_.on_output_error = [this](int error_number) {
-    board_->record_departure(
+    job_status_->record_departure(
         {"cannot write the ranks' output: " + std::generic_category().message(error_number), EXIT_FAILURE});
   };
   ::getrlimit(RLIMIT_NOFILE, &command_.descriptor_limit);
@@ -137,7 +137,7 @@ int Launcher::run() {
       kill_time_ = kNever;
     }
   }
-  return termination_signal_ != 0 ? kSignalStatusOffset + termination_signal_ : board_->get_exit_status();
+  return termination_signal_ != 0 ? kSignalStatusOffset + termination_signal_ : job_status_->get_exit_status();
 }
 
 void Launcher::start_agent(std::size_t index) {
@@ -152,7 +152,7 @@ void Launcher::start_agent(std::size_t index) {
   try {
     run_agent(index, launcher);
   } catch (const std::exception& error) {
-    board_->record_departure({fmt::format("host {}: {}", hosts_[index].host_id, error.what()), EXIT_FAILURE});
+    job_status_->record_departure({fmt::format("host {}: {}", hosts_[index].host_id, error.what()), EXIT_FAILURE});
     ::_exit(EXIT_FAILURE);
   }
   ::_exit(EXIT_SUCCESS);
@@ -191,7 +191,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
                          .key = key_,
                          .network = std::move(host.network),
                          .listener = listen_on_unix_socket(socket_name)},
-                        std::move(command_), *board_, signals_, launcher, host.restart_count);
+                        std::move(command_), *job_status_, signals_, launcher, host.restart_count);
   if (host.departure) supervisor.abandon_host(*host.departure);
   supervisor.run();
 }
@@ -202,7 +202,7 @@ void Launcher::on_signal(int signal) {
     return;
   }
   if (is_termination_signal(signal)) {
-    board_->set_terminating();
+    job_status_->set_terminating();
     if (termination_signal_ == 0) termination_signal_ = signal;
     kill_time_ = std::min(kill_time_, transport::get_monotonic_time() + 2 * kTerminationGraceNs);
   }
@@ -226,9 +226,9 @@ void Launcher::reap_agents() {
 void Launcher::on_agent_exit(std::size_t index, const ProcessExit& exit) {
   Host& host = hosts_[index];
   if (exit.exit_status == 0 || termination_signal_ != 0 || host.departure) return;
-  if (!exit.is_signal || host.restart_count >= options_.max_restarts || board_->get_exit_status() != 0) {
+  if (!exit.is_signal || host.restart_count >= options_.max_restarts || job_status_->get_exit_status() != 0) {
     host.departure = {fmt::format("the agent of host {} {}", host.host_id, exit.description), exit.exit_status};
-    board_->record_departure(*host.departure);
+    job_status_->record_departure(*host.departure);
   }
   ++host.restart_count;
   start_agent(index);

@@ -12,14 +12,14 @@ using protocol::kNever;
 using protocol::Nanoseconds;
 using transport::get_monotonic_time;
 
-// After a rank has failed for good, the others have this long, plus the call timeout, to report it and exit.
+// After a rank has failed permanently, the others have this long, plus the call timeout, to report it and exit.
 constexpr Nanoseconds kFailureGraceNs = 10'000'000'000;
 
 }  // namespace
 
-Supervisor::Supervisor(AgentOptions options, RankCommand command, JobBoard& board, const SignalSource& signals,
+Supervisor::Supervisor(AgentOptions options, RankCommand command, JobStatus& job_status, const SignalSource& signals,
                        pid_t launcher, int host_restart_count)
-    : board_(board),
+    : job_status_(job_status),
       signals_(signals),
       launcher_(launcher),
       job_(options.job),
@@ -35,7 +35,7 @@ AgentOptions Supervisor::add_callbacks(AgentOptions options) {
     return entry != ranks_.end() && is_descendant(process, entry->second.process);
   };
   options.report_failure = [this](std::uint64_t identifier, const std::string& message) {
-    board_.report_once(identifier, message);
+    job_status_.report_once(identifier, message);
   };
   return options;
 }
@@ -120,14 +120,14 @@ void Supervisor::on_rank_exit(int rank, const ProcessExit& exit) {
 
 void Supervisor::record_departure(const protocol::Departure& departure) {
   agent_.record_departure(departure);
-  board_.record_departure(agent_.get_departure().value_or(departure));
+  job_status_.record_departure(agent_.get_departure().value_or(departure));
 }
 
 void Supervisor::check_job_failure() {
   const Nanoseconds now = get_monotonic_time();
   const std::optional<protocol::Departure> departure = agent_.get_departure();
   if (departure && departure->exit_status != 0 && !std::exchange(has_job_failed_, true)) {
-    board_.record_departure(*departure);
+    job_status_.record_departure(*departure);
     terminate_time_ = now + kFailureGraceNs + (job_.timeout_ns == kNever ? 0 : job_.timeout_ns);
   }
   if (now >= terminate_time_) {

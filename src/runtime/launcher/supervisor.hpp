@@ -6,7 +6,7 @@
 #include <map>
 
 #include "runtime/agent/agent.hpp"
-#include "runtime/launcher/job_board.hpp"
+#include "runtime/launcher/job_status.hpp"
 #include "runtime/launcher/rank_spawner.hpp"
 #include "runtime/launcher/signal_source.hpp"
 
@@ -18,10 +18,10 @@ inline constexpr protocol::Nanoseconds kTerminationGraceNs = 2'000'000'000;
 class Supervisor {
  public:
   // `host_restart_count` counts the earlier agents of this host under the same launcher.
-  Supervisor(AgentOptions options, RankCommand command, JobBoard& board, const SignalSource& signals, pid_t launcher,
-             int host_restart_count);
+  Supervisor(AgentOptions options, RankCommand command, JobStatus& job_status, const SignalSource& signals,
+             pid_t launcher, int host_restart_count);
 
-  // Starts no rank, and only tells the other hosts that this one has failed for good.
+  // Starts no rank, and only tells the other hosts that this one has failed permanently.
   void abandon_host(const protocol::Departure& departure);
   // Returns once all ranks have ended and no other host needs the agent.
   void run();
@@ -41,7 +41,7 @@ class Supervisor {
   void record_departure(const protocol::Departure& departure);
   [[nodiscard]] bool has_ranks() const { return !ranks_by_process_.empty() || !pending_ranks_.empty(); }
 
-  JobBoard& board_;
+  JobStatus& job_status_;
   const SignalSource& signals_;
   pid_t launcher_;
   LaunchOptions job_;

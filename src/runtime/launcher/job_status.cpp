@@ -1,4 +1,4 @@
-#include "runtime/launcher/job_board.hpp"
+#include "runtime/launcher/job_status.hpp"
 
 #include <sys/mman.h>
 
@@ -7,18 +7,18 @@
 
 namespace rankscan::runtime {
 
-std::shared_ptr<JobBoard> JobBoard::create() {
-  void* const memory = ::mmap(nullptr, sizeof(JobBoard), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+std::shared_ptr<JobStatus> JobStatus::create() {
+  void* const memory = ::mmap(nullptr, sizeof(JobStatus), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) check_system_call(-1, "map the launcher's shared memory");
-  return {new (memory) JobBoard, [](JobBoard* board) { ::munmap(board, sizeof(JobBoard)); }};
+  return {new (memory) JobStatus, [](JobStatus* job_status) { ::munmap(job_status, sizeof(JobStatus)); }};
 }
 
-void JobBoard::report_once(std::uint64_t identifier, std::string_view message) {
+void JobStatus::report_once(std::uint64_t identifier, std::string_view message) {
   std::atomic<std::uint64_t>& slot = reported_identifiers_[identifier % reported_identifiers_.size()];
   if (slot.exchange(identifier) != identifier && !is_terminating_) print_diagnostic(message);
 }
 
-void JobBoard::record_departure(const protocol::Departure& departure) {
+void JobStatus::record_departure(const protocol::Departure& departure) {
   int expected_status = 0;
   if (departure.exit_status != 0 && exit_status_.compare_exchange_strong(expected_status, departure.exit_status) &&
       !is_terminating_) {

@@ -11,10 +11,10 @@
 
 namespace rankscan::runtime {
 
-class JobBoard {
+class JobStatus {
  public:
-  // Children that are forked afterwards share the board.
-  static std::shared_ptr<JobBoard> create();
+  // Children that are forked afterwards share the object.
+  static std::shared_ptr<JobStatus> create();
 
   // Prints `message` unless `identifier` has been reported recently.
   void report_once(std::uint64_t identifier, std::string_view message);
@@ -27,7 +27,7 @@ class JobBoard {
  private:
   std::array<std::atomic<std::uint64_t>, 256> reported_identifiers_{};
   std::atomic<int> exit_status_ = 0;
-  std::atomic<bool> is_terminating_ = false;  // The user has signalled the job, so its failures are not news.
+  std::atomic<bool> is_terminating_ = false;  // The user has signalled the job, so its failures are not reported.
 };
 
 }  // namespace rankscan::runtime
