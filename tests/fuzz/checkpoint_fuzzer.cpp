@@ -1,23 +1,19 @@
 // The checkpoint parser either refuses its input or returns a value that encodes to the same bytes.
 #include <algorithm>
-#include <cstdlib>
 
 #include "fuzz/fuzz_input.hpp"
+#include "fuzz/input_error_filter.hpp"
 #include "replay/bytes.hpp"
 #include "replay/hash.hpp"
-#include "replay/input/input_error.hpp"
 #include "replay/output/checkpoint.hpp"
 
 namespace rankscan::replay {
 namespace {
 
 void check_parser(std::span<const std::byte> bytes) {
-  try {
-    if (!std::ranges::equal(encode_checkpoint(decode_checkpoint(bytes)), bytes)) {
-      std::abort();
-    }
-  } catch (const InputError&) {
-    return;
+  Checkpoint checkpoint;
+  if (fuzz::try_parse([&] { checkpoint = decode_checkpoint(bytes); })) {
+    fuzz::check_property(std::ranges::equal(encode_checkpoint(checkpoint), bytes), "encoding inverts decoding");
   }
 }
 

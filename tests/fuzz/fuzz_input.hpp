@@ -30,6 +30,14 @@ class FuzzInput {
   protocol::Bytes rest_;
 };
 
+// Passes the input, a datagram at a time, to a harness that is constructed once for all inputs.
+template <typename Harness>
+int run_persistent_harness(const std::uint8_t* data, std::size_t size) {
+  static Harness harness;
+  for (FuzzInput input(data, size); !input.is_empty();) harness.run(input);
+  return 0;
+}
+
 // Keeps what is sent, and receives nothing.
 struct RecordingNetwork final : protocol::Network {
   void send(const protocol::Address& destination, std::span<const protocol::Bytes> parts) override;

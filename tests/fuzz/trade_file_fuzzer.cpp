@@ -1,11 +1,11 @@
 // A binary trade file is refused with InputError or yields only valid events.
 #include <algorithm>
 #include <cstdint>
-#include <cstdlib>
 #include <cstring>
 #include <string>
 
-#include "replay/input/input_error.hpp"
+#include "fuzz/fuzz_input.hpp"
+#include "fuzz/input_error_filter.hpp"
 #include "replay/input/trade_file.hpp"
 #include "unit/trade_input/temporary_file.hpp"
 
@@ -33,17 +33,14 @@ File make_checksummed_file(std::string_view bytes, std::size_t event_count) {
 }
 
 void check_events(const File& file) {
-  try {
+  fuzz::try_parse([&] {
     TradeFile trades(file.get_descriptor_path());
     trades.visit_events(0, trades.get_event_count(), [&](const Event& event) {
-      if (event.book >= trades.get_symbols().size() || event.kind > kLastEventKind || event.quantity == INT64_MIN ||
-          event.price == INT64_MIN) {
-        std::abort();
-      }
+      fuzz::check_property(event.book < trades.get_symbols().size() && event.kind <= kLastEventKind,
+                           "the book and the kind of an event exist");
+      fuzz::check_property(event.quantity != INT64_MIN && event.price != INT64_MIN, "its values can be negated");
     });
-  } catch (const InputError&) {
-    return;
-  }
+  });
 }
 
 }  // namespace

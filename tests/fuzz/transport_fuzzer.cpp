@@ -70,7 +70,5 @@ class Harness {
 }  // namespace rankscan::fuzz
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  static rankscan::fuzz::Harness harness;
-  for (rankscan::fuzz::FuzzInput input(data, size); !input.is_empty();) harness.run(input);
-  return 0;
+  return rankscan::fuzz::run_persistent_harness<rankscan::fuzz::Harness>(data, size);
 }

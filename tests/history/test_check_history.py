@@ -1,4 +1,4 @@
-"""The checker accepts a real history, and rejects each doctored copy of it for the right reason."""
+"""The checker accepts a real history, and rejects each corrupted copy of it for the right reason."""
 
 import copy
 import json
@@ -104,7 +104,7 @@ def test_rejects_a_failure_that_the_scenario_excludes(recorded_logs: Logs, tmp_p
 
 
 @pytest.mark.parametrize("defect", DEFECTS)
-def test_rejects_a_doctored_history(recorded_logs: Logs, tmp_path: Path, defect: str) -> None:
+def test_rejects_a_corrupted_history(recorded_logs: Logs, tmp_path: Path, defect: str) -> None:
     promise, apply_defect = DEFECTS[defect]
     logs = copy.deepcopy(recorded_logs)
     apply_defect(logs)

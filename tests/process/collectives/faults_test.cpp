@@ -149,11 +149,12 @@ void scan_until_success(Communicator& communicator, std::uint64_t kill_count) {
   std::array<double, 1> prefix{};
   std::array<double, 1> total{};
   while (true) {
-    const bool is_doomed = communicator.get_recovery_count() < kill_count;
-    const std::array input{(is_doomed ? 7e15 : 0.1) + (communicator.rank() % 3 - 1) * 1e15 / (communicator.rank() + 3)};
+    const bool is_failing_attempt = communicator.get_recovery_count() < kill_count;
+    const std::array input{(is_failing_attempt ? 7e15 : 0.1) +
+                           (communicator.rank() % 3 - 1) * 1e15 / (communicator.rank() + 3)};
     communicator.barrier().throw_if_failed();
     Request request = communicator.start_exclusive_scan_with_total(input, prefix, total, sum);
-    if (is_doomed && communicator.rank() == 2) std::raise(SIGKILL);
+    if (is_failing_attempt && communicator.rank() == 2) std::raise(SIGKILL);
     const Status status = request.wait();
     if (communicator.barrier().ok() && status.ok()) break;
     communicator.recover().throw_if_failed();

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <vector>
 
+#include "linear_map.hpp"
 #include "protocol/host_control.hpp"
 #include "protocol/rank_engine.hpp"
 #include "rankscan/typed_call.hpp"
@@ -15,17 +16,8 @@
 namespace rankscan::protocol {
 namespace {
 
-// x -> scale * x + offset, modulo 2^64.
-struct LinearMap {
-  std::uint64_t scale = 1;
-  std::uint64_t offset = 0;
-
-  bool operator==(const LinearMap&) const = default;
-};
-
-LinearMap compose(const LinearMap& lower, const LinearMap& upper) noexcept {
-  return {upper.scale * lower.scale, upper.scale * lower.offset + upper.offset};
-}
+using test::compose_linear_maps;
+using test::LinearMap;
 
 std::vector<LinearMap> make_input(int rank, std::uint64_t iteration, std::size_t count) {
   std::vector<LinearMap> input(count);
@@ -36,7 +28,7 @@ std::vector<LinearMap> make_input(int rank, std::uint64_t iteration, std::size_t
 std::vector<LinearMap> fold_inputs(int end_rank, std::uint64_t iteration, std::size_t count) {
   std::vector<LinearMap> result(count);
   for (int rank = 0; rank < end_rank; ++rank) {
-    std::ranges::transform(result, make_input(rank, iteration, count), result.begin(), compose);
+    std::ranges::transform(result, make_input(rank, iteration, count), result.begin(), compose_linear_maps);
   }
   return result;
 }
@@ -76,7 +68,7 @@ class ThreadedEngineTest : public testing::TestWithParam<std::tuple<int, int, st
   // Returns the number of calls that succeeded before the first failure.
   std::uint64_t run_rank(int rank, std::uint64_t iteration_count) {
     const auto [rank_count, lane_count, count, commit] = GetParam();
-    const auto operation = make_operator<LinearMap>("compose", {}, &compose, {.is_exact = true});
+    const auto operation = make_operator<LinearMap>("compose", {}, &compose_linear_maps, {.is_exact = true});
     Statistics statistics;
     RankEngine engine(Segment(mapping_.get_address()), rank, platform_, platform_, statistics);
     PendingCall pending;

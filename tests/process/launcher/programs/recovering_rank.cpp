@@ -18,21 +18,14 @@
 #include <numeric>
 #include <rankscan/rankscan.hpp>
 
+#include "linear_map.hpp"
+
 namespace {
 
-// x -> factor * x + offset, modulo 2^64.
-struct Map {
-  std::uint64_t factor = 1;
-  std::uint64_t offset = 0;
+using rankscan::test::compose_linear_maps;
+using rankscan::test::LinearMap;
 
-  bool operator==(const Map&) const = default;
-};
-
-Map compose(const Map& lower, const Map& upper) noexcept {
-  return {upper.factor * lower.factor, upper.factor * lower.offset + upper.offset};
-}
-
-Map make_input(std::uint64_t rank, std::uint64_t step) { return {2 * (rank + step) + 3, rank * rank + step + 1}; }
+LinearMap make_input(std::uint64_t rank, std::uint64_t step) { return {2 * (rank + step) + 3, rank * rank + step + 1}; }
 
 void print_line(const std::string& line) {
   std::puts(line.c_str());
@@ -58,13 +51,13 @@ class Arguments {
 };
 
 rankscan::Status run_checked_scan(rankscan::Communicator& communicator, std::uint64_t step) {
-  static const auto operation = rankscan::make_operator<Map>(
-      "compose", Map{}, [](const Map& lower, const Map& upper) noexcept { return compose(lower, upper); });
-  const std::vector<Map> input = {make_input(communicator.rank(), step)};
-  std::vector<Map> prefix(1);
+  static const auto operation = rankscan::make_operator("compose", LinearMap{}, &compose_linear_maps);
+  const std::vector<LinearMap> input = {make_input(communicator.rank(), step)};
+  std::vector<LinearMap> prefix(1);
   rankscan::Status status = communicator.exclusive_scan(input, prefix, operation);
-  Map expected;
-  for (int rank = 0; rank < communicator.rank(); ++rank) expected = compose(expected, make_input(rank, step));
+  LinearMap expected;
+  for (int rank = 0; rank < communicator.rank(); ++rank)
+    expected = compose_linear_maps(expected, make_input(rank, step));
   if (status.ok() && prefix[0] != expected) throw std::logic_error("wrong prefix");
   return status;
 }
