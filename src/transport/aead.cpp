@@ -11,7 +11,9 @@ static_assert(kNonceBytes == crypto_aead_chacha20poly1305_ietf_NPUBBYTES);
 
 class SodiumAesGcm final : public Aead {
  public:
-  explicit SodiumAesGcm(const protocol::Key& key) { ::crypto_aead_aes256gcm_beforenm(&expanded_key_, key.data()); }
+  explicit SodiumAesGcm(const protocol::Key& key) { set_key(key); }
+
+  void set_key(const protocol::Key& key) override { ::crypto_aead_aes256gcm_beforenm(&expanded_key_, key.data()); }
 
   void seal(const AeadMessage& message) const override {
     const auto& [nonce, header, header_bytes, body, body_bytes, tag] = message;
@@ -32,6 +34,8 @@ class SodiumAesGcm final : public Aead {
 class SodiumChaChaPoly final : public Aead {
  public:
   explicit SodiumChaChaPoly(const protocol::Key& key) : key_(key) {}
+
+  void set_key(const protocol::Key& key) override { key_ = key; }
 
   void seal(const AeadMessage& message) const override {
     const auto& [nonce, header, header_bytes, body, body_bytes, tag] = message;

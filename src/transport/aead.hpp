@@ -23,6 +23,8 @@ struct AeadMessage {
 class Aead {
  public:
   virtual ~Aead() = default;
+  // Allocates nothing.
+  virtual void set_key(const protocol::Key& key) = 0;
   virtual void seal(const AeadMessage& message) const = 0;
   // Returns false, and leaves the body unspecified, if the message does not authenticate.
   [[nodiscard]] virtual bool open(const AeadMessage& message) const = 0;

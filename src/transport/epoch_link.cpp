@@ -39,7 +39,7 @@ EpochLink::EpochLink(int socket, const protocol::EpochSettings& settings, std::u
       sender_id_(sender_id),
       max_sealed_bytes_(std::min(settings.max_datagram_bytes + kEpochOverheadBytes, kMaxUdpPayloadBytes)),
       epoch_id_(settings.epoch_id),
-      aead_(make_aead(settings.cipher, settings.key)),
+      keys_(settings),
       emulator_(settings.link) {}
 
 void EpochLink::send(const protocol::Address& destination, std::span<const protocol::Bytes> parts) {
@@ -55,13 +55,15 @@ void EpochLink::send(const protocol::Address& destination, std::span<const proto
 
   if (!send_batch_) send_batch_ = std::make_unique<SendBatch>(socket_, max_sealed_bytes_);
   const std::span<std::byte> datagram = send_batch_->append(destination, sealed_bytes);
-  const EpochHeader header{
-      .sender_id = sender_id_, .counter = next_counter_++, .epoch_id = epoch_id_, .delivery_time = *delivery_time};
+  const EpochHeader header{.sender_id = sender_id_,
+                           .counter = keys_.allocate_counter(sealed_bytes),
+                           .epoch_id = epoch_id_,
+                           .delivery_time = *delivery_time};
   std::memcpy(datagram.data(), &header, sizeof header);
   // The parts may be in shared memory that changes concurrently, so the cipher reads only this private copy.
   std::byte* position = datagram.data() + sizeof header;
   for (const protocol::Bytes part : parts) position = std::copy(part.begin(), part.end(), position);
-  aead_->seal(split_datagram(datagram));
+  keys_.seal(split_datagram(datagram));
 }
 
 void EpochLink::flush() {
@@ -84,9 +86,11 @@ std::optional<protocol::Datagram> EpochLink::open(protocol::Bytes sealed) {
 }
 
 std::optional<protocol::Datagram> EpochLink::open_in_place(std::span<std::byte> sealed) {
-  if (peek_epoch_id(sealed) != epoch_id_ || !aead_->open(split_datagram(sealed))) return std::nullopt;
+  if (peek_epoch_id(sealed) != epoch_id_) return std::nullopt;
+  const EpochHeader header = *protocol::read_header<EpochHeader>(sealed);
+  if (!keys_.open(header.counter, split_datagram(sealed))) return std::nullopt;
   return protocol::Datagram{sealed.subspan(sizeof(EpochHeader), sealed.size() - kEpochOverheadBytes),
-                            protocol::read_header<EpochHeader>(sealed)->delivery_time};
+                            header.delivery_time};
 }
 
 }  // namespace rankscan::transport

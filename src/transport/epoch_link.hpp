@@ -7,8 +7,8 @@
 #include <span>
 
 #include "protocol/platform.hpp"
-#include "transport/aead.hpp"
 #include "transport/datagram_batch.hpp"
+#include "transport/key_schedule.hpp"
 #include "transport/link_emulator.hpp"
 
 namespace rankscan::transport {
@@ -43,8 +43,7 @@ class EpochLink final : public protocol::Network {
   std::uint32_t sender_id_;
   std::uint32_t max_sealed_bytes_;
   std::uint64_t epoch_id_;
-  std::uint64_t next_counter_ = 0;
-  std::unique_ptr<Aead> aead_;
+  KeySchedule keys_;
   LinkEmulator emulator_;
   std::unique_ptr<SendBatch> send_batch_;
   std::unique_ptr<ReceiveBatch> receive_batch_;

@@ -16,10 +16,10 @@ namespace {
 constexpr std::size_t kKeyDigitCount = 2 * sizeof(protocol::Key);
 constexpr std::size_t kMaxKeyFileBytes = 256;
 
-protocol::Key derive_key(const protocol::Key& job_key, std::string_view context, std::uint64_t id) {
+protocol::Key derive_key(const protocol::Key& parent_key, std::string_view context, std::uint64_t id) {
   initialize_sodium();
   protocol::Key key;
-  ::crypto_kdf_derive_from_key(key.data(), key.size(), id, context.data(), job_key.data());
+  ::crypto_kdf_derive_from_key(key.data(), key.size(), id, context.data(), parent_key.data());
   return key;
 }
 
@@ -95,6 +95,10 @@ protocol::Key read_key_file(const std::filesystem::path& path) {
 // The contexts have crypto_kdf_CONTEXTBYTES characters.
 protocol::Key derive_epoch_key(const protocol::Key& job_key, std::uint64_t epoch_id) {
   return derive_key(job_key, "rs-epoch", epoch_id);
+}
+
+protocol::Key derive_datagram_key(const protocol::Key& epoch_key, std::uint64_t key_index) {
+  return derive_key(epoch_key, "rs-index", key_index);
 }
 
 protocol::Key derive_control_key(const protocol::Key& job_key) { return derive_key(job_key, "rs-agent", 0); }

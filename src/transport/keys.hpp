@@ -26,6 +26,7 @@ protocol::Key read_key_file(const std::filesystem::path& path);
 
 // Nonces restart in each epoch, so a job key must never be used with the same `epoch_id` twice.
 protocol::Key derive_epoch_key(const protocol::Key& job_key, std::uint64_t epoch_id);
+protocol::Key derive_datagram_key(const protocol::Key& epoch_key, std::uint64_t key_index);
 protocol::Key derive_control_key(const protocol::Key& job_key);
 
 // The fastest cipher on this CPU. An epoch uses the least value among its hosts.

@@ -23,7 +23,9 @@ namespace {
 
 class VaesGcm final : public Aead {
  public:
-  explicit VaesGcm(const protocol::Key& key) {
+  explicit VaesGcm(const protocol::Key& key) { set_key(key); }
+
+  void set_key(const protocol::Key& key) override {
     ::aes_keyexp_256_enc_avx512(key.data(), expanded_key_.expanded_keys);
     ::aes_gcm_precomp_256_vaes_avx512(&expanded_key_);
   }

@@ -41,6 +41,7 @@ protocol::EpochConfig make_epoch_config(const protocol::Roster& roster, int host
   settings.cipher = roster.cipher;
   settings.host = host;
   settings.host_count = static_cast<int>(roster.hosts.size());
+  settings.sender_count = plan::Topology{roster.endpoints}.get_rank_count() + settings.host_count;
   settings.timeout_ns = roster.settings.timeout_ns;
   settings.allowance_ns = protocol::compute_allowance(settings.timeout_ns, settings.host_count,
                                                       static_cast<protocol::Nanoseconds>(roster.costs.latency_ns));
