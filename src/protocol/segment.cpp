@@ -110,6 +110,16 @@ std::optional<StepDescriptor> LaneView::read_descriptor(int entry, Step step) co
 
 std::size_t get_segment_bytes(const EpochConfig& config) { return compute_region_offsets(config).back(); }
 
+std::vector<ByteRange> list_control_ranges(const EpochConfig& config) {
+  std::vector<ByteRange> ranges{{0, compute_table_offsets(config).repair_mailbox}};
+  const std::vector<std::uint64_t> offsets = compute_region_offsets(config);
+  for (std::size_t index = 0; index < config.endpoints.size(); ++index) {
+    if (config.endpoints[index].host != config.settings.host) continue;
+    ranges.push_back({offsets[index], RegionLayout(config.endpoints[index], config.settings).records});
+  }
+  return ranges;
+}
+
 Segment::Segment(std::byte* memory) : header_(reinterpret_cast<Header*>(memory)) {}
 
 Segment Segment::create(std::byte* memory, const EpochConfig& config) {

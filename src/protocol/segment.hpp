@@ -89,4 +89,12 @@ class Segment {
 
 std::size_t get_segment_bytes(const EpochConfig& config);
 
+struct ByteRange {
+  std::uint64_t offset = 0;
+  std::uint64_t byte_count = 0;
+};
+
+// The tables and the lane controls. To freeze and to publish, the agent accesses no other page first.
+std::vector<ByteRange> list_control_ranges(const EpochConfig& config);
+
 }  // namespace rankscan::protocol

@@ -7,6 +7,7 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <climits>
 
@@ -54,6 +55,13 @@ FileDescriptor create_shared_memory(std::size_t byte_count) {
     throw_memory_error("fcntl(F_ADD_SEALS)", byte_count);
   }
   return memory;
+}
+
+void allocate_shared_pages(const FileDescriptor& memory, std::uint64_t offset, std::uint64_t byte_count) {
+  if (TEMP_FAILURE_RETRY(::fallocate(memory.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(byte_count))) !=
+      0) {
+    throw_memory_error("the host is out of memory: fallocate", byte_count);
+  }
 }
 
 SharedMapping::SharedMapping(const FileDescriptor& memory) {

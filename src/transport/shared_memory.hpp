@@ -13,6 +13,10 @@ namespace rankscan::transport {
 // Returns a sparse memfd of `byte_count` zero bytes. Throws Error(kResourceExhausted).
 FileDescriptor create_shared_memory(std::size_t byte_count);
 
+// Allocates the pages of a range. If the kernel cannot allocate any other page at its first access, it kills the
+// process. Throws Error(kResourceExhausted).
+void allocate_shared_pages(const FileDescriptor& memory, std::uint64_t offset, std::uint64_t byte_count);
+
 // A mapping of a whole memfd. It is excluded from core dumps and from children.
 class SharedMapping {
  public:
