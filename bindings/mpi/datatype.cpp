@@ -52,6 +52,12 @@ void create_datatype_key() {
   PMPI_Type_create_keyval(MPI_TYPE_NULL_COPY_FN, MPI_TYPE_NULL_DELETE_FN, &datatype_key, nullptr);
 }
 
+bool has_native_packing() {
+  int packed_bytes = 0;
+  PMPI_Pack_size(1, MPI_INT64_T, MPI_COMM_SELF, &packed_bytes);
+  return packed_bytes == sizeof(std::int64_t) && is_packing_an_identity(MPI_INT64_T, sizeof(std::int64_t));
+}
+
 // An attribute ends with its datatype, whereas a table keyed by handle would outlive the reuse of the handle.
 bool is_packed_layout(MPI_Datatype datatype, std::size_t element_bytes) {
   void* attribute = nullptr;

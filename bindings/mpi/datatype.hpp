@@ -12,6 +12,10 @@ namespace rankscan::mpi {
 // Creates the attribute key that caches is_packed_layout. Call it once, after MPI is initialized.
 void create_datatype_key();
 
+// The MPI standard leaves the packed format to the implementation, which may add a header or convert values. The other
+// functions require the values' own bytes and nothing else.
+bool has_native_packing();
+
 // True if a vector of `datatype` in memory is its own packed form: no gap, no offset and no permutation.
 bool is_packed_layout(MPI_Datatype datatype, std::size_t element_bytes);
 

@@ -11,6 +11,8 @@
 #include <string_view>
 #include <vector>
 
+#include "datatype.hpp"
+
 namespace rankscan::mpi {
 namespace {
 
@@ -104,7 +106,7 @@ std::size_t agree_on_max_bytes(MPI_Comm world) {
       PMPI_Abort(world, EXIT_FAILURE);
     }
   }
-  max_bytes = std::min(max_bytes, kMaxCallBytes);
+  max_bytes = has_native_packing() ? std::min(max_bytes, kMaxCallBytes) : 0;
   PMPI_Allreduce(MPI_IN_PLACE, &max_bytes, 1, MPI_UINT64_T, MPI_MIN, world);
   return max_bytes;
 }

@@ -15,7 +15,7 @@ namespace rankscan::mpi {
 std::optional<Communicator> connect_job(MPI_Comm world);
 
 // Collective: the least RANKSCAN_MPI_MAX_BYTES of all ranks, so that all forward the same calls. Aborts the job if the
-// value is not a number.
+// value is not a number. Returns 0 if any rank lacks has_native_packing().
 std::size_t agree_on_max_bytes(MPI_Comm world);
 
 }  // namespace rankscan::mpi
