@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <string>
+#include <string_view>
 #include <vector>
 
 namespace rankscan::protocol {
@@ -18,8 +20,10 @@ inline std::vector<IndexRange> find_ranges(std::vector<int> indices) {
   std::sort(indices.begin(), indices.end());
   std::vector<IndexRange> ranges;
   for (const int index : indices) {
-    if (ranges.empty() || index > ranges.back().first + ranges.back().count) ranges.push_back({index, 0});
-    ranges.back().count = index + 1 - ranges.back().first;
+    if (ranges.empty() || index > std::int64_t{ranges.back().first} + ranges.back().count) {
+      ranges.push_back({index, 0});
+    }
+    ranges.back().count = index - ranges.back().first + 1;
   }
   return ranges;
 }
@@ -40,5 +44,8 @@ inline std::vector<int> normalize_indices(const std::vector<int>& indices, std::
   for (const IndexRange range : ranges) append_range(result, range);
   return result;
 }
+
+// For example "rank 3" or "ranks 0-7, 12 and 40 more", for the noun "rank".
+std::string format_index_list(std::string_view noun, const std::vector<int>& indices);
 
 }  // namespace rankscan::protocol

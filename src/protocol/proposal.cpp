@@ -12,27 +12,8 @@
 namespace rankscan::protocol {
 namespace {
 
-constexpr std::size_t kMaxPrintedRangeCount = 8;
 constexpr std::size_t kMaxPrintedNameCount = 4;
 constexpr std::size_t kMaxNameBytes = 48;
-
-// For example "rank 3" or "ranks 0-7, 12 and 40 more".
-std::string format_indices(std::string_view noun, const std::vector<int>& indices) {
-  std::vector<std::string> parts;
-  int total_count = 0;
-  int omitted_count = 0;
-  for (const IndexRange range : find_ranges(indices)) {
-    total_count += range.count;
-    if (parts.size() == kMaxPrintedRangeCount) {
-      omitted_count += range.count;
-    } else {
-      parts.push_back(range.count == 1 ? fmt::to_string(range.first)
-                                       : fmt::format("{}-{}", range.first, range.first + range.count - 1));
-    }
-  }
-  return fmt::format("{}{} {}{}", noun, total_count == 1 ? "" : "s", fmt::join(parts, ", "),
-                     omitted_count == 0 ? "" : fmt::format(" and {} more", omitted_count));
-}
 
 std::string format_duration(Nanoseconds duration_ns) {
   const auto value = static_cast<double>(duration_ns);
@@ -73,7 +54,7 @@ std::string format_hosts(const std::vector<int>& hosts, std::span<const std::str
     }
     names.push_back(truncate_text(host_names[host], kMaxNameBytes));
   }
-  return format_indices("host", hosts) + (names.empty() ? "" : fmt::format(" ({})", fmt::join(names, ", ")));
+  return format_index_list("host", hosts) + (names.empty() ? "" : fmt::format(" ({})", fmt::join(names, ", ")));
 }
 
 class ProposalComposer {
@@ -135,7 +116,7 @@ class ProposalComposer {
     }
     clauses_.push_back(std::move(clause));
     if (normalize_indices(cause.ranks).size() > 1) {
-      clauses_.push_back("affected: " + format_indices("rank", cause.ranks));
+      clauses_.push_back("affected: " + format_index_list("rank", cause.ranks));
     }
   }
 
@@ -161,13 +142,13 @@ class ProposalComposer {
     if (proposal_.silent_hosts.empty()) return;
     clauses_.push_back(fmt::format("{} with {} did not answer (down, paused or unreachable)",
                                    format_hosts(proposal_.silent_hosts, host_names_),
-                                   format_indices("rank", find_ranks_of_hosts(config_, proposal_.silent_hosts))));
+                                   format_index_list("rank", find_ranks_of_hosts(config_, proposal_.silent_hosts))));
   }
 
   void describe_suspects(const Suspects& suspects, std::string_view predicate) {
     if (suspects.ranks.empty()) return;
     append_indices(proposal_.failed_ranks, suspects.ranks);
-    clauses_.push_back(fmt::format("{} on {} {}", format_indices("rank", suspects.ranks),
+    clauses_.push_back(fmt::format("{} on {} {}", format_index_list("rank", suspects.ranks),
                                    format_hosts(suspects.hosts, host_names_), predicate));
   }
 

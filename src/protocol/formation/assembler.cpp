@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "protocol/index_ranges.hpp"
+
 namespace rankscan::protocol {
 namespace {
 

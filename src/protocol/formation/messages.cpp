@@ -7,7 +7,6 @@
 namespace rankscan::protocol {
 namespace {
 
-constexpr int kMaxListedRangeCount = 8;
 constexpr std::uint32_t kMinPayloadBytes = 512;
 
 std::vector<std::pair<std::string_view, std::string>> list_settings(const JobSettings& settings) {
@@ -64,20 +63,6 @@ std::optional<std::string> describe_difference(const JobSettings& first, const s
   if (left == first_values.end()) return fmt::format("settings differ between {} and {}", first_owner, second_owner);
   return fmt::format("settings differ: {} is {} on {} and {} on {}", left->first, left->second, first_owner,
                      right->second, second_owner);
-}
-
-std::string format_index_list(std::string_view noun, const std::vector<int>& values) {
-  std::string text = fmt::format("{}{} ", noun, values.size() == 1 ? "" : "s");
-  std::size_t first = 0;
-  for (int range_count = 0; first < values.size() && range_count < kMaxListedRangeCount; ++range_count) {
-    std::size_t last = first;
-    while (last + 1 < values.size() && values[last + 1] - 1 == values[last]) ++last;
-    text += fmt::format("{}{}", first == 0 ? "" : ", ", values[first]);
-    if (last > first) text += fmt::format("-{}", values[last]);
-    first = last + 1;
-  }
-  if (first < values.size()) text += fmt::format(" and {} more", values.size() - first);
-  return text;
 }
 
 }  // namespace rankscan::protocol

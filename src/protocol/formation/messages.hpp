@@ -192,7 +192,4 @@ using Outbox = std::vector<std::pair<Peer, FormationBody>>;
 std::optional<std::string> describe_difference(const JobSettings& first, const std::string& first_owner,
                                                const JobSettings& second, const std::string& second_owner);
 
-// Returns "rank 3" or "ranks 0-2, 7" for the noun "rank" and ascending `values`. Long lists are abbreviated.
-std::string format_index_list(std::string_view noun, const std::vector<int>& values);
-
 }  // namespace rankscan::protocol

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/index_ranges.hpp"
 #include "runtime/agent/epoch_setup.hpp"
 #include "runtime/agent/process_info.hpp"
 #include "transport/keys.hpp"
@@ -84,8 +85,7 @@ void HostedCommunicator::on_host_replaced(Nanoseconds now, int host_id) {
   if (!host || epoch_->is_frozen()) return;
   protocol::Cause cause{.code = StatusCode::kRankFailed};
   for (const plan::EndpointLayout& endpoint : epoch_->get_config().endpoints) {
-    if (endpoint.host != *host) continue;
-    for (int offset = 0; offset < endpoint.rank_count; ++offset) cause.ranks.push_back(endpoint.first_rank + offset);
+    if (endpoint.host == *host) protocol::append_range(cause.ranks, {endpoint.first_rank, endpoint.rank_count});
   }
   cause.message = fmt::format("host {} was lost, with {}", host_id, protocol::format_index_list("rank", cause.ranks));
   start_view_change(now, cause);
