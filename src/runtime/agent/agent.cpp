@@ -7,6 +7,7 @@
 
 #include "runtime/agent/process_info.hpp"
 #include "transport/keys.hpp"
+#include "transport/timespec.hpp"
 
 namespace rankscan::runtime {
 namespace {
@@ -15,10 +16,9 @@ using protocol::kNever;
 using protocol::Nanoseconds;
 using transport::get_monotonic_time;
 
-constexpr Nanoseconds kNanosecondsPerSecond = 1'000'000'000;
-// The kernel closes a process's sockets just before it reports the exit, whose status makes the better message.
+// The kernel closes a process's sockets before it reports the exit. A wrapper script may report it much later.
 constexpr Nanoseconds kExitStatusDelayNs = 20'000'000;
-constexpr Nanoseconds kClusterStartTimeoutNs = 20 * kNanosecondsPerSecond;
+constexpr Nanoseconds kClusterStartTimeoutNs = 20 * transport::kNanosecondsPerSecond;
 
 protocol::JobSettings resolve_settings(const AgentOptions& options, const Hello& hello) {
   const LaunchOptions& job = options.job;
@@ -34,12 +34,12 @@ protocol::JobSettings resolve_settings(const AgentOptions& options, const Hello&
 Agent::Agent(AgentOptions options)
     : options_(std::move(options)),
       incarnation_(transport::generate_random_id() | 1U),
-      server_(std::move(options_.listener), {options_.is_rank_process,
-                                             [this](int job_rank, const RankMessage& message) {
-                                               std::visit([&](const auto& body) { on_message(job_rank, body); },
-                                                          message);
-                                             },
-                                             [this](int job_rank) { on_disconnect(job_rank); }}),
+      server_(std::move(options_.listener),
+              {options_.is_rank_process,
+               [this](int job_rank, const RankMessage& message) {
+                 std::visit([&](const auto& body) { on_message(job_rank, body); }, message);
+               },
+               [this](int job_rank, pid_t process) { on_disconnect(job_rank, process); }}),
       socket_(options_, {[this](std::uint64_t epoch_id) { return find_epoch(epoch_id); },
                          [this](const auto& source, const auto& message) { on_formation_message(source, message); }}),
       context_{.options = options_, .server = server_, .socket = socket_} {
@@ -78,9 +78,8 @@ void Agent::run_once(Nanoseconds deadline, int wake_descriptor) {
   deadline = std::min(deadline, socket_.get_next_deadline());
   for (const auto& [id, communicator] : communicators_)
     deadline = std::min(deadline, communicator->get_next_deadline());
-  for (const auto& [job_rank, time] : disconnected_ranks_) deadline = std::min(deadline, time);
-  const Nanoseconds wait_ns = std::max<Nanoseconds>(deadline - get_monotonic_time(), 0);
-  const timespec timeout{wait_ns / kNanosecondsPerSecond, wait_ns % kNanosecondsPerSecond};
+  for (const auto& [job_rank, rank] : disconnected_ranks_) deadline = std::min(deadline, rank.report_time);
+  const timespec timeout = transport::to_timespec(deadline - get_monotonic_time());
   std::array<pollfd, 3> sources = {
       {{server_.get_descriptor(), POLLIN}, {options_.network.socket.get(), POLLIN}, {wake_descriptor, POLLIN}}};
   ::ppoll(sources.data(), sources.size(), deadline == kNever ? nullptr : &timeout, nullptr);
@@ -93,10 +92,11 @@ void Agent::run_once(Nanoseconds deadline, int wake_descriptor) {
 
 void Agent::on_tick() {
   const Nanoseconds now = get_monotonic_time();
-  std::erase_if(disconnected_ranks_, [&](const auto& entry) {
-    if (now >= entry.second) fail_member(entry.first, "exited without closing its communicator");
-    return now >= entry.second;
-  });
+  for (auto& [job_rank, rank] : disconnected_ranks_) {
+    if (now < rank.report_time) continue;
+    rank.report_time = kNever;
+    fail_member(job_rank, rank.description);
+  }
   for (const auto& [id, communicator] : communicators_) {
     if (id != 0) update_sub_communicator(now, *communicator);
     communicator->on_tick(now);
@@ -140,7 +140,7 @@ void Agent::on_formation_message(const protocol::Address& source, const protocol
 }
 
 void Agent::on_message(int job_rank, const Hello& hello) {
-  if (disconnected_ranks_.erase(job_rank) > 0) fail_member(job_rank, "exited without closing its communicator");
+  if (const auto node = disconnected_ranks_.extract(job_rank)) fail_member(job_rank, node.mapped().description);
   if (is_foreign()) add_foreign_rank(job_rank);
   const protocol::JobSettings settings = resolve_settings(options_, hello);
   if (!context_.settings) context_.settings = settings;
@@ -222,14 +222,20 @@ void Agent::on_message(int job_rank, const CloseNotice& notice) {
   communicator->record_departure({fmt::format("rank {} of the job has closed the communicator", job_rank)});
 }
 
-void Agent::on_disconnect(int job_rank) {
-  const bool has_closed = get_job_communicator().has_closed(job_rank);
+void Agent::on_disconnect(int job_rank, pid_t process) {
+  const HostedCommunicator& job = get_job_communicator();
+  const bool has_closed = job.has_closed(job_rank);
+  std::string description = has_closed ? "has closed its communicator" : "exited without closing its communicator";
+  // The kernel sets the exit status before it closes the sockets. It is lost once another parent has reaped the
+  // process.
+  const std::optional<ProcessExit> exit = has_closed ? std::nullopt : find_failed_exit(process);
   if (!is_foreign()) {
-    if (!has_closed) disconnected_ranks_[job_rank] = get_monotonic_time() + kExitStatusDelayNs;
+    if (has_closed) return;
+    disconnected_ranks_[job_rank] = {get_monotonic_time() + kExitStatusDelayNs, exit ? exit->description : description,
+                                     job.is_open(job_rank)};
     return;
   }
-  const std::string description =
-      has_closed ? "has closed its communicator" : "exited without closing its communicator";
+  if (exit) description += fmt::format(" (it {})", exit->description);
   fail_member(job_rank, description);
   record_departure({fmt::format("rank {} {}", job_rank, description), has_closed ? EXIT_SUCCESS : EXIT_FAILURE});
   if (!server_.has_connections()) finish();
@@ -244,9 +250,9 @@ void Agent::fail_member(int job_rank, const std::string& description) {
 
 Agent::RankState Agent::on_rank_exit(int job_rank, const std::string& description, bool is_failure) {
   server_.disconnect(job_rank);
-  disconnected_ranks_.erase(job_rank);
+  const auto node = disconnected_ranks_.extract(job_rank);
   HostedCommunicator& job = get_job_communicator();
-  const RankState state{job.is_open(job_rank), job.has_closed(job_rank)};
+  const RankState state{node ? node.mapped().was_open : job.is_open(job_rank), job.has_closed(job_rank)};
   if (state.has_closed && is_failure) {
     job.start_view_change(get_monotonic_time(),
                           {StatusCode::kRankFailed, fmt::format("rank {} {}", job_rank, description), {job_rank}});

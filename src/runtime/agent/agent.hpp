@@ -34,12 +34,19 @@ class Agent {
   [[nodiscard]] bool is_done() const;
 
  private:
+  // A rank whose connection has ended, and whose exit the supervisor has not reported yet.
+  struct DisconnectedRank {
+    protocol::Nanoseconds report_time = 0;  // When its calls fail with `description`; kNever afterwards.
+    std::string description;
+    bool was_open = false;
+  };
+
   void on_message(int job_rank, const Hello& hello);
   void on_message(int job_rank, const AttachRequest& request);
   void on_message(int job_rank, const CancelRequest& request);
   void on_message(int job_rank, const FailureNotice& notice);
   void on_message(int job_rank, const CloseNotice& notice);
-  void on_disconnect(int job_rank);
+  void on_disconnect(int job_rank, pid_t process);
   void on_formation_message(const protocol::Address& source, const protocol::FormationMessage& message);
   void fail_member(int job_rank, const std::string& description);
   void on_tick();
@@ -60,7 +67,7 @@ class Agent {
   HostContext context_;
   std::map<std::uint64_t, std::unique_ptr<HostedCommunicator>> communicators_;
   // Ranks whose connection has ended, with the time until which their exit status may still arrive.
-  std::map<int, protocol::Nanoseconds> disconnected_ranks_;
+  std::map<int, DisconnectedRank> disconnected_ranks_;
   std::map<int, std::vector<int>> foreign_rank_cores_;
   bool has_reported_mismatch_ = false;
 };

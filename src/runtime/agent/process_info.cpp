@@ -3,9 +3,12 @@
 #include <fmt/format.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
+#include <cstring>
 #include <fstream>
 #include <sstream>
 
@@ -17,9 +20,16 @@ namespace {
 // Room for 8,192 cores, the kernel's greatest NR_CPUS.
 using CoreMask = std::array<cpu_set_t, 8>;
 
+// Positions in /proc/PID/stat; see proc(5).
+constexpr int kParentField = 4;
+constexpr int kExitCodeField = 52;
+
 struct ProcessStatus {
   char state = '?';
   pid_t parent = 0;
+  int wait_status = 0;  // Of a stopped process, the signal that stopped it.
+
+  [[nodiscard]] bool is_stopped() const { return state == 'T' || state == 't'; }
 };
 
 ProcessStatus read_process_status(pid_t process) {
@@ -27,16 +37,33 @@ ProcessStatus read_process_status(pid_t process) {
   std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), text, '\0');
   ProcessStatus status;
   // The fields follow the command name, which is in parentheses and may contain any character.
-  std::istringstream(text.substr(text.rfind(')') + 1)) >> status.state >> status.parent;
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  fields >> status.state >> status.parent;
+  for (int field = kParentField + 1; field < kExitCodeField; ++field) fields >> text;
+  fields >> status.wait_status;
   return status;
 }
 
 }  // namespace
 
-bool is_process_stopped(pid_t process) {
-  const char state = read_process_status(process).state;
-  return state == 'T' || state == 't';
+ProcessExit decode_wait_status(int wait_status) {
+  if (WIFEXITED(wait_status)) {
+    return {WEXITSTATUS(wait_status), false, fmt::format("exited with status {}", WEXITSTATUS(wait_status))};
+  }
+  const int signal = WTERMSIG(wait_status);
+  const char* const name = ::sigabbrev_np(signal);
+  std::string description = fmt::format("was killed by signal {} (SIG{})", signal, name != nullptr ? name : "RT");
+  if (signal == SIGBUS) description += ", possibly because its host could not allocate a page of shared memory";
+  return {kSignalStatusOffset + signal, true, std::move(description)};
 }
+
+std::optional<ProcessExit> find_failed_exit(pid_t process) {
+  const ProcessStatus status = read_process_status(process);
+  if (status.wait_status == 0 || status.is_stopped()) return std::nullopt;
+  return decode_wait_status(status.wait_status);
+}
+
+bool is_process_stopped(pid_t process) { return read_process_status(process).is_stopped(); }
 
 bool is_descendant(pid_t process, pid_t ancestor) {
   while (process > 0 && process != ancestor) process = read_process_status(process).parent;

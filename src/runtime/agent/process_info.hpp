@@ -3,11 +3,26 @@
 
 #include <sys/types.h>
 
+#include <optional>
 #include <set>
+#include <string>
 #include <string_view>
 #include <vector>
 
 namespace rankscan::runtime {
+
+inline constexpr int kSignalStatusOffset = 128;
+
+struct ProcessExit {
+  int exit_status = 0;  // 128 + N after signal N.
+  bool is_signal = false;
+  std::string description;  // "exited with status 3" or "was killed by signal 9 (SIGKILL)".
+};
+
+ProcessExit decode_wait_status(int wait_status);
+
+// The failure of a process that has begun to exit and has not been reaped. It need not be a child of the caller.
+std::optional<ProcessExit> find_failed_exit(pid_t process);
 
 bool is_process_stopped(pid_t process);
 // A process counts as its own descendant.

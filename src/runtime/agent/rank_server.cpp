@@ -31,8 +31,9 @@ void RankServer::process_events() {
     const auto connection = connections_.find(socket);
     if (connection == connections_.end() || read_messages(connection->second)) continue;
     const std::optional<int> job_rank = connection->second.job_rank;
+    const pid_t process = connection->second.process;
     close_connection(socket);
-    if (job_rank) handlers_.on_disconnect(*job_rank);
+    if (job_rank) handlers_.on_disconnect(*job_rank, process);
   }
 }
 

@@ -14,7 +14,7 @@ class RankServer {
   struct Handlers {
     std::function<bool(int job_rank, pid_t process)> is_rank_process;
     std::function<void(int job_rank, const RankMessage& message)> on_message;  // The first is an accepted Hello.
-    std::function<void(int job_rank)> on_disconnect;
+    std::function<void(int job_rank, pid_t process)> on_disconnect;
   };
 
   RankServer(transport::FileDescriptor listener, Handlers handlers);

@@ -152,14 +152,4 @@ std::optional<std::string> find_executable(const std::string& program) {
   return std::nullopt;
 }
 
-ProcessExit decode_wait_status(int wait_status) {
-  if (WIFEXITED(wait_status)) {
-    return {WEXITSTATUS(wait_status), false, fmt::format("exited with status {}", WEXITSTATUS(wait_status))};
-  }
-  const int signal = WTERMSIG(wait_status);
-  const char* const name = ::sigabbrev_np(signal);
-  return {kSignalStatusOffset + signal, true,
-          fmt::format("was killed by signal {} (SIG{})", signal, name != nullptr ? name : "RT")};
-}
-
 }  // namespace rankscan::runtime

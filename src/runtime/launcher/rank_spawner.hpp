@@ -60,14 +60,4 @@ class RankSpawner {
 // Searches PATH as a shell does. Returns nullopt if there is no such executable file.
 std::optional<std::string> find_executable(const std::string& program);
 
-inline constexpr int kSignalStatusOffset = 128;
-
-struct ProcessExit {
-  int exit_status = 0;  // 128 + N after signal N.
-  bool is_signal = false;
-  std::string description;  // "exited with status 3" or "was killed by signal 9 (SIGKILL)".
-};
-
-ProcessExit decode_wait_status(int wait_status);
-
 }  // namespace rankscan::runtime

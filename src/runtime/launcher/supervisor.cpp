@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
-#include "runtime/agent/process_info.hpp"
-
 namespace rankscan::runtime {
 namespace {
 

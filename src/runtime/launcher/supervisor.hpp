@@ -6,6 +6,7 @@
 #include <map>
 
 #include "runtime/agent/agent.hpp"
+#include "runtime/agent/process_info.hpp"
 #include "runtime/launcher/job_status.hpp"
 #include "runtime/launcher/rank_spawner.hpp"
 #include "runtime/launcher/signal_source.hpp"

@@ -21,6 +21,25 @@ TEST(Recovery, RestartsOnlyTheCrashedRankAndPrintsEachFailureOnce) {
   }
 }
 
+// The wrapper outlives the rank, and reaps it only after the agent has reported the failure.
+TEST(Recovery, NamesTheExitStatusAndRestartsARankWhoseExitIsReportedLate) {
+  const std::string wrapper =
+      "import os, sys, time\n"
+      "process = os.spawnv(os.P_NOWAIT, sys.argv[1], sys.argv[1:])\n"
+      "status = os.waitid(os.P_PID, process, os.WEXITED | os.WNOWAIT).si_status\n"
+      "time.sleep(1 if status else 0)\n"
+      "sys.exit(status)";
+  for (const auto& [fault, description] :
+       {std::pair{"fault=kill", "was killed by signal 9"}, std::pair{"fault=exit", "exited with status 3"},
+        std::pair{"fault=bus-error", "could not allocate a page of shared memory"}}) {
+    const ProcessResult result = run_rankscan(
+        "run -n 2 --max-restarts 1 --timeout 30s --",
+        {"python3", "-c", wrapper, get_program_path("recovering_rank"), fault, "victim=1", "recoveries=1"});
+    expect_finished(result, 2, 1);
+    EXPECT_THAT(result.standard_output, testing::ContainsRegex(std::string("rank-failed: rank 1 .*") + description));
+  }
+}
+
 TEST(Recovery, FailsEverywhereWhenNoRestartRemains) {
   const ProcessResult result =
       run_job("-n 3 --virtual-nodes 3 --timeout 30s --recover-timeout 1h", {"fault=kill", "victim=2", "recoveries=1"});
