@@ -73,7 +73,7 @@ void Formation::send_challenge(const Peer& receiver, const Announce& announce) {
 
 void Formation::on_body(Nanoseconds now, const Sender& sender, const Announce& announce) {
   if (sender.generation < get_generation()) {
-    outbox_.emplace_back(sender.peer, *roster_);
+    if (!tree_ || !tree_->is_delivering_to(now, sender.peer)) outbox_.emplace_back(sender.peer, *roster_);
   } else if (sender.generation > get_generation()) {
     outbox_.emplace_back(sender.peer, Solicit{});  // Its generation makes the sender reply with the roster.
   } else if (assembler_ && sender.peer.host_id != options_.self.host_id) {
@@ -181,7 +181,8 @@ void Formation::on_body(Nanoseconds now, const Sender& sender, const Pong& pong)
   if (pong.round != kWarmUpRound) {
     if (assembler_) assembler_->on_pong(now, pong.round);
   } else if (is_member()) {
-    if (const auto host = roster_->find_host(sender.peer.host_id)) tree_->on_pong(now, *host);
+    if (const auto host = roster_->find_host(sender.peer.host_id))
+      tree_->on_pong(now, *host, sender.generation >= get_generation());
   }
 }
 

@@ -1,5 +1,7 @@
 #include "protocol/formation/roster_tree.hpp"
 
+#include <utility>
+
 namespace rankscan::protocol {
 namespace {
 
@@ -14,6 +16,7 @@ RosterTree::RosterTree(Nanoseconds now, const FormationOptions& options, const R
       outbox_(outbox),
       host_(roster.find_host(options.self.host_id).value()),
       timer_(options.retransmission_interval_ns, kMaxRetransmissionIntervalNs),
+      delivery_deadline_(now + options.start_timeout_ns / 4),
       warm_up_deadline_(now + options.start_timeout_ns / 2),
       start_deadline_(now + options.start_timeout_ns),
       retransmission_deadline_(now + 2 * options.start_timeout_ns) {
@@ -31,7 +34,8 @@ void RosterTree::warm_paths(Nanoseconds now, std::set<int> hosts) {
   if (!warm_hosts_.empty()) keep_alive_time_ = now + kKeepAliveIntervalNs + offset_ns;
 }
 
-void RosterTree::on_pong(Nanoseconds now, int host) {
+void RosterTree::on_pong(Nanoseconds now, int host, bool has_roster) {
+  if (!has_roster && child_phases_.contains(host)) outbox_.emplace_back(roster_.hosts[host], roster_);
   unanswered_hosts_.erase(host);
   update_readiness(now);
 }
@@ -78,19 +82,30 @@ void RosterTree::on_tick(Nanoseconds now) {
 
 void RosterTree::retransmit(Nanoseconds now) {
   const std::size_t earlier_message_count = outbox_.size();
+  const bool is_first_pass = !std::exchange(has_sent_roster_, true);
+  std::set<int> pinged_hosts = unanswered_hosts_;
   for (const auto& [child, phase] : child_phases_) {
-    if (phase == TreePhase::kUnknown) outbox_.emplace_back(roster_.hosts[child], roster_);
+    if (is_first_pass) {
+      outbox_.emplace_back(roster_.hosts[child], roster_);
+    } else if (phase == TreePhase::kUnknown) {
+      pinged_hosts.insert(child);
+    }
     if (phase != TreePhase::kStarted && is_started())
       outbox_.emplace_back(roster_.hosts[child], Start{roster_.epoch_id});
   }
   if (!is_started()) send_ack();
-  send_pings(unanswered_hosts_);
+  send_pings(pinged_hosts);
   const bool is_idle = is_started() && outbox_.size() == earlier_message_count;
   if (is_idle || now >= retransmission_deadline_) timer_.stop();
 }
 
 void RosterTree::send_pings(const std::set<int>& hosts) {
   for (const int host : hosts) outbox_.emplace_back(roster_.hosts[host], Ping{kWarmUpRound});
+}
+
+bool RosterTree::is_delivering_to(Nanoseconds now, const Peer& peer) const {
+  const std::optional<int> host = roster_.find_host(peer.host_id);
+  return now < delivery_deadline_ && host && roster_.hosts[*host].incarnation == peer.incarnation;
 }
 
 Nanoseconds RosterTree::get_next_deadline() const {

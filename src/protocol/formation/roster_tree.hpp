@@ -1,5 +1,7 @@
 // One host's part in starting an epoch. The roster travels down a tree, readiness travels up, and the start signal
 // travels down, so that all ranks begin their first call together and over warm paths. 5 messages a host without loss.
+//
+// The roster has 48 bytes for each host, so it is sent again only to a child whose pong shows that it was lost.
 #pragma once
 
 #include <map>
@@ -17,13 +19,15 @@ class RosterTree {
   // The host becomes ready once these hosts (roster indexes) have answered a ping, or after half the start timeout.
   // It then pings them at a low rate: some networks delay the first packet to an idle peer by seconds.
   void warm_paths(Nanoseconds now, std::set<int> hosts);
-  void on_pong(Nanoseconds now, int host);
+  void on_pong(Nanoseconds now, int host, bool has_roster);
   void on_ack(Nanoseconds now, int host, TreePhase phase);
   void send_ack();
   void start(Nanoseconds now);
   void on_tick(Nanoseconds now);
 
   [[nodiscard]] Nanoseconds get_next_deadline() const;
+  // Whether the roster may still be on its way down the tree to `peer`, which then needs no copy from this host.
+  [[nodiscard]] bool is_delivering_to(Nanoseconds now, const Peer& peer) const;
   [[nodiscard]] bool is_started() const { return phase_ == TreePhase::kStarted; }
 
  private:
@@ -36,7 +40,9 @@ class RosterTree {
   int host_;
   TreePhase phase_ = TreePhase::kAdopted;
   std::map<int, TreePhase> child_phases_;
+  bool has_sent_roster_ = false;
   BackoffTimer timer_;
+  Nanoseconds delivery_deadline_;
   Nanoseconds warm_up_deadline_;
   Nanoseconds start_deadline_;
   Nanoseconds retransmission_deadline_;

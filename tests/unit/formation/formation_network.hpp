@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <random>
+#include <ranges>
 
 #include "protocol/formation/field_codec.hpp"
 #include "protocol/formation/formation.hpp"
@@ -21,6 +22,7 @@ class FormationNetwork {
     double loss_probability = 0;
     Nanoseconds jitter_ns = 0;
     std::uint64_t seed = 1;
+    Nanoseconds path_setup_ns = 0;  // Datagrams to a new peer queue for this long, as on some large networks.
   };
 
   // Host i starts at port i + 1.
@@ -38,6 +40,7 @@ class FormationNetwork {
                          .host_count = host_count_,
                          .self = {host, random_() | 1U, {.port = port}},
                          .contacts = {Address{.port = contact_port}},
+                         .start_timeout_ns = FormationOptions{}.start_timeout_ns + 10 * faults_.path_setup_ns,
                          .generate_epoch_id = [this] { return random_(); },
                          .get_max_payload_bytes = [this](const Address&) { return max_payload_bytes_; }});
     return get_agent(port);
@@ -87,6 +90,9 @@ class FormationNetwork {
   }
 
   [[nodiscard]] std::size_t get_datagram_count() const { return datagram_count_; }
+  [[nodiscard]] std::size_t get_max_sent_roster_count() const {
+    return std::ranges::max(sent_roster_counts_ | std::views::values);
+  }
   [[nodiscard]] Nanoseconds get_time() const { return now_; }
 
  private:
@@ -103,11 +109,15 @@ class FormationNetwork {
   void send(std::uint16_t source, const AddressedMessage& message) {
     std::bernoulli_distribution is_faulty(faults_.loss_probability);
     std::uniform_int_distribution<Nanoseconds> jitter_ns(0, faults_.jitter_ns);
+    if (std::holds_alternative<Roster>(message.message.body)) ++sent_roster_counts_[source];
+    const auto path = path_ready_times_.try_emplace({source, message.destination.port}, now_ + faults_.path_setup_ns);
+    const Nanoseconds send_time = std::max(now_, path.first->second);
     for (const auto& bytes : split_into_fragments(encode_fields(message.message), max_payload_bytes_)) {
       ++datagram_count_;
       const int copy_count = (is_faulty(random_) ? 0 : 1) + (is_faulty(random_) && is_faulty(random_) ? 1 : 0);
       for (int copy = 0; copy < copy_count; ++copy) {
-        in_flight_.emplace(now_ + kLatencyNs + jitter_ns(random_), Fragment{source, message.destination.port, bytes});
+        in_flight_.emplace(send_time + kLatencyNs + jitter_ns(random_),
+                           Fragment{source, message.destination.port, bytes});
       }
     }
   }
@@ -128,6 +138,8 @@ class FormationNetwork {
   Nanoseconds now_ = 0;
   std::map<std::uint16_t, Agent> agents_;
   std::multimap<Nanoseconds, Fragment> in_flight_;
+  std::map<std::pair<std::uint16_t, std::uint16_t>, Nanoseconds> path_ready_times_;
+  std::map<std::uint16_t, std::size_t> sent_roster_counts_;
   std::size_t datagram_count_ = 0;
 };
 

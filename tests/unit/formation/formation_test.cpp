@@ -36,6 +36,13 @@ TEST(Formation, DatagramCountIsLinearInTheHostCount) {
   }
 }
 
+TEST(Formation, NoHostSendsMoreRostersThanItHasChildrenOnSlowPaths) {
+  constexpr int kHostCount = 1000;
+  FormationNetwork network(kHostCount, {.path_setup_ns = 2 * kSecondNs}, 60000);
+  form_first_epoch(network, kHostCount);
+  EXPECT_EQ(network.get_max_sent_roster_count(), 32);
+}
+
 TEST(Formation, MeasuresTheLatencyAndTakesTheLeastCapabilities) {
   FormationNetwork network(3, {});
   network.attach_hosts(0, 2);
