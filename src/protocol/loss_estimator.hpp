@@ -21,10 +21,11 @@ class LossEstimator {
   // network those delay others, so the delay settles where about one step in a hundred has a request.
   [[nodiscard]] Nanoseconds get_request_delay(const EpochSettings& settings, std::uint64_t bytes_in_flight) const {
     constexpr double kMinBaseDelayNs = 1e6;
-    const double base_delay =
-        std::max(kMinBaseDelayNs,
-                 8 * (settings.costs.latency_ns + static_cast<double>(bytes_in_flight) * settings.costs.byte_ns));
-    return static_cast<Nanoseconds>(base_delay * (1 + extra_delay_));
+    const double transfer_delay = 8 * static_cast<double>(bytes_in_flight) * settings.costs.byte_ns;
+    const double base_delay = std::max(kMinBaseDelayNs, 8 * settings.costs.latency_ns + transfer_delay);
+    // Among many hosts every step waits for some lost message, so the delay would grow until calls time out.
+    const double max_delay = std::max(base_delay, kMaxRequestInterval + transfer_delay * (1 + extra_delay_));
+    return static_cast<Nanoseconds>(std::min(base_delay * (1 + extra_delay_), max_delay));
   }
 
   // The same for a message that has arrived in part. All its fragments were sent together, so the rest is overdue.

@@ -1,4 +1,4 @@
-// What loss costs a long vector, in simulated time.
+// What loss costs a long vector and a job on many hosts, in simulated time.
 #include <gtest/gtest.h>
 
 #include "simulation/checker.hpp"
@@ -7,37 +7,51 @@
 namespace rankscan::simulation {
 namespace {
 
-// One pipelined scan along a chain of hosts, with about 25 fragments in each message.
-Job make_pipelined_job() {
-  constexpr int kHostCount = 12;
-  constexpr std::uint64_t kSegmentBytes = 32'768;
-  Job job{.calls = {{.collective = Collective::kExclusiveScan, .count = 16 * kSegmentBytes / sizeof(Element)}},
-          .actions = {{ActionKind::kStart, 0}, {ActionKind::kWait, 0}}};
-  for (int host = 0; host < kHostCount; ++host) {
+// One rank on each host, which makes `call` in a loop.
+Job make_job(int host_count, const CallSpec& call, int call_count) {
+  Job job;
+  for (int index = 0; index < call_count; ++index) {
+    job.calls.push_back(call);
+    job.actions.insert(job.actions.end(), {{ActionKind::kStart, index}, {ActionKind::kWait, index}});
+  }
+  for (int host = 0; host < host_count; ++host) {
     job.config.endpoints.push_back({host, 1, 1, host});
     job.config.endpoint_addresses.push_back(make_address(host));
-    job.config.agent_addresses.push_back(make_address(kHostCount + host));
+    job.config.agent_addresses.push_back(make_address(host_count + host));
   }
+  job.config.settings.host_count = host_count;
+  return job;
+}
+
+void expect_success(const Job& job, const EpochScript& script) {
+  const History history = run_epoch(job, script);
+  ValueChecker(job).check_values(script, history);
+  for (const RankHistory& rank : history.ranks) {
+    const Status status = rank.calls.back().status.value_or(Status(StatusCode::kUnavailable, "no outcome"));
+    ASSERT_TRUE(status.ok()) << "seed " << script.seed << ": " << status.message();
+  }
+}
+
+// A chain of hosts, with about 25 fragments in each message.
+TEST(Simulation, PipelinedScanSucceedsWithOnePercentLoss) {
+  constexpr std::uint64_t kSegmentBytes = 32'768;
+  Job job = make_job(12, {.collective = Collective::kExclusiveScan, .count = 16 * kSegmentBytes / sizeof(Element)}, 1);
   protocol::EpochSettings& settings = job.config.settings;
-  settings.host_count = kHostCount;
   settings.costs.latency_ns = 1e6;
   settings.costs.byte_ns = 100;
   settings.plan.algorithm = plan::Algorithm::kLinear;
   settings.plan.segment_bytes = kSegmentBytes;
-  return job;
+  for (std::uint64_t seed = 0; seed < 5; ++seed) expect_success(job, {.seed = seed, .loss_percent = 1});
 }
 
-TEST(Simulation, PipelinedScanSucceedsWithOnePercentLoss) {
-  const Job job = make_pipelined_job();
-  for (std::uint64_t seed = 0; seed < 5; ++seed) {
-    const EpochScript script{.seed = seed, .loss_percent = 1};
-    const History history = run_epoch(job, script);
-    ValueChecker(job).check_values(script, history);
-    for (const RankHistory& rank : history.ranks) {
-      const Status status = rank.calls.front().status.value_or(Status(StatusCode::kUnavailable, "no outcome"));
-      EXPECT_TRUE(status.ok()) << "seed " << seed << ": " << status.message();
-    }
-  }
+// Every step loses a message somewhere, so nearly all hosts make needless requests, which lengthen their delay.
+TEST(Simulation, ManyHostsKeepSucceedingWithFivePercentLoss) {
+  Job job = make_job(256, {.collective = Collective::kExclusiveScanWithTotal}, 40);
+  protocol::EpochSettings& settings = job.config.settings;
+  settings.costs.latency_ns = 3e6;
+  settings.plan.algorithm = plan::Algorithm::kTree;
+  settings.max_segment_bytes = 4096;
+  expect_success(job, {.loss_percent = 5});
 }
 
 }  // namespace
