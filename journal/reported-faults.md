@@ -34,6 +34,23 @@ A review mapped them to tests, and added the ones marked new.
   30 tries the header check always stopped one, but it is a race. A new run now creates its files exclusively. A lock
   was rejected: a stopped process on a replaced host would hold it.
 
+## Found by using the command as a script would
+
+No test had passed an unset shell variable, a zero-padded number or a full standard output. Each gave exit status 0:
+
+| Input | What happened |
+|---|---|
+| `--output ""`, `--trades ""`, `--fee-bps ""` | Nothing was saved; no events were replayed; the default fee applied |
+| `-n 010`, `--generate 0100` | CLI11 read 8 and 64. A `--node-rank` cut from a host name has that form |
+| `--timeout 0` | The default of 2 s, where a user may mean no limit |
+| `replay --json`, `bench`, `plan` or `run` into a full disk | The result was lost |
+| `--trace` naming the trade file | The trades were overwritten |
+
+Empty values are refused once, for all options, so that a new option cannot repeat the fault.
+
+Two hosts on loopback also replayed while their four ports received 40,250 random, truncated, foreign and replayed
+rendezvous datagrams. The digest was right, there was no recovery, and no process grew by more than 16 KiB.
+
 ## Left as documented limits
 
 - A host without a majority could take a commit from a peer. That needs a record in each lane of its last confirmed

@@ -42,8 +42,34 @@ therefore always come from the sequential path.
 | 10 million (alternating runs) | 3.80, 4.42, 3.75 s; 7 MB | 0.53, 0.72, 0.59 s; 44 MB |
 | 100 million | not run | 4.34, 4.03, 4.25 s; 44 MB |
 
-A file with a new symbol in most chunks, with CR line ends, or with quoted line breaks in most rows falls back towards the
-sequential speed.
+### Files that fell back to one thread
+That design was fast only on the file that it was measured on. Three other kinds of file took 3 to 5 times as long:
+
+- Real symbols have a long tail, so nearly every chunk added one, and was parsed twice. Each thread also copied the whole
+  symbol table. Now a thread starts with an empty table, and the ordering thread renumbers its books: one lookup for each
+  distinct symbol of a chunk. If a symbol conflicts, the chunk is still parsed again for the error and its line.
+- A chunk was cut at the last line feed, which is usually inside quotes if rows have quoted line breaks. Strict CSV has
+  quotes only in pairs, so their parity finds the last real row end, in one vectorised pass.
+- A chunk never ended at a carriage return. It may now, unless that is the last byte read, or a line feed follows.
+
+Each change affects one row of this table. Seconds for 3 million rows, in three alternating runs on 8 cores that other
+jobs were using:
+
+| File | Before | After |
+|---|---|---|
+| 8 symbols, LF | 0.25, 0.31, 0.27 | 0.35, 0.29, 0.30 |
+| 9,900 symbols with Pareto frequencies | 1.44, 1.77, 1.52 | 0.40, 0.32, 0.36 |
+| A quoted line break in each row | 0.86, 0.85, 0.80 | 0.29, 0.31, 0.31 |
+| CR line ends | 0.93, 1.51, 1.47 | 0.31, 0.31, 0.29 |
+
+The plain file costs about 5% more processor time (1.16, 1.27, 1.35 s against 1.27, 1.34, 1.37 s), near the noise.
+libcsv remains the limit; we kept it rather than maintain a tokenizer.
+
+### Writing
+`--output` needed no work: 1.40, 1.50 and 3.13 s for 1,832 MiB, where `dd conv=fsync` took 1.08 to 1.29 s. The gap was in
+printing records as CSV, at 650 ns a record, through fmt's 128-bit formatting and three strings for each row. Splitting a
+value once at 10^19 and appending rows to one buffer cut the processor time for 3 million records from 2.14, 1.93 and
+1.85 s to 0.53, 0.55 and 0.51 s. The two changes were not timed separately.
 
 ## Ambiguity
 - `1.234` is read under an assumption that some other value of the file must confirm. Reading the file twice would also
@@ -51,6 +77,8 @@ sequential speed.
 - libcsv runs in strict mode. In lenient mode an unclosed quote in an ignored column swallows the following trades.
 - A row must have as many fields as the header. Ignoring extra fields would read an unquoted `1,200` as quantity 1 and
   price 200. Our first version still did that when the header ended with a delimiter; that is now an error.
+- Everything above the header was a title. A short file that had been through `sort` or `tac` thus lost its rows without
+  a message; no reformatted copy below had that form. A row above the header that has a valid side is now an error.
 - `sell` with a negative quantity is an error, since exports use it both for a sale and for a reversal.
 
 Of 146 automatically reformatted copies of two sample files, 100 gave the original fingerprint, two had only a header and
