@@ -1,4 +1,4 @@
-// Repeats a collective job until it succeeds or fails for good, with the same outcome on all ranks.
+// Repeats a collective job until it succeeds or fails permanently, with the same outcome on all ranks.
 #pragma once
 
 #include <functional>

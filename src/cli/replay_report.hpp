@@ -15,7 +15,7 @@ nlohmann::ordered_json describe_snapshot(const replay::Snapshot& snapshot, const
 // Returns the closing table and summary of the object that --json prints.
 std::string format_replay_summary(const nlohmann::ordered_json& result);
 
-// Bytes that are not UTF-8, as in a symbol from a legacy file, become U+FFFD.
+// Bytes that are not UTF-8, as in a path in an error message, become U+FFFD.
 std::string dump_json(const nlohmann::ordered_json& value, int indent = -1);
 
 }  // namespace rankscan::cli

@@ -1,4 +1,4 @@
-// Authenticated but arbitrary rendezvous datagrams, between the steps of a genuine rendezvous of three hosts.
+// Authenticated but arbitrary rendezvous datagrams, between the steps of a valid rendezvous of three hosts.
 #include <deque>
 
 #include "fuzz/fuzz_input.hpp"

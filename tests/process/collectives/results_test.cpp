@@ -146,9 +146,8 @@ TEST_P(PipelinedResults, EqualTheSequentialFoldAtCountsThatNoSegmentDivides) {
 
 // The job runs in a network namespace of its own, whose loopback interface has the MTU.
 TEST(SmallMtuResults, FragmentedMessagesEqualTheSequentialFoldUnderLoss) {
-  const std::vector<std::string> wrapper{
-      "unshare", "--map-root-user", "--net", "sh", "-c", R"(ip link set lo mtu 576 up && exec "$@")", "sh"};
-  if (!is_rank_process() && Subprocess(wrapper).wait().exit_status != 0) {
+  const std::string setup = "ip link set lo mtu 576";
+  if (!is_rank_process() && !can_isolate(setup)) {
     GTEST_SKIP() << "this system allows no user and network namespace, or lacks iproute2";
   }
   const auto check_sizes = [] {
@@ -156,7 +155,8 @@ TEST(SmallMtuResults, FragmentedMessagesEqualTheSequentialFoldUnderLoss) {
     for (const std::uint64_t count : {31, 64, 1001}) check_collectives(communicator, {.count = count}, false);
     expect_success(communicator, {.count = kPipelinedCount});
   };
-  run_processes("-n 5 --virtual-nodes 3 --link-loss 2 --link-jitter 100us --timeout 20s", check_sizes, wrapper);
+  run_processes("-n 5 --virtual-nodes 3 --link-loss 2 --link-jitter 100us --timeout 20s", check_sizes,
+                make_isolated_command(setup));
 }
 
 }  // namespace

@@ -142,6 +142,7 @@ TEST_F(ReplayFaults, SurvivesKilledRanksWithoutOutput) {
     signal_rank(launcher, rank, SIGKILL);
   }
   const nlohmann::json result = parse_replay_result(launcher.wait());
+  EXPECT_GE(result["recovery_count"], 1);
   EXPECT_EQ(result["digest"], expected["digest"]);
   EXPECT_EQ(result["books"], expected["books"]);
 }
