@@ -1,6 +1,6 @@
 #include "runtime/agent/epoch_setup.hpp"
 
-#include "protocol/view_change.hpp"
+#include "protocol/view_change_schedule.hpp"
 #include "transport/epoch_link.hpp"
 #include "transport/keys.hpp"
 
@@ -58,7 +58,8 @@ protocol::EpochConfig make_epoch_config(const protocol::Roster& roster, int host
 
 std::set<int> list_peer_hosts(const protocol::EpochConfig& config) {
   std::set<int> hosts;
-  for (int host = 0; host < std::min(kWarmCoordinatorCount, config.settings.host_count); ++host) hosts.insert(host);
+  const protocol::ViewChangeSchedule schedule(config.settings);
+  for (int position = 0; position < kWarmCoordinatorCount; ++position) hosts.insert(schedule.get_host(position));
   const plan::PlanningContext context{{config.endpoints}, config.settings.plan, config.settings.costs};
   for (const plan::Plan& plan : list_small_call_plans(context)) {
     for (int endpoint = 0; endpoint < context.topology.get_endpoint_count(); ++endpoint) {
