@@ -5,8 +5,6 @@
 namespace rankscan::protocol {
 namespace {
 
-// The agent reads its socket between batches; otherwise the replies of 1,000 hosts would overflow its buffer.
-constexpr int kBatchSize = 32;
 // Only the next few positions get heartbeats. The takeover timers of later ones are longer than a whole view change.
 constexpr int kStandbyCount = 16;
 // A silent host is left out once so many intervals have passed since the freeze, and since a quorum first answered, and
@@ -125,7 +123,7 @@ void Coordinator::on_tick(Nanoseconds now, const SendFunction& send) {
 
 void Coordinator::continue_pass(Nanoseconds now, const SendFunction& send) {
   for (int sent_count = 0; pass_offset_ < schedule_.get_host_count(); ++pass_offset_) {
-    if (sent_count == kBatchSize) return;
+    if (sent_count == kBroadcastBatchSize) return;
     const int host = schedule_.get_host(schedule_.get_own_position() + pass_offset_);
     if (has_answered_[host]) continue;
     send(host, message_);

@@ -56,4 +56,8 @@ Ballot ViewChangeSchedule::get_own_ballot_above(Ballot ballot) const {
 
 Nanoseconds ViewChangeSchedule::get_broadcast_time() const { return host_count_ * kSendCostNs; }
 
+Nanoseconds ViewChangeSchedule::get_remaining_broadcast_time() const {
+  return 2 * kSendCostNs * std::max(host_count_ - kBroadcastBatchSize, 0);
+}
+
 }  // namespace rankscan::protocol

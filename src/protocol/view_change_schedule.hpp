@@ -6,6 +6,9 @@
 
 namespace rankscan::protocol {
 
+// The agent reads its socket between batches; otherwise the replies of 1,000 hosts would overflow its buffer.
+inline constexpr int kBroadcastBatchSize = 32;
+
 // The part of `timeout_ns` (which may be kNever) to reserve for a view change: EpochSettings::allowance_ns.
 // `latency_ns` is one hop between hosts.
 Nanoseconds compute_allowance(Nanoseconds timeout_ns, int host_count, Nanoseconds latency_ns);
@@ -30,6 +33,8 @@ class ViewChangeSchedule {
   [[nodiscard]] Nanoseconds get_interval() const { return interval_ns_; }
   // The time in which one host sends a message to every other.
   [[nodiscard]] Nanoseconds get_broadcast_time() const;
+  // How long a broadcast can continue after its first batch, while the sender receives a reply to each message.
+  [[nodiscard]] Nanoseconds get_remaining_broadcast_time() const;
 
  private:
   int host_count_;

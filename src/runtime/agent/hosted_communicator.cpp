@@ -111,10 +111,7 @@ void HostedCommunicator::on_tick(Nanoseconds now) {
   formation_.on_tick(now);
   adopt_new_epoch(now);
   if (epoch_) {
-    if (const auto decision = epoch_->on_tick(now); decision && context_.options.report_failure) {
-      context_.options.report_failure(epoch_->get_config().settings.epoch_id + static_cast<int>(decision->code),
-                                      fmt::format("{}: {}", get_code_name(decision->code), decision->message));
-    }
+    if (const auto decision = epoch_->on_tick(now)) on_decision(now, *decision);
     if (epoch_->is_frozen()) formation_.get_tree().start(now);
   }
   for (const protocol::AddressedMessage& message : formation_.take_messages()) context_.socket.send(message);
@@ -123,6 +120,15 @@ void HostedCommunicator::on_tick(Nanoseconds now) {
   if (formation_.get_departure()) linger_start_time_ = std::min(linger_start_time_, now);
   if (is_monitored()) monitor_->on_tick(now, epoch_->get_control());
   check_wait(now);
+}
+
+void HostedCommunicator::on_decision(Nanoseconds now, const protocol::Decision& decision) {
+  const protocol::EpochSettings& settings = epoch_->get_config().settings;
+  // The root is usually the coordinator too. Announcements would delay the decision on its way to the other hosts.
+  announce_time_ = now + protocol::ViewChangeSchedule(settings).get_remaining_broadcast_time();
+  if (!context_.options.report_failure) return;
+  context_.options.report_failure(settings.epoch_id + static_cast<int>(decision.code),
+                                  fmt::format("{}: {}", get_code_name(decision.code), decision.message));
 }
 
 std::vector<int> HostedCommunicator::list_job_ranks(MemberState state, bool is_equal) const {
@@ -134,7 +140,7 @@ std::vector<int> HostedCommunicator::list_job_ranks(MemberState state, bool is_e
 }
 
 void HostedCommunicator::update_host_state(Nanoseconds now) {
-  if (!std::exchange(has_changed_, false)) return;
+  if (now < announce_time_ || !std::exchange(has_changed_, false)) return;
   const std::vector<int> missing_ranks = list_job_ranks(MemberState::kWaiting, false);
   const auto unknown_count = member_count_ - std::ssize(members_);
   protocol::HostState state{.settings = context_.settings,
@@ -323,11 +329,10 @@ bool HostedCommunicator::is_disposable(Nanoseconds now) const {
 }
 
 Nanoseconds HostedCommunicator::get_next_deadline() const {
-  if (has_changed_) return 0;
   const Nanoseconds timeout_ns = get_recover_timeout(context_.options.job, context_.options.network.spans_machines);
-  return std::min({formation_.get_next_deadline(), epoch_ ? epoch_->get_next_deadline() : kNever,
-                   add_duration(wait_start_time_, timeout_ns), get_linger_deadline(),
-                   is_monitored() ? monitor_->get_next_deadline() : kNever});
+  return std::min({has_changed_ ? announce_time_ : kNever, formation_.get_next_deadline(),
+                   epoch_ ? epoch_->get_next_deadline() : kNever, add_duration(wait_start_time_, timeout_ns),
+                   get_linger_deadline(), is_monitored() ? monitor_->get_next_deadline() : kNever});
 }
 
 }  // namespace rankscan::runtime

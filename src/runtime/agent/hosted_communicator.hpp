@@ -71,6 +71,7 @@ class HostedCommunicator {
     std::uint64_t request_id = 0;
   };
 
+  void on_decision(protocol::Nanoseconds now, const protocol::Decision& decision);
   void update_host_state(protocol::Nanoseconds now);
   protocol::HostOffer make_offer();
   void adopt_new_epoch(protocol::Nanoseconds now);
@@ -95,6 +96,7 @@ class HostedCommunicator {
   std::optional<protocol::Departure> departure_;
   std::string wait_error_;  // Why the latest wait for an epoch timed out. Other hosts get it with the departure.
   bool is_finished_ = false;
+  protocol::Nanoseconds announce_time_ = 0;  // No change of the host's state is announced earlier.
   protocol::Nanoseconds wait_start_time_ = protocol::kNever;
   protocol::Nanoseconds linger_start_time_ = protocol::kNever;
   std::vector<transport::FileDescriptor> offered_sockets_;
