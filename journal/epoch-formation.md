@@ -54,3 +54,31 @@ at 30% loss.
   replaced.
 
 After these fixes, 16 such runs with about 3,200 kills in all had no stall, no error and no wrong prefix.
+
+## The bytes of the roster
+Every host needs every address, because any host may coordinate a view change. So each host receives 48 h bytes, and the
+sum over hosts stays 48 h². The question is whether one host sends more than its 32 children's share. It did: a parent
+repeated the roster to each child that had not acknowledged it, and the root answered every announcement that crossed the
+roster with a copy.
+
+Bytes that agents sent until their ranks started, counted with temporary counters at the socket, on 1,000 virtual nodes
+with a link delay of 2 ms; three runs each, on a shared machine:
+
+| | Rosters from host 0 | Bytes from host 0 | Rosters in all | Bytes in all |
+|---|---|---|---|---|
+| Before | 58 | 6.5 to 6.7 MB | 1,593 to 1,711 | 82 to 87 MB |
+| After | 32 | 5.2 to 5.4 MB | 999 | 53 MB |
+
+About 3.5 MB of host 0's bytes are calibration, which does not grow with h. It received 0.53 MB. In the simulated network,
+where the first datagram to a peer takes 2 s, the busiest host sent 999 rosters (48 MB) before and 32 after.
+
+A parent now repeats only a ping, and sends the roster again if the pong has the old generation. The root leaves listed
+hosts to the tree for a quarter of the start timeout, so the children of a dead host wait that much longer. A smaller
+fan-out would add a level of slow first datagrams, and sending differences would not help the first epoch.
+
+Two more findings at this size:
+
+- The paths to hosts 0 and 1 were kept warm as those of the first coordinators, but the second one is host 619.
+- The root is also the first coordinator, and it answered the announcements of recovering hosts in the middle of its
+  broadcast of the decision. Hosts now wait 0.3 ms for each host beyond 32. On 1,000 launchers on one machine that changed
+  nothing (the last report after 1.95 s without, 1.97 s with), because there a send is cheap and the reports wait for a core.

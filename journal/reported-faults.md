@@ -51,10 +51,4 @@ Empty values are refused once, for all options, so that a new option cannot repe
 Two hosts on loopback also replayed while their four ports received 40,250 random, truncated, foreign and replayed
 rendezvous datagrams. The digest was right, there was no recovery, and no process grew by more than 16 KiB.
 
-## Left as documented limits
-
-- A host without a majority could take a commit from a peer. That needs a record in each lane of its last confirmed
-  step, on the fault-free path, and another message. It would turn one "outcome unknown" into a success, and the next
-  call would fail anyway.
-- A second fault can hide a mismatch between ranks that need no data from each other, such as two roots of a broadcast.
-  Finding it needs each lane's signature at the cut, which the hosts do not know when they report.
+Two limits that this review left, a hidden mismatch and a commit without a quorum, are the subject of `second-faults.md`.

@@ -30,3 +30,9 @@ A step of the radix-8 butterfly has 896 messages, so at 1% loss nearly every ste
 the delay. After two confirmed losses within 64 steps, endpoints send every datagram twice for 1,024 steps, and the
 header spreads that to their peers. A loss is confirmed only if the original is still missing when its inbox is reused,
 so reordering does not double the traffic. Pipelines never duplicate: their losses come from full buffers.
+
+## Many hosts
+With 1,000 virtual nodes, a link delay of 2 ms and 2% loss, a replay of 100 steps timed out in every epoch. Even with
+duplicates nearly every step loses a message somewhere, and all hosts behind it make a needless request. Their delay thus
+grew to 16 times the base, about 300 ms, and a few repairs in series exceeded the deadline. The part of the delay that is
+not transfer time now ends at 50 ms. The same replay then took 53 and 56 ms a step, against 9.5 ms without loss.

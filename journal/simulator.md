@@ -70,8 +70,10 @@ below the cut, or the next plan can differ between ranks.
 | accepted-proposal-ignored | agreement | 340 |
 | rounding-operator-is-exact | reproducible | 43 |
 | round-bound-ignored | bounded | 95 |
+| peer-commit-is-ignored | liveness | 1930 |
+| prepared-counts-as-confirmed | agreement | 30 |
 
-Four more were not found, and are not in the script:
+Two more need a sweep of boundaries; see `second-faults.md`. Four more were not found, and are not in the script:
 
 - A late duplicate resets an inbox (stopped after a few minutes). Retransmission repairs that, so no promise should break.
 - The cut ignores a reported invalid step (30,000 seeds). That needs every lane to prepare a mismatched call. A unit

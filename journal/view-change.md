@@ -73,5 +73,3 @@ when a view change happens.
   must cover a broadcast and the wait for silent hosts. The allowance would hold two or three.
 - A killed rank takes 13 ms at 8 hosts with the cluster's costs, of which 9 ms is the six hops. The host with the cause
   could coordinate at once and save one hop, but an overflow on all hosts would then start 1,000 broadcasts.
-- `kNoQuorum` is published with cut 0. A host could take a later commit from a peer that it still reaches. That would
-  turn a few unknown outcomes into successes on a minority that has to recover anyway.
