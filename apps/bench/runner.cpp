@@ -85,7 +85,8 @@ class CallLoop {
     return count[0];
   }
 
-  void run_blocking_calls(const Call& call, std::uint64_t iteration_count, Workload& workload, apps::StepTimer& timer) {
+  [[gnu::hot]] void run_blocking_calls(const Call& call, std::uint64_t iteration_count, Workload& workload,
+                                       apps::StepTimer& timer) {
     for (std::uint64_t iteration = 0; iteration < iteration_count; ++iteration) {
       check_status(communicator_.run(call));
       workload.consume_results(prefix_.data(), total_.data());
@@ -94,8 +95,8 @@ class CallLoop {
   }
 
   // Each call reads the provisional views and carries the agreement of the previous one. Only the last has outputs.
-  void run_deferred_calls(const Call& last_call, std::uint64_t iteration_count, Workload& workload,
-                          apps::StepTimer& timer) {
+  [[gnu::hot]] void run_deferred_calls(const Call& last_call, std::uint64_t iteration_count, Workload& workload,
+                                       apps::StepTimer& timer) {
     Call call = last_call;
     call.prefix = nullptr;
     call.total = nullptr;

@@ -35,8 +35,8 @@ std::uint64_t hash_element(std::uint64_t hash, const std::byte* element, std::si
 }
 
 // A null `prefix` or `total` is an output that the rank lacks.
-std::uint64_t hash_results(const Coordinates& coordinates, const std::byte* prefix, const std::byte* total,
-                           std::size_t offset, std::size_t element_bytes) {
+[[gnu::hot]] std::uint64_t hash_results(const Coordinates& coordinates, const std::byte* prefix, const std::byte* total,
+                                        std::size_t offset, std::size_t element_bytes) {
   std::uint64_t hash = make_key(coordinates);
   for (const std::byte* output : {prefix, total}) {
     if (output != nullptr) {
@@ -148,7 +148,7 @@ Workload::Workload(const ElementModel& model, const WorkloadShape& shape, int ra
   }
 }
 
-void Workload::consume_results(const std::byte* prefix, const std::byte* total) {
+[[gnu::hot]] void Workload::consume_results(const std::byte* prefix, const std::byte* total) {
   const std::size_t element_bytes = model_.operation.element_bytes;
   for (const std::uint64_t index : sampled_indices_) {
     const std::uint64_t hash = hash_results({rank_, iteration_count_, index}, has_prefix_ ? prefix : nullptr,

@@ -27,7 +27,7 @@ std::uint64_t scale_count(std::uint64_t count, std::uint64_t numerator, std::uin
 
 }  // namespace
 
-EventRange Partition::get_range(std::uint64_t step, std::uint64_t rank) const noexcept {
+[[gnu::hot]] EventRange Partition::get_range(std::uint64_t step, std::uint64_t rank) const noexcept {
   const std::uint64_t begin = scale_count(event_count, step, step_count);
   const std::uint64_t length = scale_count(event_count, step + 1, step_count) - begin;
   // No two adjacent weights are 0, so two or more ranks have a positive total weight.

@@ -42,7 +42,7 @@ RankReplay::RankReplay(Communicator& communicator, const ReplayConfig& config)
   }
 }
 
-ReplayResult RankReplay::run_attempt(bool is_host_leader, Observer* observer) {
+[[gnu::hot]] ReplayResult RankReplay::run_attempt(bool is_host_leader, Observer* observer) {
   observer_ = observer;
   requests_ = {};
   check_same_parameters();
@@ -84,7 +84,7 @@ void RankReplay::restore_state(bool is_host_leader) {
   previous_digest_ = 0;
 }
 
-void RankReplay::run_step() {
+[[gnu::hot]] void RankReplay::run_step() {
   const std::span<AffineMap> maps = kernel_.fold_events(partition_.get_range(state_.step, rank_));
   maps[kDigestLowCounter].counter = static_cast<std::uint32_t>(previous_digest_);
   maps[kDigestHighCounter].counter = static_cast<std::uint32_t>(previous_digest_ >> kHalfDigestBits);
@@ -111,14 +111,14 @@ void RankReplay::run_step() {
   if (observer_ != nullptr) {
     observer_->on_step(state_.step);
   }
-  if (OutputCoordinator::is_pause_requested(signals)) {
+  if (output_ && OutputCoordinator::is_pause_requested(signals)) {
     request.wait().throw_if_failed();
     output_->wait_for_writers();
   }
 }
 
 // A blocking call copies its outputs, and a deferred call is read where the library computed it.
-Request RankReplay::start_scan(std::span<const AffineMap> maps) {
+[[gnu::hot]] Request RankReplay::start_scan(std::span<const AffineMap> maps) {
   if (rank_ == 0) {
     load_initial_value(state_, initial_);
   }
@@ -133,7 +133,7 @@ Request RankReplay::start_scan(std::span<const AffineMap> maps) {
 }
 
 // All steps before state_.step are committed, and at a history step state_ is their complete result.
-void RankReplay::on_committed(std::int64_t signals) {
+[[gnu::hot]] void RankReplay::on_committed(std::int64_t signals) {
   if (is_history_step()) {
     history_.add_recent(state_);
   }
@@ -152,7 +152,7 @@ void RankReplay::on_committed(std::int64_t signals) {
   }
 }
 
-void RankReplay::replay_events(std::span<const AffineMap> prefix, std::uint64_t record_count) {
+[[gnu::hot]] void RankReplay::replay_events(std::span<const AffineMap> prefix, std::uint64_t record_count) {
   Record* records = output_ ? output_->get_writer().begin_extent(state_.step, record_count) : nullptr;
   previous_digest_ = kernel_.replay_events(prefix, records);
   if (records != nullptr) {

@@ -31,7 +31,10 @@ Snapshot decode_snapshot(std::span<const std::byte> bytes) {
   return snapshot;
 }
 
-SnapshotHistory::SnapshotHistory(std::size_t book_count) { initial_.books.resize(book_count); }
+SnapshotHistory::SnapshotHistory(std::size_t book_count) {
+  initial_.books.resize(book_count);
+  recent_.fill(initial_);  // No step then allocates.
+}
 
 void SnapshotHistory::add_recent(const Snapshot& snapshot) { recent_[next_index_++ % recent_.size()] = snapshot; }
 

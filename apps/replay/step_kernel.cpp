@@ -82,7 +82,7 @@ void load_initial_value(const Snapshot& snapshot, std::vector<AffineMap>& initia
   initial[kRecordCounter].counter = static_cast<std::int64_t>(snapshot.record_count);
 }
 
-void store_total(std::span<const AffineMap> total, Snapshot& snapshot) noexcept {
+[[gnu::hot]] void store_total(std::span<const AffineMap> total, Snapshot& snapshot) noexcept {
   for (std::size_t book = 0; book < snapshot.books.size(); ++book) {
     snapshot.books[book] = total[book].translation;
   }
@@ -117,9 +117,11 @@ void StepKernel::visit_events(Visitor&& visit) {
   });
 }
 
-[[gnu::flatten]] std::span<AffineMap> StepKernel::fold_events(EventRange range) {
-  visit_touched_books([&](std::size_t book) { reset_map(maps_[book]); });
-  std::ranges::fill(touched_books_, 0);
+[[gnu::hot, gnu::flatten]] std::span<AffineMap> StepKernel::fold_events(EventRange range) {
+  visit_touched_books([&](std::size_t book) {
+    reset_map(maps_[book]);
+    touched_books_[book / kWordBits] = 0;
+  });
   range_ = range;
   std::int64_t record_count = 0;
   visit_events([&](std::uint64_t /*index*/, const Event& event) {
@@ -130,7 +132,7 @@ void StepKernel::visit_events(Visitor&& visit) {
   return maps_;
 }
 
-[[gnu::flatten]] std::uint64_t StepKernel::replay_events(std::span<const AffineMap> prefix, Record* records) {
+[[gnu::hot, gnu::flatten]] std::uint64_t StepKernel::replay_events(std::span<const AffineMap> prefix, Record* records) {
   if (range_.begin == range_.end) {
     return 0;
   }

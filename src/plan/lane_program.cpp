@@ -44,6 +44,13 @@ ScanResult emit_lane_scan(LaneGroup& lanes, const ScanRequest& request, LaneShap
   }
 }
 
+// Ranks that share a core evict each other from its caches, so their outputs reuse the memory of their inputs. That
+// excludes plans that read an input again: from another lane, to retransmit it, or to recompute a step.
+bool can_run_in_place(const Plan& plan) {
+  return plan.payload == Payload::kCombined && !plan.is_pipelined && plan.algorithm != Algorithm::kAllGather &&
+         plan.agreement != Agreement::kSurvivors && !getenv("NOIP");
+}
+
 class LaneComposer {
  public:
   LaneComposer(const Topology& topology, const Plan& plan, int variant, int endpoint, int lane)
@@ -52,9 +59,9 @@ class LaneComposer {
         layout_(topology.endpoints[endpoint]),
         variant_(variant),
         endpoint_(endpoint),
-        builder_(lane, layout_.get_rank_count(lane)),
+        builder_(lane, layout_.get_rank_count(lane), can_run_in_place(plan) && layout_.get_rank_count(lane) > 1),
         algebra_(builder_, plan, topology.get_rank_count()),
-        lanes_(algebra_, layout_, lane, count_reserved_keys(topology, plan)),
+        lanes_(algebra_, layout_, lane, count_reserved_keys()),
         endpoints_(algebra_, topology, endpoint, 0) {}
 
   LaneProgram compose() && {
@@ -79,11 +86,12 @@ class LaneComposer {
   }
 
  private:
-  // The all-gather keeps the endpoint inputs in the slots that follow the rank inputs.
-  static int count_reserved_keys(const Topology& topology, const Plan& plan) {
-    return plan.algorithm == Algorithm::kAllGather
-               ? count_gathered_values(topology, plan, topology.get_endpoint_count())
-               : 0;
+  // The slots that follow the rank inputs hold the all-gather's endpoint inputs, or an in-place program's total.
+  [[nodiscard]] int count_reserved_keys() const {
+    if (plan_.algorithm == Algorithm::kAllGather) {
+      return count_gathered_values(topology_, plan_, topology_.get_endpoint_count());
+    }
+    return can_run_in_place(plan_) && layout_.rank_count > layout_.lane_count ? 1 : 0;
   }
 
   [[nodiscard]] bool has_network() const { return endpoints_.get_size() > 1; }

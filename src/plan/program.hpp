@@ -17,7 +17,8 @@ inline constexpr int kMaxWindow = 16;         // Segments of one call in flight.
 // can receive kSpareLaneBytes in one program. A slot takes the segment size, rounded up to max(64, element alignment).
 inline constexpr std::uint64_t kSpareLaneBytes = 32 * kMaxSegmentBytes;
 
-// A vector in the endpoint's shared memory. Slots 0 to n - 1 of a lane of n ranks hold their inputs and are read-only.
+// A vector in the endpoint's shared memory. Slots 0 to n - 1 of a lane of n ranks hold their inputs, which only an
+// in-place program overwrites.
 // A lane writes only its own slots. It reads another lane's slot only if a chain of kAwait instructions orders the
 // read after the write. A slot that is sent, is an output, or is read by another lane is not written again.
 struct ValueRef {
@@ -56,7 +57,10 @@ struct Instruction {
 struct LaneProgram {
   std::vector<Instruction> instructions;
   std::vector<ValueRef> message_values;
-  // Outputs are slots of this lane that are not inputs, so they stay intact while the next call's inputs arrive.
+  // An in-place program stores each rank's prefix over its input, and the total in slot n. It sends none of these
+  // slots, and no other lane reads them. In any other program the outputs are slots of this lane that are not inputs.
+  // Either way a rank's outputs stay intact while the other ranks write their next inputs.
+  bool is_in_place = false;
   std::vector<ValueRef> prefixes;  // One for each rank of the lane, or empty.
   ValueRef total;                  // For kReduce, only in the root's lane.
   int slot_count = 0;

@@ -46,6 +46,11 @@ class SlotAllocator {
 
 }  // namespace
 
+ProgramBuilder::ProgramBuilder(int lane, int input_count, bool is_in_place)
+    : lane_(lane), input_count_(input_count), is_in_place_(is_in_place) {
+  if (is_in_place) exported_slots_.push_back(input_count);
+}
+
 Value ProgramBuilder::refer_to(ValueRef location) {
   definitions_.push_back({.location = location, .is_retained = true});
   return static_cast<Value>(definitions_.size()) - 1;
@@ -110,20 +115,28 @@ std::vector<Value> ProgramBuilder::receive(int endpoint, int round, int value_co
   return values;
 }
 
-Value ProgramBuilder::retain_output(Value value) {
+Value ProgramBuilder::retain_output(Value value, int in_place_slot) {
   if (value == kNoValue) {
     return refer_to({.lane = lane_, .slot = ValueRef::kIdentity});
   }
   const ValueRef location = definitions_[value].location;
+  if (is_in_place_) {
+    const ValueRef destination{lane_, in_place_slot};
+    const Value output = location == destination ? value : copy_value(value);
+    definitions_[output] = {.location = destination, .is_retained = true};
+    return output;
+  }
   const bool is_input = location.slot >= 0 && location.slot < input_count_;
   const Value output = location.lane != lane_ || is_input ? copy_value(value) : value;
   definitions_[output].is_retained = true;
   return output;
 }
 
-void ProgramBuilder::add_prefix(Value value) { prefixes_.push_back(retain_output(value)); }
+void ProgramBuilder::add_prefix(Value value) {
+  prefixes_.push_back(retain_output(value, static_cast<int>(prefixes_.size())));
+}
 
-void ProgramBuilder::set_total(Value value) { total_ = retain_output(value); }
+void ProgramBuilder::set_total(Value value) { total_ = retain_output(value, input_count_); }
 
 bool ProgramBuilder::is_used(const Operation& operation) const {
   return operation.result == kNoValue || definitions_[operation.result].is_retained ||
@@ -167,7 +180,7 @@ int ProgramBuilder::allocate_slots() {
 
 LaneProgram ProgramBuilder::finish() && {
   compute_last_uses();
-  LaneProgram program;
+  LaneProgram program{.is_in_place = is_in_place_};
   program.slot_count = allocate_slots();
   const auto locate = [this](Value value) { return value == kNoValue ? ValueRef{} : definitions_[value].location; };
   program.instructions.reserve(operations_.size());

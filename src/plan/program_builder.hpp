@@ -14,7 +14,8 @@ inline constexpr Value kNoValue = -1;
 
 class ProgramBuilder {
  public:
-  ProgramBuilder(int lane, int input_count) : lane_(lane), input_count_(input_count) {}
+  // See LaneProgram::is_in_place. The caller of an in-place builder exports nothing to slot `input_count`.
+  ProgramBuilder(int lane, int input_count, bool is_in_place = false);
 
   // An input, or a slot that another lane exported.
   Value refer_to(ValueRef location);
@@ -29,7 +30,7 @@ class ProgramBuilder {
   std::vector<Value> receive(int endpoint, int round, int value_count);
   void prepare();
 
-  // Call once for each rank, in rank order. kNoValue is the identity.
+  // Call once for each rank, in rank order, after the last use of its input. kNoValue is the identity.
   void add_prefix(Value value);
   void set_total(Value value);
 
@@ -50,7 +51,7 @@ class ProgramBuilder {
 
   Value define_value();
   Value copy_value(Value value);
-  Value retain_output(Value value);
+  Value retain_output(Value value, int in_place_slot);
   void add_message(Opcode opcode, int endpoint, int round, std::span<const Value> values);
   [[nodiscard]] bool is_used(const Operation& operation) const;
   void compute_last_uses();
@@ -58,6 +59,7 @@ class ProgramBuilder {
 
   int lane_;
   int input_count_;
+  bool is_in_place_;
   std::vector<Definition> definitions_;
   std::vector<Operation> operations_;
   std::vector<Value> message_values_;

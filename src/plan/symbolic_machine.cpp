@@ -217,12 +217,15 @@ Symbol SymbolicMachine::read_slot(LaneState& reader, ValueRef location, bool mus
   const bool is_remote = location.lane != reader.lane;
   check_rule(!is_remote || reader.history.signal_counts[location.lane] > slot.signal_count,
              "no kAwait orders the read of slot {} of lane {} after its write", location.slot, location.lane);
+  check_rule(!(is_remote || must_retain) || !owner.program->is_in_place || location.slot > owner.ranks.get_size(),
+             "slot {} of lane {} is in place, but is sent or read by another lane", location.slot, location.lane);
   slot.is_retained = slot.is_retained || is_remote || must_retain;
   return slot.symbol;
 }
 
 void SymbolicMachine::write_slot(LaneState& writer, ValueRef location, const Symbol& symbol) {
-  check_rule(location.lane == writer.lane && location.slot >= writer.ranks.get_size() &&
+  check_rule(location.lane == writer.lane &&
+                 location.slot >= (writer.program->is_in_place ? 0 : writer.ranks.get_size()) &&
                  location.slot < std::ssize(writer.slots),
              "slot {} of lane {} is not writable", location.slot, location.lane);
   SlotState& slot = writer.slots[location.slot];

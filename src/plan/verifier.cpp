@@ -42,13 +42,13 @@ class OutputChecker {
                lane.ranks.first, program.prefixes.size(), prefix_count);
     for (int index = 0; index < prefix_count; ++index) {
       const int end = lane.ranks.first + index + (is_exclusive_scan(plan_.collective) ? 0 : 1);
-      verification.prefix_hashes.push_back(check_output(lane, program.prefixes[index], {0, end}));
+      verification.prefix_hashes.push_back(check_output(lane, program.prefixes[index], index, {0, end}));
     }
     if (has_outputs && has_total(plan_.collective) &&
         (plan_.collective != Collective::kReduce || lane.ranks.contains(plan_.root))) {
       const Range ranks =
           plan_.collective == Collective::kBroadcast ? Range{plan_.root, plan_.root + 1} : Range{0, rank_count_};
-      verification.total_hashes.push_back(check_output(lane, program.total, ranks));
+      verification.total_hashes.push_back(check_output(lane, program.total, lane.ranks.get_size(), ranks));
     } else {
       check_rule(program.total.slot == ValueRef::kAbsent, "the lane of rank {} has an unexpected total",
                  lane.ranks.first);
@@ -56,15 +56,17 @@ class OutputChecker {
   }
 
  private:
-  [[nodiscard]] std::uint64_t check_output(const LaneState& lane, ValueRef location, Range expected) const {
+  [[nodiscard]] std::uint64_t check_output(const LaneState& lane, ValueRef location, int in_place_slot,
+                                           Range expected) const {
     if (expected.is_empty()) {
       check_rule(location.slot == ValueRef::kIdentity, "the prefix of rank 0 is slot {}, expected kIdentity",
                  location.slot);
       return 0;
     }
-    check_rule(
-        location.lane == lane.lane && location.slot >= lane.ranks.get_size() && location.slot < std::ssize(lane.slots),
-        "output slot {} of lane {} is not a writable slot of lane {}", location.slot, location.lane, lane.lane);
+    const bool is_output_slot =
+        lane.program->is_in_place ? location.slot == in_place_slot : location.slot >= lane.ranks.get_size();
+    check_rule(location.lane == lane.lane && is_output_slot && location.slot < std::ssize(lane.slots),
+               "output slot {} of lane {} is not a writable slot of lane {}", location.slot, location.lane, lane.lane);
     const Symbol& symbol = lane.slots[location.slot].symbol;
     check_rule(symbol.ranks == expected, "an output of the lane of rank {} is [{}, {}), expected [{}, {})",
                lane.ranks.first, symbol.ranks.first, symbol.ranks.end, expected.first, expected.end);

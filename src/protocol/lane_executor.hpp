@@ -32,7 +32,9 @@ class LaneExecutor {
 
  private:
   [[nodiscard]] std::byte* get_value(const StepRun& run, const plan::ValueRef& value) const {
-    return lanes_[value.lane].get_slot(run.entry, value.slot, run.cached->stride);
+    const LaneView& owner = lanes_[value.lane];
+    return &owner == &lane_ ? run.get_slot(owner, value.slot)
+                            : owner.get_slot(run.entry, value.slot, run.cached->stride);
   }
   [[nodiscard]] const LaneView& get_awaited_lane(const StepRun& run) const {
     return lanes_[run.get_program().instructions[run.instruction_index].peer];

@@ -5,10 +5,12 @@
 
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include "plan/collective_traits.hpp"
 #include "protocol/segment.hpp"
 #include "protocol/streaming_copy.hpp"
+#include "protocol/vector_copy.hpp"
 
 namespace rankscan::protocol {
 namespace {
@@ -28,12 +30,13 @@ bool overlaps(const void* first, const void* second, std::uint64_t byte_count) {
   return upper - lower < byte_count;
 }
 
-void validate_shape(const Call& call, int rank_count) {
+[[gnu::hot]] void validate_shape(const Call& call, int rank_count) {
   const OperatorView& operation = call.operation;
   if (operation.element_bytes == 0 || operation.element_bytes > kMaxSegmentBytes) {
     refuse("element size is {} bytes; expected 1 to {}", operation.element_bytes, kMaxSegmentBytes);
   }
-  if (!std::has_single_bit(operation.element_alignment) || operation.element_alignment > kMaxElementAlignment) {
+  // Only the powers of two divide the largest alignment.
+  if (operation.element_alignment == 0 || kMaxElementAlignment % operation.element_alignment != 0) {
     refuse("element alignment is {}; expected a power of two up to {}", operation.element_alignment,
            kMaxElementAlignment);
   }
@@ -49,7 +52,7 @@ void validate_shape(const Call& call, int rank_count) {
   if (call.collective != Collective::kBroadcast && operation.apply == nullptr) refuse("the operator has no function");
 }
 
-void validate_buffers(const Call& call, int rank) {
+[[gnu::hot]] void validate_buffers(const Call& call, int rank) {
   const std::uint64_t byte_count = call.count * call.operation.element_bytes;
   const bool needs_input = call.collective != Collective::kBroadcast || call.root == rank;
   const bool gets_prefix = has_prefix(call.collective);
@@ -92,7 +95,7 @@ std::byte* StagingBuffer::reserve(std::uint64_t byte_count) {
   return memory_.get();
 }
 
-void PendingCall::reset(const Call& new_call, std::uint64_t new_sequence) {
+[[gnu::hot]] void PendingCall::reset(const Call& new_call, std::uint64_t new_sequence) {
   call = new_call;
   if (call.argument_error != nullptr) {
     argument_error = call.argument_error;
@@ -110,15 +113,21 @@ PendingCall::Destinations PendingCall::reserve_staging() {
   return {.prefix = memory, .total = has_both ? memory + stride : memory};
 }
 
-void PendingCall::move_values_to_staging() {
-  const Destinations destinations = reserve_staging();
-  const auto move_value = [&](const std::byte*& value, std::byte* destination) {
-    if (value == nullptr || value == destination) return;
-    std::memcpy(destination, value, get_byte_count());
-    value = destination;
-  };
-  move_value(prefix_value, destinations.prefix);
-  move_value(total_value, destinations.total);
+[[gnu::hot]] void PendingCall::release_shared_memory() {
+  if (is_value_read && call.prefix == nullptr && call.total == nullptr) {
+    prefix_value = nullptr;
+    total_value = nullptr;
+  } else {
+    const Destinations destinations = reserve_staging();
+    const auto move_value = [&](const std::byte*& value, std::byte* destination) {
+      if (value == nullptr || value == destination) return;
+      copy_vector(destination, value, get_byte_count());
+      value = destination;
+    };
+    move_value(prefix_value, destinations.prefix);
+    move_value(total_value, destinations.total);
+  }
+  *std::exchange(holder, nullptr) = nullptr;
 }
 
 bool PendingCall::write_first_prefix(std::byte* destination, std::uint64_t first_element,
@@ -137,13 +146,13 @@ bool PendingCall::write_first_prefix(std::byte* destination, std::uint64_t first
   return true;
 }
 
-void PendingCall::write_outputs() const {
+[[gnu::hot]] void PendingCall::write_outputs() const {
   const std::uint64_t byte_count = get_byte_count();
   if (prefix_value != nullptr && call.prefix != nullptr) copy_result(call.prefix, prefix_value, byte_count, byte_count);
   if (total_value != nullptr && call.total != nullptr) copy_result(call.total, total_value, byte_count, byte_count);
 }
 
-void validate_call(const Call& call, int rank, int rank_count) {
+[[gnu::hot]] void validate_call(const Call& call, int rank, int rank_count) {
   if (call.argument_error != nullptr) throw Error(call.argument_error_code, call.argument_error);
   if (call.collective > Collective::kBarrier || call.commit > Commit::kDeferred) {
     refuse("collective {} or commit {} is unknown", static_cast<int>(call.collective), static_cast<int>(call.commit));

@@ -37,7 +37,8 @@ struct CallProgress {
   // The result, in shared memory or in `staging`. Null for an output that this rank lacks or has already written.
   const std::byte* prefix_value = nullptr;
   const std::byte* total_value = nullptr;
-  int held_entry = -1;  // The entry that the values point into, if any.
+  PendingCall** holder =
+      nullptr;  // While the values are in shared memory: the engine's record that this call holds it.
   bool has_value = false;
   bool is_value_read = false;  // wait_provisional has returned it.
   bool is_commit_requested = false;
@@ -67,8 +68,8 @@ struct PendingCall : CallProgress {
   };
   // Room for each output of the collective. Throws Error(kResourceExhausted).
   Destinations reserve_staging();
-  // Copies the values out of shared memory. Throws Error(kResourceExhausted).
-  void move_values_to_staging();
+  // Gives up the shared memory, and stages the values if they are still needed. Throws Error(kResourceExhausted).
+  void release_shared_memory();
   // Writes rank 0's exclusive prefix: the initial value, else the identity, else nothing (and returns false).
   bool write_first_prefix(std::byte* destination, std::uint64_t first_element, std::uint64_t element_count) const;
   void write_outputs() const;

@@ -20,8 +20,13 @@ bool uses_operator(Collective collective) {
 
 bool can_calibrate(const plan::Plan& plan) { return plan.is_synchronizing && !plan.is_pipelined; }
 
+// With a predicate this is an inline loop; memcmp would add the C library's pages to every step.
+bool has_same_name(std::string_view first, std::string_view second) {
+  return std::ranges::equal(first, second, [](char left, char right) { return left == right; });
+}
+
 // Equivalent to comparing with make_signature(call), without hashing the operator's name.
-bool matches(const CachedPlan& cached, const Call& call) {
+[[gnu::hot]] bool matches(const CachedPlan& cached, const Call& call) {
   const Signature& signature = cached.signature;
   if (!uses_operator(call.collective)) return signature == make_signature(call);
   const OperatorView& operation = call.operation;
@@ -30,7 +35,8 @@ bool matches(const CachedPlan& cached, const Call& call) {
          signature.element_alignment == operation.element_alignment &&
          (call.collective != Collective::kReduce || signature.root == call.root) &&
          (signature.can_fail != 0) == operation.can_fail && (signature.is_exact != 0) == operation.is_exact &&
-         (signature.is_element_wise != 0) == operation.is_element_wise && cached.operator_name == operation.name;
+         (signature.is_element_wise != 0) == operation.is_element_wise &&
+         has_same_name(cached.operator_name, operation.name);
 }
 
 }  // namespace
@@ -41,7 +47,12 @@ PlanCache::PlanCache(const plan::PlanningContext& context, int rank)
       endpoint_(context.topology.find_endpoint(rank)),
       lane_(context.topology.endpoints[endpoint_].find_lane(rank)) {}
 
-CachedPlan& PlanCache::find_plan(const Call& call) {
+[[gnu::hot]] CachedPlan& PlanCache::find_plan(const Call& call) {
+  if (latest_plan_ == nullptr || !matches(*latest_plan_, call)) latest_plan_ = &find_other_plan(call);
+  return *latest_plan_;
+}
+
+CachedPlan& PlanCache::find_other_plan(const Call& call) {
   auto found = std::ranges::find_if(plans_, [&](const auto& cached) { return matches(*cached, call); });
   if (found == plans_.end()) {
     auto cached = std::make_unique<CachedPlan>();
@@ -122,6 +133,7 @@ void PlanCache::install_plan(CachedPlan& cached, const plan::Plan& chosen, std::
   for (int variant = 0; variant < chosen.variant_count; ++variant) {
     cached.programs.push_back(plan::build_lane_program(context_.topology, chosen, variant, endpoint_, lane_));
   }
+  cached.is_in_place = cached.programs.front().is_in_place;
   cached.first_outputs = get_output_slots(cached, 0);
 }
 

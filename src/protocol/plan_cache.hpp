@@ -24,6 +24,7 @@ struct CachedPlan {
   std::uint64_t stride = 0;
   std::uint64_t segment_elements = 0;
   OutputSlots first_outputs;  // Of variant 0, here so that a rank that is not the leader reads no program.
+  bool is_in_place = false;   // Likewise.
   // The operator's cost is measured in the first calls, agreed through their messages, and then used to plan again.
   bool is_calibrating = false;
   std::uint32_t use_count = 0;
@@ -50,9 +51,11 @@ class PlanCache {
   [[nodiscard]] OutputSlots get_output_slots(const CachedPlan& cached, int variant) const;
 
  private:
+  CachedPlan& find_other_plan(const Call& call);
   void choose_plan(CachedPlan& cached, std::uint32_t application_ns) const;
   void install_plan(CachedPlan& cached, const plan::Plan& chosen, std::uint32_t application_ns) const;
 
+  CachedPlan* latest_plan_ = nullptr;  // The first of plans_.
   plan::PlanningContext context_;
   int rank_;
   int endpoint_;

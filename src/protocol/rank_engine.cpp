@@ -3,8 +3,10 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "protocol/streaming_copy.hpp"
+#include "protocol/vector_copy.hpp"
 
 namespace rankscan::protocol {
 namespace {
@@ -31,7 +33,7 @@ RankEngine::RankEngine(const Segment& segment, int rank, Platform& platform, Net
       window_(segment, rank, platform, network, statistics),
       segment_(segment) {}
 
-void RankEngine::start(PendingCall& pending, const Call& call) {
+[[gnu::hot]] void RankEngine::start(PendingCall& pending, const Call& call) {
   pending.reset(call, ++started_sequence_);
   ++statistics_.calls;
   if (is_failed_) return;
@@ -40,7 +42,7 @@ void RankEngine::start(PendingCall& pending, const Call& call) {
   advance();
 }
 
-bool RankEngine::poll(PendingCall& pending, Goal goal) {
+[[gnu::hot]] bool RankEngine::poll(PendingCall& pending, Goal goal) {
   const auto has_reached_goal = [&] {
     return is_failed_ || (goal == Goal::kValue ? pending.has_value : is_committed(pending));
   };
@@ -56,13 +58,26 @@ bool RankEngine::poll(PendingCall& pending, Goal goal) {
   return has_reached_goal();
 }
 
-bool RankEngine::is_committed(const PendingCall& pending) const {
+[[gnu::hot]] void RankEngine::list_working_set(WorkingSet& working_set) const {
+  if (head_ == nullptr || window_.get_size() == 0) return;
+  working_set.add(this, reinterpret_cast<const std::byte*>(&entries_) - reinterpret_cast<const std::byte*>(this) + 32);
+  working_set.add(entry_holders_.data(), 2 * sizeof(void*));
+  window_.list_working_set(working_set);
+  working_set.add_object(*head_);
+  const Call& call = head_->call;
+  working_set.add(call.operation.name.data(), call.operation.name.size());
+  for (const void* buffer : std::array<const void*, 3>{call.input, call.prefix, call.total}) {
+    working_set.add_vector(buffer, head_->get_byte_count());
+  }
+}
+
+[[gnu::hot]] bool RankEngine::is_committed(const PendingCall& pending) const {
   return pending.has_value && (pending.sequence <= committed_sequence_ || pending.outcome_step <= cut_);
 }
 
-Provisional RankEngine::read_value(PendingCall& pending) {
+[[gnu::hot]] Provisional RankEngine::read_value(PendingCall& pending) {
   // Calls that have already started would reuse the entry while the caller still reads it.
-  if (pending.held_entry >= 0 && head_ != nullptr) release_entry(pending.held_entry);
+  if (pending.holder != nullptr && head_ != nullptr) pending.release_shared_memory();
   if (is_failed_ && !is_committed(pending)) return {.status = get_failure(pending)};
   pending.is_value_read = true;
   pending.deadline = 0;
@@ -72,14 +87,14 @@ Provisional RankEngine::read_value(PendingCall& pending) {
   return {.prefix = make_view(pending.prefix_value), .total = make_view(pending.total_value)};
 }
 
-Status RankEngine::complete(PendingCall& pending) {
-  if (pending.held_entry >= 0) entry_holders_[pending.held_entry] = nullptr;
+[[gnu::hot]] Status RankEngine::complete(PendingCall& pending) {
+  if (pending.holder != nullptr) *pending.holder = nullptr;
   if (!is_committed(pending)) return get_failure(pending);
   pending.write_outputs();
   return {};
 }
 
-void RankEngine::advance() {
+[[gnu::hot]] void RankEngine::advance() {
   // A step that is blocked may be released by a decision, so the steps run again once it has been read.
   do {
     if (is_halted_ || is_failed_) break;
@@ -93,7 +108,7 @@ void RankEngine::advance() {
   if (is_decided_) fail_if_beyond_cut();
 }
 
-void RankEngine::run_steps() {
+[[gnu::hot]] void RankEngine::run_steps() {
   while (true) {
     while (!is_halted_ && enter_next_step()) {
     }
@@ -107,7 +122,7 @@ void RankEngine::run_steps() {
 }
 
 // Returns false if there is no step to enter, or no room for one.
-bool RankEngine::enter_next_step() {
+[[gnu::hot]] bool RankEngine::enter_next_step() {
   // A step that finished through the cut proves nothing about hosts that are not members. The next step could reuse an
   // entry whose messages they still need.
   if (is_decided_ && last_step_ >= cut_) return false;
@@ -129,7 +144,7 @@ bool RankEngine::enter_next_step() {
   return true;
 }
 
-void RankEngine::begin_call() {
+[[gnu::hot]] void RankEngine::begin_call() {
   PendingCall& pending = *head_;
   validate_call(pending.call, rank_, rank_count_);
   CachedPlan& cached = plans_.find_plan(pending.call);
@@ -154,7 +169,7 @@ void RankEngine::begin_call() {
   }
 }
 
-void RankEngine::enter_segment() {
+[[gnu::hot]] void RankEngine::enter_segment() {
   CachedPlan& cached = *active_.cached;
   const std::uint64_t index = active_.entered_segment_count++;
   StepRun run{.step = ++last_step_, .cached = &cached, .operation = &head_->call.operation};
@@ -170,7 +185,14 @@ void RankEngine::enter_segment() {
   }
   run.entry = entries_.allocate(run.step);
   if (run.value_bytes != 0) {
-    release_entry(run.entry);
+    if (cached.is_in_place) {
+      area_.index ^= std::exchange(area_stride_, cached.stride) == cached.stride ? 0U : 1U;
+      area_.total_index ^= 1U;
+      run.area = area_;
+    }
+    // The lane overwrites the previous outputs only after all its ranks have entered this step.
+    if (PendingCall* holder = entry_holders_[run.entry]) holder->release_shared_memory();
+    if (cached.is_in_place && area_holder_ != nullptr) area_holder_->release_shared_memory();
     write_input(run);
   }
   enter_step(run);
@@ -183,17 +205,17 @@ void RankEngine::enter_barrier() {
   enter_step(run);
 }
 
-void RankEngine::enter_step(const StepRun& run) {
+[[gnu::hot]] void RankEngine::enter_step(const StepRun& run) {
   if (const auto mismatch = window_.enter(run)) raise(*mismatch);
 }
 
-void RankEngine::write_input(const StepRun& run) {
+[[gnu::hot]] void RankEngine::write_input(const StepRun& run) {
   const Call& call = head_->call;
   if (call.collective == Collective::kBroadcast && call.root != rank_) return;
   const std::uint64_t offset = run.first_element * call.operation.element_bytes;
   const std::byte* input = static_cast<const std::byte*>(call.input) + offset;
   if (rank_ != 0 || call.initial == nullptr || call.collective == Collective::kBroadcast) {
-    std::memcpy(window_.get_input_slot(run), input, run.value_bytes);
+    copy_vector(window_.get_input_slot(run), input, run.value_bytes);
     return;
   }
   // The copies give the operator aligned operands.
@@ -205,21 +227,7 @@ void RankEngine::write_input(const StepRun& run) {
   ++statistics_.applications;
 }
 
-// The lane overwrites an entry's outputs only after all its ranks have entered the entry's next step.
-void RankEngine::release_entry(int entry) {
-  PendingCall* holder = entry_holders_[entry];
-  if (holder == nullptr) return;
-  if (holder->is_value_read && holder->call.prefix == nullptr && holder->call.total == nullptr) {
-    holder->prefix_value = nullptr;
-    holder->total_value = nullptr;
-  } else {
-    holder->move_values_to_staging();
-  }
-  holder->held_entry = -1;
-  entry_holders_[entry] = nullptr;
-}
-
-void RankEngine::finish_step(const StepRun& run) {
+[[gnu::hot]] void RankEngine::finish_step(const StepRun& run) {
   statistics_.rounds += run.round_count;
   statistics_.max_rounds = std::max<std::uint64_t>(statistics_.max_rounds, run.round_count);
   if (run.cached != active_.cached) {
@@ -266,17 +274,15 @@ void RankEngine::finish_segment(const StepRun& run) {
   pending.total_value = has_total ? total : nullptr;
 }
 
-void RankEngine::finish_single_step(const StepRun& run) {
+[[gnu::hot]] void RankEngine::finish_single_step(const StepRun& run) {
   PendingCall& pending = *head_;
   CachedPlan& cached = *run.cached;
   if (run.value_bytes != 0 && !run.is_recomputed) {
-    const auto get_output = [&](int slot) {
-      return slot < 0 ? nullptr : window_.get_lane().get_slot(run.entry, slot, cached.stride);
-    };
+    const auto get_output = [&](int slot) { return slot < 0 ? nullptr : run.get_slot(window_.get_lane(), slot); };
     pending.prefix_value = get_output(cached.first_outputs.prefix);
     pending.total_value = get_output(cached.first_outputs.total);
-    pending.held_entry = run.entry;
-    entry_holders_[run.entry] = &pending;
+    pending.holder = cached.is_in_place ? &area_holder_ : &entry_holders_[run.entry];
+    *pending.holder = &pending;
   }
   if (run.value_bytes != 0 && cached.first_outputs.prefix == plan::ValueRef::kIdentity) {
     std::byte* prefix = pending.reserve_staging().prefix;
@@ -291,7 +297,7 @@ void RankEngine::finish_single_step(const StepRun& run) {
   if (cached.is_calibrating) plans_.record_use(cached, run.application_ns);
 }
 
-void RankEngine::finish_call(bool is_committed) {
+[[gnu::hot]] void RankEngine::finish_call(bool is_committed) {
   PendingCall& pending = *head_;
   pending.has_value = true;
   finished_sequence_ = pending.sequence;

@@ -34,6 +34,8 @@ class RankEngine {
   Nanoseconds run_timers(PendingCall& pending, Nanoseconds now);
 
   [[nodiscard]] Blocker get_blocker() const;
+  // Adds what finishing the current call touches, and starting a like one.
+  void list_working_set(WorkingSet& working_set) const;
 
   // Fails the current step on all ranks with kInterrupted, and bounds the wait for the decision.
   void interrupt(PendingCall& pending, Nanoseconds now);
@@ -67,7 +69,6 @@ class RankEngine {
   void enter_barrier();
   void enter_step(const StepRun& run);
   void write_input(const StepRun& run);
-  void release_entry(int entry);
   void finish_step(const StepRun& run);
   void finish_barrier(const StepRun& run);
   void finish_segment(const StepRun& run);
@@ -106,9 +107,12 @@ class RankEngine {
   Nanoseconds deadline_ns_;  // From the start of a wait to its deadline, or kNever.
   Platform& platform_;
   Statistics& statistics_;
+  PlanCache plans_;
+  InPlaceArea area_;  // Of the latest in-place step, which had this stride.
+  std::uint64_t area_stride_ = 0;
+  PendingCall* area_holder_ = nullptr;  // The call whose values are in that area.
   EntryAllocator entries_;
   std::array<PendingCall*, kEntryCount> entry_holders_{};
-  PlanCache plans_;
   StepWindow window_;
   Segment segment_;
   Decision failure_;

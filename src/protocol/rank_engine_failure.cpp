@@ -17,11 +17,11 @@ constexpr Nanoseconds kRecoveryTickCount = 8;
 
 }  // namespace
 
-Blocker RankEngine::get_blocker() const {
+[[gnu::hot]] Blocker RankEngine::get_blocker() const {
   return is_halted_ ? Blocker{.word = &window_.get_lane().control->finished} : window_.get_blocker();
 }
 
-Nanoseconds RankEngine::run_timers(PendingCall& pending, Nanoseconds now) {
+[[gnu::hot]] Nanoseconds RankEngine::run_timers(PendingCall& pending, Nanoseconds now) {
   if (pending.deadline == 0) pending.deadline = deadline_ns_ == kNever ? kNever : now + deadline_ns_;
   if (is_decided_) pending.deadline = std::min(pending.deadline, now + kMaxCatchUpNs);
   Nanoseconds next_time = kNever;
@@ -90,7 +90,7 @@ void RankEngine::raise_current_exception() {
 }
 
 // Returns true when it sees the decision for the first time.
-bool RankEngine::read_decision() {
+[[gnu::hot]] bool RankEngine::read_decision() {
   if (is_decided_ || is_failed_ || (window_.get_lane().control->state.load() & LaneControl::kDecided) == 0)
     return false;
   failure_ = segment_.read_decision();

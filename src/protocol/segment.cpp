@@ -29,7 +29,7 @@ struct TableOffsets {
 
 // Offsets inside a lane's control block, then inside the endpoint's region.
 struct RegionLayout {
-  std::uint64_t entered_steps, entries, descriptors, control_bytes;
+  std::uint64_t entered_steps, entries, descriptors, control_bytes, area_bytes, block_bytes;
   std::uint64_t records, mailbox, slots, input_bytes, entry_bytes, end;
 
   RegionLayout(const plan::EndpointLayout& endpoint, const EpochSettings& settings) {
@@ -40,12 +40,14 @@ struct RegionLayout {
     entries = block.reserve(kEntryCount * sizeof(EntryControl));
     descriptors = block.reserve(kEntryCount * sizeof(StepDescriptor));
     control_bytes = block.get_page_aligned_end();
+    area_bytes = max_lane_ranks == 1 ? 0 : round_up((max_lane_ranks + 2) * settings.max_segment_bytes, kPageBytes);
+    block_bytes = control_bytes + 2 * area_bytes;
 
     const std::uint64_t spare_bytes = plan::kSpareLaneBytes / kMaxSegmentBytes * settings.max_segment_bytes;
     input_bytes = round_up(max_lane_ranks * settings.max_segment_bytes, kPageBytes);
     entry_bytes = 3 * input_bytes + round_up(spare_bytes, kPageBytes);
     OffsetCounter region;
-    region.reserve(endpoint.lane_count * control_bytes);
+    region.reserve(endpoint.lane_count * block_bytes);
     records = region.reserve(endpoint.rank_count * sizeof(RankRecord));
     mailbox = region.reserve(Mailbox::get_memory_bytes(settings), kPageBytes);
     slots = region.reserve(entry_bytes * kEntryCount * endpoint.lane_count, kPageBytes);
@@ -157,7 +159,7 @@ LaneView Segment::get_lane(int endpoint, int lane) const {
   const plan::EndpointLayout& layout = get_topology().endpoints[endpoint];
   const RegionLayout region(layout, get_settings());
   const std::uint64_t base = get_address<std::uint64_t>(header_->offsets.endpoint_regions)[endpoint];
-  const std::uint64_t block = base + lane * region.control_bytes;
+  const std::uint64_t block = base + lane * region.block_bytes + region.area_bytes;
   const int first_rank = layout.get_first_rank(lane);
   return {.control = get_address<LaneControl>(block),
           .entered_steps = get_address<std::atomic<Step>>(block + region.entered_steps),
@@ -167,6 +169,7 @@ LaneView Segment::get_lane(int endpoint, int lane) const {
           .origin = get_address<std::byte>(base + region.slots + region.entry_bytes * kEntryCount * lane +
                                            region.input_bytes),
           .entry_bytes = region.entry_bytes,
+          .control_bytes = region.control_bytes,
           .first_rank = first_rank,
           .rank_count = layout.get_rank_count(lane)};
 }

@@ -1,6 +1,7 @@
 // The layout of one epoch's shared memory on one host.
 //
-//   header | tables | repair mailbox | for each local endpoint: lane controls, rank records, mailbox, lane slots
+//   header | tables | repair mailbox | for each local endpoint: lane blocks, rank records, mailbox, lane slots
+//   lane block: in-place area 1 | lane controls | in-place area 0
 //
 // Capacities are for the largest step. Small steps touch only a few pages around each entry's origin.
 #pragma once
@@ -21,6 +22,12 @@ constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t power_of_two
   return (value + power_of_two - 1) & ~(power_of_two - 1);
 }
 
+// Where a step of an in-place program keeps its inputs and outputs.
+struct InPlaceArea {
+  std::uint8_t index = 0;        // Changes with the stride, so that no input overwrites another rank's output.
+  std::uint8_t total_index = 0;  // Changes in each step, so that a total outlives the next step.
+};
+
 struct LaneView {
   LaneControl* control = nullptr;
   std::atomic<Step>* entered_steps = nullptr;  // One for each rank of the lane.
@@ -29,6 +36,7 @@ struct LaneView {
   RankRecord* records = nullptr;
   std::byte* origin = nullptr;  // Of entry 0.
   std::uint64_t entry_bytes = 0;
+  std::uint64_t control_bytes = 0;
   int first_rank = 0;
   int rank_count = 0;
 
@@ -37,6 +45,13 @@ struct LaneView {
   [[nodiscard]] std::byte* get_slot(int entry, int slot, std::uint64_t stride) const {
     std::byte* entry_origin = origin + entry * entry_bytes;
     return slot < rank_count ? entry_origin - (slot + 1) * stride : entry_origin + (slot - rank_count) * stride;
+  }
+
+  // Slots 0 to rank_count of an in-place program. Both areas start at the controls, to share their page tables.
+  [[nodiscard]] std::byte* get_slot(InPlaceArea area, int slot, std::uint64_t stride) const {
+    const int position = slot == rank_count ? area.total_index : slot + 2;
+    auto* block = reinterpret_cast<std::byte*>(control);
+    return area.index == 0 ? block + control_bytes + position * stride : block - (position + 1) * stride;
   }
 
   // Returns nullopt unless the lane has started `step` in `entry` and has not reused the entry.

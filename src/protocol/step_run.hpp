@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "protocol/plan_cache.hpp"
+#include "protocol/segment.hpp"
 
 namespace rankscan::protocol {
 
@@ -26,6 +27,7 @@ struct StepRun {
   std::uint64_t value_bytes = 0;
   int entry = 0;
   int variant = 0;
+  InPlaceArea area;
   WaitReason wait_reason = WaitReason::kLeader;
   bool is_leader = false;
   bool is_started = false;
@@ -46,6 +48,11 @@ struct StepRun {
   // Whether a decision replaces the confirm barrier. Below the cut a calibrating step still runs it, because it agrees
   // the operator cost that the plans of the next steps depend on.
   [[nodiscard]] bool can_skip_confirm(Step cut) const { return step == cut || (step < cut && !cached->is_calibrating); }
+  // `lane` is the rank's own.
+  [[nodiscard]] std::byte* get_slot(const LaneView& lane, int slot) const {
+    return cached->is_in_place && slot <= lane.rank_count ? lane.get_slot(area, slot, cached->stride)
+                                                          : lane.get_slot(entry, slot, cached->stride);
+  }
   [[nodiscard]] const plan::LaneProgram& get_program() const { return cached->programs[variant]; }
 };
 

@@ -22,10 +22,11 @@ LaneView find_lane_view(const Segment& segment, int rank) {
 StepWindow::StepWindow(const Segment& segment, int rank, Platform& platform, Network& network, Statistics& statistics)
     : lane_(find_lane_view(segment, rank)),
       rank_index_(rank - lane_.first_rank),
+      is_fixed_(getenv("FIXED") != nullptr),
       platform_(platform),
       executor_(segment, rank, platform, network, statistics) {}
 
-std::optional<Cause> StepWindow::enter(const StepRun& run) {
+[[gnu::hot]] std::optional<Cause> StepWindow::enter(const StepRun& run) {
   if (size_ == 0) oldest_ = 0;
   StepRun& entered = get_run(size_++);
   entered = run;
@@ -35,7 +36,7 @@ std::optional<Cause> StepWindow::enter(const StepRun& run) {
   return std::nullopt;
 }
 
-std::optional<Cause> StepWindow::count_arrival(StepRun& run) {
+[[gnu::hot]] std::optional<Cause> StepWindow::count_arrival(StepRun& run) {
   const CachedPlan& cached = *run.cached;
   if (published_hash_ != cached.hash) {
     lane_.records[rank_index_].signature = cached.signature;
@@ -48,7 +49,7 @@ std::optional<Cause> StepWindow::count_arrival(StepRun& run) {
   const bool is_last = (arrivals & kArrivalCountMask) == static_cast<std::uint64_t>(lane_.rank_count);
   if (is_last && arrivals != increment * lane_.rank_count) return describe_lane_mismatch(run);
   if (is_last) entry.arrivals.store(0, std::memory_order_relaxed);
-  if (!cached.plan.is_pipelined) {
+  if (!cached.plan.is_pipelined && !is_fixed_) {
     run.is_leader = is_last;
     return std::nullopt;
   }
@@ -70,14 +71,14 @@ Cause StepWindow::describe_lane_mismatch(const StepRun& run) const {
                            lane_.first_rank + static_cast<int>(other - records.begin()), other->signature);
 }
 
-void StepWindow::remove_oldest() {
+[[gnu::hot]] void StepWindow::remove_oldest() {
   oldest_ = (oldest_ + 1) % plan::kMaxWindow;
   --size_;
   ++progress_count_;
   stall_time_ = 0;
 }
 
-bool StepWindow::advance(Step cut) {
+[[gnu::hot]] bool StepWindow::advance(Step cut) {
   StepRun& oldest = get_oldest();
   if (oldest.is_leader) {
     while (advance_led_steps(cut) && executor_.get_port().drain_socket()) {
@@ -102,7 +103,7 @@ bool StepWindow::advance_led_steps(Step cut) {
   return needs_message && get_oldest().wait_reason != WaitReason::kNone;
 }
 
-bool StepWindow::is_finished(StepRun& run, Step cut) const {
+[[gnu::hot]] bool StepWindow::is_finished(StepRun& run, Step cut) const {
   if (run.is_leader) return run.wait_reason == WaitReason::kNone;
   const EntryControl& entry = lane_.entries[run.entry];
   if (entry.finished_step.load() == run.step) {
@@ -113,7 +114,7 @@ bool StepWindow::is_finished(StepRun& run, Step cut) const {
   return run.can_skip_confirm(cut) && (lane_.control->state.load() & LaneControl::kStepMask) >= run.step;
 }
 
-Blocker StepWindow::get_blocker() const {
+[[gnu::hot]] Blocker StepWindow::get_blocker() const {
   const StepRun& run = runs_[oldest_];
   switch (size_ == 0 ? WaitReason::kLeader : run.wait_reason) {
     case WaitReason::kInputs:
@@ -127,6 +128,15 @@ Blocker StepWindow::get_blocker() const {
     default:
       return {.word = &lane_.control->finished};
   }
+}
+
+[[gnu::hot]] void StepWindow::list_working_set(WorkingSet& working_set) const {
+  const StepRun& run = runs_[oldest_];
+  const CachedPlan& cached = *run.cached;
+  working_set.add(lane_.control, kCacheLineBytes);
+  working_set.add(this, reinterpret_cast<const std::byte*>(&runs_[1]) - reinterpret_cast<const std::byte*>(this));
+  working_set.add(&cached, offsetof(CachedPlan, plan) + 64);
+  working_set.add_vector(get_input_slot(run), run.value_bytes);
 }
 
 Nanoseconds StepWindow::run_gap_timer(Nanoseconds now) {
@@ -145,7 +155,7 @@ Nanoseconds StepWindow::run_gap_timer(Nanoseconds now) {
   return gap_retry_time_;
 }
 
-StepWindow::TimerResult StepWindow::run_timers(Nanoseconds now) {
+[[gnu::hot]] StepWindow::TimerResult StepWindow::run_timers(Nanoseconds now) {
   TimerResult result;
   if (size_ == 0 || !get_oldest().is_leader) return result;
   const bool awaits_message = get_oldest().wait_reason == WaitReason::kMessage;

@@ -7,6 +7,7 @@
 #include "protocol/lane_executor.hpp"
 #include "protocol/segment.hpp"
 #include "protocol/step_run.hpp"
+#include "protocol/working_set.hpp"
 
 namespace rankscan::protocol {
 
@@ -26,9 +27,7 @@ class StepWindow {
   [[nodiscard]] int get_size() const { return size_; }
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_; }
   [[nodiscard]] StepRun& get_oldest() { return runs_[oldest_]; }
-  [[nodiscard]] std::byte* get_input_slot(const StepRun& run) const {
-    return lane_.get_slot(run.entry, rank_index_, run.cached->stride);
-  }
+  [[nodiscard]] std::byte* get_input_slot(const StepRun& run) const { return run.get_slot(lane_, rank_index_); }
 
   // Enters a step whose input is in its slot. The last rank to arrive leads it. A pipelined step is led by the lane's
   // first rank, so that one process drives the socket for all steps in flight. Returns a cause if the lane's ranks
@@ -45,6 +44,9 @@ class StepWindow {
   void reset_backoff() { stall_time_ = 0; }
 
   [[nodiscard]] Blocker get_blocker() const;
+
+  // Adds the shared memory that finishing the oldest step touches, and entering a like step in `next_entry`.
+  void list_working_set(WorkingSet& working_set) const;
 
   struct TimerResult {
     Nanoseconds next_time = kNever;
@@ -74,6 +76,7 @@ class StepWindow {
   Nanoseconds retry_interval_ = 0;
   Nanoseconds gap_retry_time_ = 0;
   bool is_stalled_on_message_ = false;
+  bool is_fixed_;
   Platform& platform_;
   std::array<StepRun, plan::kMaxWindow> runs_;
   LaneExecutor executor_;

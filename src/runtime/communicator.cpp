@@ -39,14 +39,14 @@ std::string Communicator::get_algorithm_name() const {
 
 Status Communicator::recover() { return state_->recover(); }
 
-Status Communicator::run(const Call& call) {
+[[gnu::hot]] Status Communicator::run(const Call& call) {
   protocol::PendingCall& pending = state_->start(call);
   Status status = state_->wait(pending);
   state_->release(pending);
   return status;
 }
 
-Request Communicator::start(const Call& call) { return {state_, &state_->start(call)}; }
+[[gnu::hot]] Request Communicator::start(const Call& call) { return {state_, &state_->start(call)}; }
 
 std::optional<Communicator> Communicator::split(int color, int key) {
   struct Choice {

@@ -25,7 +25,7 @@ void CommunicatorState::attach() {
       std::make_unique<RankEpoch>(session_->attach(spec_), *session_, spec_.id, options_, statistics_, trace_.get());
 }
 
-protocol::PendingCall& CommunicatorState::start(const Call& call) {
+[[gnu::hot]] protocol::PendingCall& CommunicatorState::start(const Call& call) {
   if (free_calls_.empty()) {
     calls_.push_back(std::make_unique<protocol::PendingCall>());
     free_calls_.reserve(calls_.capacity());
@@ -38,7 +38,7 @@ protocol::PendingCall& CommunicatorState::start(const Call& call) {
   return pending;
 }
 
-const Status& CommunicatorState::wait(protocol::PendingCall& pending) {
+[[gnu::hot]] const Status& CommunicatorState::wait(protocol::PendingCall& pending) {
   if (!pending.outcome) {
     epoch_->wait_until(pending, protocol::Goal::kOutcome);
     pending.outcome = epoch_->get_engine().complete(pending);

@@ -21,6 +21,7 @@ Nanoseconds choose_spin_duration(const protocol::Segment& segment) {
   constexpr Nanoseconds kSpinPerRankNs = 80'000;
   constexpr double kSlowLatencyNs = 200'000;
   const protocol::EpochSettings& settings = segment.get_settings();
+  if (getenv("SPIN")) return atoi(getenv("SPIN")) * 1000L;
   if (!settings.has_exclusive_cores) return 0;
   if (settings.costs.latency_ns > kSlowLatencyNs) return kShortSpinNs;
   // Lanes drift apart in proportion to their ranks, and a leader that sleeps makes its lane waste its yields.
@@ -35,6 +36,7 @@ unsigned choose_yield_count(const protocol::Segment& segment) {
   constexpr unsigned kMaxYieldCount = 3;
   const bool leader_spins =
       segment.get_settings().has_exclusive_cores && segment.get_topology().get_endpoint_count() == 1;
+  if (getenv("Y")) return atoi(getenv("Y"));
   return leader_spins ? kMaxYieldCount : 0;
 }
 
@@ -56,6 +58,8 @@ RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t comm
       communicator_id_(communicator_id),
       options_(options),
       observer_(observer),
+      owner_(&statistics),
+      flags_(getenv("F") ? atoi(getenv("F")) : 0),
       has_idle_callback_(static_cast<bool>(options.on_idle)),
       spin_ns_(choose_spin_duration(segment_)),
       max_yield_count_(choose_yield_count(segment_)),
@@ -63,7 +67,7 @@ RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t comm
   if (get_allowed_cores().size() > 1) contention_.emplace(get_system_scheduler());
 }
 
-Nanoseconds RankEpoch::get_time() { return transport::get_monotonic_time(); }
+[[gnu::hot]] Nanoseconds RankEpoch::get_time() { return transport::get_monotonic_time(); }
 
 void RankEpoch::wake_all(std::atomic<std::uint32_t>& word) { transport::wake_futex(word); }
 
@@ -75,14 +79,38 @@ bool RankEpoch::test(protocol::PendingCall& pending, protocol::Goal goal) {
   return false;
 }
 
-void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) {
+template <typename Function>
+[[gnu::always_inline]] inline void RankEpoch::run_blocking(const Function& block) {
+  if (flags_ & 2) {
+    alignas(64) static constexpr std::array<char, 1024> kArea{};
+    asm volatile("xrstor %0" : : "m"(kArea), "a"(0xe0), "d"(0));
+  }
+  if (!(flags_ & 1)) return block();
+  protocol::WorkingSet working_set;
+  const auto* frame = static_cast<const std::byte*>(__builtin_frame_address(0));
+  engine_.list_working_set(working_set);
+  working_set.add(&observer_, 64);
+  working_set.add(owner_, 256);
+  working_set.add(frame, 1536);
+  block();
+  working_set.prefetch_all();
+}
+
+[[gnu::hot]] void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) {
   Nanoseconds idle_time = 0;
   Nanoseconds progress_time = 0;
   std::uint64_t spin_progress = UINT64_MAX;
   for (unsigned poll_count = 0; !engine_.poll(pending, goal); ++poll_count) {
     const protocol::Blocker blocker = engine_.get_blocker();
     if (!blocker.is_leader && poll_count < max_yield_count_) {
-      sched_yield();
+      run_blocking([] {
+        long r = 24;
+        asm volatile("syscall" : "+a"(r) : : "rcx", "r11", "memory");
+      });
+      continue;
+    }
+    if ((flags_ & 4) && !blocker.is_leader) {
+      sleep(pending, goal, blocker, protocol::kNever);
       continue;
     }
     const bool may_spin = blocker.is_leader && spin_ns_ != 0;
@@ -112,8 +140,8 @@ bool RankEpoch::continue_spinning(Nanoseconds now, Nanoseconds stall_ns) {
   return stall_ns < spin_ns_ && (!contention_ || contention_->continue_spinning(now, stall_ns));
 }
 
-void RankEpoch::sleep(protocol::PendingCall& pending, protocol::Goal goal, const protocol::Blocker& blocker,
-                      Nanoseconds wake_time) {
+[[gnu::hot]] void RankEpoch::sleep(protocol::PendingCall& pending, protocol::Goal goal,
+                                   const protocol::Blocker& blocker, Nanoseconds wake_time) {
   if (blocker.word == nullptr) {
     transport::wait_until_readable(attachment_.socket.get(), wake_time);
     return;
@@ -122,7 +150,7 @@ void RankEpoch::sleep(protocol::PendingCall& pending, protocol::Goal goal, const
   const std::uint32_t expected = blocker.word->arm();
   if (!engine_.poll(pending, goal) && engine_.get_progress_count() == progress_count &&
       engine_.get_blocker() == blocker) {
-    transport::wait_on_futex(blocker.word->value, expected, wake_time);
+    run_blocking([&] { transport::wait_on_futex(blocker.word->value, expected, wake_time); });
   }
 }
 

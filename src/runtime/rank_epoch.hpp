@@ -33,6 +33,8 @@ class RankEpoch final : public protocol::Platform {
   protocol::Observer* get_observer() override { return observer_; }
 
  private:
+  template <typename Function>
+  void run_blocking(const Function& block);
   // May yield the core. `stall_ns` is the time since the wait last progressed.
   bool continue_spinning(protocol::Nanoseconds now, protocol::Nanoseconds stall_ns);
   // Returns when `blocker` may have changed, or at `wake_time`.
@@ -50,6 +52,8 @@ class RankEpoch final : public protocol::Platform {
   std::uint64_t communicator_id_;
   const ConnectOptions& options_;
   protocol::Observer* observer_;
+  const void* owner_;
+  int flags_;
   bool has_idle_callback_;
   protocol::Nanoseconds spin_ns_;
   unsigned max_yield_count_;

@@ -6,26 +6,26 @@
 
 namespace rankscan {
 
-Request::Request(std::shared_ptr<runtime::CommunicatorState> state, protocol::PendingCall* call) noexcept
+[[gnu::hot]] Request::Request(std::shared_ptr<runtime::CommunicatorState> state, protocol::PendingCall* call) noexcept
     : state_(std::move(state)), call_(call) {}
 
-Request::Request(Request&& other) noexcept
+[[gnu::hot]] Request::Request(Request&& other) noexcept
     : state_(std::move(other.state_)), call_(std::exchange(other.call_, nullptr)) {}
 
-Request& Request::operator=(Request&& other) noexcept {
+[[gnu::hot]] Request& Request::operator=(Request&& other) noexcept {
   Request previous(std::move(other));
   std::swap(state_, previous.state_);
   std::swap(call_, previous.call_);
   return *this;
 }
 
-Request::~Request() {
+[[gnu::hot]] Request::~Request() {
   if (call_ == nullptr) return;
   static_cast<void>(state_->wait(*call_));
   state_->release(*call_);
 }
 
-Status Request::wait() { return call_ == nullptr ? Status() : state_->wait(*call_); }
+[[gnu::hot]] Status Request::wait() { return call_ == nullptr ? Status() : state_->wait(*call_); }
 
 std::optional<Status> Request::test() {
   if (call_ != nullptr && !call_->outcome && !state_->get_epoch().test(*call_, protocol::Goal::kOutcome)) {
@@ -34,7 +34,7 @@ std::optional<Status> Request::test() {
   return wait();
 }
 
-Provisional Request::wait_provisional() {
+[[gnu::hot]] Provisional Request::wait_provisional() {
   if (call_ == nullptr) return {};
   if (call_->call.commit == Commit::kDeferred && !call_->outcome) {
     state_->get_epoch().wait_until(*call_, protocol::Goal::kValue);

@@ -46,7 +46,7 @@ bool Status::is_transient() const noexcept {
          value == StatusCode::kEvicted;
 }
 
-void Status::throw_if_failed() const {
+[[gnu::hot]] void Status::throw_if_failed() const {
   if (!ok()) throw Error(*this);
 }
 

@@ -9,8 +9,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <bit>
 #include <climits>
 
+#include "transport/system_call.hpp"
 #include "transport/system_error.hpp"
 #include "transport/timespec.hpp"
 
@@ -78,17 +80,19 @@ SharedMapping::SharedMapping(const FileDescriptor& memory) {
 
 SharedMapping::~SharedMapping() { ::munmap(address_, byte_count_); }
 
-protocol::Nanoseconds get_monotonic_time() {
+[[gnu::hot]] protocol::Nanoseconds get_monotonic_time() {
   timespec time{};
   ::clock_gettime(CLOCK_MONOTONIC, &time);
   return time.tv_sec * kNanosecondsPerSecond + time.tv_nsec;
 }
 
-void wait_on_futex(std::atomic<std::uint32_t>& word, std::uint32_t expected, protocol::Nanoseconds deadline) {
+[[gnu::hot]] void wait_on_futex(std::atomic<std::uint32_t>& word, std::uint32_t expected,
+                                protocol::Nanoseconds deadline) {
   // Unlike FUTEX_WAIT, FUTEX_WAIT_BITSET takes an absolute time.
   const timespec time = to_timespec(deadline);
-  ::syscall(SYS_futex, &word, FUTEX_WAIT_BITSET, expected, deadline == protocol::kNever ? nullptr : &time, nullptr,
-            FUTEX_BITSET_MATCH_ANY);
+  const auto time_address = std::bit_cast<std::uintptr_t>(deadline == protocol::kNever ? nullptr : &time);
+  invoke_system_call(SYS_futex, {std::bit_cast<std::uintptr_t>(&word), FUTEX_WAIT_BITSET, expected, time_address, 0,
+                                 FUTEX_BITSET_MATCH_ANY});
 }
 
 void wake_futex(std::atomic<std::uint32_t>& word) { ::syscall(SYS_futex, &word, FUTEX_WAKE, INT_MAX); }

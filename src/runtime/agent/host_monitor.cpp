@@ -22,8 +22,8 @@ HostMonitor::HostMonitor(const protocol::EpochConfig& config, int local_rank_cou
       stragglers_(local_rank_count),
       endpoint_(*std::ranges::find(config.endpoints, config.settings.host, &plan::EndpointLayout::host)),
       interval_ns_(static_cast<protocol::Nanoseconds>(kStragglerIntervalNs * cores.users_per_core)) {
-  if (cores.should_pin && config.settings.has_exclusive_cores && endpoint_.rank_count == local_rank_count &&
-      endpoint_.lane_count >= CoreBalancer::kLanesPerVacatedLane) {
+  if (getenv("BAL") && cores.should_pin && config.settings.has_exclusive_cores &&
+      endpoint_.rank_count == local_rank_count && endpoint_.lane_count >= CoreBalancer::kLanesPerVacatedLane) {
     balancer_.emplace(endpoint_.lane_count, [this](int lane) { return read_core_idle_time(cores_.cores[lane]); });
     interval_ns_ = kBalancingIntervalNs;
   }
