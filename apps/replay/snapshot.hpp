@@ -31,7 +31,7 @@ class SnapshotHistory {
  public:
   explicit SnapshotHistory(std::size_t book_count);
 
-  // Replaces the oldest of the recent snapshots. It allocates only until each slot has been used.
+  // Replaces the oldest of the recent snapshots.
   void add_recent(const Snapshot& snapshot);
   // Keeps `snapshot` until the next call.
   void set_checkpoint(const Snapshot& snapshot) { checkpoint_ = snapshot; }

@@ -48,7 +48,7 @@ ScanResult emit_lane_scan(LaneGroup& lanes, const ScanRequest& request, LaneShap
 // excludes plans that read an input again: from another lane, to retransmit it, or to recompute a step.
 bool can_run_in_place(const Plan& plan) {
   return plan.payload == Payload::kCombined && !plan.is_pipelined && plan.algorithm != Algorithm::kAllGather &&
-         plan.agreement != Agreement::kSurvivors && !getenv("NOIP");
+         plan.agreement != Agreement::kSurvivors;
 }
 
 class LaneComposer {

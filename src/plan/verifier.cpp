@@ -63,13 +63,15 @@ class OutputChecker {
                  location.slot);
       return 0;
     }
-    const bool is_output_slot =
-        lane.program->is_in_place ? location.slot == in_place_slot : location.slot >= lane.ranks.get_size();
-    check_rule(location.lane == lane.lane && is_output_slot && location.slot < std::ssize(lane.slots),
-               "output slot {} of lane {} is not a writable slot of lane {}", location.slot, location.lane, lane.lane);
+    check_rule(location.lane == lane.lane && location.slot >= 0 && location.slot < std::ssize(lane.slots),
+               "output slot {} of lane {} is not a slot of lane {}", location.slot, location.lane, lane.lane);
+    check_rule(lane.program->is_in_place || location.slot >= lane.ranks.get_size(),
+               "output slot {} is not a writable slot", location.slot);
     const Symbol& symbol = lane.slots[location.slot].symbol;
     check_rule(symbol.ranks == expected, "an output of the lane of rank {} is [{}, {}), expected [{}, {})",
                lane.ranks.first, symbol.ranks.first, symbol.ranks.end, expected.first, expected.end);
+    check_rule(!lane.program->is_in_place || location.slot == in_place_slot, "in-place output slot {}, expected {}",
+               location.slot, in_place_slot);
     check_rule(canonical_prefixes_.empty() || symbol.hash == canonical_prefixes_[expected.end].hash,
                "the output [0, {}) does not have the canonical parenthesisation", expected.end);
     return symbol.hash;

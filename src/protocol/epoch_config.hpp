@@ -50,7 +50,7 @@ struct EpochSettings {
   // A rank returns kNoQuorum by itself if its agent publishes nothing within the allowance.
   Nanoseconds allowance_ns = 500'000'000;
   std::uint32_t max_datagram_bytes = 1400;  // Plaintext bytes that fit the least path MTU.
-  bool has_exclusive_cores = false;         // Each lane of this host has a core of its own, so it may spin.
+  bool has_exclusive_cores = false;         // Each lane of this host has a core of its own.
   plan::PlanSettings plan;
   plan::CostParameters costs;
   LinkEmulation link;

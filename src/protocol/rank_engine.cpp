@@ -58,19 +58,6 @@ RankEngine::RankEngine(const Segment& segment, int rank, Platform& platform, Net
   return has_reached_goal();
 }
 
-[[gnu::hot]] void RankEngine::list_working_set(WorkingSet& working_set) const {
-  if (head_ == nullptr || window_.get_size() == 0) return;
-  working_set.add(this, reinterpret_cast<const std::byte*>(&entries_) - reinterpret_cast<const std::byte*>(this) + 32);
-  working_set.add(entry_holders_.data(), 2 * sizeof(void*));
-  window_.list_working_set(working_set);
-  working_set.add_object(*head_);
-  const Call& call = head_->call;
-  working_set.add(call.operation.name.data(), call.operation.name.size());
-  for (const void* buffer : std::array<const void*, 3>{call.input, call.prefix, call.total}) {
-    working_set.add_vector(buffer, head_->get_byte_count());
-  }
-}
-
 [[gnu::hot]] bool RankEngine::is_committed(const PendingCall& pending) const {
   return pending.has_value && (pending.sequence <= committed_sequence_ || pending.outcome_step <= cut_);
 }
@@ -186,7 +173,7 @@ RankEngine::RankEngine(const Segment& segment, int rank, Platform& platform, Net
   run.entry = entries_.allocate(run.step);
   if (run.value_bytes != 0) {
     if (cached.is_in_place) {
-      area_.index ^= std::exchange(area_stride_, cached.stride) == cached.stride ? 0U : 1U;
+      if (std::exchange(area_stride_, cached.stride) != cached.stride) area_.index ^= 1U;
       area_.total_index ^= 1U;
       run.area = area_;
     }

@@ -57,7 +57,7 @@ struct LaneControl {
 struct EntryControl {
   // Used inside the lane, and by the agent.
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> arrivals;  // The sum of 1 + (hash << 20) over arrived ranks.
-  std::atomic<Step> gathered_step;                               // Pipelined steps only: all inputs are present.
+  std::atomic<Step> gathered_step;                               // All inputs are present.
   std::atomic<Step> started_step;                                // 0 while the descriptor is being rewritten.
   std::atomic<Step> finished_step;
   std::atomic<std::uint32_t> sent_instruction_count;  // Every kSend below this index has been executed.

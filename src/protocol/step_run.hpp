@@ -12,7 +12,7 @@ namespace rankscan::protocol {
 enum class WaitReason : std::uint8_t {
   kNone,
   kLeader,    // The lane's leader, or the agent's decision.
-  kInputs,    // The other ranks of the lane; only the fixed leader of a pipelined step waits for them.
+  kInputs,    // The other ranks of the lane; only its leader waits for them.
   kSignal,    // Another lane.
   kMessage,   // The endpoint's socket.
   kDelivery,  // The emulated delay of a message that has arrived.
@@ -29,7 +29,6 @@ struct StepRun {
   int variant = 0;
   InPlaceArea area;
   WaitReason wait_reason = WaitReason::kLeader;
-  bool is_leader = false;
   bool is_started = false;
   bool is_prepared = false;
   bool is_recomputed = false;  // The outputs are in the call's staging memory, not in the lane's slots.

@@ -22,7 +22,6 @@ LaneView find_lane_view(const Segment& segment, int rank) {
 StepWindow::StepWindow(const Segment& segment, int rank, Platform& platform, Network& network, Statistics& statistics)
     : lane_(find_lane_view(segment, rank)),
       rank_index_(rank - lane_.first_rank),
-      is_fixed_(getenv("FIXED") != nullptr),
       platform_(platform),
       executor_(segment, rank, platform, network, statistics) {}
 
@@ -31,9 +30,7 @@ StepWindow::StepWindow(const Segment& segment, int rank, Platform& platform, Net
   StepRun& entered = get_run(size_++);
   entered = run;
   lane_.entered_steps[rank_index_].store(run.step, std::memory_order_relaxed);
-  if (lane_.rank_count > 1) return count_arrival(entered);
-  entered.is_leader = true;
-  return std::nullopt;
+  return lane_.rank_count > 1 ? count_arrival(entered) : std::nullopt;
 }
 
 [[gnu::hot]] std::optional<Cause> StepWindow::count_arrival(StepRun& run) {
@@ -46,19 +43,12 @@ StepWindow::StepWindow(const Segment& segment, int rank, Platform& platform, Net
   EntryControl& entry = lane_.entries[run.entry];
   const std::uint64_t increment = (cached.hash << kArrivalCountBits) + 1;
   const std::uint64_t arrivals = entry.arrivals.fetch_add(increment, std::memory_order_acq_rel) + increment;
-  const bool is_last = (arrivals & kArrivalCountMask) == static_cast<std::uint64_t>(lane_.rank_count);
-  if (is_last && arrivals != increment * lane_.rank_count) return describe_lane_mismatch(run);
-  if (is_last) entry.arrivals.store(0, std::memory_order_relaxed);
-  if (!cached.plan.is_pipelined && !is_fixed_) {
-    run.is_leader = is_last;
-    return std::nullopt;
-  }
-  run.is_leader = rank_index_ == 0;
-  if (run.is_leader) run.wait_reason = WaitReason::kInputs;
-  if (is_last) {
-    entry.gathered_step.store(run.step);
-    lane_.control->signalled.notify(platform_);
-  }
+  if (is_leader()) run.wait_reason = WaitReason::kInputs;
+  if ((arrivals & kArrivalCountMask) != static_cast<std::uint64_t>(lane_.rank_count)) return std::nullopt;
+  if (arrivals != increment * lane_.rank_count) return describe_lane_mismatch(run);
+  entry.arrivals.store(0, std::memory_order_relaxed);
+  entry.gathered_step.store(run.step);
+  lane_.control->signalled.notify(platform_);
   return std::nullopt;
 }
 
@@ -80,7 +70,7 @@ Cause StepWindow::describe_lane_mismatch(const StepRun& run) const {
 
 [[gnu::hot]] bool StepWindow::advance(Step cut) {
   StepRun& oldest = get_oldest();
-  if (oldest.is_leader) {
+  if (is_leader()) {
     while (advance_led_steps(cut) && executor_.get_port().drain_socket()) {
       stall_time_ = 0;
     }
@@ -104,7 +94,7 @@ bool StepWindow::advance_led_steps(Step cut) {
 }
 
 [[gnu::hot]] bool StepWindow::is_finished(StepRun& run, Step cut) const {
-  if (run.is_leader) return run.wait_reason == WaitReason::kNone;
+  if (is_leader()) return run.wait_reason == WaitReason::kNone;
   const EntryControl& entry = lane_.entries[run.entry];
   if (entry.finished_step.load() == run.step) {
     run.application_ns = entry.final_application_ns;
@@ -130,15 +120,6 @@ bool StepWindow::advance_led_steps(Step cut) {
   }
 }
 
-[[gnu::hot]] void StepWindow::list_working_set(WorkingSet& working_set) const {
-  const StepRun& run = runs_[oldest_];
-  const CachedPlan& cached = *run.cached;
-  working_set.add(lane_.control, kCacheLineBytes);
-  working_set.add(this, reinterpret_cast<const std::byte*>(&runs_[1]) - reinterpret_cast<const std::byte*>(this));
-  working_set.add(&cached, offsetof(CachedPlan, plan) + 64);
-  working_set.add_vector(get_input_slot(run), run.value_bytes);
-}
-
 Nanoseconds StepWindow::run_gap_timer(Nanoseconds now) {
   EndpointPort& port = executor_.get_port();
   const bool is_due = gap_retry_time_ != 0 && now >= gap_retry_time_;
@@ -157,7 +138,7 @@ Nanoseconds StepWindow::run_gap_timer(Nanoseconds now) {
 
 [[gnu::hot]] StepWindow::TimerResult StepWindow::run_timers(Nanoseconds now) {
   TimerResult result;
-  if (size_ == 0 || !get_oldest().is_leader) return result;
+  if (size_ == 0 || !is_leader()) return result;
   const bool awaits_message = get_oldest().wait_reason == WaitReason::kMessage;
   if (stall_time_ == 0 || awaits_message != is_stalled_on_message_) {
     stall_time_ = now;

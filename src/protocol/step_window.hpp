@@ -1,4 +1,4 @@
-// The steps that one rank has in flight: entering them, electing their leaders, and driving those that it leads.
+// The steps that one rank has in flight: entering them and, on the lane's first rank, its leader, executing them.
 #pragma once
 
 #include <array>
@@ -7,7 +7,6 @@
 #include "protocol/lane_executor.hpp"
 #include "protocol/segment.hpp"
 #include "protocol/step_run.hpp"
-#include "protocol/working_set.hpp"
 
 namespace rankscan::protocol {
 
@@ -29,14 +28,12 @@ class StepWindow {
   [[nodiscard]] StepRun& get_oldest() { return runs_[oldest_]; }
   [[nodiscard]] std::byte* get_input_slot(const StepRun& run) const { return run.get_slot(lane_, rank_index_); }
 
-  // Enters a step whose input is in its slot. The last rank to arrive leads it. A pipelined step is led by the lane's
-  // first rank, so that one process drives the socket for all steps in flight. Returns a cause if the lane's ranks
-  // entered different calls.
+  // Enters a step whose input is in its slot. Returns a cause if the lane's ranks entered different calls.
   std::optional<Cause> enter(const StepRun& run);
   void remove_oldest();
   void clear() { size_ = 0; }
 
-  // Advances every step that this rank leads. Returns true if the oldest step has finished. After a decision, a
+  // On the leader, advances every step. Returns true if the oldest step has finished. After a decision, a
   // step up to `cut` that the lane has prepared has finished too. Exceptions of the operator propagate.
   bool advance(Step cut);
 
@@ -44,9 +41,6 @@ class StepWindow {
   void reset_backoff() { stall_time_ = 0; }
 
   [[nodiscard]] Blocker get_blocker() const;
-
-  // Adds the shared memory that finishing the oldest step touches, and entering a like step in `next_entry`.
-  void list_working_set(WorkingSet& working_set) const;
 
   struct TimerResult {
     Nanoseconds next_time = kNever;
@@ -56,6 +50,7 @@ class StepWindow {
   TimerResult run_timers(Nanoseconds now);
 
  private:
+  [[nodiscard]] bool is_leader() const { return rank_index_ == 0; }
   [[nodiscard]] StepRun& get_run(int index) { return runs_[(oldest_ + index) % plan::kMaxWindow]; }
   [[nodiscard]] std::optional<Cause> count_arrival(StepRun& run);
   [[nodiscard]] Cause describe_lane_mismatch(const StepRun& run) const;
@@ -76,7 +71,6 @@ class StepWindow {
   Nanoseconds retry_interval_ = 0;
   Nanoseconds gap_retry_time_ = 0;
   bool is_stalled_on_message_ = false;
-  bool is_fixed_;
   Platform& platform_;
   std::array<StepRun, plan::kMaxWindow> runs_;
   LaneExecutor executor_;

@@ -48,10 +48,12 @@ Scheduler& get_system_scheduler() {
 bool ContentionPolicy::continue_spinning(Nanoseconds now, Nanoseconds stall_ns) {
   if (now < sleep_end_) return stall_ns < kSpinBeforeSleepNs;
   // The kernel moves a thread to an idle core when it wakes, but leaves two that yield to each other together.
-  if (now - sample_time_ >= kSampleIntervalNs && sample_preemptions(now) >= kMinPreemptionsForSleep) return false;
-  if (!is_core_shared_ && stall_ns < kMaxSpinWithoutYieldNs) return true;
+  if (other_lanes_ns_ == 0 && now - sample_time_ >= kSampleIntervalNs &&
+      sample_preemptions(now) >= kMinPreemptionsForSleep)
+    return false;
+  if (!is_core_shared() && stall_ns < kMaxSpinWithoutYieldNs) return true;
   const Nanoseconds resume_time = scheduler_.yield_core();
-  if (resume_time - now < kSlowYieldNs) return true;
+  if (resume_time - now < kSlowYieldNs + other_lanes_ns_) return true;
   // Without a preemption, the delay was the hypervisor's or a stop signal's.
   if (sample_preemptions(resume_time) != 0) record_slow_yield(resume_time);
   return true;

@@ -1,4 +1,4 @@
-// How a rank that is not bound to one core waits while other processes compete for its core. See journal/spinning.md.
+// How a leader without a core of its own waits while other processes compete for its core. See journal/spinning.md.
 #pragma once
 
 #include <cstdint>
@@ -24,10 +24,12 @@ Scheduler& get_system_scheduler();
 // while it is being preempted, and sleeps if its yields keep lasting a time slice.
 class ContentionPolicy {
  public:
-  explicit ContentionPolicy(Scheduler& scheduler) : scheduler_(scheduler) {}
+  // `other_lanes_ns` is how long a yield to the job's own lanes on this core may last, or 0 if the core has no others.
+  explicit ContentionPolicy(Scheduler& scheduler, protocol::Nanoseconds other_lanes_ns = 0)
+      : scheduler_(scheduler), other_lanes_ns_(other_lanes_ns) {}
 
   // If true, the caller calls continue_spinning() after every poll.
-  [[nodiscard]] bool is_core_shared() const { return is_core_shared_; }
+  [[nodiscard]] bool is_core_shared() const { return is_core_shared_ || other_lanes_ns_ != 0; }
 
   // May yield. `stall_ns` is the time since the wait last progressed. Returns false if the caller should sleep.
   bool continue_spinning(protocol::Nanoseconds now, protocol::Nanoseconds stall_ns);
@@ -38,6 +40,7 @@ class ContentionPolicy {
   void record_slow_yield(protocol::Nanoseconds now);
 
   Scheduler& scheduler_;
+  protocol::Nanoseconds other_lanes_ns_;
   std::uint64_t preemption_count_ = 0;
   protocol::Nanoseconds sample_time_ = 0;
   protocol::Nanoseconds slow_yield_time_ = 0;

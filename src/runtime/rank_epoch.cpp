@@ -1,11 +1,10 @@
 #include "runtime/rank_epoch.hpp"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <utility>
 
 #include "runtime/agent/process_info.hpp"
+#include "transport/system_call.hpp"
 #include "transport/udp_socket.hpp"
 
 namespace rankscan::runtime {
@@ -13,20 +12,27 @@ namespace {
 
 using protocol::Nanoseconds;
 
-// Waking an idle core takes about 50 µs, so a leader with a core of its own spins for a multiple of that. On a slow
-// network the wake-up is a small part of a hop, and the core is better left to the network stack.
+// The time that the ranks of one core take for a step, at most.
+Nanoseconds estimate_core_step_time(const protocol::Segment& segment) {
+  constexpr double kRankStepNs = 80'000;
+  const plan::EndpointLayout& endpoint = segment.get_topology().endpoints.front();
+  return static_cast<Nanoseconds>(kRankStepNs * segment.get_settings().costs.lanes_per_core * endpoint.rank_count /
+                                  endpoint.lane_count);
+}
+
+// Waking an idle core takes about 50 µs, so a leader spins for a multiple of that. On a slow network the wake-up is a
+// small part of a hop, and the core is better left to the network stack.
 Nanoseconds choose_spin_duration(const protocol::Segment& segment) {
   constexpr Nanoseconds kLongSpinNs = 1'000'000;
   constexpr Nanoseconds kShortSpinNs = 20'000;
-  constexpr Nanoseconds kSpinPerRankNs = 80'000;
   constexpr double kSlowLatencyNs = 200'000;
   const protocol::EpochSettings& settings = segment.get_settings();
-  if (getenv("SPIN")) return atoi(getenv("SPIN")) * 1000L;
-  if (!settings.has_exclusive_cores) return 0;
-  if (settings.costs.latency_ns > kSlowLatencyNs) return kShortSpinNs;
+  // The measured latency of a loaded machine says nothing about its loopback interface.
+  const bool is_direct_loopback = protocol::is_loopback(segment.get_agent_address(0)) && settings.link.delay_ns == 0;
+  if (settings.costs.latency_ns > kSlowLatencyNs && !is_direct_loopback)
+    return settings.has_exclusive_cores ? kShortSpinNs : 0;
   // Lanes drift apart in proportion to their ranks, and a leader that sleeps makes its lane waste its yields.
-  const plan::EndpointLayout& endpoint = segment.get_topology().endpoints.front();
-  return std::max(kLongSpinNs, kSpinPerRankNs * endpoint.rank_count / endpoint.lane_count);
+  return std::max(kLongSpinNs, estimate_core_step_time(segment));
 }
 
 // While its leader spins, a lane's core runs each rank once a step in turn, so one sched_yield usually spans the whole
@@ -36,7 +42,6 @@ unsigned choose_yield_count(const protocol::Segment& segment) {
   constexpr unsigned kMaxYieldCount = 3;
   const bool leader_spins =
       segment.get_settings().has_exclusive_cores && segment.get_topology().get_endpoint_count() == 1;
-  if (getenv("Y")) return atoi(getenv("Y"));
   return leader_spins ? kMaxYieldCount : 0;
 }
 
@@ -58,13 +63,15 @@ RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t comm
       communicator_id_(communicator_id),
       options_(options),
       observer_(observer),
-      owner_(&statistics),
-      flags_(getenv("F") ? atoi(getenv("F")) : 0),
       has_idle_callback_(static_cast<bool>(options.on_idle)),
       spin_ns_(choose_spin_duration(segment_)),
       max_yield_count_(choose_yield_count(segment_)),
       engine_(segment_, attachment_.rank, *this, link_, statistics) {
-  if (get_allowed_cores().size() > 1) contention_.emplace(get_system_scheduler());
+  if (!segment_.get_settings().has_exclusive_cores) {
+    contention_.emplace(get_system_scheduler(), estimate_core_step_time(segment_));
+  } else if (get_allowed_cores().size() > 1) {
+    contention_.emplace(get_system_scheduler());
+  }
 }
 
 [[gnu::hot]] Nanoseconds RankEpoch::get_time() { return transport::get_monotonic_time(); }
@@ -79,23 +86,6 @@ bool RankEpoch::test(protocol::PendingCall& pending, protocol::Goal goal) {
   return false;
 }
 
-template <typename Function>
-[[gnu::always_inline]] inline void RankEpoch::run_blocking(const Function& block) {
-  if (flags_ & 2) {
-    alignas(64) static constexpr std::array<char, 1024> kArea{};
-    asm volatile("xrstor %0" : : "m"(kArea), "a"(0xe0), "d"(0));
-  }
-  if (!(flags_ & 1)) return block();
-  protocol::WorkingSet working_set;
-  const auto* frame = static_cast<const std::byte*>(__builtin_frame_address(0));
-  engine_.list_working_set(working_set);
-  working_set.add(&observer_, 64);
-  working_set.add(owner_, 256);
-  working_set.add(frame, 1536);
-  block();
-  working_set.prefetch_all();
-}
-
 [[gnu::hot]] void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) {
   Nanoseconds idle_time = 0;
   Nanoseconds progress_time = 0;
@@ -103,20 +93,13 @@ template <typename Function>
   for (unsigned poll_count = 0; !engine_.poll(pending, goal); ++poll_count) {
     const protocol::Blocker blocker = engine_.get_blocker();
     if (!blocker.is_leader && poll_count < max_yield_count_) {
-      run_blocking([] {
-        long r = 24;
-        asm volatile("syscall" : "+a"(r) : : "rcx", "r11", "memory");
-      });
-      continue;
-    }
-    if ((flags_ & 4) && !blocker.is_leader) {
-      sleep(pending, goal, blocker, protocol::kNever);
+      transport::invoke_system_call(SYS_sched_yield);
       continue;
     }
     const bool may_spin = blocker.is_leader && spin_ns_ != 0;
     // Ranks that the agent has moved here need the core while this leader waits for them.
     const bool has_guests = may_spin && engine_.get_lane_control().has_migrated_ranks.load(std::memory_order_relaxed);
-    if (has_guests) sched_yield();
+    if (has_guests) transport::invoke_system_call(SYS_sched_yield);
     // A wait that ends within the first polls reads no clock.
     constexpr unsigned kPollsPerClockRead = 32;
     const bool is_core_shared = has_guests || (contention_ && contention_->is_core_shared());
@@ -150,7 +133,7 @@ bool RankEpoch::continue_spinning(Nanoseconds now, Nanoseconds stall_ns) {
   const std::uint32_t expected = blocker.word->arm();
   if (!engine_.poll(pending, goal) && engine_.get_progress_count() == progress_count &&
       engine_.get_blocker() == blocker) {
-    run_blocking([&] { transport::wait_on_futex(blocker.word->value, expected, wake_time); });
+    transport::wait_on_futex(blocker.word->value, expected, wake_time);
   }
 }
 

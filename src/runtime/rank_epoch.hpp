@@ -33,8 +33,6 @@ class RankEpoch final : public protocol::Platform {
   protocol::Observer* get_observer() override { return observer_; }
 
  private:
-  template <typename Function>
-  void run_blocking(const Function& block);
   // May yield the core. `stall_ns` is the time since the wait last progressed.
   bool continue_spinning(protocol::Nanoseconds now, protocol::Nanoseconds stall_ns);
   // Returns when `blocker` may have changed, or at `wake_time`.
@@ -52,12 +50,10 @@ class RankEpoch final : public protocol::Platform {
   std::uint64_t communicator_id_;
   const ConnectOptions& options_;
   protocol::Observer* observer_;
-  const void* owner_;
-  int flags_;
   bool has_idle_callback_;
   protocol::Nanoseconds spin_ns_;
   unsigned max_yield_count_;
-  std::optional<ContentionPolicy> contention_;  // Only if the rank is not bound to one core.
+  std::optional<ContentionPolicy> contention_;  // Unless the lane is bound to a core of its own.
   protocol::RankEngine engine_;
 };
 

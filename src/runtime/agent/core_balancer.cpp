@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ctime>
 #include <fstream>
 #include <sstream>
 #include <string>
@@ -19,13 +20,15 @@ constexpr double kVacateFraction = 0.55;  // Four late samples in a row reach it
 constexpr int kMaxSamplesOfOneStep = 3;
 // A busy process holds a core for milliseconds at a time, so faster steps show that there is none.
 constexpr protocol::Step kMaxStepsPerSample = 20;
+// A late lane is never idle, so it has at least this share of its core unless another process takes the rest.
+constexpr double kMinCoreShare = 0.7;
 constexpr Nanoseconds kMinHoldNs = 200'000'000;
 constexpr Nanoseconds kMaxHoldNs = 5'000'000'000;
 
 }  // namespace
 
-CoreBalancer::CoreBalancer(int lane_count, std::function<Nanoseconds(int)> get_idle_time)
-    : get_idle_time_(std::move(get_idle_time)), lanes_(lane_count) {}
+CoreBalancer::CoreBalancer(int lane_count, LaneClock get_idle_time, LaneClock get_cpu_time)
+    : get_idle_time_(std::move(get_idle_time)), get_cpu_time_(std::move(get_cpu_time)), lanes_(lane_count) {}
 
 bool CoreBalancer::record_sample(Nanoseconds now, protocol::Step step, const std::set<int>& late_lanes) {
   const protocol::Step step_count = step - std::exchange(latest_step_, step);
@@ -45,9 +48,7 @@ bool CoreBalancer::record_sample(Nanoseconds now, protocol::Step step, const std
 bool CoreBalancer::update_lane(int index, Nanoseconds now) {
   Lane& lane = lanes_[index];
   if (!lane.is_vacated) {
-    if (lane.late_fraction < kVacateFraction || (vacated_count_ + 1) * kLanesPerVacatedLane > std::ssize(lanes_)) {
-      return false;
-    }
+    if (!has_lost_core(index, now) || (vacated_count_ + 1) * kLanesPerVacatedLane > std::ssize(lanes_)) return false;
     // A lane that is vacated again soon after its return stays away longer.
     const bool is_repeated = lane.hold_ns != 0 && now - lane.check_time < kMaxHoldNs;
     lane = {.is_vacated = true,
@@ -67,12 +68,32 @@ bool CoreBalancer::update_lane(int index, Nanoseconds now) {
   return true;
 }
 
+bool CoreBalancer::has_lost_core(int index, Nanoseconds now) {
+  Lane& lane = lanes_[index];
+  if (lane.cpu_read_time == 0) {
+    if (lane.late_fraction < kVacateFraction || now < lane.next_cpu_read_time) return false;
+    lane.cpu_read_time = now;
+    lane.cpu_time = get_cpu_time_(index);
+    return false;
+  }
+  lane.next_cpu_read_time = now + kMinHoldNs;
+  const auto elapsed = static_cast<double>(now - std::exchange(lane.cpu_read_time, 0));
+  return static_cast<double>(get_cpu_time_(index) - lane.cpu_time) < kMinCoreShare * elapsed;
+}
+
 int CoreBalancer::find_host_lane(int lane, int rank) const {
   if (!lanes_[lane].is_vacated) return lane;
   int remaining = rank % (static_cast<int>(lanes_.size()) - vacated_count_);
   const auto host =
       std::ranges::find_if(lanes_, [&](const Lane& other) { return !other.is_vacated && remaining-- == 0; });
   return static_cast<int>(host - lanes_.begin());
+}
+
+Nanoseconds read_process_cpu_time(pid_t process) {
+  clockid_t clock{};
+  timespec time{};
+  if (::clock_getcpuclockid(process, &clock) != 0 || ::clock_gettime(clock, &time) != 0) return 0;
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
 Nanoseconds read_core_idle_time(int core) {

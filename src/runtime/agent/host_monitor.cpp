@@ -22,9 +22,11 @@ HostMonitor::HostMonitor(const protocol::EpochConfig& config, int local_rank_cou
       stragglers_(local_rank_count),
       endpoint_(*std::ranges::find(config.endpoints, config.settings.host, &plan::EndpointLayout::host)),
       interval_ns_(static_cast<protocol::Nanoseconds>(kStragglerIntervalNs * cores.users_per_core)) {
-  if (getenv("BAL") && cores.should_pin && config.settings.has_exclusive_cores &&
-      endpoint_.rank_count == local_rank_count && endpoint_.lane_count >= CoreBalancer::kLanesPerVacatedLane) {
-    balancer_.emplace(endpoint_.lane_count, [this](int lane) { return read_core_idle_time(cores_.cores[lane]); });
+  if (cores.should_pin && config.settings.has_exclusive_cores && endpoint_.rank_count == local_rank_count &&
+      endpoint_.lane_count >= CoreBalancer::kLanesPerVacatedLane) {
+    balancer_.emplace(
+        endpoint_.lane_count, [this](int lane) { return read_core_idle_time(cores_.cores[lane]); },
+        [this](int lane) { return read_lane_cpu_time(lane); });
     interval_ns_ = kBalancingIntervalNs;
   }
 }
@@ -44,6 +46,14 @@ void HostMonitor::on_tick(protocol::Nanoseconds now, const protocol::HostControl
     rank = std::lower_bound(rank, sample.late_ranks.end(), endpoint_.get_first_rank(lane + 1));
   }
   if (balancer_->record_sample(now, sample.step, late_lanes) || is_placement_stale_) apply_placement(control);
+}
+
+protocol::Nanoseconds HostMonitor::read_lane_cpu_time(int lane) const {
+  protocol::Nanoseconds cpu_time = 0;
+  for (int rank = endpoint_.get_first_rank(lane); rank < endpoint_.get_first_rank(lane + 1); ++rank) {
+    if (const auto process = server_.get_process(rank)) cpu_time += read_process_cpu_time(*process);
+  }
+  return cpu_time;
 }
 
 void HostMonitor::apply_placement(const protocol::HostControl& control) {

@@ -25,6 +25,7 @@ class HostMonitor {
   [[nodiscard]] std::string format_summary() const { return stragglers_.format_summary(); }
 
  private:
+  [[nodiscard]] protocol::Nanoseconds read_lane_cpu_time(int lane) const;
   void apply_placement(const protocol::HostControl& control);
 
   const HostCores& cores_;

@@ -13,17 +13,21 @@ class CoreBalancerTest : public testing::Test {
     for (int sample = 0; sample < sample_count; ++sample) {
       now_ += kIntervalNs;
       if (is_core_idle) idle_time_ += kIntervalNs;
+      cpu_time_ += static_cast<protocol::Nanoseconds>(core_share_ * kIntervalNs);
       balancer_.record_sample(now_, ++step_, late_lanes);
     }
   }
 
   [[nodiscard]] CoreBalancer& get_balancer() { return balancer_; }
+  void set_core_share(double core_share) { core_share_ = core_share; }
 
  private:
+  double core_share_ = 0.5;
+  protocol::Nanoseconds cpu_time_ = 0;
   protocol::Nanoseconds now_ = 0;
   protocol::Nanoseconds idle_time_ = 0;
   protocol::Step step_ = 0;
-  CoreBalancer balancer_{8, [this](int /*lane*/) { return idle_time_; }};
+  CoreBalancer balancer_{8, [this](int /*lane*/) { return idle_time_; }, [this](int /*lane*/) { return cpu_time_; }};
 };
 
 TEST_F(CoreBalancerTest, SpreadsALateLaneOverAllOtherCoresUntilItsCoreIsIdle) {
@@ -36,6 +40,15 @@ TEST_F(CoreBalancerTest, SpreadsALateLaneOverAllOtherCoresUntilItsCoreIsIdle) {
 
   record_samples(50, {}, true);
   EXPECT_EQ(get_balancer().find_host_lane(3, 0), 3);
+}
+
+TEST_F(CoreBalancerTest, MovesALateLaneOnlyOnceItHasLostItsCore) {
+  set_core_share(0.95);
+  record_samples(100, {3});
+  EXPECT_FALSE(get_balancer().has_vacated_lanes());
+  set_core_share(0.5);
+  record_samples(25, {3});
+  EXPECT_TRUE(get_balancer().has_vacated_lanes());
 }
 
 TEST_F(CoreBalancerTest, IgnoresStepsInProgress) {

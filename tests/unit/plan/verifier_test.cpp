@@ -22,6 +22,12 @@ class PlantedBug : public ::testing::Test {
     ASSERT_NO_THROW(verify_programs({layouts_}, plan_, programs_, shape_));
   }
 
+  void build_plan_with_separate_outputs() {
+    shape_.is_exact = false;
+    build_plan({.parenthesisation = Parenthesisation::kCanonical});
+    ASSERT_FALSE(get_program().is_in_place);
+  }
+
   LaneProgram& get_program(int lane = kNetworkLane) { return programs_[2][lane]; }
   Plan& get_plan() { return plan_; }
   CallShape& get_shape() { return shape_; }
@@ -58,13 +64,25 @@ TEST_F(PlantedBug, SwappedOutputs) {
 }
 
 TEST_F(PlantedBug, OutputInAnInputSlot) {
+  build_plan_with_separate_outputs();
   get_program().total.slot = 0;
   expect_violation("not a writable slot");
 }
 
 TEST_F(PlantedBug, WriteToAnInput) {
-  find_first(Opcode::kCombine)->result.slot = 2;
+  build_plan_with_separate_outputs();
+  find_first(Opcode::kCombine)->result.slot = 0;
   expect_violation("not writable");
+}
+
+TEST_F(PlantedBug, InPlaceTotalInAnotherSlot) {
+  get_program().total = std::ranges::find(get_program().instructions, get_program().total, &Instruction::result)->lower;
+  expect_violation("in-place output slot");
+}
+
+TEST_F(PlantedBug, SendOfAnInPlaceSlot) {
+  get_program().message_values[find_first(Opcode::kSend)->first_value] = {kNetworkLane, 0};
+  expect_violation("is in place");
 }
 
 TEST_F(PlantedBug, MissingSend) {

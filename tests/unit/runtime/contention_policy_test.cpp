@@ -54,6 +54,18 @@ TEST(ContentionPolicy, SleepsOnceForEachSampleWithManyPreemptions) {
   EXPECT_EQ(scheduler.yield_count, 1);
 }
 
+TEST(ContentionPolicy, KeepsYieldingToOtherLanesButNotToABusyProcess) {
+  FakeScheduler scheduler;
+  ContentionPolicy policy(scheduler, 2 * kMillisecond);
+  scheduler.other_thread_ns = 2 * kMillisecond;
+  for (int poll = 0; poll < 100; ++poll) ASSERT_TRUE(policy.continue_spinning(scheduler.now, 10'000));
+  EXPECT_EQ(scheduler.yield_count, 100);
+  scheduler.other_thread_ns = 5 * kMillisecond;
+  while (scheduler.yield_count < 200 && policy.continue_spinning(scheduler.now, 10'000)) {
+  }
+  EXPECT_LT(scheduler.yield_count, 200);
+}
+
 TEST(ContentionPolicy, SleepsForAPeriodIfYieldsKeepLastingATimeSlice) {
   FakeScheduler scheduler;
   ContentionPolicy policy(scheduler);
