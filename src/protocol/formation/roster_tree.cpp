@@ -26,6 +26,7 @@ RosterTree::RosterTree(Nanoseconds now, const FormationOptions& options, const R
 }
 
 void RosterTree::warm_paths(Nanoseconds now, std::set<int> hosts) {
+  hosts.insert(get_parent());  // The next roster comes over this path.
   hosts.erase(host_);
   unanswered_hosts_ = hosts;
   warm_hosts_ = std::move(hosts);
@@ -47,8 +48,11 @@ void RosterTree::on_ack(Nanoseconds now, int host, TreePhase phase) {
   update_readiness(now);
 }
 
+// The root is its own parent.
+int RosterTree::get_parent() const { return std::max(host_ - 1, 0) / kFanOut; }
+
 void RosterTree::send_ack() {
-  if (host_ != 0) outbox_.emplace_back(roster_.hosts[(host_ - 1) / kFanOut], TreeAck{roster_.epoch_id, phase_});
+  if (host_ != 0) outbox_.emplace_back(roster_.hosts[get_parent()], TreeAck{roster_.epoch_id, phase_});
 }
 
 void RosterTree::start(Nanoseconds now) {

@@ -16,8 +16,8 @@ class RosterTree {
   // `roster` lists this host. It and `outbox` outlive the tree.
   RosterTree(Nanoseconds now, const FormationOptions& options, const Roster& roster, Outbox& outbox);
 
-  // The host becomes ready once these hosts (roster indexes) have answered a ping, or after half the start timeout.
-  // It then pings them at a low rate: some networks delay the first packet to an idle peer by seconds.
+  // The host becomes ready once these hosts (roster indexes) and its parent have answered a ping, or after half the
+  // start timeout. It then pings them at a low rate: some networks delay the first packet to an idle peer by seconds.
   void warm_paths(Nanoseconds now, std::set<int> hosts);
   void on_pong(Nanoseconds now, int host, bool has_roster);
   void on_ack(Nanoseconds now, int host, TreePhase phase);
@@ -31,6 +31,7 @@ class RosterTree {
   [[nodiscard]] bool is_started() const { return phase_ == TreePhase::kStarted; }
 
  private:
+  [[nodiscard]] int get_parent() const;
   void update_readiness(Nanoseconds now);
   void retransmit(Nanoseconds now);
   void send_pings(const std::set<int>& hosts);

@@ -1,10 +1,10 @@
 // Runs Formation instances over a simulated network that loses, duplicates and reorders encoded fragments.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <random>
-#include <ranges>
 
 #include "protocol/formation/field_codec.hpp"
 #include "protocol/formation/formation.hpp"
@@ -91,7 +91,7 @@ class FormationNetwork {
 
   [[nodiscard]] std::size_t get_datagram_count() const { return datagram_count_; }
   [[nodiscard]] std::size_t get_max_sent_roster_count() const {
-    return std::ranges::max(sent_roster_counts_ | std::views::values);
+    return std::ranges::max_element(sent_roster_counts_, {}, [](const auto& entry) { return entry.second; })->second;
   }
   [[nodiscard]] Nanoseconds get_time() const { return now_; }
 
