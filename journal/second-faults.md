@@ -29,6 +29,10 @@ outcome. Their values are right, since they used nothing from that host.
 20,000 random seeds found neither half when it was removed again: the fault must fall within a few hops of the mismatch.
 `Simulation.SecondFaultDoesNotHideAMismatch` puts a fault at every boundary of mismatched epochs, and finds each at seed 136.
 
+The first form of the check said that the rank with the planted defect never succeeds. Seed 103651 refuted it: that rank was
+the only member, so the silent host was the one that deviated. The check now says that a rank succeeds only if all members
+made its call.
+
 ## A host without a quorum ignored its peers' commits
 
 The earlier argument was that lanes would have to record their last confirmed step on the fault-free path. They already do.

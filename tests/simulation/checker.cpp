@@ -77,12 +77,16 @@ class OutcomeChecker {
             agreed_status->message());
   }
 
-  // Members cannot distinguish a silent host that made another call from one that has returned success.
+  // A rank succeeds only if all members made the same call as it did. Members cannot distinguish a silent host that
+  // made another call from one that has returned success.
   void check_mismatch(int call, int rank, const Status& status) const {
     const std::optional<Defect>& defect = script_.defect;
     if (!defect || defect->call != call || !status.ok()) return;
-    require(rank != defect->rank && !is_member(defect->rank),
-            "mismatch: call {} succeeded on rank {}, although rank {} made another call", call, rank, defect->rank);
+    for (int other = 0; other < job_.get_rank_count(); ++other) {
+      const bool is_same_call = (rank == defect->rank) == (other == defect->rank);
+      require(is_same_call || !is_member(other),
+              "mismatch: call {} succeeded on rank {}, but member rank {} made another call", call, rank, other);
+    }
   }
 
   // On each side of a partition, no rank reports kNoQuorum for a call that succeeded well before on that side.
@@ -242,6 +246,7 @@ ValueChecker::ValueChecker(const Job& job) : job_(job) {
 void ValueChecker::check_values(const EpochScript& script, const History& history) {
   for (int rank = 0; rank < job_.get_rank_count(); ++rank) {
     for (int call = script.first_call; call < static_cast<int>(job_.calls.size()); ++call) {
+      if (script.defect && script.defect->call == call && script.defect->rank == rank) continue;
       const CallRecord& record = history.ranks[rank].calls[call];
       if (record.provisional_value) check_outputs(call, rank, *record.provisional_value);
       if (record.status && record.status->ok()) check_outputs(call, rank, record.outputs);
