@@ -45,6 +45,7 @@ void prefetch(const std::byte* address, std::uint64_t byte_count) {
     }
 #endif
     __builtin_prefetch(address + offset, IsForWriting ? 1 : 0);
+    asm volatile("");  // GCC removes the calls of a function that only prefetches.
   }
 }
 
