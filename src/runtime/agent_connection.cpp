@@ -14,6 +14,7 @@
 #include "runtime/agent/process_info.hpp"
 #include "runtime/foreign_job.hpp"
 #include "transport/keys.hpp"
+#include "transport/system_error.hpp"
 
 namespace rankscan::runtime {
 namespace {
@@ -62,7 +63,7 @@ void detach_from_application(const AgentOptions& options) {
 // Forks without exec, so that the library needs no executable. The second fork hides the agent from the application's
 // wait calls.
 void start_agent_process(AgentOptions options) {
-  const pid_t child = check_system_call(::fork(), "start the agent");
+  const pid_t child = transport::check_system_call(::fork(), "start the agent");
   if (child == 0) {
     if (::fork() == 0) run_agent_process(std::move(options));
     ::_exit(EXIT_SUCCESS);

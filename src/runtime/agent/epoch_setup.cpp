@@ -7,6 +7,7 @@
 namespace rankscan::runtime {
 namespace {
 
+constexpr std::uint32_t kMaxPayloadBytes = 60'000;
 // The first coordinators of a view change. They exchange messages with every host.
 constexpr int kWarmCoordinatorCount = 2;
 
@@ -30,6 +31,20 @@ std::vector<plan::Plan> list_small_call_plans(const plan::PlanningContext& conte
 }
 
 }  // namespace
+
+protocol::HostOffer describe_host(const std::vector<int>& ranks, const AgentOptions& options, const HostCores& cores) {
+  const HostNetwork& network = options.network;
+  protocol::HostOffer offer{
+      .endpoints = divide_into_endpoints(ranks, options.job.plan.is_flat, static_cast<int>(cores.cores.size())),
+      .cipher = transport::get_best_cipher(),
+      .max_payload_bytes = kMaxPayloadBytes,
+      .receive_buffer_bytes = transport::get_receive_buffer_bytes(network.socket.get())};
+  offer.lanes_per_core = compute_lanes_per_core(cores, offer.endpoints);
+  for (const protocol::Address& contact : network.contacts) {
+    offer.max_payload_bytes = std::min(offer.max_payload_bytes, transport::find_route(contact).max_payload_bytes);
+  }
+  return offer;
+}
 
 protocol::EpochConfig make_epoch_config(const protocol::Roster& roster, int host, const protocol::Key& job_key,
                                         const protocol::LinkEmulation& link) {

@@ -1,11 +1,16 @@
-// Derives a host's view of an epoch from the roster.
+// What a host offers for an epoch, and its view of the epoch once there is a roster.
 #pragma once
 
 #include <set>
 
 #include "protocol/formation/messages.hpp"
+#include "runtime/agent/agent_options.hpp"
+#include "runtime/agent/placement.hpp"
 
 namespace rankscan::runtime {
+
+// The offer without its ports. `ranks` are the host's members, ascending. Throws Error(kUnavailable).
+protocol::HostOffer describe_host(const std::vector<int>& ranks, const AgentOptions& options, const HostCores& cores);
 
 // `host` is an index into roster.hosts. has_exclusive_cores is left false.
 protocol::EpochConfig make_epoch_config(const protocol::Roster& roster, int host, const protocol::Key& job_key,

@@ -5,7 +5,6 @@
 #include "protocol/index_ranges.hpp"
 #include "runtime/agent/epoch_setup.hpp"
 #include "runtime/agent/process_info.hpp"
-#include "transport/keys.hpp"
 
 namespace rankscan::runtime {
 namespace {
@@ -18,7 +17,6 @@ constexpr Nanoseconds kLeastLingerNs = 5'000'000'000;
 constexpr Nanoseconds kMaxLingerNs = 60'000'000'000;
 // A host whose contact only ever rejects its datagrams waits this long, instead of the recover timeout.
 constexpr Nanoseconds kMismatchTimeoutNs = 5'000'000'000;
-constexpr std::uint32_t kMaxPayloadBytes = 60'000;
 
 }  // namespace
 
@@ -167,15 +165,7 @@ protocol::HostOffer HostedCommunicator::make_offer() {
   std::vector<int> ranks;
   for (const auto& [job_rank, member] : members_) ranks.push_back(member.rank);
   std::ranges::sort(ranks);
-  protocol::HostOffer offer{.endpoints = divide_into_endpoints(ranks, context_.options.job.plan.is_flat,
-                                                               static_cast<int>(context_.cores.cores.size())),
-                            .cipher = transport::get_best_cipher(),
-                            .max_payload_bytes = kMaxPayloadBytes,
-                            .receive_buffer_bytes = transport::get_receive_buffer_bytes(network.socket.get())};
-  offer.lanes_per_core = compute_lanes_per_core(context_.cores, offer.endpoints);
-  for (const protocol::Address& contact : network.contacts) {
-    offer.max_payload_bytes = std::min(offer.max_payload_bytes, transport::find_route(contact).max_payload_bytes);
-  }
+  protocol::HostOffer offer = describe_host(ranks, context_.options, context_.cores);
   protocol::Address local = transport::get_bound_address(network.socket.get());
   local.port = 0;
   while (offer.endpoints.front().rank_count < rank_count_ && offered_sockets_.size() < offer.endpoints.size()) {

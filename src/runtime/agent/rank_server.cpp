@@ -7,17 +7,18 @@
 #include <cerrno>
 
 #include "protocol/formation/field_codec.hpp"
+#include "transport/system_error.hpp"
 
 namespace rankscan::runtime {
 
 void watch_descriptor(int poller, int descriptor) {
   epoll_event event{.events = EPOLLIN, .data = {.fd = descriptor}};
-  check_system_call(::epoll_ctl(poller, EPOLL_CTL_ADD, descriptor, &event), "add a descriptor to epoll");
+  transport::check_system_call(::epoll_ctl(poller, EPOLL_CTL_ADD, descriptor, &event), "add a descriptor to epoll");
 }
 
 RankServer::RankServer(transport::FileDescriptor listener, Handlers handlers)
     : listener_(std::move(listener)),
-      poller_(check_system_call(::epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")),
+      poller_(transport::check_system_call(::epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")),
       handlers_(std::move(handlers)) {
   watch_descriptor(poller_.get(), listener_.get());
 }
@@ -41,7 +42,7 @@ void RankServer::accept_connections() {
   while (true) {
     transport::FileDescriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket.is_open() && (errno == EAGAIN || errno == ECONNABORTED)) return;
-    const int descriptor = check_system_call(socket.get(), "accept the connection of a rank");
+    const int descriptor = transport::check_system_call(socket.get(), "accept the connection of a rank");
     const std::optional<pid_t> process = get_trusted_peer(descriptor);
     if (!process) continue;
     watch_descriptor(poller_.get(), descriptor);

@@ -1,14 +1,12 @@
 #include "runtime/agent/unix_socket.hpp"
 
-#include <fmt/format.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
 #include <cerrno>
 #include <cstring>
-#include <system_error>
 
-#include "rankscan/status.hpp"
+#include "transport/system_error.hpp"
 
 namespace rankscan::runtime {
 namespace {
@@ -28,22 +26,16 @@ int apply_name(int (*operation)(int, const sockaddr*, socklen_t), int socket, co
 }
 
 transport::FileDescriptor create_socket(int flags) {
-  return transport::FileDescriptor(
-      check_system_call(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0), "create a Unix socket"));
+  return transport::FileDescriptor(transport::check_system_call(
+      ::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0), "create a Unix socket"));
 }
 
 }  // namespace
 
-int check_system_call(int result, std::string_view operation) {
-  if (result >= 0) return result;
-  throw Error(StatusCode::kResourceExhausted,
-              fmt::format("cannot {}: {}", operation, std::generic_category().message(errno)));
-}
-
 transport::FileDescriptor listen_on_unix_socket(const std::string& name) {
   transport::FileDescriptor listener = create_socket(SOCK_NONBLOCK);
-  check_system_call(apply_name(::bind, listener.get(), name), "bind the agent's Unix socket");
-  check_system_call(::listen(listener.get(), SOMAXCONN), "listen on the agent's Unix socket");
+  transport::check_system_call(apply_name(::bind, listener.get(), name), "bind the agent's Unix socket");
+  transport::check_system_call(::listen(listener.get(), SOMAXCONN), "listen on the agent's Unix socket");
   return listener;
 }
 
@@ -51,7 +43,7 @@ transport::FileDescriptor connect_to_unix_socket(const std::string& name) {
   transport::FileDescriptor connection = create_socket(0);
   while (apply_name(::connect, connection.get(), name) != 0) {
     if (errno == ECONNREFUSED) return {};
-    if (errno != EINTR) check_system_call(-1, "connect to the agent");
+    if (errno != EINTR) transport::check_system_call(-1, "connect to the agent");
   }
   return connection;
 }

@@ -13,9 +13,6 @@
 
 namespace rankscan::runtime {
 
-// Throws Error(kResourceExhausted) with `operation` and errno's description if `result` is negative.
-int check_system_call(int result, std::string_view operation);
-
 // Returns a non-blocking listener. Throws Error.
 transport::FileDescriptor listen_on_unix_socket(const std::string& name);
 // Returns a blocking socket, or a closed one if nobody listens. Throws Error.

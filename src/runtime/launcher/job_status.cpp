@@ -3,13 +3,13 @@
 #include <sys/mman.h>
 
 #include "runtime/agent/process_info.hpp"
-#include "runtime/agent/unix_socket.hpp"
+#include "transport/system_error.hpp"
 
 namespace rankscan::runtime {
 
 std::shared_ptr<JobStatus> JobStatus::create() {
   void* const memory = ::mmap(nullptr, sizeof(JobStatus), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) check_system_call(-1, "map the launcher's shared memory");
+  if (memory == MAP_FAILED) transport::check_system_call(-1, "map the launcher's shared memory");
   return {new (memory) JobStatus, [](JobStatus* job_status) { ::munmap(job_status, sizeof(JobStatus)); }};
 }
 

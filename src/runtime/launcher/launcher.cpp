@@ -11,6 +11,7 @@
 #include "runtime/launcher/supervisor.hpp"
 #include "runtime/trace_writer.hpp"
 #include "transport/keys.hpp"
+#include "transport/system_error.hpp"
 
 namespace rankscan::runtime {
 namespace {
@@ -142,7 +143,7 @@ int Launcher::run() {
 
 void Launcher::start_agent(std::size_t index) {
   const pid_t launcher = ::getpid();
-  const pid_t process = check_system_call(::fork(), "start an agent");
+  const pid_t process = transport::check_system_call(::fork(), "start an agent");
   // Both processes set the group, so that it exists before either signals it.
   ::setpgid(process, process);
   if (process != 0) {

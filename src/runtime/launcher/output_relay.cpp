@@ -10,6 +10,7 @@
 #include <climits>
 
 #include "runtime/agent/rank_server.hpp"
+#include "transport/system_error.hpp"
 
 namespace rankscan::runtime {
 namespace {
@@ -48,8 +49,8 @@ bool write_lines(int destination, const std::string& label, std::string& text) {
 
 OutputRelay::OutputRelay(ErrorHandler on_error)
     : on_error_(std::move(on_error)),
-      poller_(check_system_call(::epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")),
-      stop_event_(check_system_call(::eventfd(0, EFD_CLOEXEC), "create an eventfd")) {
+      poller_(transport::check_system_call(::epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")),
+      stop_event_(transport::check_system_call(::eventfd(0, EFD_CLOEXEC), "create an eventfd")) {
   watch_descriptor(poller_.get(), stop_event_.get());
   thread_ = std::thread([this] { run(); });
 }
@@ -66,7 +67,7 @@ OutputRelay::~OutputRelay() {
 
 transport::FileDescriptor OutputRelay::create_pipe(int rank, int destination) {
   std::array<int, 2> ends{};
-  check_system_call(::pipe2(ends.data(), O_CLOEXEC), "create a pipe for the output of a rank");
+  transport::check_system_call(::pipe2(ends.data(), O_CLOEXEC), "create a pipe for the output of a rank");
   transport::FileDescriptor write_end(ends[1]);
   ::fcntl(ends[0], F_SETFL, O_NONBLOCK);
   const std::scoped_lock lock(mutex_);

@@ -7,14 +7,15 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 #include <filesystem>
 #include <sstream>
 
 #include "runtime/agent/process_info.hpp"
-#include "runtime/agent/unix_socket.hpp"
 #include "transport/shared_memory.hpp"
+#include "transport/system_error.hpp"
 
 namespace rankscan::runtime {
 namespace {
@@ -55,7 +56,7 @@ RankSpawner::RankSpawner(RankCommand command)
     : command_(std::move(command)),
       failure_message_(fmt::format("rankscan: cannot execute {}\n", command_.executable)),
       inherited_descriptors_(list_inheritable_descriptors()),
-      null_input_(check_system_call(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null")) {
+      null_input_(transport::check_system_call(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null")) {
   append_pointers(command_.arguments, arguments_);
   arguments_.push_back(nullptr);
   if (command_.is_output_labelled) relay_.emplace(command_.on_output_error);

@@ -6,7 +6,8 @@
 #include <csignal>
 #include <optional>
 
-#include "runtime/agent/unix_socket.hpp"
+#include "transport/file_descriptor.hpp"
+#include "transport/system_error.hpp"
 
 namespace rankscan::runtime {
 
@@ -28,7 +29,7 @@ class SignalSource {
     std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, the kernel would discard exit statuses.
     ::pthread_sigmask(SIG_BLOCK, &signals, &previous_mask_);
     descriptor_ = transport::FileDescriptor(
-        check_system_call(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "create a signalfd"));
+        transport::check_system_call(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "create a signalfd"));
   }
   SignalSource(const SignalSource&) = delete;
   SignalSource& operator=(const SignalSource&) = delete;
