@@ -12,7 +12,6 @@
 namespace rankscan::benchmarks {
 namespace {
 
-constexpr int kMinIterationCount = 3;
 constexpr std::uint64_t kWarmupSeed = 1;
 constexpr std::uint64_t kTimedSeed = 2;
 
@@ -23,6 +22,7 @@ struct PeerOptions {
   std::string operator_name = "affine";
   std::string wait = "block";
   double seconds = 0.5;
+  int min_iteration_count = 3;
   int max_iteration_count = 50'000;
 };
 
@@ -98,12 +98,12 @@ class Measurement {
   int run_warmup() {
     bench::Workload workload = make_workload(kWarmupSeed);
     apps::StepTimer timer(0);
-    run_loop(workload, 1, timer);
+    if (run_loop(workload, 1, timer) > options_.seconds) return options_.min_iteration_count;
     for (int count = 1;; count *= 2) {
       const double seconds = run_loop(workload, count, timer);
       if (seconds > options_.seconds / 10 || count > options_.max_iteration_count / 10) {
-        return static_cast<int>(
-            std::clamp<double>(options_.seconds / seconds * count, kMinIterationCount, options_.max_iteration_count));
+        const double fitting_count = std::min<double>(options_.seconds / seconds * count, options_.max_iteration_count);
+        return std::max(static_cast<int>(fitting_count), options_.min_iteration_count);
       }
     }
   }
@@ -129,7 +129,8 @@ void add_options(CLI::App& app, PeerOptions& options) {
   app.add_option("--wait", options.wait, "yield: nonblocking calls, MPI_Test and sched_yield")
       ->check(CLI::IsMember({"block", "yield"}));
   app.add_option("--seconds", options.seconds, "Duration of each timed loop")->check(CLI::PositiveNumber);
-  app.add_option("--max-iterations", options.max_iteration_count)->check(CLI::Range(kMinIterationCount, 10'000'000));
+  app.add_option("--min-iterations", options.min_iteration_count)->check(CLI::Range(1, 10'000'000));
+  app.add_option("--max-iterations", options.max_iteration_count)->check(CLI::Range(1, 10'000'000));
 }
 
 // Rank 0 prints one JSON line for each configuration. Returns whether all were verified.
