@@ -2,45 +2,27 @@
 """Measures rankscan against MPI and hardware floors on this machine, and writes tables and charts."""
 
 import argparse
-import fnmatch
 import itertools
-import os
-import platform
-import re
 import sys
 from pathlib import Path
 
 from comparison.charts import draw_charts
-from comparison.commands import Record
 from comparison.measure import Machine, measure_group
+from comparison.options import BUILD_DIRECTORY, count_cores, describe_environment, parse_driver_arguments
 from comparison.peers import build_peer, find_installed_compilers
 from comparison.report import format_table, write_json
 from comparison.results import RowResult
 from comparison.rows import MpiReference, Row, list_rows
 
-BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build"
-
 
 def parse_arguments(groups: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("groups", nargs="*", default=["*"], metavar="GROUP",
-                        help=f"rows to run, with wildcards (default: all): {', '.join(groups)}")
     parser.add_argument("--mpi", action="append", type=Path, default=[], metavar="PREFIX",
                         help="an Open MPI or MPICH installation; repeatable (default: those on PATH)")
-    parser.add_argument("--repetitions", type=int, default=3, help="runs of each side (default: 3)")
-    parser.add_argument("--timeout", type=float, default=240, help="seconds for one launch (default: 240)")
-    parser.add_argument("--binaries", type=Path, default=BUILD_DIRECTORY / "release" / "bin",
-                        help="directory of rankscan and barrier_floor")
-    parser.add_argument("--output", type=Path, default=BUILD_DIRECTORY / "benchmark", help="output directory")
-    arguments = parser.parse_args()
-    for pattern in arguments.groups:
-        if not fnmatch.filter(groups, pattern):
-            parser.error(f"'{pattern}' matches none of the groups {', '.join(groups)}")
+    arguments = parse_driver_arguments(parser, groups)
     for prefix in arguments.mpi:
         if not (prefix / "bin" / "mpicc").exists():
             parser.error(f"--mpi {prefix}: bin/mpicc does not exist there")
-    if arguments.repetitions < 1:
-        parser.error(f"--repetitions must be at least 1, got {arguments.repetitions}")
     return arguments
 
 
@@ -54,26 +36,14 @@ def prepare_machine(arguments: argparse.Namespace, rows: list[Row], core_count: 
     return Machine(arguments.binaries, core_count, peers, arguments.timeout)
 
 
-def describe_environment(machine: Machine, repetition_count: int) -> Record:
-    model = re.search(r"^model name\s*: (.*)$", Path("/proc/cpuinfo").read_text(), re.MULTILINE)
-    return {
-        "processor": model[1] if model else platform.machine(),
-        "core_count": machine.core_count,
-        "kernel": platform.release(),
-        "load_average_at_start": os.getloadavg()[0],
-        "peers": [peer.name for peer in machine.peers],
-        "repetition_count": repetition_count,
-    }
-
-
 def main() -> int:
     """Returns 1 if a run of rankscan failed or was not verified."""
-    core_count = len(os.sched_getaffinity(0))
+    core_count = count_cores()
     rows = list_rows(core_count)
-    arguments = parse_arguments(list(dict.fromkeys(row.group for row in rows)))
-    rows = [row for row in rows if any(fnmatch.fnmatch(row.group, pattern) for pattern in arguments.groups)]
+    arguments = parse_arguments([row.group for row in rows])
+    rows = [row for row in rows if row.group in arguments.groups]
     machine = prepare_machine(arguments, rows, core_count)
-    environment = describe_environment(machine, arguments.repetitions)
+    environment = {**describe_environment(arguments.repetitions), "peers": [peer.name for peer in machine.peers]}
     arguments.output.mkdir(parents=True, exist_ok=True)
 
     results: list[RowResult] = []

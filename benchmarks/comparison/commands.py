@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 from typing import Any, Mapping, Sequence
 
 Record = dict[str, Any]
@@ -37,3 +38,8 @@ def run_for_records(command: Sequence[str], environment: Mapping[str, str], time
     if process.returncode != 0:
         print(f"warning: {command[0]} exited with status {process.returncode}", file=sys.stderr)
     return [json.loads(line) for line in output.splitlines() if line.startswith("{")]
+
+
+def run_bench(binary_directory: Path, arguments: Sequence[str], timeout_s: float) -> list[Record]:
+    command = [str(binary_directory / "rankscan"), "bench", *arguments, "--timeout", "60s", "--json"]
+    return run_for_records(command, {}, timeout_s)

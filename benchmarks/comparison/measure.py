@@ -4,7 +4,7 @@ import itertools
 from dataclasses import dataclass
 from pathlib import Path
 
-from comparison.commands import run_for_records
+from comparison.commands import run_bench, run_for_records
 from comparison.peers import Launch, Peer, list_launches
 from comparison.results import RowResult
 from comparison.rows import BarrierReference, DepthReference, MpiReference
@@ -22,8 +22,8 @@ class Machine:
 
 
 def measure_rankscan(machine: Machine, result: RowResult, repetition: int) -> None:
-    command = [str(machine.binary_directory / "rankscan"), "bench", *result.row.make_bench_arguments()]
-    for record in run_for_records(command, {}, machine.timeout_s):
+    arguments = [*result.row.make_call_arguments(), "--iterations", str(result.row.iterations)]
+    for record in run_bench(machine.binary_directory, arguments, machine.timeout_s):
         result.rankscan.add_record(repetition, record)
 
 

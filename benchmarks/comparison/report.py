@@ -4,7 +4,7 @@ import dataclasses
 import json
 import statistics
 from pathlib import Path
-from typing import Optional
+from typing import Iterable, Optional, Sequence
 
 from comparison.commands import Record
 from comparison.results import RowResult
@@ -44,11 +44,15 @@ def format_cells(result: RowResult) -> list[str]:
     ]
 
 
-def format_table(results: list[RowResult], environment: Record) -> str:
-    lines = [list(COLUMNS), ["---"] * len(COLUMNS), *map(format_cells, results)]
+def format_markdown(columns: Sequence[str], rows: Iterable[Sequence[str]], environment: Record) -> str:
+    lines = [columns, ["---"] * len(columns), *rows]
     return "".join(f"| {' | '.join(cells)} |\n" for cells in lines) + (
         f"\nMean time of a step: the median of {environment['repetition_count']} alternating runs, and their range. "
         f"{environment['core_count']} cores of {environment['processor']}, Linux {environment['kernel']}.\n")
+
+
+def format_table(results: list[RowResult], environment: Record) -> str:
+    return format_markdown(COLUMNS, map(format_cells, results), environment)
 
 
 def write_json(results: list[RowResult], environment: Record, path: Path) -> None:

@@ -24,6 +24,11 @@ class Series:
     def compute_median(self, key: str = "mean_us") -> float:
         return statistics.median(self.list_values(key))
 
+    def compute_ratios(self, divisor: "Series") -> list[float]:
+        """Returns this side's mean over that of `divisor`, for each repetition that has both."""
+        return [record["mean_us"] / divisor.records[repetition]["mean_us"]
+                for repetition, record in self.records.items() if repetition in divisor.records]
+
 
 @dataclass
 class RowResult:
@@ -41,8 +46,4 @@ class RowResult:
     def compute_ratios(self) -> list[float]:
         """Returns the fastest reference's mean over rankscan's, for each repetition that has both."""
         name = self.find_fastest_reference()
-        if name is None:
-            return []
-        reference = self.references[name].records
-        return [reference[repetition]["mean_us"] / record["mean_us"]
-                for repetition, record in self.rankscan.records.items() if repetition in reference]
+        return [] if name is None else self.references[name].compute_ratios(self.rankscan)

@@ -58,18 +58,16 @@ class Row:
     def compute_least_depth_us(self) -> float:
         return math.ceil(math.log2(self.rank_count)) * self.operator_cost_us
 
-    def make_bench_arguments(self) -> list[str]:
+    def make_call_arguments(self) -> list[str]:
+        """The arguments of `rankscan bench` that determine the call and the layout."""
         options = {
             "-n": self.rank_count,
             "--collective": self.collective,
             "--commit": self.commit,
             "--elements": self.elements,
-            "--iterations": self.iterations,
             "--operator-cost": f"{self.operator_cost_us}us",
-            "--timeout": "60s",
         }
-        flags = ["--json", "--flat"] if self.is_flat else ["--json"]
-        return [str(word) for option in options.items() for word in option] + flags
+        return [str(word) for option in options.items() for word in option] + (["--flat"] if self.is_flat else [])
 
 
 def list_short_vector_rows(rank_count: int, elements: int) -> list[Row]:
@@ -105,9 +103,14 @@ def list_long_vector_rows(rank_count: int, mebibytes: int) -> list[Row]:
     ]
 
 
+def count_dedicated_ranks(core_count: int) -> int:
+    """Rows with a core for each rank leave a quarter of the cores unused."""
+    return min(24, max(2, core_count * 3 // 4))
+
+
 def list_rows(core_count: int) -> list[Row]:
-    """Returns all rows, by group. Rows with a core for each rank leave a quarter of the cores unused."""
-    rank_count = min(24, max(2, core_count * 3 // 4))
+    """Returns all rows, by group."""
+    rank_count = count_dedicated_ranks(core_count)
     rows = [row for elements in SMALL_ELEMENT_COUNTS for row in list_short_vector_rows(rank_count, elements)]
     rows += [row for mebibytes in (1, 16, 64) for row in list_long_vector_rows(rank_count, mebibytes)]
     groups = [row.group for row in rows]
