@@ -118,11 +118,14 @@ bool EndpointPort::drain_socket() {
   return has_new_fragment;
 }
 
+bool EndpointPort::has_gap(const StepRun& run, const MessageKey& key) const {
+  if (const ReceivedMessage* message = mailbox_.find(key)) return message->missing_fragment_count != 0;
+  return run.cached->plan.is_pipelined && mailbox_.has_later_message(key);
+}
+
 bool EndpointPort::has_gap(const StepRun& run) const {
-  return std::ranges::any_of(get_batch(run), [&](const plan::Instruction& instruction) {
-    const ReceivedMessage* message = mailbox_.find(make_key(run, instruction));
-    return message != nullptr && message->missing_fragment_count != 0;
-  });
+  return std::ranges::any_of(
+      get_batch(run), [&](const plan::Instruction& instruction) { return has_gap(run, make_key(run, instruction)); });
 }
 
 void EndpointPort::request_missing_messages(const StepRun& run, bool is_limited_to_gaps) {
@@ -131,7 +134,7 @@ void EndpointPort::request_missing_messages(const StepRun& run, bool is_limited_
     const MessageKey key = make_key(run, instruction);
     const ReceivedMessage* message = mailbox_.find(key);
     if (message != nullptr && message->missing_fragment_count == 0) continue;
-    if (is_limited_to_gaps && message == nullptr) continue;
+    if (is_limited_to_gaps && !has_gap(run, key)) continue;
     const FragmentSet received =
         message == nullptr ? FragmentSet{} : mailbox_.get_received_fragments(*message, max_bitmap_bytes);
     const RequestHeader header{

@@ -40,13 +40,15 @@ class EndpointPort {
   }
 
   [[nodiscard]] Nanoseconds get_gap_request_delay() const {
-    return LossEstimator::get_gap_request_delay(segment_.get_settings());
+    return mailbox_.get_loss_estimator().get_gap_request_delay(segment_.get_settings());
   }
-  // True if a message that `run` awaits has arrived in part. Its sender is then not late.
+  // True if a message that `run` awaits has arrived in part, or a later segment has overtaken it. Its sender is then
+  // probably not late.
   [[nodiscard]] bool has_gap(const StepRun& run) const;
 
  private:
   [[nodiscard]] MessageKey make_key(const StepRun& run, const plan::Instruction& instruction) const;
+  [[nodiscard]] bool has_gap(const StepRun& run, const MessageKey& key) const;
   void write_message(const StepRun& run, const plan::Instruction& instruction, std::uint16_t redundant_step_count);
   void count_message(StepRun& run, const plan::Instruction& instruction);
 

@@ -28,15 +28,25 @@ class LossEstimator {
     return static_cast<Nanoseconds>(std::min(base_delay * (1 + extra_delay_), max_delay));
   }
 
-  // The same for a message that has arrived in part. All its fragments were sent together, so the rest is overdue.
-  [[nodiscard]] static Nanoseconds get_gap_request_delay(const EpochSettings& settings) {
+  // The same for a message that has arrived in part, or that a later segment has overtaken, and so is overdue.
+  [[nodiscard]] Nanoseconds get_gap_request_delay(const EpochSettings& settings) const {
     constexpr double kMinDelayNs = 2e5;
-    return static_cast<Nanoseconds>(std::max(kMinDelayNs, 2 * settings.costs.latency_ns));
+    return static_cast<Nanoseconds>(std::max(kMinDelayNs, 2 * settings.costs.latency_ns) * (1 + extra_gap_delay_));
   }
 
   // The delay expired.
-  void record_request() { extra_delay_ = std::min(kMaxExtraDelay, (1 + extra_delay_) * kGrowth - 1); }
-  void record_step() { extra_delay_ = std::max(0.0, (1 + extra_delay_) * kDecay - 1); }
+  void record_request() { scale_delay(extra_delay_, kGrowth, kMaxExtraDelay); }
+  void record_step() {
+    scale_delay(extra_delay_, kDecay, kMaxExtraDelay);
+    scale_delay(extra_gap_delay_, kGapDecay, kMaxExtraGapDelay);
+  }
+
+  // A retransmitted fragment had already arrived. For a long message, the original was then in the queue of a slow link,
+  // which each further request would lengthen.
+  void record_needless_retransmission(std::uint32_t message_bytes) {
+    constexpr std::uint32_t kMinLongMessageBytes = 32'768;
+    if (message_bytes >= kMinLongMessageBytes) scale_delay(extra_gap_delay_, kGapGrowth, kMaxExtraGapDelay);
+  }
 
   // A retransmission filled a gap. More are likely to follow, as after a partition, so requests are prompt again.
   void record_repair() { suspended_delay_ = std::max(suspended_delay_, std::exchange(extra_delay_, 0)); }
@@ -64,8 +74,16 @@ class LossEstimator {
   static constexpr double kGrowth = 1.5;
   static constexpr double kDecay = 0.996;
   static constexpr double kMaxExtraDelay = 15;
+  static constexpr double kGapGrowth = 1.25;
+  static constexpr double kGapDecay = 0.95;
+  static constexpr double kMaxExtraGapDelay = 31;
+
+  static void scale_delay(double& extra_delay, double factor, double max_extra_delay) {
+    extra_delay = std::clamp((1 + extra_delay) * factor - 1, 0.0, max_extra_delay);
+  }
 
   double extra_delay_;  // In multiples of the base delay.
+  double extra_gap_delay_;
   double suspended_delay_;
   Step last_loss_step_;
   Step redundancy_end_step_;

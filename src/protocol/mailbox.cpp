@@ -55,6 +55,17 @@ ReceivedMessage* Mailbox::find_message(const MessageKey& key) const {
 
 const ReceivedMessage* Mailbox::find(const MessageKey& key) const { return find_message(key); }
 
+bool Mailbox::has_later_message(const MessageKey& key) const {
+  const auto is_counterpart = [&](const ReceivedMessage& message) {
+    return message.key.sender == key.sender && message.key.round == key.round;
+  };
+  for (std::uint32_t entry = 0; entry < kEntryCount; ++entry) {
+    Inbox& inbox = get_inbox(entry);
+    if (inbox.step > key.step && std::ranges::any_of(inbox.get_messages(), is_counterpart)) return true;
+  }
+  return false;
+}
+
 Bytes Mailbox::get_payload(const ReceivedMessage& message) const {
   return {get_inbox(message.key.entry).get_arena() + message.payload_offset, message.message_bytes};
 }
@@ -123,6 +134,7 @@ bool Mailbox::store(const Datagram& datagram) {
   std::byte& bits = get_bitmap(*message)[header->fragment / 8];
   const std::byte bit = std::byte{1} << (header->fragment % 8);
   if ((bits & bit) != std::byte{0}) {
+    if (!is_original) get_loss_estimator().record_needless_retransmission(message->message_bytes);
     if (is_original && message->original_deficit-- > 0) get_loss_estimator().record_late_original();
     return false;
   }

@@ -33,6 +33,8 @@ class Mailbox {
 
   // Returns null if no fragment has arrived.
   [[nodiscard]] const ReceivedMessage* find(const MessageKey& key) const;
+  // True if part of a message with the same sender and round has arrived for a later step.
+  [[nodiscard]] bool has_later_message(const MessageKey& key) const;
   [[nodiscard]] Bytes get_payload(const ReceivedMessage& message) const;
   // Starts at the first missing fragment, with a bitmap of at most `max_bitmap_bytes`.
   [[nodiscard]] FragmentSet get_received_fragments(const ReceivedMessage& message, std::size_t max_bitmap_bytes) const;
