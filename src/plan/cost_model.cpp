@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "plan/blocks.hpp"
+#include "plan/limits.hpp"
 
 namespace rankscan::plan {
 namespace {
@@ -64,6 +65,7 @@ CostModel::CostModel(const CostParameters& costs, EndpointSize size, const CallS
       size_(size),
       element_count_(static_cast<double>(element_count)),
       bytes_(static_cast<double>(element_count * shape.element_bytes)),
+      is_long_vector_(shape.count * shape.element_bytes >= kMinPipelinedBytes),
       is_pipelined_(element_count < shape.count),
       sliced_application_ns_(shape.sliced_application_ns) {
   if (element_count == 0 || shape.collective == Collective::kBroadcast) return;
@@ -158,7 +160,9 @@ Duration CostModel::estimate_whole_vectors(LaneOption option, const PatternNeeds
 Duration CostModel::estimate_endpoints(const PatternCounts& counts, double nodes_per_vector) const {
   const double vector_bytes = nodes_per_vector * bytes_;
   const bool overflows = counts.ports * vector_bytes > get_usable_buffer_bytes(costs_);
-  const double vector_ns = vector_bytes * costs_.load_factor * costs_.byte_ns * (overflows ? kOverflowFactor : 1);
+  // The calibration measures a short burst. Sustained transfers between all endpoints are slower by the factor again.
+  const double byte_ns = costs_.byte_ns * costs_.load_factor * (is_long_vector_ ? costs_.load_factor : 1);
+  const double vector_ns = vector_bytes * byte_ns * (overflows ? kOverflowFactor : 1);
   const auto estimate_load = [&](const PatternCounts::Load& load) {
     return load.messages * costs_.message_overhead_ns + load.vectors * vector_ns +
            load.applications * network_application_ns_;

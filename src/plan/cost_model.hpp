@@ -60,6 +60,7 @@ class CostModel {
   EndpointSize size_;
   double element_count_;
   double bytes_;
+  bool is_long_vector_;
   bool is_pipelined_;
   bool is_costly_ = false;
   double application_ns_ = 0;

@@ -114,8 +114,11 @@ class PlanSearch {
     for (const PatternCounts& counts : patterns) {
       const double node_count = estimate_nodes_per_vector(prototype, counts);
       const Duration network = model.estimate_endpoints(counts, node_count);
+      // The segments of a window alternate between the two trees, so an endpoint receives the mean of both.
+      const double received_vectors =
+          counts.algorithm == Algorithm::kTwoTree ? counts.mean_endpoint.vectors : counts.received_vectors;
       const double received_bytes =
-          std::max(1.0, counts.received_vectors * node_count *
+          std::max(1.0, received_vectors * node_count *
                             static_cast<double>(prototype.segment_elements * shape_.element_bytes));
       const double capacity = get_usable_buffer_bytes(context_.costs) / received_bytes;
       std::optional<Candidate> best;
