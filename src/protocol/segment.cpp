@@ -53,6 +53,8 @@ struct RegionLayout {
     slots = region.reserve(entry_bytes * kEntryCount * endpoint.lane_count, kPageBytes);
     end = region.get_page_aligned_end();
   }
+
+  [[nodiscard]] std::uint64_t get_control_offset(int lane) const { return lane * block_bytes + area_bytes; }
 };
 
 }  // namespace
@@ -117,7 +119,10 @@ std::vector<ByteRange> list_control_ranges(const EpochConfig& config) {
   const std::vector<std::uint64_t> offsets = compute_region_offsets(config);
   for (std::size_t index = 0; index < config.endpoints.size(); ++index) {
     if (config.endpoints[index].host != config.settings.host) continue;
-    ranges.push_back({offsets[index], RegionLayout(config.endpoints[index], config.settings).records});
+    const RegionLayout layout(config.endpoints[index], config.settings);
+    for (int lane = 0; lane < config.endpoints[index].lane_count; ++lane) {
+      ranges.push_back({offsets[index] + layout.get_control_offset(lane), layout.control_bytes});
+    }
   }
   return ranges;
 }
@@ -159,7 +164,7 @@ LaneView Segment::get_lane(int endpoint, int lane) const {
   const plan::EndpointLayout& layout = get_topology().endpoints[endpoint];
   const RegionLayout region(layout, get_settings());
   const std::uint64_t base = get_address<std::uint64_t>(header_->offsets.endpoint_regions)[endpoint];
-  const std::uint64_t block = base + lane * region.block_bytes + region.area_bytes;
+  const std::uint64_t block = base + region.get_control_offset(lane);
   const int first_rank = layout.get_first_rank(lane);
   return {.control = get_address<LaneControl>(block),
           .entered_steps = get_address<std::atomic<Step>>(block + region.entered_steps),
