@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "protocol/working_set.hpp"
+
 namespace rankscan::protocol {
 namespace {
 
@@ -30,23 +32,6 @@ Extent get_extent(const StepRun& run, const plan::Instruction& instruction) {
   const std::uint64_t first = std::min(instruction.slice * slice_elements, run.element_count);
   const std::uint64_t count = std::min(slice_elements, run.element_count - first);
   return {first * element_bytes, count * element_bytes, count};
-}
-
-// The hardware prefetcher takes over after the first lines of a long vector.
-template <bool IsForWriting>
-void prefetch(const std::byte* address, std::uint64_t byte_count) {
-  constexpr std::uint64_t kMaxPrefetchBytes = 1024;
-  for (std::uint64_t offset = 0; offset < std::min(byte_count, kMaxPrefetchBytes); offset += kCacheLineBytes) {
-#if defined(__x86_64__)
-    // The builtin emits this instruction only for newer targets; older processors treat it as a no-op.
-    if constexpr (IsForWriting) {
-      asm volatile("prefetchw %0" : : "m"(address[offset]));
-      continue;
-    }
-#endif
-    __builtin_prefetch(address + offset, IsForWriting ? 1 : 0);
-    asm volatile("");  // GCC removes the calls of a function that only prefetches.
-  }
 }
 
 void raise_maximum(std::uint64_t& maximum, std::uint64_t value) { maximum = std::max(maximum, value); }
@@ -166,7 +151,7 @@ void LaneExecutor::prefetch_operands(const StepRun& run) const {
     const Extent extent = get_extent(run, instruction);
     for (const plan::ValueRef& operand : {instruction.lower, instruction.upper}) {
       if (operand.slot < 0 || operand.lane == instruction.result.lane) continue;
-      prefetch<false>(get_value(run, operand) + extent.offset, extent.byte_count);
+      prefetch<false>(get_value(run, operand) + extent.offset, std::min(extent.byte_count, kMaxPrefetchBytes));
     }
   }
 }
@@ -185,7 +170,7 @@ void LaneExecutor::prefetch_results(const StepRun& run) const {
   for (const plan::Instruction& instruction : run.get_program().instructions) {
     if (instruction.opcode != plan::Opcode::kCombine) continue;
     const Extent extent = get_extent(run, instruction);
-    prefetch<true>(get_value(run, instruction.result) + extent.offset, extent.byte_count);
+    prefetch<true>(get_value(run, instruction.result) + extent.offset, std::min(extent.byte_count, kMaxPrefetchBytes));
   }
 }
 

@@ -31,10 +31,10 @@ struct CachedPlan {
   std::uint32_t measured_application_ns = kUnknownCost;  // The least that this rank has measured.
   // If slices proved costly, the cost that they agreed. A second calibration then measures whole vectors.
   std::uint32_t sliced_application_ns = 0;
+  std::string operator_name;
   Signature signature;
   plan::Plan plan;
   std::vector<plan::LaneProgram> programs;  // One for each variant.
-  std::string operator_name;
 };
 
 class PlanCache {

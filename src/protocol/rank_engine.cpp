@@ -58,6 +58,17 @@ RankEngine::RankEngine(const Segment& segment, int rank, Platform& platform, Net
   return has_reached_goal();
 }
 
+[[gnu::hot]] void RankEngine::list_working_set(WorkingSet& working_set) const {
+  if (head_ == nullptr || window_.get_size() == 0) return;
+  working_set.add_members(head_, area_holder_);
+  working_set.add(&entries_, kCacheLineBytes);
+  working_set.add_members(entry_holders_[0], entry_holders_[1]);
+  window_.list_working_set(working_set);
+  working_set.add_members(head_->outcome_step, head_->outcome);
+  working_set.add_members(statistics_.calls, statistics_.max_rounds);
+  working_set.add_vector(head_->call.input, head_->get_byte_count());
+}
+
 [[gnu::hot]] bool RankEngine::is_committed(const PendingCall& pending) const {
   return pending.has_value && (pending.sequence <= committed_sequence_ || pending.outcome_step <= cut_);
 }

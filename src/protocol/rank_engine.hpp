@@ -34,6 +34,8 @@ class RankEngine {
   Nanoseconds run_timers(PendingCall& pending, Nanoseconds now);
 
   [[nodiscard]] Blocker get_blocker() const;
+  // Adds what finishing the current call touches, and starting a similar one.
+  void list_working_set(WorkingSet& working_set) const;
 
   // Fails the current step on all ranks with kInterrupted, and bounds the wait for the decision.
   void interrupt(PendingCall& pending, Nanoseconds now);

@@ -120,6 +120,14 @@ bool StepWindow::advance_led_steps(Step cut) {
   }
 }
 
+[[gnu::hot]] void StepWindow::list_working_set(WorkingSet& working_set) const {
+  const StepRun& run = runs_[oldest_];
+  working_set.add(lane_.control, kCacheLineBytes);
+  working_set.add_members(lane_, runs_.front());
+  working_set.add_members(run.cached->hash, run.cached->plan.window);
+  working_set.add_vector(get_input_slot(run), run.value_bytes);
+}
+
 Nanoseconds StepWindow::run_gap_timer(Nanoseconds now) {
   EndpointPort& port = executor_.get_port();
   const bool is_due = gap_retry_time_ != 0 && now >= gap_retry_time_;

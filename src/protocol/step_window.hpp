@@ -7,6 +7,7 @@
 #include "protocol/lane_executor.hpp"
 #include "protocol/segment.hpp"
 #include "protocol/step_run.hpp"
+#include "protocol/working_set.hpp"
 
 namespace rankscan::protocol {
 
@@ -41,6 +42,9 @@ class StepWindow {
   void reset_backoff() { stall_time_ = 0; }
 
   [[nodiscard]] Blocker get_blocker() const;
+
+  // Requires a step in flight.
+  void list_working_set(WorkingSet& working_set) const;
 
   struct TimerResult {
     Nanoseconds next_time = kNever;

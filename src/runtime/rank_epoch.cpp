@@ -6,6 +6,7 @@
 #include "runtime/agent/process_info.hpp"
 #include "transport/system_call.hpp"
 #include "transport/udp_socket.hpp"
+#include "transport/vector_state.hpp"
 
 namespace rankscan::runtime {
 namespace {
@@ -63,6 +64,7 @@ RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t comm
       communicator_id_(communicator_id),
       options_(options),
       observer_(observer),
+      has_avx512_state_(transport::has_avx512_state()),
       has_idle_callback_(static_cast<bool>(options.on_idle)),
       spin_ns_(choose_spin_duration(segment_)),
       max_yield_count_(choose_yield_count(segment_)),
@@ -86,6 +88,18 @@ bool RankEpoch::test(protocol::PendingCall& pending, protocol::Goal goal) {
   return false;
 }
 
+template <typename Function>
+[[gnu::always_inline]] inline void RankEpoch::switch_context(const Function& system_call) {
+  constexpr std::uint64_t kCallerStackBytes = 1024;
+  protocol::WorkingSet working_set;
+  engine_.list_working_set(working_set);
+  working_set.add_members(observer_, max_yield_count_);
+  working_set.add(__builtin_frame_address(0), kCallerStackBytes);
+  if (has_avx512_state_) transport::discard_avx512_state();
+  system_call();
+  working_set.prefetch_all();
+}
+
 [[gnu::hot]] void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) {
   Nanoseconds idle_time = 0;
   Nanoseconds progress_time = 0;
@@ -93,7 +107,7 @@ bool RankEpoch::test(protocol::PendingCall& pending, protocol::Goal goal) {
   for (unsigned poll_count = 0; !engine_.poll(pending, goal); ++poll_count) {
     const protocol::Blocker blocker = engine_.get_blocker();
     if (!blocker.is_leader && poll_count < max_yield_count_) {
-      transport::invoke_system_call(SYS_sched_yield);
+      switch_context([] { transport::invoke_system_call(SYS_sched_yield); });
       continue;
     }
     const bool may_spin = blocker.is_leader && spin_ns_ != 0;
@@ -133,7 +147,7 @@ bool RankEpoch::continue_spinning(Nanoseconds now, Nanoseconds stall_ns) {
   const std::uint32_t expected = blocker.word->arm();
   if (!engine_.poll(pending, goal) && engine_.get_progress_count() == progress_count &&
       engine_.get_blocker() == blocker) {
-    transport::wait_on_futex(blocker.word->value, expected, wake_time);
+    switch_context([&] { transport::wait_on_futex(blocker.word->value, expected, wake_time); });
   }
 }
 

@@ -33,6 +33,9 @@ class RankEpoch final : public protocol::Platform {
   protocol::Observer* get_observer() override { return observer_; }
 
  private:
+  // Makes a system call that runs other ranks, and limits the cache misses that follow it.
+  template <typename Function>
+  void switch_context(const Function& system_call);
   // May yield the core. `stall_ns` is the time since the wait last progressed.
   bool continue_spinning(protocol::Nanoseconds now, protocol::Nanoseconds stall_ns);
   // Returns when `blocker` may have changed, or at `wake_time`.
@@ -50,6 +53,7 @@ class RankEpoch final : public protocol::Platform {
   std::uint64_t communicator_id_;
   const ConnectOptions& options_;
   protocol::Observer* observer_;
+  bool has_avx512_state_;
   bool has_idle_callback_;
   protocol::Nanoseconds spin_ns_;
   unsigned max_yield_count_;
