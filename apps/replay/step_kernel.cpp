@@ -90,17 +90,13 @@ void load_initial_value(const Snapshot& snapshot, std::vector<AffineMap>& initia
 }
 
 StepKernel::StepKernel(const InputConfig& config)
-    : source_(config),
-      fee_rate_(config.fee_rate),
-      maps_(get_map_count(source_.get_book_count())),
-      states_(source_.get_book_count()),
-      touched_books_((source_.get_book_count() + kWordBits - 1) / kWordBits) {}
+    : source_(config), fee_rate_(config.fee_rate), maps_(get_map_count(source_.get_book_count())) {}
 
 template <typename Visitor>
 void StepKernel::visit_touched_books(Visitor&& visit) const {
-  for (std::size_t index = 0; index < touched_books_.size(); ++index) {
-    for (std::uint64_t word = touched_books_[index]; word != 0; word &= word - 1) {
-      visit(index * kWordBits + std::countr_zero(word));
+  for (std::size_t first = 0; first < maps_.size(); first += kWordBits) {
+    for (std::uint64_t word = touched_books_; word != 0; word &= word - 1) {
+      if (const std::size_t book = first + std::countr_zero(word); book < maps_.size()) visit(book);
     }
   }
 }
@@ -118,14 +114,12 @@ void StepKernel::visit_events(Visitor&& visit) {
 }
 
 [[gnu::hot, gnu::flatten]] std::span<AffineMap> StepKernel::fold_events(EventRange range) {
-  visit_touched_books([&](std::size_t book) {
-    reset_map(maps_[book]);
-    touched_books_[book / kWordBits] = 0;
-  });
+  visit_touched_books([&](std::size_t book) { reset_map(maps_[book]); });
+  touched_books_ = 0;
   range_ = range;
   std::int64_t record_count = 0;
   visit_events([&](std::uint64_t /*index*/, const Event& event) {
-    touched_books_[event.book / kWordBits] |= std::uint64_t{1} << (event.book % kWordBits);
+    touched_books_ |= std::uint64_t{1} << (event.book % kWordBits);
     apply_event(event, fee_rate_, maps_[event.book], [&](std::uint16_t /*leg*/) { ++record_count; });
   });
   maps_[kRecordCounter].counter = record_count;
@@ -136,11 +130,11 @@ void StepKernel::visit_events(Visitor&& visit) {
   if (range_.begin == range_.end) {
     return 0;
   }
-  visit_touched_books([&](std::size_t book) { states_[book] = prefix[book].translation; });
+  visit_touched_books([&](std::size_t book) { maps_[book].translation = prefix[book].translation; });
   std::uint64_t offset = prefix[kRecordCounter].counter;
   std::uint64_t digest = 0;
   visit_events([&](std::uint64_t index, const Event& event) {
-    AffineState& state = states_[event.book];
+    AffineState& state = maps_[event.book].translation;
     apply_event(event, fee_rate_, state, [&](std::uint16_t leg) {
       const Record record{index, event.book, static_cast<std::uint16_t>(event.kind), leg, state};
       digest += hash_record(record, offset++);

@@ -39,8 +39,9 @@ class StepKernel {
   // Returns this rank's input of the scan, with kRecordCounter set. The caller sets the other counters.
   std::span<AffineMap> fold_events(EventRange range);
 
-  // Replays the events of the latest fold, and returns the digest of their records. `prefix` comes from a scan whose
-  // initial value was set by load_initial_value. Stores the records in `records` unless it is null.
+  // Overwrites the input of the scan. Replays the events of the latest fold, and returns the digest of their records.
+  // `prefix` comes from a scan whose initial value was set by load_initial_value. Stores the records in `records`
+  // unless it is null.
   std::uint64_t replay_events(std::span<const AffineMap> prefix, Record* records);
 
  private:
@@ -52,9 +53,11 @@ class StepKernel {
   EventSource source_;
   FeeRate fee_rate_;
   EventRange range_;
-  std::vector<AffineMap> maps_;               // The identity, apart from counters, for each book that is not touched.
-  std::vector<AffineState> states_;           // Valid for touched books during replay_events.
-  std::vector<std::uint64_t> touched_books_;  // A bit set of the books that have an event in range_.
+  // The identity, apart from counters, for each book that is not touched. After the scan, the translation of a touched
+  // book holds its state.
+  std::vector<AffineMap> maps_;
+  std::uint64_t touched_books_ =
+      0;  // Bit i stands for all books that are i modulo 64. Set if one has an event in range_.
 };
 
 }  // namespace rankscan::replay
