@@ -24,6 +24,7 @@ constexpr double kTouchedSlotsPerRank = 4;
 // On a loaded network every message of a step delays it a little, on the critical path or not: it competes for shared
 // links, and it is one more chance of a slow delivery. Fitted on 64 and 256 machines; see journal/network-patterns.md.
 constexpr double kFabricParallelism = 128;
+constexpr double kMaxDatagramBytes = 65'536;
 constexpr int kMaxAllToAllLaneCount = 48;
 
 // An application that was not measured is assumed to cost as much as one of checked affine maps.
@@ -89,6 +90,13 @@ Duration CostModel::estimate_cache_misses(int window) const {
   const double touched_bytes = kTouchedSlotsPerRank * size_.ranks_per_lane * bytes_;
   const double duration_ns = touched_bytes * kRemoteByteNs * std::min(1.0, window * touched_bytes / kCacheBytes);
   return {duration_ns, duration_ns};
+}
+
+double CostModel::get_link_byte_ns() const {
+  if (!is_long_vector_) return costs_.load_factor * costs_.byte_ns;
+  // The calibration measures a short burst, and sustained transfers between all endpoints are slower by the load factor
+  // again. Each datagram of a long message has the overhead of a message.
+  return costs_.load_factor * costs_.load_factor * (costs_.byte_ns + costs_.message_overhead_ns / kMaxDatagramBytes);
 }
 
 double CostModel::get_signal_ns() const { return shares_cores() ? kSleepingSignalNs : kSpinningSignalNs; }
@@ -160,9 +168,7 @@ Duration CostModel::estimate_whole_vectors(LaneOption option, const PatternNeeds
 Duration CostModel::estimate_endpoints(const PatternCounts& counts, double nodes_per_vector) const {
   const double vector_bytes = nodes_per_vector * bytes_;
   const bool overflows = counts.ports * vector_bytes > get_usable_buffer_bytes(costs_);
-  // The calibration measures a short burst. Sustained transfers between all endpoints are slower by the factor again.
-  const double byte_ns = costs_.byte_ns * costs_.load_factor * (is_long_vector_ ? costs_.load_factor : 1);
-  const double vector_ns = vector_bytes * byte_ns * (overflows ? kOverflowFactor : 1);
+  const double vector_ns = vector_bytes * get_link_byte_ns() * (overflows ? kOverflowFactor : 1);
   const auto estimate_load = [&](const PatternCounts::Load& load) {
     return load.messages * costs_.message_overhead_ns + load.vectors * vector_ns +
            load.applications * network_application_ns_;

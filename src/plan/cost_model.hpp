@@ -53,6 +53,7 @@ class CostModel {
  private:
   [[nodiscard]] Duration estimate_sliced(std::uint64_t slice_elements, const PatternNeeds& needs) const;
   [[nodiscard]] Duration estimate_whole_vectors(LaneOption option, const PatternNeeds& needs, bool has_network) const;
+  [[nodiscard]] double get_link_byte_ns() const;
   [[nodiscard]] double get_signal_ns() const;
   [[nodiscard]] bool shares_cores() const { return size_.ranks_per_lane > 1 || costs_.lanes_per_core > 1; }
 
