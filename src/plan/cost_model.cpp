@@ -10,6 +10,7 @@ namespace {
 
 constexpr double kSpinningSignalNs = 400;     // From a signal to the end of the kAwait of a lane that spins.
 constexpr double kSleepingSignalNs = 25'000;  // The same, if the lane may have yielded its core.
+constexpr double kDriftPerRankNs = 300;       // What each further rank of a lane adds to a signal on one host.
 constexpr double kRemoteReadNs = 100;         // A further flag and the first line of a vector, from another core.
 constexpr double kPrefetchedReadNs = 40;
 constexpr double kRemoteByteNs = 0.1;
@@ -21,6 +22,11 @@ constexpr double kContextSwitchNs = 4'000;
 constexpr double kStepNs = 1'500;
 constexpr double kCacheBytes = 1 << 21;
 constexpr double kTouchedSlotsPerRank = 4;
+// Beyond its share of the last-level cache, a lane competes with all others for memory. Fitted on 24 lanes of 4 ranks.
+constexpr double kLastLevelCacheBytes = 1 << 22;
+constexpr double kMemoryByteNs = 0.025;
+// All lanes of a sliced plan are busy with every segment, so more segments in flight only evict each other.
+constexpr int kSlicedWindow = 2;
 // On a loaded network every message of a step delays it a little, on the critical path or not: it competes for shared
 // links, and it is one more chance of a slow delivery. Fitted on 64 and 256 machines; see journal/network-patterns.md.
 constexpr double kFabricParallelism = 128;
@@ -60,12 +66,14 @@ EndpointSize find_largest_endpoint(const Topology& topology) {
   return size;
 }
 
-CostModel::CostModel(const CostParameters& costs, EndpointSize size, const CallShape& shape,
+CostModel::CostModel(const PlanningContext& context, EndpointSize size, const CallShape& shape,
                      std::uint64_t element_count)
-    : costs_(costs),
+    : costs_(context.costs),
       size_(size),
       element_count_(static_cast<double>(element_count)),
       bytes_(static_cast<double>(element_count * shape.element_bytes)),
+      is_pinned_(context.is_pinned),
+      has_network_(context.topology.get_endpoint_count() > 1),
       is_long_vector_(shape.count * shape.element_bytes >= kMinPipelinedBytes),
       is_pipelined_(element_count < shape.count),
       sliced_application_ns_(shape.sliced_application_ns) {
@@ -88,18 +96,35 @@ Duration CostModel::estimate_ranks(const PatternNeeds& needs) const {
 
 Duration CostModel::estimate_cache_misses(int window) const {
   const double touched_bytes = kTouchedSlotsPerRank * size_.ranks_per_lane * bytes_;
-  const double duration_ns = touched_bytes * kRemoteByteNs * std::min(1.0, window * touched_bytes / kCacheBytes);
+  const double working_set_bytes = window * touched_bytes;
+  double duration_ns = touched_bytes * kRemoteByteNs * std::min(1.0, working_set_bytes / kCacheBytes);
+  if (is_memory_bound() && working_set_bytes > kLastLevelCacheBytes) {
+    duration_ns += touched_bytes * size_.lane_count * kMemoryByteNs * (1 - kLastLevelCacheBytes / working_set_bytes);
+  }
   return {duration_ns, duration_ns};
 }
 
+bool CostModel::is_memory_bound() const {
+  return is_long_vector_ && size_.ranks_per_lane > 1 && !has_network_ && !is_pinned_;
+}
+
+int CostModel::get_max_window(LaneOption option) const {
+  if (!is_pipelined_ || is_memory_bound()) return 1;
+  return option.shape == LaneShape::kSliced ? kSlicedWindow : kMaxWindow;
+}
+
 double CostModel::get_link_byte_ns() const {
-  if (!is_long_vector_) return costs_.load_factor * costs_.byte_ns;
+  if (!is_long_vector_ || is_pinned_) return costs_.load_factor * costs_.byte_ns;
   // The calibration measures a short burst, and sustained transfers between all endpoints are slower by the load factor
   // again. Each datagram of a long message has the overhead of a message.
   return costs_.load_factor * costs_.load_factor * (costs_.byte_ns + costs_.message_overhead_ns / kMaxDatagramBytes);
 }
 
-double CostModel::get_signal_ns() const { return shares_cores() ? kSleepingSignalNs : kSpinningSignalNs; }
+double CostModel::get_signal_ns() const {
+  if (!shares_cores()) return kSpinningSignalNs;
+  if (has_network_ || costs_.lanes_per_core > 1 || is_pinned_) return kSleepingSignalNs;
+  return std::min(kSleepingSignalNs, kSpinningSignalNs + kDriftPerRankNs * (size_.ranks_per_lane - 1));
+}
 
 Duration CostModel::estimate_sliced(std::uint64_t slice_elements, const PatternNeeds& needs) const {
   const double share = std::min(1.0, static_cast<double>(slice_elements) / element_count_);
@@ -115,15 +140,20 @@ Duration CostModel::estimate_sliced(std::uint64_t slice_elements, const PatternN
   return {duration_ns, duration_ns};
 }
 
-Duration CostModel::estimate_lanes(LaneOption option, const PatternNeeds& needs, bool has_network) const {
+Duration CostModel::estimate_lanes(LaneOption option, const PatternNeeds& needs) const {
   if (size_.lane_count == 1) return {};
   const Duration duration = option.shape == LaneShape::kSliced ? estimate_sliced(option.slice_elements, needs)
-                                                               : estimate_whole_vectors(option, needs, has_network);
+                                                               : estimate_whole_vectors(option, needs, has_network_);
   if (shares_cores()) return duration;  // The bound was fitted with a core for each rank.
   double transfer_ns =
       size_.lane_count * count_remote_vectors(option, size_.lane_count, needs) * bytes_ * kInterconnectByteNs;
   if (option.shape == LaneShape::kSliced && is_pipelined_) transfer_ns += size_.lane_count * kSlicedSegmentLaneNs;
   return {std::max(duration.latency_ns, transfer_ns), std::max(duration.busy_ns, transfer_ns)};
+}
+
+Duration CostModel::estimate_confirm_lanes() const {
+  if (size_.lane_count == 1) return {};
+  return estimate_whole_vectors({choose_confirm_lane_shape(), size_.lane_count}, {}, false);
 }
 
 Duration CostModel::estimate_whole_vectors(LaneOption option, const PatternNeeds& needs, bool has_network) const {
@@ -182,8 +212,8 @@ Duration CostModel::estimate_endpoints(const PatternCounts& counts, double nodes
           estimate_load(counts.busiest_endpoint) + contention_ns};
 }
 
-LaneShape CostModel::choose_confirm_lane_shape(bool has_network) const {
-  const bool is_all_to_all = !has_network && !shares_cores() && size_.lane_count <= kMaxAllToAllLaneCount;
+LaneShape CostModel::choose_confirm_lane_shape() const {
+  const bool is_all_to_all = !has_network_ && !shares_cores() && size_.lane_count <= kMaxAllToAllLaneCount;
   return is_all_to_all ? LaneShape::kButterfly : LaneShape::kCentral;
 }
 

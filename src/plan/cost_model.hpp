@@ -40,27 +40,34 @@ EndpointSize find_largest_endpoint(const Topology& topology);
 class CostModel {
  public:
   // `element_count` is that of one segment.
-  CostModel(const CostParameters& costs, EndpointSize size, const CallShape& shape, std::uint64_t element_count);
+  CostModel(const PlanningContext& context, EndpointSize size, const CallShape& shape, std::uint64_t element_count);
 
   [[nodiscard]] Duration estimate_ranks(const PatternNeeds& needs) const;
-  [[nodiscard]] Duration estimate_lanes(LaneOption option, const PatternNeeds& needs, bool has_network) const;
+  [[nodiscard]] Duration estimate_lanes(LaneOption option, const PatternNeeds& needs) const;
+  [[nodiscard]] Duration estimate_confirm_lanes() const;
   // `nodes_per_vector` is 1 unless the plan is canonical.
   [[nodiscard]] Duration estimate_endpoints(const PatternCounts& counts, double nodes_per_vector) const;
   // With `window` segments in flight.
   [[nodiscard]] Duration estimate_cache_misses(int window) const;
-  [[nodiscard]] LaneShape choose_confirm_lane_shape(bool has_network) const;
+  [[nodiscard]] LaneShape choose_confirm_lane_shape() const;
+  // The most segments in flight that are of use.
+  [[nodiscard]] int get_max_window(LaneOption option) const;
 
  private:
   [[nodiscard]] Duration estimate_sliced(std::uint64_t slice_elements, const PatternNeeds& needs) const;
   [[nodiscard]] Duration estimate_whole_vectors(LaneOption option, const PatternNeeds& needs, bool has_network) const;
   [[nodiscard]] double get_link_byte_ns() const;
   [[nodiscard]] double get_signal_ns() const;
+  // The ranks of a lane keep its core busy with one segment, and further segments would evict it.
+  [[nodiscard]] bool is_memory_bound() const;
   [[nodiscard]] bool shares_cores() const { return size_.ranks_per_lane > 1 || costs_.lanes_per_core > 1; }
 
   CostParameters costs_;
   EndpointSize size_;
   double element_count_;
   double bytes_;
+  bool is_pinned_;
+  bool has_network_;
   bool is_long_vector_;
   bool is_pipelined_;
   bool is_costly_ = false;

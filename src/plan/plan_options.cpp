@@ -35,15 +35,16 @@ std::vector<int> list_algorithm_radices(const PlanningContext& context, Algorith
 }
 
 // In order of preference among equal estimates.
-std::vector<Algorithm> list_algorithms(const PlanSettings& settings, const Plan& plan) {
+std::vector<Algorithm> list_algorithms(const PlanningContext& context, const Plan& plan) {
   using enum Algorithm;
   if (plan.agreement == Agreement::kSurvivors) return {kAllGather};
-  if (settings.algorithm != kAuto) return {settings.algorithm};
+  if (context.settings.algorithm != kAuto) return {context.settings.algorithm};
   if (has_total(plan.collective)) return {kCirculant, kButterfly, kTree, kLinear, kTwoTree, kBinaryTree};
   if (plan.collective == Collective::kInclusiveScan) {
     return {kDoubling, kButterfly, kTree, kLinear, kTwoTree, kBinaryTree};
   }
-  return {kTwoPhase, kShiftDoubling, kTree, kLinear, kTwoTree, kBinaryTree};
+  if (context.is_pinned) return {kTwoPhase, kShiftDoubling, kTree, kLinear, kTwoTree, kBinaryTree};
+  return {kTwoPhase, kShiftDoubling, kButterfly, kTree, kLinear, kTwoTree, kBinaryTree};
 }
 
 void add_pattern(const PlanSettings& settings, const PatternCounts& counts, std::vector<PatternCounts>& patterns) {
@@ -77,7 +78,7 @@ std::vector<PatternCounts> list_compute_patterns(const PlanningContext& context,
   const bool excludes_circulant =
       !is_exact && plan.payload == Payload::kCombined && has_total(plan.collective) && endpoint_count > 1;
   std::vector<PatternCounts> patterns;
-  for (const Algorithm algorithm : list_algorithms(context.settings, plan)) {
+  for (const Algorithm algorithm : list_algorithms(context, plan)) {
     if (algorithm == Algorithm::kCirculant && excludes_circulant) continue;
     for (const int radix : list_algorithm_radices(context, algorithm)) {
       PatternCounts counts = count_pattern(algorithm, endpoint_count, radix, get_pattern_needs(plan));

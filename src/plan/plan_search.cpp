@@ -15,8 +15,6 @@ namespace {
 
 // The temporaries of the three levels, the endpoint's prefix and the total.
 constexpr int kBaseSlotCount = 8;
-// All lanes of a sliced plan are busy with every segment, so more segments in flight only evict each other.
-constexpr int kSlicedWindow = 2;
 
 struct ConfirmOption {
   PatternCounts counts;
@@ -53,11 +51,18 @@ Plan complete_plan(Plan plan, const PatternCounts& counts, LaneOption lanes, int
   return plan;
 }
 
-// `buffer_capacity` is the number of segments whose messages fit the socket buffer.
-int choose_window(const Plan& plan, LaneOption lanes, double buffer_capacity) {
-  if (!plan.is_pipelined) return 1;
-  if (lanes.shape == LaneShape::kSliced) return kSlicedWindow;
-  return static_cast<int>(std::clamp<double>(buffer_capacity, 1, kMaxWindow));
+// The number of segments whose messages fit the socket buffer.
+double compute_buffer_capacity(const CostParameters& costs, double received_vectors, double vector_bytes) {
+  return get_usable_buffer_bytes(costs) / std::max(1.0, received_vectors * vector_bytes);
+}
+
+// The segments of a two-tree alternate between its trees, so a window receives the mean of both.
+double count_mean_received_vectors(const PatternCounts& counts) {
+  return counts.algorithm == Algorithm::kTwoTree ? counts.mean_endpoint.vectors : counts.received_vectors;
+}
+
+int choose_window(double buffer_capacity, int max_window) {
+  return static_cast<int>(std::clamp<double>(buffer_capacity, 1, max_window));
 }
 
 class PlanSearch {
@@ -67,13 +72,13 @@ class PlanSearch {
         shape_(shape),
         window_costs_(window_costs),
         size_(find_largest_endpoint(context.topology)),
-        barrier_model_(context.costs, size_, shape, 0),
+        barrier_model_(context, size_, shape, 0),
         confirms_(list_confirm_options(context, barrier_model_)),
         round_bound_(compute_round_bound(shape.collective, context.topology.get_rank_count())) {}
 
   void add_unpipelined_plans(Plan plan) {
     plan.segment_elements = shape_.count;
-    plan.confirm_lane_shape = barrier_model_.choose_confirm_lane_shape(has_network());
+    plan.confirm_lane_shape = barrier_model_.choose_confirm_lane_shape();
     add_plans(plan, list_compute_patterns(context_, plan, shape_.is_exact));
   }
 
@@ -96,45 +101,50 @@ class PlanSearch {
     Duration duration;
   };
 
-  [[nodiscard]] bool has_network() const { return context_.topology.get_endpoint_count() > 1; }
-
   void add_plans(const Plan& prototype, const std::vector<PatternCounts>& patterns) {
-    const CostModel model(context_.costs, size_, shape_, prototype.segment_elements);
+    const CostModel model(context_, size_, shape_, prototype.segment_elements);
     const PatternNeeds needs = get_pattern_needs(prototype);
     std::vector<TimedLaneOption> lane_options;
     for (const LaneOption option : list_lane_options(context_, shape_, prototype, size_.lane_count)) {
-      Duration duration = model.estimate_ranks(needs) + model.estimate_lanes(option, needs, has_network());
+      Duration duration = model.estimate_ranks(needs) + model.estimate_lanes(option, needs);
       // The second signal of a sliced plan is its confirm barrier.
       if (prototype.has_confirm && option.shape != LaneShape::kSliced) {
-        duration =
-            duration + barrier_model_.estimate_lanes({prototype.confirm_lane_shape, size_.lane_count}, {}, false);
+        duration = duration + barrier_model_.estimate_confirm_lanes();
       }
       lane_options.push_back({option, duration});
     }
     for (const PatternCounts& counts : patterns) {
-      const double node_count = estimate_nodes_per_vector(prototype, counts);
-      const Duration network = model.estimate_endpoints(counts, node_count);
-      // The segments of a window alternate between the two trees, so an endpoint receives the mean of both.
-      const double received_vectors =
-          counts.algorithm == Algorithm::kTwoTree ? counts.mean_endpoint.vectors : counts.received_vectors;
-      const double received_bytes =
-          std::max(1.0, received_vectors * node_count *
-                            static_cast<double>(prototype.segment_elements * shape_.element_bytes));
-      const double capacity = get_usable_buffer_bytes(context_.costs) / received_bytes;
-      std::optional<Candidate> best;
-      for (const auto& [option, local] : lane_options) {
-        const int window = choose_window(prototype, option, capacity);
-        double estimated_ns = estimate_call(prototype, local + network + model.estimate_cache_misses(window), window);
-        if (prototype.is_pipelined && capacity < 1) estimated_ns *= kOverflowFactor / capacity;
-        if ((!best || estimated_ns < best->estimated_ns) && fits_memory(prototype, counts, option)) {
-          const int actual_window =
-              choose_window(prototype, option, get_usable_buffer_bytes(window_costs_) / received_bytes);
-          best = {complete_plan(prototype, counts, option, actual_window), counts.rounds, counts.ports, 0,
-                  estimated_ns};
-        }
+      if (const auto best = find_best_candidate(model, prototype, counts, lane_options)) {
+        add_confirmed_plans(*best, counts);
       }
-      if (best) add_confirmed_plans(*best, counts);
     }
+  }
+
+  // Returns nullopt if no lane option fits the memory.
+  [[nodiscard]] std::optional<Candidate> find_best_candidate(const CostModel& model, const Plan& prototype,
+                                                             const PatternCounts& counts,
+                                                             const std::vector<TimedLaneOption>& lane_options) const {
+    const double node_count = estimate_nodes_per_vector(prototype, counts);
+    const Duration network = model.estimate_endpoints(counts, node_count);
+    const double vector_bytes = node_count * static_cast<double>(prototype.segment_elements * shape_.element_bytes);
+    // The window affects no bit, so that of a pinned plan follows the real buffer, although its estimate does not.
+    const double actual_capacity =
+        compute_buffer_capacity(window_costs_, count_mean_received_vectors(counts), vector_bytes);
+    const double capacity = context_.is_pinned
+                                ? compute_buffer_capacity(context_.costs, counts.received_vectors, vector_bytes)
+                                : actual_capacity;
+    std::optional<Candidate> best;
+    for (const auto& [option, local] : lane_options) {
+      const int max_window = model.get_max_window(option);
+      const int window = choose_window(capacity, max_window);
+      double estimated_ns = estimate_call(prototype, local + network + model.estimate_cache_misses(window), window);
+      if (prototype.is_pipelined && capacity < 1) estimated_ns *= kOverflowFactor / capacity;
+      if ((!best || estimated_ns < best->estimated_ns) && fits_memory(prototype, counts, option)) {
+        best = {complete_plan(prototype, counts, option, choose_window(actual_capacity, max_window)), counts.rounds,
+                counts.ports, 0, estimated_ns};
+      }
+    }
+    return best;
   }
 
   // Adds the fastest barrier, then each slower one that saves excess rounds or ports.
@@ -170,7 +180,7 @@ class PlanSearch {
 
   // Samples one range that the pattern sends.
   [[nodiscard]] double estimate_nodes_per_vector(const Plan& plan, const PatternCounts& counts) const {
-    if (plan.payload != Payload::kCanonical || !has_network()) return 1;
+    if (plan.payload != Payload::kCanonical || context_.topology.get_endpoint_count() == 1) return 1;
     const Topology& topology = context_.topology;
     const int sample = 2 * topology.get_endpoint_count() / 3;
     Range members{topology.get_endpoint_count() / 3, sample + 1};
@@ -220,12 +230,12 @@ std::vector<Candidate> search_plans(const PlanningContext& context, const CallSh
 }
 
 void add_fastest_confirm(const PlanningContext& context, Plan& plan) {
-  const CostModel model(context.costs, find_largest_endpoint(context.topology), {}, 0);
+  const CostModel model(context, find_largest_endpoint(context.topology), {}, 0);
   const PatternCounts fastest = list_confirm_options(context, model).front().counts;
   plan.has_confirm = plan.is_synchronizing = true;
   plan.confirm_algorithm = fastest.algorithm;
   plan.confirm_radix = fastest.radix;
-  plan.confirm_lane_shape = model.choose_confirm_lane_shape(context.topology.get_endpoint_count() > 1);
+  plan.confirm_lane_shape = model.choose_confirm_lane_shape();
 }
 
 }  // namespace rankscan::plan

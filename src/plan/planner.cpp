@@ -83,6 +83,7 @@ std::vector<Candidate> find_candidates(const PlanningContext& context, const Cal
     // The pattern determines the bits of such a plan, so no measurement may influence it.
     if (!shape.is_exact && payload == Payload::kCombined) {
       pinned_context.costs = kLayoutCosts;
+      pinned_context.is_pinned = true;
       pinned_shape.application_ns = pinned_shape.sliced_application_ns = 0;
     }
     for (const Agreement agreement : list_agreements(context.settings, shape)) {

@@ -90,7 +90,7 @@ struct CostParameters {
 };
 
 // Endpoints on one machine that have a core each. They spin, so a hop costs little beyond its system calls.
-inline constexpr CostParameters kLoopbackCosts{.latency_ns = 16'000, .message_overhead_ns = 12'000, .byte_ns = 2.5};
+inline constexpr CostParameters kLoopbackCosts{.latency_ns = 16'000, .message_overhead_ns = 12'000, .byte_ns = 1};
 
 struct CallShape {
   Collective collective = Collective::kBarrier;  // kBarrier is planned as an all-reduce without payload.
@@ -144,6 +144,9 @@ struct PlanningContext {
   Topology topology;
   PlanSettings settings;
   CostParameters costs;
+  // Set by the planner if the plan determines the bits of an inexact operator. Such a plan is chosen with fixed costs,
+  // and without any term that the model gained after version 0.1, so that an upgrade changes no result.
+  bool is_pinned = false;
 };
 
 // Throws Error(kInvalidArgument) if the settings cannot serve the call, or the call exceeds a limit of program.hpp.

@@ -41,8 +41,8 @@ class LossEstimator {
     scale_delay(extra_gap_delay_, kGapDecay, kMaxExtraGapDelay);
   }
 
-  // A retransmitted fragment had already arrived. For a long message, the original was then in the queue of a slow link,
-  // which each further request would lengthen.
+  // A retransmitted fragment had already arrived. For a long message, the original was then in the queue of a slow
+  // link, which each further request would lengthen.
   void record_needless_retransmission(std::uint32_t message_bytes) {
     constexpr std::uint32_t kMinLongMessageBytes = 32'768;
     if (message_bytes >= kMinLongMessageBytes) scale_delay(extra_gap_delay_, kGapGrowth, kMaxExtraGapDelay);

@@ -189,6 +189,27 @@ TEST(Planner, LongScanWithACoreEachIsAPipelinedChain) {
   EXPECT_EQ(verify_plan({layouts}, plan, shape).counts.max_applications, 1);
 }
 
+TEST(Planner, LongScanOnSharedCoresHasOneSegmentInFlight) {
+  const std::vector<EndpointLayout> layouts = make_layouts({{128, 32}});
+  CallShape shape = make_shape(Collective::kExclusiveScan);
+  shape.count = 8192;
+  const Plan plan = choose_plan({{layouts}, {}, kLoopbackCosts}, shape);
+  EXPECT_TRUE(plan.is_pipelined);
+  EXPECT_EQ(plan.window, 1);
+}
+
+TEST(Planner, MebibyteBetweenMachinesIsATwoTreeEvenIfTheCalibrationFindsNoByteCost) {
+  const std::vector<EndpointLayout> layouts = make_flat_layouts(32);
+  const CostParameters costs{
+      .latency_ns = 1.5e6, .message_overhead_ns = 1.7e5, .load_factor = 2, .receive_buffer_bytes = 8 << 20};
+  for (const Collective collective :
+       {Collective::kExclusiveScan, Collective::kInclusiveScan, Collective::kReduce, Collective::kAllReduce}) {
+    CallShape shape = make_shape(collective);
+    shape.count = 8192;
+    EXPECT_EQ(choose_plan({{layouts}, {}, costs}, shape).algorithm, Algorithm::kTwoTree);
+  }
+}
+
 TEST(Planner, CostlyOperatorIsSlicedOnlyIfItsCostIsPerElement) {
   const auto layouts = make_layouts({{24, 24}});
   CallShape shape = make_shape(Collective::kExclusiveScanWithTotal);
