@@ -45,6 +45,8 @@ that are not synchronizing (`--agreement none`) get an inserted barrier when the
 Entries are reused lowest first, so ordinary calls alternate between two and stay in the cache.
 
 ## Who drives the socket
+This was later measured and reversed: the first rank now leads every step ([working-set.md](working-set.md)).
+
 Small calls use the last rank to arrive: a fixed rank would have to be woken, and then wake the others, which is one
 more context switch on the critical path. Pipelined calls use the lane's first rank, because with several segments in
 flight two last arrivers would share one socket and mailbox at the same time.

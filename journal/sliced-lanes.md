@@ -37,3 +37,14 @@ far behind it. They tied, so the bytes moved between cores matter as much as the
 ## Limit
 A slice calls the operator L − 1 times, so an operator whose cost is per call, not per element, must not be sliced.
 `costly-operators.md` describes how the planner tells the two apart.
+
+## The prefetch that was not there
+`rankscan bench` later took 10 µs where the harness had taken 6. A probe of the same two exchanges, with threads and no
+library, gives the floor: 2.2 µs for the signals alone, and 4.5 µs with the data. So a bare scan cannot be much more than
+twice as fast as Open MPI's 10 to 12 µs. In that probe, tagging each cache line instead of signalling was slower (6 to
+7 µs), and giving all slots the same page offset changed nothing.
+
+In the library, skewing the slots against TLB conflicts, a tighter polling loop and pinning all gained nothing (10.1 µs
+before; 10.3, 10.0 and 10.0 after). Time stamps around the instructions then showed 3.1 µs in 23 applications, all of it
+in their loads. The disassembly had no call of the operand prefetch: GCC had removed it as free of side effects. With it
+restored, p50 fell from 10.2 to 7.5 µs at 8 elements, and from 21.7 to 17.5 µs at 64.

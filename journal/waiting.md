@@ -77,3 +77,32 @@ One lane instead of two (11.5, 13.8 ms) and no pinning (13.3, 14.5 ms) were with
 
 Link-time optimization was tried for fewer code pages in a step. The static link did not finish in ten minutes, and
 was abandoned without a measurement.
+
+## Leaders that share a core
+On virtual nodes and with `--flat`, several lanes can share a core, and their leaders slept at once. The core then
+idled between rounds, and each round paid for waking it. Now such a leader polls and yields, and sleeps only if its yields
+last longer than the other lanes' work explains. Mean µs of a deferred step on 24 cores, two alternating runs:
+
+| Layout | Sleep | Poll and yield |
+|---|---|---|
+| Replay, 3,072 ranks on 48 virtual nodes | 4,795, 4,898 | 3,555, 3,579 |
+| The same, and followers yield once | | 4,735, 5,230 |
+| The same with a link delay of 500 µs | 6,130, 5,766 | 4,958, 4,877 |
+| 768 ranks on 48 virtual nodes | 711, 860 | 499, 515 |
+| 768 ranks on 768 virtual nodes | 3,426, 3,233 | 2,013, 1,914 |
+| 48 ranks, `--flat` | 437, 507 | 160, 150 |
+| The same with a busy process in another session (one run) | 2,466 | 4,433 |
+| The replay on 48 virtual nodes with that process (one run) | 20,329 | 18,558 |
+
+The flat job with a busy process is the price: ranks that stay runnable on all cores leave the session less weight on
+the contended one. Neither policy copes with that process, because the balancer moves lanes only within one endpoint.
+
+## The balancer moved lanes that were only slow
+A trace of context switches showed steps of 10 ms with four switches a rank, on a machine with no competing process. One
+virtual processor was persistently slower, so its lane was late in four samples and was spread over the others. Every
+yield of a leader to its guests then cost a whole round of its own followers. The agent now also reads the CPU time of a
+late lane's ranks across one sample, and moves the lane only if they had under 70% of the core.
+
+Letting followers sleep while lanes are moved avoids those rounds, but costs the futex. With a busy process it took 170,
+649 and 3,226 µs at 8, 32 and 128 ranks a core, against 125, 595 and 3,979 with yields, and 53, 184 and about 2,400
+without the process (one run each). It was not kept.

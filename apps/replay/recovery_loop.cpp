@@ -37,8 +37,7 @@ Status run_with_recovery(Communicator& communicator, const std::function<void()>
     Status status = local_error.ok() ? run_guarded(attempt) : Status();
     if (!local_error.ok()) {
       // If another fault is agreed first, the error is raised again after the recovery.
-      status = communicator.run(
-          {.argument_error = local_error.message().c_str(), .argument_error_code = local_error.code()});
+      status = communicator.fail_call(local_error);
     }
     if (!status.is_transient()) {
       return status;

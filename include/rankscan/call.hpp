@@ -6,7 +6,6 @@
 #include <cstdint>
 
 #include "rankscan/operator.hpp"
-#include "rankscan/status.hpp"
 
 namespace rankscan {
 
@@ -43,9 +42,8 @@ struct Call {
   void* total = nullptr;          // Output of kExclusiveScanWithTotal, kAllReduce, kBroadcast, and kReduce on the root.
   const void* initial = nullptr;  // Optional; read on rank 0 only. It precedes rank 0's input, in totals too.
   OperatorView operation;         // kBroadcast reads only element_bytes.
-  // If set, the call fails on all ranks with this text and code. For checks that a binding or an application makes.
+  // If set, the call fails on all ranks with kInvalidArgument and this text. For checks that a binding makes.
   const char* argument_error = nullptr;
-  StatusCode argument_error_code = StatusCode::kInvalidArgument;  // Or kResourceExhausted.
 };
 
 }  // namespace rankscan

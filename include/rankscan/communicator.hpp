@@ -135,6 +135,11 @@ class RANKSCAN_EXPORT Communicator {
     return start(detail::make_broadcast(buffer, root, commit));
   }
 
+  // Takes the place of this rank's next call, which then fails on all ranks with the message of `cause`. The code is
+  // kResourceExhausted if `cause` has it, else kInvalidArgument. Returns the agreed failure, which is another one if
+  // that came first.
+  Status fail_call(const Status& cause);
+
   Status barrier() { return run({}); }
   [[nodiscard]] Request start_barrier(Commit commit = Commit::kBlocking) { return start({.commit = commit}); }
 

@@ -152,8 +152,9 @@ bool PendingCall::write_first_prefix(std::byte* destination, std::uint64_t first
   if (total_value != nullptr && call.total != nullptr) copy_result(call.total, total_value, byte_count, byte_count);
 }
 
-[[gnu::hot]] void validate_call(const Call& call, int rank, int rank_count) {
-  if (call.argument_error != nullptr) throw Error(call.argument_error_code, call.argument_error);
+[[gnu::hot]] void validate_call(const PendingCall& pending, int rank, int rank_count) {
+  const Call& call = pending.call;
+  if (call.argument_error != nullptr) throw Error(pending.argument_error_code, call.argument_error);
   if (call.collective > Collective::kBarrier || call.commit > Commit::kDeferred) {
     refuse("collective {} or commit {} is unknown", static_cast<int>(call.collective), static_cast<int>(call.commit));
   }

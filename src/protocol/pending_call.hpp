@@ -50,9 +50,10 @@ struct CallProgress {
 struct PendingCall : CallProgress {
   Call call;
   std::uint64_t sequence = 0;
-  std::optional<Status> outcome;  // Set by the owner, from RankEngine::complete.
-  Nanoseconds start_time = 0;     // Set by the owner, if it traces.
-  std::string argument_error;     // Owns call.argument_error.
+  StatusCode argument_error_code = StatusCode::kInvalidArgument;  // Set by the owner, for call.argument_error.
+  std::optional<Status> outcome;                                  // Set by the owner, from RankEngine::complete.
+  Nanoseconds start_time = 0;                                     // Set by the owner, if it traces.
+  std::string argument_error;                                     // Owns call.argument_error.
   StagingBuffer staging;
 
   // Prepares the object for a new call. It keeps its staging memory.
@@ -76,6 +77,6 @@ struct PendingCall : CallProgress {
 };
 
 // Throws Error(kInvalidArgument) that names the argument.
-void validate_call(const Call& call, int rank, int rank_count);
+void validate_call(const PendingCall& pending, int rank, int rank_count);
 
 }  // namespace rankscan::protocol

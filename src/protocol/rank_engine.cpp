@@ -144,7 +144,7 @@ RankEngine::RankEngine(const Segment& segment, int rank, Platform& platform, Net
 
 [[gnu::hot]] void RankEngine::begin_call() {
   PendingCall& pending = *head_;
-  validate_call(pending.call, rank_, rank_count_);
+  validate_call(pending, rank_, rank_count_);
   CachedPlan& cached = plans_.find_plan(pending.call);
   const plan::Plan& plan = cached.plan;
   // One entry always stays free, for the barrier that frees the others.

@@ -48,6 +48,12 @@ Status Communicator::recover() { return state_->recover(); }
 
 [[gnu::hot]] Request Communicator::start(const Call& call) { return {state_, &state_->start(call)}; }
 
+Status Communicator::fail_call(const Status& cause) {
+  const bool is_resource_error = cause.code() == StatusCode::kResourceExhausted;
+  const StatusCode code = is_resource_error ? cause.code() : StatusCode::kInvalidArgument;
+  return Request(state_, &state_->start({.argument_error = cause.message().c_str()}, code)).wait();
+}
+
 std::optional<Communicator> Communicator::split(int color, int key) {
   struct Choice {
     int color = 0;

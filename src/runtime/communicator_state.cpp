@@ -25,7 +25,7 @@ void CommunicatorState::attach() {
       std::make_unique<RankEpoch>(session_->attach(spec_), *session_, spec_.id, options_, statistics_, trace_.get());
 }
 
-[[gnu::hot]] protocol::PendingCall& CommunicatorState::start(const Call& call) {
+[[gnu::hot]] protocol::PendingCall& CommunicatorState::start(const Call& call, StatusCode argument_error_code) {
   if (free_calls_.empty()) {
     calls_.push_back(std::make_unique<protocol::PendingCall>());
     free_calls_.reserve(calls_.capacity());
@@ -33,6 +33,7 @@ void CommunicatorState::attach() {
   }
   protocol::PendingCall& pending = *free_calls_.back();
   free_calls_.pop_back();
+  pending.argument_error_code = argument_error_code;
   if (trace_) pending.start_time = transport::get_monotonic_time();
   epoch_->get_engine().start(pending, call);
   return pending;

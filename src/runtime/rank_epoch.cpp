@@ -28,9 +28,8 @@ Nanoseconds choose_spin_duration(const protocol::Segment& segment) {
   constexpr Nanoseconds kShortSpinNs = 20'000;
   constexpr double kSlowLatencyNs = 200'000;
   const protocol::EpochSettings& settings = segment.get_settings();
-  // The measured latency of a loaded machine says nothing about its loopback interface.
-  const bool is_direct_loopback = protocol::is_loopback(segment.get_agent_address(0)) && settings.link.delay_ns == 0;
-  if (settings.costs.latency_ns > kSlowLatencyNs && !is_direct_loopback)
+  const bool is_one_machine = protocol::is_loopback(segment.get_agent_address(0));
+  if (settings.costs.latency_ns > kSlowLatencyNs && !is_one_machine)
     return settings.has_exclusive_cores ? kShortSpinNs : 0;
   // Lanes drift apart in proportion to their ranks, and a leader that sleeps makes its lane waste its yields.
   return std::max(kLongSpinNs, estimate_core_step_time(segment));

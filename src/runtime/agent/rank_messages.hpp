@@ -13,7 +13,8 @@
 namespace rankscan::runtime {
 
 // Covers these packets and the layout of the shared memory.
-inline constexpr std::uint32_t kAgentProtocolVersion = 1;
+// Covers the layout of the shared memory too.
+inline constexpr std::uint32_t kAgentProtocolVersion = 2;
 
 // The first packet of a connection. Its first fields are the same in every version.
 struct Hello {

@@ -114,6 +114,17 @@ TEST_P(Errors, AnInvalidArgumentOnOneRankFailsAllRanks) {
   });
 }
 
+TEST_P(Errors, FailCallOnOneRankFailsAllRanks) {
+  run_job([](Communicator& communicator) {
+    for (const auto& [given, expected] : {std::pair{StatusCode::kResourceExhausted, StatusCode::kResourceExhausted},
+                                          std::pair{StatusCode::kTimeout, StatusCode::kInvalidArgument}}) {
+      const Status status = communicator.rank() == 3 ? communicator.fail_call({given, "disk is full"})
+                                                     : run_checked_call(communicator, {});
+      check_failure(communicator, status, expected, {"rank 3", "disk is full"});
+    }
+  });
+}
+
 TEST_P(Errors, AnExceptionInOneApplicationFailsAllRanks) {
   run_job([](Communicator& communicator) {
     // Throws only where the last element of rank 3's input is an operand, which generated inputs never mark.
