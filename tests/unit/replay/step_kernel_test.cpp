@@ -24,9 +24,9 @@ Snapshot replay_in_parts(const InputConfig& config, const Partition& partition, 
       const std::span<const AffineMap> maps = kernel.fold_events(partition.get_range(state.step, rank));
       const std::size_t offset = records.size();
       records.resize(offset + maps[kRecordCounter].counter);
-      state.digest += kernel.replay_events(prefix, records.data() + offset);
       std::vector<AffineMap> next(prefix.size());
       compose_maps(prefix, maps, next);
+      state.digest += kernel.replay_events(prefix, records.data() + offset);
       prefix = next;
     }
     store_total(prefix, state);
