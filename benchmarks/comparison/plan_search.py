@@ -11,6 +11,7 @@ DEFAULT: Options = ()
 BEAM_WIDTH = 2
 SCREENING_SECONDS = 0.02
 FINAL_SECONDS = 0.08
+LAUNCH_SECONDS_PER_RANK = 5e-5
 PILOT_BYTES = 1 << 20
 MAX_PILOT_ITERATIONS = 100
 # The planner measures the operator in the first calls of a short vector, and may then change its plan.
@@ -66,7 +67,7 @@ class CaseRunner:
 
     def count_iterations(self, seconds: float) -> int:
         """A launch of many ranks takes longer than `seconds`, so its loop can be as long at little cost."""
-        launch_seconds = self.result.case.layout.rank_count * 1e-4
+        launch_seconds = self.result.case.layout.rank_count * LAUNCH_SECONDS_PER_RANK
         return max(1, round(max(seconds, launch_seconds) / self.call_seconds))
 
     def screen_plans(self, plans: list[Options]) -> None:
