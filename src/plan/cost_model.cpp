@@ -40,6 +40,8 @@ constexpr double kDefaultApplicationByteNs = 0.3;
 // ports do not vary with measurement noise, and `rankscan plan` predicts them.
 constexpr double kCostlyApplicationFactor = 3;
 
+int count_outputs(const PatternNeeds& needs) { return (needs.prefix ? 1 : 0) + (needs.total ? 1 : 0); }
+
 // The vectors that a lane reads from other cores, on average. Lanes that share a cache fetch the total once.
 double count_remote_vectors(LaneOption option, int lane_count, const PatternNeeds& needs) {
   const double total_count = needs.total && !needs.is_reduce ? 0.25 : 0;
@@ -87,8 +89,7 @@ CostModel::CostModel(const PlanningContext& context, EndpointSize size, const Ca
 }
 
 Duration CostModel::estimate_ranks(const PatternNeeds& needs) const {
-  const int output_count = (needs.prefix ? 1 : 0) + (needs.total ? 1 : 0);
-  const double rank_ns = kStepNs + (1 + output_count) * kCopyByteNs * bytes_;
+  const double rank_ns = kStepNs + (1 + count_outputs(needs)) * kCopyByteNs * bytes_;
   const double further_rank_ns = rank_ns + kContextSwitchNs + (needs.prefix ? 2 : 1) * network_application_ns_;
   const double duration_ns = costs_.lanes_per_core * (rank_ns + (size_.ranks_per_lane - 1) * further_rank_ns);
   return {duration_ns, duration_ns};
@@ -133,9 +134,8 @@ Duration CostModel::estimate_sliced(std::uint64_t slice_elements, const PatternN
     // Until slices and whole vectors have both been measured, the cost may be per call.
     slice_application_ns = sliced_application_ns_ > 0 ? share * sliced_application_ns_ : application_ns_;
   }
-  const int output_count = (needs.prefix ? 1 : 0) + (needs.total ? 1 : 0);
   const double duration_ns =
-      2 * get_signal_ns() + output_count * kRemoteByteNs * bytes_ +
+      2 * get_signal_ns() + count_outputs(needs) * kRemoteByteNs * bytes_ +
       (size_.lane_count - 1) * (kPrefetchedReadNs + share * kRemoteByteNs * bytes_ + slice_application_ns);
   return {duration_ns, duration_ns};
 }

@@ -13,6 +13,11 @@ using Load = PatternCounts::Load;
 
 Load make_load(double messages, double vectors, double applications) { return {messages, vectors, applications}; }
 
+// In a message from a parent to a typical child. The total of a reduce travels along one path at most.
+int count_downward_vectors(const PatternNeeds& needs) {
+  return (needs.prefix ? 1 : 0) + (needs.total && !needs.is_reduce ? 1 : 0);
+}
+
 void add_tree_broadcast(int endpoint_count, PatternCounts& counts) {
   for (const int radix : choose_level_radices(endpoint_count, counts.radix)) {
     ++counts.rounds;
@@ -91,7 +96,7 @@ void count_tree(int endpoint_count, const PatternNeeds& needs, PatternCounts& co
   }
   const int exchanged = radices.front() - 1;
   const int scattered = gathered - exchanged;
-  const int scattered_vectors = (needs.prefix ? 1 : 0) + (needs.total && !needs.is_reduce ? 1 : 0);
+  const int scattered_vectors = count_downward_vectors(needs);
   counts.rounds = 2 * level_count - 1;
   counts.received_messages = counts.received_vectors = gathered;
   counts.applications = gathered + (needs.prefix ? scattered + 1 : 0);
@@ -107,7 +112,7 @@ void count_tree(int endpoint_count, const PatternNeeds& needs, PatternCounts& co
 
 void count_binary_tree(int endpoint_count, const PatternNeeds& needs, PatternCounts& counts) {
   const int height = static_cast<int>(std::bit_width(static_cast<unsigned>(endpoint_count) + 1)) - 1;
-  const int down_vectors = (needs.prefix ? 1 : 0) + (needs.total && !needs.is_reduce ? 1 : 0);
+  const int down_vectors = count_downward_vectors(needs);
   counts.ports = counts.radix == 2 ? 1 : 2;
   counts.hops = 2 * height;
   counts.rounds = 2 * counts.hops / counts.ports;

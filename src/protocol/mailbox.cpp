@@ -22,6 +22,8 @@ struct alignas(kCacheLineBytes) Mailbox::Inbox {
 
 namespace {
 
+std::uint32_t count_bitmap_bytes(std::uint32_t fragment_count) { return (fragment_count + 7) / 8; }
+
 // Payloads, plus room for the bitmaps and the alignment of each message.
 std::uint64_t compute_arena_bytes(const EpochSettings& settings) {
   const std::uint64_t payload_bytes = plan::kSpareLaneBytes / kMaxSegmentBytes * settings.max_segment_bytes;
@@ -72,7 +74,7 @@ Bytes Mailbox::get_payload(const ReceivedMessage& message) const {
 
 std::span<std::byte> Mailbox::get_bitmap(const ReceivedMessage& message) const {
   return {get_inbox(message.key.entry).get_arena() + message.payload_offset + message.message_bytes,
-          (count_fragments(message.message_bytes, fragment_capacity_) + 7) / 8};
+          count_bitmap_bytes(count_fragments(message.message_bytes, fragment_capacity_))};
 }
 
 FragmentSet Mailbox::get_received_fragments(const ReceivedMessage& message, std::size_t max_bitmap_bytes) const {
@@ -104,7 +106,7 @@ ReceivedMessage* Mailbox::add_message(const FragmentHeader& header) const {
   Inbox& inbox = get_inbox(header.key.entry);
   const std::uint32_t fragment_count = count_fragments(header.message_bytes, fragment_capacity_);
   const std::uint64_t byte_count =
-      round_up(std::uint64_t{header.message_bytes} + fragment_count / 8 + 1, kCacheLineBytes);
+      round_up(std::uint64_t{header.message_bytes} + count_bitmap_bytes(fragment_count), kCacheLineBytes);
   if (inbox.message_count == inbox.messages.size() || byte_count > arena_bytes_ - inbox.used_bytes) return nullptr;
   ReceivedMessage& message = inbox.messages[inbox.message_count++];
   message = {.key = header.key,
