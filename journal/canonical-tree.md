@@ -34,3 +34,29 @@ runnable threads on 32 cores: plain 11.6, 10.7 and 9.1 ms; canonical 19.8, 17.2 
 ## Between cores
 The ordinary lane shapes would re-export a whole list of nodes at every step. The Fenwick shape computes each node once,
 on the lane of its last rank, and the others read it in place after one signal.
+
+## Measured above 1 KiB
+Time of `canonical` over that of `layout`, for an exclusive scan with total of Q32.32 maps. One machine: blocking calls,
+medians of three alternating runs, with other work on 8 further cores. Real machines: deferred calls, two alternating runs.
+
+| Layout | 2 KiB | 6 to 8 KiB | 64 KiB | 1 MiB | 16 MiB |
+|---|---|---|---|---|---|
+| 24 ranks, a core each | 1.59 | 1.37 | 1.22 | 1.13 | 1.29 |
+| 96 ranks on 24 cores | 0.81 | 0.91 | 2.11 | 1.98 | |
+| 16 ranks on 16 virtual nodes | 0.97 | 1.09 | 1.05 | 1.93 | 2.48 |
+| 23 ranks on 4 virtual nodes | 1.21 | 1.69 | 2.54 | | |
+| 2,048 ranks on 32 machines | | 1.11, 1.04 | | | |
+| 1,500 ranks on 32 machines | 1.32, 1.03 | 1.22, 1.19 | | | |
+| 32 ranks on 32 machines | | | | 0.79, 0.72 | |
+
+Every size has a layout where it costs over 25%, and option 3 above rules out a default that depends on the layout. A new
+threshold would also change the bits that released programs get. So it stays an option above 1 KiB.
+
+The last row is a cost of `layout`: its fixed costs describe a fast network, so it does not adapt its segments to this one,
+and took 113 ms where an exact all-reduce of 1 MiB takes 61 to 75.
+
+## Bits and upgrades
+A `layout` plan's pattern, lane shape and segment size determine its bits, so each improvement of the cost model could
+change a user's results. Such plans are therefore chosen without the terms that were added after the first release
+(`PlanningContext::is_pinned`). `released_bits_test.cpp` compares the parenthesisations of 350 calls with a digest that the
+first release's sources produced. The price is that long inexact vectors do not get the later gains.

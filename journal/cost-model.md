@@ -47,7 +47,7 @@ not happen: time grew with the segment count. A likely cause is that a leader sl
 model now charges 25 µs for each such signal and no overlap, and chooses unpipelined `sklansky` for the last table.
 Its absolute estimate there is still six times too low; it has no term for memory bandwidth.
 
-## Not measured
+## Not measured at first
 Radix and shape for short vectors. Every attempt ran beside 30 to 3,800 runnable threads, and a 24-rank call varied
 from 8 µs to 17 ms between runs of one plan. `journal/sliced-lanes.md` compares the lane shapes.
 
@@ -65,3 +65,56 @@ otherwise idle machine:
 | **Default with `kLoopbackCosts`** | 84, 78, 76 | 177, 174, 173 |
 
 At 8 elements that default is `circulant` of radix 2, so two rows are one plan, and their difference is noise.
+
+## The sweep
+`benchmarks/sweep_plans.py` found the following. It ran on 24 cores, with builds on the other 8. Figures are three
+alternating runs of an exclusive scan, in µs.
+
+Its first version reported a miss of 1.21 for two runs of the same plan, because forced options often select the default.
+It now recognises a plan by its counts. The fastest of many screening runs was also often no faster in the finals.
+
+| Case | Default before | Fastest rival | Cause and change | Default and rival after |
+|---|---|---|---|---|
+| 96 ranks, 8 B | 27, 28, 31 | 26, 21, 20 | A signal cost 25 µs whenever ranks shared a core, so `central` won. It now costs 0.4 µs, plus 0.3 for each further rank | 23, 24, 25; 20, 20, 23 |
+| 96 ranks, 8 KiB | 83, 77, 78 | 59, 58, 57 | The same | 63, 69, 80; 60, 70, 57 |
+| 96 ranks, 64 KiB | 312, 326, 305 | 217, 226, 260 | The same | 254, 263, 211; 296, 255, 303 |
+| 12 nodes, 8 KiB | 94, 91, 93 | 82, 84, 78 | `butterfly` was no candidate for an exclusive scan | 93, 98, 99; 97, 102, 95 |
+| 12 nodes, 64 KiB | 268, 267, 267 | 212, 223, 222 | That, and a loopback byte cost 2.5 ns, not 1 | 274, 284, 254; 241, 245, 258 |
+| 12 nodes, 256 KiB | 805, 759, 794 | 606, 573, 557 | **Not fixed.** `linear` is estimated at 1,518 and `two-tree` at 1,614 | 923, 869, 888; 667, 795, 618 |
+
+On 16 nodes the default was within 14% of seven forced plans at 64 KiB, 256 KiB and 1 MiB. The loopback estimates are
+still up to twice too high below 1 MiB, mostly in the message overhead.
+
+**Ranks that share cores, 1 MiB.** No forced plan beat the default of 11 to 14 ms on 96 ranks, because the cause was
+the window, which a user cannot force. Two runs each, in ms:
+
+| `sklansky`, window × segment | Runs |
+|---|---|
+| A single step (the former default) | 14.1, 11.8 |
+| 16 × 8 KiB | 12.0, 11.7 |
+| 4 × 16 KiB; 2 × 16 KiB | 8.7, 8.6; 8.5, 8.0 |
+| 2 × 64 KiB | 10.1, 8.4 |
+| **1 × 64 KiB** | 6.8, 6.3 |
+| 1 × 128 KiB | 7.5, 6.7 |
+| `chain`, 16 × 32 KiB | 11.2, 10.4 |
+
+The ranks of a lane keep its core busy with one segment, and each further segment evicts it. So the window is 1 there,
+and the model has a term for the traffic to memory beyond 4 MiB a lane. It estimates 5.9 ms for 128 ranks on 32 cores; the
+new default took 7.0 to 8.8 ms for 96 on 24.
+
+**Between machines, 1 MiB.** The planner chose a single step, at 66 to 138 ms against the two-tree's 53 to 86. The
+calibration's burst of 192 KiB gave 3.3 to 8.6 ns a byte, and sometimes none at all, where a loaded link costs 19. A long
+vector's bytes now get the load factor twice, and each 64 KiB the overhead of a message. The first change alone still left
+two of six scans as single steps. Short vectors keep their costs, so the replay's plans are unchanged.
+
+**The replay's call on 32 machines**, 2,048 ranks, two alternating runs in ms:
+
+| Plan | 8 elements | 64 elements |
+|---|---|---|
+| Default (`circulant`) | 8.2, 8.8 | 10.4, 8.9 |
+| `butterfly`, radix 6 | 8.3, 8.0 | 9.6, 9.6 |
+| `circulant`, radix 4 | 8.9, 8.8 | 10.5, 10.6 |
+| `tree`, radix 6 | 9.5, 9.4 | 10.1, 11.5 |
+| `butterfly`, radix 32 | 9.2, 8.7 | 11.6, 10.5 |
+
+The run of 10.4 ms had chosen radix 32 after a noisy calibration.

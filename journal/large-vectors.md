@@ -51,7 +51,43 @@ The cost model now bounds a plan by its traffic between caches. At 1 MiB it stil
 (3.1, 2.5 against the chain's 1.7, 1.7) and reduce (2.1, 1.9 against 1.4, 1.4), until it charged each sliced segment
 for its wait for the slowest lane.
 
-## Other layouts
+## Why 1 MiB is not twice as fast as Open MPI
+Open MPI's linear scan takes 1.3 ms a call in a loop, where calls overlap, and 18 ms with a barrier after each. Twice its
+speed is 0.65 ms. A probe without the library ran the chain on 24 threads with a plain addition for the operator, a
+staging copy, a barrier and the copy to the output. Medians of three runs, in ms, with builds on 8 other cores:
+
+| Probe | Runs |
+|---|---|
+| Each thread reads its own buffer, not its neighbour's | 0.12, 0.13, 0.12 |
+| The chain, 16 KiB segments | 1.01, 0.88, 0.77 |
+| With huge pages | 0.85, 0.83, 0.77 |
+| With a prefetch for writing | 0.76, 0.85, 0.79 |
+| With non-temporal stores to the shared buffer | 0.68, 0.65, 0.68 |
+| Without staging: the output is copied from the neighbour after the barrier | 1.05, 0.96, 0.96 |
+
+So moving 1 MiB between the caches of each pair of neighbours is the roofline, and it alone exceeds the target, without any
+real operator. In the library about 60% of all samples were waits. These designs were then tried in it, as the
+median of four alternating p50s, in ms; the two columns are separate runs, and the first had more background load:
+
+| Change | First run | Second run |
+|---|---|---|
+| None: 16 segments of 16 KiB | 2.07 | 1.37 |
+| 64 segments, so that the window covers all 24 lanes | 2.39 | |
+| Polling only the first of the segments that await the same signal | 1.82 | |
+| That with 64 segments | 2.41 | |
+| And the operator reads the caller's input in place | 2.72 | |
+| Or the result is written straight to the staging buffer | 1.87 | |
+| Both, with 32 segments | 1.47 | 1.28 |
+| Both, and prefetches of the whole operand and result | | 1.18 |
+| Non-temporal stores to the shared slot, alone; with both | | 1.58; 1.33 |
+| A prefetch of the whole operand, alone | | 1.28 |
+
+The runs of one row spread by up to 40%. All changes together gain 14 to 29%, leave the call at 1.1 times Open MPI's speed,
+and need aligned user buffers and slots that are not in shared memory. None was kept.
+
+## Other layouts, before the sweep
+`cost-model.md` has the later changes for the last two.
+
 - Polling a pipeline every 20 µs instead of 200 µs changed single 1 MiB runs by −5% (24 ranks on 4 virtual nodes), +5%
   (16 on 16) and −8% (128 ranks on one host). That is within the noise, so the interval stays.
 - With 128 ranks on 32 cores, the default took 29 ms at 1 MiB, and six forced plans 31 to 46 ms. Its estimate is still

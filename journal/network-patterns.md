@@ -51,3 +51,50 @@ With a power loss of one of the 256 machines, the failure was agreed after 1.6 s
 
 On 1,000 machines the corrected model chose the radix-10 tree, at 16.4 ms. Forced, it took 15.9 ms, and the radix-32 tree
 18.1 ms. The raw patterns took 15.7 (tree, radix 10), 18.4 (butterfly, radix 10) and 21.7 ms (tree, radix 32).
+
+## Long vectors, 32 machines of 2 cores
+Raw bandwidth, from `pattern_probe --patterns butterfly:2`: each host exchanges a vector with one peer in each round.
+MB/s in each direction, for separate runs over 20 minutes:
+
+| Hosts that communicate | TCP, 16 MiB a round | UDP, 1 MiB a round |
+|---|---|---|
+| 2 | 134, 102 | 150, 105 |
+| 32 | 54, 40, 51 | 31, 45 |
+
+UDP equals TCP on an idle pair. Under load a round waits for its slowest pair, which costs the short UDP rounds more (TCP
+with 2 MiB a round: 50). The tunnels run on the machines' own cores, so the loaded figure is the one that a collective can
+expect. A two-tree endpoint sends and receives about twice the vector for a scan or an all-reduce, and once for a reduce.
+
+| One run, ms | rankscan | Limit at 51 MB/s | MPICH 5.0.2 | Open MPI 4.1 |
+|---|---|---|---|---|
+| Exclusive scan, 1 MiB | 55, 62, 88 | 41 | 115, 121, 111 | 226; linear, 30 calls: 72 |
+| Inclusive scan, 1 MiB | 57, 66, 88 | 41 | 118, 118, 113 | 228; linear, 30 calls: 57 |
+| Reduce, 1 MiB | 50, 54, 65 | 21 | 38, 45, 34 | 102 |
+| All-reduce, 1 MiB | 75, 61, 67 | 41 | 120, 114, 118 | 215 |
+| Exclusive scan, 16 MiB | 846, 453 | 658 | 3,553 | 3,062; linear, 3 calls: 2,784 |
+| Inclusive scan, 16 MiB | 947, 463 | 658 | 3,745 | 2,923 |
+| Reduce, 16 MiB | 476, 441 | 329 | 1,463 | 1,487 |
+| All-reduce, 16 MiB | 746, 544 | 658 | 3,498 | 3,107 |
+| Exclusive / inclusive scan, 64 MiB | 1,814 / 1,647 | 2,632 | 14,454 / 12,209 | not run |
+| Reduce / all-reduce, 64 MiB | 1,800 / 2,045 | 1,316 / 2,632 | 6,736 / 12,918 | not run |
+
+A pipeline can beat that limit because it does not wait for the slowest pair in each round. Against the idle pair's 102 to
+134 MB/s, the 64 MiB scans reach 55 to 80%. The two scans of 88 ms were single steps that a noisy calibration chose; see
+`cost-model.md`. After that fix, five exclusive scans were all two-trees and took 61 to 79 ms.
+
+The misses at 1 MiB are against calls that overlap: the senders of a linear scan or of a reduce never wait for its end,
+and a blocking call here ends with 5 hops of flow control and 2 of agreement, about 2 ms each. One linear scan of 16 MiB
+alone took 6.2 s; a long loop of them would approach the link's 0.33 s.
+
+| Exclusive scan: window × segment | 16 MiB, ms | 1 MiB, ms |
+|---|---|---|
+| Two-tree, 16 × 64 KiB (the former default at 16 MiB) | 647, 746, 772 | 56, 79, 86 |
+| **Two-tree, 16 × 128 KiB** | 688, 585 | 63, 79, 68 |
+| Two-tree, 16 × 256 KiB | 518, 787, 643 | |
+| Two-tree, 64 × 16 KiB | | 54 |
+| Two-tree, 64 × 64 KiB; 32 × 256 KiB | 2,497; 2,081 | |
+| Linear, 16 × 256 KiB; 64 × 64 KiB; 32 × 256 KiB | 917; 685; 814 | 159 (16 × 64 KiB) |
+| A single step (the former default at 1 MiB) | | 98, 66, 101, 100 |
+
+The rows with more than 16 segments ran with the token bucket that `retransmission.md` rejects, which slowed the repair of
+their overflows; without it, 64 × 128 KiB took 730 to 810. None of them beat 16 × 128 KiB, so the window stays at 16.

@@ -36,3 +36,41 @@ With 1,000 virtual nodes, a link delay of 2 ms and 2% loss, a replay of 100 step
 duplicates nearly every step loses a message somewhere, and all hosts behind it make a needless request. Their delay thus
 grew to 16 times the base, about 300 ms, and a few repairs in series exceeded the deadline. The part of the delay that is
 not transfer time now ends at 50 ms. The same replay then took 53 and 56 ms a step, against 9.5 ms without loss.
+
+## Long vectors on a lossy or slow link
+Unless stated: a two-tree exclusive scan on 32 machines of 2 cores, one run of one call for each cell, in seconds. Without
+faults, 16 MiB takes 0.45 to 0.85 s there. The conditions are:
+
+- **Loss:** 2% of all packets; 16 MiB in 16 segments of 128 KiB at a time.
+- **Overflow:** the same call without added loss, but with 64 segments in flight, which overflows the network's queues.
+- **Slow link:** every machine is capped at 50 Mbit/s, but the job has the costs of the uncapped network, as if the cap
+  came after start-up; 4 MiB in segments of 128 KiB. The link's limit is 1.34 s. With the cap in place at start-up, the
+  calibration sees it, and the unchanged code took 1.76 s without a single request.
+
+| Option | Loss | Overflow | Slow link (requests) |
+|---|---|---|---|
+| At first: a partial message is requested after 2 latencies, a missing one after the full delay | 1.89 | 2.51 | 5.75 (14,249) |
+| **A missing message that a later segment has overtaken counts as partial** | 1.15 | 0.81, 0.73 | 5.35, 4.91 (22,965) |
+| That, and a token bucket for requested bytes | not run | over 30 | over 10 |
+| The bucket, refunded when a message completes; the full delay covers 2 segments, not the window | 1.07 | 0.85 | 6.15 (5,105) |
+| A bucket that only duplicates drain | 0.96 | 0.57 | over 10 |
+| **No bucket; each needless retransmission lengthens the short delay by 25%** | not run | not run | 3.89 (5,347) |
+| That, and the full delay grows too | not run | not run | 4.39 (3,529) |
+| That, and the window shrinks to as few as 3 segments instead | not run | not run | 5.30 (6,268) |
+
+The two bold rows are kept. The backoff also shortened a single step of 1 MiB on the slow link from 3.85 to 2.59 s. With
+both, 16 MiB took 2.1 s at 5% loss. When the cap was applied for 15 s in the middle of 40 calls of 4 MiB, the slowest took
+3.3 s against a median of 0.21, and all verified. Short calls are unaffected: a single step whose messages are below
+32 KiB triggers neither rule.
+
+On 8 virtual nodes with 1 ms of delay and 1% loss (8 MiB, shared cores, both with the first bucket), the overtaking rule
+cut a call from 0.28 to 0.10 s at an MTU of 60,000, and from 0.49 to 0.22 s at 1,500.
+
+**The wrong guess** was congestion collapse: that needless retransmissions fill a deep queue without bound. The token
+bucket limits them to an eighth of the useful bytes, and on a loopback interface shaped to 200 Mbit/s with a queue of
+8 MB it worked, 0.66 s against 1.49. But the real bottlenecks drop packets, so most requests were needed. A receiver also
+cannot tell a request for a lost message from one for a message that was never sent, and those emptied the bucket. It is
+not in the history; the table has all that it achieved.
+
+**What remains.** The window still overflows a link that has become slower, which then carries about 40% of its limit.
+Shrinking the window from the receiver's side did not help. Pacing at the sender was not tried.
