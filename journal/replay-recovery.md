@@ -45,3 +45,11 @@ The machine was fully loaded by other work.
 | 8 ranks, 5 million events | 0.76 s; largest process 8.1 MiB |
 | 8 ranks, 50 million events, 3.1 GiB of output | 5.5 s; largest process 8.3 MiB; `records --check` 0.54 s and 5.6 MiB |
 | 4,096 ranks, 45 million events in 300 steps, with output | Verified; 1.2 MiB of private memory a rank; 31 s. One call timed out with over 400 ranks late, and was recovered. Whether the load or the writers caused that is not known. |
+
+## The first exception
+With 3,072 ranks on 24 cores, a killed rank cost the replay 0.63 to 0.80 s, although the library recovers in 0.16 s. The
+guess was the repeated steps. A profile cut into 40 ms intervals showed 480 ms in libgcc instead: a static program
+registers its unwind tables at start-up, and sorts them at its first exception, which took 4 ms in each of a core's 128
+ranks. The command now leaves them unregistered, so that libgcc searches the table that the linker sorted. The cost fell
+to 0.19 and 0.21 s. Returning a status from the step instead would have left the same delay in every error path. Of the
+rest, about 120 ms is the agent, which detaches and attaches its ranks one at a time.

@@ -8,5 +8,10 @@ target_link_libraries(rankscan_cli PRIVATE rankscan_core CLI11::CLI11)
 target_link_libraries(rankscan_cli PRIVATE rankscan_replay)
 target_link_libraries(rankscan_cli PRIVATE rankscan_bench)
 if(RANKSCAN_STATIC_COMMAND)
-  target_link_options(rankscan_cli PRIVATE -static)
+  target_link_options(rankscan_cli PRIVATE -static LINKER:--eh-frame-hdr)
+  # A static program registers its unwind tables with libgcc, which sorts them at the first exception: 4 ms in every
+  # rank, at the first fault. The start-up code skips a null function, and libgcc then uses the linker's sorted table.
+  foreach(function __register_frame_info __deregister_frame_info)
+    target_link_options(rankscan_cli PRIVATE LINKER:--wrap=${function},--defsym=__wrap_${function}=0)
+  endforeach()
 endif()
