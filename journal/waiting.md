@@ -106,3 +106,8 @@ late lane's ranks across one sample, and moves the lane only if they had under 7
 Letting followers sleep while lanes are moved avoids those rounds, but costs the futex. With a busy process it took 170,
 649 and 3,226 µs at 8, 32 and 128 ranks a core, against 125, 595 and 3,979 with yields, and 53, 184 and about 2,400
 without the process (one run each). It was not kept.
+
+Nor did the opposite help: only the moved ranks sleep, the other leaders keep spinning, and a wake-up preempts them.
+That took 319, 522 and 3,759 µs, against 151, 601 and 4,604 for yields in the same run. With a 100 µs scheduler slice for
+the moved ranks it took 256, 899 and 4,309 µs. The moved lane's leader has to wake ranks on every other core, twice on the
+critical path. Removing that would take new lanes, and so a new epoch.
