@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -22,7 +23,7 @@ def stop_process_group(process: "subprocess.Popen[str]") -> None:
 
 
 def run_for_records(command: Sequence[str], environment: Mapping[str, str], timeout_s: float) -> list[Record]:
-    """Returns the JSON lines that `command` printed, also if it then failed or exceeded `timeout_s`."""
+    """Returns the JSON objects that `command` printed, also if it then failed or exceeded `timeout_s`."""
     print("+", *(f"{name}={value}" for name, value in environment.items()), *command, file=sys.stderr, flush=True)
     with subprocess.Popen(command, env={**os.environ, **environment}, stdin=subprocess.DEVNULL,
                           stdout=subprocess.PIPE, text=True, start_new_session=True) as process:
@@ -37,7 +38,8 @@ def run_for_records(command: Sequence[str], environment: Mapping[str, str], time
             raise
     if process.returncode != 0:
         print(f"warning: {command[0]} exited with status {process.returncode}", file=sys.stderr)
-    return [json.loads(line) for line in output.splitlines() if line.startswith("{")]
+    decoder = json.JSONDecoder()
+    return [decoder.raw_decode(output, match.start())[0] for match in re.finditer("^{", output, re.MULTILINE)]
 
 
 def run_bench(binary_directory: Path, arguments: Sequence[str], timeout_s: float) -> list[Record]:

@@ -21,7 +21,19 @@ class Machine:
     timeout_s: float
 
 
-def measure_rankscan(machine: Machine, result: RowResult, repetition: int) -> None:
+def measure_replay(machine: Machine, result: RowResult, repetition: int) -> None:
+    """The sequential replay takes a minute, so later repetitions are compared with the first one's verified digest."""
+    row = result.row
+    digests = {record["digest"] for record in result.rankscan.records.values()}
+    command = [str(machine.binary_directory / "rankscan"), "replay", "-n", str(row.rank_count),
+               "--generate", str(row.trade_count), "--steps", str(row.iterations), "--books", str(row.elements),
+               "--json", *([] if digests else ["--verify"])]
+    for record in run_for_records(command, {}, machine.timeout_s):
+        record["verified"] |= record["digest"] in digests
+        result.rankscan.add_record(repetition, record)
+
+
+def measure_bench(machine: Machine, result: RowResult, repetition: int) -> None:
     arguments = [*result.row.make_call_arguments(), "--iterations", str(result.row.iterations)]
     for record in run_bench(machine.binary_directory, arguments, machine.timeout_s):
         result.rankscan.add_record(repetition, record)
@@ -64,6 +76,7 @@ def measure_group(machine: Machine, results: list[RowResult], repetition_count: 
     """Each repetition runs rankscan and then the references, so that a slow period of the machine affects both."""
     for repetition in range(repetition_count):
         for result in results:
+            measure_rankscan = measure_replay if result.row.trade_count else measure_bench
             measure_rankscan(machine, result, repetition)
             measure_floor(machine, result, repetition)
         for launch, launch_results in group_by_launch(machine.peers, results).items():

@@ -42,13 +42,15 @@ class Row:
     target_ratio: Optional[float]
     operator_cost_us: int = 0
     is_flat: bool = False
+    # If positive, the row replays this many generated trades in `iterations` steps, with `elements` books.
+    trade_count: int = 0
 
     @property
     def label(self) -> str:
         vector_bytes = self.elements * ELEMENT_BYTES
         parts = [
             f"{self.rank_count:,} ranks" + (" over sockets" if self.is_flat else ""),
-            f"{self.commit} {self.collective}",
+            f"replay of {self.trade_count:,} trades" if self.trade_count else f"{self.commit} {self.collective}",
             f"{vector_bytes >> 20} MiB" if vector_bytes >= 1 << 20 else f"{self.elements} elements",
         ]
         if self.operator_cost_us:
@@ -113,5 +115,7 @@ def list_rows(core_count: int) -> list[Row]:
     rank_count = count_dedicated_ranks(core_count)
     rows = [row for elements in SMALL_ELEMENT_COUNTS for row in list_short_vector_rows(rank_count, elements)]
     rows += [row for mebibytes in (1, 16, 64) for row in list_long_vector_rows(rank_count, mebibytes)]
+    rows += [Row("night", night_rank_count, WITH_TOTAL, "deferred", 8, 20_000, BarrierReference(), 1 / 2,
+                 trade_count=3_000_000_000) for night_rank_count in (4096, 3000)]
     groups = [row.group for row in rows]
     return sorted(rows, key=lambda row: groups.index(row.group))
