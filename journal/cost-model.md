@@ -79,11 +79,19 @@ It now recognises a plan by its counts. The fastest of many screening runs was a
 | 96 ranks, 8 KiB | 83, 77, 78 | 59, 58, 57 | The same | 63, 69, 80; 60, 70, 57 |
 | 96 ranks, 64 KiB | 312, 326, 305 | 217, 226, 260 | The same | 254, 263, 211; 296, 255, 303 |
 | 12 nodes, 8 KiB | 94, 91, 93 | 82, 84, 78 | `butterfly` was no candidate for an exclusive scan | 93, 98, 99; 97, 102, 95 |
-| 12 nodes, 64 KiB | 268, 267, 267 | 212, 223, 222 | That, and a loopback byte cost 2.5 ns, not 1 | 274, 284, 254; 241, 245, 258 |
-| 12 nodes, 256 KiB | 805, 759, 794 | 606, 573, 557 | **Not fixed.** `linear` is estimated at 1,518 and `two-tree` at 1,614 | 923, 869, 888; 667, 795, 618 |
+| 12 nodes, 64 KiB | 268, 267, 267 | 212, 223, 222 | That, and a loopback byte cost 2.5 ns (then set to 1) | 274, 284, 254; 241, 245, 258 |
+| 12 nodes, 256 KiB | 805, 759, 794 | 606, 573, 557 | `linear` was estimated at 1,518 and `two-tree` at 1,614; see below | 923, 869, 888; 667, 795, 618 |
 
 On 16 nodes the default was within 14% of seven forced plans at 64 KiB, 256 KiB and 1 MiB. The loopback estimates are
-still up to twice too high below 1 MiB, mostly in the message overhead.
+still up to twice too high below 1 MiB, mostly in the message overhead. Four corrections followed that table:
+
+- 1 ns a byte moved 24 flat ranks with 64 elements from `butterfly` to `circulant`, which is 9% slower. It is now 1.5.
+- A two-tree hides up to half of its fill time, as each endpoint is a leaf in half of the segments. That selects the rival
+  of the last row.
+- That term favoured segments of 8 KiB, which on 12 nodes took 310, 1,018 and 3,948 µs at 64 KiB, 256 KiB and 1 MiB against
+  266, 741 and 2,740 for 16 KiB. So segments between endpoints start at 16 KiB.
+- 24 ranks on 4 nodes took 1.27 times as long at 4 MiB with the default's 128 KiB segments as with 32 KiB. The memory term
+  below now applies to every long vector, and the default is 64 KiB there.
 
 **Ranks that share cores, 1 MiB.** No forced plan beat the default of 11 to 14 ms on 96 ranks, because the cause was
 the window, which a user cannot force. Two runs each, in ms:

@@ -10,7 +10,6 @@ Options = tuple[str, ...]
 VECTOR_SIZES = {"8b": 8, "1kib": 1 << 10, "8kib": 8 << 10, "64kib": 64 << 10, "256kib": 256 << 10, "1mib": 1 << 20,
                 "4mib": 4 << 20, "16mib": 16 << 20, "256mib": 256 << 20}
 SEGMENT_SIZES = tuple(1 << shift for shift in range(13, 21))
-MAX_JOB_BYTES = 6 << 30  # The inputs of all ranks. The benchmark needs three times as much memory.
 RADIX_ALGORITHMS = ("two-phase", "shift-doubling", "123-doubling", "doubling", "circulant", "butterfly", "tree")
 FIXED_RADIX_ALGORITHMS = ("binary-tree", "two-tree", "linear", "all-gather")
 SIZE_TARGET = 1.2
@@ -22,6 +21,7 @@ class Layout:
     name: str
     rank_count: int
     endpoint_count: int
+    max_vector_bytes: int = 16 << 20
 
     def make_arguments(self) -> Options:
         nodes = ("--virtual-nodes", str(self.endpoint_count)) if self.endpoint_count > 1 else ()
@@ -83,7 +83,7 @@ def list_size_cases(layout: Layout, collective: str) -> list[Case]:
         arguments = (*layout.make_arguments(), "--collective", collective, "--operator", operator,
                      "--elements", str(vector_bytes // element_bytes))
         label = f"{layout.rank_count} ranks on {layout.endpoint_count} hosts, {collective}, {vector_bytes:,} bytes"
-        if vector_bytes * layout.rank_count <= MAX_JOB_BYTES:
+        if vector_bytes <= layout.max_vector_bytes:
             cases.append(Case(f"{layout.name}-{name}", label, layout, arguments, vector_bytes, SIZE_TARGET))
     return cases
 
@@ -92,8 +92,12 @@ def list_cases(core_count: int, collective: str) -> list[Case]:
     """Returns the vector sizes of each layout in ascending order, then the short-vector rows of the comparison."""
     rank_count = count_dedicated_ranks(core_count)
     node_count = max(2, rank_count * 2 // 3)
-    layouts = [Layout("host", rank_count, 1), Layout("shared-cores", 4 * core_count, 1),
-               Layout("few-nodes", rank_count, min(4, rank_count)), Layout("many-nodes", node_count, node_count)]
+    layouts = [
+        Layout("host", rank_count, 1, VECTOR_SIZES["256mib"]),
+        Layout("shared-cores", 4 * core_count, 1),
+        Layout("few-nodes", rank_count, min(4, rank_count)),
+        Layout("many-nodes", node_count, node_count, VECTOR_SIZES["256mib"]),
+    ]
     cases = [case for layout in layouts for case in list_size_cases(layout, collective)]
     for elements in SMALL_ELEMENT_COUNTS:
         for row in list_short_vector_rows(rank_count, elements):

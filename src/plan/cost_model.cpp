@@ -99,18 +99,16 @@ Duration CostModel::estimate_cache_misses(int window) const {
   const double touched_bytes = kTouchedSlotsPerRank * size_.ranks_per_lane * bytes_;
   const double working_set_bytes = window * touched_bytes;
   double duration_ns = touched_bytes * kRemoteByteNs * std::min(1.0, working_set_bytes / kCacheBytes);
-  if (is_memory_bound() && working_set_bytes > kLastLevelCacheBytes) {
+  if (is_long_vector_ && !is_pinned_ && working_set_bytes > kLastLevelCacheBytes) {
     duration_ns += touched_bytes * size_.lane_count * kMemoryByteNs * (1 - kLastLevelCacheBytes / working_set_bytes);
   }
   return {duration_ns, duration_ns};
 }
 
-bool CostModel::is_memory_bound() const {
-  return is_long_vector_ && size_.ranks_per_lane > 1 && !has_network_ && !is_pinned_;
-}
-
 int CostModel::get_max_window(LaneOption option) const {
-  if (!is_pipelined_ || is_memory_bound()) return 1;
+  if (!is_pipelined_) return 1;
+  // The ranks of a lane keep its core busy with one segment, and further segments would evict it.
+  if (is_long_vector_ && size_.ranks_per_lane > 1 && !has_network_ && !is_pinned_) return 1;
   return option.shape == LaneShape::kSliced ? kSlicedWindow : kMaxWindow;
 }
 

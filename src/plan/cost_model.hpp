@@ -58,8 +58,6 @@ class CostModel {
   [[nodiscard]] Duration estimate_whole_vectors(LaneOption option, const PatternNeeds& needs, bool has_network) const;
   [[nodiscard]] double get_link_byte_ns() const;
   [[nodiscard]] double get_signal_ns() const;
-  // The ranks of a lane keep its core busy with one segment, and further segments would evict it.
-  [[nodiscard]] bool is_memory_bound() const;
   [[nodiscard]] bool shares_cores() const { return size_.ranks_per_lane > 1 || costs_.lanes_per_core > 1; }
 
   CostParameters costs_;

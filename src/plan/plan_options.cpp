@@ -9,6 +9,7 @@ namespace rankscan::plan {
 namespace {
 
 constexpr std::uint64_t kMinSegmentBytes = 8192;
+constexpr std::uint64_t kMinNetworkSegmentBytes = 16384;  // Shorter ones were slower; see journal/cost-model.md.
 
 // The least radix for each round count, since a greater one only adds messages.
 std::vector<int> list_radices(int member_count, int forced_radix) {
@@ -126,19 +127,22 @@ std::vector<LaneOption> list_lane_options(const PlanningContext& context, const 
   return options;
 }
 
-bool can_run_unpipelined(const PlanSettings& settings, const CallShape& shape) {
-  const bool is_forced = settings.segment_bytes > 0 && !list_segment_sizes(settings, shape).empty();
+bool can_run_unpipelined(const PlanningContext& context, const CallShape& shape) {
+  const bool is_forced = context.settings.segment_bytes > 0 && !list_segment_sizes(context, shape).empty();
   return !is_forced && shape.count * shape.element_bytes <= kMaxSegmentBytes;
 }
 
-std::vector<std::uint64_t> list_segment_sizes(const PlanSettings& settings, const CallShape& shape) {
+std::vector<std::uint64_t> list_segment_sizes(const PlanningContext& context, const CallShape& shape) {
+  const PlanSettings& settings = context.settings;
   const std::uint64_t bytes = shape.count * shape.element_bytes;
   if (!shape.is_element_wise) return {};
   std::vector<std::uint64_t> sizes;
   if (settings.segment_bytes > 0) {
     sizes.push_back(count_segment_elements(shape, settings.segment_bytes));
   } else if (bytes > kMaxSegmentBytes || (bytes >= kMinPipelinedBytes && shape.count > kMaxUnpipelinedElements)) {
-    for (std::uint64_t segment_bytes = kMinSegmentBytes; segment_bytes <= kMaxSegmentBytes; segment_bytes *= 2) {
+    const bool has_network = context.topology.get_endpoint_count() > 1;
+    const std::uint64_t min_bytes = has_network && !context.is_pinned ? kMinNetworkSegmentBytes : kMinSegmentBytes;
+    for (std::uint64_t segment_bytes = min_bytes; segment_bytes <= kMaxSegmentBytes; segment_bytes *= 2) {
       sizes.push_back(count_segment_elements(shape, segment_bytes));
     }
   }

@@ -19,8 +19,8 @@ std::vector<PatternCounts> list_confirm_patterns(const PlanningContext& context)
 std::vector<LaneOption> list_lane_options(const PlanningContext& context, const CallShape& shape, const Plan& plan,
                                           int lane_count);
 
-bool can_run_unpipelined(const PlanSettings& settings, const CallShape& shape);
+bool can_run_unpipelined(const PlanningContext& context, const CallShape& shape);
 // In elements. Empty if the call is not to be pipelined.
-std::vector<std::uint64_t> list_segment_sizes(const PlanSettings& settings, const CallShape& shape);
+std::vector<std::uint64_t> list_segment_sizes(const PlanningContext& context, const CallShape& shape);
 
 }  // namespace rankscan::plan

@@ -137,7 +137,8 @@ class PlanSearch {
     for (const auto& [option, local] : lane_options) {
       const int max_window = model.get_max_window(option);
       const int window = choose_window(capacity, max_window);
-      double estimated_ns = estimate_call(prototype, local + network + model.estimate_cache_misses(window), window);
+      double estimated_ns =
+          estimate_call(prototype, counts, local + network + model.estimate_cache_misses(window), window);
       if (prototype.is_pipelined && capacity < 1) estimated_ns *= kOverflowFactor / capacity;
       if ((!best || estimated_ns < best->estimated_ns) && fits_memory(prototype, counts, option)) {
         best = {complete_plan(prototype, counts, option, choose_window(actual_capacity, max_window)), counts.rounds,
@@ -171,10 +172,15 @@ class PlanSearch {
     }
   }
 
-  [[nodiscard]] double estimate_call(const Plan& plan, Duration segment, int window) const {
+  [[nodiscard]] double estimate_call(const Plan& plan, const PatternCounts& counts, Duration segment,
+                                     int window) const {
     if (!plan.is_pipelined) return segment.latency_ns;
     const double interval_ns = std::max(segment.busy_ns, segment.latency_ns / window);
-    return segment.latency_ns + static_cast<double>(plan.segment_count - 1) * interval_ns +
+    const auto interval_count = static_cast<double>(plan.segment_count - 1);
+    // Each endpoint of a two-tree is a leaf in half of the segments, so it works while the pipeline fills.
+    const bool overlaps_fill = counts.algorithm == Algorithm::kTwoTree && !context_.is_pinned;
+    const double overlap_ns = overlaps_fill ? std::min(segment.latency_ns, interval_count * segment.busy_ns) / 2 : 0;
+    return segment.latency_ns + interval_count * interval_ns - overlap_ns +
            barrier_model_.estimate_ranks({}).latency_ns + confirms_.front().duration_ns;
   }
 
@@ -221,8 +227,8 @@ class PlanSearch {
 std::vector<Candidate> search_plans(const PlanningContext& context, const CallShape& shape, const Plan& prototype,
                                     const CostParameters& window_costs) {
   PlanSearch search(context, shape, window_costs);
-  if (can_run_unpipelined(context.settings, shape)) search.add_unpipelined_plans(prototype);
-  const std::vector<std::uint64_t> segment_sizes = list_segment_sizes(context.settings, shape);
+  if (can_run_unpipelined(context, shape)) search.add_unpipelined_plans(prototype);
+  const std::vector<std::uint64_t> segment_sizes = list_segment_sizes(context, shape);
   if (!segment_sizes.empty() && prototype.agreement != Agreement::kSurvivors) {
     search.add_pipelined_plans(prototype, segment_sizes);
   }

@@ -90,7 +90,7 @@ struct CostParameters {
 };
 
 // Endpoints on one machine that have a core each. They spin, so a hop costs little beyond its system calls.
-inline constexpr CostParameters kLoopbackCosts{.latency_ns = 16'000, .message_overhead_ns = 12'000, .byte_ns = 1};
+inline constexpr CostParameters kLoopbackCosts{.latency_ns = 16'000, .message_overhead_ns = 12'000, .byte_ns = 1.5};
 
 struct CallShape {
   Collective collective = Collective::kBarrier;  // kBarrier is planned as an all-reduce without payload.
