@@ -93,6 +93,8 @@ still up to twice too high below 1 MiB, mostly in the message overhead. Four cor
 - 24 ranks on 4 nodes took 1.27 times as long at 4 MiB with the default's 128 KiB segments as with 32 KiB. The memory term
   below now applies to every long vector, and the default is 64 KiB there.
 
+The ratio was then 1.06 in that case, and 1.07, 0.88 and 0.93 on 16 nodes at 64 KiB, 256 KiB and 1 MiB.
+
 **Ranks that share cores, 1 MiB.** No forced plan beat the default of 11 to 14 ms on 96 ranks, because the cause was
 the window, which a user cannot force. Two runs each, in ms:
 
