@@ -10,9 +10,12 @@
 namespace rankscan::protocol {
 namespace {
 
+Step get_prepared_step(const LaneView& lane) { return lane.control->state.load() & LaneControl::kStepMask; }
+
 void add_rank_progress(const LaneView& lane, HostReport& report) {
-  if (const int leader_end = lane.control->leader_end.load(); leader_end != 0) {
-    report.leader_ranks.push_back(leader_end - 1);
+  // A leader that has entered a step blocks it even before it starts the program, while it waits for the inputs.
+  if (lane.control->leader_end.load() != 0 || lane.entered_steps[0].load() > get_prepared_step(lane)) {
+    report.leader_ranks.push_back(lane.first_rank);
   }
   for (int index = 0; index < lane.rank_count; ++index) {
     const Step entered = lane.entered_steps[index].load();
@@ -35,8 +38,6 @@ std::map<Step, StepDescriptor> list_retained_steps(const LaneView& lane, Step la
   }
   return steps;
 }
-
-Step get_prepared_step(const LaneView& lane) { return lane.control->state.load() & LaneControl::kStepMask; }
 
 // Derived from words that the lane writes anyway, so that a fault-free step pays nothing for it. A leader sets
 // leader_end before it prepares a step and clears it at the end of the program, so the loads must be in this order.

@@ -67,6 +67,22 @@ TEST_P(Faults, APausePastTheTimeoutFailsTheCallOnTheResumedRankToo) {
   expect_equal_records(records, kRankCount);
 }
 
+// Rank 0 leads its lane, and stops before the lane's other ranks have entered the call.
+TEST(LeaderFaults, ATimeoutNamesALeaderThatStoppedBeforeItsLaneHadAllInputs) {
+  for (const std::string layout : {"--cores 2", "--virtual-nodes 2 --cores 1"}) {
+    run_on_ranks("-n 6 --timeout 1s " + layout, [](Communicator& communicator) {
+      communicator.barrier().throw_if_failed();
+      if (communicator.rank() != 0) pause_process(milliseconds(100));
+      Request request = communicator.start({.collective = Collective::kBarrier});
+      if (communicator.rank() == 0) pause_process(milliseconds(1500));
+      Status status = request.wait();
+      if (status.ok()) status = communicator.barrier();  // Rank 0 was scheduled late, and entered last.
+      EXPECT_EQ(status.code(), StatusCode::kTimeout);
+      EXPECT_THAT(status.failed_ranks(), ElementsAre(0)) << status.message();
+    });
+  }
+}
+
 TEST_P(Faults, ARankThatResumesNearTheDeadlineGetsTheSameOutcome) {
   const Records records = run_on_ranks("-n 6 --timeout 400ms " + GetParam(), [](Communicator& communicator) {
     for (int index = 0; index < kRankCount; ++index) {
