@@ -38,6 +38,8 @@ SCENARIOS = {
     "hosts": Scenario(13, 4),
     "lossy-hosts": Scenario(7, 3, "--link-loss 2 --link-delay 100us --link-jitter 300us"),
     "flat": Scenario(6, 3, "--flat --link-loss 1"),
+    # Lanes of several ranks run in-place programs, whatever the machine's core count.
+    "shared-lanes": Scenario(23, 3, "--cores 2 --link-loss 1"),
     # While all agents run, every rank is live.
     "rank-faults": Scenario(24, 5, faults=(*RANK_KILLS, *RANK_STOPS, LEADER_KILL, LEADER_STOP),
                             allowed_failures=AGREED_FAILURES),
@@ -51,6 +53,7 @@ SCENARIOS = {
                           frozenset({"rank-failed", "evicted"})),
     "replay-one-host": Scenario(7, faults=REPLAY_FAULTS, replay_step_count=1500),
     "replay-hosts": Scenario(7, 3, "--link-loss 1", REPLAY_FAULTS, replay_step_count=1500),
+    "replay-shared-lanes": Scenario(23, 3, "--cores 2", REPLAY_FAULTS, replay_step_count=1500),
     "replay-kills": Scenario(12, 4, "", (*RANK_KILLS, Fault("agent", SIGKILL)), replay_step_count=1500),
     # The faults hit the start and the end of the job.
     "short-replays": Scenario(6, 3, "", (*RANK_KILLS, Fault("agent", SIGKILL)), replay_step_count=10),

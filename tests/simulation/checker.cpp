@@ -246,9 +246,10 @@ ValueChecker::ValueChecker(const Job& job) : job_(job) {
 void ValueChecker::check_values(const EpochScript& script, const History& history) {
   for (int rank = 0; rank < job_.get_rank_count(); ++rank) {
     for (int call = script.first_call; call < static_cast<int>(job_.calls.size()); ++call) {
-      if (script.defect && script.defect->call == call && script.defect->rank == rank) continue;
       const CallRecord& record = history.ranks[rank].calls[call];
       if (record.provisional_value) check_outputs(call, rank, *record.provisional_value);
+      // The expected outputs are those of the other ranks' call. check_mismatch decides whether this one may succeed.
+      if (script.defect && script.defect->call == call && script.defect->rank == rank) continue;
       if (record.status && record.status->ok()) check_outputs(call, rank, record.outputs);
     }
   }
