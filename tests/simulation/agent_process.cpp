@@ -65,7 +65,8 @@ void AgentProcess::run_turn() {
 protocol::HostReport AgentProcess::freeze_host() {
   protocol::HostReport report = control_.freeze();
   for (const int rank : report.leader_ranks) {
-    if (get_epoch().get_rank(rank).is_paused(get_time())) report.stopped_ranks.push_back(rank);
+    // A preemption ends sooner, and the kernel does not report it as a stop.
+    if (get_epoch().get_rank(rank).is_paused(get_time() + kMillisecond)) report.stopped_ranks.push_back(rank);
   }
   return report;
 }

@@ -124,12 +124,17 @@ class OutcomeChecker {
       expected = is_invalid ? StatusCode::kInvalidArgument : StatusCode::kMismatch;
     } else if (history_.faults.empty() && history_.has_operator_failed && !status.ok()) {
       expected = StatusCode::kOperatorFailed;
-    } else if (const int killed_rank = find_only_killed_rank(); killed_rank >= 0 && !status.ok()) {
+    } else if (const int killed_rank = find_only_faulty_rank(kNever); killed_rank >= 0 && !status.ok()) {
       expected = StatusCode::kRankFailed;
       require(std::ranges::equal(status.failed_ranks(), std::array{killed_rank}), "cause: killed rank {} is not named",
               killed_rank);
       require(record.end_time - history_.faults.front().time < get_kill_report_bound(),
               "cause: rank {} learned of the killed rank {} only through a timeout", rank, killed_rank);
+    } else if (const int stopped_rank = find_only_faulty_rank(settings_.timeout_ns);
+               stopped_rank >= 0 && !status.ok()) {
+      expected = StatusCode::kTimeout;
+      require(std::ranges::binary_search(status.failed_ranks(), stopped_rank),
+              R"(cause: "{}" does not name the stopped rank {})", status.message(), stopped_rank);
     }
     require(status.code() == expected, R"(cause: call {} is {} "{}" on rank {}; expected {})", call,
             get_code_name(status.code()), status.message(), rank, get_code_name(expected));
@@ -215,10 +220,11 @@ class OutcomeChecker {
     return (settings_.host_count > kMaxSmallEndpointCount ? 500 : 100) * kMillisecond;
   }
 
-  [[nodiscard]] int find_only_killed_rank() const {
+  // Returns -1 unless the only fault kills a rank, or stops it for at least `min_duration_ns`.
+  [[nodiscard]] int find_only_faulty_rank(Nanoseconds min_duration_ns) const {
     if (history_.faults.size() != 1 || has_program_error()) return -1;
     const FaultRecord& record = history_.faults.front();
-    return record.fault.kind == FaultKind::kProcess && record.fault.duration_ns == kNever ? record.rank : -1;
+    return record.fault.kind == FaultKind::kProcess && record.fault.duration_ns >= min_duration_ns ? record.rank : -1;
   }
 
   const Job& job_;
