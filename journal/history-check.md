@@ -12,7 +12,13 @@ from outside, and was written from the headers and the documents, not from the i
 | `fault-tolerance.md` | A kill needs no timeout; a short pause fails nothing; ranks are live while all agents run | A set of allowed statuses for each scenario |
 | `cluster.md` | Ranks, agents and hosts come back, node 0 too | Progress after each burst; 17 machines |
 | `replay.md` | The same digest and files after any fault; saved output survives a power cut | Hashes of all files |
-| Design, headers | The bound on applications; overflow, mismatches and `split()` under faults | Not here; the simulator and the process tests |
+| `request.hpp` | A result survives later calls, although outputs overwrite inputs in shared memory | Recorder: deferred calls of mixed sizes, in the `shared-lanes` scenarios and on the 17 machines |
+| `fault-tolerance.md` | Message and `failed_ranks()` name the root cause | Here only that all ranks agree on them. The simulator and the process tests check the rank |
+| `fault-tolerance.md` | A host without a majority takes a neighbour's commit | Here only that such a success is exact and contradicts no agreed failure. The simulator demands it |
+| `fault-tolerance.md` | Mismatched calls fail, also after a second fault | Not here; the simulator |
+| `fault-tolerance.md` | A host that runs out of memory gives `kRankFailed` | Not here; a process test raises SIGBUS. No test exhausts memory |
+| `security.md` | The datagram key changes before its limit | Not here, since no run sends enough; unit tests |
+| Design, headers | The bound on applications; overflow, `split()` and `--agreement none` under faults | Not here; the simulator and the process tests |
 
 ## Choices
 - **A linear checksum, not a hash.** Stale messages show only if inputs differ in every call, and Python cannot fold
@@ -42,14 +48,21 @@ from outside, and was written from the headers and the documents, not from the i
 
    The launches with 216 and 201 ms chose `two-phase`, the others that finished `two-tree`. A second recorded run with
    the fix, under the same loss, had no failure without an injected fault. In the simulator the same situation takes
-   189 to 406 ms, and times out without the timer (`loss_test.cpp`). Open: a message that is lost whole still waits long.
+   189 to 406 ms, and times out without the timer (`loss_test.cpp`). A segment that is lost whole now uses that timer
+   too, once a later one has overtaken it. The last segment and unsegmented messages still wait for the request delay.
 3. **Starvation** (open). One campaign overlapped with a benchmark of 4,096 ranks. Five scenarios reported 406 statuses
    that they exclude, all within that minute, and in epochs where the heartbeats show stalls of 0.15 to 2.2 s: the
    ranks really were late. Two successful pipelined calls took 629 and 690 ms of 600. The likely cause is a caller
    that waited for a core while its heartbeat did not; that is not proven. The checker was left as it is. The same
    seed without that benchmark had no violation in 1,547 faults.
-4. **A vague message** (open). Once, a rank killed by SIGKILL was reported on all ranks as "exited without closing its
-   communicator". Probably the agent saw the end of the socket before SIGCHLD.
+4. **A vague message** (fixed). Once, a rank killed by SIGKILL was reported on all ranks as "exited without closing its
+   communicator". The agent saw the end of the socket before SIGCHLD. It now reads the exit status at that moment.
+5. **A timeout blamed the wrong rank** (fixed). Since a lane's first rank always leads, it can stop after it has entered
+   a step and before it starts the program. The agent listed only leaders inside a program, so with rank 0 stopped, all
+   ranks got "rank 3 on host 0 did not finish the call: the operator is slow or messages are lost", and `failed_ranks()`
+   had rank 3. Reading the code found it. The recorded histories accepted it, because all ranks agreed, and so did the
+   simulator, which checked only killed ranks; with a check of stopped ranks it fails at seed 3876. The agent now lists
+   every leader that has entered a step that it has not prepared.
 
 A wrong guess in the checker: it expected every failed call to carry the sequence of the epoch's first failure.
 `status.hpp` promises each call's own, and the checker now demands that.

@@ -105,6 +105,26 @@ with the restored bound too. The three replay scenarios pass at their earlier le
 that keep the long timeout still allow a fault-free wait of 1 s instead of 200 ms. A lost wake-up lasts until the
 deadline, so it is found under either.
 
+### Second check: the changes since 0.1.0
+
+| Change | Justified | As strict | Action |
+|---|---|---|---|
+| `check_mismatch` demands that all members made the succeeding rank's call, not that the deviating rank fails | Yes. The forms differ only if that rank is the only member, which cannot tell that the others deviate | Yes otherwise. With either comparison removed, `SecondFaultDoesNotHideAMismatch` fails at seed 136 | None |
+| The same commit skipped all values of the deviating rank's call | For its outputs: the expected ones are those of another call | No. It also skipped the provisional value, which that rank must never get | The provisional value is compared again. The outputs of a deviating only member stay unchecked |
+| `PlantedBug.OutputInAnInputSlot` and `WriteToAnInput` use a plan that is not in place | Yes: the default plan now writes its input slots. Two new tests cover its rules | Not `WriteToAnInput`. It moved from the last input, slot 2, to slot 0, which a bound that is too low by one also rejects | It writes slot 2 again, in the last combine, and fails with that wrong bound |
+| The kernel test composes a rank's maps before it replays them | Yes: the replay now overwrites the maps, and a real step has that order | Yes: the same inputs and assertions | None |
+| The formation tests' start timeout grows with `path_setup_ns` | Yes | Yes: the term is 0 in all earlier tests | None |
+| The balancer tests give a late lane half of its core | Yes: it is a new input, and a new test covers a full share | Yes | None |
+| `loss_test.cpp`, the MTU test, the fuzzers and `draw_defect` were refactored | Yes | Yes: the same seeds, sizes, limits and order of random draws | None |
+
+No other limit, timing, workload or seed changed. Three bugs were planted in the in-place areas. The simulator finds a
+result that is not released at seed 50, and an area that does not change with the stride at seed 278. It does not find a
+total that keeps its slot (1,000 seeds); that matters only to a caller who uses a view after its documented lifetime.
+
+The checker now also demands that a timeout names the only stopped rank (`history-check.md`, finding 5). That check
+first failed because the simulated agent reported a preemption of 50 µs as a stop, which the kernel does not; the model
+was corrected. Seeds 0 to 59,999 pass.
+
 ## Spin
 
 Channels for Paxos messages multiply the states by every order of delivery. The model instead keeps each sent message in
