@@ -5,7 +5,6 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "unit/plan/test_layouts.hpp"
 
@@ -73,8 +72,9 @@ TEST_F(PlantedBug, OutputInAnInputSlot) {
 TEST_F(PlantedBug, WriteToAnInput) {
   build_plan_with_separate_outputs();
   // Slot 2 is the lane's last input, which a bound that is too low by one would admit.
-  auto reversed = std::views::reverse(get_program().instructions);
-  std::ranges::find(reversed, Opcode::kCombine, &Instruction::opcode)->result.slot = 2;
+  std::vector<Instruction>& instructions = get_program().instructions;
+  std::ranges::find(instructions.rbegin(), instructions.rend(), Opcode::kCombine, &Instruction::opcode)->result.slot =
+      2;
   expect_violation("not writable");
 }
 
