@@ -67,6 +67,19 @@ from outside, and was written from the headers and the documents, not from the i
 A wrong guess in the checker: it expected every failed call to carry the sequence of the epoch's first failure.
 `status.hpp` promises each call's own, and the checker now demands that.
 
+## The latest run
+On the 17 machines, commit `532b67a` had no violation in 15 epochs: 152,670 successes, 341 `timeout`, 106 `rank-failed`
+and 58 `no-quorum`. The longest wait was 1,909 ms. Node 1 logged 14 failures for each job, one for each fault or pair of
+simultaneous faults, except that the pause of 0.3 s and the loss caused none. Only 2 failed calls had the rounding
+operator, so most evidence for reruns is local. Each machine has one core, so its 2 or 3 ranks form one lane.
+
+The replay had saved 6,976 steps when node 0 was destroyed, and reran from step 0, as `replay.md` says. After the power cut
+of all machines it resumed at step 4,448, the last one reported as saved. All 17 digests and all 38 files equal those of
+a fault-free run.
+
+On 8 cores of a shared machine, the 15 earlier scenarios (seed 11, before the fix of finding 5) and 7 scenarios after it
+(seed 12, both `shared-lanes` ones included) had no violation in 1,625 faults.
+
 ## Missed targets
 - A 200 ms pause costs 200.55 ms at 8 ranks, where two steps are 10 µs. The figure includes the kernel's delivery of
   SIGCONT and the waking of idle cores, which were not measured separately.
