@@ -128,3 +128,11 @@ two of six scans as single steps. Short vectors keep their costs, so the replay'
 | `butterfly`, radix 32 | 9.2, 8.7 | 11.6, 10.5 |
 
 The run of 10.4 ms had chosen radix 32 after a noisy calibration.
+
+## The first whole sweep
+On 32 idle cores, 49 of 52 cases met their limit. At 64 KiB on 24 cores the default took 97 µs and the sliced shape 64:
+the bound on transfers between caches predated the repaired prefetch, and put the sliced shape at 126 µs. Halving it for
+vectors up to 64 KiB gave p50 values of 80 µs instead of 98 (scan) and 81 instead of 106 (with total), in three
+alternating runs on a disturbed machine; six other sizes and collectives did not change. The other two misses are 64
+elements at 256 and 1,000 ranks, where a radix-2 butterfly is 15% and 11% slower than Sklansky's shape. The model counts
+one signal fewer for it, and not its doubled transfers. It was left, because that bound is not fitted for shared cores.

@@ -17,6 +17,7 @@ constexpr double kRemoteByteNs = 0.1;
 // All lanes share the links between caches. Fitted on 24 lanes; see journal/large-vectors.md.
 constexpr double kInterconnectByteNs = 0.04;
 constexpr double kSlicedSegmentLaneNs = 500;  // In each segment of a sliced pipeline, all lanes wait for the slowest.
+constexpr double kPrefetchedTransferShare = 0.5;  // Short slices are prefetched from all lanes at once.
 constexpr double kCopyByteNs = 0.06;
 constexpr double kContextSwitchNs = 4'000;
 constexpr double kStepNs = 1'500;
@@ -145,7 +146,11 @@ Duration CostModel::estimate_lanes(LaneOption option, const PatternNeeds& needs)
   if (shares_cores()) return duration;  // The bound was fitted with a core for each rank.
   double transfer_ns =
       size_.lane_count * count_remote_vectors(option, size_.lane_count, needs) * bytes_ * kInterconnectByteNs;
-  if (option.shape == LaneShape::kSliced && is_pipelined_) transfer_ns += size_.lane_count * kSlicedSegmentLaneNs;
+  if (option.shape == LaneShape::kSliced && is_pipelined_) {
+    transfer_ns += size_.lane_count * kSlicedSegmentLaneNs;
+  } else if (option.shape == LaneShape::kSliced && !is_pinned_ && bytes_ <= kMinPipelinedBytes) {
+    transfer_ns *= kPrefetchedTransferShare;
+  }
   return {std::max(duration.latency_ns, transfer_ns), std::max(duration.busy_ns, transfer_ns)};
 }
 
