@@ -27,3 +27,14 @@ Three changes to waiting followed `fd061db` (see waiting.md), and were not timed
 of them, on a disturbed machine, 4,096 ranks took 4.4 ms against a futex barrier of 2.6 ms (1.7x); after it, on a quiet
 one, 2.4 ms against 1.06 ms (2.2x). Those two runs do not compare. At 64 elements the gap to the barrier is 4x or more.
 The likely cause is that 128 ranks' vectors of 8 KiB exceed a core's 1 MiB cache; it has not been profiled.
+
+## After the work on the working set
+Commit `9e49c76f6c76` against the same tag, alternately on a fresh machine with under 2 s of waiting for the host: the night
+took 21.1, 19.4 and 20.4 s against 26.1, 23.8 and 22.2 on one host, and 36.8, 33.6 and 35.6 against 50.9, 47.8 and 50.1 on
+64 virtual nodes. 3,000 ranks on virtual nodes, the open pair above, are now 1.44 times faster. The gain on one host is
+smaller than the 1.7x to 2x seen on a machine whose caches were contended ([working-set.md](working-set.md)): on this one
+the baseline was not yet over the cache's limit at 8 books, but it was at 64 (1.65x).
+
+On 64 machines nothing was gained measurably: 10.6, 12.7 and 14.7 ms against 10.8, 12.7 and 22.6. That cluster slowed
+down during the run, and the raw pattern with it (6.9 to 9.9 ms). Its night took 261 s, where an earlier cluster took 227 s
+with older code, and its 512-rank ratio was 3.0 to 3.6, where the earlier one's was 4.4. Neither pair is from one run.
