@@ -73,3 +73,14 @@ when a view change happens.
   must cover a broadcast and the wait for silent hosts. The allowance would hold two or three.
 - A killed rank takes 13 ms at 8 hosts with the cluster's costs, of which 9 ms is the six hops. The host with the cause
   could coordinate at once and save one hop, but an overflow on all hosts would then start 1,000 broadcasts.
+
+## Open: two hosts that send but do not receive
+A million simulator seeds on commit `35ccf2f` had one violation, seed 568535. Host 4 of six is cut off outbound for 18 ms,
+and during that time hosts 0 and 4 are cut off inbound permanently. All ranks end with `kNoQuorum` when the allowance of
+100 ms runs out, although hosts 1, 2, 3 and 5 are a connected majority. No value or outcome is wrong.
+
+The likely cause, from reading the code and not from a trace: one such host cannot hear higher ballots, so its own stays
+low and is rejected. Two of them hear each other and keep raising theirs, and each new ballot resets the majority's
+coordinator, which yields to host 0's earlier position. A fix would let a coordinator that has a quorum outbid a ballot
+whose owner never reaches its accept phase. It changes the takeover rule, so it needs the million seeds and the history
+check again. It has not been made.
