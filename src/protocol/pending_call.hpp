@@ -37,8 +37,8 @@ struct CallProgress {
   // The result, in shared memory or in `staging`. Null for an output that this rank lacks or has already written.
   const std::byte* prefix_value = nullptr;
   const std::byte* total_value = nullptr;
-  PendingCall** holder =
-      nullptr;  // While the values are in shared memory: the engine's record that this call holds it.
+  // While the values are in shared memory: the engine's record that this call holds it.
+  PendingCall** holder = nullptr;
   bool has_value = false;
   bool is_value_read = false;  // wait_provisional has returned it.
   bool is_commit_requested = false;
@@ -76,7 +76,7 @@ struct PendingCall : CallProgress {
   void write_outputs() const;
 };
 
-// Throws Error(kInvalidArgument) that names the argument.
+// Throws Error(kInvalidArgument) that names the argument, or call.argument_error with its code.
 void validate_call(const PendingCall& pending, int rank, int rank_count);
 
 }  // namespace rankscan::protocol

@@ -83,7 +83,7 @@ SharedMapping::~SharedMapping() { ::munmap(address_, byte_count_); }
 [[gnu::hot]] protocol::Nanoseconds get_monotonic_time() {
   timespec time{};
   ::clock_gettime(CLOCK_MONOTONIC, &time);
-  return time.tv_sec * kNanosecondsPerSecond + time.tv_nsec;
+  return to_nanoseconds(time);
 }
 
 [[gnu::hot]] void wait_on_futex(std::atomic<std::uint32_t>& word, std::uint32_t expected,

@@ -16,4 +16,8 @@ constexpr timespec to_timespec(protocol::Nanoseconds time) {
   return {time / kNanosecondsPerSecond, time % kNanosecondsPerSecond};
 }
 
+constexpr protocol::Nanoseconds to_nanoseconds(const timespec& time) {
+  return time.tv_sec * kNanosecondsPerSecond + time.tv_nsec;
+}
+
 }  // namespace rankscan::transport

@@ -9,6 +9,8 @@
 #include <string>
 #include <utility>
 
+#include "transport/timespec.hpp"
+
 namespace rankscan::runtime {
 namespace {
 
@@ -93,7 +95,7 @@ Nanoseconds read_process_cpu_time(pid_t process) {
   clockid_t clock{};
   timespec time{};
   if (::clock_getcpuclockid(process, &clock) != 0 || ::clock_gettime(clock, &time) != 0) return 0;
-  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+  return transport::to_nanoseconds(time);
 }
 
 Nanoseconds read_core_idle_time(int core) {
