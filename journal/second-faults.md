@@ -36,7 +36,7 @@ made its call.
 ## A host without a quorum ignored its peers' commits
 
 The earlier argument was that lanes would have to record their last confirmed step on the fault-free path. They already do.
-A leader sets `leader_end` before it prepares and clears it after the barrier, and a rank enters a later step only after
+A leader sets `is_executing` before it prepares and clears it after the barrier, and a rank enters a later step only after
 that. The agent derives the confirmed step from those words and the retained plans, when asked: a frozen lane can still
 finish its barrier. Every decision covers a confirmed step, so `kNoQuorum` is published with it as the cut.
 

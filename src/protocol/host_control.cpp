@@ -14,7 +14,7 @@ Step get_prepared_step(const LaneView& lane) { return lane.control->state.load()
 
 void add_rank_progress(const LaneView& lane, HostReport& report) {
   // A leader that has entered a step blocks it even before it starts the program, while it waits for the inputs.
-  if (lane.control->leader_end.load() != 0 || lane.entered_steps[0].load() > get_prepared_step(lane)) {
+  if (lane.control->is_executing.load() || lane.entered_steps[0].load() > get_prepared_step(lane)) {
     report.leader_ranks.push_back(lane.first_rank);
   }
   for (int index = 0; index < lane.rank_count; ++index) {
@@ -40,10 +40,10 @@ std::map<Step, StepDescriptor> list_retained_steps(const LaneView& lane, Step la
 }
 
 // Derived from words that the lane writes anyway, so that a fault-free step pays nothing for it. A leader sets
-// leader_end before it prepares a step and clears it at the end of the program, so the loads must be in this order.
+// is_executing before it prepares a step and clears it at the end of the program, so the loads must be in this order.
 Step find_finished_step(const LaneView& lane) {
   const Step prepared = get_prepared_step(lane);
-  const bool has_finished = lane.control->leader_end.load() == 0 ||
+  const bool has_finished = !lane.control->is_executing.load() ||
                             std::ranges::any_of(std::span(lane.entered_steps, lane.rank_count),
                                                 [&](const auto& entered) { return entered.load() > prepared; });
   return has_finished || prepared == 0 ? prepared : prepared - 1;

@@ -77,7 +77,7 @@ void LaneExecutor::start(StepRun& run) {
   }
   entry.sent_instruction_count.store(0, std::memory_order_relaxed);
   entry.started_step.store(run.step, std::memory_order_release);
-  lane_.control->leader_end.store(rank_ + 1, std::memory_order_relaxed);
+  lane_.control->is_executing.store(true, std::memory_order_relaxed);
   // Fixed before the first signal, so that the minimum over all lanes is the same wherever the step ends.
   run.application_ns = cached.measured_application_ns;
   run.is_started = true;
@@ -214,7 +214,7 @@ void LaneExecutor::finish(const StepRun& run) {
   raise_maximum(statistics_.max_applications, run.application_count);
   raise_maximum(statistics_.max_hops, run.hop_count);
   raise_maximum(statistics_.max_shared_memory_steps, run.signal_count);
-  lane_.control->leader_end.store(0, std::memory_order_relaxed);
+  lane_.control->is_executing.store(false, std::memory_order_relaxed);
   if (lane_.rank_count == 1) return;
   EntryControl& entry = lane_.entries[run.entry];
   entry.final_application_ns = run.application_ns;

@@ -47,8 +47,8 @@ struct LaneControl {
   // The last prepared step, and the two flags. Freezing and preparing are atomic updates of this one word.
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> state;
   WakeWord finished;  // The lane's ranks sleep here until its leader has finished a step.
-  // One more than the rank that is executing a program, or 0. The agent infers a finished confirm barrier from it.
-  std::atomic<std::int32_t> leader_end;
+  // The leader is inside a program. The agent infers a finished confirm barrier from it.
+  std::atomic<bool> is_executing;
   std::atomic<bool> has_migrated_ranks;         // Set by the agent: ranks of other lanes may need this lane's core.
   alignas(kCacheLineBytes) WakeWord signalled;  // Leaders sleep here until this lane signals, or has all its inputs.
 };
