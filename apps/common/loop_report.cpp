@@ -148,8 +148,9 @@ std::string format_count(std::uint64_t count, std::string_view noun) {
 
 std::string format_report(const LoopReport& report) {
   const Latency& latency = report.latency;
+  const bool is_local = is_shared_memory_only(report.host_count, report.rounds);
   return fmt::format("ranks         {} on {}\n", report.rank_count, format_count(report.host_count, "host")) +
-         fmt::format("algorithm     {}\n", report.algorithm) +
+         fmt::format("algorithm     {}\n", is_local ? kSharedMemoryPlanName : report.algorithm) +
          fmt::format("latency       mean {:.2f} us, p50 {:.2f} us, p99 {:.2f} us, max {:.2f} us\n", latency.mean_us,
                      latency.p50_us, latency.p99_us, latency.max_us) +
          fmt::format("rounds        {} (ports {}, hops {}, shared-memory steps {})\n", report.rounds, report.ports,

@@ -11,6 +11,13 @@
 
 namespace rankscan::apps {
 
+// Printed instead of the algorithm if there is one endpoint, because an algorithm only connects endpoints.
+inline constexpr const char* kSharedMemoryPlanName = "shared memory only";
+
+inline bool is_shared_memory_only(std::uint64_t host_count, std::uint64_t rounds) {
+  return host_count == 1 && rounds == 0;
+}
+
 struct LoopReport {
   int rank_count = 0;
   int host_count = 0;

@@ -6,6 +6,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "common/loop_report.hpp"
 #include "plan/limits.hpp"
 #include "runtime/job_options.hpp"
 
@@ -105,7 +106,7 @@ std::string format_summary(const PlanReport& report) {
     text += fmt::format("{:<14}{}\n", name, value);
   };
   add_row("algorithm", topology.get_endpoint_count() == 1
-                           ? "shared memory only"
+                           ? apps::kSharedMemoryPlanName
                            : fmt::format("{}, radix {}", get_algorithm_name(chosen.algorithm), chosen.radix));
   add_row("lanes", describe_lanes(report));
   add_row("agreement", describe_agreement(report));

@@ -70,9 +70,11 @@ std::string format_replay_summary(const nlohmann::ordered_json& result) {
                       format_count("host_count", "host"));
   text += fmt::format("time        {:.3f} s, after {:.3f} s of start-up\n", get_number("replay_seconds"),
                       get_number("startup_seconds"));
-  text += fmt::format("step        mean {:.1f} us; slowest rank p50 {:.1f} us, p99 {:.1f} us; {} ({})\n",
-                      get_number("mean_us"), get_number("p50_us"), get_number("p99_us"),
-                      format_count("rounds", "round"), get_text("algorithm"));
+  const std::string plan = apps::is_shared_memory_only(get_count("host_count"), get_count("rounds"))
+                               ? apps::kSharedMemoryPlanName
+                               : fmt::format("{} ({})", format_count("rounds", "round"), get_text("algorithm"));
+  text += fmt::format("step        mean {:.1f} us; slowest rank p50 {:.1f} us, p99 {:.1f} us; {}\n",
+                      get_number("mean_us"), get_number("p50_us"), get_number("p99_us"), plan);
   if (get_count("first_step") > 0) {
     text += fmt::format("resumed     at step {}\n", get_count("first_step"));
   }

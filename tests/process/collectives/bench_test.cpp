@@ -52,6 +52,10 @@ TEST(BenchOptions, InvalidValuesAreRefusedByName) {
   }
 }
 
+TEST(BenchReport, NamesNoAlgorithmOnOneHost) {
+  EXPECT_THAT(run_rankscan("bench -n 2 --iterations 3").standard_output, ::testing::HasSubstr("shared memory only"));
+}
+
 std::vector<std::string> list_flat_plans() {
   std::vector<std::string> plans{"-n 2", "-n 12", "-n 9 --max-ports 1"};
   for (const std::string algorithm : {"two-phase", "shift-doubling", "circulant", "doubling"}) {

@@ -78,6 +78,12 @@ TEST(ReplayResult, PrintsATableWithoutJson) {
   EXPECT_THAT(result.standard_output, testing::AllOf(HasSubstr("BOOK-7"), HasSubstr("equal to the sequential replay")));
 }
 
+TEST(ReplayResult, NamesAnAlgorithmOnlyIfThereAreRounds) {
+  EXPECT_THAT(run_rankscan("replay -n 2 --generate 1000").standard_output, HasSubstr("us; shared memory only\n"));
+  EXPECT_THAT(run_rankscan("replay -n 2 --generate 1000 --flat --algorithm circulant").standard_output,
+              HasSubstr("us; 1 round (circulant)\n"));
+}
+
 TEST(ReplayResult, OverflowStopsTheJob) {
   const TemporaryDirectory directory;
   std::ofstream stream(directory.get_path() / "trades.csv");
