@@ -11,8 +11,8 @@
 #include "cli/call_options.hpp"
 #include "cli/integer_range.hpp"
 #include "cli/launch_options.hpp"
+#include "cli/worker_job.hpp"
 #include "common/process_metrics.hpp"
-#include "runtime/launcher/launcher.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -91,12 +91,10 @@ int run_worker(const BenchOptions& options) {
   return result.is_verified ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
-void add_worker_command(CLI::App& app, int& exit_status) {
+void add_bench_worker_command(CLI::App& app, int& exit_status) {
   auto options = std::make_shared<std::string>();
-  CLI::App* const command = app.add_subcommand(kWorkerCommand)->group("");
-  command->add_option("options", *options)->required();
-  command->callback(
-      [options, &exit_status] { exit_status = run_worker(nlohmann::json::parse(*options).get<BenchOptions>()); });
+  const auto run_rank = [options] { return run_worker(nlohmann::json::parse(*options).get<BenchOptions>()); };
+  add_worker_command(app, kWorkerCommand, exit_status, run_rank)->add_option("options", *options)->required();
 }
 
 void add_bench_options(CLI::App& command, BenchOptions& options) {
@@ -115,7 +113,6 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
 void add_bench_command(CLI::App& app, int& exit_status) {
   auto options = std::make_shared<BenchOptions>();
   auto launch = std::make_shared<LaunchOptions>();
-  launch->is_output_labelled = false;
   CLI::App* const command =
       app.add_subcommand("bench", "Time dependent collective calls, and check them against a sequential fold");
   add_launch_options(*command, *launch);
@@ -123,10 +120,9 @@ void add_bench_command(CLI::App& app, int& exit_status) {
   command->callback([options, launch, &exit_status] {
     resolve_options(*options, launch->rank_count);
     apps::record_launch_time();
-    exit_status =
-        runtime::run_launcher(*launch, {get_executable_path(), kWorkerCommand, nlohmann::json(*options).dump()});
+    exit_status = launch_workers(*launch, kWorkerCommand, {nlohmann::json(*options).dump()});
   });
-  add_worker_command(app, exit_status);
+  add_bench_worker_command(app, exit_status);
 }
 
 }  // namespace rankscan::cli

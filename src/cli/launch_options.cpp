@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <filesystem>
 
 #include "cli/integer_range.hpp"
 
@@ -134,7 +133,5 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
   add_plan_options(command, options.plan);
   command.get_option("--agreement")->each([&options](const std::string&) { options.has_agreement = true; });
 }
-
-std::string get_executable_path() { return std::filesystem::read_symlink("/proc/self/exe"); }
 
 }  // namespace rankscan::cli

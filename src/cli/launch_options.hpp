@@ -23,7 +23,4 @@ void add_launch_options(CLI::App& command, LaunchOptions& options);
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, protocol::Nanoseconds& duration_ns,
                                  const std::string& description);
 
-// The path of this executable, for a subcommand whose ranks run a hidden worker subcommand.
-std::string get_executable_path();
-
 }  // namespace rankscan::cli

@@ -10,17 +10,15 @@
 
 #include "cli/bench_command.hpp"
 #include "cli/convert_command.hpp"
+#include "cli/error_report.hpp"
 #include "cli/keygen_command.hpp"
 #include "cli/plan_command.hpp"
 #include "cli/records_command.hpp"
 #include "cli/replay_command.hpp"
 #include "cli/run_command.hpp"
-#include "rankscan/status.hpp"
 
 namespace rankscan::cli {
 namespace {
-
-constexpr int kUsageExitStatus = 2;
 
 // CLI11 reports a misspelt subcommand as a missing one. After a misspelt option of `run`, it names the program instead.
 std::string describe_parse_error(const CLI::App* app, const CLI::Error& error) {
@@ -75,20 +73,14 @@ int run_command(int argc, char** argv) {
   return exit_status;
 }
 
-void print_error(const char* message) { std::fprintf(stderr, "rankscan: error: %s\n", message); }
-
 }  // namespace
 }  // namespace rankscan::cli
 
 int main(int argc, char** argv) {
   try {
     return rankscan::cli::run_command(argc, argv);
-  } catch (const rankscan::Error& error) {
-    rankscan::cli::print_error(error.what());
-    const bool is_usage_error = error.status().code() == rankscan::StatusCode::kInvalidArgument;
-    return is_usage_error ? rankscan::cli::kUsageExitStatus : EXIT_FAILURE;
   } catch (const std::exception& error) {
-    rankscan::cli::print_error(error.what());
-    return EXIT_FAILURE;
+    rankscan::cli::print_error(error);
+    return rankscan::cli::get_exit_status(error);
   }
 }

@@ -17,7 +17,6 @@
 #include "common/process_metrics.hpp"
 #include "replay/input/conversion.hpp"
 #include "replay/sequential_replay.hpp"
-#include "runtime/launcher/launcher.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -88,10 +87,9 @@ int run_replay(ReplayOptions options) {
     config.step_count = replay::choose_step_count(event_count, options.launch.rank_count);
   }
 
-  const ReplayMonitor monitor = ReplayMonitor::create();
-  options.launch.is_output_labelled = false;
-  const int job_status = runtime::run_launcher(
-      options.launch, make_replay_worker_arguments({config, monitor.get_path(), options.launch.node_count > 0}));
+  const ReplayMonitor monitor;
+  const int job_status =
+      launch_replay_workers(options.launch, {config, monitor.get_path(), options.launch.node_count > 0});
   // A result is written only when the replay is complete and saved, so a later failure of a rank does not void it.
   const std::string result = monitor.read_result();
   if (result.empty()) {
@@ -143,7 +141,7 @@ void add_replay_command(CLI::App& app, int& exit_status) {
       ->capture_default_str();
   command->add_flag("--json", options->is_json, "Print one JSON object");
   command->callback([options, &exit_status] { exit_status = run_replay(*options); });
-  add_replay_worker_command(app);
+  add_replay_worker_command(app, exit_status);
 }
 
 }  // namespace rankscan::cli

@@ -1,14 +1,8 @@
 #include "cli/replay_monitor.hpp"
 
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <unistd.h>
 
-#include <cerrno>
 #include <stdexcept>
-#include <system_error>
-
-#include "common/process_metrics.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -18,25 +12,9 @@ constexpr std::size_t kMaxResultBytes = std::size_t{48} << 20U;
 
 }  // namespace
 
-ReplayMonitor::ReplayMonitor(transport::FileDescriptor memory)
-    : memory_(std::move(memory)),
-      mapping_(memory_),
-      progress_(*reinterpret_cast<ReplayProgress*>(mapping_.get_address())),
-      launch_seconds_(apps::get_monotonic_seconds() - apps::get_seconds_since_launch()) {}
+ReplayMonitor::ReplayMonitor() : memory_(sizeof(ReplayProgress) + kMaxResultBytes) {}
 
-ReplayMonitor ReplayMonitor::create() {
-  return ReplayMonitor(transport::create_shared_memory(sizeof(ReplayProgress) + kMaxResultBytes));
-}
-
-ReplayMonitor ReplayMonitor::open(const std::string& path) {
-  const int descriptor = ::open(path.c_str(), O_RDWR | O_CLOEXEC);
-  if (descriptor < 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot open the launcher's monitor " + path);
-  }
-  return ReplayMonitor(transport::FileDescriptor(descriptor));
-}
-
-std::string ReplayMonitor::get_path() const { return fmt::format("/proc/{}/fd/{}", getpid(), memory_.get()); }
+ReplayMonitor::ReplayMonitor(const std::string& path) : memory_(path) {}
 
 double ReplayMonitor::get_elapsed_seconds() const noexcept { return apps::get_monotonic_seconds() - launch_seconds_; }
 

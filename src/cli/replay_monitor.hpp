@@ -1,13 +1,14 @@
 // The progress and the result of a replay, in memory that the launcher shares with its reporting rank. It outlives a
-// restart of that rank, and leaves no file behind.
+// restart of that rank.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
 #include <string>
 
+#include "cli/worker_memory.hpp"
+#include "common/process_metrics.hpp"
 #include "replay/observer.hpp"
-#include "transport/shared_memory.hpp"
 
 namespace rankscan::cli {
 
@@ -27,11 +28,11 @@ struct ReplayProgress {
 
 class ReplayMonitor final : public replay::Observer {
  public:
-  static ReplayMonitor create();
+  ReplayMonitor();
   // `path` is get_path() of the launcher's monitor.
-  static ReplayMonitor open(const std::string& path);
+  explicit ReplayMonitor(const std::string& path);
 
-  [[nodiscard]] std::string get_path() const;
+  [[nodiscard]] std::string get_path() const { return memory_.get_path(); }
   [[nodiscard]] const ReplayProgress& get_progress() const noexcept { return progress_; }
   [[nodiscard]] double get_elapsed_seconds() const noexcept;
 
@@ -47,12 +48,9 @@ class ReplayMonitor final : public replay::Observer {
   void on_saved(std::uint64_t step_count) override;
 
  private:
-  explicit ReplayMonitor(transport::FileDescriptor memory);
-
-  transport::FileDescriptor memory_;
-  transport::SharedMapping mapping_;
-  ReplayProgress& progress_;
-  double launch_seconds_;  // On the monotonic clock.
+  WorkerMemory memory_;
+  ReplayProgress& progress_ = *reinterpret_cast<ReplayProgress*>(memory_.get_address());
+  double launch_seconds_ = apps::get_monotonic_seconds() - apps::get_seconds_since_launch();  // On the monotonic clock.
 };
 
 }  // namespace rankscan::cli

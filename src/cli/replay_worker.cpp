@@ -3,13 +3,15 @@
 #include <fmt/core.h>
 
 #include <csignal>
+#include <cstdlib>
 #include <memory>
 #include <optional>
+#include <vector>
 
-#include "cli/launch_options.hpp"
 #include "cli/replay_monitor.hpp"
 #include "cli/replay_progress_bar.hpp"
 #include "cli/replay_report.hpp"
+#include "cli/worker_job.hpp"
 #include "replay/collectives.hpp"
 #include "replay/rank_replay.hpp"
 #include "replay/recovery_loop.hpp"
@@ -24,7 +26,7 @@ constexpr int kMaxTimeoutsWithoutProgress = 10;
 // What only the reporting rank has.
 struct Reporter {
   explicit Reporter(const ReplayWorkerOptions& options)
-      : monitor(ReplayMonitor::open(options.monitor_path)), progress_bar(monitor, options.config.step_count) {}
+      : monitor(options.monitor_path), progress_bar(monitor, options.config.step_count) {}
 
   ReplayMonitor monitor;
   ReplayProgressBar progress_bar;
@@ -115,25 +117,25 @@ void visit_fields(Options& options, Visitor&& visit) {
 
 }  // namespace
 
-std::vector<std::string> make_replay_worker_arguments(const ReplayWorkerOptions& options) {
-  std::vector<std::string> arguments{get_executable_path(), kCommandName};
+int launch_replay_workers(const runtime::LaunchOptions& launch, const ReplayWorkerOptions& options) {
+  std::vector<std::string> arguments;
   visit_fields(options, [&](const char* name, const auto& field) {
     if (const std::string value = fmt::format("{}", field); !value.empty()) {
       arguments.push_back(fmt::format("{}={}", name, value));
     }
   });
-  return arguments;
+  return launch_workers(launch, kCommandName, std::move(arguments));
 }
 
-void add_replay_worker_command(CLI::App& app) {
-  CLI::App* command = app.add_subcommand(kCommandName)->group("");
+void add_replay_worker_command(CLI::App& app, int& exit_status) {
   auto options = std::make_shared<ReplayWorkerOptions>();
-  visit_fields(*options, [&](const char* name, auto& field) { command->add_option(name, field); });
-  command->callback([options] {
+  CLI::App* const command = add_worker_command(app, kCommandName, exit_status, [options] {
     // A write past the file size limit then fails with an error, instead of killing the rank in every attempt.
     std::signal(SIGXFSZ, SIG_IGN);
     ReplayWorker(*options).run();
+    return EXIT_SUCCESS;
   });
+  visit_fields(*options, [&](const char* name, auto& field) { command->add_option(name, field); });
 }
 
 }  // namespace rankscan::cli

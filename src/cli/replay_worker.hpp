@@ -3,9 +3,9 @@
 
 #include <CLI/CLI.hpp>
 #include <string>
-#include <vector>
 
 #include "replay/config.hpp"
+#include "runtime/job_options.hpp"
 
 namespace rankscan::cli {
 
@@ -16,10 +16,10 @@ struct ReplayWorkerOptions {
   bool reports_on_each_host = false;
 };
 
-// The command line of a rank.
-std::vector<std::string> make_replay_worker_arguments(const ReplayWorkerOptions& options);
+// Returns the job's exit status.
+int launch_replay_workers(const runtime::LaunchOptions& launch, const ReplayWorkerOptions& options);
 
 // The reporting rank writes a JSON object to the monitor: the result, or the key "error".
-void add_replay_worker_command(CLI::App& app);
+void add_replay_worker_command(CLI::App& app, int& exit_status);
 
 }  // namespace rankscan::cli

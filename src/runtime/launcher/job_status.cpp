@@ -14,8 +14,7 @@ std::shared_ptr<JobStatus> JobStatus::create() {
 }
 
 void JobStatus::report_once(std::uint64_t identifier, std::string_view message) {
-  std::atomic<std::uint64_t>& slot = reported_identifiers_[identifier % reported_identifiers_.size()];
-  if (slot.exchange(identifier) != identifier && !is_terminating_) print_diagnostic(message);
+  if (filter_.record_report(identifier) && !is_terminating_) print_diagnostic(message);
 }
 
 void JobStatus::record_departure(const protocol::Departure& departure) {

@@ -1,13 +1,13 @@
 // Memory that the launcher shares with the agents of its machine, so that they report each failure once.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string_view>
 
 #include "protocol/formation/messages.hpp"
+#include "runtime/launcher/report_filter.hpp"
 
 namespace rankscan::runtime {
 
@@ -25,7 +25,7 @@ class JobStatus {
   [[nodiscard]] int get_exit_status() const { return exit_status_; }
 
  private:
-  std::array<std::atomic<std::uint64_t>, 256> reported_identifiers_{};
+  ReportFilter filter_;
   std::atomic<int> exit_status_ = 0;
   std::atomic<bool> is_terminating_ = false;  // The user has signalled the job, so its failures are not reported.
 };

@@ -78,6 +78,29 @@ TEST(Recovery, ConnectNamesARankThatExitedWithoutConnecting) {
   EXPECT_THAT(result.standard_output, HasSubstr("rank 1 exited with status 0"));
 }
 
+// Host 1 of 2 never starts.
+ProcessResult run_first_of_two_hosts(const std::string& subcommand, const std::vector<std::string>& arguments = {}) {
+  const TemporaryDirectory directory;
+  return run_rankscan(subcommand + " -n 32 --nodes 2 --node-rank 0 --recover-timeout 2s --rendezvous " +
+                          make_rendezvous() + " --key-file " + create_key_file(directory),
+                      arguments);
+}
+
+TEST(Rendezvous, CommandsPrintAFailureOnceForEachHost) {
+  for (const char* subcommand : {"bench", "replay --generate 1000"}) {
+    const ProcessResult result = run_first_of_two_hosts(subcommand);
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_THAT(find_matches(result.standard_error, "cannot assemble all ranks: .* for host 1"), SizeIs(1)) << result;
+  }
+}
+
+TEST(Rendezvous, EveryCallerGetsTheFailure) {
+  const ProcessResult result = run_first_of_two_hosts("run", {"--", get_program_path("recovering_rank")});
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(find_matches(result.standard_output, "cannot assemble all ranks: .* for host 1"), SizeIs(16)) << result;
+  EXPECT_THAT(find_matches(result.standard_error, "for host 1"), SizeIs(1)) << result;
+}
+
 // Three launchers on one machine. Node 0 binds the rendezvous port, and the others bind the following ports.
 class RealNodes : public testing::Test {
  protected:

@@ -1,0 +1,23 @@
+#include "cli/error_report.hpp"
+
+#include <cstdio>
+#include <cstdlib>
+#include <new>
+
+#include "rankscan/status.hpp"
+
+namespace rankscan::cli {
+
+void print_error(const std::exception& error) {
+  const bool is_out_of_memory = dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
+  std::fprintf(stderr, "rankscan: error: %s\n", is_out_of_memory ? "out of memory" : error.what());
+}
+
+int get_exit_status(const std::exception& error) {
+  const auto* const library_error = dynamic_cast<const Error*>(&error);
+  const bool is_usage_error =
+      library_error != nullptr && library_error->status().code() == StatusCode::kInvalidArgument;
+  return is_usage_error ? kUsageExitStatus : EXIT_FAILURE;
+}
+
+}  // namespace rankscan::cli
