@@ -21,8 +21,15 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
 CommunicatorState::~CommunicatorState() { session_->close(spec_.id); }
 
 void CommunicatorState::attach() {
-  epoch_ =
-      std::make_unique<RankEpoch>(session_->attach(spec_), *session_, spec_.id, options_, statistics_, trace_.get());
+  Attachment attachment = session_->attach(spec_);
+  try {
+    epoch_ =
+        std::make_unique<RankEpoch>(std::move(attachment), *session_, spec_.id, options_, statistics_, trace_.get());
+  } catch (const std::exception& error) {
+    // The other members have the epoch already, and would wait for this rank until their timeout.
+    session_->cancel_attachment(spec_.id, error.what());
+    throw;
+  }
 }
 
 [[gnu::hot]] protocol::PendingCall& CommunicatorState::start(const Call& call, StatusCode argument_error_code) {

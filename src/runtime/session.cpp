@@ -35,6 +35,9 @@ class AgentSession final : public Session {
 
   [[nodiscard]] int get_job_rank() const override { return connection_.job_rank; }
   Attachment attach(const CommunicatorSpec& spec) override;
+  void cancel_attachment(std::uint64_t communicator_id, const std::string& reason) override {
+    send_message(CancelRequest{communicator_id, StatusCode::kResourceExhausted, "cannot join: " + reason});
+  }
   void notify_failure(std::uint64_t communicator_id, std::uint64_t epoch_id) noexcept override {
     send_message(FailureNotice{communicator_id, epoch_id});
   }
@@ -100,13 +103,14 @@ Attachment AgentSession::attach(const CommunicatorSpec& spec) {
   try {
     reply = wait_for_reply(request_id);
   } catch (...) {
-    send_message(CancelRequest{spec.id});
+    send_message(CancelRequest{spec.id, StatusCode::kInterrupted, "was interrupted"});
     throw;
   }
   if (reply.message.code != StatusCode::kOk) throw Error(reply.message.code, reply.message.message);
   if (std::ssize(reply.descriptors) != reply.message.descriptor_count) {
-    send_message(CancelRequest{spec.id});
-    throw Error(StatusCode::kResourceExhausted, "the rank has reached its file descriptor limit (ulimit -n)");
+    const std::string reason = "the rank has reached its file descriptor limit (ulimit -n)";
+    cancel_attachment(spec.id, reason);
+    throw Error(StatusCode::kResourceExhausted, reason);
   }
   if (!has_attached_.exchange(true) && reply.message.core != kNoCore) set_allowed_cores({reply.message.core});
   reply.descriptors.resize(2);

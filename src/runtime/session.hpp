@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "rankscan/options.hpp"
@@ -34,6 +35,9 @@ class Session {
   // Blocks until all members have attached, which begins the communicator's next epoch. The first attachment also
   // binds the calling thread to its lane's core, if the agent asks for that. Throws Error.
   virtual Attachment attach(const CommunicatorSpec& spec) = 0;
+
+  // Gives up the latest attachment for lack of a resource. The other members' calls fail with `reason`.
+  virtual void cancel_attachment(std::uint64_t communicator_id, const std::string& reason) = 0;
 
   // Asks the agent to start a view change, if `epoch_id` is still the communicator's epoch. Does not block.
   virtual void notify_failure(std::uint64_t communicator_id, std::uint64_t epoch_id) noexcept = 0;

@@ -205,7 +205,7 @@ HostedCommunicator* Agent::create_sub_communicator(const AttachRequest& request)
 
 void Agent::on_message(int job_rank, const CancelRequest& request) {
   if (HostedCommunicator* const communicator = find_communicator(request.communicator_id)) {
-    communicator->on_member_lost(get_monotonic_time(), job_rank, StatusCode::kInterrupted, "was interrupted");
+    communicator->on_member_lost(get_monotonic_time(), job_rank, request.code, request.description);
   }
 }
 

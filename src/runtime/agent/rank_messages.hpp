@@ -13,7 +13,6 @@
 namespace rankscan::runtime {
 
 // Covers these packets and the layout of the shared memory.
-// Covers the layout of the shared memory too.
 inline constexpr std::uint32_t kAgentProtocolVersion = 2;
 
 // The first packet of a connection. Its first fields are the same in every version.
@@ -34,8 +33,13 @@ struct AttachRequest {
   static auto get_fields(auto& self) { return std::tie(self.request_id, self.communicator_id, self.job_ranks); }
 };
 
+// The rank will not use the epoch that it has requested, so the other members' calls fail with `code`.
 struct CancelRequest {
   std::uint64_t communicator_id = 0;
+  StatusCode code = StatusCode::kInterrupted;
+  std::string description;  // Follows "rank N ".
+
+  static auto get_fields(auto& self) { return std::tie(self.communicator_id, self.code, self.description); }
 };
 
 struct FailureNotice {

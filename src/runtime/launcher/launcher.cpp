@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include <filesystem>
+#include <new>
 #include <numeric>
 
 #include "runtime/agent/process_info.hpp"
@@ -55,6 +56,12 @@ std::vector<std::string> copy_environment() {
     if (std::ranges::none_of(kReplacedPrefixes, is_prefix)) variables.emplace_back(*entry);
   }
   return variables;
+}
+
+// Unwinding would allocate again, and so would abort the agent, as would an exception in its output thread.
+[[noreturn]] void exit_agent_without_memory() {
+  std::fputs("rankscan: error: an agent is out of memory\n", stderr);
+  ::_exit(EXIT_FAILURE);
 }
 
 class Launcher {
@@ -166,6 +173,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
   ::prctl(PR_SET_NAME, "rankscan-agent");
   // The agent and its ranks are a background process group, which must still be able to write to the terminal.
   std::signal(SIGTTOU, SIG_IGN);
+  std::set_new_handler(exit_agent_without_memory);
 
   Host host = std::move(hosts_[index]);
   if (host.restart_count > 0 && hosts_.size() > 1) {

@@ -63,6 +63,19 @@ Records run_on_ranks(const std::string& launch, const std::function<void(Communi
 
 bool is_rank_process() { return std::getenv(kLaunchVariable) != nullptr; }
 
+Status catch_error(const std::function<void()>& function) {
+  try {
+    function();
+    return {};
+  } catch (const Error& error) {
+    return error.status();
+  }
+}
+
+std::vector<std::string> make_failing_job_wrapper(const std::string& setup) {
+  return {"sh", "-c", setup + R"(; "$@"; true)", "sh"};
+}
+
 void print_record(const std::string& text) { fmt::print("record: {}\n", text); }
 
 std::string describe_status(const Status& status) {

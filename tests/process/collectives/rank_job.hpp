@@ -28,6 +28,12 @@ Records run_on_ranks(const std::string& launch, const std::function<void(Communi
 // True in a rank, which passes over the jobs of its test that precede its own.
 bool is_rank_process();
 
+// Returns the status of the Error that `function` throws, or success.
+Status catch_error(const std::function<void()>& function);
+
+// A `wrapper` that runs the shell command `setup` first, and drops the exit status of a job that is expected to fail.
+std::vector<std::string> make_failing_job_wrapper(const std::string& setup = "true");
+
 void print_record(const std::string& text);
 
 // Includes everything that must be equal on all ranks.

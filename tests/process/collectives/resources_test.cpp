@@ -1,6 +1,5 @@
-// Memory limits, the processor time of a waiting rank, and timeouts that differ between ranks.
+// The processor time of a waiting rank, and timeouts that differ between ranks.
 #include <gmock/gmock.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <ctime>
@@ -8,81 +7,12 @@
 
 #include "collectives/checked_call.hpp"
 #include "collectives/rank_job.hpp"
-#include "harness/subprocess.hpp"
 
 namespace rankscan::test {
 namespace {
 
 using namespace std::chrono_literals;
-using ::testing::ContainsRegex;
 using ::testing::HasSubstr;
-
-constexpr rlim_t kMebibyte = 1U << 20U;
-
-// Lets this process map only `byte_count` more bytes, until destruction.
-class AddressSpaceLimit {
- public:
-  explicit AddressSpaceLimit(rlim_t byte_count) {
-    ::getrlimit(RLIMIT_AS, &original_);
-    const rlim_t mapped_bytes = std::stoull(read_file("/proc/self/statm")) * ::getpagesize();
-    const rlimit limit{mapped_bytes + byte_count, original_.rlim_max};
-    EXPECT_EQ(::setrlimit(RLIMIT_AS, &limit), 0);
-  }
-  AddressSpaceLimit(const AddressSpaceLimit&) = delete;
-  AddressSpaceLimit& operator=(const AddressSpaceLimit&) = delete;
-  ~AddressSpaceLimit() { ::setrlimit(RLIMIT_AS, &original_); }
-
- private:
-  rlimit original_{};
-};
-
-Status try_connect(const ConnectOptions& options = {}) {
-  try {
-    std::ignore = Communicator::connect(options);
-    return {};
-  } catch (const Error& error) {
-    return error.status();
-  }
-}
-
-TEST(Memory, VectorsLargerThanDevShmLeaveItEmpty) {
-  const std::string setup = "mount -t tmpfs -o size=64m none /dev/shm";
-  if (!is_rank_process() && !can_isolate(setup)) GTEST_SKIP() << "cannot mount /dev/shm in a user namespace";
-  const auto run_rank = [] {
-    Communicator communicator = Communicator::connect();
-    expect_success(communicator, {.count = 65 * kMebibyte / sizeof(LinearMap)});
-    EXPECT_TRUE(std::filesystem::is_empty("/dev/shm"));
-    print_record("finished");
-  };
-  expect_equal_records(run_processes("-n 2 --timeout 50s", run_rank, make_isolated_command(setup)), 2);
-}
-
-// The sanitizers' allocators end the process when they reach the limit.
-#ifndef RANKSCAN_HAS_SANITIZERS
-TEST(Memory, AFailedAllocationOnOneRankFailsAllRanksAndChangesNoBuffer) {
-  const auto run_rank = [](Communicator& communicator) {
-    const CallSpec spec{.count = 16 * kMebibyte / sizeof(LinearMap)};
-    CheckedCall call(communicator, spec);
-    std::optional<AddressSpaceLimit> limit;
-    if (communicator.rank() == 1) limit.emplace(4 * kMebibyte);
-    const Status status = communicator.run(call.get_call());
-    limit.reset();
-    print_record(describe_status(status));
-    EXPECT_EQ(status.code(), StatusCode::kResourceExhausted);
-    EXPECT_THAT(status.message(), HasSubstr("rank 1: cannot allocate 33554432 bytes"));
-    call.check_buffers(status);
-    communicator.recover().throw_if_failed();
-    expect_success(communicator, spec);
-  };
-  expect_equal_records(run_on_ranks("-n 3 --virtual-nodes 2 --timeout 10min", run_rank), 3);
-}
-
-// Without `rankscan run` the rank forks the agent, which inherits the limit and has no standard error.
-TEST(Memory, ConnectReportsTheRequiredAndTheAvailableAddressSpace) {
-  const AddressSpaceLimit limit(64 * kMebibyte);
-  EXPECT_THAT(try_connect().message(), ContainsRegex(R"(cannot map [0-9]+ bytes .*\(ulimit -v\) of [0-9]+ bytes)"));
-}
-#endif
 
 std::chrono::nanoseconds get_processor_time(pid_t process) {
   clockid_t clock = 0;
@@ -116,16 +46,16 @@ TEST_P(Waiting, ALongWaitUsesLittleProcessorTime) {
   });
 }
 
-// The job fails, so the wrapper drops the launcher's exit status.
 TEST(Timeouts, UnequalValuesInConnectOptionsAreRefusedOnAllRanks) {
   const auto run_rank = [] {
     const bool is_deviating = std::string_view(std::getenv("RANKSCAN_RANK")) == "2";
-    const Status status = try_connect({.timeout = is_deviating ? 7s : 9s});
+    const Status status =
+        catch_error([&] { std::ignore = Communicator::connect({.timeout = is_deviating ? 7s : 9s}); });
     EXPECT_THAT(status.message(), ::testing::AllOf(HasSubstr("timeout"), HasSubstr("7s"), HasSubstr("9s")));
     print_record(std::string(get_code_name(status.code())));
   };
   for (const std::string launch : {"-n 3", "-n 3 --virtual-nodes 3"}) {
-    const Records records = run_processes(launch, run_rank, {"sh", "-c", R"("$@"; true)", "sh"});
+    const Records records = run_processes(launch, run_rank, make_failing_job_wrapper());
     if (!is_rank_process()) expect_equal_records(records, 3);
   }
 }
