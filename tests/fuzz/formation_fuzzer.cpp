@@ -1,4 +1,5 @@
-// Authenticated but arbitrary rendezvous datagrams, between the steps of a valid rendezvous of three hosts.
+// Authenticated but arbitrary rendezvous datagrams, between the steps of a valid rendezvous and recovery of three
+// hosts.
 #include <deque>
 
 #include "fuzz/fuzz_input.hpp"
@@ -12,25 +13,33 @@ namespace {
 using namespace protocol;
 
 constexpr int kHostCount = 3;
-constexpr std::size_t kMaxDatagramBytes = 256;  // A roster has two fragments.
+constexpr std::size_t kMaxDatagramBytes = 160;  // A roster has two fragments.
 constexpr Nanoseconds kStepNs = 5'000'000;
 constexpr int kRendezvousStepCount = 100;
 
 Address get_host_address(int host) { return {.port = static_cast<std::uint16_t>(host)}; }
 
+HostState make_ready_state(int host) {
+  const HostOffer offer{.endpoints = {{2 * host, 2, 1}}, .ports = {9}, .max_payload_bytes = 1472};
+  return {.settings = JobSettings{2 * kHostCount, kHostCount}, .is_waiting = true, .offer = offer};
+}
+
+bool is_in_generation(const Formation& formation, std::uint64_t generation) {
+  return formation.is_member() && formation.get_roster().value().generation == generation;
+}
+
 class Cluster {
  public:
-  Cluster() {
+  explicit Cluster(bool should_calibrate) {
     for (int host = 0; host < kHostCount; ++host) {
       FormationOptions options{.rank_count = 2 * kHostCount,
                                .host_count = kHostCount,
                                .self = {host, 100U + host, get_host_address(host)},
-                               .generate_epoch_id = [] { return 7; },
+                               .generate_epoch_id = [epoch_id = std::uint64_t{7}]() mutable { return epoch_id++; },
                                .get_max_payload_bytes = [](const Address&) { return 1472; }};
+      if (!should_calibrate) options.costs.emplace();
       if (host != 0) options.contacts = {get_host_address(0)};
-      const HostOffer offer{.endpoints = {{2 * host, 2, 1}}, .ports = {9}, .max_payload_bytes = 1472};
-      formations_.emplace_back(std::move(options))
-          .set_state(now_, {.settings = JobSettings{2 * kHostCount, kHostCount}, .is_waiting = true, .offer = offer});
+      formations_.emplace_back(std::move(options)).set_state(now_, make_ready_state(host));
     }
   }
 
@@ -38,7 +47,12 @@ class Cluster {
     const std::optional<ByteVector> bytes = reassemblers_[host].add_fragment(datagram);
     const auto message = bytes ? decode_fields<FormationMessage>(*bytes) : std::nullopt;
     if (!message) return;
-    check_property(encode_fields(*message).size() == bytes->size(), "the decoder consumes what the encoder writes");
+    // A packed table has several encodings, so a roster is compared after one round trip.
+    const ByteVector encoded = encode_fields(*message);
+    check_property(find_roster(message->body) != nullptr || encoded.size() == bytes->size(),
+                   "the decoder consumes what the encoder writes");
+    check_property(encode_fields(decode_fields<FormationMessage>(encoded).value()) == encoded,
+                   "the decoder restores what the encoder writes");
     formations_[host].on_message(now_, get_host_address(source), *message);
   }
 
@@ -48,6 +62,8 @@ class Cluster {
     std::vector<ByteVector> datagrams;
     for (int host = 0; host < kHostCount; ++host) {
       Formation& formation = formations_[host];
+      if (is_in_generation(formation, 1) && formation.get_tree().is_started())
+        formation.set_state(now_, make_ready_state(host));
       formation.on_tick(now_);
       check_property(!formation.get_roster() || formation.get_roster()->is_well_formed(), "a roster is well-formed");
       for (const auto& [destination, message] : formation.take_messages()) {
@@ -61,7 +77,9 @@ class Cluster {
     return datagrams;
   }
 
-  [[nodiscard]] bool is_formed() const { return std::ranges::all_of(formations_, &Formation::is_member); }
+  [[nodiscard]] bool is_formed() const {
+    return std::ranges::all_of(formations_, [](const Formation& formation) { return is_in_generation(formation, 2); });
+  }
 
  private:
   Nanoseconds now_ = 0;
@@ -69,8 +87,8 @@ class Cluster {
   std::array<Reassembler, kHostCount> reassemblers_;
 };
 
-std::vector<ByteVector> record_rendezvous() {
-  Cluster cluster;
+std::vector<ByteVector> record_rendezvous(bool should_calibrate) {
+  Cluster cluster(should_calibrate);
   std::vector<ByteVector> datagrams;
   for (int step = 0; step < kRendezvousStepCount; ++step)
     std::ranges::move(cluster.run_step(), std::back_inserter(datagrams));
@@ -83,8 +101,11 @@ std::vector<ByteVector> record_rendezvous() {
 }
 
 void run_harness(FuzzInput input) {
-  static const std::vector<ByteVector> datagrams = record_rendezvous();
-  Cluster cluster;
+  // The fragments of calibration pings outnumber all others, so they are in a recording of their own.
+  static const std::array recordings = {record_rendezvous(false), record_rendezvous(true)};
+  const std::size_t mode = input.take_index(recordings.size());
+  const std::vector<ByteVector>& datagrams = recordings[mode];
+  Cluster cluster(mode == 1);
   while (!input.is_empty()) {
     const std::size_t host = input.take_index(kHostCount);
     const auto source = static_cast<int>(input.take_index(kHostCount));

@@ -139,7 +139,7 @@ std::optional<Roster> Assembler::try_assemble(Nanoseconds now) {
     }
     calibrator_.emplace(now, std::move(peers), outbox_);
   }
-  if (calibrator_ && !calibrator_->is_complete()) return std::nullopt;
+  if (is_calibrating()) return std::nullopt;
   const plan::CostParameters costs =
       calibrator_ ? calibrator_->get_costs() : options_.costs.value_or(plan::CostParameters{});
   auto result = build_roster(options_, announced_hosts_, costs, roster_);

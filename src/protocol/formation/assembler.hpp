@@ -27,6 +27,7 @@ class Assembler {
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   [[nodiscard]] Progress get_progress(int host_id) const;
   [[nodiscard]] const std::optional<Departure>& get_departure() const { return departure_; }
+  [[nodiscard]] bool is_calibrating() const { return calibrator_ && !calibrator_->is_complete(); }
   [[nodiscard]] bool is_released() const { return is_released_; }
   // False while hosts have yet to acknowledge the latest progress version, for a bounded time.
   [[nodiscard]] bool is_progress_delivered() const { return push_timer_.get_deadline() == kNever; }

@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/formation/column_codec.hpp"
 #include "protocol/platform.hpp"
 
 namespace rankscan::protocol {
@@ -26,6 +27,16 @@ template <typename Value>
 concept ResizableSequence = requires(Value& value) {
   value.resize(0);
 };
+
+// In get_fields, selects pack_columns for a vector whose elements all have the same encoded size.
+template <typename Rows>
+struct Packed {
+  explicit Packed(Rows& vector) : rows(vector) {}
+  Rows& rows;
+};
+
+template <typename Value>
+std::vector<std::byte> encode_fields(const Value& value);
 
 class FieldWriter {
  public:
@@ -53,6 +64,14 @@ class FieldWriter {
     write(static_cast<std::uint8_t>(value.index()));
     std::visit([this](const auto& alternative) { this->write(alternative); }, value);
   }
+  template <typename Row>
+  void write(const Packed<const std::vector<Row>>& value) {
+    FieldWriter table;
+    for (const Row& row : value.rows) table.write(row);
+    const std::vector<std::byte> packed = pack_columns(table.bytes_, encode_fields(Row{}).size());
+    write(static_cast<std::uint32_t>(packed.size()));
+    bytes_.insert(bytes_.end(), packed.begin(), packed.end());
+  }
 
   std::vector<std::byte> take_bytes() { return std::move(bytes_); }
 
@@ -68,7 +87,7 @@ class FieldReader {
   template <typename Value>
   bool read(Value& value) {
     if constexpr (HasFields<Value>) {
-      return std::apply([this](auto&... fields) { return (this->read(fields) && ...); }, Value::get_fields(value));
+      return std::apply([this](auto&&... fields) { return (this->read(fields) && ...); }, Value::get_fields(value));
     } else if constexpr (ResizableSequence<Value>) {
       std::uint32_t count = 0;
       if (!read(count) || count > bytes_.size()) return false;
@@ -97,6 +116,18 @@ class FieldReader {
     std::uint8_t index = 0;
     int candidate = 0;
     return read(index) && ((candidate++ == index && read(value.template emplace<Alternatives>())) || ...);
+  }
+  template <typename Row>
+  bool read(Packed<std::vector<Row>>& value) {
+    static const std::size_t row_bytes = encode_fields(Row{}).size();
+    std::uint32_t packed_bytes = 0;
+    if (!read(packed_bytes) || packed_bytes > bytes_.size()) return false;
+    const std::optional<std::vector<std::byte>> table = unpack_columns(bytes_.first(packed_bytes), row_bytes);
+    if (!table) return false;
+    bytes_ = bytes_.subspan(packed_bytes);
+    value.rows.resize(table->size() / row_bytes);
+    FieldReader reader(*table);
+    return std::ranges::all_of(value.rows, [&reader](Row& row) { return reader.read(row); });
   }
 
   [[nodiscard]] Bytes get_remaining_bytes() const { return bytes_; }

@@ -2,11 +2,15 @@
 
 #include <fmt/format.h>
 
+#include "protocol/formation/roster_update.hpp"
+
 namespace rankscan::protocol {
 namespace {
 
 // After this many announcements without an answer, the root itself counts as the missing host.
 constexpr int kMaxUnansweredCount = 4;
+// In one retransmission interval. A restarted root hears from all hosts at once, and needs only one copy.
+constexpr int kMaxRosterRequestCount = 4;
 
 // The list of missing ranks is left out: it changes with each attachment, and travels with the next announcement.
 auto get_announced_fields(const HostState& state) {
@@ -75,13 +79,24 @@ void Formation::on_body(Nanoseconds now, const Sender& sender, const Announce& a
   if (sender.generation < get_generation()) {
     if (!tree_ || !tree_->is_delivering_to(now, sender.peer)) outbox_.emplace_back(sender.peer, *roster_);
   } else if (sender.generation > get_generation()) {
-    outbox_.emplace_back(sender.peer, Solicit{});  // Its generation makes the sender reply with the roster.
+    request_roster(now, sender.peer);
   } else if (assembler_ && sender.peer.host_id != options_.self.host_id) {
     assembler_->on_announce(now, sender.peer, announce);
-    outbox_.emplace_back(sender.peer, assembler_->get_progress(sender.peer.host_id));
+    // Answers would delay the pongs, and the job would keep that delay as its latency. The roster follows anyway.
+    if (!assembler_->is_calibrating()) outbox_.emplace_back(sender.peer, assembler_->get_progress(sender.peer.host_id));
   } else {
     send_challenge(sender.peer, announce);
   }
+}
+
+// A peer that is not asked repeats its announcement.
+void Formation::request_roster(Nanoseconds now, const Peer& peer) {
+  if (now >= roster_request_reset_time_) {
+    roster_request_reset_time_ = now + options_.retransmission_interval_ns;
+    roster_request_count_ = 0;
+  }
+  // The older generation of this message makes the peer reply with its roster.
+  if (++roster_request_count_ <= kMaxRosterRequestCount) outbox_.emplace_back(peer, Solicit{});
 }
 
 // Returns true if the address or its incarnation is new.
@@ -106,6 +121,7 @@ void Formation::on_body(Nanoseconds now, const Sender& sender, const Progress& p
   if (sender.peer.host_id != options_.root_host_id || sender.generation != get_generation()) return;
   if (progress.version > 0) outbox_.emplace_back(sender.peer, ProgressAck{progress.version});
   unanswered_count_ = 0;
+  warm_paths_.answered_incarnations.insert(sender.peer.incarnation);
   progress_.missing_hosts = progress.missing_hosts;
   progress_.is_released |= progress.is_released;
   merge_departure(departure_, progress.departure);
@@ -134,6 +150,12 @@ void Formation::on_body(Nanoseconds now, const Sender& /*sender*/, const Roster&
   }
 }
 
+// An update that does not apply is not acknowledged, so the parent sends the whole roster.
+void Formation::on_body(Nanoseconds now, const Sender& sender, const RosterUpdate& update) {
+  const std::optional<Roster> roster = roster_ ? apply_roster_update(*roster_, update) : std::nullopt;
+  if (roster) on_body(now, sender, *roster);
+}
+
 void Formation::accept_roster(Nanoseconds now, Roster roster) {
   const std::optional<int> host = roster.find_host(options_.self.host_id);
   const bool is_listed = host && roster.hosts[*host].incarnation == options_.self.incarnation;
@@ -143,6 +165,7 @@ void Formation::accept_roster(Nanoseconds now, Roster roster) {
     is_excluded_ = true;
     return;
   }
+  std::optional<RosterUpdate> update = roster_ ? make_roster_update(*roster_, roster) : std::nullopt;
   tree_.reset();
   roster_ = std::move(roster);
   progress_ = {};
@@ -153,7 +176,7 @@ void Formation::accept_roster(Nanoseconds now, Roster roster) {
     root_ = roster_->hosts.front();
   }
   if (is_listed) {
-    tree_.emplace(now, options_, *roster_, outbox_);
+    tree_.emplace(now, options_, *roster_, std::move(update), warm_paths_, outbox_);
     state_.offer.reset();
     state_.is_waiting = false;
   }

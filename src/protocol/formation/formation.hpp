@@ -60,6 +60,7 @@ class Formation {
   void on_body(Nanoseconds now, const Sender& sender, const ProgressAck& ack);
   void on_body(Nanoseconds now, const Sender& sender, const Solicit& solicit);
   void on_body(Nanoseconds now, const Sender& sender, const Roster& roster);
+  void on_body(Nanoseconds now, const Sender& sender, const RosterUpdate& update);
   void on_body(Nanoseconds now, const Sender& sender, const TreeAck& ack);
   void on_body(Nanoseconds now, const Sender& sender, const Start& start);
   void on_body(Nanoseconds now, const Sender& sender, const Ping& ping);
@@ -67,6 +68,7 @@ class Formation {
 
   void detect_replacement(const Sender& sender);
   void accept_roster(Nanoseconds now, Roster roster);
+  void request_roster(Nanoseconds now, const Peer& peer);
   void check_settings();
   void send_announcements(Nanoseconds now);
   void send_challenge(const Peer& receiver, const Announce& announce);
@@ -77,6 +79,7 @@ class Formation {
   FormationOptions options_;
   Outbox outbox_;
   std::optional<Roster> roster_;
+  WarmPaths warm_paths_;
   std::optional<RosterTree> tree_;
   std::optional<Assembler> assembler_;  // On the root.
   std::optional<Peer> root_;
@@ -84,8 +87,10 @@ class Formation {
   HostState state_;
   std::uint64_t sequence_ = 1;
   BackoffTimer announce_timer_;
-  Progress progress_;         // The root's latest.
-  int unanswered_count_ = 0;  // Announcements since then.
+  Progress progress_;             // The root's latest.
+  int unanswered_count_ = 0;      // Announcements since then.
+  int roster_request_count_ = 0;  // In the interval that ends at roster_request_reset_time_.
+  Nanoseconds roster_request_reset_time_ = 0;
   std::optional<Departure> departure_;
   std::vector<int> replaced_hosts_;
   bool has_heard_from_peer_ = false;

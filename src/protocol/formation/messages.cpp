@@ -54,6 +54,11 @@ bool Roster::is_well_formed() const {
          std::ranges::is_sorted(hosts, {}, &Peer::host_id);
 }
 
+const Roster* find_roster(const FormationBody& body) {
+  const auto* const update = std::get_if<RosterUpdate>(&body);
+  return update != nullptr ? &update->changes : std::get_if<Roster>(&body);
+}
+
 std::optional<std::string> describe_difference(const JobSettings& first, const std::string& first_owner,
                                                const JobSettings& second, const std::string& second_owner) {
   if (first == second) return std::nullopt;

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "protocol/epoch_config.hpp"
+#include "protocol/formation/field_codec.hpp"
 
 namespace rankscan::protocol {
 
@@ -94,9 +95,18 @@ struct Roster {
   [[nodiscard]] std::optional<int> find_host(int host_id) const;
   [[nodiscard]] bool is_well_formed() const;
   static auto get_fields(auto& self) {
-    return std::tie(self.generation, self.epoch_id, self.settings, self.costs, self.cipher, self.max_payload_bytes,
-                    self.hosts, self.endpoints, self.ports);
+    return std::tuple_cat(
+        std::tie(self.generation, self.epoch_id, self.settings, self.costs, self.cipher, self.max_payload_bytes),
+        std::tuple(Packed(self.hosts), Packed(self.endpoints), Packed(self.ports)));
   }
+};
+
+// A roster for a host that has the previous one.
+struct RosterUpdate {
+  std::uint64_t base_epoch_id = 0;
+  Roster changes;  // Without endpoints, and without the hosts whose entries equal those of the base.
+
+  static auto get_fields(auto& self) { return std::tie(self.base_epoch_id, self.changes); }
 };
 
 // To the root; from a host that is not in the latest roster, also to its contacts.
@@ -168,7 +178,10 @@ struct Pong {
 };
 
 using FormationBody =
-    std::variant<Announce, Challenge, Progress, ProgressAck, Solicit, Roster, TreeAck, Start, Ping, Pong>;
+    std::variant<Announce, Challenge, Progress, ProgressAck, Solicit, Roster, TreeAck, Start, Ping, Pong, RosterUpdate>;
+
+// Returns the Roster or the RosterUpdate::changes that `body` holds, or null.
+const Roster* find_roster(const FormationBody& body);
 
 struct FormationMessage {
   std::uint64_t communicator_id = 0;

@@ -11,8 +11,11 @@ constexpr Nanoseconds kMaxRetransmissionIntervalNs = 250'000'000;
 
 }  // namespace
 
-RosterTree::RosterTree(Nanoseconds now, const FormationOptions& options, const Roster& roster, Outbox& outbox)
+RosterTree::RosterTree(Nanoseconds now, const FormationOptions& options, const Roster& roster,
+                       std::optional<RosterUpdate> update, WarmPaths& paths, Outbox& outbox)
     : roster_(roster),
+      update_(std::move(update)),
+      paths_(paths),
       outbox_(outbox),
       host_(roster.find_host(options.self.host_id).value()),
       timer_(options.retransmission_interval_ns, kMaxRetransmissionIntervalNs),
@@ -28,15 +31,19 @@ RosterTree::RosterTree(Nanoseconds now, const FormationOptions& options, const R
 void RosterTree::warm_paths(Nanoseconds now, std::set<int> hosts) {
   hosts.insert(get_parent());  // The next roster comes over this path.
   hosts.erase(host_);
-  unanswered_hosts_ = hosts;
+  for (const int host : hosts) {
+    if (!paths_.answered_incarnations.contains(roster_.hosts[host].incarnation)) unanswered_hosts_.insert(host);
+  }
   warm_hosts_ = std::move(hosts);
   // The offset spreads the hosts' pings over the interval.
   const Nanoseconds offset_ns = kKeepAliveIntervalNs / std::ssize(roster_.hosts) * host_;
-  if (!warm_hosts_.empty()) keep_alive_time_ = now + kKeepAliveIntervalNs + offset_ns;
+  if (!warm_hosts_.empty() && paths_.keep_alive_time == kNever)
+    paths_.keep_alive_time = now + kKeepAliveIntervalNs + offset_ns;
 }
 
 void RosterTree::on_pong(Nanoseconds now, int host, bool has_roster) {
   if (!has_roster && child_phases_.contains(host)) outbox_.emplace_back(roster_.hosts[host], roster_);
+  paths_.answered_incarnations.insert(roster_.hosts[host].incarnation);
   unanswered_hosts_.erase(host);
   update_readiness(now);
 }
@@ -78,9 +85,10 @@ void RosterTree::on_tick(Nanoseconds now) {
   update_readiness(now);
   if (now >= start_deadline_) start(now);
   if (timer_.consume_expiry(now)) retransmit(now);
-  if (now >= keep_alive_time_) {
+  if (now >= paths_.keep_alive_time) {
+    paths_.answered_incarnations.clear();
     send_pings(warm_hosts_);
-    keep_alive_time_ = now + kKeepAliveIntervalNs;
+    paths_.keep_alive_time = now + kKeepAliveIntervalNs;
   }
 }
 
@@ -90,7 +98,7 @@ void RosterTree::retransmit(Nanoseconds now) {
   std::set<int> pinged_hosts = unanswered_hosts_;
   for (const auto& [child, phase] : child_phases_) {
     if (is_first_pass) {
-      outbox_.emplace_back(roster_.hosts[child], roster_);
+      outbox_.emplace_back(roster_.hosts[child], update_ ? FormationBody(*update_) : FormationBody(roster_));
     } else if (phase == TreePhase::kUnknown) {
       pinged_hosts.insert(child);
     }
@@ -113,7 +121,7 @@ bool RosterTree::is_delivering_to(Nanoseconds now, const Peer& peer) const {
 }
 
 Nanoseconds RosterTree::get_next_deadline() const {
-  return std::min({timer_.get_deadline(), keep_alive_time_, is_started() ? kNever : start_deadline_});
+  return std::min({timer_.get_deadline(), paths_.keep_alive_time, is_started() ? kNever : start_deadline_});
 }
 
 }  // namespace rankscan::protocol

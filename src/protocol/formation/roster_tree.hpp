@@ -1,7 +1,8 @@
 // One host's part in starting an epoch. The roster travels down a tree, readiness travels up, and the start signal
 // travels down, so that all ranks begin their first call together and over warm paths. 5 messages a host without loss.
 //
-// The roster has 48 bytes for each host, so it is sent again only to a child whose pong shows that it was lost.
+// Every host of a roster announced itself while it had the previous one, so a child first gets only the differences.
+// The whole roster has about 10 bytes for each host. It follows only if the child's pong shows that it is missing.
 #pragma once
 
 #include <map>
@@ -11,10 +12,17 @@
 
 namespace rankscan::protocol {
 
+// Outlives an epoch, so that a recovery waits only for the paths that are not warm already.
+struct WarmPaths {
+  std::set<std::uint64_t> answered_incarnations;  // Since the latest keep-alive pings.
+  Nanoseconds keep_alive_time = kNever;
+};
+
 class RosterTree {
  public:
-  // `roster` lists this host. It and `outbox` outlive the tree.
-  RosterTree(Nanoseconds now, const FormationOptions& options, const Roster& roster, Outbox& outbox);
+  // `roster` lists this host. It, `paths` and `outbox` outlive the tree.
+  RosterTree(Nanoseconds now, const FormationOptions& options, const Roster& roster, std::optional<RosterUpdate> update,
+             WarmPaths& paths, Outbox& outbox);
 
   // The host becomes ready once these hosts (roster indexes) and its parent have answered a ping, or after half the
   // start timeout. It then pings them at a low rate: some networks delay the first packet to an idle peer by seconds.
@@ -37,6 +45,8 @@ class RosterTree {
   void send_pings(const std::set<int>& hosts);
 
   const Roster& roster_;
+  std::optional<RosterUpdate> update_;
+  WarmPaths& paths_;
   Outbox& outbox_;
   int host_;
   TreePhase phase_ = TreePhase::kAdopted;
@@ -47,7 +57,6 @@ class RosterTree {
   Nanoseconds warm_up_deadline_;
   Nanoseconds start_deadline_;
   Nanoseconds retransmission_deadline_;
-  Nanoseconds keep_alive_time_ = kNever;
   std::set<int> warm_hosts_;
   std::set<int> unanswered_hosts_;
 };

@@ -55,6 +55,7 @@ Agent::Agent(AgentOptions options)
   protocol::FormationOptions formation = make_formation_options();
   formation.rank_count = job.rank_count;
   formation.host_count = options_.host_count;
+  formation.estimated_host_count = job.rank_count / std::max(options_.local_rank_count, 1);
   formation.contacts = options_.network.contacts;
   // On one machine fixed costs apply, so that `rankscan plan` predicts the plans.
   if (!options_.network.spans_machines && job.link.delay_ns == 0) {
@@ -131,7 +132,7 @@ void Agent::on_formation_message(const protocol::Address& source, const protocol
   const Nanoseconds now = get_monotonic_time();
   receiver->get_formation().on_message(now, source, message);
   // The epoch must exist before the next datagram, which may belong to it.
-  if (std::holds_alternative<protocol::Roster>(message.body)) receiver->on_tick(now);
+  if (protocol::find_roster(message.body) != nullptr) receiver->on_tick(now);
   for (const int host_id : receiver->get_formation().take_replaced_hosts()) {
     for (const auto& [id, communicator] : communicators_) {
       if (message.communicator_id == 0 || communicator.get() == receiver) communicator->on_host_replaced(now, host_id);
@@ -194,6 +195,7 @@ HostedCommunicator* Agent::create_sub_communicator(const AttachRequest& request)
   protocol::FormationOptions formation = make_formation_options();
   formation.communicator_id = request.communicator_id;
   formation.rank_count = static_cast<int>(request.job_ranks.size());
+  formation.estimated_host_count = static_cast<int>(host_ids.size());
   formation.root_host_id = *host_ids.begin();
   formation.costs = job_roster->costs;
   auto& communicator = communicators_[request.communicator_id];

@@ -66,7 +66,7 @@ void AgentSocket::deliver(std::optional<std::uint64_t> epoch_id, const protocol:
 }
 
 void AgentSocket::send(const protocol::AddressedMessage& message) {
-  const auto* const roster = std::get_if<protocol::Roster>(&message.message.body);
+  const protocol::Roster* const roster = protocol::find_roster(message.message.body);
   std::uint32_t payload_bytes = roster != nullptr ? roster->max_payload_bytes : kSafePayloadBytes;
   // A large ping measures the datagrams that calls will use.
   if (const auto* ping = std::get_if<protocol::Ping>(&message.message.body);
