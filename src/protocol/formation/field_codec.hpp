@@ -1,5 +1,5 @@
 // Binary encoding of message structures. A structure lists its members with `static auto get_fields(auto& self)`; a
-// trivially copyable one without that function is copied as it is, and must not contain a bool.
+// trivially copyable one without that function is copied as it is, and must not contain a bool or padding.
 #pragma once
 
 #include <algorithm>

@@ -26,7 +26,10 @@ struct JobSettings {
 
   bool operator==(const JobSettings&) const = default;
   static auto get_fields(auto& self) {
-    return std::tie(self.rank_count, self.host_count, self.plan, self.is_flat, self.timeout_ns);
+    // A copy of the whole PlanSettings would include its uninitialized padding.
+    auto& [algorithm, agreement, max_ports, radix, lane_shape, lane_radix, segment_bytes, parenthesisation] = self.plan;
+    return std::tie(self.rank_count, self.host_count, algorithm, agreement, max_ports, radix, lane_shape, lane_radix,
+                    segment_bytes, parenthesisation, self.is_flat, self.timeout_ns);
   }
 };
 
@@ -144,7 +147,9 @@ struct ProgressAck {
 };
 
 // From the root, whose address or incarnation the receiver may not know: asks for an Announce.
-struct Solicit {};
+struct Solicit {
+  static auto get_fields(auto& /*self*/) { return std::tie(); }
+};
 
 enum class TreePhase : std::uint8_t {
   kUnknown,

@@ -14,5 +14,18 @@ TEST(FormationMessage, DescribesSettingsWithEnumeratorsOutOfRange) {
               testing::Optional(testing::HasSubstr("--algorithm is auto on host 0 and unknown on host 1")));
 }
 
+template <typename Value>
+std::vector<std::byte> encode_default_value(std::byte padding) {
+  alignas(Value) std::array<std::byte, sizeof(Value)> storage{};
+  storage.fill(padding);
+  return encode_fields(*new (storage.data()) Value);
+}
+
+// Found by formation_fuzzer.
+TEST(FormationMessage, EncodingHasNoUninitializedBytes) {
+  EXPECT_EQ(encode_default_value<Roster>(std::byte{0}), encode_default_value<Roster>(std::byte{0xff}));
+  EXPECT_THAT(encode_fields(Solicit{}), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace rankscan::protocol
