@@ -36,7 +36,7 @@ loss, at 60,000 bytes a datagram, calibration (270) included:
 |---|---|---|---|
 | Datagrams | 392 | 2,319 | 8,295 |
 
-The roster has 48 bytes a host, so its bytes grow as h²: at MTU 1500 and 1,000 hosts, each host receives about 35
+The roster then had 48 bytes a host, so its bytes grew as h²: at MTU 1500 and 1,000 hosts, each host received about 35
 fragments. Fragments are keyed by the message's hash, so retransmissions complete one another; the tests form 70 hosts
 at 30% loss.
 
@@ -56,8 +56,8 @@ at 30% loss.
 After these fixes, 16 such runs with about 3,200 kills in all had no stall, no error and no wrong prefix.
 
 ## The bytes of the roster
-Every host needs every address, because any host may coordinate a view change. So each host receives 48 h bytes, and the
-sum over hosts stays 48 h². The question is whether one host sends more than its 32 children's share. It did: a parent
+Every host needs every address, because any host may coordinate a view change. So each host received 48 h bytes, and the
+sum over hosts was 48 h². The first question was whether one host sent more than its 32 children's share. It did: a parent
 repeated the roster to each child that had not acknowledged it, and the root answered every announcement that crossed the
 roster with a copy.
 
@@ -82,3 +82,96 @@ Two more findings at this size:
 - The root is also the first coordinator, and it answered the announcements of recovering hosts in the middle of its
   broadcast of the decision. Hosts now wait 0.3 ms for each host beyond 32. On 1,000 launchers on one machine that changed
   nothing (the last report after 1.95 s without, 1.97 s with), because there a send is cheap and the reports wait for a core.
+
+## Formation at 1,000 hosts, with the cost of a send
+The counts above left out time, path warming and recoveries. The simulated network now charges 0.15 ms for each sent
+datagram and 1.5 ms a hop, an agent reads at most 256 datagrams between ticks, and each host warms the paths to the first
+two coordinators and ten peers. Receiving is free and socket buffers are unlimited. All figures are for MTU 1500, 4 ranks
+a host and no loss unless stated; bytes exclude the 52 of encryption.
+
+| Scenario | | Time (ms) | Bytes in all | Datagrams | Busiest sender | Busiest receiver |
+|---|---|---|---|---|---|---|
+| Start-up, all at once | before | 1,846 | 53.9 MB | 96,393 | 2.8 MB | 1.7 MB |
+| | after | 853 | 13.2 MB | 48,929 | 1.9 MB | 0.5 MB |
+| All recover at once | before | 918 | 52.1 MB | 85,755 | 1.9 MB | 824 kB |
+| | after | 180 | 0.71 MB | 6,025 | 98 kB | 198 kB |
+| One replacement arrives; the others wait | before | 776 | 51.5 MB | 81,803 | 1.8 MB | 256 kB |
+| | after | 40 | 0.46 MB | 4,096 | 20 kB | 11 kB |
+| The root restarts; all recover at once | before | 2,467 | 185 MB | 210,860 | 2.5 MB | 133 MB |
+| | after | 484 | 1.3 MB | 10,121 | 226 kB | 655 kB |
+
+The guess was that the roster's size was the whole problem. The model showed three more:
+
+- **Warming paths took as long as the roster.** At every epoch all hosts pinged both coordinators, which need 150 ms to
+  answer, and repeated the pings after 20, 60 and 140 ms.
+- **A restarted root asked every announcing host for the roster**, once for each repeated announcement: 133 MB.
+- **Calibration measured the root's own queue.** With a simultaneous start no pong got through the repeated announcements
+  in time, and the job pinned a latency of 125 ms instead of 1.65 ms, for its plans and its allowance.
+
+Each change by itself, against the first row:
+
+| Change | Start-up (ms) | One replacement (ms, bytes in all) | Root restart (ms, bytes received) | Kept |
+|---|---|---|---|---|
+| None | 1,846 | 776, 51.5 MB | 2,467, 133 MB | |
+| Columns as run-length encoded differences | 1,591 | 517, 11.7 MB | 2,021, 27 MB | yes |
+| Only the changes since the previous roster | 1,846 | 436, 4.8 MB | 2,124, 133 MB | yes |
+| Warm paths outlive the epoch | 1,846 | 358, 49.1 MB | 2,468, 133 MB | yes |
+| At most 4 requests for the roster in 20 ms | 1,846 | 776, 51.5 MB | 1,710, 4.1 MB | yes |
+| First repeated announcement after 0.15 ms a host | 1,290 | 776, 51.5 MB | 1,510, 50 MB | at 0.3 ms |
+| Fan-out 10 | 1,549 | 474, 51.4 MB | 2,175, 133 MB | no |
+
+- **Encoding.** An entry had 4 bytes of identifier, 8 of incarnation, 18 of address, 16 of layout and 2 of port. It now
+  takes 8.9 bytes with consecutive addresses, and 11.7 with addresses scattered over a /16 network and 4,096 ranks. One
+  generic codec covers all three tables. A run is at most 128 bytes long, so a decoder's memory stays proportional to its
+  input.
+- **Changes only.** The root builds a roster only from hosts that have the previous one, replacements included, so no
+  negotiation is needed. The update takes 196 bytes for one replaced host. It names its base; a child that lost it or has
+  another base stays silent, and the existing ping makes its parent send the whole roster.
+- **The announcement interval.** With the other changes, 0.15 and 0.3 ms a host gave 1,178 and 860 ms for a root restart.
+  Counting the root's answer to an announcement as a warm path brought that to 484 ms. Under a foreign launcher and in a
+  sub-communicator the timers had not scaled at all, because the host count was 0; they now use an estimate.
+- **Calibration.** The longer interval alone still gave 125 ms if a send costs 0.5 ms. The root now also answers no
+  announcement while it measures.
+
+The longer interval costs time under loss: a lost announcement costs 300 ms, and one that is lost twice 900 ms. At 2% loss
+(one seed) the four scenarios took 1,517, 1,043, 228 and 741 ms, against 2,148, 1,073, 857 and 2,631 ms. With the old
+interval and the other changes, the second took 412 ms.
+
+### Rejected
+- **A smaller fan-out.** Once an update is one datagram, fan-outs 32, 10 and 4 take 40, 37 and 43 ms. If the first datagram
+  to a peer takes 2 s, the first epoch takes 6.7, 8.6 and 10.6 s from the roster on (measured with the next option on).
+- **Repeating warm-up pings only every 0.3 ms a host.** It shortened the first epoch from 331 to 181 ms after the roster,
+  but at 2% loss lengthened it from 332 to 1,121 ms, and a replacement from 112 to 390 ms.
+- **Pipelining fragments through the relays** (not built). It can save at most one level's 7 fragments for 32 children,
+  34 ms, and only at start-up.
+- **Leaving out what the host list gives** (not built). There is no such list: a host knows only the rendezvous address.
+  The layout follows from the rank count, but already takes about 1 byte a host.
+- **Sending a host only the entries that it needs** (not built). A host would need about 45 of 1,000. But a coordinator
+  would then have to fetch addresses during a failure, from hosts that may be the failed ones.
+- **Shorter incarnations** (not built). They are 8 of the 9 bytes, and they are the protection against replayed messages.
+
+### What remains
+Any host can coordinate a view change, so each must learn h addresses once: with arbitrary addresses, the first epoch's
+total cannot be below a constant times h². That is 9 to 12 MB here, or 7 to 9 datagrams for each host. A recovery's total
+is h times the size of the update, which keeps a term of 0.03 bytes a host for the ports (2 bytes with ephemeral ports).
+At 250, 1,000 and 4,000 hosts, one replacement cost 0.12, 0.46 and 2.5 MB. The root still answers h announcements: 150 ms.
+
+Other traffic between hosts, from reading the code unless a count is given:
+
+| Traffic | Growth |
+|---|---|
+| Calibration | Constant, once: 1.2 MB at MTU 1500 and 3.4 MB at 60,000, cut off after 250 ms |
+| First warm-up | h log h. The second coordinator answers every host: 2,300 pongs, or 22,000 if first datagrams take 2 s |
+| Keep-alive pings | About 12 a host in 10 s. Each of the two coordinators answers h in 10 s |
+| View change | Four broadcasts of at most 1,200 bytes from the coordinator; heartbeats to 16 hosts; a host asks one other at a time |
+| The replay's restart, and its final report | Ordinary collectives whose size is independent of h. Launchers exchange nothing |
+| The end of a communicator | One announcement from each host, and a release to each |
+| `split` | An all-reduce of one entry a rank, so its total grows at least as h times the rank count |
+| The root's answer to a waiting host | Constant size, but it scans all hosts to name the missing ones: h² map steps in all |
+
+On one shared machine, 256 launchers on 8 cores showed no clear difference: a replacement started in 0.77, 0.27 and 0.24 s,
+against 0.46, 0.35 and 0.36 s before, in alternating runs. There a send is cheap, and the processes wait for cores.
+
+A new property of the fuzzer, that decoding and encoding restore the bytes, failed once and not again on the same input.
+The encoder copied 16 bytes of padding in the plan settings and the one byte of an empty message, both uninitialized. They
+are no longer sent.
