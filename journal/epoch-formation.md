@@ -160,7 +160,7 @@ Other traffic between hosts, from reading the code unless a count is given:
 
 | Traffic | Growth |
 |---|---|
-| Calibration | Constant, once: 1.2 MB at MTU 1500 and 3.4 MB at 60,000, cut off after 250 ms |
+| Calibration | Constant, once: about 1.3 MB at MTU 1500 and 3.5 MB at 60,000, cut off after 250 ms |
 | First warm-up | h log h. The second coordinator answers every host: 2,300 pongs, or 22,000 if first datagrams take 2 s |
 | Keep-alive pings | About 12 a host in 10 s. Each of the two coordinators answers h in 10 s |
 | View change | Four broadcasts of at most 1,200 bytes from the coordinator; heartbeats to 16 hosts; a host asks one other at a time |

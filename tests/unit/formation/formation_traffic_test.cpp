@@ -52,7 +52,7 @@ class FormationTraffic : public testing::Test {
   FormationNetwork network{kHostCount, kCloudCosts, kPayloadBytes};
 };
 
-// About 1.5 MB of the root's bytes are calibration.
+// About 1.3 MB of the root's bytes are calibration.
 TEST_F(FormationTraffic, FirstEpochIsBounded) {
   check_traffic(1, {.total_bytes = 15'000'000, .host_sent_bytes = 2'100'000, .host_received_bytes = 550'000});
 }
