@@ -125,6 +125,31 @@ The checker now also demands that a timeout names the only stopped rank (`histor
 first failed because the simulated agent reported a preemption of 50 µs as a stop, which the kernel does not; the model
 was corrected. Seeds 0 to 59,999 pass.
 
+### Third check: what the simulated agent reports as stopped
+
+That correction reported a leader as stopped if its pause had more than 1 ms left. The real agent reads the state in
+`/proc/PID/stat` at the freeze, and reports `T` or `t`, however short the stop. The two were compared at every freeze of
+seeds 0 to 29,999:
+
+| The leader was | Count | Real agent | 1 ms threshold |
+|---|---|---|---|
+| Preempted, for at most 50 µs | 12,552 | Not stopped | Not stopped |
+| Stopped, with more than 1 ms left | 3,512 | Stopped | Stopped |
+| Stopped, with less left | 8 | Stopped | **Not stopped** |
+| Dead | 4,215 | Not stopped | **Stopped**, as before the change |
+
+So the change was justified: the three violations without it (seeds 20707, 26331, 28619) blame a preempted leader, which
+the real agent cannot do. It relaxed no earlier check, because the list affects only a timeout's message and
+`failed_ranks()`, and it hid no defect: the same seeds pass with an exact model, with equal coverage counts. The epoch now
+records the injected stops, so the model is exact.
+
+The new check was weaker than it looked. It accepted any list that contained the stopped rank, and the fallback lists all
+slow leaders: an agent that never reports a stop passed all 30,000 seeds. Demanding exactly the stopped rank finds that in
+135 of them, but is wrong: it fails in 1 of 240,000 (seed 136200), where a leader stops before it wakes its lane, and the
+message truthfully names both ranks of the lane as late. The check now allows only ranks of the stopped rank's lane.
+Seeds 0 to 479,999 pass, and two more planted bugs are found: `stopped-ranks-are-ignored` at seed 64, and
+`waiting-leader-is-not-reported` at seed 3876.
+
 ## Spin
 
 Channels for Paxos messages multiply the states by every order of delivery. The model instead keeps each sent message in

@@ -6,8 +6,6 @@
 #include <array>
 #include <new>
 
-#include "simulation/rank_process.hpp"
-
 namespace rankscan::simulation {
 namespace {
 
@@ -65,8 +63,7 @@ void AgentProcess::run_turn() {
 protocol::HostReport AgentProcess::freeze_host() {
   protocol::HostReport report = control_.freeze();
   for (const int rank : report.leader_ranks) {
-    // A preemption ends sooner, and the kernel does not report it as a stop.
-    if (get_epoch().get_rank(rank).is_paused(get_time() + kMillisecond)) report.stopped_ranks.push_back(rank);
+    if (get_epoch().is_rank_stopped(rank)) report.stopped_ranks.push_back(rank);
   }
   return report;
 }

@@ -22,6 +22,8 @@ bool are_equal(const Status& first, const Status& second) {
          first.sequence() == second.sequence() && std::ranges::equal(first.failed_ranks(), second.failed_ranks());
 }
 
+bool is_unknown_outcome(StatusCode code) { return code == StatusCode::kNoQuorum || code == StatusCode::kEvicted; }
+
 class OutcomeChecker {
  public:
   OutcomeChecker(const Job& job, const EpochScript& script, const History& history)
@@ -133,11 +135,22 @@ class OutcomeChecker {
     } else if (const int stopped_rank = find_only_faulty_rank(settings_.timeout_ns);
                stopped_rank >= 0 && !status.ok()) {
       expected = StatusCode::kTimeout;
-      require(std::ranges::binary_search(status.failed_ranks(), stopped_rank),
-              R"(cause: "{}" does not name the stopped rank {})", status.message(), stopped_rank);
+      check_suspects(status, stopped_rank);
     }
     require(status.code() == expected, R"(cause: call {} is {} "{}" on rank {}; expected {})", call,
             get_code_name(status.code()), status.message(), rank, get_code_name(expected));
+  }
+
+  // A leader that stops before it wakes its lane makes the lane's other ranks late too, so they may be named.
+  void check_suspects(const Status& status, int stopped_rank) const {
+    require(std::ranges::binary_search(status.failed_ranks(), stopped_rank),
+            R"(cause: "{}" does not name the stopped rank {})", status.message(), stopped_rank);
+    const plan::EndpointLayout& endpoint =
+        job_.config.endpoints[plan::Topology{job_.config.endpoints}.find_endpoint(stopped_rank)];
+    const int lane = endpoint.find_lane(stopped_rank);
+    require(status.failed_ranks().front() >= endpoint.get_first_rank(lane) &&
+                status.failed_ranks().back() < endpoint.get_first_rank(lane + 1),
+            R"(cause: "{}" names a rank outside the lane of the stopped rank {})", status.message(), stopped_rank);
   }
 
   void check_fault_free_bounds() const {
@@ -236,8 +249,6 @@ class OutcomeChecker {
 };
 
 }  // namespace
-
-bool is_unknown_outcome(StatusCode code) { return code == StatusCode::kNoQuorum || code == StatusCode::kEvicted; }
 
 void check_outcomes(const Job& job, const EpochScript& script, const History& history) {
   OutcomeChecker(job, script, history).check_all();

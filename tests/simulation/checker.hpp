@@ -35,6 +35,4 @@ class ValueChecker {
 // Promises 2 and 4, and progress.
 void check_outcomes(const Job& job, const EpochScript& script, const History& history);
 
-bool is_unknown_outcome(StatusCode code);
-
 }  // namespace rankscan::simulation

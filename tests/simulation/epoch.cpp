@@ -1,5 +1,6 @@
 #include "simulation/epoch.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "simulation/agent_process.hpp"
@@ -88,10 +89,18 @@ std::vector<int> Epoch::partition_network(FaultKind kind, int host, Nanoseconds 
 
 void Epoch::pause_rank(int rank, Nanoseconds duration_ns) {
   scheduler.pause_process(*ranks_[rank], duration_ns);
+  if (duration_ns != kNever) {
+    stop_end_times_[rank] = std::max(stop_end_times_[rank], scheduler.get_time() + duration_ns);
+  }
   if (duration_ns != kNever || history.ranks[rank].is_finished) return;
   history.ranks[rank].is_dead = true;
   get_agent(ranks_[rank]->get_host()).post_cause({StatusCode::kRankFailed, "a rank was killed", {rank}});
   stop_if_finished();
+}
+
+bool Epoch::is_rank_stopped(int rank) const {
+  const auto stop = stop_end_times_.find(rank);
+  return stop != stop_end_times_.end() && stop->second > scheduler.get_time() && !ranks_[rank]->is_dead();
 }
 
 void Epoch::wait_on_word(const std::atomic<std::uint32_t>& word, Process& process) {

@@ -32,7 +32,8 @@ class Epoch {
   void stop_if_finished();
 
   [[nodiscard]] AgentProcess& get_agent(int host) { return *agents_[host]; }
-  [[nodiscard]] RankProcess& get_rank(int rank) { return *ranks_[rank]; }
+  // As the kernel reports it: a preempted rank and a dead rank are not stopped.
+  [[nodiscard]] bool is_rank_stopped(int rank) const;
 
   const Job& job;
   const EpochScript& script;
@@ -48,6 +49,7 @@ class Epoch {
 
   std::vector<std::unique_ptr<AgentProcess>> agents_;
   std::vector<std::unique_ptr<RankProcess>> ranks_;
+  std::map<int, Nanoseconds> stop_end_times_;  // By rank.
   std::map<const void*, std::vector<Process*>> word_waiters_;
   std::size_t first_running_rank_ = 0;
 };

@@ -12,7 +12,7 @@
 namespace rankscan::simulation {
 namespace {
 
-constexpr std::uint64_t kMaxShortSegmentCount = 130;  // A job with 264 exceeded the short timeout without faults.
+constexpr std::uint64_t kMaxShortSegmentCount = 130;  // Twice as many can exceed the short timeout without faults.
 constexpr Nanoseconds kShortTimeoutNs = 400 * kMillisecond;
 constexpr Nanoseconds kLongTimeoutNs = 2000 * kMillisecond;
 
