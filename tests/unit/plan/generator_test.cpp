@@ -15,7 +15,7 @@ namespace rankscan::plan {
 namespace {
 
 Plan draw_plan(const Topology& topology) {
-  Plan plan{.algorithm = static_cast<Algorithm>(draw_integer(1, static_cast<int>(Algorithm::kAllGather))),
+  Plan plan{.algorithm = draw_enumerator(Algorithm::kTwoPhase, Algorithm::kAllGather),
             .collective = *rc::gen::elementOf(kCollectives),
             .root = draw_integer(0, topology.get_rank_count() - 1),
             .has_confirm = draw_boolean(),
@@ -23,7 +23,7 @@ Plan draw_plan(const Topology& topology) {
             .payload = draw_boolean() ? Payload::kCombined : Payload::kCanonical,
             .synchronizes_compute = draw_boolean(),
             .radix = draw_integer(2, 9),
-            .lane_shape = static_cast<LaneShape>(draw_integer(1, static_cast<int>(LaneShape::kChain))),
+            .lane_shape = draw_enumerator(LaneShape::kCentral, LaneShape::kChain),
             .lane_radix = draw_integer(2, 9),
             .confirm_algorithm = draw_boolean() ? Algorithm::kCirculant : Algorithm::kTree,
             .confirm_radix = draw_integer(2, 9)};

@@ -48,7 +48,7 @@ TEST(Planner, ServesEveryCallWithinItsPredictedRoundsAndPorts) {
   check_property(30, [] {
     const std::vector<EndpointLayout> layouts = draw_layouts();
     const PlanSettings settings{
-        .agreement = static_cast<Agreement>(draw_integer(0, 2)),
+        .agreement = draw_enumerator(Agreement::kUniform, Agreement::kNone),
         .max_ports = draw_boolean() ? 0 : draw_integer(1, 4),
         .parenthesisation = draw_boolean() ? Parenthesisation::kAuto : Parenthesisation::kLayout};
     const PlanningContext context{{layouts}, settings, draw_costs()};
@@ -68,13 +68,14 @@ TEST(Planner, ServesEveryCallWithinItsPredictedRoundsAndPorts) {
 TEST(Planner, EveryForcedSettingServesEveryCollective) {
   check_property(20, [] {
     const std::vector<EndpointLayout> layouts = draw_layouts();
-    const PlanSettings settings{.algorithm = static_cast<Algorithm>(draw_integer(1, 11)),
-                                .agreement = static_cast<Agreement>(draw_integer(0, 2)),
-                                .radix = draw_boolean() ? 0 : draw_integer(2, 50),
-                                .lane_shape = static_cast<LaneShape>(draw_integer(0, 6)),
-                                .lane_radix = draw_integer(2, 50),
-                                .segment_bytes = draw_boolean() ? 0U : 300U,
-                                .parenthesisation = static_cast<Parenthesisation>(draw_integer(0, 2))};
+    const PlanSettings settings{
+        .algorithm = draw_enumerator(Algorithm::kTwoPhase, Algorithm::kAllGather),
+        .agreement = draw_enumerator(Agreement::kUniform, Agreement::kNone),
+        .radix = draw_boolean() ? 0 : draw_integer(2, 50),
+        .lane_shape = draw_enumerator(LaneShape::kAuto, LaneShape::kSliced),
+        .lane_radix = draw_integer(2, 50),
+        .segment_bytes = draw_boolean() ? 0U : 300U,
+        .parenthesisation = draw_enumerator(Parenthesisation::kAuto, Parenthesisation::kLayout)};
     const PlanningContext context{{layouts}, settings};
     CallShape shape = make_shape(*rc::gen::elementOf(kCollectives), draw_integer(0, layouts.back().first_rank));
     shape.is_exact = draw_boolean();

@@ -14,6 +14,11 @@ inline int draw_integer(int least, int greatest) {
   return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange(least, greatest + 1));
 }
 
+template <typename Enum>
+Enum draw_enumerator(Enum first, Enum last) {
+  return static_cast<Enum>(draw_integer(static_cast<int>(first), static_cast<int>(last)));
+}
+
 inline bool draw_boolean() { return draw_integer(0, 1) == 1; }
 
 inline std::vector<EndpointLayout> draw_layouts() {
@@ -26,7 +31,7 @@ inline std::vector<EndpointLayout> draw_layouts() {
   return make_layouts(sizes);
 }
 
-// A batch is 100 cases.
+// Checks `property` on `batch_count` times RapidCheck's 100 cases.
 template <typename Property>
 void check_property(int batch_count, const Property& property) {
   ASSERT_TRUE(rc::check([&] {

@@ -27,8 +27,8 @@ PlanCounts count_flat_plan(int rank_count, const PlanSettings& settings, const C
   return verify_plan({layouts}, choose_plan({{layouts}, settings}, shape), shape).counts;
 }
 
-PlanCounts count_one_ported_plan(int rank_count, Algorithm algorithm, Collective collective) {
-  return count_flat_plan(rank_count, {algorithm, Agreement::kNone, 1}, make_shape(collective));
+PlanCounts count_one_ported_plan(int rank_count, Algorithm algorithm, Collective collective, int root = 0) {
+  return count_flat_plan(rank_count, {algorithm, Agreement::kNone, 1}, make_shape(collective, root));
 }
 
 // The applications on each rank when a one-ported schedule is executed literally.
@@ -109,8 +109,8 @@ class RoundOptimalPlan : public ::testing::TestWithParam<OnePortedCase> {};
 TEST_P(RoundOptimalPlan, TakesCeilLog2RoundsWithOnePortAtEverySize) {
   for (const int rank_count : list_rank_counts()) {
     SCOPED_TRACE(rank_count);
-    const PlanCounts counts = count_flat_plan(rank_count, {GetParam().algorithm, Agreement::kNone, 1},
-                                              make_shape(GetParam().collective, rank_count / 3));
+    const PlanCounts counts =
+        count_one_ported_plan(rank_count, GetParam().algorithm, GetParam().collective, rank_count / 3);
     EXPECT_EQ(counts.rounds, compute_ceil_log(2, rank_count));
     EXPECT_LE(counts.ports, 1);
     EXPECT_LE(counts.max_applications, GetParam().applications_per_round * counts.rounds);

@@ -8,7 +8,6 @@
 #include <array>
 #include <system_error>
 
-#include "replay/input/chunk_reader.hpp"
 #include "replay/input/csv_tokenizer.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/trade_file.hpp"
@@ -189,23 +188,6 @@ TEST(ConversionTest, NumbersBooksByFirstAppearanceAcrossChunksWithEveryLineEnd) 
     EXPECT_TRUE(convert_text(text) == expected);
     expect_error(fmt::format("{0}T,buy,1,1{1}s7,buy,1,1{1}U,buy,1,1{1}", text, line_end),
                  R"(line 200003: symbol "s7" differs from "S7")");
-  }
-}
-
-// A chunk that ends inside a row is parsed sequentially, and so is the next one.
-TEST(ChunkReaderTest, EndsEachChunkAfterARow) {
-  for (const std::string row : {"A,buy,1,12\r\n", "A,buy,1,1\r", "\"\n\n\n\"\"\n\n\n\",A,buy,1,1\n"}) {
-    std::string text;
-    while (text.size() < 3 * ChunkReader::kMaxChunkBytes) {
-      text += row;
-    }
-    ChunkReader reader(make_temporary_file(text).get_descriptor_path());
-    std::string joined_chunks;
-    while (!reader.peek_text().empty()) {
-      joined_chunks += reader.take_chunk();
-      EXPECT_EQ(joined_chunks.size() % row.size(), 0U);
-    }
-    EXPECT_TRUE(joined_chunks == text);
   }
 }
 

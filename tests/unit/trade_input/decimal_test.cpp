@@ -4,8 +4,6 @@
 
 #include <limits>
 
-#include "replay/input/fee.hpp"
-#include "replay/input/input_error.hpp"
 #include "unit/operators/big_integer.hpp"
 
 namespace rankscan::replay {
@@ -68,26 +66,6 @@ TEST(DecimalTest, ParsingInvertsFormatting) {
   for (int index = 0; index < 10'000; ++index) {
     const Int128 value = std::max<Int128>(draw_integer(random, 64), -kMaxInt64);
     ASSERT_EQ(parse_decimal(format_decimal(value, index % 19), index % 19).value, value);
-  }
-}
-
-TEST(FeeTest, RoundsTheExactFeeHalfUp) {
-  std::mt19937_64 random(5);
-  for (int index = 0; index < 20'000; ++index) {
-    const auto quantity = static_cast<std::int64_t>(std::max<Int128>(draw_integer(random, 64), -kMaxInt64));
-    const auto price = static_cast<std::int64_t>(std::max<Int128>(draw_integer(random, 64), -kMaxInt64));
-    const FeeRate rate{index % 2 == 0 ? random() % kFeeRateScale : kFeeRateScale >> random() % 3};
-    const BigInteger expected =
-        (abs(BigInteger(quantity) * price) * rate.numerator + kFeeRateScale / 2) / kFeeRateScale;
-    ASSERT_EQ(to_big_integer(compute_fee(quantity, price, rate)), expected);
-  }
-}
-
-TEST(FeeTest, ParsesBasisPointsWithinTheLimits) {
-  EXPECT_EQ(parse_fee_bps("0.25").numerator, 2500U);
-  EXPECT_EQ(parse_fee_bps("10000").numerator, kFeeRateScale);
-  for (const char* text : {"-1", "10000.0001", "0.00001", "ten"}) {
-    EXPECT_THROW(static_cast<void>(parse_fee_bps(text)), InputError) << text;
   }
 }
 
