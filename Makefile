@@ -8,18 +8,19 @@ RANKS ?= $(shell echo $$((16 * $$(nproc))))
 STEPS ?= 1000
 TRADES ?= $(shell echo $$((150000 * $(STEPS))))
 
-.PHONY: build command test replay benchmark install package lint format fuzz clean
+.PHONY: build configure command test replay benchmark install package lint format fuzz clean
+.DEFAULT_GOAL := build
 .NOTPARALLEL:
 
-build:
+configure:
 	@scripts/install-packages build
 	cmake --preset release --log-level=WARNING
+
+build: configure
 	cmake --build --preset release --parallel $(JOBS)
 
 # Builds only the rankscan command.
-command:
-	@scripts/install-packages build
-	cmake --preset release --log-level=WARNING
+command: configure
 	cmake --build --preset release --parallel $(JOBS) --target rankscan_cli
 
 test:

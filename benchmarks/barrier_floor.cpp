@@ -15,9 +15,10 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 #include <span>
-#include <system_error>
 
+#include "check_call.hpp"
 #include "common/step_timer.hpp"
+#include "runtime/agent/process_info.hpp"
 
 namespace rankscan::benchmarks {
 namespace {
@@ -39,29 +40,11 @@ struct CoreState {
   Counter released_generation;
 };
 
-void check_call(bool has_succeeded, const char* name) {
-  if (!has_succeeded) {
-    throw std::system_error(errno, std::generic_category(), name);
-  }
-}
-
 template <typename T>
 std::span<T> map_shared_array(std::size_t count) {
   void* address = mmap(nullptr, count * sizeof(T), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   check_call(address != MAP_FAILED, "mmap");
   return {static_cast<T*>(address), count};
-}
-
-std::vector<int> list_allowed_cpus() {
-  cpu_set_t mask;
-  check_call(sched_getaffinity(0, sizeof mask, &mask) == 0, "sched_getaffinity");
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &mask)) {
-      cpus.push_back(cpu);
-    }
-  }
-  return cpus;
 }
 
 void pin_process(int cpu) {
@@ -137,7 +120,7 @@ std::uint32_t fork_processes(std::uint32_t process_count) {
 }
 
 void measure_barrier(const FloorOptions& options) {
-  const std::vector<int> cpus = list_allowed_cpus();
+  const std::vector<int> cpus = runtime::get_allowed_cores();
   const std::uint32_t core_count = std::min(options.process_count, static_cast<std::uint32_t>(cpus.size()));
   CoreBarrier barrier(options.process_count, core_count, options.wait == "yield");
   const std::uint32_t index = fork_processes(options.process_count);

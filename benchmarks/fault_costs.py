@@ -11,6 +11,8 @@ import time
 from pathlib import Path
 from typing import Callable, Iterator
 
+from comparison.options import BINARY_DIRECTORY
+
 Sample = dict[str, float]
 
 COMMAND_TIMEOUT_S = 300
@@ -93,7 +95,7 @@ def main() -> None:
     parser.add_argument("--group", action="append", choices=groups, help="repeatable (default: all)")
     parser.add_argument("--layout", action="append", help="launch options such as '-n 8'; repeatable")
     parser.add_argument("--trials", type=int, default=5)
-    parser.add_argument("--binaries", type=Path, default=Path(__file__).resolve().parents[1] / "build/release/bin")
+    parser.add_argument("--binaries", type=Path, default=BINARY_DIRECTORY)
     arguments = parser.parse_args()
     benchmark = Benchmark(arguments.binaries, arguments.trials)
     for name in arguments.group or groups:

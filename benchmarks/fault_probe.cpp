@@ -11,19 +11,18 @@
 #include <rankscan/rankscan.hpp>
 #include <system_error>
 
+#include "transport/shared_memory.hpp"
+#include "transport/timespec.hpp"
+
 namespace {
 
 using rankscan::Communicator;
+using rankscan::transport::get_monotonic_time;
 
-constexpr std::int64_t kNsPerSecond = 1'000'000'000;
 constexpr std::int64_t kPauseNs = 200'000'000;
 // The time for which the loop runs before a fault, and after a pause.
 constexpr std::int64_t kSteadyNs = 300'000'000;
 constexpr std::size_t kBookCount = 8;
-
-std::int64_t get_time_ns() {
-  return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
-}
 
 double convert_to_ms(std::int64_t duration_ns) { return static_cast<double>(duration_ns) / 1e6; }
 
@@ -32,7 +31,7 @@ void schedule_signal(int signal, std::int64_t time_ns) {
   event.sigev_notify = SIGEV_SIGNAL;
   event.sigev_signo = signal;
   timer_t timer{};
-  const itimerspec expiry{.it_value = {.tv_sec = time_ns / kNsPerSecond, .tv_nsec = time_ns % kNsPerSecond}};
+  const itimerspec expiry{.it_value = rankscan::transport::to_timespec(time_ns)};
   if (::timer_create(CLOCK_MONOTONIC, &event, &timer) != 0 ||
       ::timer_settime(timer, TIMER_ABSTIME, &expiry, nullptr) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot schedule a signal");
@@ -43,7 +42,7 @@ class Probe {
  public:
   // Prints the mean step before the pause, and the time by which the pause and what follows it delayed the loop.
   void measure_pause(int trial) {
-    const std::int64_t start_ns = find_maximum(get_time_ns());
+    const std::int64_t start_ns = find_maximum(get_monotonic_time());
     const std::int64_t fault_ns = start_ns + kSteadyNs;
     if (is_victim(trial)) {
       schedule_signal(SIGSTOP, fault_ns);
@@ -51,8 +50,8 @@ class Probe {
     }
     std::vector<std::int64_t> end_times;
     while (!has_passed_deadline()) {
-      run_step(get_time_ns() > fault_ns + kPauseNs + kSteadyNs).throw_if_failed();
-      end_times.push_back(get_time_ns());
+      run_step(get_monotonic_time() > fault_ns + kPauseNs + kSteadyNs).throw_if_failed();
+      end_times.push_back(get_monotonic_time());
     }
     totals_[0].counter = 0;
     const auto before = std::ranges::lower_bound(end_times, fault_ns) - 1;
@@ -67,11 +66,11 @@ class Probe {
 
   // Returns the time from the kill until this rank's call failed.
   std::int64_t measure_kill(int trial) {
-    const std::int64_t fault_ns = find_maximum(get_time_ns()) + kSteadyNs;
+    const std::int64_t fault_ns = find_maximum(get_monotonic_time()) + kSteadyNs;
     if (is_victim(trial)) schedule_signal(SIGKILL, fault_ns);
     rankscan::Status status;
     while (status.ok()) status = run_step(false);
-    const std::int64_t report_ns = get_time_ns() - fault_ns;
+    const std::int64_t report_ns = get_monotonic_time() - fault_ns;
     if (status.code() != rankscan::StatusCode::kRankFailed) status.throw_if_failed();
     communicator_.recover().throw_if_failed();
     last_fault_ns_ = fault_ns;
@@ -85,7 +84,7 @@ class Probe {
       if (trial > 0) {
         const std::int64_t greatest_report_ns = find_maximum(report_ns);
         print_line(fmt::format(R"({{"report_ms": {:.3f}, "recovery_ms": {:.3f}}})", convert_to_ms(greatest_report_ns),
-                               convert_to_ms(get_time_ns() - last_fault_ns_)));
+                               convert_to_ms(get_monotonic_time() - last_fault_ns_)));
       }
       if (trial == trial_count) return;
       report_ns = measure_kill(trial);

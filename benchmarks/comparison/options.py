@@ -10,6 +10,7 @@ from pathlib import Path
 from comparison.commands import Record
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
+BINARY_DIRECTORY = BUILD_DIRECTORY / "release" / "bin"
 
 
 def count_cores() -> int:
@@ -23,8 +24,7 @@ def parse_driver_arguments(parser: argparse.ArgumentParser, groups: list[str]) -
                         help=f"rows to run, with wildcards (default: all): {', '.join(groups)}")
     parser.add_argument("--repetitions", type=int, default=3, help="runs of each side (default: 3)")
     parser.add_argument("--timeout", type=float, default=240, help="seconds for one launch (default: 240)")
-    parser.add_argument("--binaries", type=Path, default=BUILD_DIRECTORY / "release" / "bin",
-                        help="directory of the built programs")
+    parser.add_argument("--binaries", type=Path, default=BINARY_DIRECTORY, help="directory of the built programs")
     parser.add_argument("--output", type=Path, default=BUILD_DIRECTORY / "benchmark", help="output directory")
     arguments = parser.parse_args()
     for pattern in arguments.groups:

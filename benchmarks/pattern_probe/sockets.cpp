@@ -3,15 +3,8 @@
 #include <netdb.h>
 
 #include <cstring>
-#include <system_error>
 
 namespace rankscan::benchmarks {
-
-void check_call(bool has_succeeded, const char* name) {
-  if (!has_succeeded) {
-    throw std::system_error(errno, std::generic_category(), name);
-  }
-}
 
 void check_deadline(Clock::time_point deadline, const char* activity) {
   if (Clock::now() > deadline) {

@@ -7,6 +7,7 @@
 #include <chrono>
 #include <string>
 
+#include "check_call.hpp"
 #include "transport/file_descriptor.hpp"
 
 namespace rankscan::benchmarks {
@@ -14,7 +15,6 @@ namespace rankscan::benchmarks {
 using Clock = std::chrono::steady_clock;
 using transport::FileDescriptor;
 
-void check_call(bool has_succeeded, const char* name);
 void check_deadline(Clock::time_point deadline, const char* activity);
 
 sockaddr_in resolve_address(const std::string& host_and_port);
