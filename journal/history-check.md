@@ -16,7 +16,7 @@ from outside, and was written from the headers and the documents, not from the i
 | `fault-tolerance.md` | Message and `failed_ranks()` name the root cause | Here only that all ranks agree on them. The simulator and the process tests check the rank |
 | `fault-tolerance.md` | A host without a majority takes a neighbour's commit | Here only that such a success is exact and contradicts no agreed failure. The simulator demands it |
 | `fault-tolerance.md` | Mismatched calls fail, also after a second fault | Not here; the simulator |
-| `fault-tolerance.md` | A host that runs out of memory gives `kRankFailed` | Not here; a process test raises SIGBUS. No test exhausts memory |
+| `fault-tolerance.md` | A host that runs out of memory gives `kRankFailed` | Not here; a process test raises SIGBUS, and the `MemoryLimit` tests set resource limits |
 | `security.md` | The datagram key changes before its limit | Not here, since no run sends enough; unit tests |
 | Design, headers | The bound on applications; overflow, `split()` and `--agreement none` under faults | Not here; the simulator and the process tests |
 

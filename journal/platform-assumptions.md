@@ -33,6 +33,17 @@ Reserving everything is impossible: the file has about 11 GB for 16 ranks, of wh
 Reserving the slots of each new plan would turn the signal into `kResourceExhausted` under strict overcommit only; under a
 cgroup limit the kernel kills a process either way. That case, and `vm.overcommit_memory=2` itself, were not run.
 
+The `MemoryLimit` tests lower `RLIMIT_AS` of one process of a running job. Three of them failed at first:
+
+| Who lacked address space | What happened | Now |
+|---|---|---|
+| A rank, in `create_subgroup()` | It threw, and the others waited for it until their timeout | It tells its agent, and their first call fails at once with the cause |
+| A rank, in `recover()` | The others were told only what that rank did next | The same |
+| An agent, for its heap | `std::terminate` and SIGABRT | A new-handler prints the cause and exits; the others see a lost host |
+
+If one of several agents cannot map a subgroup's memory, only its own ranks get the cause. The other hosts have the epoch
+already, and their first call times out and names that host.
+
 ## Where it agreed
 
 | Assumption | Source |

@@ -17,7 +17,7 @@ A review mapped them to tests, and added the ones marked new.
 | Pauses, unequal timeouts | `Faults.APause*`, `Faults.ARankThatResumes*`, `RealNodes.RefuseUnequalTimeouts`, `Timeouts` (new) |
 | A message from an earlier attempt | `Faults.ARerunAfterTwoRestarts*`, `EpochLinkTest.RejectsAReplay*` |
 | Host names, a container bridge | `HostNames` (new) |
-| A 64 MB `/dev/shm`, a failed allocation | `Memory` (new) |
+| A 64 MB `/dev/shm`, a failed allocation | `Memory`, `MemoryLimit` (new) |
 | Signals to the launcher, two jobs | `LauncherSignal` (start-up is new), `Launcher.TwoJobsRunAtOnce` |
 | A descriptor limit of 64 | `Launcher.RaisesTheSoftDescriptorLimit*` |
 | One core, a long wait | `Launcher.EightRanksShareOneCore`, `Waiting` (new; 2 s in a call, a pipeline and `recover()`) |
