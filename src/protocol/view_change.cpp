@@ -2,6 +2,10 @@
 //
 // A frozen host sends kRequest to one position after another, which freezes them too. Position p takes over p intervals
 // after it froze, unless a coordinator defers that. So one host broadcasts at a time, however many time out at once.
+//
+// A host that takes over probes first, and begins a ballot only when a quorum has replied. Otherwise hosts that send
+// but do not receive would preempt the majority's coordinator without end. Ballot 1 preempts nothing, and needs no
+// probe.
 #include "protocol/view_change.hpp"
 
 #include <algorithm>
@@ -92,10 +96,7 @@ void ViewChange::dispatch_local_messages() {
 }
 
 void ViewChange::run_timers() {
-  if (clock_ >= takeover_time_) {
-    coordinator_.emplace(config_, schedule_, host_names_, clock_);
-    begin_ballot();
-  }
+  if (clock_ >= takeover_time_) take_over();
   if (coordinator_) {
     coordinator_->on_tick(clock_, [this](int host, const ViewChangeMessage& message) { send_message(host, message); });
   }
@@ -109,6 +110,12 @@ void ViewChange::run_timers() {
   if (schedule_.get_host(request_count_) == config_.settings.host) ++request_count_;
   send_message(schedule_.get_host(request_count_++), {.type = MessageType::kRequest});
   request_time_ = clock_ + get_request_interval();
+}
+
+void ViewChange::take_over() {
+  takeover_time_ = kNever;
+  coordinator_.emplace(config_, schedule_, host_names_, clock_);
+  if (schedule_.get_own_ballot_above(promised_ballot_) == 1) begin_ballot();
 }
 
 void ViewChange::send_commit_queries() {
@@ -130,12 +137,15 @@ Step ViewChange::update_confirmed_step() {
 void ViewChange::dispatch_message(const ViewChangeMessage& message) {
   switch (message.type) {
     case MessageType::kRequest:
+    case MessageType::kProbe:
     case MessageType::kPrepare:
     case MessageType::kAccept:
     case MessageType::kHeartbeat:
     case MessageType::kCommit:
       if (chosen_proposal_) {
         send_message(message.sender, {.type = MessageType::kDecide, .proposal = *chosen_proposal_});
+      } else if (message.type == MessageType::kProbe) {
+        send_message(message.sender, {.type = MessageType::kProbeReply});
       } else if (message.type == MessageType::kCommit) {
         on_commit(message);
       } else if (message.type != MessageType::kRequest) {
@@ -145,10 +155,13 @@ void ViewChange::dispatch_message(const ViewChangeMessage& message) {
     case MessageType::kReject:
       if (!chosen_proposal_) raise_promise(message.ballot);
       break;
+    case MessageType::kProbeReply:
     case MessageType::kPromise:
     case MessageType::kAccepted:
     case MessageType::kAcknowledge:
-      if (coordinator_) coordinator_->on_reply(clock_, message);
+      if (!coordinator_) break;
+      coordinator_->on_reply(clock_, message);
+      if (coordinator_->is_probing() && coordinator_->has_quorum()) begin_ballot();
       break;
     case MessageType::kDecide:
       on_decide(message);
@@ -161,7 +174,10 @@ void ViewChange::dispatch_message(const ViewChangeMessage& message) {
 
 void ViewChange::on_coordinator_message(const ViewChangeMessage& message) {
   raise_promise(message.ballot);
-  if (message.ballot < promised_ballot_) {
+  if (message.ballot == 0) {
+    // A heartbeat of a host that probes. Two such hosts must not make each other yield.
+    if (!coordinator_) defer_takeover(schedule_.get_position(message.sender));
+  } else if (message.ballot < promised_ballot_) {
     send_message(message.sender, {.type = MessageType::kReject, .ballot = promised_ballot_});
   } else if (message.type == MessageType::kPrepare) {
     // A repeated kPrepare does not defer the takeover: its sender may be unable to receive.
@@ -171,12 +187,12 @@ void ViewChange::on_coordinator_message(const ViewChangeMessage& message) {
                                   .report = freeze(),
                                   .proposal = accepted_proposal_});
   } else if (message.type == MessageType::kAccept) {
-    if (accepted_ballot_ != message.ballot) defer_takeover();
+    if (accepted_ballot_ != message.ballot) defer_takeover(schedule_.get_owner_position(promised_ballot_));
     accepted_ballot_ = message.ballot;
     accepted_proposal_ = message.proposal;
     send_message(message.sender, {.type = MessageType::kAccepted, .ballot = message.ballot});
   } else {
-    defer_takeover();
+    defer_takeover(schedule_.get_owner_position(promised_ballot_));
   }
 }
 
@@ -210,21 +226,20 @@ void ViewChange::raise_promise(Ballot ballot) {
     return;
   }
   coordinator_.reset();
-  defer_takeover();
+  defer_takeover(schedule_.get_owner_position(promised_ballot_));
 }
 
-void ViewChange::defer_takeover() {
-  if (coordinator_) return;
+void ViewChange::defer_takeover(int coordinator_position) {
+  if (coordinator_ && !coordinator_->is_probing()) return;
+  coordinator_.reset();
   const int host_count = schedule_.get_host_count();
-  const int distance =
-      (schedule_.get_own_position() - schedule_.get_owner_position(promised_ballot_) + host_count) % host_count;
+  const int distance = (schedule_.get_own_position() - coordinator_position + host_count) % host_count;
   takeover_time_ = clock_ + (distance + observed_ballot_count_) * schedule_.get_interval();
   request_time_ = clock_ + get_request_interval();
 }
 
 void ViewChange::begin_ballot() {
   promised_ballot_ = schedule_.get_own_ballot_above(promised_ballot_);
-  takeover_time_ = kNever;
   request_time_ = kNever;
   if (coordinator_) coordinator_->begin_ballot(clock_, promised_ballot_);
 }

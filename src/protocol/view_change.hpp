@@ -72,6 +72,7 @@ class ViewChange {
   void run_until_idle();
   void dispatch_local_messages();
   void run_timers();
+  void take_over();
   void send_commit_queries();
   void dispatch_message(const ViewChangeMessage& message);
   void on_coordinator_message(const ViewChangeMessage& message);
@@ -79,7 +80,7 @@ class ViewChange {
   void on_commit(const ViewChangeMessage& message);
   Step update_confirmed_step();
   void raise_promise(Ballot ballot);
-  void defer_takeover();
+  void defer_takeover(int coordinator_position);
   void begin_ballot();
   void send_message(int host, ViewChangeMessage message);
   [[nodiscard]] Nanoseconds get_request_interval() const;

@@ -212,7 +212,7 @@ std::vector<std::byte> encode_message(const ViewChangeMessage& message) {
 std::optional<ViewChangeMessage> decode_message(Bytes bytes, int host_count, int rank_count) {
   if (bytes.empty()) return std::nullopt;
   const auto type = static_cast<MessageType>(bytes.front());
-  if (type < MessageType::kRequest || type > MessageType::kCommit) return std::nullopt;
+  if (type < MessageType::kRequest || type > MessageType::kProbeReply) return std::nullopt;
   Reader reader(bytes, host_count, rank_count);
   ViewChangeMessage message;
   transfer_message(reader, message);

@@ -42,11 +42,13 @@ enum class MessageType : std::uint8_t {
   kAccept,
   kAccepted,
   kReject,     // `ballot` is the sender's promise.
-  kHeartbeat,  // The coordinator hears the receiver and is making progress.
+  kHeartbeat,  // The coordinator hears the receiver and is making progress. Ballot 0 while it probes.
   kDecide,
   kAcknowledge,
   kRelease,  // Every host has acknowledged, and none is behind.
   kCommit,   // From a host that is about to give up, and in reply from a host that knows a later confirmed step.
+  kProbe,    // From a host that takes over, before its ballot. It changes no promise and no timer.
+  kProbeReply,
 };
 
 struct ViewChangeMessage {

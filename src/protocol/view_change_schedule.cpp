@@ -36,8 +36,15 @@ Nanoseconds compute_allowance(Nanoseconds timeout_ns, int host_count, Nanosecond
 }
 
 ViewChangeSchedule::ViewChangeSchedule(const EpochSettings& settings)
-    : host_count_(settings.host_count), stride_(find_stride(host_count_)), interval_ns_(compute_interval(settings)) {
-  while (own_position_ < host_count_ && get_host(own_position_) != settings.host) ++own_position_;
+    : host_count_(settings.host_count),
+      stride_(find_stride(host_count_)),
+      own_position_(get_position(settings.host)),
+      interval_ns_(compute_interval(settings)) {}
+
+int ViewChangeSchedule::get_position(int host) const {
+  int position = 0;
+  while (position < host_count_ && get_host(position) != host) ++position;
+  return position;
 }
 
 int ViewChangeSchedule::get_host(std::int64_t position) const {

@@ -22,6 +22,7 @@ class ViewChangeSchedule {
 
   [[nodiscard]] int get_host_count() const { return host_count_; }
   [[nodiscard]] int get_own_position() const { return own_position_; }
+  [[nodiscard]] int get_position(int host) const;
   // `position` is taken modulo the host count.
   [[nodiscard]] int get_host(std::int64_t position) const;
 
@@ -39,7 +40,7 @@ class ViewChangeSchedule {
  private:
   int host_count_;
   int stride_;
-  int own_position_ = 0;
+  int own_position_;
   Nanoseconds interval_ns_;
 };
 

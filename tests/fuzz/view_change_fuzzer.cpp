@@ -24,7 +24,8 @@ HostReport make_report() {
 std::vector<ByteVector> make_messages() {
   const Proposal proposal{7, StatusCode::kTimeout, "host 2 is silent", {1, 2, 4}, {2}};
   std::vector<ByteVector> messages;
-  for (auto type = static_cast<int>(MessageType::kRequest); type <= static_cast<int>(MessageType::kCommit); ++type) {
+  for (auto type = static_cast<int>(MessageType::kRequest); type <= static_cast<int>(MessageType::kProbeReply);
+       ++type) {
     for (int sender = 0; sender < kHostCount; ++sender) {
       for (const Ballot ballot : {1, 2, 3, 4, 5}) {
         messages.push_back(encode_message({.type = static_cast<MessageType>(type),

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <set>
 
 #include "unit/protocol/view_change_cluster.hpp"
@@ -136,6 +137,15 @@ TEST(ViewChange, DecidesWhenRoundTripsExceedTheTakeoverTimer) {
   expect_agreement(cluster, 0, 64);
 }
 
+TEST(ViewChange, ProbeAcceptsRepliesThatArriveAfterItHasStalled) {
+  ViewChangeCluster cluster(64);
+  cluster.hop_ns = 30 * kMillisecond;
+  cluster.hosts[0].busy_until = kNever;
+  cluster.start_all_hosts();
+  cluster.run_for(cluster.get_allowance());
+  expect_agreement(cluster, 1, 64);
+}
+
 TEST(ViewChange, NeverDecidesTwoValuesUnderRandomFaults) {
   int decided_count = 0;
   for (std::uint64_t seed = 0; seed < 2000; ++seed) {
@@ -162,6 +172,28 @@ TEST(ViewChange, NeverDecidesTwoValuesUnderRandomFaults) {
     decided_count += static_cast<int>(values.size());
   }
   EXPECT_GT(decided_count, 1000);
+}
+
+// The minority sends to every host, but receives either from its own hosts only or from none.
+TEST(ViewChange, MajorityDecidesWhenARandomMinorityCannotReceive) {
+  for (std::uint64_t seed = 0; seed < 400; ++seed) {
+    std::mt19937_64 random(seed);
+    const int host_count = 5 + static_cast<int>(random() % 96);
+    std::vector<bool> is_isolated(host_count);
+    std::fill_n(is_isolated.begin(), (host_count - 1) / 2, true);
+    std::shuffle(is_isolated.begin(), is_isolated.end(), random);
+    ViewChangeCluster cluster(host_count, seed);
+    const auto partition_time = static_cast<Nanoseconds>(random() % (10 * kMillisecond));
+    cluster.is_link_up = [&](int source, int destination) {
+      return cluster.now < partition_time || !is_isolated[destination] || (seed % 2 == 0 && is_isolated[source]);
+    };
+    cluster.start_all_hosts();
+    cluster.run_for(cluster.get_allowance());
+    for (int host = 0; host < host_count; ++host) {
+      if (is_isolated[host]) continue;
+      ASSERT_EQ(cluster.get_decision(host).code, StatusCode::kTimeout) << "seed " << seed << ", host " << host;
+    }
+  }
 }
 
 class ViewChangeAtScale : public testing::TestWithParam<int> {
