@@ -17,6 +17,7 @@ socket of 256 datagrams. They are deterministic. None is from real machines.
   had a proposal accepted with only a majority of the reports.
 - A frozen host sends one request to each position of a fixed order in turn. Position p takes over p intervals after it
   froze (an interval is 1/32 of the allowance), unless a coordinator defers that.
+- A host that takes over probes for a quorum before it begins a ballot; see the last section.
 - Only a new ballot, a first accept or a heartbeat defers a takeover. A repeated prepare does not, since a coordinator
   that can send but not receive repeats it forever. Heartbeats go only to hosts whose promise has arrived, so they prove
   that the link works in both directions.
@@ -74,13 +75,58 @@ when a view change happens.
 - A killed rank takes 13 ms at 8 hosts with the cluster's costs, of which 9 ms is the six hops. The host with the cause
   could coordinate at once and save one hop, but an overflow on all hosts would then start 1,000 broadcasts.
 
-## Open: two hosts that send but do not receive
-A million simulator seeds on commit `35ccf2f` had one violation, seed 568535. Host 4 of six is cut off outbound for 18 ms,
-and during that time hosts 0 and 4 are cut off inbound permanently. All ranks end with `kNoQuorum` when the allowance of
-100 ms runs out, although hosts 1, 2, 3 and 5 are a connected majority. No value or outcome is wrong.
+## Hosts that send but do not receive: the probe
 
-The likely cause, from reading the code and not from a trace: one such host cannot hear higher ballots, so its own stays
-low and is rejected. Two of them hear each other and keep raising theirs, and each new ballot resets the majority's
-coordinator, which yields to host 0's earlier position. A fix would let a coordinator that has a quorum outbid a ballot
-whose owner never reaches its accept phase. It changes the takeover rule, so it needs the million seeds and the history
-check again. It has not been made.
+A million simulator seeds on commit `35ccf2f` had one violation, seed 568535. Hosts 0 and 4 of six could send but not
+receive, and the other four, a connected majority, ended with `kNoQuorum`. No value or outcome was wrong.
+
+The trace shows ballots 1, 3, 7, 9, 13 and 15 from hosts 0 and 4, which heard each other and took over from each other.
+Each ballot reset the majority's coordinator, or restarted its takeover timer with a longer backoff. The first guess was
+a rule by which a coordinator with a quorum outbids them. It was not built: most of the time went into deferred
+takeovers, while the majority had no coordinator at all.
+
+One seed in a million understated the defect, because the simulator draws at most nine hosts. A sweep on the unit tests'
+network drew a random minority of any size, cut off at the freeze or within two intervals of it. The cells count runs
+in which a host of the majority had no agreed decision within the allowance, before → after:
+
+| The minority | 17 hosts, of 1,000 runs | 64, of 500 | 256, of 100 | 1,000, of 120 | 1,000, timeout 8 s |
+|---|---|---|---|---|---|
+| Receives only from itself | 0 → 0 | 0 → 0 | 1 → 0 | 6 → 5 | 0 |
+| Receives nothing | 6 → 0 | 24 → 0 | 27 → 0 | 56 → 1 | 0 |
+| Sends only to itself, or is cut off both ways | 0 → 0 | 0 → 0 | 0 → 0 | 0 → 0 | 0 |
+| Is cut off both ways, with 10% loss everywhere | 0 → 0 | 0 → 0 | 0 → 1 | 1 → 8 | 0 |
+| The same, 30% loss | 0 → 0 | 1 → 1 | 9 → 13 | 59 → 44 | 7 |
+
+The fix is a pre-vote, as in Raft. A host that takes over first asks who can answer, which changes no promise, and
+begins a ballot only when a quorum has replied. Ballot 1 can preempt nothing and skips the probe, so a view change with
+host 0 alive is unchanged. Safety does not depend on any of this, and the Spin model already allows any ballot at any time.
+
+The changes in the order in which they were made, at 1,000 hosts:
+
+| Change | Lowest 499 down | Host 0 down | Failures, receives nothing |
+|---|---|---|---|
+| None | 725 ms | 445 ms | 13 of 40 |
+| The probe | 887 ms | 527 ms | 1 of 40; 3 of 100 at 256 hosts |
+| A pass begins with the hosts that have replied | 719 ms | 527 ms | The same |
+| Heartbeats end after a pass and two intervals without a reply, not after four passes | 719 ms | 527 ms | 4 of 120; 0 at 256 hosts |
+| They end after two intervals | 719 ms | 527 ms | 0 of 120 |
+| Probes send heartbeats, and a stalled probe waits for h intervals | 757 ms | 543 ms | 1 of 120 |
+
+The last row is for traffic. Probes did not defer each other, so 15 hosts of a minority probed at once: 12,894 messages at
+64 hosts, where an existing test allows 6,400. It is now 5,599. Three other remedies failed:
+
+| Remedy | Result |
+|---|---|
+| The pause between a probe's passes grows 2, 4 or 8 times | 8,707, 7,533 and 7,005 messages. With 30% loss the last two failed in 9 and 17 runs of 500, against 1 |
+| A stalled probe is abandoned | With a hop of 20 ms and host 0 down, every probe ended before its first reply, and nothing was decided |
+| A stalled probe waits, but passes stay half an interval apart | 1,767 messages at 17 hosts, where the test allows 1,700 |
+
+**The price** is a round trip to a quorum when host 0 is lost: about 100 ms at 1,000 hosts, and hidden by the wait for
+silent hosts at 64. That is also why partitions with 10% loss got worse at 1,000 hosts. The failures that remain there are
+not a livelock: they end with a longer allowance, as the last column shows. Those inspected had a coordinator that was cut
+off midway, together with 23% to 48% of the hosts.
+
+A probe reply could carry the report and count as the first collection pass. It was not built, because a probe usually
+reaches its quorum before it has asked every host.
+
+With the probe, seeds 0 to 999,999 have no violation.
