@@ -17,6 +17,9 @@ from outside, and was written from the headers and the documents, not from the i
 | `fault-tolerance.md` | A host without a majority takes a neighbour's commit | Here only that such a success is exact and contradicts no agreed failure. The simulator demands it |
 | `fault-tolerance.md` | Mismatched calls fail, also after a second fault | Not here; the simulator |
 | `fault-tolerance.md` | A host that runs out of memory gives `kRankFailed` | Not here; a process test raises SIGBUS, and the `MemoryLimit` tests set resource limits |
+| `fault-tolerance.md` | A connected majority gets an agreed status, also if the other hosts send but do not receive | The checker allows `kNoQuorum` anywhere, so each rank's status is compared with the partition's sides; 17 machines |
+| `cluster.md` | A recovery sends only the roster's changes; a replacement, or a host that lost them, gets the whole roster | Here only that every recovery completes, also under loss. Unit tests count the bytes |
+| `cluster.md` | If one rank cannot map a communicator, the others' first call gives `kResourceExhausted`; an agent without memory exits with the cause; `replay` and `bench` print a shared error once for each launcher | Not here; process tests |
 | `security.md` | The datagram key changes before its limit | Not here, since no run sends enough; unit tests |
 | Design, headers | The bound on applications; overflow, `split()` and `--agreement none` under faults | Not here; the simulator and the process tests |
 
@@ -63,22 +66,66 @@ from outside, and was written from the headers and the documents, not from the i
    had rank 3. Reading the code found it. The recorded histories accepted it, because all ranks agreed, and so did the
    simulator, which checked only killed ranks; with a check of stopped ranks it fails at seed 3876. The agent now lists
    every leader that has entered a step that it has not prepared.
+6. **A long vector timed out under 3% loss** (open at `5454a87`). A scan with a total of 640 KB failed with no other
+   fault active, under 3% loss, 2% reordering and 1% duplication. The replay's short calls did not fail. The
+   retransmission code has not changed since `532b67a`, which was not run at this loss rate, so the two were not
+   compared.
+
+   | Loss, with the replay running beside | Successful calls of 640 KB on one rank |
+   |---|---|
+   | None | 0.07 to 0.37 s |
+   | 1% | 0.20 to 1.20 s |
+   | 3% | 0.22 to 1.42 s; the deadline is 1.44 s |
+7. **That timeout blamed ranks that were not late** (open at `5454a87`). All ranks got "ranks 4-5, 8-9 on hosts 2, 4 did
+   not enter the call". The logs of ranks 4 and 8 show that they had entered it, and waited 1.44 s like the others. The
+   coordinator compares entered steps, and each segment is a step, so a rank whose window has stalled looks late. The
+   checker accepted it, because all ranks agreed. This command gave such a message in 3 of 3 runs:
+
+   ```sh
+   rankscan bench -n 6 --virtual-nodes 6 --link-delay 5ms --link-loss 20 --algorithm linear --segment-bytes 4096 \
+     --elements 100000 --iterations 1 --warmup 0 --timeout 1s
+   ```
 
 A wrong guess in the checker: it expected every failed call to carry the sequence of the epoch's first failure.
 `status.hpp` promises each call's own, and the checker now demands that.
 
 ## The latest run
-On the 17 machines, commit `532b67a` had no violation in 15 epochs: 152,670 successes, 341 `timeout`, 106 `rank-failed`
-and 58 `no-quorum`. The longest wait was 1,909 ms. Node 1 logged 14 failures for each job, one for each fault or pair of
-simultaneous faults, except that the pause of 0.3 s and the loss caused none. Only 2 failed calls had the rounding
-operator, so most evidence for reruns is local. Each machine has one core, so its 2 or 3 ranks form one lane.
+On the 17 machines, commit `5454a87` had no violation in 28 epochs: 305,700 successes, 740 `timeout`, 106 `rank-failed`
+and 244 `no-quorum`. The longest wait was 1,909 ms, and 13 failed calls with the rounding operator were rerun. Each
+machine has one core, so its 2 or 3 ranks form one lane.
 
-The replay had saved 6,976 steps when node 0 was destroyed, and reran from step 0, as `replay.md` says. After the power cut
-of all machines it resumed at step 4,448, the last one reported as saved. All 17 digests and all 38 files equal those of
-a fault-free run.
+The faults were 15 partitions (12 one-way), 3 pauses, 7 power cuts, a killed rank, a killed agent, 38 s of 1% loss, 40 s
+of 3% loss, and the destruction of node 0. Both jobs had one failure for each fault or pair of simultaneous faults, 26
+in all; the pause of 0.3 s caused none. The recorder had one more, which is finding 6.
 
-On 8 cores of a shared machine, the 15 earlier scenarios (seed 11, before the fix of finding 5) and 7 scenarios after it
-(seed 12, both `shared-lanes` ones included) had no violation in 1,625 faults.
+Nine of the partitions tested the probe before a ballot: a minority could send but not receive. Hosts take over in the
+order 0, 10, 3, 13, 6, 16, 9, 2, 12. In each one, every rank of the majority got the same `timeout`, which named exactly
+the minority, and every rank of the minority got `no-quorum`. In the replay too, each host's count of `no-quorum` equals
+the number of partitions that cut it off.
+
+| Hosts that did not receive | Loss |
+|---|---|
+| The first 2, 5 and 8 in that order | None |
+| The first 5 and 8 | 3% |
+| The 8 after host 0; every second of the first 15 | None |
+| 0 and 11; 0, 5, 10, 11 and 16 | None |
+
+In two of them the message began with "a host aborted the call" instead of "timeout of 2 s", because no member's own
+deadline had passed. Six of the power cuts and their recoveries were under loss; two of them hit node 0.
+
+The replay had saved 15,904 steps when node 0 was destroyed, and reran from step 0, as `replay.md` says. After the power
+cut of all machines it resumed at step 4,544, the last one reported as saved. All 17 digests and all files equal those
+of a fault-free run.
+
+On 8 cores of a shared machine, the 17 scenarios (seeds 21 and 22) had no violation in 2,589 faults, 1,210,263 outcomes
+and 610 replays. Simulator seeds 7,000,000 to 7,199,999 had none either. Reading the changes since `fc71886` found no
+defect.
+
+Not covered: with 17 hosts the roster's tree has one level, and the formation timers have their least values. The
+partitions were not run on an earlier commit, so this run does not show that they would have exposed the old defect.
+
+An earlier run, on `532b67a` with 14 failures and without the nine partitions and the 3% loss, had no violation in
+153,175 outcomes.
 
 ## Missed targets
 - A 200 ms pause costs 200.55 ms at 8 ranks, where two steps are 10 µs. The figure includes the kernel's delivery of
