@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstddef>
 #include <cstdint>
 #include <utility>
 
@@ -41,11 +42,14 @@ class LossEstimator {
     scale_delay(extra_gap_delay_, kGapDecay, kMaxExtraGapDelay);
   }
 
-  // A retransmitted fragment had already arrived. For a long message, the original was then in the queue of a slow
-  // link, which each further request would lengthen.
-  void record_needless_retransmission(std::uint32_t message_bytes) {
+  // A retransmitted fragment had already arrived. For a long message, the original may have been in the queue of a slow
+  // link, which each further request would lengthen. The growth follows the wasted bytes, because loss and
+  // reordering also cause a few needless fragments in most long messages.
+  void record_needless_retransmission(std::uint32_t message_bytes, std::size_t fragment_bytes) {
     constexpr std::uint32_t kMinLongMessageBytes = 32'768;
-    if (message_bytes >= kMinLongMessageBytes) scale_delay(extra_gap_delay_, kGapGrowth, kMaxExtraGapDelay);
+    if (message_bytes < kMinLongMessageBytes) return;
+    const double weight = std::min(1.0, static_cast<double>(fragment_bytes) / kMinLongMessageBytes);
+    scale_delay(extra_gap_delay_, 1 + (kGapGrowth - 1) * weight, kMaxExtraGapDelay);
   }
 
   // A retransmission filled a gap. More are likely to follow, as after a partition, so requests are prompt again.

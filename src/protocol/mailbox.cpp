@@ -136,7 +136,7 @@ bool Mailbox::store(const Datagram& datagram) {
   std::byte& bits = get_bitmap(*message)[header->fragment / 8];
   const std::byte bit = std::byte{1} << (header->fragment % 8);
   if ((bits & bit) != std::byte{0}) {
-    if (!is_original) get_loss_estimator().record_needless_retransmission(message->message_bytes);
+    if (!is_original) get_loss_estimator().record_needless_retransmission(message->message_bytes, payload.size());
     if (is_original && message->original_deficit-- > 0) get_loss_estimator().record_late_original();
     return false;
   }
