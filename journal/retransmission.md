@@ -74,3 +74,36 @@ not in the history; the table has all that it achieved.
 
 **What remains.** The window still overflows a link that has become slower, which then carries about 40% of its limit.
 Shrinking the window from the receiver's side did not help. Pacing at the sender was not tried.
+
+## The backoff with small datagrams
+The history check on 17 machines with 1,500-byte packets saw a 640 KB scan time out under 3% loss alone. The backoff above
+had been tuned at an MTU of 60,000, where a needless fragment wastes 60 KB. At 1,500 a message has 40 times as many
+fragments, and each needless one lengthened the short delay by the same 25%.
+
+The first guess was reordering, which the network had too. The simulator showed the same times without it, so loss alone
+causes enough needless fragments. The growth is now proportional to a fragment's bytes, and is unchanged from 32 KiB on.
+
+Simulated time of that scan with its total: 17 hosts, 1.6 ms a hop, datagrams of 1,400 bytes, the mean and the greatest of
+12 calls. The deadline of the default timeout is 1,440 ms.
+
+| Network | Before | After |
+|---|---|---|
+| No loss | 27 ms | 27 ms |
+| 2% of packets 10 ms late, 1% duplicated | 159, 188 ms | 147, 168 ms |
+| 1% loss | 858, 1,208 ms | 208, 352 ms |
+| 3% loss | 1,234, 1,720 ms | 322, 414 ms |
+| 3% loss, with that reordering and duplication | 1,614, 1,843 ms | 474, 702 ms |
+
+With the kernel's default socket buffer of 208 KiB the window is small, and every loss stalls it. Before this change the
+scan then took 198 ms without loss and 1,080 ms with 3%; that case was not measured again. Neither was the slow link.
+
+That timeout also said that four ranks "did not enter the call", because each segment is a step and their windows had
+stalled earliest. Two rules were tried:
+
+| A rank is not late if | Result |
+|---|---|
+| Its lane has not prepared the step that it has entered | Rank 0 of a chain has prepared its segments and was still named. In 4 of 60,000 seeds a stopped rank was no longer named |
+| Its lane has all inputs of its leader's latest step, and that step is unfinished or a segment | Kept. No violation in 120,000 seeds |
+
+Under 20% loss ranks are sometimes still named. In the two such runs that were traced, they had finished the previous call
+and had not entered the next.

@@ -49,6 +49,17 @@ Step find_finished_step(const LaneView& lane) {
   return has_finished || prepared == 0 ? prepared : prepared - 1;
 }
 
+// True if the lane has all inputs of `step`, its leader's latest, and the call cannot return yet. Its ranks then wait
+// for other lanes or for a lost message, and are not late even if other lanes have entered further steps.
+bool is_waiting_in_step(const LaneView& lane, Step step) {
+  if (lane.entered_steps[0].load() != step) return false;
+  const std::map<Step, StepDescriptor> steps = list_retained_steps(lane, step);
+  if (!steps.contains(step)) return false;
+  const plan::Plan& plan = steps.at(step).plan;
+  // A commit barrier follows the last segment.
+  return step > find_finished_step(lane) || (plan.is_pipelined && plan.agreement != Agreement::kNone);
+}
+
 }  // namespace
 
 HostControl::HostControl(std::byte* memory, const EpochConfig& config, Platform& platform, Network& network)
@@ -67,6 +78,10 @@ HostReport HostControl::freeze() {
   }
   report.cause = segment_.read_cause();
   for (const LaneView& lane : local_lanes_) {
+    if (is_waiting_in_step(lane, report.least_entered)) {
+      std::erase_if(report.least_entered_ranks,
+                    [&](int rank) { return rank >= lane.first_rank && rank < lane.first_rank + lane.rank_count; });
+    }
     for (const auto& [step, descriptor] : list_retained_steps(lane, get_prepared_step(lane))) {
       if (step == report.prepared) {
         compare_calls(step, report.prepared_call, {lane.first_rank, descriptor.hash, descriptor.signature},

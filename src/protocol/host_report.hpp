@@ -26,9 +26,9 @@ struct HostReport {
   Cause cause;
   Step least_entered = 0;  // The least and the greatest step that a rank of the host has entered.
   Step greatest_entered = 0;
-  std::vector<int> least_entered_ranks;
-  std::vector<int> leader_ranks;   // Leaders that had entered a step and not finished it.
-  std::vector<int> stopped_ranks;  // The agent fills this in: leaders that the kernel reports as stopped.
+  std::vector<int> least_entered_ranks;  // Without those that are waiting in that step.
+  std::vector<int> leader_ranks;         // Leaders that had entered a step and not finished it.
+  std::vector<int> stopped_ranks;        // The agent fills this in: leaders that the kernel reports as stopped.
   // The call of step `prepared`. A lane can prepare a step without data from the others, so they may have made another
   // call. Absent if there is no such step, or if its entry has been reused, which proves that all calls were equal.
   std::optional<LaneCall> prepared_call;

@@ -1,4 +1,5 @@
 // What loss costs a long vector and a job on many hosts, in simulated time.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "simulation/checker.hpp"
@@ -42,6 +43,27 @@ TEST(Simulation, PipelinedScanSucceedsWithOnePercentLoss) {
   settings.plan.algorithm = plan::Algorithm::kLinear;
   settings.plan.segment_bytes = kSegmentBytes;
   for (std::uint64_t seed = 0; seed < 5; ++seed) expect_success(job, {.seed = seed, .loss_percent = 1});
+}
+
+// Nearly every message needs a repair, and some of its fragments are then retransmitted twice.
+TEST(Simulation, LongScansKeepSucceedingWithThreePercentLossOfSmallDatagrams) {
+  Job job = make_job(17, {.collective = Collective::kExclusiveScanWithTotal, .count = 655'360 / sizeof(Element)}, 6);
+  protocol::EpochSettings& settings = job.config.settings;
+  settings.costs = {
+      .latency_ns = 1.6e6, .message_overhead_ns = 1.5e5, .byte_ns = 30, .receive_buffer_bytes = 1U << 24U};
+  expect_success(job, {.loss_percent = 3, .duplicate_percent = 1, .jitter_ns = 1'000'000});
+}
+
+// The hosts stall at different segments, although all have entered the call.
+TEST(Simulation, TimeoutFromLossNamesNoRankAsLate) {
+  Job job = make_job(6, {.collective = Collective::kExclusiveScan, .count = 200'000}, 1);
+  protocol::EpochSettings& settings = job.config.settings;
+  settings.costs.latency_ns = 5e6;
+  settings.plan.algorithm = plan::Algorithm::kLinear;
+  settings.plan.segment_bytes = 4096;
+  const Status status = run_epoch(job, {.loss_percent = 20}).ranks[0].calls[0].status.value_or(Status());
+  EXPECT_EQ(status.code(), StatusCode::kTimeout);
+  EXPECT_THAT(std::string(status.message()), testing::HasSubstr("messages are lost"));
 }
 
 // Every step loses a message somewhere, so nearly all hosts make needless requests, which lengthen their delay.
