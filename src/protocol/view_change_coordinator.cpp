@@ -57,7 +57,8 @@ void Coordinator::begin_phase(Nanoseconds now, MessageType type) {
     pass_order_.push_back(schedule_.get_host(schedule_.get_own_position() + offset));
   }
   // Messages to silent hosts would delay the quorum, and the decision on the members.
-  std::ranges::stable_partition(pass_order_, [this](int host) -> bool { return has_replied_[host]; });
+  std::stable_partition(pass_order_.begin(), pass_order_.end(),
+                        [this](int host) -> bool { return has_replied_[host]; });
 }
 
 void Coordinator::on_reply(Nanoseconds now, const ViewChangeMessage& reply) {
