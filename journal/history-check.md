@@ -66,19 +66,22 @@ from outside, and was written from the headers and the documents, not from the i
    had rank 3. Reading the code found it. The recorded histories accepted it, because all ranks agreed, and so did the
    simulator, which checked only killed ranks; with a check of stopped ranks it fails at seed 3876. The agent now lists
    every leader that has entered a step that it has not prepared.
-6. **A long vector timed out under 3% loss** (open at `5454a87`). A scan with a total of 640 KB failed with no other
-   fault active, under 3% loss, 2% reordering and 1% duplication. The replay's short calls did not fail. The
-   retransmission code has not changed since `532b67a`, which was not run at this loss rate, so the two were not
-   compared.
+6. **A long vector timed out under 3% loss** (fixed). On `5454a87`, a scan with a total of 640 KB failed with no other
+   fault active, under 3% loss, 2% reordering and 1% duplication. The replay's short calls did not fail.
+   [retransmission.md](retransmission.md) has the cause and the fix.
 
-   | Loss, with the replay running beside | Successful calls of 640 KB on one rank |
-   |---|---|
-   | None | 0.07 to 0.37 s |
-   | 1% | 0.20 to 1.20 s |
-   | 3% | 0.22 to 1.42 s; the deadline is 1.44 s |
-7. **That timeout blamed ranks that were not late** (open at `5454a87`). All ranks got "ranks 4-5, 8-9 on hosts 2, 4 did
+   | Successful calls of 640 KB on rank 2, with the replay running beside | `5454a87` | `b37073e` | Its median | Its calls |
+   |---|---|---|---|---|
+   | No loss | 0.05 to 0.37 s | 0.05 to 0.33 s | 0.10 s | 168 |
+   | 1% loss, with that reordering and duplication | 0.20 to 1.20 s | 0.15 to 0.42 s | 0.24 s | 37 |
+   | 3% loss, likewise | 0.22 to 1.42 s, and one timeout | 0.15 to 0.54 s | 0.26 s | 62 |
+
+   The calls are scans and reductions, and the deadline is 1.44 s. On `b37073e` the longest waits of any rank were 0.33,
+   0.43 and 0.58 s. Each commit ran once, on its own set of virtual machines, whose processors can differ by a factor
+   of 2.
+7. **That timeout blamed ranks that were not late** (fixed). On `5454a87`, all ranks got "ranks 4-5, 8-9 on hosts 2, 4 did
    not enter the call". The logs of ranks 4 and 8 show that they had entered it, and waited 1.44 s like the others. The
-   coordinator compares entered steps, and each segment is a step, so a rank whose window has stalled looks late. The
+   coordinator compared entered steps, and each segment is a step, so a rank whose window had stalled looked late. The
    checker accepted it, because all ranks agreed. This command gave such a message in 3 of 3 runs:
 
    ```sh
@@ -86,17 +89,30 @@ from outside, and was written from the headers and the documents, not from the i
      --elements 100000 --iterations 1 --warmup 0 --timeout 1s
    ```
 
+   On `b37073e` it says "ranks 0-5 on hosts 0-5 did not finish the call: the operator is slow or messages are lost", in
+   3 of 3 runs. No call on the 17 machines timed out from loss, so that run did not exercise this fix.
+8. **A rank that starts a long call and does not wait for it is not singled out** (open). In a 16 MB exclusive scan on 4
+   virtual nodes, one rank slept past the deadline between `start()` and `wait()`. `b37073e` says that ranks 0-3 "did not
+   finish the call". `5454a87` said the same if rank 2 or 3 slept, but named rank 0 alone, so the fix of finding 7 costs
+   some precision. A rank that sleeps before `start()` is named alone on both.
+
+   A wrong guess from reading that fix: a leader that stops between two segments would no longer be named. SIGSTOP at a
+   random instant of a loop of such scans named exactly the stopped rank in 200 of 200 runs on each commit, with four
+   plan settings.
+
 A wrong guess in the checker: it expected every failed call to carry the sequence of the epoch's first failure.
 `status.hpp` promises each call's own, and the checker now demands that.
 
 ## The latest run
-On the 17 machines, commit `5454a87` had no violation in 28 epochs: 305,700 successes, 740 `timeout`, 106 `rank-failed`
-and 244 `no-quorum`. The longest wait was 1,909 ms, and 13 failed calls with the rounding operator were rerun. Each
+On the 17 machines, commit `b37073e` had no violation in 27 epochs: 363,733 successes, 640 `timeout`, 141 `rank-failed`
+and 202 `no-quorum`. The longest wait was 1,911 ms, and 9 failed calls with the rounding operator were rerun. Each
 machine has one core, so its 2 or 3 ranks form one lane.
 
-The faults were 15 partitions (12 one-way), 3 pauses, 7 power cuts, a killed rank, a killed agent, 38 s of 1% loss, 40 s
+The faults were 15 partitions (12 one-way), 3 pauses, 7 power cuts, a killed rank, a killed agent, 38 s of 1% loss, 80 s
 of 3% loss, and the destruction of node 0. Both jobs had one failure for each fault or pair of simultaneous faults, 26
-in all; the pause of 0.3 s caused none. The recorder had one more, which is finding 6.
+in all; the pause of 0.3 s and the loss caused none. In the recorder's 25 agreed failures, `failed_ranks()` had exactly
+the killed rank or the ranks of the affected hosts. The three-way partition left no majority, and all ranks got
+`no-quorum`.
 
 Nine of the partitions tested the probe before a ballot: a minority could send but not receive. Hosts take over in the
 order 0, 10, 3, 13, 6, 16, 9, 2, 12. In each one, every rank of the majority got the same `timeout`, which named exactly
@@ -110,22 +126,26 @@ the number of partitions that cut it off.
 | The 8 after host 0; every second of the first 15 | None |
 | 0 and 11; 0, 5, 10, 11 and 16 | None |
 
-In two of them the message began with "a host aborted the call" instead of "timeout of 2 s", because no member's own
+In three of them the message began with "a host aborted the call" instead of "timeout of 2 s", because no member's own
 deadline had passed. Six of the power cuts and their recoveries were under loss; two of them hit node 0.
 
-The replay had saved 15,904 steps when node 0 was destroyed, and reran from step 0, as `replay.md` says. After the power
-cut of all machines it resumed at step 4,544, the last one reported as saved. All 17 digests and all files equal those
+The replay had saved 18,272 steps when node 0 was destroyed, and reran from step 0, as `replay.md` says. After the power
+cut of all machines it resumed at step 4,096, the last one reported as saved. All 17 digests and all files equal those
 of a fault-free run.
 
-On 8 cores of a shared machine, the 17 scenarios (seeds 21 and 22) had no violation in 2,589 faults, 1,210,263 outcomes
-and 610 replays. Simulator seeds 7,000,000 to 7,199,999 had none either. Reading the changes since `fc71886` found no
-defect.
+On 8 cores of a shared machine, the 17 scenarios (seed 23) had no violation in 1,034 faults, 922,921 outcomes and 258
+replays. Simulator seeds 8,000,000 to 8,079,999 had none either. Reading the changes since `5454a87` found only
+finding 8.
 
 Not covered: with 17 hosts the roster's tree has one level, and the formation timers have their least values. The
-partitions were not run on an earlier commit, so this run does not show that they would have exposed the old defect.
+partitions were not run on a commit without the probe, so this run does not show that they would have exposed that
+defect. The new backoff was not run on a slow link or with small socket buffers. `bc6765f`, which replaces a range
+algorithm with its iterator form, was only read.
 
-An earlier run, on `532b67a` with 14 failures and without the nine partitions and the 3% loss, had no violation in
-153,175 outcomes.
+| Earlier run | Faults | Result |
+|---|---|---|
+| `532b67a` | Without the nine partitions and the 3% loss | No violation in 153,175 outcomes; 14 failures |
+| `5454a87` | As above, with 40 s of 3% loss | No violation in 306,790 outcomes; 27 failures, one of them findings 6 and 7 |
 
 ## Missed targets
 - A 200 ms pause costs 200.55 ms at 8 ranks, where two steps are 10 µs. The figure includes the kernel's delivery of
