@@ -38,3 +38,12 @@ the baseline was not yet over the cache's limit at 8 books, but it was at 64 (1.
 On 64 machines nothing was gained measurably: 10.6, 12.7 and 14.7 ms against 10.8, 12.7 and 22.6. That cluster slowed
 down during the run, and the raw pattern with it (6.9 to 9.9 ms). Its night took 261 s, where an earlier cluster took 227 s
 with older code, and its 512-rank ratio was 3.0 to 3.6, where the earlier one's was 4.4. Neither pair is from one run.
+
+## After the changes to formation and the view change
+Commit `b37073e6226b` against the tag, on a machine that other guests disturbed (243 s of waiting in one run): the night took
+23.5, 59.6 and 24.4 s against 57.0, 28.3 and 34.6. The ratio of the medians, 1.42, is mostly noise; 1.17 above is the better
+estimate, because nothing on the fault-free path changed. A second comparison confirms that: `bc6765f` took 25.4, 22.0, 25.5
+and 24.0 s against 35.8, 24.8, 22.7 and 26.8 for `fc71886`.
+
+A third cluster of 64 machines ran the night in 207 s. That is the cluster, not the code: alternating with it, the tag took
+12.0, 13.7 and 11.6 ms a step against 13.5, 10.9 and 12.2.

@@ -95,7 +95,11 @@ Simulated time of that scan with its total: 17 hosts, 1.6 ms a hop, datagrams of
 | 3% loss, with that reordering and duplication | 1,614, 1,843 ms | 474, 702 ms |
 
 With the kernel's default socket buffer of 208 KiB the window is small, and every loss stalls it. Before this change the
-scan then took 198 ms without loss and 1,080 ms with 3%; that case was not measured again. Neither was the slow link.
+scan then took 198 ms without loss and 1,080 ms with 3%; that case was not measured again.
+
+The slow link is no worse. On a loopback interface with an MTU of 1,500, shaped to 200 Mbit/s, a scan of 1 MiB on 8 virtual
+nodes took 0.74 to 0.79 s against 0.73 to 0.85 s with a queue of 8 MB, and 0.60 to 0.61 s against 0.59 to 0.60 s with one
+of 512 KB (three alternating runs).
 
 That timeout also said that four ranks "did not enter the call", because each segment is a step and their windows had
 stalled earliest. Two rules were tried:
@@ -107,3 +111,7 @@ stalled earliest. Two rules were tried:
 
 Under 20% loss ranks are sometimes still named. In the two such runs that were traced, they had finished the previous call
 and had not entered the next.
+
+The kept rule costs some precision. If rank 0 starts a long scan and sleeps past the deadline before it waits, the timeout
+named it alone, and now names all leaders as not having finished the call, as it already did for other ranks. Shared memory
+does not show whether a leader is inside the library.
