@@ -70,8 +70,11 @@ below the cut, or the next plan can differ between ranks.
 | accepted-proposal-ignored | agreement | 340 |
 | rounding-operator-is-exact | reproducible | 43 |
 | round-bound-ignored | bounded | 95 |
-| peer-commit-is-ignored | liveness | 1930 |
+| peer-commit-is-not-requested | liveness | 6609 |
 | prepared-counts-as-confirmed | agreement | 30 |
+
+The peer's commit was first planted as "ignored on arrival". That form later made the simulator run without end instead of
+reporting, probably because two hosts then answer each other forever, so it was replaced.
 
 Two more need a sweep of boundaries; see `second-faults.md`. Four more were not found, and are not in the script:
 

@@ -48,7 +48,7 @@ BUGS = [
     Bug("cut-ignores-committed-step", "proposal.cpp", "std::max(least_prepared, greatest_committed)", "least_prepared"),
     Bug("cut-is-not-recomputed", "rank_engine.cpp", "is_decided_ && recompute_cut()", "false"),
     Bug("any-half-is-a-quorum", "view_change_coordinator.cpp", "(has_answered_[0] ? 1 : 0)", "1"),
-    Bug("peer-commit-is-ignored", "view_change.cpp", "std::max(confirmed_step_, message.confirmed_step)", "0"),
+    Bug("peer-commit-is-not-requested", "view_change.cpp", "kMaxQueriedHostCount = 32", "kMaxQueriedHostCount = 0"),
     Bug("prepared-counts-as-confirmed", "host_control.cpp", "has_finished || prepared == 0", "true"),
     Bug("accepted-proposal-ignored", "view_change.cpp", ".accepted_ballot = accepted_ballot_", ".accepted_ballot = 0"),
 ]
