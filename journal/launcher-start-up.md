@@ -45,3 +45,9 @@ Binding gains nothing here: spinning ranks do not migrate anyway, and a bound ra
 process uses. So ranks are bound only when they outnumber the cores. With neither binding nor spinning the job did not
 finish in 2 s. Spinning has its own cost: while about 190 other threads were runnable, 16 ranks did not finish 1,000
 scans in 5 s, bound or not.
+
+## One error for each launcher
+When the rendezvous failed, every rank of `bench` and `replay` printed the same error: one line a rank. The workers now
+share a table of message hashes with their launcher, the one that already makes agents report a failure once. A rank opens
+it only when it has an error, so start-up does not read it; a rank that cannot open it prints anyway. The library prints
+nothing, so a user's program still gets the error on every rank. No other option was built or timed.

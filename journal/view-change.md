@@ -121,6 +121,18 @@ The last row is for traffic. Probes did not defer each other, so 15 hosts of a m
 | A stalled probe is abandoned | With a hop of 20 ms and host 0 down, every probe ended before its first reply, and nothing was decided |
 | A stalled probe waits, but passes stay half an interval apart | 1,767 messages at 17 hosts, where the test allows 1,700 |
 
+Each mechanism removed by itself from the final code. Failures and traffic are for a minority that receives nothing,
+traffic in parentheses for one that receives from itself:
+
+| Variant | Lowest 499 of 1,000 down | Failures at 64, 256, 1,000 hosts (of 500, 100, 40) | Most messages for each of 64 hosts |
+|---|---|---|---|
+| As built | 757 ms | 0, 0, 0 | 153 (96) |
+| No probe | 556 ms | 23, 25, 13 | 367 (96) |
+| Passes in position order only | 921 ms | 0, 0, 1 | 154 (96) |
+| A phase stalls after four passes | 757 ms | 0, 3, 1 | 203 (98) |
+| Probes send no heartbeats | 724 ms | 0, 0, 0 | 152 (144) |
+| Probes pause like other phases | 757 ms | 0, 0, 0 | 369 (155) |
+
 **The price** is a round trip to a quorum when host 0 is lost: about 100 ms at 1,000 hosts, and hidden by the wait for
 silent hosts at 64. That is also why partitions with 10% loss got worse at 1,000 hosts. The failures that remain there are
 not a livelock: they end with a longer allowance, as the last column shows. Those inspected had a coordinator that was cut
