@@ -1,7 +1,7 @@
 # rankscan_core holds every layer with internal symbols visible; the command and the tests link it.
 # The shared library that users link exports the public API only.
 file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS
-     plan/*.cpp protocol/*.cpp transport/*.cpp runtime/*.cpp operators/*.cpp)
+     base/*.cpp system/*.cpp operators/*.cpp plan/*.cpp protocol/*.cpp transport/*.cpp job/*.cpp runtime/*.cpp loop/*.cpp)
 add_library(rankscan_objects OBJECT ${core_sources})
 target_include_directories(rankscan_objects PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(rankscan_objects PUBLIC fmt::fmt nlohmann_json::nlohmann_json PkgConfig::sodium
