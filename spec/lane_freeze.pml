@@ -5,8 +5,8 @@
  * host may be left out of the members. A lane's signal stands for its confirm signal and for its first message of the
  * next step alike, since both follow its prepare.
  *
- * Properties: no step succeeds on one lane and fails on another; a success is within the cut, and on a lane that has
- * prepared the step; no lane of a member is behind the cut. Each BUG_ macro must make an assertion fail. */
+ * Properties: no step succeeds on one lane and fails on another; a success is within the commit index, and on a lane
+ * that has prepared the step; no lane of a member is behind it. Each BUG_ macro must make an assertion fail. */
 #ifndef STEPS
 #define STEPS 2
 #endif
@@ -20,10 +20,10 @@
 
 byte states[LANES];    /* LaneControl::state */
 byte signalled[LANES]; /* The last step that the lane has confirmed to the others. */
-byte published_cuts[2];
+byte published_commit_indexes[2];
 byte reports[2] = NONE;
 byte members;
-byte agreed_cut = NONE;
+byte agreed_commit_index = NONE;
 
 byte greatest_success;
 byte least_failure = NONE;
@@ -33,7 +33,7 @@ byte least_failure = NONE;
 inline prepare() {
   expected = states[lane];
   if
-  :: (expected & FROZEN) != 0 && step > cut
+  :: (expected & FROZEN) != 0 && step > commit_index
   :: else ->
 #ifdef BUG_PREPARE_IS_A_PLAIN_STORE
     states[lane] = expected - get_step(expected) + step
@@ -53,7 +53,7 @@ inline succeed() {
 }
 
 proctype leader(byte lane) {
-  byte step = 1, cut, expected;
+  byte step = 1, commit_index, expected;
   bool is_decided;
 end:
   do
@@ -65,12 +65,14 @@ end:
 #endif
   :: is_confirmed(step) && get_step(states[lane]) >= step -> succeed()
 #ifdef BUG_CUT_COMMITS_AN_UNPREPARED_STEP
-  :: step <= cut -> succeed()
+  :: step <= commit_index -> succeed()
 #else
-  :: step <= cut && get_step(states[lane]) >= step -> succeed()
+  :: step <= commit_index && get_step(states[lane]) >= step -> succeed()
 #endif
-  :: !is_decided && (states[lane] & DECIDED) != 0 -> cut = published_cuts[get_host(lane)]; is_decided = true
-  :: is_decided && step > cut -> d_step { least_failure = (step < least_failure -> step : least_failure) }; break
+  :: !is_decided && (states[lane] & DECIDED) != 0 ->
+     commit_index = published_commit_indexes[get_host(lane)]; is_decided = true
+  :: is_decided && step > commit_index ->
+     d_step { least_failure = (step < least_failure -> step : least_failure) }; break
   od
 }
 
@@ -90,30 +92,30 @@ proctype agent(byte host) {
 #endif
   }
   reports[host] = report;
-  agreed_cut != NONE;
+  agreed_commit_index != NONE;
 #ifndef BUG_FLAG_BEFORE_DECISION
-  published_cuts[host] = agreed_cut;
+  published_commit_indexes[host] = agreed_commit_index;
 #endif
   for (lane : 2 * host .. host + 1) {
     states[lane] = states[lane] | DECIDED
   }
-  published_cuts[host] = agreed_cut
+  published_commit_indexes[host] = agreed_commit_index
 }
 
 proctype coordinator() {
   atomic {
     if
-    :: reports[0] != NONE -> members = 1; agreed_cut = reports[0]
-    :: reports[1] != NONE -> members = 2; agreed_cut = reports[1]
+    :: reports[0] != NONE -> members = 1; agreed_commit_index = reports[0]
+    :: reports[1] != NONE -> members = 2; agreed_commit_index = reports[1]
     :: reports[0] != NONE && reports[1] != NONE ->
       members = 3;
-      agreed_cut = (reports[0] < reports[1] -> reports[0] : reports[1])
+      agreed_commit_index = (reports[0] < reports[1] -> reports[0] : reports[1])
     fi
   }
 }
 
-#define is_behind(lane) (((members >> get_host(lane)) & 1) != 0 && get_step(states[lane]) < agreed_cut)
-#define is_safe (greatest_success < least_failure && greatest_success <= agreed_cut && \
+#define is_behind(lane) (((members >> get_host(lane)) & 1) != 0 && get_step(states[lane]) < agreed_commit_index)
+#define is_safe (greatest_success < least_failure && greatest_success <= agreed_commit_index && \
                  !is_behind(0) && !is_behind(1) && !is_behind(2))
 
 proctype monitor() {

@@ -3,8 +3,8 @@
  * A message that has been sent stays in the state, and any host may act on it at any time or never. That covers loss,
  * duplication, reordering, partitions, pauses and crashes. Any ballot may begin at any time, which covers all timers.
  *
- * Properties: all hosts learn the same decision; no host commits a step above the cut; every member has prepared the
- * cut, so it needs no other host to finish. Each BUG_ macro removes one rule and must make an assertion fail. */
+ * Properties: all hosts learn the same decision; no host commits a step above the commit index; every member has
+ * prepared it, and so needs no other host to finish. Each BUG_ macro removes one rule and must fail an assertion. */
 #ifndef HOSTS
 #define HOSTS 3
 #endif
@@ -23,10 +23,10 @@
 #define is_quorum(set) (2 * count_hosts(set) + ((set) & 1) > HOSTS)
 #endif
 
-/* A proposal is its members and its cut. It is never 0. */
-#define make_proposal(members, cut) ((members) + 16 * (cut))
+/* A proposal is its members and its commit index. It is never 0. */
+#define make_proposal(members, commit_index) ((members) + 16 * (commit_index))
 #define get_members(proposal) ((proposal) % 16)
-#define get_cut(proposal) ((proposal) / 16)
+#define get_commit_index(proposal) ((proposal) / 16)
 
 typedef Host {
   bool is_frozen;
@@ -49,7 +49,7 @@ byte committed; /* The greatest step that any host has committed on the fault-fr
 byte decision;
 
 /* Scratch variables; 0 between transitions. */
-byte host, ballot, members, index, cut, highest;
+byte host, ballot, members, index, commit_index, highest;
 
 inline freeze() {
   if
@@ -63,7 +63,7 @@ inline prepare_step() {
 #ifdef BUG_PREPARE_AFTER_FREEZE
   :: hosts[host].prepared < STEPS -> hosts[host].prepared++
 #else
-  :: hosts[host].prepared < (hosts[host].is_frozen -> get_cut(decision) : STEPS) -> hosts[host].prepared++
+  :: hosts[host].prepared < (hosts[host].is_frozen -> get_commit_index(decision) : STEPS) -> hosts[host].prepared++
 #endif
   :: else
   fi
@@ -91,9 +91,9 @@ inline on_prepare() {
 inline merge_promise() {
   highest = (ballots[ballot].accepted_ballots[index] > highest -> ballots[ballot].accepted_ballots[index] : highest);
 #ifdef BUG_CUT_IS_THE_GREATEST
-  cut = (cut == 255 || hosts[index].reported > cut -> hosts[index].reported : cut)
+  commit_index = (commit_index == 255 || hosts[index].reported > commit_index -> hosts[index].reported : commit_index)
 #else
-  cut = (hosts[index].reported < cut -> hosts[index].reported : cut)
+  commit_index = (hosts[index].reported < commit_index -> hosts[index].reported : commit_index)
 #endif
 }
 
@@ -101,7 +101,7 @@ inline merge_promise() {
 inline propose() {
   if
   :: ballots[ballot].proposal == 0 && (members & ballots[ballot].promises) == members && is_quorum(members) ->
-    cut = 255;
+    commit_index = 255;
     for (index : 0 .. HOSTS - 1) {
       if
       :: has_host(members, index) -> merge_promise()
@@ -111,7 +111,7 @@ inline propose() {
 #ifdef BUG_IGNORE_ACCEPTED_PROPOSAL
     highest = 0;
 #endif
-    ballots[ballot].proposal = (highest != 0 -> ballots[highest].proposal : make_proposal(members, cut))
+    ballots[ballot].proposal = (highest != 0 -> ballots[highest].proposal : make_proposal(members, commit_index))
   :: else
   fi
 }
@@ -141,9 +141,9 @@ inline decide() {
 }
 
 inline check_decision() {
-  assert(decision == 0 || committed <= get_cut(decision));
+  assert(decision == 0 || committed <= get_commit_index(decision));
   for (index : 0 .. HOSTS - 1) {
-    assert(!has_host(get_members(decision), index) || hosts[index].reported >= get_cut(decision))
+    assert(!has_host(get_members(decision), index) || hosts[index].reported >= get_commit_index(decision))
   }
 }
 
@@ -165,7 +165,7 @@ active proctype cluster() {
 #endif
       fi;
       check_decision();
-      host = 0; ballot = 0; members = 0; index = 0; cut = 0; highest = 0
+      host = 0; ballot = 0; members = 0; index = 0; commit_index = 0; highest = 0
     }
   od
 }

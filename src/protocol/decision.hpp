@@ -24,20 +24,21 @@ struct Cause {
   StatusCode code = StatusCode::kOk;  // kOk if the host froze because a peer asked.
   std::string message;                // Empty for kTimeout, whose message the coordinator composes from all reports.
   std::vector<int> ranks;             // The ranks at fault, if this host knows them.
-  // A step that no rank can ever commit, as after a mismatch. The cut stays below it.
+  // A step that no rank can ever commit, as after a mismatch. The commit index stays below it.
   Step invalid_step = kNoStep;
 };
 
-// Steps up to `cut` succeed. Later steps fail with `code`, `message` and `failed_ranks`.
-// A host that is not live publishes kNoQuorum to its own ranks instead, with the highest cut that it knows to be safe.
+// Steps up to `commit_index` succeed. Later steps fail with `code`, `message` and `failed_ranks`.
+// A host that is not live publishes kNoQuorum to its own ranks instead, with the highest commit index that it knows to
+// be safe.
 struct Decision {
-  Step cut = 0;
+  Step commit_index = 0;
   StatusCode code = StatusCode::kOk;
   std::string message;
   std::vector<int> failed_ranks;
-  int repair_host = -1;  // If `cut` is a member's HostReport::committed, that member.
-  // LaneCall::hash of the members' call at `cut`, or 0 if all ranks are known to have made the same call.
-  std::uint64_t cut_hash = 0;
+  int repair_host = -1;  // If `commit_index` is a member's HostReport::committed, that member.
+  // LaneCall::hash of the members' call at `commit_index`, or 0 if all ranks are known to have made the same call.
+  std::uint64_t commit_hash = 0;
 
   bool operator==(const Decision&) const = default;
 };

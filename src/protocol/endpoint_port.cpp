@@ -24,17 +24,17 @@ void collect_values(std::span<const plan::ValueRef> values, std::span<const Lane
     parts.emplace_back(lanes[value.lane].get_slot(entry, value.slot, stride), value_bytes);
 }
 
-EndpointPort::EndpointPort(const Segment& segment, int endpoint, std::span<const LaneView> lanes, Platform& platform,
-                           Network& network, Statistics& statistics)
-    : segment_(segment),
+EndpointPort::EndpointPort(const SharedRegion& region, int endpoint, std::span<const LaneView> lanes,
+                           Platform& platform, Network& network, Statistics& statistics)
+    : region_(region),
       endpoint_(endpoint),
       lanes_(lanes),
       platform_(platform),
       observer_(platform.get_observer()),
       network_(network),
       statistics_(statistics),
-      mailbox_(segment.get_mailbox_memory(endpoint), segment.get_settings(), endpoint),
-      writer_(network, segment.get_settings()) {}
+      mailbox_(region.get_mailbox_memory(endpoint), region.get_settings(), endpoint),
+      writer_(network, region.get_settings()) {}
 
 MessageKey EndpointPort::make_key(const StepRun& run, const plan::Instruction& instruction) const {
   const bool is_send = instruction.opcode == plan::Opcode::kSend;
@@ -62,7 +62,7 @@ void EndpointPort::write_message(const StepRun& run, const plan::Instruction& in
                                  std::uint16_t redundant_step_count) {
   collect_values(get_message_values(run.get_program(), instruction), lanes_, run.entry, run.cached->stride,
                  run.value_bytes, values_);
-  writer_.write(segment_.get_endpoint_address(instruction.peer),
+  writer_.write(region_.get_endpoint_address(instruction.peer),
                 {.redundant_step_count = redundant_step_count,
                  .hop_count = run.hop_count + 1,
                  .key = make_key(run, instruction),
@@ -129,7 +129,7 @@ bool EndpointPort::has_gap(const StepRun& run) const {
 }
 
 void EndpointPort::request_missing_messages(const StepRun& run, bool is_limited_to_gaps) {
-  const std::size_t max_bitmap_bytes = segment_.get_settings().max_datagram_bytes - sizeof(RequestHeader);
+  const std::size_t max_bitmap_bytes = region_.get_settings().max_datagram_bytes - sizeof(RequestHeader);
   for (const plan::Instruction& instruction : get_batch(run)) {
     const MessageKey key = make_key(run, instruction);
     const ReceivedMessage* message = mailbox_.find(key);
@@ -139,9 +139,9 @@ void EndpointPort::request_missing_messages(const StepRun& run, bool is_limited_
         message == nullptr ? FragmentSet{} : mailbox_.get_received_fragments(*message, max_bitmap_bytes);
     const RequestHeader header{
         .first_fragment = received.first_fragment, .key = key, .signature = run.cached->signature};
-    const int host = segment_.get_topology().endpoints[instruction.peer].host;
+    const int host = region_.get_topology().endpoints[instruction.peer].host;
     const std::array parts{get_header_bytes(header), received.bitmap};
-    network_.send(segment_.get_agent_address(host), parts);
+    network_.send(region_.get_agent_address(host), parts);
     ++statistics_.retransmission_requests;
   }
   network_.flush();

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "protocol/mailbox.hpp"
-#include "protocol/segment.hpp"
+#include "protocol/shared_region.hpp"
 #include "protocol/step_run.hpp"
 #include "rankscan/statistics.hpp"
 
@@ -21,7 +21,7 @@ void collect_values(std::span<const plan::ValueRef> values, std::span<const Lane
 
 class EndpointPort {
  public:
-  EndpointPort(const Segment& segment, int endpoint, std::span<const LaneView> lanes, Platform& platform,
+  EndpointPort(const SharedRegion& region, int endpoint, std::span<const LaneView> lanes, Platform& platform,
                Network& network, Statistics& statistics);
 
   // Executes the consecutive kSend instructions at the run's position as one batch, and moves past them.
@@ -36,11 +36,11 @@ class EndpointPort {
 
   void record_request() { mailbox_.get_loss_estimator().record_request(); }
   [[nodiscard]] Nanoseconds get_request_delay(std::uint64_t bytes_in_flight) const {
-    return mailbox_.get_loss_estimator().get_request_delay(segment_.get_settings(), bytes_in_flight);
+    return mailbox_.get_loss_estimator().get_request_delay(region_.get_settings(), bytes_in_flight);
   }
 
   [[nodiscard]] Nanoseconds get_gap_request_delay() const {
-    return mailbox_.get_loss_estimator().get_gap_request_delay(segment_.get_settings());
+    return mailbox_.get_loss_estimator().get_gap_request_delay(region_.get_settings());
   }
   // True if a message that `run` awaits has arrived in part, or a later segment has overtaken it. Its sender is then
   // probably not late.
@@ -52,7 +52,7 @@ class EndpointPort {
   void write_message(const StepRun& run, const plan::Instruction& instruction, std::uint16_t redundant_step_count);
   void count_message(StepRun& run, const plan::Instruction& instruction);
 
-  Segment segment_;
+  SharedRegion region_;
   int endpoint_;
   std::span<const LaneView> lanes_;
   Platform& platform_;

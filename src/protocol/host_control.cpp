@@ -63,8 +63,8 @@ bool is_waiting_in_step(const LaneView& lane, Step step) {
 }  // namespace
 
 HostControl::HostControl(std::byte* memory, const EpochConfig& config, Platform& platform, Network& network)
-    : segment_(Segment::create(memory, config)),
-      local_lanes_(segment_.list_local_lanes()),
+    : region_(SharedRegion::create(memory, config)),
+      local_lanes_(region_.list_local_lanes()),
       platform_(platform),
       network_(network),
       writer_(network, config.settings) {}
@@ -76,7 +76,7 @@ HostReport HostControl::freeze() {
     report.prepared = std::min(report.prepared, prepared);
     add_rank_progress(lane, report);
   }
-  report.cause = segment_.read_cause();
+  report.cause = region_.read_cause();
   for (const LaneView& lane : local_lanes_) {
     if (is_waiting_in_step(lane, report.least_entered)) {
       std::erase_if(report.least_entered_ranks,
@@ -89,7 +89,7 @@ HostReport HostControl::freeze() {
       }
       if (descriptor.plan.agreement == Agreement::kSurvivors && step > committed_step_) {
         committed_step_ = step;
-        committed_endpoint_ = segment_.get_topology().find_endpoint(lane.first_rank);
+        committed_endpoint_ = region_.get_topology().find_endpoint(lane.first_rank);
       }
     }
   }
@@ -113,16 +113,16 @@ Step HostControl::find_confirmed_step() const {
 
 void HostControl::publish(const Decision& decision) {
   if (std::exchange(is_published_, true)) return;
-  segment_.write_decision(decision);
+  region_.write_decision(decision);
   // All flags are set before any wake-up, because a leader sleeps on the word of another lane.
   for (const LaneView& lane : local_lanes_) lane.control->state.fetch_or(LaneControl::kFrozen | LaneControl::kDecided);
   wake_ranks();
 
-  const bool has_lagging_lane =
-      std::ranges::any_of(local_lanes_, [&](const LaneView& lane) { return get_prepared_step(lane) < decision.cut; });
-  if (decision.repair_host < 0 || !has_lagging_lane || segment_.get_topology().get_endpoint_count() == 1) return;
-  const int repair_host = committed_step_ == decision.cut ? segment_.get_settings().host : decision.repair_host;
-  fetcher_.emplace(segment_, network_, decision.cut, repair_host);
+  const bool has_lagging_lane = std::ranges::any_of(
+      local_lanes_, [&](const LaneView& lane) { return get_prepared_step(lane) < decision.commit_index; });
+  if (decision.repair_host < 0 || !has_lagging_lane || region_.get_topology().get_endpoint_count() == 1) return;
+  const int repair_host = committed_step_ == decision.commit_index ? region_.get_settings().host : decision.repair_host;
+  fetcher_.emplace(region_, network_, decision.commit_index, repair_host);
 }
 
 void HostControl::on_tick(Nanoseconds now) {
@@ -130,10 +130,10 @@ void HostControl::on_tick(Nanoseconds now) {
 }
 
 void HostControl::wake_ranks() {
-  const int endpoint_count = segment_.get_topology().get_endpoint_count();
+  const int endpoint_count = region_.get_topology().get_endpoint_count();
   for (int endpoint = 0; endpoint_count > 1 && endpoint < endpoint_count; ++endpoint) {
     // An empty datagram ends a socket wait. If it is lost, the next retransmission timer does.
-    if (segment_.is_local(endpoint)) network_.send(segment_.get_endpoint_address(endpoint), {});
+    if (region_.is_local(endpoint)) network_.send(region_.get_endpoint_address(endpoint), {});
   }
   network_.flush();
   for (const LaneView& lane : local_lanes_) {
@@ -165,14 +165,14 @@ std::optional<Cause> HostControl::on_datagram(Bytes datagram) {
   if (request->kind == DatagramKind::kRepairRequest) answer_repair_request(*request, bitmap);
   if (request->kind != DatagramKind::kRequest) return std::nullopt;
   const MessageKey& key = request->key;
-  const plan::Topology topology = segment_.get_topology();
+  const plan::Topology topology = region_.get_topology();
   const auto endpoint_count = static_cast<std::uint32_t>(topology.get_endpoint_count());
   if (key.sender >= endpoint_count || key.receiver >= endpoint_count || key.entry >= kEntryCount) return std::nullopt;
   const auto sender = static_cast<int>(key.sender);
   requested_step_ = std::max(requested_step_, key.step);
-  if (!segment_.is_local(sender)) return std::nullopt;
+  if (!region_.is_local(sender)) return std::nullopt;
 
-  const LaneView lane = segment_.get_lane(sender, plan::kNetworkLane);
+  const LaneView lane = region_.get_lane(sender, plan::kNetworkLane);
   const auto descriptor = lane.read_descriptor(static_cast<int>(key.entry), key.step);
   if (!descriptor) return std::nullopt;
   if (descriptor->hash != key.hash) {
@@ -188,8 +188,8 @@ std::optional<Cause> HostControl::on_datagram(Bytes datagram) {
 void HostControl::retransmit(const RequestHeader& request, Bytes bitmap, const StepDescriptor& descriptor) {
   const MessageKey& key = request.key;
   const auto sender = static_cast<int>(key.sender);
-  const plan::Topology topology = segment_.get_topology();
-  const EntryControl& entry = segment_.get_lane(sender, plan::kNetworkLane).entries[key.entry];
+  const plan::Topology topology = region_.get_topology();
+  const EntryControl& entry = region_.get_lane(sender, plan::kNetworkLane).entries[key.entry];
   const std::size_t sent_count = entry.sent_instruction_count.load();
   if (sent_count == 0) return;
 
@@ -202,27 +202,27 @@ void HostControl::retransmit(const RequestHeader& request, Bytes bitmap, const S
   });
   if (instruction == sent.end()) return;
 
-  write_message(segment_.get_endpoint_address(static_cast<int>(key.receiver)), request, bitmap, sender,
+  write_message(region_.get_endpoint_address(static_cast<int>(key.receiver)), request, bitmap, sender,
                 static_cast<int>(key.entry), descriptor, get_message_values(program, *instruction));
 }
 
 void HostControl::answer_repair_request(const RequestHeader& request, Bytes bitmap) {
   const MessageKey& key = request.key;
-  if (key.step != committed_step_ || std::cmp_greater_equal(key.receiver, segment_.get_settings().host_count)) return;
-  const plan::Topology topology = segment_.get_topology();
+  if (key.step != committed_step_ || std::cmp_greater_equal(key.receiver, region_.get_settings().host_count)) return;
+  const plan::Topology topology = region_.get_topology();
   if (committed_step_ == 0 || topology.get_endpoint_count() == 1) return;
-  const LaneView lane = segment_.get_lane(committed_endpoint_, plan::kNetworkLane);
+  const LaneView lane = region_.get_lane(committed_endpoint_, plan::kNetworkLane);
   for (int entry = 0; entry < kEntryCount; ++entry) {
     const auto descriptor = lane.read_descriptor(entry, key.step);
     if (!descriptor) continue;
-    write_message(segment_.get_agent_address(static_cast<int>(key.receiver)), request, bitmap, committed_endpoint_,
+    write_message(region_.get_agent_address(static_cast<int>(key.receiver)), request, bitmap, committed_endpoint_,
                   entry, *descriptor, plan::locate_gathered_values(topology, descriptor->plan, committed_endpoint_));
   }
 }
 
 void HostControl::write_message(const Address& destination, const RequestHeader& request, Bytes bitmap, int endpoint,
                                 int entry, const StepDescriptor& descriptor, std::span<const plan::ValueRef> values) {
-  const std::vector<LaneView> lanes = segment_.list_lanes(endpoint);
+  const std::vector<LaneView> lanes = region_.list_lanes(endpoint);
   std::vector<Bytes> parts;
   collect_values(values, lanes, entry, descriptor.stride, descriptor.value_bytes, parts);
   const std::uint32_t application_ns = lanes[plan::kNetworkLane].entries[entry].application_ns.load();

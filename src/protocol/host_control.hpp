@@ -10,7 +10,7 @@
 #include "protocol/host_report.hpp"
 #include "protocol/platform.hpp"
 #include "protocol/repair_fetcher.hpp"
-#include "protocol/segment.hpp"
+#include "protocol/shared_region.hpp"
 
 namespace rankscan::protocol {
 
@@ -22,7 +22,7 @@ struct ProgressSample {
 
 class HostControl {
  public:
-  // Initializes `memory`: get_segment_bytes(config) zero bytes, page-aligned. Ranks may map it afterwards.
+  // Initializes `memory`: get_shared_region_bytes(config) zero bytes, page-aligned. Ranks may map it afterwards.
   HostControl(std::byte* memory, const EpochConfig& config, Platform& platform, Network& network);
 
   // After this no lane of the host prepares a step until a decision covers it. The report has the first cause that a
@@ -35,8 +35,8 @@ class HostControl {
   // Makes `decision` visible to the ranks and wakes them, those in a socket wait too. Only the first call has effect.
   void publish(const Decision& decision);
 
-  // While a lane lacks a cut that the repair host has committed, requests that step's endpoint inputs. Call it after
-  // publish(), and again at get_next_deadline().
+  // While a lane lacks a commit index that the repair host has committed, requests that step's endpoint inputs. Call it
+  // after publish(), and again at get_next_deadline().
   void on_tick(Nanoseconds now);
   [[nodiscard]] Nanoseconds get_next_deadline() const { return fetcher_ ? fetcher_->get_request_time() : kNever; }
 
@@ -58,7 +58,7 @@ class HostControl {
                      const StepDescriptor& descriptor, std::span<const plan::ValueRef> values);
   void retransmit(const RequestHeader& request, Bytes bitmap, const StepDescriptor& descriptor);
 
-  Segment segment_;
+  SharedRegion region_;
   std::vector<LaneView> local_lanes_;
   Platform& platform_;
   Network& network_;

@@ -20,8 +20,8 @@ struct LaneCall {
 // A host's state at the instant at which it froze.
 struct HostReport {
   Step prepared = 0;  // The least over the host's lanes.
-  // The greatest step that a lane has prepared under Agreement::kSurvivors, where preparing is committing. The cut
-  // covers it, and this host holds every endpoint's input of it.
+  // The greatest step that a lane has prepared under Agreement::kSurvivors, where preparing is committing. The commit
+  // index covers it, and this host holds every endpoint's input of it.
   Step committed = 0;
   Cause cause;
   Step least_entered = 0;  // The least and the greatest step that a rank of the host has entered.

@@ -38,23 +38,23 @@ void raise_maximum(std::uint64_t& maximum, std::uint64_t value) { maximum = std:
 
 }  // namespace
 
-LaneExecutor::LaneExecutor(const Segment& segment, int rank, Platform& platform, Network& network,
+LaneExecutor::LaneExecutor(const SharedRegion& region, int rank, Platform& platform, Network& network,
                            Statistics& statistics)
     : rank_(rank),
       platform_(platform),
       observer_(platform.get_observer()),
       statistics_(statistics),
-      lanes_(segment.list_lanes(segment.get_topology().find_endpoint(rank))),
-      lane_(lanes_[find_lane(segment.get_topology(), rank)]),
-      port_(segment, segment.get_topology().find_endpoint(rank), lanes_, platform, network, statistics) {}
+      lanes_(region.list_lanes(region.get_topology().find_endpoint(rank))),
+      lane_(lanes_[find_lane(region.get_topology(), rank)]),
+      port_(region, region.get_topology().find_endpoint(rank), lanes_, platform, network, statistics) {}
 
-void LaneExecutor::advance(StepRun& run, Step cut) {
+void LaneExecutor::advance(StepRun& run, Step commit_index) {
   if (!run.is_started) start(run);
   const std::vector<plan::Instruction>& instructions = run.get_program().instructions;
   const std::uint32_t previous_signal_count = run.signal_count;
   run.wait_reason = WaitReason::kNone;
   while (run.wait_reason == WaitReason::kNone && run.instruction_index < instructions.size()) {
-    run.wait_reason = execute(run, instructions[run.instruction_index], cut);
+    run.wait_reason = execute(run, instructions[run.instruction_index], commit_index);
   }
   if (run.signal_count != previous_signal_count) {
     // signal() omits the store-load fence, so it can miss a lane that was just going to sleep. The fence is here,
@@ -83,10 +83,10 @@ void LaneExecutor::start(StepRun& run) {
   run.is_started = true;
 }
 
-WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruction, Step cut) {
+WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruction, Step commit_index) {
   // The decision replaces the confirm barrier. The lane then sends no further confirmation either: a peer that has not
   // seen the decision would conclude that all lanes have prepared the step, and reuse entries that some still need.
-  const bool is_confirmed = run.is_prepared && run.can_skip_confirm(cut);
+  const bool is_confirmed = run.is_prepared && run.can_skip_confirm(commit_index);
   WaitReason reason = WaitReason::kNone;
   switch (instruction.opcode) {
     case plan::Opcode::kCombine:
@@ -112,7 +112,7 @@ WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruct
       if (!is_confirmed) reason = port_.receive(run, instruction);
       break;
     case plan::Opcode::kPrepare:
-      reason = prepare(run, cut);
+      reason = prepare(run, commit_index);
       break;
   }
   if (reason == WaitReason::kNone) ++run.instruction_index;
@@ -199,11 +199,11 @@ WaitReason LaneExecutor::await_batch(StepRun& run, int max_signal_count) const {
 
 // A success anywhere depends on this update in every lane, so it is covered by the prepared steps that the agents
 // read when they freeze.
-WaitReason LaneExecutor::prepare(StepRun& run, Step cut) const {
+WaitReason LaneExecutor::prepare(StepRun& run, Step commit_index) const {
   std::atomic<std::uint64_t>& state = lane_.control->state;
   std::uint64_t expected = state.load(std::memory_order_relaxed);
   do {
-    if ((expected & LaneControl::kFrozen) != 0 && run.step > cut) return WaitReason::kLeader;
+    if ((expected & LaneControl::kFrozen) != 0 && run.step > commit_index) return WaitReason::kLeader;
   } while (!state.compare_exchange_weak(expected, (expected & ~LaneControl::kStepMask) | run.step));
   run.is_prepared = true;
   return WaitReason::kNone;

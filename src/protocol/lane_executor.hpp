@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "protocol/endpoint_port.hpp"
-#include "protocol/segment.hpp"
+#include "protocol/shared_region.hpp"
 #include "protocol/step_run.hpp"
 #include "rankscan/statistics.hpp"
 
@@ -13,14 +13,15 @@ namespace rankscan::protocol {
 
 class LaneExecutor {
  public:
-  LaneExecutor(const Segment& segment, int rank, Platform& platform, Network& network, Statistics& statistics);
+  LaneExecutor(const SharedRegion& region, int rank, Platform& platform, Network& network, Statistics& statistics);
   LaneExecutor(const LaneExecutor&) = delete;
   LaneExecutor& operator=(const LaneExecutor&) = delete;
   ~LaneExecutor() = default;
 
   // Executes until the program ends or would block, and sets run.wait_reason. All inputs of the lane are present.
-  // A frozen lane prepares only steps up to `cut`. Exceptions of the operator propagate, and the run is then dead.
-  void advance(StepRun& run, Step cut);
+  // A frozen lane prepares only steps up to `commit_index`. Exceptions of the operator propagate, and the run is then
+  // dead.
+  void advance(StepRun& run, Step commit_index);
 
   // The word that a run with WaitReason::kSignal sleeps on.
   [[nodiscard]] WakeWord& get_signal_word(const StepRun& run) const;
@@ -42,14 +43,14 @@ class LaneExecutor {
 
   void start(StepRun& run);
   // Executes the instruction at the run's position, or a batch of them, and moves past what it has executed.
-  WaitReason execute(StepRun& run, const plan::Instruction& instruction, Step cut);
+  WaitReason execute(StepRun& run, const plan::Instruction& instruction, Step commit_index);
   void prefetch_operands(const StepRun& run) const;
   void prefetch_results(const StepRun& run) const;
   void copy(const StepRun& run, const plan::Instruction& instruction) const;
   void combine(StepRun& run, const plan::Instruction& instruction);
   void signal(StepRun& run);
   WaitReason await_batch(StepRun& run, int max_signal_count) const;
-  [[nodiscard]] WaitReason prepare(StepRun& run, Step cut) const;
+  [[nodiscard]] WaitReason prepare(StepRun& run, Step commit_index) const;
   void finish(const StepRun& run);
 
   int rank_;

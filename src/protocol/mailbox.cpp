@@ -4,7 +4,7 @@
 #include <array>
 #include <cstring>
 
-#include "protocol/segment.hpp"
+#include "protocol/shared_region.hpp"
 
 namespace rankscan::protocol {
 

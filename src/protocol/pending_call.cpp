@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "plan/collective_traits.hpp"
-#include "protocol/segment.hpp"
+#include "protocol/shared_region.hpp"
 #include "protocol/streaming_copy.hpp"
 #include "protocol/vector_copy.hpp"
 

@@ -29,7 +29,7 @@ class StagingBuffer {
 struct PendingCall;
 
 struct CallProgress {
-  Step outcome_step = kNoStep;  // The call succeeds if a decision's cut covers this step.
+  Step outcome_step = kNoStep;  // The call succeeds if a decision's commit index covers this step.
   PendingCall* next = nullptr;  // In the engine's queue.
   // The calls up to this sequence are awaited: a barrier follows this call unless they are committed by then.
   std::uint64_t awaited_sequence = 0;

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "protocol/segment.hpp"
+#include "protocol/shared_region.hpp"
 
 namespace rankscan::protocol {
 namespace {

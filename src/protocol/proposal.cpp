@@ -65,7 +65,7 @@ class ProposalComposer {
   Proposal compose() {
     Cause root_cause;
     for (const auto& [host, report] : reports_) merge_cause(root_cause, report.cause);
-    choose_cut(root_cause);
+    choose_commit_index(root_cause);
     proposal_.code = root_cause.code == StatusCode::kOk ? StatusCode::kTimeout : root_cause.code;
 
     if (proposal_.code == StatusCode::kTimeout) {
@@ -82,7 +82,7 @@ class ProposalComposer {
 
  private:
   // Only the least prepared step can be mismatched: a lane begins the next one only after the confirm barrier.
-  void choose_cut(Cause& root_cause) {
+  void choose_commit_index(Cause& root_cause) {
     Step least_prepared = kNoStep;
     Step greatest_committed = 0;
     for (const auto& [host, report] : reports_) {
@@ -97,9 +97,9 @@ class ProposalComposer {
       compare_calls(least_prepared, call, *report.prepared_call, root_cause);
     }
     const Step last_valid_step = std::max<Step>(root_cause.invalid_step, 1) - 1;
-    proposal_.cut = std::min(std::max(least_prepared, greatest_committed), last_valid_step);
-    if (proposal_.cut != greatest_committed) proposal_.repair_host = -1;
-    if (proposal_.cut == least_prepared && call) proposal_.cut_hash = call->hash;
+    proposal_.commit_index = std::min(std::max(least_prepared, greatest_committed), last_valid_step);
+    if (proposal_.commit_index != greatest_committed) proposal_.repair_host = -1;
+    if (proposal_.commit_index == least_prepared && call) proposal_.commit_hash = call->hash;
   }
 
   void describe_root_cause(const Cause& cause) {
@@ -174,7 +174,7 @@ class ProposalComposer {
 
   [[nodiscard]] Suspects find_slowest_leaders() const {
     return find_suspects([&](const HostReport& report) {
-      return report.prepared == proposal_.cut ? report.leader_ranks : std::vector<int>();
+      return report.prepared == proposal_.commit_index ? report.leader_ranks : std::vector<int>();
     });
   }
 
@@ -195,8 +195,8 @@ Proposal compose_proposal(const EpochConfig& config, std::span<const std::string
 Decision expand_proposal(const EpochConfig& config, const Proposal& proposal) {
   std::vector<int> ranks = find_ranks_of_hosts(config, proposal.silent_hosts);
   append_indices(ranks, proposal.failed_ranks);
-  return {proposal.cut,         proposal.code,    proposal.message, normalize_indices(ranks),
-          proposal.repair_host, proposal.cut_hash};
+  return {proposal.commit_index,    proposal.code,        proposal.message,
+          normalize_indices(ranks), proposal.repair_host, proposal.commit_hash};
 }
 
 Decision compose_no_quorum(const EpochConfig& config, std::span<const std::string> host_names, const HostReport& report,

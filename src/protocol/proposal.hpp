@@ -1,4 +1,4 @@
-// From the hosts' reports to the outcome that every rank sees: the cut, the root cause and its message.
+// From the hosts' reports to the outcome that every rank sees: the commit index, the root cause and its message.
 #pragma once
 
 #include <map>

@@ -22,16 +22,17 @@ Nanoseconds compute_deadline_interval(const EpochSettings& settings) {
 
 }  // namespace
 
-RankEngine::RankEngine(const Segment& segment, int rank, Platform& platform, Network& network, Statistics& statistics)
+RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform, Network& network,
+                       Statistics& statistics)
     : rank_(rank),
-      rank_count_(segment.get_topology().get_rank_count()),
-      agreement_(segment.get_settings().plan.agreement),
-      deadline_ns_(compute_deadline_interval(segment.get_settings())),
+      rank_count_(region.get_topology().get_rank_count()),
+      agreement_(region.get_settings().plan.agreement),
+      deadline_ns_(compute_deadline_interval(region.get_settings())),
       platform_(platform),
       statistics_(statistics),
-      plans_({segment.get_topology(), segment.get_settings().plan, segment.get_settings().costs}, rank),
-      window_(segment, rank, platform, network, statistics),
-      segment_(segment) {}
+      plans_({region.get_topology(), region.get_settings().plan, region.get_settings().costs}, rank),
+      window_(region, rank, platform, network, statistics),
+      region_(region) {}
 
 [[gnu::hot]] void RankEngine::start(PendingCall& pending, const Call& call) {
   pending.reset(call, ++started_sequence_);
@@ -70,7 +71,7 @@ RankEngine::RankEngine(const Segment& segment, int rank, Platform& platform, Net
 }
 
 [[gnu::hot]] bool RankEngine::is_committed(const PendingCall& pending) const {
-  return pending.has_value && (pending.sequence <= committed_sequence_ || pending.outcome_step <= cut_);
+  return pending.has_value && (pending.sequence <= committed_sequence_ || pending.outcome_step <= commit_index_);
 }
 
 [[gnu::hot]] Provisional RankEngine::read_value(PendingCall& pending) {
@@ -103,15 +104,15 @@ RankEngine::RankEngine(const Segment& segment, int rank, Platform& platform, Net
     }
   } while (read_decision());
   if (is_halted_) read_decision();
-  if (is_decided_) fail_if_beyond_cut();
+  if (is_decided_) fail_if_beyond_commit_index();
 }
 
 [[gnu::hot]] void RankEngine::run_steps() {
   while (true) {
     while (!is_halted_ && enter_next_step()) {
     }
-    if (is_halted_ || window_.get_size() == 0 || (is_decided_ && deviates_at_cut())) return;
-    if (!window_.advance(cut_) && !(is_decided_ && recompute_cut())) return;
+    if (is_halted_ || window_.get_size() == 0 || (is_decided_ && deviates_at_commit_index())) return;
+    if (!window_.advance(commit_index_) && !(is_decided_ && recompute_committed_step())) return;
     const StepRun& run = window_.get_oldest();
     window_.remove_oldest();
     finish_step(run);
@@ -121,9 +122,9 @@ RankEngine::RankEngine(const Segment& segment, int rank, Platform& platform, Net
 
 // Returns false if there is no step to enter, or no room for one.
 [[gnu::hot]] bool RankEngine::enter_next_step() {
-  // A step that finished through the cut proves nothing about hosts that are not members. The next step could reuse an
-  // entry whose messages they still need.
-  if (is_decided_ && last_step_ >= cut_) return false;
+  // A step that finished through the commit index proves nothing about hosts that are not members. The next step could
+  // reuse an entry whose messages they still need.
+  if (is_decided_ && last_step_ >= commit_index_) return false;
   if (active_.cached != nullptr) {
     const plan::Plan& plan = active_.cached->plan;
     if (active_.entered_segment_count < plan.segment_count) {

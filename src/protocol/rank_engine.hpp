@@ -21,7 +21,7 @@ enum class Goal : std::uint8_t { kValue, kOutcome };
 
 class RankEngine {
  public:
-  RankEngine(const Segment& segment, int rank, Platform& platform, Network& network, Statistics& statistics);
+  RankEngine(const SharedRegion& region, int rank, Platform& platform, Network& network, Statistics& statistics);
 
   // Resets `pending`, queues the call, and advances as far as possible. Calls execute in order, one at a time.
   void start(PendingCall& pending, const Call& call);
@@ -80,9 +80,9 @@ class RankEngine {
   void raise_current_exception();
   void evict();
   bool read_decision();
-  bool deviates_at_cut();
-  bool recompute_cut();
-  void fail_if_beyond_cut();
+  bool deviates_at_commit_index();
+  bool recompute_committed_step();
+  void fail_if_beyond_commit_index();
   void fail(Decision failure);
   [[nodiscard]] bool is_committed(const PendingCall& pending) const;
   [[nodiscard]] Status get_failure(const PendingCall& pending) const;
@@ -95,7 +95,7 @@ class RankEngine {
   std::uint64_t finished_sequence_ = 0;
   std::uint64_t committed_sequence_ = 0;
   std::uint64_t awaited_sequence_ = 0;  // A barrier runs before the next call unless this sequence is committed.
-  Step cut_ = 0;
+  Step commit_index_ = 0;
   int rank_;
   int rank_count_;
   Agreement agreement_;
@@ -114,7 +114,7 @@ class RankEngine {
   EntryAllocator entries_;
   std::array<PendingCall*, kEntryCount> entry_holders_{};
   StepWindow window_;
-  Segment segment_;
+  SharedRegion region_;
   Decision failure_;
   Nanoseconds recovery_elapsed_ns_ = 0;
   Nanoseconds recovery_tick_time_ = 0;

@@ -42,7 +42,7 @@ Nanoseconds RankEngine::run_recovery_timer(Nanoseconds now) {
     recovery_tick_time_ = now;
     raise({.code = StatusCode::kTimeout});
   }
-  const Nanoseconds allowance = segment_.get_settings().allowance_ns;
+  const Nanoseconds allowance = region_.get_settings().allowance_ns;
   const Nanoseconds interval = allowance / kRecoveryTickCount;
   recovery_elapsed_ns_ += std::min(now - recovery_tick_time_, 2 * interval);
   recovery_tick_time_ = now;
@@ -52,7 +52,7 @@ Nanoseconds RankEngine::run_recovery_timer(Nanoseconds now) {
   } else {
     fail({.code = StatusCode::kNoQuorum,
           .message = fmt::format("outcome unknown: the agent of host {} published no decision within the timeout",
-                                 segment_.get_settings().host)});
+                                 region_.get_settings().host)});
   }
   return now;
 }
@@ -64,9 +64,9 @@ void RankEngine::interrupt(PendingCall& pending, Nanoseconds now) {
 }
 
 void RankEngine::raise(const Cause& cause) {
-  // After a timeout the rank goes on executing: it may have to finish the steps up to the cut.
+  // After a timeout the rank goes on executing: it may have to finish the steps up to the commit index.
   if (cause.code != StatusCode::kTimeout) is_halted_ = true;
-  segment_.write_cause(rank_, cause);
+  region_.write_cause(rank_, cause);
   if ((window_.get_lane().control->state.load() & LaneControl::kFrozen) == 0) platform_.notify_agent();
 }
 
@@ -93,30 +93,30 @@ void RankEngine::raise_current_exception() {
 [[gnu::hot]] bool RankEngine::read_decision() {
   if (is_decided_ || is_failed_ || (window_.get_lane().control->state.load() & LaneControl::kDecided) == 0)
     return false;
-  failure_ = segment_.read_decision();
-  cut_ = failure_.cut;
+  failure_ = region_.read_decision();
+  commit_index_ = failure_.commit_index;
   window_.reset_backoff();
   is_decided_ = true;
   return true;
 }
 
 // The members could not compare their call with that of a host that did not report, so its ranks do it themselves.
-bool RankEngine::deviates_at_cut() {
-  if (failure_.cut_hash == 0 || window_.get_size() == 0) return false;
+bool RankEngine::deviates_at_commit_index() {
+  if (failure_.commit_hash == 0 || window_.get_size() == 0) return false;
   const StepRun& run = window_.get_oldest();
-  return run.step == cut_ && run.cached->hash != failure_.cut_hash;
+  return run.step == commit_index_ && run.cached->hash != failure_.commit_hash;
 }
 
-// Finishes the oldest step without the endpoint's leaders, which may be dead or stopped, if it is a cut that a lane has
-// committed under kSurvivors. That commit proves that all ranks have written their inputs of this step. Returns false
-// for any other step, and until the agent has fetched the other endpoints' inputs.
-bool RankEngine::recompute_cut() {
+// Finishes the oldest step without the endpoint's leaders, which may be dead or stopped, if it is a commit index that a
+// lane has committed under kSurvivors. That commit proves that all ranks have written their inputs of this step.
+// Returns false for any other step, and until the agent has fetched the other endpoints' inputs.
+bool RankEngine::recompute_committed_step() {
   StepRun& run = window_.get_oldest();
-  if (failure_.repair_host < 0 || run.step != cut_) return false;
+  if (failure_.repair_host < 0 || run.step != commit_index_) return false;
   if (run.value_bytes != 0) {
-    const Bytes endpoint_inputs = segment_.get_endpoint_inputs();
-    if (endpoint_inputs.empty() && segment_.get_topology().get_endpoint_count() > 1) return false;
-    const auto [prefix, total] = recompute_outputs(segment_, rank_, run, endpoint_inputs, head_->reserve_staging());
+    const Bytes endpoint_inputs = region_.get_endpoint_inputs();
+    if (endpoint_inputs.empty() && region_.get_topology().get_endpoint_count() > 1) return false;
+    const auto [prefix, total] = recompute_outputs(region_, rank_, run, endpoint_inputs, head_->reserve_staging());
     head_->prefix_value = prefix;
     head_->total_value = total;
   }
@@ -124,15 +124,15 @@ bool RankEngine::recompute_cut() {
   return true;
 }
 
-// Every step that could finish has. The epoch is over unless the next one is within the cut.
-void RankEngine::fail_if_beyond_cut() {
+// Every step that could finish has. The epoch is over unless the next one is within the commit index.
+void RankEngine::fail_if_beyond_commit_index() {
   if (is_failed_) return;
   // An exception can leave the active call's step outside the window, so the call's own step decides.
   const Step next_step = active_.cached != nullptr ? head_->outcome_step : last_step_ + 1 - window_.get_size();
-  if (deviates_at_cut()) {
+  if (deviates_at_commit_index()) {
     failure_.message += fmt::format("; mismatched calls: rank {} made another call than those hosts", rank_);
     evict();
-  } else if (next_step > cut_) {
+  } else if (next_step > commit_index_) {
     fail(failure_);
   } else if (is_halted_) {
     evict();

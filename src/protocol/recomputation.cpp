@@ -13,12 +13,12 @@ namespace {
 // Runs an endpoint's lanes in one thread. A lane runs only as far as another lane awaits it.
 class EndpointEvaluator {
  public:
-  EndpointEvaluator(const Segment& segment, int endpoint, const StepRun& run, Bytes endpoint_inputs)
-      : topology_(segment.get_topology()),
+  EndpointEvaluator(const SharedRegion& region, int endpoint, const StepRun& run, Bytes endpoint_inputs)
+      : topology_(region.get_topology()),
         endpoint_(endpoint),
         run_(run),
         endpoint_inputs_(endpoint_inputs),
-        shared_lanes_(segment.list_lanes(endpoint)),
+        shared_lanes_(region.list_lanes(endpoint)),
         lanes_(shared_lanes_.size()) {}
 
   void run_to_end(int lane) {
@@ -109,12 +109,12 @@ class EndpointEvaluator {
 
 }  // namespace
 
-PendingCall::Destinations recompute_outputs(const Segment& segment, int rank, const StepRun& run, Bytes endpoint_inputs,
-                                            PendingCall::Destinations destinations) {
-  const plan::Topology topology = segment.get_topology();
+PendingCall::Destinations recompute_outputs(const SharedRegion& region, int rank, const StepRun& run,
+                                            Bytes endpoint_inputs, PendingCall::Destinations destinations) {
+  const plan::Topology topology = region.get_topology();
   const int endpoint = topology.find_endpoint(rank);
   const int lane = topology.endpoints[endpoint].find_lane(rank);
-  EndpointEvaluator evaluator(segment, endpoint, run, endpoint_inputs);
+  EndpointEvaluator evaluator(region, endpoint, run, endpoint_inputs);
   evaluator.run_to_end(lane);
   const auto copy_output = [&](int slot, std::byte* destination) -> std::byte* {
     if (slot < 0) return nullptr;

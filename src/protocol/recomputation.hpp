@@ -2,7 +2,7 @@
 #pragma once
 
 #include "protocol/pending_call.hpp"
-#include "protocol/segment.hpp"
+#include "protocol/shared_region.hpp"
 #include "protocol/step_run.hpp"
 
 namespace rankscan::protocol {
@@ -11,7 +11,7 @@ namespace rankscan::protocol {
 // shared memory it reads only rank inputs, which no leader writes. `endpoint_inputs` replaces the received messages.
 // Writes the outputs that `rank` has to `destinations`, and returns them, with null for the others.
 // Exceptions of the operator propagate.
-PendingCall::Destinations recompute_outputs(const Segment& segment, int rank, const StepRun& run, Bytes endpoint_inputs,
-                                            PendingCall::Destinations destinations);
+PendingCall::Destinations recompute_outputs(const SharedRegion& region, int rank, const StepRun& run,
+                                            Bytes endpoint_inputs, PendingCall::Destinations destinations);
 
 }  // namespace rankscan::protocol

@@ -5,11 +5,11 @@
 
 namespace rankscan::protocol {
 
-RepairFetcher::RepairFetcher(const Segment& segment, Network& network, Step step, int repair_host)
-    : segment_(segment),
+RepairFetcher::RepairFetcher(const SharedRegion& region, Network& network, Step step, int repair_host)
+    : region_(region),
       network_(network),
-      mailbox_(segment.get_repair_mailbox_memory(), segment.get_settings(), segment.get_settings().host),
-      key_{.step = step, .receiver = static_cast<std::uint32_t>(segment.get_settings().host)},
+      mailbox_(region.get_repair_mailbox_memory(), region.get_settings(), region.get_settings().host),
+      key_{.step = step, .receiver = static_cast<std::uint32_t>(region.get_settings().host)},
       repair_host_(repair_host) {}
 
 bool RepairFetcher::store_fragment(Bytes datagram) {
@@ -18,13 +18,13 @@ bool RepairFetcher::store_fragment(Bytes datagram) {
   request_interval_ = 0;
   const ReceivedMessage& message = *mailbox_.find(key_);
   if (message.missing_fragment_count != 0) return false;
-  segment_.publish_endpoint_inputs(mailbox_.get_payload(message));
+  region_.publish_endpoint_inputs(mailbox_.get_payload(message));
   return true;
 }
 
 void RepairFetcher::request_missing_fragments(Nanoseconds now) {
   if (now < request_time_) return;
-  const EpochSettings& settings = segment_.get_settings();
+  const EpochSettings& settings = region_.get_settings();
   request_interval_ = std::max(mailbox_.get_loss_estimator().get_request_delay(settings, 0),
                                std::min(2 * request_interval_, LossEstimator::kMaxRequestInterval));
   request_time_ = now + request_interval_;
@@ -35,7 +35,7 @@ void RepairFetcher::request_missing_fragments(Nanoseconds now) {
       message == nullptr ? FragmentSet{} : mailbox_.get_received_fragments(*message, max_bitmap_bytes);
   const RequestHeader header{
       .kind = DatagramKind::kRepairRequest, .first_fragment = received.first_fragment, .key = key_};
-  network_.send(segment_.get_agent_address(repair_host_), std::array{get_header_bytes(header), received.bitmap});
+  network_.send(region_.get_agent_address(repair_host_), std::array{get_header_bytes(header), received.bitmap});
   network_.flush();
 }
 

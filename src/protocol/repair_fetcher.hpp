@@ -1,18 +1,18 @@
-// Fetches every endpoint's input of a decision's cut from the repair host, under Agreement::kSurvivors.
+// Fetches every endpoint's input of a decision's commit index from the repair host, under Agreement::kSurvivors.
 //
 // The agent is the only writer of the repair mailbox, so a dead or stopped rank cannot block the transfer.
 #pragma once
 
 #include "protocol/mailbox.hpp"
-#include "protocol/segment.hpp"
+#include "protocol/shared_region.hpp"
 
 namespace rankscan::protocol {
 
 class RepairFetcher {
  public:
-  RepairFetcher(const Segment& segment, Network& network, Step step, int repair_host);
+  RepairFetcher(const SharedRegion& region, Network& network, Step step, int repair_host);
 
-  // Returns true if `datagram` completed the message. Segment::get_endpoint_inputs() then returns it.
+  // Returns true if `datagram` completed the message. SharedRegion::get_endpoint_inputs() then returns it.
   bool store_fragment(Bytes datagram);
 
   // Requests the missing fragments, with exponential backoff, if `now` has reached get_request_time().
@@ -20,7 +20,7 @@ class RepairFetcher {
   [[nodiscard]] Nanoseconds get_request_time() const { return request_time_; }
 
  private:
-  Segment segment_;
+  SharedRegion region_;
   Network& network_;
   Mailbox mailbox_;
   MessageKey key_;

@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "protocol/plan_cache.hpp"
-#include "protocol/segment.hpp"
+#include "protocol/shared_region.hpp"
 
 namespace rankscan::protocol {
 
@@ -44,9 +44,11 @@ struct StepRun {
   std::uint32_t round_receive_count = 0;
   Nanoseconds delivery_time = 0;
 
-  // Whether a decision replaces the confirm barrier. Below the cut a calibrating step still runs it, because it agrees
-  // the operator cost that the plans of the next steps depend on.
-  [[nodiscard]] bool can_skip_confirm(Step cut) const { return step == cut || (step < cut && !cached->is_calibrating); }
+  // Whether a decision replaces the confirm barrier. Below the commit index a calibrating step still runs it, because
+  // it agrees the operator cost that the plans of the next steps depend on.
+  [[nodiscard]] bool can_skip_confirm(Step commit_index) const {
+    return step == commit_index || (step < commit_index && !cached->is_calibrating);
+  }
   // `lane` is the rank's own.
   [[nodiscard]] std::byte* get_slot(const LaneView& lane, int slot) const {
     return cached->is_in_place && slot <= lane.rank_count ? lane.get_slot(area, slot, cached->stride)

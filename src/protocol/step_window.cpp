@@ -11,19 +11,20 @@ constexpr std::uint64_t kArrivalCountMask = (std::uint64_t{1} << kArrivalCountBi
 constexpr Nanoseconds kPipelinePollInterval = 200'000;
 constexpr Nanoseconds kMismatchCheckDelay = 20'000'000;
 
-LaneView find_lane_view(const Segment& segment, int rank) {
-  const plan::Topology topology = segment.get_topology();
+LaneView find_lane_view(const SharedRegion& region, int rank) {
+  const plan::Topology topology = region.get_topology();
   const int endpoint = topology.find_endpoint(rank);
-  return segment.get_lane(endpoint, topology.endpoints[endpoint].find_lane(rank));
+  return region.get_lane(endpoint, topology.endpoints[endpoint].find_lane(rank));
 }
 
 }  // namespace
 
-StepWindow::StepWindow(const Segment& segment, int rank, Platform& platform, Network& network, Statistics& statistics)
-    : lane_(find_lane_view(segment, rank)),
+StepWindow::StepWindow(const SharedRegion& region, int rank, Platform& platform, Network& network,
+                       Statistics& statistics)
+    : lane_(find_lane_view(region, rank)),
       rank_index_(rank - lane_.first_rank),
       platform_(platform),
-      executor_(segment, rank, platform, network, statistics) {}
+      executor_(region, rank, platform, network, statistics) {}
 
 [[gnu::hot]] std::optional<Cause> StepWindow::enter(const StepRun& run) {
   if (size_ == 0) oldest_ = 0;
@@ -68,32 +69,32 @@ Cause StepWindow::describe_lane_mismatch(const StepRun& run) const {
   stall_time_ = 0;
 }
 
-[[gnu::hot]] bool StepWindow::advance(Step cut) {
+[[gnu::hot]] bool StepWindow::advance(Step commit_index) {
   StepRun& oldest = get_oldest();
   if (is_leader()) {
-    while (advance_led_steps(cut) && executor_.get_port().drain_socket()) {
+    while (advance_led_steps(commit_index) && executor_.get_port().drain_socket()) {
       stall_time_ = 0;
     }
   }
-  return is_finished(oldest, cut);
+  return is_finished(oldest, commit_index);
 }
 
 // Returns true if the oldest step is unfinished and a step waits for a message.
-bool StepWindow::advance_led_steps(Step cut) {
+bool StepWindow::advance_led_steps(Step commit_index) {
   bool needs_message = false;
   for (int index = 0; index < size_; ++index) {
     StepRun& run = get_run(index);
     if (run.wait_reason == WaitReason::kNone) continue;
     if (run.wait_reason == WaitReason::kInputs && lane_.entries[run.entry].gathered_step.load() != run.step) break;
     const std::uint32_t previous_index = run.instruction_index;
-    executor_.advance(run, cut);
+    executor_.advance(run, commit_index);
     progress_count_ += run.instruction_index - previous_index;
     needs_message |= run.wait_reason == WaitReason::kMessage;
   }
   return needs_message && get_oldest().wait_reason != WaitReason::kNone;
 }
 
-[[gnu::hot]] bool StepWindow::is_finished(StepRun& run, Step cut) const {
+[[gnu::hot]] bool StepWindow::is_finished(StepRun& run, Step commit_index) const {
   if (is_leader()) return run.wait_reason == WaitReason::kNone;
   const EntryControl& entry = lane_.entries[run.entry];
   if (entry.finished_step.load() == run.step) {
@@ -101,7 +102,7 @@ bool StepWindow::advance_led_steps(Step cut) {
     run.round_count = entry.final_round_count;
     return true;
   }
-  return run.can_skip_confirm(cut) && (lane_.control->state.load() & LaneControl::kStepMask) >= run.step;
+  return run.can_skip_confirm(commit_index) && (lane_.control->state.load() & LaneControl::kStepMask) >= run.step;
 }
 
 [[gnu::hot]] Blocker StepWindow::get_blocker() const {

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "protocol/lane_executor.hpp"
-#include "protocol/segment.hpp"
+#include "protocol/shared_region.hpp"
 #include "protocol/step_run.hpp"
 #include "protocol/working_set.hpp"
 
@@ -21,7 +21,7 @@ struct Blocker {
 
 class StepWindow {
  public:
-  StepWindow(const Segment& segment, int rank, Platform& platform, Network& network, Statistics& statistics);
+  StepWindow(const SharedRegion& region, int rank, Platform& platform, Network& network, Statistics& statistics);
 
   [[nodiscard]] const LaneView& get_lane() const { return lane_; }
   [[nodiscard]] int get_size() const { return size_; }
@@ -35,8 +35,8 @@ class StepWindow {
   void clear() { size_ = 0; }
 
   // On the leader, advances every step. Returns true if the oldest step has finished. After a decision, a
-  // step up to `cut` that the lane has prepared has finished too. Exceptions of the operator propagate.
-  bool advance(Step cut);
+  // step up to `commit_index` that the lane has prepared has finished too. Exceptions of the operator propagate.
+  bool advance(Step commit_index);
 
   // The next request for missing messages has no backoff.
   void reset_backoff() { stall_time_ = 0; }
@@ -58,10 +58,10 @@ class StepWindow {
   [[nodiscard]] StepRun& get_run(int index) { return runs_[(oldest_ + index) % plan::kMaxWindow]; }
   [[nodiscard]] std::optional<Cause> count_arrival(StepRun& run);
   [[nodiscard]] Cause describe_lane_mismatch(const StepRun& run) const;
-  bool advance_led_steps(Step cut);
+  bool advance_led_steps(Step commit_index);
   // Requests the gaps in long messages. Returns when it is next due, or kNever.
   Nanoseconds run_gap_timer(Nanoseconds now);
-  bool is_finished(StepRun& run, Step cut) const;
+  bool is_finished(StepRun& run, Step commit_index) const;
 
   // The members that a rank reads in every step come first, to touch few cache lines.
   LaneView lane_;

@@ -206,7 +206,7 @@ void ViewChange::on_decide(const ViewChangeMessage& message) {
     if (coordinator_) coordinator_->begin_distribution(clock_, message.proposal);
   }
   send_message(message.sender,
-               {.type = MessageType::kAcknowledge, .is_behind = freeze().prepared < message.proposal.cut});
+               {.type = MessageType::kAcknowledge, .is_behind = freeze().prepared < message.proposal.commit_index});
 }
 
 void ViewChange::on_commit(const ViewChangeMessage& message) {

@@ -62,8 +62,8 @@ class ViewChange {
   // still answers and votes afterwards.
   [[nodiscard]] const std::optional<Decision>& get_decision() const { return decision_; }
 
-  // True once every host has the decision and has prepared its cut, so that none needs anything from this host. It may
-  // never become true; the caller bounds the wait by a linger time.
+  // True once every host has the decision and has prepared its commit index, so that none needs anything from this
+  // host. It may never become true; the caller bounds the wait by a linger time.
   [[nodiscard]] bool is_acknowledged() const { return is_acknowledged_; }
 
  private:

@@ -167,13 +167,13 @@ void transfer_report(auto& stream, auto& report) {
 }
 
 void transfer_proposal(auto& stream, auto& proposal) {
-  stream.transfer_integer(proposal.cut);
+  stream.transfer_integer(proposal.commit_index);
   stream.transfer_integer(proposal.code, kMaxCode);
   stream.transfer_text(proposal.message, kMaxTextBytes);
   stream.transfer_ranks(proposal.failed_ranks, kMaxProposalRangeCount);
   stream.transfer_hosts(proposal.silent_hosts);
   stream.transfer_optional_host(proposal.repair_host);
-  stream.transfer_integer(proposal.cut_hash);
+  stream.transfer_integer(proposal.commit_hash);
 }
 
 void transfer_message(auto& stream, auto& message) {

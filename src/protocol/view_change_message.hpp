@@ -24,13 +24,13 @@ inline constexpr int kMaxListedHostCount = 2048;
 
 // The value on which the hosts agree. It is a Decision whose failed ranks are in compact form.
 struct Proposal {
-  Step cut = 0;
+  Step commit_index = 0;
   StatusCode code = StatusCode::kOk;
   std::string message;
   std::vector<int> failed_ranks;  // Ascending.
   std::vector<int> silent_hosts;  // Ascending. All their ranks count as failed too.
   int repair_host = -1;
-  std::uint64_t cut_hash = 0;
+  std::uint64_t commit_hash = 0;
 
   bool operator==(const Proposal&) const = default;
 };
@@ -58,7 +58,7 @@ struct ViewChangeMessage {
   Ballot accepted_ballot = 0;  // kPromise.
   HostReport report;           // kPromise with accepted_ballot == 0.
   Proposal proposal;           // kAccept, kDecide, and kPromise with accepted_ballot != 0.
-  bool is_behind = false;      // kAcknowledge: the sender froze before it prepared the cut.
+  bool is_behind = false;      // kAcknowledge: the sender froze before it prepared the commit index.
   Step confirmed_step = 0;     // kCommit: every lane of the epoch has prepared this step.
 };
 

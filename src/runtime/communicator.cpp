@@ -20,14 +20,12 @@ int Communicator::rank() const noexcept { return state_->get_rank(); }
 int Communicator::size() const noexcept { return state_->get_rank_count(); }
 
 std::uint64_t Communicator::get_recovery_count() const noexcept {
-  return state_->get_epoch().get_segment().get_settings().recovery_count;
+  return state_->get_epoch().get_region().get_settings().recovery_count;
 }
 
-int Communicator::get_host_index() const noexcept { return state_->get_epoch().get_segment().get_settings().host; }
+int Communicator::get_host_index() const noexcept { return state_->get_epoch().get_region().get_settings().host; }
 
-int Communicator::get_host_count() const noexcept {
-  return state_->get_epoch().get_segment().get_settings().host_count;
-}
+int Communicator::get_host_count() const noexcept { return state_->get_epoch().get_region().get_settings().host_count; }
 
 Statistics Communicator::get_statistics() const noexcept { return state_->get_statistics(); }
 

@@ -15,7 +15,7 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
   trace_ = TraceWriter::open(session_->get_job_rank(), spec_.id);
   attach();
   rank_ = epoch_->get_rank();
-  rank_count_ = epoch_->get_segment().get_topology().get_rank_count();
+  rank_count_ = epoch_->get_region().get_topology().get_rank_count();
 }
 
 CommunicatorState::~CommunicatorState() { session_->close(spec_.id); }
@@ -70,7 +70,7 @@ Status CommunicatorState::recover() {
 }
 
 std::uint64_t CommunicatorState::make_split_tag(int color) const {
-  const std::array<std::uint64_t, 2> origin = {epoch_->get_segment().get_settings().epoch_id,
+  const std::array<std::uint64_t, 2> origin = {epoch_->get_region().get_settings().epoch_id,
                                                epoch_->get_engine().get_call_count()};
   return XXH3_64bits_withSeed(origin.data(), sizeof origin, color);
 }

@@ -14,34 +14,34 @@ namespace {
 using protocol::Nanoseconds;
 
 // The time that the ranks of one core take for a step, at most.
-Nanoseconds estimate_core_step_time(const protocol::Segment& segment) {
+Nanoseconds estimate_core_step_time(const protocol::SharedRegion& region) {
   constexpr double kRankStepNs = 80'000;
-  const plan::EndpointLayout& endpoint = segment.get_topology().endpoints.front();
-  return static_cast<Nanoseconds>(kRankStepNs * segment.get_settings().costs.lanes_per_core * endpoint.rank_count /
+  const plan::EndpointLayout& endpoint = region.get_topology().endpoints.front();
+  return static_cast<Nanoseconds>(kRankStepNs * region.get_settings().costs.lanes_per_core * endpoint.rank_count /
                                   endpoint.lane_count);
 }
 
 // Waking an idle core takes about 50 µs, so a leader spins for a multiple of that. On a slow network the wake-up is a
 // small part of a hop, and the core is better left to the network stack.
-Nanoseconds choose_spin_duration(const protocol::Segment& segment) {
+Nanoseconds choose_spin_duration(const protocol::SharedRegion& region) {
   constexpr Nanoseconds kLongSpinNs = 1'000'000;
   constexpr Nanoseconds kShortSpinNs = 20'000;
   constexpr double kSlowLatencyNs = 200'000;
-  const protocol::EpochSettings& settings = segment.get_settings();
-  const bool is_one_machine = protocol::is_loopback(segment.get_agent_address(0));
+  const protocol::EpochSettings& settings = region.get_settings();
+  const bool is_one_machine = protocol::is_loopback(region.get_agent_address(0));
   if (settings.costs.latency_ns > kSlowLatencyNs && !is_one_machine)
     return settings.has_exclusive_cores ? kShortSpinNs : 0;
   // Lanes drift apart in proportion to their ranks, and a leader that sleeps makes its lane waste its yields.
-  return std::max(kLongSpinNs, estimate_core_step_time(segment));
+  return std::max(kLongSpinNs, estimate_core_step_time(region));
 }
 
 // While its leader spins, a lane's core runs each rank once a step in turn, so one sched_yield usually spans the whole
 // wait, at half the cost of a futex sleep and wake-up. If the leader sleeps on a socket, the yields would be wasted.
 // See journal/waiting.md.
-unsigned choose_yield_count(const protocol::Segment& segment) {
+unsigned choose_yield_count(const protocol::SharedRegion& region) {
   constexpr unsigned kMaxYieldCount = 3;
   const bool leader_spins =
-      segment.get_settings().has_exclusive_cores && segment.get_topology().get_endpoint_count() == 1;
+      region.get_settings().has_exclusive_cores && region.get_topology().get_endpoint_count() == 1;
   return leader_spins ? kMaxYieldCount : 0;
 }
 
@@ -57,19 +57,19 @@ RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t comm
                      const ConnectOptions& options, Statistics& statistics, protocol::Observer* observer)
     : attachment_(std::move(attachment)),
       mapping_(attachment_.memory),
-      segment_(mapping_.get_address()),
-      link_(attachment_.socket.get(), segment_.get_settings(), static_cast<std::uint32_t>(attachment_.rank)),
+      region_(mapping_.get_address()),
+      link_(attachment_.socket.get(), region_.get_settings(), static_cast<std::uint32_t>(attachment_.rank)),
       session_(session),
       communicator_id_(communicator_id),
       options_(options),
       observer_(observer),
       has_avx512_state_(transport::has_avx512_state()),
       has_idle_callback_(static_cast<bool>(options.on_idle)),
-      spin_ns_(choose_spin_duration(segment_)),
-      max_yield_count_(choose_yield_count(segment_)),
-      engine_(segment_, attachment_.rank, *this, link_, statistics) {
-  if (!segment_.get_settings().has_exclusive_cores) {
-    contention_.emplace(get_system_scheduler(), estimate_core_step_time(segment_));
+      spin_ns_(choose_spin_duration(region_)),
+      max_yield_count_(choose_yield_count(region_)),
+      engine_(region_, attachment_.rank, *this, link_, statistics) {
+  if (!region_.get_settings().has_exclusive_cores) {
+    contention_.emplace(get_system_scheduler(), estimate_core_step_time(region_));
   } else if (get_allowed_cores().size() > 1) {
     contention_.emplace(get_system_scheduler());
   }
@@ -79,7 +79,7 @@ RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t comm
 
 void RankEpoch::wake_all(std::atomic<std::uint32_t>& word) { transport::wake_futex(word); }
 
-void RankEpoch::notify_agent() { session_.notify_failure(communicator_id_, segment_.get_settings().epoch_id); }
+void RankEpoch::notify_agent() { session_.notify_failure(communicator_id_, region_.get_settings().epoch_id); }
 
 bool RankEpoch::test(protocol::PendingCall& pending, protocol::Goal goal) {
   if (engine_.poll(pending, goal)) return true;

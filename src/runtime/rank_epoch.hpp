@@ -19,7 +19,7 @@ class RankEpoch final : public protocol::Platform {
             Statistics& statistics, protocol::Observer* observer);
 
   [[nodiscard]] int get_rank() const { return attachment_.rank; }
-  [[nodiscard]] const protocol::Segment& get_segment() const { return segment_; }
+  [[nodiscard]] const protocol::SharedRegion& get_region() const { return region_; }
   [[nodiscard]] protocol::RankEngine& get_engine() { return engine_; }
 
   // Spins while the core has nothing else to do, then sleeps.
@@ -47,7 +47,7 @@ class RankEpoch final : public protocol::Platform {
 
   Attachment attachment_;
   transport::SharedMapping mapping_;
-  protocol::Segment segment_;
+  protocol::SharedRegion region_;
   transport::EpochLink link_;
   Session& session_;
   std::uint64_t communicator_id_;

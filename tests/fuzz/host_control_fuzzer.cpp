@@ -29,7 +29,7 @@ EpochConfig make_config(int host) {
 // A host of one rank, which has sent its first messages and has requested those that it waits for.
 struct Host final : Platform {
   explicit Host(int host)
-      : config(make_config(host)), engine(Segment(mapping.get_address()), host, *this, network, statistics) {
+      : config(make_config(host)), engine(SharedRegion(mapping.get_address()), host, *this, network, statistics) {
     engine.start(pending, detail::make_call(Collective::kExclusiveScanWithTotal, input, prefix, total, kLastNonzero,
                                             Commit::kBlocking));
     for (Nanoseconds now = 1; statistics.retransmission_requests == 0; now = engine.run_timers(pending, now)) {
@@ -42,7 +42,7 @@ struct Host final : Platform {
   void notify_agent() override { check_property(false, "no rank raises a cause"); }
 
   EpochConfig config;
-  transport::SharedMapping mapping{transport::create_shared_memory(get_segment_bytes(config))};
+  transport::SharedMapping mapping{transport::create_shared_memory(get_shared_region_bytes(config))};
   RecordingNetwork network;
   HostControl control{mapping.get_address(), config, *this, network};
   Statistics statistics;

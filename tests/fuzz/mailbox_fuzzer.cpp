@@ -3,7 +3,7 @@
 
 #include "fuzz/fuzz_input.hpp"
 #include "protocol/mailbox.hpp"
-#include "protocol/segment.hpp"
+#include "protocol/shared_region.hpp"
 
 namespace rankscan::fuzz {
 namespace {

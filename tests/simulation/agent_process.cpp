@@ -28,7 +28,7 @@ SparseMemory::~SparseMemory() { munmap(address_, byte_count_); }
 AgentProcess::AgentProcess(Epoch& epoch, int host)
     : SimulatedProcess(epoch, host, -1, epoch.job.config.agent_addresses[host].port),
       config_(make_host_config(epoch.job.config, host)),
-      memory_(protocol::get_segment_bytes(config_)),
+      memory_(protocol::get_shared_region_bytes(config_)),
       control_(memory_.get_address(), config_, *this, *this),
       view_change_(config_, {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_step(); }}) {
   wait_until_readable();

@@ -28,7 +28,7 @@ class AgentProcess final : public SimulatedProcess {
  public:
   AgentProcess(Epoch& epoch, int host);
 
-  [[nodiscard]] protocol::Segment get_segment() const { return protocol::Segment(memory_.get_address()); }
+  [[nodiscard]] protocol::SharedRegion get_region() const { return protocol::SharedRegion(memory_.get_address()); }
   [[nodiscard]] bool is_frozen() const { return view_change_.is_frozen(); }
   // The exit of a rank, or an empty cause for a rank's notification.
   void post_cause(const protocol::Cause& cause);

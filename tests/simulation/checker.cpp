@@ -109,7 +109,8 @@ class OutcomeChecker {
   }
 
   void check_liveness(int call, int rank, const Status& status) const {
-    const bool must_know_outcome = is_live(rank) && (status.code() == StatusCode::kNoQuorum || can_finish_cut(rank));
+    const bool must_know_outcome =
+        is_live(rank) && (status.code() == StatusCode::kNoQuorum || can_reach_commit_index(rank));
     require(!is_unknown_outcome(status.code()) || !must_know_outcome, R"(liveness: call {} is "{}" on live rank {})",
             call, status.message(), rank);
     require(status.ok() || has_program_error() || !are_faults_transient(),
@@ -214,9 +215,9 @@ class OutcomeChecker {
            (!affected_hosts_.contains(job_.find_host(rank)) || is_only_fault_a_host_pause());
   }
 
-  // Under kSurvivors the cut can exceed what a member has prepared, and only the loss of the repair host
+  // Under kSurvivors the commit index can exceed what a member has prepared, and only the loss of the repair host
   // may prevent the repair.
-  [[nodiscard]] bool can_finish_cut(int rank) const {
+  [[nodiscard]] bool can_reach_commit_index(int rank) const {
     if (history_.ranks[rank].is_interrupted) return false;
     if (is_only_fault_a_host_pause()) return true;
     return settings_.plan.agreement != Agreement::kNone && !affected_hosts_.contains(history_.repair_host);

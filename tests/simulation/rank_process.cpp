@@ -29,7 +29,7 @@ RankProcess::RankProcess(Epoch& epoch, int rank)
     : SimulatedProcess(epoch, epoch.job.find_host(rank), rank,
                        plan::Topology{epoch.job.config.endpoints}.find_endpoint(rank)),
       history_(epoch.history.ranks[rank]),
-      engine_(epoch.get_agent(get_host()).get_segment(), rank, *this, *this, history_.statistics),
+      engine_(epoch.get_agent(get_host()).get_region(), rank, *this, *this, history_.statistics),
       calls_(epoch.job.calls.size()) {}
 
 void RankProcess::request_interrupt() {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "protocol/segment.hpp"
+#include "protocol/shared_region.hpp"
 #include "protocol/view_change_schedule.hpp"
 #include "simulation/network.hpp"
 #include "simulation/workload.hpp"

@@ -32,7 +32,7 @@ TEST(Simulation, RareInterleavingsKeepAllPromises) {
     EXPECT_GT(simulate_seeds(seed, 1, 0)["faults"], 0);
 }
 
-TEST(Simulation, SurvivorsFinishTheCutWithoutAKilledOrStoppedRank) {
+TEST(Simulation, SurvivorsFinishTheCommitIndexWithoutAKilledOrStoppedRank) {
   for (const Nanoseconds duration_ns : {kNever, 600 * kMillisecond}) {
     Coverage coverage;
     for (std::uint64_t seed = 0; coverage["epochs with a repair host"] < 1000; ++seed) {

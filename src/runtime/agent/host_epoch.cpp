@@ -6,8 +6,8 @@ namespace rankscan::runtime {
 namespace {
 
 // A host that runs out of memory then loses a rank, and its agent can still agree on the failure.
-transport::FileDescriptor create_segment_memory(const protocol::EpochConfig& config) {
-  transport::FileDescriptor memory = transport::create_shared_memory(protocol::get_segment_bytes(config));
+transport::FileDescriptor create_region_memory(const protocol::EpochConfig& config) {
+  transport::FileDescriptor memory = transport::create_shared_memory(protocol::get_shared_region_bytes(config));
   for (const auto [offset, byte_count] : protocol::list_control_ranges(config)) {
     transport::allocate_shared_pages(memory, offset, byte_count);
   }
@@ -22,7 +22,7 @@ HostEpoch::HostEpoch(protocol::EpochConfig config, int agent_socket,
     : config_(std::move(config)),
       endpoint_sockets_(std::move(endpoint_sockets)),
       is_rank_stopped_(std::move(is_rank_stopped)),
-      memory_(create_segment_memory(config_)),
+      memory_(create_region_memory(config_)),
       mapping_(memory_),
       link_(agent_socket, config_.settings, transport::get_agent_sender_id(config_.settings.host)),
       control_(mapping_.get_address(), config_, *this, link_),

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "protocol/segment.hpp"
+#include "protocol/shared_region.hpp"
 
 namespace rankscan::protocol {
 namespace {

@@ -28,32 +28,32 @@ class ComposeProposal : public testing::Test {
   ReportsByHost reports_;
 };
 
-TEST_F(ComposeProposal, CutIsTheLeastPreparedStep) {
+TEST_F(ComposeProposal, CommitIndexIsTheLeastPreparedStep) {
   reports_[2].prepared = 4;
-  EXPECT_EQ(compose_decision().cut, 4);
+  EXPECT_EQ(compose_decision().commit_index, 4);
 }
 
-TEST_F(ComposeProposal, CutExcludesAStepThatMembersPreparedAsDifferentCalls) {
+TEST_F(ComposeProposal, CommitIndexExcludesAStepThatMembersPreparedAsDifferentCalls) {
   for (auto& [host, report] : reports_) report.prepared_call = {2 * host, 77, {.collective = Collective::kBroadcast}};
-  EXPECT_EQ(compose_decision().cut_hash, 77);
+  EXPECT_EQ(compose_decision().commit_hash, 77);
   reports_[3].prepared_call = {6, 78, {.root = 6, .collective = Collective::kBroadcast}};
   const Decision decision = compose_decision();
-  EXPECT_EQ(decision.cut, 4);
+  EXPECT_EQ(decision.commit_index, 4);
   EXPECT_EQ(decision.code, StatusCode::kMismatch);
   EXPECT_THAT(decision.message, testing::HasSubstr("root is 0 on rank 0 and 6 on rank 6"));
   EXPECT_THAT(decision.failed_ranks, ElementsAre(0, 6));
 }
 
-TEST_F(ComposeProposal, CutCoversAStepThatAMemberCommitted) {
+TEST_F(ComposeProposal, CommitIndexCoversAStepThatAMemberCommitted) {
   reports_[2].committed = 6;
-  EXPECT_EQ(compose_decision().cut, 6);
+  EXPECT_EQ(compose_decision().commit_index, 6);
   EXPECT_EQ(compose_decision().repair_host, 2);
 }
 
-TEST_F(ComposeProposal, CutStaysBelowTheInvalidStepOfASecondaryCause) {
+TEST_F(ComposeProposal, CommitIndexStaysBelowTheInvalidStepOfASecondaryCause) {
   reports_[1].cause = {StatusCode::kMismatch, "mismatch", {2}, 5};
   reports_[2].cause = {StatusCode::kInvalidArgument, "invalid", {4}};
-  EXPECT_EQ(compose_decision().cut, 4);
+  EXPECT_EQ(compose_decision().commit_index, 4);
   EXPECT_EQ(compose_decision().code, StatusCode::kInvalidArgument);
 }
 

@@ -57,7 +57,7 @@ TEST(ViewChangeMessage, LargestMessagesFitOneDatagram) {
   message.report = {kNoStep, kNoStep, {StatusCode::kMismatch, text, ranks}, kNoStep, kNoStep, ranks, ranks, ranks};
   message.report.prepared_call = {kRankCount - 1, UINT64_MAX};
   message.proposal = {kNoStep, StatusCode::kMismatch, text, ranks, {0, kMaxListedHostCount - 1, kHostCount - 1}};
-  message.proposal.cut_hash = UINT64_MAX;
+  message.proposal.commit_hash = UINT64_MAX;
   for (const Ballot accepted_ballot : {Ballot{0}, message.ballot}) {
     message.accepted_ballot = accepted_ballot;
     const auto bytes = encode_message(message);

@@ -43,11 +43,11 @@ TEST(ViewChange, SingleHostDecidesInsideStart) {
   EXPECT_EQ(cluster.message_count, 0);
 }
 
-TEST(ViewChange, SingleHostDecidesWhenOneOfItsLanesIsBehindTheCut) {
+TEST(ViewChange, SingleHostDecidesWhenOneOfItsLanesIsBehindTheCommitIndex) {
   ViewChangeCluster cluster(1);
   cluster.hosts[0].report.committed = 8;
   cluster.start_host(0);
-  EXPECT_EQ(cluster.get_decision(0).cut, 8);
+  EXPECT_EQ(cluster.get_decision(0).commit_index, 8);
 }
 
 TEST(ViewChange, MalformedDatagramDoesNotFreezeTheHost) {
@@ -77,7 +77,7 @@ TEST(ViewChange, MinorityTakesACommitOnlyFromAPeerThatItReaches) {
   cluster.run_for(cluster.get_allowance());
   for (const int host : {0, 3, 5}) {
     EXPECT_EQ(cluster.get_decision(host).code, StatusCode::kNoQuorum);
-    EXPECT_EQ(cluster.get_decision(host).cut, host == 0 ? 0 : 7);
+    EXPECT_EQ(cluster.get_decision(host).commit_index, host == 0 ? 0 : 7);
   }
 }
 
@@ -118,14 +118,14 @@ TEST(ViewChange, PauseDoesNotConsumeTheAllowance) {
   EXPECT_THAT(cluster.get_decision(3).failed_ranks, ElementsAre(12, 13, 14, 15));
 }
 
-TEST(ViewChange, HostBehindTheCutWithholdsTheAcknowledgement) {
+TEST(ViewChange, HostBehindTheCommitIndexWithholdsTheAcknowledgement) {
   ViewChangeCluster cluster(3);
   cluster.hosts[2].report.prepared = 6;
   cluster.hosts[2].busy_until = cluster.get_allowance();
   cluster.start_host(0);
   cluster.run_for(3 * cluster.get_allowance());
   expect_agreement(cluster, 0, 3);
-  EXPECT_EQ(cluster.get_decision(2).cut, 7);
+  EXPECT_EQ(cluster.get_decision(2).commit_index, 7);
   EXPECT_FALSE(cluster.hosts[0].view_change->is_acknowledged());
 }
 
@@ -166,7 +166,7 @@ TEST(ViewChange, NeverDecidesTwoValuesUnderRandomFaults) {
     std::set<std::pair<Step, std::string>> values;
     for (int host = 0; host < host_count; ++host) {
       const Decision decision = cluster.get_decision(host);
-      if (decision.code == StatusCode::kTimeout) values.emplace(decision.cut, decision.message);
+      if (decision.code == StatusCode::kTimeout) values.emplace(decision.commit_index, decision.message);
     }
     ASSERT_LE(values.size(), 1) << "seed " << seed;
     decided_count += static_cast<int>(values.size());
@@ -216,7 +216,7 @@ TEST_P(ViewChangeAtScale, ReportsAKilledRankWithoutWaitingForATimer) {
   const Nanoseconds message_cost_ns = ViewChangeCluster::kSendCostNs + ViewChangeCluster::kReceiveCostNs;
   EXPECT_LT(expect_agreement(cluster_, 0, host_count_),
             6 * (ViewChangeCluster::kHopNs + message_cost_ns) + 7 * host_count_ * message_cost_ns / 2);
-  EXPECT_EQ(cluster_.get_decision(0).cut, 6);
+  EXPECT_EQ(cluster_.get_decision(0).commit_index, 6);
   EXPECT_THAT(cluster_.get_decision(0).failed_ranks, ElementsAre(5));
   for (const auto& host : cluster_.hosts) {
     ASSERT_TRUE(host.view_change->is_acknowledged());
@@ -266,7 +266,7 @@ TEST_P(ViewChangeAtScale, MinorityTakesANeighboursCommitWithLinearTraffic) {
   cluster_.hosts[host_count_ - minority_count_ / 2 - 1].confirmed_step = 7;
   cluster_.start_all_hosts();
   cluster_.run_for(2 * cluster_.get_allowance());
-  EXPECT_EQ(cluster_.get_decision(host_count_ - std::max(minority_count_ / 2, 1)).cut, 7);
+  EXPECT_EQ(cluster_.get_decision(host_count_ - std::max(minority_count_ / 2, 1)).commit_index, 7);
   EXPECT_LT(cluster_.message_count, 400 * host_count_);
 }
 

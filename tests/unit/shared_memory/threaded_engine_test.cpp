@@ -70,7 +70,7 @@ class ThreadedEngineTest : public testing::TestWithParam<std::tuple<int, int, st
     const auto [rank_count, lane_count, count, commit] = GetParam();
     const auto operation = make_operator<LinearMap>("compose", {}, &compose_linear_maps, {.is_exact = true});
     Statistics statistics;
-    RankEngine engine(Segment(mapping_.get_address()), rank, platform_, platform_, statistics);
+    RankEngine engine(SharedRegion(mapping_.get_address()), rank, platform_, platform_, statistics);
     PendingCall pending;
     for (std::uint64_t iteration = 0; iteration < iteration_count; ++iteration) {
       const std::vector<LinearMap> input = make_input(rank, iteration, count);
@@ -103,7 +103,7 @@ class ThreadedEngineTest : public testing::TestWithParam<std::tuple<int, int, st
   [[nodiscard]] int get_finished_call_count() const { return finished_call_count_.load(std::memory_order_relaxed); }
 
  private:
-  transport::SharedMapping mapping_{transport::create_shared_memory(get_segment_bytes(make_config()))};
+  transport::SharedMapping mapping_{transport::create_shared_memory(get_shared_region_bytes(make_config()))};
   ThreadPlatform platform_;
   HostControl control_{mapping_.get_address(), make_config(), platform_, platform_};
   std::atomic<int> finished_call_count_ = 0;
@@ -117,7 +117,7 @@ TEST_P(ThreadedEngineTest, EveryCallEqualsTheSequentialFold) {
 TEST_P(ThreadedEngineTest, FreezeDuringCallsGivesAllRanksOneOutcome) {
   const std::vector<std::uint64_t> success_counts = run_ranks(UINT64_MAX, [&] {
     while (get_finished_call_count() < 10) std::this_thread::yield();
-    get_control().publish({.cut = get_control().freeze().prepared, .code = StatusCode::kTimeout});
+    get_control().publish({.commit_index = get_control().freeze().prepared, .code = StatusCode::kTimeout});
   });
   EXPECT_GT(success_counts.front(), 0U);
   for (const std::uint64_t success_count : success_counts) EXPECT_EQ(success_count, success_counts.front());

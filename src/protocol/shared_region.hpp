@@ -59,11 +59,11 @@ struct LaneView {
 };
 
 // A view of initialized shared memory. Copies refer to the same memory.
-class Segment {
+class SharedRegion {
  public:
-  explicit Segment(std::byte* memory);
-  // `memory` has get_segment_bytes(config) zero bytes.
-  static Segment create(std::byte* memory, const EpochConfig& config);
+  explicit SharedRegion(std::byte* memory);
+  // `memory` has get_shared_region_bytes(config) zero bytes.
+  static SharedRegion create(std::byte* memory, const EpochConfig& config);
 
   [[nodiscard]] const EpochSettings& get_settings() const;
   [[nodiscard]] plan::Topology get_topology() const;
@@ -84,7 +84,7 @@ class Segment {
   void write_decision(const Decision& decision) const;
   [[nodiscard]] Decision read_decision() const;
 
-  // Agreement::kSurvivors only. The agent receives every endpoint's input of the cut in this mailbox, and then
+  // Agreement::kSurvivors only. The agent receives every endpoint's input of the commit index in this mailbox, and then
   // publishes `inputs`, a part of it. get_endpoint_inputs() is empty until then.
   [[nodiscard]] std::byte* get_repair_mailbox_memory() const;
   void publish_endpoint_inputs(Bytes inputs) const;
@@ -102,7 +102,7 @@ class Segment {
   Header* header_;
 };
 
-std::size_t get_segment_bytes(const EpochConfig& config);
+std::size_t get_shared_region_bytes(const EpochConfig& config);
 
 struct ByteRange {
   std::uint64_t offset = 0;

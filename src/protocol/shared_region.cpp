@@ -1,4 +1,4 @@
-#include "protocol/segment.hpp"
+#include "protocol/shared_region.hpp"
 
 #include <algorithm>
 #include <iterator>
@@ -24,15 +24,15 @@ class OffsetCounter {
 };
 
 struct TableOffsets {
-  std::uint64_t endpoints, endpoint_addresses, agent_addresses, endpoint_regions, failed_ranks, repair_mailbox, end;
+  std::uint64_t endpoints, endpoint_addresses, agent_addresses, endpoint_bases, failed_ranks, repair_mailbox, end;
 };
 
-// Offsets inside a lane's control block, then inside the endpoint's region.
-struct RegionLayout {
+// Offsets inside a lane's control block, then inside the endpoint's part.
+struct EndpointOffsets {
   std::uint64_t entered_steps, entries, descriptors, control_bytes, area_bytes, block_bytes;
   std::uint64_t records, mailbox, slots, input_bytes, entry_bytes, end;
 
-  RegionLayout(const plan::EndpointLayout& endpoint, const EpochSettings& settings) {
+  EndpointOffsets(const plan::EndpointLayout& endpoint, const EpochSettings& settings) {
     const std::uint64_t max_lane_ranks = (endpoint.rank_count + endpoint.lane_count - 1) / endpoint.lane_count;
     OffsetCounter block;
     block.reserve(sizeof(LaneControl));
@@ -46,12 +46,12 @@ struct RegionLayout {
     const std::uint64_t spare_bytes = plan::kSpareLaneBytes / kMaxSegmentBytes * settings.max_segment_bytes;
     input_bytes = round_up(max_lane_ranks * settings.max_segment_bytes, kPageBytes);
     entry_bytes = 3 * input_bytes + round_up(spare_bytes, kPageBytes);
-    OffsetCounter region;
-    region.reserve(endpoint.lane_count * block_bytes);
-    records = region.reserve(endpoint.rank_count * sizeof(RankRecord));
-    mailbox = region.reserve(Mailbox::get_memory_bytes(settings), kPageBytes);
-    slots = region.reserve(entry_bytes * kEntryCount * endpoint.lane_count, kPageBytes);
-    end = region.get_page_aligned_end();
+    OffsetCounter counter;
+    counter.reserve(endpoint.lane_count * block_bytes);
+    records = counter.reserve(endpoint.rank_count * sizeof(RankRecord));
+    mailbox = counter.reserve(Mailbox::get_memory_bytes(settings), kPageBytes);
+    slots = counter.reserve(entry_bytes * kEntryCount * endpoint.lane_count, kPageBytes);
+    end = counter.get_page_aligned_end();
   }
 
   [[nodiscard]] std::uint64_t get_control_offset(int lane) const { return lane * block_bytes + area_bytes; }
@@ -59,14 +59,14 @@ struct RegionLayout {
 
 }  // namespace
 
-struct Segment::Header {
+struct SharedRegion::Header {
   EpochSettings settings;
   int endpoint_count;
   TableOffsets offsets;
   std::atomic<int> cause_rank_end;  // One more than the rank whose record has the cause, or 0.
   std::atomic<bool> has_timeout;
-  Step cut;
-  std::uint64_t cut_hash;
+  Step commit_index;
+  std::uint64_t commit_hash;
   int repair_host;
   StatusCode code;
   SharedText message;
@@ -81,22 +81,22 @@ TableOffsets compute_table_offsets(const EpochConfig& config) {
   const std::size_t endpoint_count = config.endpoints.size();
   const bool has_survivors = config.settings.plan.agreement == Agreement::kSurvivors;
   OffsetCounter counter;
-  counter.reserve(sizeof(Segment::Header));
+  counter.reserve(sizeof(SharedRegion::Header));
   return {.endpoints = counter.reserve(endpoint_count * sizeof(plan::EndpointLayout)),
           .endpoint_addresses = counter.reserve(config.endpoint_addresses.size() * sizeof(Address)),
           .agent_addresses = counter.reserve(config.agent_addresses.size() * sizeof(Address)),
-          .endpoint_regions = counter.reserve(endpoint_count * sizeof(std::uint64_t)),
+          .endpoint_bases = counter.reserve(endpoint_count * sizeof(std::uint64_t)),
           .failed_ranks = counter.reserve(plan::Topology{config.endpoints}.get_rank_count() * sizeof(int)),
           .repair_mailbox = counter.reserve(has_survivors ? Mailbox::get_memory_bytes(config.settings) : 0),
           .end = counter.get_page_aligned_end()};
 }
 
-// Returns the offset of each endpoint's region, and the end of the last. A remote endpoint's region is empty.
-std::vector<std::uint64_t> compute_region_offsets(const EpochConfig& config) {
+// Returns the offset of each endpoint's part, and the end of the last. A remote endpoint's part is empty.
+std::vector<std::uint64_t> compute_endpoint_bases(const EpochConfig& config) {
   std::vector<std::uint64_t> offsets{compute_table_offsets(config).end};
   for (const plan::EndpointLayout& endpoint : config.endpoints) {
     const bool is_local = endpoint.host == config.settings.host;
-    offsets.push_back(offsets.back() + (is_local ? RegionLayout(endpoint, config.settings).end : 0));
+    offsets.push_back(offsets.back() + (is_local ? EndpointOffsets(endpoint, config.settings).end : 0));
   }
   return offsets;
 }
@@ -112,14 +112,14 @@ std::optional<StepDescriptor> LaneView::read_descriptor(int entry, Step step) co
   return descriptor;
 }
 
-std::size_t get_segment_bytes(const EpochConfig& config) { return compute_region_offsets(config).back(); }
+std::size_t get_shared_region_bytes(const EpochConfig& config) { return compute_endpoint_bases(config).back(); }
 
 std::vector<ByteRange> list_control_ranges(const EpochConfig& config) {
   std::vector<ByteRange> ranges{{0, compute_table_offsets(config).repair_mailbox}};
-  const std::vector<std::uint64_t> offsets = compute_region_offsets(config);
+  const std::vector<std::uint64_t> offsets = compute_endpoint_bases(config);
   for (std::size_t index = 0; index < config.endpoints.size(); ++index) {
     if (config.endpoints[index].host != config.settings.host) continue;
-    const RegionLayout layout(config.endpoints[index], config.settings);
+    const EndpointOffsets layout(config.endpoints[index], config.settings);
     for (int lane = 0; lane < config.endpoints[index].lane_count; ++lane) {
       ranges.push_back({offsets[index] + layout.get_control_offset(lane), layout.control_bytes});
     }
@@ -127,70 +127,72 @@ std::vector<ByteRange> list_control_ranges(const EpochConfig& config) {
   return ranges;
 }
 
-Segment::Segment(std::byte* memory) : header_(reinterpret_cast<Header*>(memory)) {}
+SharedRegion::SharedRegion(std::byte* memory) : header_(reinterpret_cast<Header*>(memory)) {}
 
-Segment Segment::create(std::byte* memory, const EpochConfig& config) {
-  const Segment segment(memory);
+SharedRegion SharedRegion::create(std::byte* memory, const EpochConfig& config) {
+  const SharedRegion region(memory);
   const TableOffsets offsets = compute_table_offsets(config);
-  segment.header_->settings = config.settings;
-  segment.header_->endpoint_count = static_cast<int>(config.endpoints.size());
-  segment.header_->offsets = offsets;
-  std::ranges::copy(config.endpoints, segment.get_address<plan::EndpointLayout>(offsets.endpoints));
-  std::ranges::copy(config.endpoint_addresses, segment.get_address<Address>(offsets.endpoint_addresses));
-  std::ranges::copy(config.agent_addresses, segment.get_address<Address>(offsets.agent_addresses));
-  std::copy_n(compute_region_offsets(config).begin(), config.endpoints.size(),
-              segment.get_address<std::uint64_t>(offsets.endpoint_regions));
-  return segment;
+  region.header_->settings = config.settings;
+  region.header_->endpoint_count = static_cast<int>(config.endpoints.size());
+  region.header_->offsets = offsets;
+  std::ranges::copy(config.endpoints, region.get_address<plan::EndpointLayout>(offsets.endpoints));
+  std::ranges::copy(config.endpoint_addresses, region.get_address<Address>(offsets.endpoint_addresses));
+  std::ranges::copy(config.agent_addresses, region.get_address<Address>(offsets.agent_addresses));
+  std::copy_n(compute_endpoint_bases(config).begin(), config.endpoints.size(),
+              region.get_address<std::uint64_t>(offsets.endpoint_bases));
+  return region;
 }
 
-const EpochSettings& Segment::get_settings() const { return header_->settings; }
+const EpochSettings& SharedRegion::get_settings() const { return header_->settings; }
 
-plan::Topology Segment::get_topology() const {
+plan::Topology SharedRegion::get_topology() const {
   return {{get_address<const plan::EndpointLayout>(header_->offsets.endpoints),
            static_cast<std::size_t>(header_->endpoint_count)}};
 }
 
-const Address& Segment::get_endpoint_address(int endpoint) const {
+const Address& SharedRegion::get_endpoint_address(int endpoint) const {
   return get_address<Address>(header_->offsets.endpoint_addresses)[endpoint];
 }
 
-const Address& Segment::get_agent_address(int host) const {
+const Address& SharedRegion::get_agent_address(int host) const {
   return get_address<Address>(header_->offsets.agent_addresses)[host];
 }
 
-bool Segment::is_local(int endpoint) const { return get_topology().endpoints[endpoint].host == get_settings().host; }
+bool SharedRegion::is_local(int endpoint) const {
+  return get_topology().endpoints[endpoint].host == get_settings().host;
+}
 
-LaneView Segment::get_lane(int endpoint, int lane) const {
+LaneView SharedRegion::get_lane(int endpoint, int lane) const {
   const plan::EndpointLayout& layout = get_topology().endpoints[endpoint];
-  const RegionLayout region(layout, get_settings());
-  const std::uint64_t base = get_address<std::uint64_t>(header_->offsets.endpoint_regions)[endpoint];
-  const std::uint64_t block = base + region.get_control_offset(lane);
+  const EndpointOffsets offsets(layout, get_settings());
+  const std::uint64_t base = get_address<std::uint64_t>(header_->offsets.endpoint_bases)[endpoint];
+  const std::uint64_t block = base + offsets.get_control_offset(lane);
   const int first_rank = layout.get_first_rank(lane);
   return {.control = get_address<LaneControl>(block),
-          .entered_steps = get_address<std::atomic<Step>>(block + region.entered_steps),
-          .entries = get_address<EntryControl>(block + region.entries),
-          .descriptors = get_address<StepDescriptor>(block + region.descriptors),
-          .records = get_address<RankRecord>(base + region.records) + (first_rank - layout.first_rank),
-          .origin = get_address<std::byte>(base + region.slots + region.entry_bytes * kEntryCount * lane +
-                                           region.input_bytes),
-          .entry_bytes = region.entry_bytes,
-          .control_bytes = region.control_bytes,
+          .entered_steps = get_address<std::atomic<Step>>(block + offsets.entered_steps),
+          .entries = get_address<EntryControl>(block + offsets.entries),
+          .descriptors = get_address<StepDescriptor>(block + offsets.descriptors),
+          .records = get_address<RankRecord>(base + offsets.records) + (first_rank - layout.first_rank),
+          .origin = get_address<std::byte>(base + offsets.slots + offsets.entry_bytes * kEntryCount * lane +
+                                           offsets.input_bytes),
+          .entry_bytes = offsets.entry_bytes,
+          .control_bytes = offsets.control_bytes,
           .first_rank = first_rank,
           .rank_count = layout.get_rank_count(lane)};
 }
 
-std::byte* Segment::get_mailbox_memory(int endpoint) const {
-  const std::uint64_t base = get_address<std::uint64_t>(header_->offsets.endpoint_regions)[endpoint];
-  return get_address<std::byte>(base + RegionLayout(get_topology().endpoints[endpoint], get_settings()).mailbox);
+std::byte* SharedRegion::get_mailbox_memory(int endpoint) const {
+  const std::uint64_t base = get_address<std::uint64_t>(header_->offsets.endpoint_bases)[endpoint];
+  return get_address<std::byte>(base + EndpointOffsets(get_topology().endpoints[endpoint], get_settings()).mailbox);
 }
 
-std::vector<LaneView> Segment::list_lanes(int endpoint) const {
+std::vector<LaneView> SharedRegion::list_lanes(int endpoint) const {
   std::vector<LaneView> lanes(get_topology().endpoints[endpoint].lane_count);
   for (std::size_t lane = 0; lane < lanes.size(); ++lane) lanes[lane] = get_lane(endpoint, static_cast<int>(lane));
   return lanes;
 }
 
-std::vector<LaneView> Segment::list_local_lanes() const {
+std::vector<LaneView> SharedRegion::list_local_lanes() const {
   std::vector<LaneView> lanes;
   for (int endpoint = 0; endpoint < header_->endpoint_count; ++endpoint) {
     if (is_local(endpoint)) std::ranges::copy(list_lanes(endpoint), std::back_inserter(lanes));
@@ -198,12 +200,12 @@ std::vector<LaneView> Segment::list_local_lanes() const {
   return lanes;
 }
 
-RankRecord& Segment::get_record(int rank) const {
+RankRecord& SharedRegion::get_record(int rank) const {
   const LaneView first_lane = get_lane(get_topology().find_endpoint(rank), 0);
   return first_lane.records[rank - first_lane.first_rank];
 }
 
-void Segment::write_cause(int rank, const Cause& cause) const {
+void SharedRegion::write_cause(int rank, const Cause& cause) const {
   if (cause.code == StatusCode::kTimeout) {
     header_->has_timeout.store(true);
     return;
@@ -218,7 +220,7 @@ void Segment::write_cause(int rank, const Cause& cause) const {
   header_->cause_rank_end.compare_exchange_strong(expected, rank + 1);
 }
 
-Cause Segment::read_cause() const {
+Cause SharedRegion::read_cause() const {
   const int cause_rank_end = header_->cause_rank_end.load();
   if (cause_rank_end == 0) return {.code = header_->has_timeout.load() ? StatusCode::kTimeout : StatusCode::kOk};
   const RankRecord& record = get_record(cause_rank_end - 1);
@@ -228,9 +230,9 @@ Cause Segment::read_cause() const {
           .invalid_step = record.invalid_step};
 }
 
-void Segment::write_decision(const Decision& decision) const {
-  header_->cut = decision.cut;
-  header_->cut_hash = decision.cut_hash;
+void SharedRegion::write_decision(const Decision& decision) const {
+  header_->commit_index = decision.commit_index;
+  header_->commit_hash = decision.commit_hash;
   header_->repair_host = decision.repair_host;
   header_->code = decision.code;
   header_->message.assign(decision.message);
@@ -240,26 +242,26 @@ void Segment::write_decision(const Decision& decision) const {
               get_address<int>(header_->offsets.failed_ranks));
 }
 
-Decision Segment::read_decision() const {
+Decision SharedRegion::read_decision() const {
   const int* failed_ranks = get_address<int>(header_->offsets.failed_ranks);
-  return {.cut = header_->cut,
+  return {.commit_index = header_->commit_index,
           .code = header_->code,
           .message = header_->message.get_string(),
           .failed_ranks = {failed_ranks, failed_ranks + header_->failed_rank_count},
           .repair_host = header_->repair_host,
-          .cut_hash = header_->cut_hash};
+          .commit_hash = header_->commit_hash};
 }
 
-std::byte* Segment::get_repair_mailbox_memory() const {
+std::byte* SharedRegion::get_repair_mailbox_memory() const {
   return get_address<std::byte>(header_->offsets.repair_mailbox);
 }
 
-void Segment::publish_endpoint_inputs(Bytes inputs) const {
+void SharedRegion::publish_endpoint_inputs(Bytes inputs) const {
   header_->endpoint_inputs_offset = static_cast<std::uint64_t>(inputs.data() - get_address<std::byte>(0));
   header_->endpoint_inputs_bytes.store(inputs.size());
 }
 
-Bytes Segment::get_endpoint_inputs() const {
+Bytes SharedRegion::get_endpoint_inputs() const {
   const std::uint64_t byte_count = header_->endpoint_inputs_bytes.load();
   return byte_count == 0 ? Bytes() : Bytes(get_address<std::byte>(header_->endpoint_inputs_offset), byte_count);
 }
