@@ -8,15 +8,17 @@
 #include <string>
 #include <vector>
 
+#include "base/time.hpp"
 #include "rankscan/status.hpp"
 
 namespace rankscan::protocol {
 
 using Step = std::uint64_t;
-using Nanoseconds = std::int64_t;
+using rankscan::add_duration;
+using rankscan::kNever;
+using rankscan::Nanoseconds;
 
 inline constexpr Step kNoStep = UINT64_MAX;
-inline constexpr Nanoseconds kNever = INT64_MAX;
 inline constexpr std::size_t kMaxMessageBytes = 1000;  // Longer error messages are truncated.
 
 // Why a host asks for a view change.

@@ -8,12 +8,13 @@
 #include <optional>
 #include <span>
 
+#include "base/bytes.hpp"
 #include "protocol/epoch_config.hpp"
 #include "protocol/observer.hpp"
 
 namespace rankscan::protocol {
 
-using Bytes = std::span<const std::byte>;
+using rankscan::Bytes;
 
 // Returns nullopt if `bytes` is too short.
 template <typename Header>

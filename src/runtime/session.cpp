@@ -7,8 +7,8 @@
 #include <map>
 #include <mutex>
 
-#include "protocol/formation/backoff_timer.hpp"
-#include "protocol/formation/field_codec.hpp"
+#include "base/backoff_timer.hpp"
+#include "base/field_codec.hpp"
 #include "runtime/agent/process_info.hpp"
 #include "runtime/agent/rank_messages.hpp"
 #include "runtime/agent/unix_socket.hpp"
@@ -52,7 +52,7 @@ class AgentSession final : public Session {
   // A lost connection is reported by the next wait for a reply.
   bool send_message(const RankMessage& message) const {
     // A forked child of the rank shares the connection, and must not speak for it.
-    return ::getpid() == process_ && send_packet(connection_.socket.get(), protocol::encode_fields(message));
+    return ::getpid() == process_ && send_packet(connection_.socket.get(), encode_fields(message));
   }
   Reply wait_for_reply(std::uint64_t request_id);
   std::optional<Reply> try_take_reply(std::uint64_t request_id, Nanoseconds deadline);
@@ -149,7 +149,7 @@ std::optional<AgentSession::Reply> AgentSession::try_take_reply(std::uint64_t re
 
 void AgentSession::store_reply(Packet packet) {
   const AttachReply reply =
-      protocol::decode_fields<AttachReply>(packet.bytes)
+      decode_fields<AttachReply>(packet.bytes)
           .value_or(AttachReply{.code = StatusCode::kUnavailable, .message = "the agent of this host has exited"});
   if (reply.request_id == kAnyRequest) {
     connection_error_ = reply;

@@ -2,10 +2,10 @@
 // hosts.
 #include <deque>
 
+#include "base/field_codec.hpp"
+#include "base/fragments.hpp"
 #include "fuzz/fuzz_input.hpp"
-#include "protocol/formation/field_codec.hpp"
 #include "protocol/formation/formation.hpp"
-#include "protocol/formation/fragments.hpp"
 
 namespace rankscan::fuzz {
 namespace {

@@ -11,8 +11,8 @@
 #include <variant>
 #include <vector>
 
+#include "base/field_codec.hpp"
 #include "protocol/epoch_config.hpp"
-#include "protocol/formation/field_codec.hpp"
 
 namespace rankscan::protocol {
 

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "protocol/formation/backoff_timer.hpp"
+#include "base/backoff_timer.hpp"
 #include "protocol/formation/messages.hpp"
 
 namespace rankscan::protocol {

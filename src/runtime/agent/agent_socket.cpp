@@ -1,6 +1,6 @@
 #include "runtime/agent/agent_socket.hpp"
 
-#include "protocol/formation/field_codec.hpp"
+#include "base/field_codec.hpp"
 #include "runtime/agent/host_epoch.hpp"
 
 namespace rankscan::runtime {
@@ -59,7 +59,7 @@ void AgentSocket::deliver(std::optional<std::uint64_t> epoch_id, const protocol:
     HostEpoch* const epoch = handlers_.find_epoch(*epoch_id);
     if (epoch != nullptr) epoch->on_datagram(transport::get_monotonic_time(), plaintext);
   } else if (const auto bytes = reassembler_.add_fragment(plaintext)) {
-    if (const auto message = protocol::decode_fields<protocol::FormationMessage>(*bytes)) {
+    if (const auto message = decode_fields<protocol::FormationMessage>(*bytes)) {
       handlers_.on_message(source, *message);
     }
   }
@@ -73,8 +73,8 @@ void AgentSocket::send(const protocol::AddressedMessage& message) {
       ping != nullptr && !ping->padding.empty()) {
     payload_bytes = std::min(get_max_payload_bytes(message.destination), transport::kMaxUdpPayloadBytes);
   }
-  for (const auto& fragment : protocol::split_into_fragments(protocol::encode_fields(message.message),
-                                                             payload_bytes - transport::kControlOverheadBytes)) {
+  for (const auto& fragment :
+       split_into_fragments(encode_fields(message.message), payload_bytes - transport::kControlOverheadBytes)) {
     channel_.send(message.destination, fragment);
   }
 }

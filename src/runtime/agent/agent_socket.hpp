@@ -4,8 +4,8 @@
 #include <functional>
 #include <map>
 
+#include "base/fragments.hpp"
 #include "protocol/formation/formation.hpp"
-#include "protocol/formation/fragments.hpp"
 #include "runtime/agent/agent_options.hpp"
 #include "transport/control_channel.hpp"
 
@@ -48,7 +48,7 @@ class AgentSocket {
   int socket_;
   Handlers handlers_;
   transport::ControlChannel channel_;
-  protocol::Reassembler reassembler_;
+  Reassembler reassembler_;
   std::vector<std::byte> buffer_;
   std::multimap<protocol::Nanoseconds, DelayedDatagram> delayed_;
 };

@@ -6,7 +6,7 @@
 
 #include <cerrno>
 
-#include "protocol/formation/field_codec.hpp"
+#include "base/field_codec.hpp"
 #include "transport/system_error.hpp"
 
 namespace rankscan::runtime {
@@ -54,7 +54,7 @@ void RankServer::accept_connections() {
 bool RankServer::read_messages(Connection& connection) {
   while (const std::optional<Packet> packet = receive_packet(connection.socket.get())) {
     if (packet->bytes.empty()) return false;
-    const std::optional<RankMessage> message = protocol::decode_fields<RankMessage>(packet->bytes);
+    const std::optional<RankMessage> message = decode_fields<RankMessage>(packet->bytes);
     if (!connection.job_rank && !admit(connection, message)) return false;
     if (!message) return false;
     handlers_.on_message(connection.job_rank.value(), *message);
@@ -79,7 +79,7 @@ bool RankServer::admit(Connection& connection, const std::optional<RankMessage>&
   }
   if (!refusal.empty()) {
     send_packet(connection.socket.get(),
-                protocol::encode_fields(AttachReply{.code = StatusCode::kUnavailable, .message = refusal}));
+                encode_fields(AttachReply{.code = StatusCode::kUnavailable, .message = refusal}));
     return false;
   }
   connection.job_rank = hello->job_rank;
@@ -105,11 +105,9 @@ void RankServer::disconnect(int job_rank) {
 
 void RankServer::send_reply(int job_rank, const AttachReply& reply, std::span<const int> descriptors) {
   const auto entry = sockets_by_rank_.find(job_rank);
-  if (entry == sockets_by_rank_.end() || send_packet(entry->second, protocol::encode_fields(reply), descriptors))
-    return;
+  if (entry == sockets_by_rank_.end() || send_packet(entry->second, encode_fields(reply), descriptors)) return;
   const std::string message = "cannot pass descriptors to the rank: " + std::generic_category().message(errno);
-  send_packet(entry->second,
-              protocol::encode_fields(AttachReply{reply.request_id, StatusCode::kResourceExhausted, message}));
+  send_packet(entry->second, encode_fields(AttachReply{reply.request_id, StatusCode::kResourceExhausted, message}));
 }
 
 std::optional<pid_t> RankServer::get_process(int job_rank) const {

@@ -7,9 +7,9 @@
 #include <memory>
 #include <random>
 
-#include "protocol/formation/field_codec.hpp"
+#include "base/field_codec.hpp"
+#include "base/fragments.hpp"
 #include "protocol/formation/formation.hpp"
-#include "protocol/formation/fragments.hpp"
 
 namespace rankscan::protocol {
 

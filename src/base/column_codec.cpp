@@ -1,8 +1,8 @@
-#include "protocol/formation/column_codec.hpp"
+#include "base/column_codec.hpp"
 
 #include <algorithm>
 
-namespace rankscan::protocol {
+namespace rankscan {
 namespace {
 
 constexpr std::size_t kMaxRunLength = 128;
@@ -73,4 +73,4 @@ std::optional<std::vector<std::byte>> unpack_columns(Bytes packed, std::size_t r
   return table;
 }
 
-}  // namespace rankscan::protocol
+}  // namespace rankscan

@@ -3,14 +3,9 @@
 
 #include <algorithm>
 
-#include "protocol/decision.hpp"
+#include "base/time.hpp"
 
-namespace rankscan::protocol {
-
-// Saturates at kNever.
-constexpr Nanoseconds add_duration(Nanoseconds time, Nanoseconds duration_ns) {
-  return duration_ns > kNever - time ? kNever : time + duration_ns;
-}
+namespace rankscan {
 
 class BackoffTimer {
  public:
@@ -21,6 +16,11 @@ class BackoffTimer {
   void restart(Nanoseconds now) {
     deadline_ = now;
     interval_ns_ = initial_interval_ns_;
+  }
+  // The timer expires after the initial interval.
+  void restart_after_interval(Nanoseconds now) {
+    restart(now);
+    consume_expiry(now);
   }
   void slow_down(Nanoseconds now) {
     interval_ns_ = max_interval_ns_;
@@ -45,4 +45,4 @@ class BackoffTimer {
   Nanoseconds deadline_ = kNever;
 };
 
-}  // namespace rankscan::protocol
+}  // namespace rankscan

@@ -8,9 +8,9 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/platform.hpp"
+#include "base/bytes.hpp"
 
-namespace rankscan::protocol {
+namespace rankscan {
 
 // The size of `table` is a multiple of `row_bytes`.
 std::vector<std::byte> pack_columns(Bytes table, std::size_t row_bytes);
@@ -18,4 +18,4 @@ std::vector<std::byte> pack_columns(Bytes table, std::size_t row_bytes);
 // Returns nullopt, without allocating, if `packed` is truncated or does not hold a whole number of rows.
 std::optional<std::vector<std::byte>> unpack_columns(Bytes packed, std::size_t row_bytes);
 
-}  // namespace rankscan::protocol
+}  // namespace rankscan

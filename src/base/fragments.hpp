@@ -1,13 +1,14 @@
 // Splits an encoded message into datagrams, and reassembles it.
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <optional>
 #include <vector>
 
-#include "protocol/platform.hpp"
+#include "base/bytes.hpp"
 
-namespace rankscan::protocol {
+namespace rankscan {
 
 // Each datagram has at most `max_datagram_bytes`, its header included.
 std::vector<std::vector<std::byte>> split_into_fragments(Bytes message, std::size_t max_datagram_bytes);
@@ -25,4 +26,4 @@ class Reassembler {
   std::size_t stored_bytes_ = 0;  // Including those of messages that have since been completed.
 };
 
-}  // namespace rankscan::protocol
+}  // namespace rankscan

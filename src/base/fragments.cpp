@@ -1,12 +1,12 @@
-#include "protocol/formation/fragments.hpp"
+#include "base/fragments.hpp"
 
 #include <xxhash.h>
 
 #include <algorithm>
 
-#include "protocol/formation/field_codec.hpp"
+#include "base/field_codec.hpp"
 
-namespace rankscan::protocol {
+namespace rankscan {
 namespace {
 
 // Beyond this, incomplete messages are discarded; their senders retransmit.
@@ -52,4 +52,4 @@ std::optional<std::vector<std::byte>> Reassembler::add_fragment(Bytes fragment) 
   return message;
 }
 
-}  // namespace rankscan::protocol
+}  // namespace rankscan

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstdint>
 #include <cstring>
 #include <optional>
 #include <string>
@@ -11,10 +12,10 @@
 #include <variant>
 #include <vector>
 
-#include "protocol/formation/column_codec.hpp"
-#include "protocol/platform.hpp"
+#include "base/bytes.hpp"
+#include "base/column_codec.hpp"
 
-namespace rankscan::protocol {
+namespace rankscan {
 
 static_assert(std::endian::native == std::endian::little, "the wire format is little-endian");
 
@@ -151,4 +152,4 @@ std::optional<Value> decode_fields(Bytes bytes) {
   return value;
 }
 
-}  // namespace rankscan::protocol
+}  // namespace rankscan
