@@ -1,4 +1,5 @@
-# Every example is also a test. In a project of your own: find_package(rankscan), then link rankscan::rankscan.
+# Every example is also a test, here or in tests/process/examples.
+# In a project of your own: find_package(rankscan), then link rankscan::rankscan.
 include(${PROJECT_SOURCE_DIR}/cmake/binding_tests.cmake)
 
 foreach(source IN ITEMS scan.cpp recovery.cpp deferred_commit.cpp offsets.c)
@@ -9,8 +10,6 @@ endforeach()
 
 set(run $<TARGET_FILE:rankscan_cli> run -n 4)
 add_binding_test(example.scan EXPECT "rank 3: prefix 123, total 1234" COMMAND ${run} -- $<TARGET_FILE:example_scan>)
-add_binding_test(example.recovery EXPECT "balance 270, recovery count 1"
-                 COMMAND ${run} --max-restarts 1 -- $<TARGET_FILE:example_recovery>)
 add_binding_test(example.deferred_commit EXPECT "total 10.*total 46.*total 190"
                  COMMAND ${run} --virtual-nodes 2 -- $<TARGET_FILE:example_deferred_commit>)
 add_binding_test(example.offsets EXPECT "rank 3: offset 60 of 100" COMMAND ${run} -- $<TARGET_FILE:example_offsets>)
