@@ -145,7 +145,8 @@ void measure_barrier(const FloorOptions& options) {
   }
   while (wait(nullptr) > 0) {
   }
-  const apps::Latency latency = apps::compute_latency(timer.get_loop_seconds(), timer.get_step_durations_us());
+  const apps::Latency latency =
+      apps::compute_latency(timer.get_loop_seconds(), timer.get_step_count(), timer.get_step_durations_us());
   const nlohmann::ordered_json result{{"wait", options.wait},     {"process_count", options.process_count},
                                       {"core_count", core_count}, {"mean_us", latency.mean_us},
                                       {"p50_us", latency.p50_us}, {"p99_us", latency.p99_us}};

@@ -21,6 +21,8 @@ constexpr std::size_t kDurationsPerCall = 1024;
 struct Maxima {
   Statistics statistics;
   std::uint64_t step_count = 0;
+  std::uint64_t sample_count = 0;
+  double max_interval_us = 0;
   std::uint64_t private_memory_bytes = 0;
   double loop_seconds = 0;
   double startup_seconds = 0;
@@ -49,6 +51,8 @@ Maxima gather_maxima(Communicator& communicator, Maxima maxima) {
       communicator, "report-maxima", std::span(&maxima, 1), [](const Maxima& lower, const Maxima& upper) noexcept {
         return Maxima{.statistics = combine_statistics(lower.statistics, upper.statistics, std::ranges::max),
                       .step_count = std::max(lower.step_count, upper.step_count),
+                      .sample_count = std::max(lower.sample_count, upper.sample_count),
+                      .max_interval_us = std::max(lower.max_interval_us, upper.max_interval_us),
                       .private_memory_bytes = std::max(lower.private_memory_bytes, upper.private_memory_bytes),
                       .loop_seconds = std::max(lower.loop_seconds, upper.loop_seconds),
                       .startup_seconds = std::max(lower.startup_seconds, upper.startup_seconds)};
@@ -65,11 +69,11 @@ Statistics gather_sums(Communicator& communicator, Statistics sums) {
 }
 
 std::vector<float> gather_slowest_durations(Communicator& communicator, std::vector<float> durations_us,
-                                            std::size_t step_count) {
-  durations_us.insert(durations_us.begin(), step_count - durations_us.size(), 0.0F);
-  for (std::size_t offset = 0; offset < step_count; offset += kDurationsPerCall) {
+                                            std::size_t sample_count) {
+  durations_us.resize(sample_count);
+  for (std::size_t offset = 0; offset < sample_count; offset += kDurationsPerCall) {
     reduce_in_place(communicator, "report-durations",
-                    std::span(durations_us).subspan(offset, std::min(kDurationsPerCall, step_count - offset)),
+                    std::span(durations_us).subspan(offset, std::min(kDurationsPerCall, sample_count - offset)),
                     [](float lower, float upper) noexcept { return std::max(lower, upper); });
   }
   return durations_us;
@@ -87,12 +91,16 @@ LoopReport gather_loop_report(Communicator& communicator, const StepTimer& timer
   std::vector<float> durations_us = timer.get_step_durations_us();
 
   const Maxima maxima = gather_maxima(communicator, {.statistics = statistics,
-                                                     .step_count = durations_us.size(),
+                                                     .step_count = timer.get_step_count(),
+                                                     .sample_count = durations_us.size(),
+                                                     .max_interval_us = timer.get_max_interval_us(),
                                                      .private_memory_bytes = private_memory_bytes,
                                                      .loop_seconds = timer.get_loop_seconds(),
                                                      .startup_seconds = startup_seconds});
   const Statistics sums = gather_sums(communicator, statistics);
-  durations_us = gather_slowest_durations(communicator, std::move(durations_us), maxima.step_count);
+  durations_us = gather_slowest_durations(communicator, std::move(durations_us), maxima.sample_count);
+  Latency latency = compute_latency(maxima.loop_seconds, maxima.step_count, std::move(durations_us));
+  latency.max_us = std::max(latency.max_us, maxima.max_interval_us);
 
   const std::uint64_t call_count = std::max<std::uint64_t>(maxima.statistics.calls, 1);
   const auto divide_by_call_count = [&](std::uint64_t sum) { return (sum + call_count / 2) / call_count; };
@@ -111,7 +119,7 @@ LoopReport gather_loop_report(Communicator& communicator, const StepTimer& timer
           .mean_rounds = static_cast<double>(maxima.statistics.rounds) / static_cast<double>(call_count),
           .barrier_count = maxima.statistics.barriers,
           .retransmission_request_count = sums.retransmission_requests,
-          .latency = compute_latency(maxima.loop_seconds, std::move(durations_us)),
+          .latency = latency,
           .loop_seconds = maxima.loop_seconds,
           .startup_seconds = maxima.startup_seconds,
           .private_memory_bytes = maxima.private_memory_bytes};

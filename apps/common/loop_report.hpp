@@ -46,7 +46,7 @@ struct LoopReport {
 
 // Collective; every rank gets the same report. Throws Error. Call Communicator::reset_statistics before the loop, and
 // this right after it: it reads the statistics and the algorithm of the latest call before it communicates.
-// `timer` is stopped. If the ranks recorded different step counts, as after a restart, they are aligned at the last.
+// `timer` is stopped. Ranks may have recorded different steps, as after a restart.
 LoopReport gather_loop_report(Communicator& communicator, const StepTimer& timer, std::uint64_t element_bytes,
                               double startup_seconds);
 

@@ -53,8 +53,8 @@ class Measurement {
     const double loop_seconds = run_loop(workload, iteration_count, timer);
 
     std::vector<float> durations_us = timer.get_step_durations_us();
-    reduce_in_place(durations_us.data(), iteration_count, MPI_FLOAT, MPI_MAX);
-    const apps::Latency latency = apps::compute_latency(loop_seconds, durations_us);
+    reduce_in_place(durations_us.data(), static_cast<int>(durations_us.size()), MPI_FLOAT, MPI_MAX);
+    const apps::Latency latency = apps::compute_latency(loop_seconds, timer.get_step_count(), durations_us);
     const bench::Checksums checksums = workload.compute_checksums(step_.get_prefix(), step_.get_total());
     std::uint64_t difference = checksums.actual - checksums.expected;
     reduce_in_place(&difference, 1, MPI_UINT64_T, MPI_SUM);

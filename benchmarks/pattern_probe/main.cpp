@@ -74,7 +74,7 @@ apps::Latency time_steps(Mesh& mesh, const std::vector<Round>& rounds, int step_
     timer.record_step();
   }
   timer.stop();
-  return apps::compute_latency(timer.get_loop_seconds(), timer.get_step_durations_us());
+  return apps::compute_latency(timer.get_loop_seconds(), timer.get_step_count(), timer.get_step_durations_us());
 }
 
 void run_probe(const ProbeOptions& options) {
