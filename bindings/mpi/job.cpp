@@ -85,7 +85,8 @@ std::optional<Communicator> connect_job(MPI_Comm world) {
                                           .agreement = Agreement::kNone,
                                           .bootstrap = bootstrap,
                                           .on_idle = [world] { return advance_mpi(world); },
-                                          .idle_interval = kProgressInterval});
+                                          .idle_interval = kProgressInterval,
+                                          .parenthesisation = Parenthesisation::kLayout});
   } catch (const std::exception& error) {
     if (!exchange.has_failure()) {
       std::fprintf(stderr, "rankscan_mpi: rank %d cannot connect, so all calls are forwarded to MPI: %s\n",

@@ -16,6 +16,16 @@ enum class Agreement : std::uint8_t {
   kNone,       // MPI's semantics: outcomes can differ between ranks after a fault.
 };
 
+// How the applications of an operator that is not exact are grouped, which determines the bits of its results.
+enum class Parenthesisation : std::uint8_t {
+  kAuto,       // kCanonical, unless the launcher, the environment or ConnectOptions selects kLayout.
+  kCanonical,  // The bits depend only on the rank count and the inputs.
+  // Sends fewer bytes if the hosts' rank counts are not one power of two. It is off by default because the bits then
+  // also depend on the hosts, their cores, the call's shape and the library version. Use it for long vectors whose
+  // results need not be reproduced elsewhere. See journal/canonical-tree.md.
+  kLayout,
+};
+
 inline constexpr std::chrono::nanoseconds kNoTimeout = std::chrono::nanoseconds::max();
 
 // Lets a program that already has a communication layer, such as MPI, supply what a launcher would.
@@ -35,6 +45,8 @@ struct ConnectOptions {
   // false interrupts the wait: a call then fails on all ranks with kInterrupted.
   std::function<bool()> on_idle;
   std::chrono::nanoseconds idle_interval = std::chrono::milliseconds(20);
+  // A default, like `agreement`.
+  Parenthesisation parenthesisation = Parenthesisation::kAuto;
 };
 
 }  // namespace rankscan

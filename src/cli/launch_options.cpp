@@ -109,7 +109,7 @@ void add_plan_options(CLI::App& command, PlanOptions& options) {
   add_parsed_option(command, "--parenthesisation", "auto, canonical or layout",
                     "auto, canonical (a rounding operator's bits do not depend on the hosts) or layout",
                     plan::parse_parenthesisation,
-                    [&settings](plan::Parenthesisation value) { settings.parenthesisation = value; });
+                    [&settings](Parenthesisation value) { settings.parenthesisation = value; });
   begin_help_section(command, "Options");  // The default section, for the command's own options.
 }
 

@@ -75,7 +75,6 @@ CostModel::CostModel(const PlanningContext& context, EndpointSize size, const Ca
       size_(size),
       element_count_(static_cast<double>(element_count)),
       bytes_(static_cast<double>(element_count * shape.element_bytes)),
-      is_pinned_(context.is_pinned),
       has_network_(context.topology.get_endpoint_count() > 1),
       is_long_vector_(shape.count * shape.element_bytes >= kMinPipelinedBytes),
       is_pipelined_(element_count < shape.count),
@@ -100,7 +99,7 @@ Duration CostModel::estimate_cache_misses(int window) const {
   const double touched_bytes = kTouchedSlotsPerRank * size_.ranks_per_lane * bytes_;
   const double working_set_bytes = window * touched_bytes;
   double duration_ns = touched_bytes * kRemoteByteNs * std::min(1.0, working_set_bytes / kCacheBytes);
-  if (is_long_vector_ && !is_pinned_ && working_set_bytes > kLastLevelCacheBytes) {
+  if (is_long_vector_ && working_set_bytes > kLastLevelCacheBytes) {
     duration_ns += touched_bytes * size_.lane_count * kMemoryByteNs * (1 - kLastLevelCacheBytes / working_set_bytes);
   }
   return {duration_ns, duration_ns};
@@ -109,12 +108,12 @@ Duration CostModel::estimate_cache_misses(int window) const {
 int CostModel::get_max_window(LaneOption option) const {
   if (!is_pipelined_) return 1;
   // The ranks of a lane keep its core busy with one segment, and further segments would evict it.
-  if (is_long_vector_ && size_.ranks_per_lane > 1 && !has_network_ && !is_pinned_) return 1;
+  if (is_long_vector_ && size_.ranks_per_lane > 1 && !has_network_) return 1;
   return option.shape == LaneShape::kSliced ? kSlicedWindow : kMaxWindow;
 }
 
 double CostModel::get_link_byte_ns() const {
-  if (!is_long_vector_ || is_pinned_) return costs_.load_factor * costs_.byte_ns;
+  if (!is_long_vector_) return costs_.load_factor * costs_.byte_ns;
   // The calibration measures a short burst, and sustained transfers between all endpoints are slower by the load factor
   // again. Each datagram of a long message has the overhead of a message.
   return costs_.load_factor * costs_.load_factor * (costs_.byte_ns + costs_.message_overhead_ns / kMaxDatagramBytes);
@@ -122,7 +121,7 @@ double CostModel::get_link_byte_ns() const {
 
 double CostModel::get_signal_ns() const {
   if (!shares_cores()) return kSpinningSignalNs;
-  if (has_network_ || costs_.lanes_per_core > 1 || is_pinned_) return kSleepingSignalNs;
+  if (has_network_ || costs_.lanes_per_core > 1) return kSleepingSignalNs;
   return std::min(kSleepingSignalNs, kSpinningSignalNs + kDriftPerRankNs * (size_.ranks_per_lane - 1));
 }
 
@@ -148,7 +147,7 @@ Duration CostModel::estimate_lanes(LaneOption option, const PatternNeeds& needs)
       size_.lane_count * count_remote_vectors(option, size_.lane_count, needs) * bytes_ * kInterconnectByteNs;
   if (option.shape == LaneShape::kSliced && is_pipelined_) {
     transfer_ns += size_.lane_count * kSlicedSegmentLaneNs;
-  } else if (option.shape == LaneShape::kSliced && !is_pinned_ && bytes_ <= kMinPipelinedBytes) {
+  } else if (option.shape == LaneShape::kSliced && bytes_ <= kMinPipelinedBytes) {
     transfer_ns *= kPrefetchedTransferShare;
   }
   return {std::max(duration.latency_ns, transfer_ns), std::max(duration.busy_ns, transfer_ns)};

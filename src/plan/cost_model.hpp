@@ -64,7 +64,6 @@ class CostModel {
   EndpointSize size_;
   double element_count_;
   double bytes_;
-  bool is_pinned_;
   bool has_network_;
   bool is_long_vector_;
   bool is_pipelined_;

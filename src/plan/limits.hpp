@@ -15,13 +15,13 @@ inline constexpr std::uint64_t kMaxUnpipelinedElements = 64;
 // No smaller vector is pipelined, unless PlanSettings::segment_bytes asks for it.
 inline constexpr std::uint64_t kMinPipelinedBytes = 65536;
 
-// Longer vectors of inexact operators are canonical only on request: with unaligned hosts, canonical messages are up
-// to 10 times as large. Request it if the bits must survive a change of hosts. See journal/canonical-tree.md.
-inline constexpr std::uint64_t kMaxDefaultCanonicalBytes = 1024;
-
 inline std::uint64_t compute_slot_bytes(const CallShape& shape, std::uint64_t element_count) {
   const std::uint64_t alignment = std::max<std::uint64_t>(64, shape.element_alignment);
   return (element_count * shape.element_bytes + alignment - 1) / alignment * alignment;
+}
+
+inline bool fits_lane_memory(const LaneProgram& program, int rank_count, std::uint64_t slot_bytes) {
+  return (program.slot_count - rank_count) * slot_bytes <= 2 * kMaxSegmentBytes * rank_count + kSpareLaneBytes;
 }
 
 // The rounds that a fault-free call may take, agreement included.

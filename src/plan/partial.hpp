@@ -14,17 +14,6 @@
 
 namespace rankscan::plan {
 
-// The half-open range [first, end) of ranks, lanes or endpoints.
-struct Range {
-  int first = 0;
-  int end = 0;
-
-  [[nodiscard]] int get_size() const { return end - first; }
-  [[nodiscard]] bool is_empty() const { return end <= first; }
-  [[nodiscard]] bool contains(int index) const { return first <= index && index < end; }
-  bool operator==(const Range&) const = default;
-};
-
 // The combination of the inputs of `ranks`. The default is the identity, and is sent without payload.
 struct Partial {
   Range ranks;

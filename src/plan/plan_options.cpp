@@ -44,7 +44,6 @@ std::vector<Algorithm> list_algorithms(const PlanningContext& context, const Pla
   if (plan.collective == Collective::kInclusiveScan) {
     return {kDoubling, kButterfly, kTree, kLinear, kTwoTree, kBinaryTree};
   }
-  if (context.is_pinned) return {kTwoPhase, kShiftDoubling, kTree, kLinear, kTwoTree, kBinaryTree};
   return {kTwoPhase, kShiftDoubling, kButterfly, kTree, kLinear, kTwoTree, kBinaryTree};
 }
 
@@ -135,13 +134,13 @@ bool can_run_unpipelined(const PlanningContext& context, const CallShape& shape)
 std::vector<std::uint64_t> list_segment_sizes(const PlanningContext& context, const CallShape& shape) {
   const PlanSettings& settings = context.settings;
   const std::uint64_t bytes = shape.count * shape.element_bytes;
-  if (!shape.is_element_wise) return {};
+  if (!shape.is_element_wise || shape.is_batch) return {};
   std::vector<std::uint64_t> sizes;
   if (settings.segment_bytes > 0) {
     sizes.push_back(count_segment_elements(shape, settings.segment_bytes));
   } else if (bytes > kMaxSegmentBytes || (bytes >= kMinPipelinedBytes && shape.count > kMaxUnpipelinedElements)) {
     const bool has_network = context.topology.get_endpoint_count() > 1;
-    const std::uint64_t min_bytes = has_network && !context.is_pinned ? kMinNetworkSegmentBytes : kMinSegmentBytes;
+    const std::uint64_t min_bytes = has_network ? kMinNetworkSegmentBytes : kMinSegmentBytes;
     for (std::uint64_t segment_bytes = min_bytes; segment_bytes <= kMaxSegmentBytes; segment_bytes *= 2) {
       sizes.push_back(count_segment_elements(shape, segment_bytes));
     }

@@ -65,12 +65,32 @@ int choose_window(double buffer_capacity, int max_window) {
   return static_cast<int>(std::clamp<double>(buffer_capacity, 1, max_window));
 }
 
+// No other lane has more slots beyond those of its ranks than kNetworkLane.
+bool do_programs_fit_memory(const Topology& topology, const Plan& plan, std::uint64_t slot_bytes) {
+  for (int variant = 0; variant < plan.variant_count; ++variant) {
+    for (int endpoint = 0; endpoint < topology.get_endpoint_count(); ++endpoint) {
+      const LaneProgram program = build_lane_program(topology, plan, variant, endpoint, kNetworkLane);
+      std::uint64_t received_count = 0;
+      for (const Instruction& instruction : program.instructions) {
+        if (instruction.opcode == Opcode::kReceive) received_count += instruction.value_count;
+      }
+      const int rank_count = topology.endpoints[endpoint].get_rank_count(kNetworkLane);
+      if (received_count * slot_bytes > kSpareLaneBytes || !fits_lane_memory(program, rank_count, slot_bytes)) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
 class PlanSearch {
  public:
-  PlanSearch(const PlanningContext& context, const CallShape& shape, const CostParameters& window_costs)
+  PlanSearch(const PlanningContext& context, const CallShape& shape, const CostParameters& window_costs,
+             MemoryCheck memory_check)
       : context_(context),
         shape_(shape),
         window_costs_(window_costs),
+        memory_check_(memory_check),
         size_(find_largest_endpoint(context.topology)),
         barrier_model_(context, size_, shape, 0),
         confirms_(list_confirm_options(context, barrier_model_)),
@@ -127,12 +147,10 @@ class PlanSearch {
     const double node_count = estimate_nodes_per_vector(prototype, counts);
     const Duration network = model.estimate_endpoints(counts, node_count);
     const double vector_bytes = node_count * static_cast<double>(prototype.segment_elements * shape_.element_bytes);
-    // The window affects no bit, so that of a pinned plan follows the real buffer, although its estimate does not.
+    // The window affects no bit, so it follows the real buffer even if the estimate uses fixed costs.
     const double actual_capacity =
         compute_buffer_capacity(window_costs_, count_mean_received_vectors(counts), vector_bytes);
-    const double capacity = context_.is_pinned
-                                ? compute_buffer_capacity(context_.costs, counts.received_vectors, vector_bytes)
-                                : actual_capacity;
+    const double capacity = compute_buffer_capacity(context_.costs, count_mean_received_vectors(counts), vector_bytes);
     std::optional<Candidate> best;
     for (const auto& [option, local] : lane_options) {
       const int max_window = model.get_max_window(option);
@@ -174,11 +192,14 @@ class PlanSearch {
 
   [[nodiscard]] double estimate_call(const Plan& plan, const PatternCounts& counts, Duration segment,
                                      int window) const {
-    if (!plan.is_pipelined) return segment.latency_ns;
+    if (!plan.is_pipelined) {
+      return shape_.concurrency == 1 ? segment.latency_ns
+                                     : std::max(segment.busy_ns, segment.latency_ns / shape_.concurrency);
+    }
     const double interval_ns = std::max(segment.busy_ns, segment.latency_ns / window);
     const auto interval_count = static_cast<double>(plan.segment_count - 1);
     // Each endpoint of a two-tree is a leaf in half of the segments, so it works while the pipeline fills.
-    const bool overlaps_fill = counts.algorithm == Algorithm::kTwoTree && !context_.is_pinned;
+    const bool overlaps_fill = counts.algorithm == Algorithm::kTwoTree;
     const double overlap_ns = overlaps_fill ? std::min(segment.latency_ns, interval_count * segment.busy_ns) / 2 : 0;
     return segment.latency_ns + interval_count * interval_ns - overlap_ns +
            barrier_model_.estimate_ranks({}).latency_ns + confirms_.front().duration_ns;
@@ -207,14 +228,19 @@ class PlanSearch {
 
     // Joining two ranges creates one canonical node at most. The lane level exports two ranges, and folds one.
     const auto slot_count = static_cast<std::uint64_t>(max_nodes) * (counts.received_vectors + 3) + counts.applications;
-    return (slot_count + count_lane_slots(lanes.shape, size_.lane_count) + kBaseSlotCount) *
-               compute_slot_bytes(shape_, plan.segment_elements) <=
-           kSpareLaneBytes;
+    const std::uint64_t slot_bytes = compute_slot_bytes(shape_, plan.segment_elements);
+    if ((slot_count + count_lane_slots(lanes.shape, size_.lane_count) + kBaseSlotCount) * slot_bytes <=
+        kSpareLaneBytes) {
+      return true;
+    }
+    return memory_check_ == MemoryCheck::kExact &&
+           do_programs_fit_memory(context_.topology, complete_plan(plan, counts, lanes, 1), slot_bytes);
   }
 
   const PlanningContext& context_;
   const CallShape& shape_;
   const CostParameters& window_costs_;
+  MemoryCheck memory_check_;
   EndpointSize size_;
   CostModel barrier_model_;
   std::vector<ConfirmOption> confirms_;
@@ -225,8 +251,8 @@ class PlanSearch {
 }  // namespace
 
 std::vector<Candidate> search_plans(const PlanningContext& context, const CallShape& shape, const Plan& prototype,
-                                    const CostParameters& window_costs) {
-  PlanSearch search(context, shape, window_costs);
+                                    const CostParameters& window_costs, MemoryCheck memory_check) {
+  PlanSearch search(context, shape, window_costs, memory_check);
   if (can_run_unpipelined(context, shape)) search.add_unpipelined_plans(prototype);
   const std::vector<std::uint64_t> segment_sizes = list_segment_sizes(context, shape);
   if (!segment_sizes.empty() && prototype.agreement != Agreement::kSurvivors) {

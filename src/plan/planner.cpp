@@ -48,10 +48,7 @@ std::vector<Payload> list_payloads(const PlanSettings& settings, const CallShape
     return {Payload::kCanonical};
   }
   if (shape.is_exact) return {Payload::kCombined};
-  if (settings.parenthesisation == Parenthesisation::kAuto &&
-      shape.count * shape.element_bytes <= kMaxDefaultCanonicalBytes) {
-    return {Payload::kCanonical};
-  }
+  if (settings.parenthesisation != Parenthesisation::kLayout || shape.is_batch) return {Payload::kCanonical};
   // The circulant graph gives all ranks one total only in its canonical form.
   return {Payload::kCombined, Payload::kCanonical};
 }
@@ -76,22 +73,35 @@ Plan make_prototype(const CallShape& shape, Payload payload, Agreement agreement
   return plan;
 }
 
-std::vector<Candidate> find_candidates(const PlanningContext& context, const CallShape& shape) {
+std::vector<Candidate> search_payloads(const PlanningContext& context, const CallShape& shape,
+                                       MemoryCheck memory_check) {
   for (const Payload payload : list_payloads(context.settings, shape)) {
-    PlanningContext pinned_context = context;
-    CallShape pinned_shape = shape;
+    PlanningContext search_context = context;
+    CallShape search_shape = shape;
     // The pattern determines the bits of such a plan, so no measurement may influence it.
     if (!shape.is_exact && payload == Payload::kCombined) {
-      pinned_context.costs = kLayoutCosts;
-      pinned_context.is_pinned = true;
-      pinned_shape.application_ns = pinned_shape.sliced_application_ns = 0;
+      search_context.costs = kLayoutCosts;
+      search_shape.application_ns = search_shape.sliced_application_ns = 0;
     }
     for (const Agreement agreement : list_agreements(context.settings, shape)) {
-      auto candidates =
-          search_plans(pinned_context, pinned_shape, make_prototype(shape, payload, agreement), context.costs);
+      auto candidates = search_plans(search_context, search_shape, make_prototype(shape, payload, agreement),
+                                     context.costs, memory_check);
       if (!candidates.empty()) return candidates;
     }
   }
+  return {};
+}
+
+bool has_plan_within_round_bound(const std::vector<Candidate>& candidates) {
+  return std::ranges::any_of(candidates, [](const Candidate& candidate) {
+    return candidate.plan.is_pipelined || candidate.excess_rounds == 0;
+  });
+}
+
+std::vector<Candidate> find_candidates(const PlanningContext& context, const CallShape& shape) {
+  std::vector<Candidate> candidates = search_payloads(context, shape, MemoryCheck::kUpperBound);
+  if (!has_plan_within_round_bound(candidates)) candidates = search_payloads(context, shape, MemoryCheck::kExact);
+  if (!candidates.empty()) return candidates;
   const PlanSettings& settings = context.settings;
   throw Error(
       StatusCode::kInvalidArgument,
@@ -147,6 +157,18 @@ std::vector<Candidate> rank_candidates(const PlanningContext& context, const Cal
 
 Plan choose_plan(const PlanningContext& context, const CallShape& shape) {
   return rank_candidates(context, shape).front().plan;
+}
+
+std::uint64_t find_max_batch_elements(const PlanningContext& context, CallShape shape) {
+  shape.is_batch = true;
+  shape.commit = Commit::kDeferred;
+  for (shape.count = kMaxSegmentBytes / shape.element_bytes; shape.count > 0; shape.count /= 2) {
+    if (has_plan_within_round_bound(search_payloads({context.topology}, shape, MemoryCheck::kUpperBound)) &&
+        !search_payloads(context, shape, MemoryCheck::kUpperBound).empty()) {
+      break;
+    }
+  }
+  return shape.count;
 }
 
 Plan choose_commit_plan(const PlanningContext& context) {

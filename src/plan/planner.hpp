@@ -1,6 +1,7 @@
 // Chooses a plan and generates its lane programs. Pure functions: equal arguments give equal results on every rank.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -39,13 +40,6 @@ enum class LaneShape : std::uint8_t {
   kChain,
   kFenwick,  // For canonical plans only.
   kSliced,   // For one endpoint whose lanes have one rank each. It can be canonical too.
-};
-
-// How the applications of an inexact operator are parenthesised.
-enum class Parenthesisation : std::uint8_t {
-  kAuto,       // kCanonical up to kMaxDefaultCanonicalBytes, and kLayout above.
-  kCanonical,  // The bits depend only on the rank count and the inputs.
-  kLayout,     // The bits also depend on the topology, the settings and the call shape, but on no measured cost.
 };
 
 // What the values of a plan are.
@@ -105,6 +99,10 @@ struct CallShape {
   double application_ns = 0;  // One application on the whole vector as the ranks agreed it, or 0 before they have.
   // The same, extrapolated from applications on slices, or 0. It is greater if part of the cost is per call.
   double sliced_application_ns = 0;
+  // The vector concatenates those of fused steps. It is never pipelined, and an inexact operator always gets the
+  // canonical tree, so that no bit depends on the batch size.
+  bool is_batch = false;
+  int concurrency = 1;  // Calls of this shape in flight. The planner minimises the interval between their ends.
 };
 
 // Trivially copyable: the agent reads it from shared memory and regenerates a program to retransmit a message.
@@ -133,6 +131,7 @@ struct Plan {
   LaneShape lane_shape = LaneShape::kCentral;
   int lane_radix = 2;
   std::uint64_t slice_elements = 0;  // LaneShape::kSliced only.
+  int endpoint_slice_count = 1;      // The slices, of nearly equal size, of the pattern between endpoints.
   Algorithm confirm_algorithm = Algorithm::kCirculant;
   int confirm_radix = 2;
   LaneShape confirm_lane_shape = LaneShape::kCentral;  // kButterfly is all-to-all, and needs a single endpoint.
@@ -140,17 +139,38 @@ struct Plan {
   bool operator==(const Plan&) const = default;
 };
 
+// The part of each of its vectors that an instruction touches.
+struct Extent {
+  std::uint64_t offset = 0;
+  std::uint64_t byte_count = 0;
+  std::uint64_t element_count = 0;
+};
+
+// `element_count` is that of the step, at most plan.segment_elements.
+inline Extent get_extent(const Plan& plan, const Instruction& instruction, std::uint64_t element_count,
+                         std::uint64_t element_bytes) {
+  if (instruction.slices.is_empty()) return {0, element_count * element_bytes, element_count};
+  const auto get_first_element = [&](std::uint64_t slice) {
+    return plan.slice_elements != 0 ? std::min(slice * plan.slice_elements, element_count)
+                                    : slice * element_count / plan.endpoint_slice_count;
+  };
+  const std::uint64_t first = get_first_element(instruction.slices.first);
+  const std::uint64_t count = get_first_element(instruction.slices.end) - first;
+  return {first * element_bytes, count * element_bytes, count};
+}
+
 struct PlanningContext {
   Topology topology;
   PlanSettings settings;
   CostParameters costs;
-  // Set by the planner if the plan determines the bits of an inexact operator. Such a plan is chosen with fixed costs,
-  // and without any term that the model gained after version 0.1, so that an upgrade changes no result.
-  bool is_pinned = false;
 };
 
 // Throws Error(kInvalidArgument) if the settings cannot serve the call, or the call exceeds a limit of program.hpp.
 Plan choose_plan(const PlanningContext& context, const CallShape& shape);
+
+// The greatest `count` of a batch of this shape that has a plan without excess rounds. It is a power-of-two fraction of
+// kMaxSegmentBytes, or 0, and depends on no cost.
+std::uint64_t find_max_batch_elements(const PlanningContext& context, CallShape shape);
 
 // A plan that the planner considered.
 struct Candidate {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "plan/range.hpp"
 #include "rankscan/call.hpp"
 
 namespace rankscan::plan {
@@ -46,7 +47,7 @@ struct Instruction {
   int peer = 0;
   int round = 0;  // From 0, and non-decreasing within a program. The confirm barrier continues the count.
   int signal_count = 0;
-  int slice = -1;  // If not negative, kCombine and kCopy touch only this run of Plan::slice_elements elements.
+  Range slices;  // Unless it is empty, the instruction touches only these slices of its vectors; see get_extent.
   ValueRef result;
   ValueRef lower;
   ValueRef upper;

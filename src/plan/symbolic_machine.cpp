@@ -108,9 +108,9 @@ void SymbolicMachine::run_lane(LaneState& lane) {
 }
 
 bool SymbolicMachine::execute(LaneState& lane, const Instruction& instruction) {
-  if (instruction.slice >= 0 && instruction.slice != slice_) return true;
+  if (!instruction.slices.is_empty() && !instruction.slices.contains(slice_)) return true;
   // A sliced copy cannot fail, and its source was written before its owner's kPrepare.
-  const bool is_sliced_copy = instruction.opcode == Opcode::kCopy && instruction.slice >= 0;
+  const bool is_sliced_copy = instruction.opcode == Opcode::kCopy && !instruction.slices.is_empty();
   const bool has_payload = instruction.result.slot >= 0 || instruction.value_count > 0;
   check_rule(lane.prepare_count == 0 || !has_payload || is_sliced_copy, "touches a slot after kPrepare");
   switch (instruction.opcode) {

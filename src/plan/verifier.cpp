@@ -161,9 +161,8 @@ Verification verify_slice(const Topology& topology, const Plan& plan, const Prog
   for (const LaneState& lane : machine.get_lanes()) {
     output_checker.check_lane(lane, verification);
     check_synchronization(plan, lane, static_cast<int>(machine.get_lanes().size()));
-    const std::uint64_t input_count = lane.ranks.get_size();
-    check_rule((lane.slots.size() - input_count) * compute_slot_bytes(shape, plan.segment_elements) <=
-                   2 * input_count * kMaxSegmentBytes + kSpareLaneBytes,
+    const int input_count = lane.ranks.get_size();
+    check_rule(fits_lane_memory(*lane.program, input_count, compute_slot_bytes(shape, plan.segment_elements)),
                "{} slots exceed the memory of a lane of {} ranks", lane.slots.size(), input_count);
     count_lane(lane, verification.counts);
   }

@@ -18,10 +18,10 @@ std::span<const plan::Instruction> get_batch(const StepRun& run) {
 }  // namespace
 
 void collect_values(std::span<const plan::ValueRef> values, std::span<const LaneView> lanes, int entry,
-                    std::uint64_t stride, std::uint64_t value_bytes, std::vector<Bytes>& parts) {
+                    std::uint64_t stride, plan::Extent extent, std::vector<Bytes>& parts) {
   parts.clear();
   for (const auto& value : values)
-    parts.emplace_back(lanes[value.lane].get_slot(entry, value.slot, stride), value_bytes);
+    parts.emplace_back(lanes[value.lane].get_slot(entry, value.slot, stride) + extent.offset, extent.byte_count);
 }
 
 EndpointPort::EndpointPort(const SharedRegion& region, int endpoint, std::span<const LaneView> lanes,
@@ -61,7 +61,7 @@ void EndpointPort::count_message(StepRun& run, const plan::Instruction& instruct
 void EndpointPort::write_message(const StepRun& run, const plan::Instruction& instruction,
                                  std::uint16_t redundant_step_count) {
   collect_values(get_message_values(run.get_program(), instruction), lanes_, run.entry, run.cached->stride,
-                 run.value_bytes, values_);
+                 run.get_extent(instruction), values_);
   writer_.write(region_.get_endpoint_address(instruction.peer),
                 {.redundant_step_count = redundant_step_count,
                  .hop_count = run.hop_count + 1,
@@ -79,7 +79,7 @@ void EndpointPort::send_batch(StepRun& run) {
     write_message(run, instruction, redundant_step_count);
     count_message(run, instruction);
     ++statistics_.messages;
-    statistics_.bytes += instruction.value_count * run.value_bytes;
+    statistics_.bytes += instruction.value_count * run.get_extent(instruction).byte_count;
   }
   if (redundant_step_count != 0) {
     for (const plan::Instruction& instruction : batch) write_message(run, instruction, redundant_step_count);
@@ -93,8 +93,9 @@ void EndpointPort::send_batch(StepRun& run) {
 
 WaitReason EndpointPort::receive(StepRun& run, const plan::Instruction& instruction) {
   const ReceivedMessage* message = mailbox_.find(make_key(run, instruction));
+  const plan::Extent extent = run.get_extent(instruction);
   if (message == nullptr || message->missing_fragment_count != 0 ||
-      message->message_bytes != instruction.value_count * run.value_bytes) {
+      message->message_bytes != instruction.value_count * extent.byte_count) {
     return WaitReason::kMessage;
   }
   run.delivery_time = message->delivery_time;
@@ -103,8 +104,8 @@ WaitReason EndpointPort::receive(StepRun& run, const plan::Instruction& instruct
   const std::byte* payload = mailbox_.get_payload(*message).data();
   for (int index = 0; index < instruction.value_count; ++index) {
     const plan::ValueRef& value = run.get_program().message_values[instruction.first_value + index];
-    std::memcpy(lanes_[value.lane].get_slot(run.entry, value.slot, run.cached->stride),
-                payload + index * run.value_bytes, run.value_bytes);
+    std::memcpy(lanes_[value.lane].get_slot(run.entry, value.slot, run.cached->stride) + extent.offset,
+                payload + index * extent.byte_count, extent.byte_count);
   }
   run.hop_count = std::max(run.hop_count, message->hop_count);
   run.application_ns = std::min(run.application_ns, message->application_ns);

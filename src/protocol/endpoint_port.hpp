@@ -17,7 +17,7 @@ inline std::span<const plan::ValueRef> get_message_values(const plan::LaneProgra
 
 // Replaces `parts` with the memory of `values`, which are slots of `lanes`.
 void collect_values(std::span<const plan::ValueRef> values, std::span<const LaneView> lanes, int entry,
-                    std::uint64_t stride, std::uint64_t value_bytes, std::vector<Bytes>& parts);
+                    std::uint64_t stride, plan::Extent extent, std::vector<Bytes>& parts);
 
 class EndpointPort {
  public:

@@ -203,7 +203,8 @@ void HostControl::retransmit(const RequestHeader& request, Bytes bitmap, const S
   if (instruction == sent.end()) return;
 
   write_message(region_.get_endpoint_address(static_cast<int>(key.receiver)), request, bitmap, sender,
-                static_cast<int>(key.entry), descriptor, get_message_values(program, *instruction));
+                static_cast<int>(key.entry), descriptor, get_message_values(program, *instruction),
+                descriptor.get_extent(*instruction));
 }
 
 void HostControl::answer_repair_request(const RequestHeader& request, Bytes bitmap) {
@@ -216,15 +217,17 @@ void HostControl::answer_repair_request(const RequestHeader& request, Bytes bitm
     const auto descriptor = lane.read_descriptor(entry, key.step);
     if (!descriptor) continue;
     write_message(region_.get_agent_address(static_cast<int>(key.receiver)), request, bitmap, committed_endpoint_,
-                  entry, *descriptor, plan::locate_gathered_values(topology, descriptor->plan, committed_endpoint_));
+                  entry, *descriptor, plan::locate_gathered_values(topology, descriptor->plan, committed_endpoint_),
+                  descriptor->get_extent({}));
   }
 }
 
 void HostControl::write_message(const Address& destination, const RequestHeader& request, Bytes bitmap, int endpoint,
-                                int entry, const StepDescriptor& descriptor, std::span<const plan::ValueRef> values) {
+                                int entry, const StepDescriptor& descriptor, std::span<const plan::ValueRef> values,
+                                plan::Extent extent) {
   const std::vector<LaneView> lanes = region_.list_lanes(endpoint);
   std::vector<Bytes> parts;
-  collect_values(values, lanes, entry, descriptor.stride, descriptor.value_bytes, parts);
+  collect_values(values, lanes, entry, descriptor.stride, extent, parts);
   const std::uint32_t application_ns = lanes[plan::kNetworkLane].entries[entry].application_ns.load();
   writer_.write(destination,
                 {.kind = DatagramKind::kRetransmission, .key = request.key, .application_ns = application_ns}, parts,

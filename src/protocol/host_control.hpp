@@ -55,7 +55,7 @@ class HostControl {
   void wake_ranks();
   void answer_repair_request(const RequestHeader& request, Bytes bitmap);
   void write_message(const Address& destination, const RequestHeader& request, Bytes bitmap, int endpoint, int entry,
-                     const StepDescriptor& descriptor, std::span<const plan::ValueRef> values);
+                     const StepDescriptor& descriptor, std::span<const plan::ValueRef> values, plan::Extent extent);
   void retransmit(const RequestHeader& request, Bytes bitmap, const StepDescriptor& descriptor);
 
   SharedRegion region_;

@@ -18,22 +18,6 @@ int find_lane(const plan::Topology& topology, int rank) {
   return topology.endpoints[topology.find_endpoint(rank)].find_lane(rank);
 }
 
-// The part of a vector that an instruction touches.
-struct Extent {
-  std::uint64_t offset;
-  std::uint64_t byte_count;
-  std::uint64_t element_count;
-};
-
-Extent get_extent(const StepRun& run, const plan::Instruction& instruction) {
-  if (instruction.slice < 0) return {0, run.value_bytes, run.element_count};
-  const std::uint64_t slice_elements = run.cached->plan.slice_elements;
-  const std::uint64_t element_bytes = run.cached->signature.element_bytes;
-  const std::uint64_t first = std::min(instruction.slice * slice_elements, run.element_count);
-  const std::uint64_t count = std::min(slice_elements, run.element_count - first);
-  return {first * element_bytes, count * element_bytes, count};
-}
-
 void raise_maximum(std::uint64_t& maximum, std::uint64_t value) { maximum = std::max(maximum, value); }
 
 }  // namespace
@@ -120,13 +104,13 @@ WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruct
 }
 
 void LaneExecutor::copy(const StepRun& run, const plan::Instruction& instruction) const {
-  const Extent extent = get_extent(run, instruction);
+  const plan::Extent extent = run.get_extent(instruction);
   std::memcpy(get_value(run, instruction.result) + extent.offset, get_value(run, instruction.lower) + extent.offset,
               extent.byte_count);
 }
 
 void LaneExecutor::combine(StepRun& run, const plan::Instruction& instruction) {
-  const Extent extent = get_extent(run, instruction);
+  const plan::Extent extent = run.get_extent(instruction);
   if (extent.element_count == 0) return;
   CachedPlan& cached = *run.cached;
   const bool is_timed = cached.is_calibrating || observer_ != nullptr;
@@ -148,7 +132,7 @@ void LaneExecutor::prefetch_operands(const StepRun& run) const {
   for (const plan::Instruction& instruction :
        std::span(run.get_program().instructions).subspan(run.instruction_index)) {
     if (instruction.opcode != plan::Opcode::kCombine && instruction.opcode != plan::Opcode::kCopy) return;
-    const Extent extent = get_extent(run, instruction);
+    const plan::Extent extent = run.get_extent(instruction);
     for (const plan::ValueRef& operand : {instruction.lower, instruction.upper}) {
       if (operand.slot < 0 || operand.lane == instruction.result.lane) continue;
       prefetch<false>(get_value(run, operand) + extent.offset, std::min(extent.byte_count, kMaxPrefetchBytes));
@@ -169,7 +153,7 @@ void LaneExecutor::signal(StepRun& run) {
 void LaneExecutor::prefetch_results(const StepRun& run) const {
   for (const plan::Instruction& instruction : run.get_program().instructions) {
     if (instruction.opcode != plan::Opcode::kCombine) continue;
-    const Extent extent = get_extent(run, instruction);
+    const plan::Extent extent = run.get_extent(instruction);
     prefetch<true>(get_value(run, instruction.result) + extent.offset, std::min(extent.byte_count, kMaxPrefetchBytes));
   }
 }

@@ -78,6 +78,11 @@ struct StepDescriptor {
   int variant = 0;
   std::uint64_t value_bytes = 0;
   std::uint64_t stride = 0;
+
+  [[nodiscard]] plan::Extent get_extent(const plan::Instruction& instruction) const {
+    if (value_bytes == 0) return {};
+    return plan::get_extent(plan, instruction, value_bytes / signature.element_bytes, signature.element_bytes);
+  }
 };
 
 struct SharedText {

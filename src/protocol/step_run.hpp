@@ -55,6 +55,9 @@ struct StepRun {
                                                           : lane.get_slot(entry, slot, cached->stride);
   }
   [[nodiscard]] const plan::LaneProgram& get_program() const { return cached->programs[variant]; }
+  [[nodiscard]] plan::Extent get_extent(const plan::Instruction& instruction) const {
+    return plan::get_extent(cached->plan, instruction, element_count, cached->signature.element_bytes);
+  }
 };
 
 }  // namespace rankscan::protocol

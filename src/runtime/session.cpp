@@ -76,7 +76,8 @@ AgentSession::AgentSession(const ConnectOptions& options)
     : on_idle_(options.on_idle),
       idle_interval_ns_(options.idle_interval.count()),
       connection_(connect_to_agent(options)) {
-  Hello hello{.job_rank = connection_.job_rank, .agreement = options.agreement};
+  Hello hello{
+      .job_rank = connection_.job_rank, .agreement = options.agreement, .parenthesisation = options.parenthesisation};
   if (options.timeout) hello.timeout_ns = options.timeout->count();
   send_message(hello);
 }

@@ -172,7 +172,7 @@ class OutcomeChecker {
   void check_application_bound() const {
     const bool is_flat = std::cmp_equal(job_.config.endpoints.size(), job_.get_rank_count());
     if (!is_flat || settings_.plan.lane_shape == plan::LaneShape::kFenwick) return;
-    if (settings_.plan.parenthesisation == plan::Parenthesisation::kCanonical) return;
+    if (settings_.plan.parenthesisation == Parenthesisation::kCanonical) return;
     if (!std::ranges::all_of(job_.calls, &CallSpec::is_exact)) return;
     const bool has_survivors = settings_.plan.agreement == Agreement::kSurvivors;
     if (has_survivors || settings_.plan.algorithm == plan::Algorithm::kAllGather) return;

@@ -63,7 +63,7 @@ void draw_settings(Random& random, protocol::EpochSettings& settings) {
       random.draw_one_of({plan::LaneShape::kAuto, draw_enumerator(random, plan::LaneShape::kSliced)});
   // Tiny segments pipeline vectors that are short enough to simulate.
   settings.plan.segment_bytes = random.draw_one_of({0, 0, 0, 3}) * sizeof(Element);
-  settings.plan.parenthesisation = draw_enumerator(random, plan::Parenthesisation::kLayout);
+  settings.plan.parenthesisation = draw_enumerator(random, Parenthesisation::kLayout);
 }
 
 CallSpec draw_call(Random& random, const Job& job) {

@@ -29,7 +29,7 @@ ValueRef locate_prefix(int slice, int end) {
 
 void emit_combine(LaneProgram& program, int slice, ValueRef result, ValueRef lower, ValueRef upper) {
   program.instructions.push_back(
-      {.opcode = Opcode::kCombine, .slice = slice, .result = result, .lower = lower, .upper = upper});
+      {.opcode = Opcode::kCombine, .slices = {slice, slice + 1}, .result = result, .lower = lower, .upper = upper});
   program.slot_count = std::max(program.slot_count, result.slot + 1);
 }
 
@@ -72,7 +72,7 @@ ValueRef emit_output(LaneProgram& program, ValueRef output, int slice_count, int
   if (end == 0) return {output.lane, ValueRef::kIdentity};
   for (int slice = 0; slice < slice_count; ++slice) {
     program.instructions.push_back(
-        {.opcode = Opcode::kCopy, .slice = slice, .result = output, .lower = locate_prefix(slice, end)});
+        {.opcode = Opcode::kCopy, .slices = {slice, slice + 1}, .result = output, .lower = locate_prefix(slice, end)});
   }
   return output;
 }

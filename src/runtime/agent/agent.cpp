@@ -26,6 +26,8 @@ protocol::JobSettings resolve_settings(const AgentOptions& options, const Hello&
                                  job.timeout_ns};
   if (job.timeout_ns == 0) settings.timeout_ns = hello.timeout_ns.value_or(kDefaultTimeoutNs);
   if (!job.has_agreement && hello.agreement) settings.plan.agreement = *hello.agreement;
+  if (settings.plan.parenthesisation == Parenthesisation::kAuto)
+    settings.plan.parenthesisation = hello.parenthesisation;
   return settings;
 }
 

@@ -13,7 +13,7 @@
 namespace rankscan::runtime {
 
 // Covers these packets and the layout of the shared memory.
-inline constexpr std::uint32_t kAgentProtocolVersion = 2;
+inline constexpr std::uint32_t kAgentProtocolVersion = 3;
 
 // The first packet of a connection. Its first fields are the same in every version.
 struct Hello {
@@ -21,8 +21,11 @@ struct Hello {
   int job_rank = 0;
   std::optional<protocol::Nanoseconds> timeout_ns;  // From ConnectOptions.
   std::optional<Agreement> agreement;
+  Parenthesisation parenthesisation = Parenthesisation::kAuto;
 
-  static auto get_fields(auto& self) { return std::tie(self.version, self.job_rank, self.timeout_ns, self.agreement); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.version, self.job_rank, self.timeout_ns, self.agreement, self.parenthesisation);
+  }
 };
 
 struct AttachRequest {

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <random>
 #include <regex>
@@ -53,6 +54,39 @@ TEST_P(Arithmetic, RoundedSumsHaveTheSameBitsInEveryRunAndTotalsOnEveryRank) {
     EXPECT_EQ(results.at(0), records.at(0).at(0)) << "totals of rank " << rank;
   }
   EXPECT_EQ(run_on_ranks(launch, record_rounded_sums), records);
+}
+
+// The terms have many magnitudes, so that nearly every addition rounds.
+double make_term(int rank, std::size_t index) {
+  return std::ldexp(1.0 / static_cast<double>(3 + index % 101 + rank), static_cast<int>((index + 1) * rank % 7));
+}
+
+// The definition of the canonical tree: split off the last aligned power-of-two block, or halve the only one.
+// NOLINTNEXTLINE(misc-no-recursion): the depth is logarithmic.
+double compute_canonical_sum(int first_rank, int end_rank, std::size_t index) {
+  const int size = end_rank - first_rank;
+  if (size <= 1) return size == 0 ? 0 : make_term(first_rank, index);
+  const int middle = end_rank - std::min(size & -size, size / 2);
+  return compute_canonical_sum(first_rank, middle, index) + compute_canonical_sum(middle, end_rank, index);
+}
+
+TEST(RoundedSums, AreCanonicalAtEveryLengthOnAnyCoresAndHosts) {
+  for (const std::string layout : {"--cores 1", "--cores 2", "--cores 13", "--virtual-nodes 2 --cores 2",
+                                   "--virtual-nodes 5 --cores 1", "--flat"}) {
+    run_on_ranks("-n 13 --timeout 20s " + layout, [](Communicator& communicator) {
+      for (const std::size_t count : {8, 130, 832, 20'000, 140'000}) {
+        std::vector<double> input(count);
+        std::vector<double> prefix(count);
+        std::vector<double> total(count);
+        for (std::size_t index = 0; index < count; ++index) input[index] = make_term(communicator.rank(), index);
+        communicator.exclusive_scan_with_total(input, prefix, total, make_sum_operator<double>()).throw_if_failed();
+        for (std::size_t index = 0; index < count; index += 1 + count / 2000) {
+          ASSERT_EQ(prefix[index], compute_canonical_sum(0, communicator.rank(), index)) << index << " of " << count;
+          ASSERT_EQ(total[index], compute_canonical_sum(0, communicator.size(), index)) << index << " of " << count;
+        }
+      }
+    });
+  }
 }
 
 TEST_P(Arithmetic, BuiltinOperatorsNeedOnlyElementAlignment) {

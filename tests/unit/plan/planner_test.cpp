@@ -118,11 +118,11 @@ TEST(Planner, LayoutParenthesisationIgnoresMeasuredCosts) {
   });
 }
 
-TEST(Planner, CanonicalBitsDependOnlyOnTheRankCount) {
+TEST(Planner, DefaultBitsDependOnlyOnTheRankCount) {
   check_property(5, [] {
     const std::vector<EndpointLayout> layouts = draw_layouts();
     const std::vector<EndpointLayout> one_lane = make_layouts({{Topology{layouts}.get_rank_count(), 1}});
-    const PlanSettings settings{.max_ports = draw_integer(0, 3), .parenthesisation = Parenthesisation::kCanonical};
+    const PlanSettings settings{.max_ports = draw_integer(0, 3)};
     CallShape shape = make_shape(Collective::kExclusiveScanWithTotal);
     shape.is_exact = false;
     const Verification expected = verify_choice({{one_lane}, settings}, shape);
@@ -133,13 +133,27 @@ TEST(Planner, CanonicalBitsDependOnlyOnTheRankCount) {
   });
 }
 
-TEST(Planner, ShortInexactVectorsAreCanonicalByDefault) {
+TEST(Planner, LayoutParenthesisationDoesNotApplyToBatches) {
   const auto layouts = make_layouts({{5, 2}, {6, 3}});
+  const PlanningContext context{{layouts}, {.parenthesisation = Parenthesisation::kLayout}};
   CallShape shape = make_shape(Collective::kAllReduce);
   shape.is_exact = false;
-  EXPECT_EQ(choose_plan({{layouts}}, shape).payload, Payload::kCanonical);
-  shape.count += 1;
-  EXPECT_EQ(choose_plan({{layouts}}, shape).payload, Payload::kCombined);
+  EXPECT_EQ(choose_plan(context, shape).payload, Payload::kCombined);
+  shape.is_batch = true;
+  EXPECT_EQ(choose_plan(context, shape).payload, Payload::kCanonical);
+}
+
+TEST(Planner, LargestInexactElementHasACanonicalPlan) {
+  const CallShape shape{.collective = Collective::kExclusiveScanWithTotal,
+                        .count = 1,
+                        .element_bytes = kMaxSegmentBytes,
+                        .is_exact = false};
+  for (const auto& layouts : {make_layouts(std::vector<std::pair<int, int>>(64, {47, 2})),
+                              make_layouts(std::vector<std::pair<int, int>>(64, {47, 47})), make_flat_layouts(1000)}) {
+    const Plan plan = choose_plan({{layouts}}, shape);
+    EXPECT_EQ(plan.payload, Payload::kCanonical);
+    verify_plan({layouts}, plan, shape);
+  }
 }
 
 TEST(Planner, ReplayLayoutTakesAtMostThreeApplicationsARank) {

@@ -1,4 +1,4 @@
-// An upgrade must not change the bits of an inexact operator, although the planner's model improves.
+// An upgrade must not change the canonical tree, although the planner's model improves.
 #include <gtest/gtest.h>
 
 #include "plan/verifier.hpp"
@@ -16,18 +16,16 @@ class Digest {
   std::uint64_t value_ = 0;
 };
 
-// Adds the parenthesisation of each output of each element.
-void add_default_plan(const Topology& topology, const CallShape& shape, Digest& digest) {
-  const Plan plan = choose_plan({topology, {}, kLoopbackCosts}, shape);
-  if (plan.variant_count > 1) digest.add(plan.segment_elements);
-  for (int variant = 0; variant < plan.variant_count; ++variant) {
-    const Verification verification = verify_programs(topology, plan, build_programs(topology, plan, variant), shape);
-    for (const std::uint64_t hash : verification.prefix_hashes) digest.add(hash);
-    for (const std::uint64_t hash : verification.total_hashes) digest.add(hash);
-  }
+// Of the parenthesisation of every prefix and of the total.
+std::uint64_t compute_digest(const Topology& topology, const CallShape& shape, const Plan& plan, int variant) {
+  const Verification verification = verify_programs(topology, plan, build_programs(topology, plan, variant), shape);
+  Digest digest;
+  for (const std::uint64_t hash : verification.prefix_hashes) digest.add(hash);
+  for (const std::uint64_t hash : verification.total_hashes) digest.add(hash);
+  return digest.get_value();
 }
 
-TEST(ReleasedBits, DefaultParenthesisationsEqualThoseOfTheFirstRelease) {
+TEST(ReleasedBits, EveryLengthHasTheCanonicalTreeOfTheFirstRelease) {
   const std::vector<std::vector<std::pair<int, int>>> sizes{{{24, 24}},
                                                             {{96, 24}},
                                                             {{1000, 32}},
@@ -40,13 +38,19 @@ TEST(ReleasedBits, DefaultParenthesisationsEqualThoseOfTheFirstRelease) {
     const std::vector<EndpointLayout> layouts = make_layouts(size);
     for (const Collective collective : {Collective::kExclusiveScan, Collective::kExclusiveScanWithTotal,
                                         Collective::kInclusiveScan, Collective::kReduce, Collective::kAllReduce}) {
-      for (std::uint64_t count = 64; count <= (1U << 24U); count *= 4) {
-        add_default_plan({layouts}, {.collective = collective, .count = count, .element_bytes = 8, .is_exact = false},
-                         digest);
+      CallShape shape{.collective = collective, .count = 64, .element_bytes = 8, .is_exact = false};
+      const PlanningContext context{{layouts}, {}, kLoopbackCosts};
+      const std::uint64_t expected = compute_digest({layouts}, shape, choose_plan(context, shape), 0);
+      digest.add(expected);
+      for (shape.count = 256; shape.count <= (1U << 24U); shape.count *= 4) {
+        const Plan plan = choose_plan(context, shape);
+        for (int variant = 0; variant < plan.variant_count; ++variant) {
+          EXPECT_EQ(compute_digest({layouts}, shape, plan, variant), expected) << "count " << shape.count;
+        }
       }
     }
   }
-  EXPECT_EQ(digest.get_value(), 6278337579517453998U);  // Computed with the sources of version 0.1.0.
+  EXPECT_EQ(digest.get_value(), 11417629714511765395U);  // Computed with the sources of version 0.1.0.
 }
 
 }  // namespace

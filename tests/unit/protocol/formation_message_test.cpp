@@ -9,7 +9,7 @@ namespace {
 TEST(FormationMessage, DescribesSettingsWithEnumeratorsOutOfRange) {
   const JobSettings received{.plan = {.algorithm = static_cast<plan::Algorithm>(122),
                                       .lane_shape = static_cast<plan::LaneShape>(122),
-                                      .parenthesisation = static_cast<plan::Parenthesisation>(122)}};
+                                      .parenthesisation = static_cast<Parenthesisation>(122)}};
   EXPECT_THAT(describe_difference({}, "host 0", received, "host 1"),
               testing::Optional(testing::HasSubstr("--algorithm is auto on host 0 and unknown on host 1")));
 }

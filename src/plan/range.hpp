@@ -1,0 +1,16 @@
+#pragma once
+
+namespace rankscan::plan {
+
+// The half-open range [first, end) of ranks, lanes, endpoints or slices.
+struct Range {
+  int first = 0;
+  int end = 0;
+
+  [[nodiscard]] int get_size() const { return end - first; }
+  [[nodiscard]] bool is_empty() const { return end <= first; }
+  [[nodiscard]] bool contains(int index) const { return first <= index && index < end; }
+  bool operator==(const Range&) const = default;
+};
+
+}  // namespace rankscan::plan
