@@ -2,6 +2,7 @@
 include(CMakePackageConfigHelpers)
 
 install(TARGETS rankscan rankscan_cli EXPORT rankscan_targets)
+install(TARGETS rankscan_agent_program DESTINATION ${CMAKE_INSTALL_LIBDIR})
 install(DIRECTORY include/rankscan TYPE INCLUDE)
 install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
 

@@ -23,5 +23,12 @@ target_link_options(rankscan PRIVATE LINKER:--exclude-libs,ALL)
 target_compile_features(rankscan PUBLIC cxx_std_20)
 set_target_properties(rankscan PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
 
+# The library spawns it under a foreign launcher, and finds it in its own directory.
+add_executable(rankscan_agent_program agent/main.cpp)
+target_link_libraries(rankscan_agent_program PRIVATE rankscan_objects)
+set_target_properties(rankscan_agent_program PROPERTIES OUTPUT_NAME rankscan-agent
+                                                        RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
+add_dependencies(rankscan rankscan_agent_program)
+
 add_subdirectory(c_api)
 add_subdirectory(cli)

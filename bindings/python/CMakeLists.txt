@@ -37,5 +37,6 @@ if(RANKSCAN_INSTALL)
   install(TARGETS rankscan_python DESTINATION . COMPONENT wheel EXCLUDE_FROM_ALL)
   install(FILES $<TARGET_FILE:rankscan> RENAME $<TARGET_SONAME_FILE_NAME:rankscan> DESTINATION lib
           COMPONENT wheel EXCLUDE_FROM_ALL)
+  install(TARGETS rankscan_agent_program DESTINATION lib COMPONENT wheel EXCLUDE_FROM_ALL)
   install(TARGETS rankscan_cli DESTINATION bin COMPONENT wheel EXCLUDE_FROM_ALL)
 endif()

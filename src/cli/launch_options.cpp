@@ -9,7 +9,7 @@
 namespace rankscan::cli {
 namespace {
 
-constexpr int kMaxHostCount = 1 << 14;
+using runtime::kMaxHostCount;
 
 // Adds an option that `parse` converts to an optional, and passes the value to `store`.
 template <typename Parse, typename Store>
@@ -126,6 +126,13 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
   command.add_option("--max-restarts", options.max_restarts, "Restarts of each rank after a signal or a crash")
       ->transform(make_integer_range(0))
       ->capture_default_str();
+  add_timeout_option(command, "--kill-after", options.kill_after_ns,
+                     fmt::format("Time until a hung rank or agent is killed and restarted, or never (default: {})",
+                                 options.kill_after_ns == 0 ? "shortly before --recover-timeout"
+                                                            : runtime::format_duration(options.kill_after_ns)));
+  if (options.max_restarts == 0) command.get_option("--kill-after")->needs("--max-restarts");
+  add_duration_option(command, "--grace-period", options.grace_period_ns,
+                      "Time from a forwarded SIGTERM to SIGKILL (default: 25s)");
   command.add_option("--cores", options.core_count, "Cores that each host uses (default: its affinity mask)")
       ->transform(make_integer_range(1, kMaxRankCount));
   command.add_flag("--no-pin", options.is_pinning_disabled, "Do not bind ranks to cores");

@@ -21,11 +21,12 @@
 namespace rankscan::cli {
 namespace {
 
+constexpr protocol::Nanoseconds kDefaultKillAfterNs = 10'000'000'000;
 constexpr int kDefaultMaxRestarts = 100;
 constexpr const char* kGeneratedFeeBps = "2.5";
 
 struct ReplayOptions {
-  LaunchOptions launch{.max_restarts = kDefaultMaxRestarts};
+  LaunchOptions launch{.max_restarts = kDefaultMaxRestarts, .kill_after_ns = kDefaultKillAfterNs};
   replay::ReplayConfig config{.step_count = 0};  // A step count of 0 is chosen from the event count.
   std::string trades_path;
   replay::CsvOptions csv;

@@ -10,6 +10,7 @@
 
 #include "runtime/foreign_job.hpp"
 #include "transport/keys.hpp"
+#include "transport/udp_socket.hpp"
 
 namespace rankscan::runtime {
 namespace {
@@ -47,8 +48,8 @@ nlohmann::json describe_first_host(ForeignJob& job) {
     std::string rendezvous = job.options.rendezvous;
     if (job.spans_machines() && rendezvous.empty()) {
       const protocol::Address any_address = transport::get_wildcard_address(transport::get_loopback_address());
-      job.network = HostNetwork{.socket = transport::bind_udp_socket(any_address), .spans_machines = true};
-      rendezvous = fmt::format("{}:{}", get_host_name(), transport::get_bound_address(job.network->socket.get()).port);
+      job.agent_socket = transport::bind_udp_socket(any_address);
+      rendezvous = fmt::format("{}:{}", get_host_name(), transport::get_bound_address(job.agent_socket.get()).port);
     }
     // With a key file, the key does not cross the bootstrap's network.
     return {{"identity", transport::generate_random_id()},

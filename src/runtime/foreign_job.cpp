@@ -39,7 +39,9 @@ constexpr std::array<LauncherVariables, 4> kLaunchers = {{
      {"SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_NODEID"}},
 }};
 
+constexpr const LauncherVariables* kTorchrun = kLaunchers.data();
 constexpr const LauncherVariables* kHydra = &kLaunchers[2];
+constexpr const LauncherVariables* kSlurm = &kLaunchers[3];
 
 constexpr int kSlurmFirstPort = 10000;
 constexpr int kSlurmPortCount = 2000;
@@ -82,6 +84,42 @@ std::string find_default_rendezvous(const Environment& environment) {
                      kSlurmFirstPort + (job * 101 + step * 37) % kSlurmPortCount);
 }
 
+bool is_present(const Environment& environment, const LauncherVariables& launcher) {
+  // srun --mpi=pmi2 sets PMI_RANK too, without Hydra's other variables.
+  const bool is_slurm_pmi = &launcher == kHydra && !environment(launcher.local_size);
+  return environment(launcher.rank) && environment(launcher.size) && !is_slurm_pmi;
+}
+
+// RANK and WORLD_SIZE are also exported by shells and container images, so only torchrun's own variable proves nesting.
+bool is_nested(const Environment& environment, const LauncherVariables& inner, const LauncherVariables& outer) {
+  return &inner == kTorchrun ? environment("TORCHELASTIC_RUN_ID").has_value() : &outer == kSlurm;
+}
+
+// Launchers that are not nested must agree, except that a job of one rank yields to a larger one.
+const LauncherVariables* select_launcher(const Environment& environment) {
+  const auto get_count = [&](const char* name) { return get_count_variable(environment, name).value_or(0); };
+  const auto describe_variables = [&](const LauncherVariables& launcher) {
+    return fmt::format("{}={} {}={}", launcher.rank, get_count(launcher.rank), launcher.size, get_count(launcher.size));
+  };
+  const LauncherVariables* selected = nullptr;
+  for (const LauncherVariables& launcher : kLaunchers) {
+    if (!is_present(environment, launcher)) continue;
+    if (selected != nullptr && (is_nested(environment, *selected, launcher) || get_count(launcher.size) == 1)) continue;
+    if (selected == nullptr || get_count(selected->size) == 1) {
+      selected = &launcher;
+      continue;
+    }
+    if (get_count(selected->rank) != get_count(launcher.rank) ||
+        get_count(selected->size) != get_count(launcher.size)) {
+      throw Error(StatusCode::kInvalidArgument,
+                  fmt::format("the launcher variables {} contradict {}; unset those that do not describe this job",
+                              describe_variables(*selected), describe_variables(launcher)));
+    }
+    if (!environment(selected->local_size)) selected = &launcher;
+  }
+  return selected;
+}
+
 void read_placement(const Environment& environment, const LauncherVariables& launcher, ForeignJob& job) {
   job.rank = get_count_variable(environment, launcher.rank).value_or(0);
   job.options.rank_count = get_count_variable(environment, launcher.size).value_or(1);
@@ -104,12 +142,8 @@ void read_placement(const Environment& environment, const LauncherVariables& lau
 ForeignJob detect_foreign_job(const Environment& environment) {
   ForeignJob job{.options = read_launch_options(environment),
                  .identity = std::to_string(transport::generate_random_id())};
-  const auto* const launcher = std::ranges::find_if(kLaunchers, [&](const LauncherVariables& candidate) {
-    // srun --mpi=pmi2 sets PMI_RANK too, without Hydra's other variables.
-    const bool is_slurm_pmi = &candidate == kHydra && !environment(candidate.local_size);
-    return environment(candidate.rank) && environment(candidate.size) && !is_slurm_pmi;
-  });
-  if (launcher != kLaunchers.end()) read_placement(environment, *launcher, job);
+  if (const LauncherVariables* const launcher = select_launcher(environment))
+    read_placement(environment, *launcher, job);
   if (!job.spans_machines()) return job;
 
   if (job.options.rendezvous.empty()) job.options.rendezvous = find_default_rendezvous(environment);

@@ -4,8 +4,8 @@
 #include <optional>
 #include <string>
 
-#include "runtime/agent/agent_options.hpp"
 #include "runtime/environment.hpp"
+#include "transport/file_descriptor.hpp"
 
 namespace rankscan::runtime {
 
@@ -13,10 +13,10 @@ struct ForeignJob {
   LaunchOptions options;
   int rank = 0;
   int local_rank_count = 1;
-  bool is_first_local_rank = true;     // It starts the agent, and its rank is the host's identifier.
-  std::string identity;                // Equal on the ranks of a host, and different from any other running job's.
-  std::optional<protocol::Key> key;    // From a Bootstrap. Otherwise several hosts need options.key_file.
-  std::optional<HostNetwork> network;  // Bound by a Bootstrap's rank 0. Otherwise by options.rendezvous.
+  bool is_first_local_rank = true;         // It starts the agent, and its rank is the host's identifier.
+  std::string identity;                    // Equal on the ranks of a host, and different from any other running job's.
+  std::optional<protocol::Key> key;        // From a Bootstrap. Otherwise several hosts need options.key_file.
+  transport::FileDescriptor agent_socket;  // Bound by a Bootstrap's rank 0. Otherwise the agent binds it.
 
   [[nodiscard]] bool spans_machines() const { return local_rank_count < options.rank_count; }
 };

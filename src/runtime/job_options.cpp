@@ -30,7 +30,7 @@ protocol::Nanoseconds get_recover_timeout(const LaunchOptions& options, bool spa
 }
 
 std::optional<protocol::Nanoseconds> parse_duration(std::string_view text) {
-  if (text == "none") return protocol::kNever;
+  if (text == "none" || text == "never") return protocol::kNever;
   if (text == "0") return 0;
   double value = 0;
   const auto [number_end, error] = std::from_chars(text.data(), text.data() + text.size(), value);

@@ -10,6 +10,8 @@
 
 namespace rankscan::runtime {
 
+inline constexpr int kMaxHostCount = 1 << 14;
+
 struct PlanOptions {
   plan::PlanSettings settings;
   bool is_flat = false;  // Each rank is an endpoint.
@@ -23,6 +25,8 @@ struct LaunchOptions {
   protocol::Nanoseconds recover_timeout_ns = 0;
   bool has_agreement = false;  // The user chose plan.settings.agreement, so ConnectOptions::agreement is ignored.
   int max_restarts = 0;        // Of each rank, and of each virtual node's agent.
+  protocol::Nanoseconds kill_after_ns = 0;  // 0 waits for a hung process until the recovery would otherwise fail.
+  protocol::Nanoseconds grace_period_ns = 25'000'000'000;  // From a forwarded SIGTERM to SIGKILL.
 
   int virtual_node_count = 0;  // 0 unless --virtual-nodes is given.
   protocol::LinkEmulation link;
@@ -48,7 +52,7 @@ inline constexpr protocol::Nanoseconds kDefaultTimeoutNs = 2'000'000'000;
 
 protocol::Nanoseconds get_recover_timeout(const LaunchOptions& options, bool spans_machines);
 
-// Parses a number and a unit (ns, us, ms, s, min, h), "0", or "none" for kNever.
+// Parses a number and a unit (ns, us, ms, s, min, h), "0", or "none" or "never" for kNever.
 std::optional<protocol::Nanoseconds> parse_duration(std::string_view text);
 std::string format_duration(protocol::Nanoseconds duration_ns);
 

@@ -221,7 +221,7 @@ void Agent::on_message(int /*job_rank*/, const FailureNotice& notice) {
 void Agent::on_message(int job_rank, const CloseNotice& notice) {
   HostedCommunicator* const communicator = find_communicator(notice.communicator_id);
   if (communicator == nullptr || !communicator->has_member(job_rank)) return;
-  communicator->on_close(job_rank);
+  communicator->on_close(get_monotonic_time(), job_rank);
   if (notice.communicator_id == 0) return;
   communicator->record_departure({fmt::format("rank {} of the job has closed the communicator", job_rank)});
 }
@@ -276,6 +276,15 @@ std::optional<protocol::Departure> Agent::get_departure() const { return get_job
 bool Agent::is_view_change_pending() const {
   const HostEpoch* const epoch = get_job_communicator().get_epoch();
   return epoch != nullptr && epoch->is_frozen() && !epoch->get_decision();
+}
+
+bool Agent::is_job_running() const {
+  const HostEpoch* const epoch = get_job_communicator().get_epoch();
+  return epoch != nullptr && !epoch->is_frozen() && !get_departure();
+}
+
+bool Agent::is_blocking_recovery(int job_rank) const {
+  return get_job_communicator().is_recovery_waiting() && get_job_communicator().is_attached(job_rank);
 }
 
 bool Agent::is_done() const { return get_job_communicator().is_disposable(get_monotonic_time()); }

@@ -30,6 +30,12 @@ class Agent {
   // The first departure on any host, or the first that is a failure.
   [[nodiscard]] std::optional<protocol::Departure> get_departure() const;
   [[nodiscard]] bool is_view_change_pending() const;
+  // The job has an epoch that has not failed, and no rank has left.
+  [[nodiscard]] bool is_job_running() const;
+  // Another rank waits in recover(), which this one has not called.
+  [[nodiscard]] bool is_blocking_recovery(int job_rank) const;
+  // The connected process, which may be a descendant of the one that was started as the rank.
+  [[nodiscard]] std::optional<pid_t> get_process(int job_rank) const { return server_.get_process(job_rank); }
   // After finish(): the agent may exit.
   [[nodiscard]] bool is_done() const;
 

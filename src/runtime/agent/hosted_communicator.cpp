@@ -53,7 +53,10 @@ void HostedCommunicator::on_attach(Nanoseconds now, int job_rank, std::uint64_t 
   has_changed_ = true;
 }
 
-void HostedCommunicator::on_close(int job_rank) {
+void HostedCommunicator::on_close(Nanoseconds now, int job_rank) {
+  if (is_attached(job_rank) && !closure_monitor_) {
+    closure_monitor_.emplace(now, members_.at(job_rank).rank, context_.settings.value().plan.agreement);
+  }
   members_.at(job_rank).state = MemberState::kClosed;
   has_changed_ = true;
 }
@@ -108,7 +111,10 @@ void HostedCommunicator::on_tick(Nanoseconds now) {
   update_host_state(now);
   formation_.on_tick(now);
   adopt_new_epoch(now);
+  if (!epoch_ || epoch_->is_frozen()) closure_monitor_.reset();
   if (epoch_) {
+    const auto cause = closure_monitor_ ? closure_monitor_->find_cause(now, epoch_->get_control()) : std::nullopt;
+    if (cause) start_view_change(now, *cause);
     if (const auto decision = epoch_->on_tick(now)) on_decision(now, *decision);
     if (epoch_->is_frozen()) formation_.get_tree().start(now);
   }
@@ -124,7 +130,7 @@ void HostedCommunicator::on_decision(Nanoseconds now, const protocol::Decision& 
   const protocol::EpochSettings& settings = epoch_->get_config().settings;
   // The root is usually the coordinator too. Announcements would delay the decision on its way to the other hosts.
   announce_time_ = now + protocol::ViewChangeSchedule(settings).get_remaining_broadcast_time();
-  if (!context_.options.report_failure) return;
+  if (!context_.options.report_failure || is_caused_by_closure(decision)) return;
   context_.options.report_failure(settings.epoch_id + static_cast<int>(decision.code),
                                   fmt::format("{}: {}", get_code_name(decision.code), decision.message));
 }
@@ -181,6 +187,7 @@ void HostedCommunicator::adopt_new_epoch(Nanoseconds now) {
   if (!formation_.is_member()) return;
   const protocol::Roster& roster = formation_.get_roster().value();
   if (std::exchange(adopted_generation_, roster.generation) == roster.generation) return;
+  closure_monitor_.reset();
   try {
     create_epoch(roster);
   } catch (const Error& error) {
@@ -322,7 +329,8 @@ Nanoseconds HostedCommunicator::get_next_deadline() const {
   const Nanoseconds timeout_ns = get_recover_timeout(context_.options.job, context_.options.network.spans_machines);
   return std::min({has_changed_ ? announce_time_ : kNever, formation_.get_next_deadline(),
                    epoch_ ? epoch_->get_next_deadline() : kNever, add_duration(wait_start_time_, timeout_ns),
-                   get_linger_deadline(), is_monitored() ? monitor_->get_next_deadline() : kNever});
+                   closure_monitor_ ? closure_monitor_->get_next_deadline() : kNever, get_linger_deadline(),
+                   is_monitored() ? monitor_->get_next_deadline() : kNever});
 }
 
 }  // namespace rankscan::runtime

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "runtime/agent/agent_socket.hpp"
+#include "runtime/agent/closure_monitor.hpp"
 #include "runtime/agent/host_epoch.hpp"
 #include "runtime/agent/host_monitor.hpp"
 #include "runtime/agent/placement.hpp"
@@ -32,7 +33,7 @@ class HostedCommunicator {
   void update_directory(const protocol::Roster& job_roster);
   void add_member(int job_rank, int rank);
   void on_attach(protocol::Nanoseconds now, int job_rank, std::uint64_t request_id);
-  void on_close(int job_rank);
+  void on_close(protocol::Nanoseconds now, int job_rank);
   // Withdraws a member's pending request and, unless it has closed the communicator, fails the epoch.
   void on_member_lost(protocol::Nanoseconds now, int job_rank, StatusCode code, const std::string& description);
   // No further epoch can form. Waiting members, here and on other hosts, get an error.
@@ -50,6 +51,10 @@ class HostedCommunicator {
   [[nodiscard]] bool is_open(int job_rank) const;
   [[nodiscard]] bool has_closed(int job_rank) const;
   [[nodiscard]] bool has_open_members() const;
+  // The member has not called recover() since it got the current epoch.
+  [[nodiscard]] bool is_attached(int job_rank) const { return members_.at(job_rank).state == MemberState::kAttached; }
+  // A rank waits for the next epoch.
+  [[nodiscard]] bool is_recovery_waiting() const { return wait_start_time_ != protocol::kNever; }
   [[nodiscard]] std::optional<protocol::Departure> get_departure() const;
   // Finished, and either no host needs this one or the linger time has passed.
   [[nodiscard]] bool is_disposable(protocol::Nanoseconds now) const;
@@ -102,6 +107,7 @@ class HostedCommunicator {
   std::vector<transport::FileDescriptor> offered_sockets_;
   std::unique_ptr<HostEpoch> epoch_;
   std::optional<HostMonitor> monitor_;  // For the job's communicator, from its first epoch until it is finished.
+  std::optional<ClosureMonitor> closure_monitor_;  // From the first local closure until the epoch fails.
   bool has_assigned_members_ = false;
 };
 

@@ -25,4 +25,10 @@ void JobStatus::record_departure(const protocol::Departure& departure) {
   }
 }
 
+AgentActivity JobStatus::take_agent_activity(int agent_index) {
+  AgentActivity activity = AgentActivity::kRunning;
+  agent_activities_.at(agent_index).compare_exchange_strong(activity, AgentActivity::kNone);
+  return activity;
+}
+
 }  // namespace rankscan::runtime

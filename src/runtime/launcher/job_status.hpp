@@ -1,4 +1,5 @@
-// Memory that the launcher shares with the agents of its machine, so that they report each failure once.
+// Memory that the launcher shares with the agents of its machine, so that they report each failure once and the
+// launcher can tell that they run.
 #pragma once
 
 #include <atomic>
@@ -7,9 +8,16 @@
 #include <string_view>
 
 #include "protocol/formation/messages.hpp"
+#include "runtime/job_options.hpp"
 #include "runtime/launcher/report_filter.hpp"
 
 namespace rankscan::runtime {
+
+enum class AgentActivity : std::uint8_t {
+  kNone,
+  kRunning,
+  kFlushingOutput,  // The event loop has ended. A slow reader of the ranks' output may block the agent for any time.
+};
 
 class JobStatus {
  public:
@@ -22,10 +30,15 @@ class JobStatus {
   void record_departure(const protocol::Departure& departure);
   void set_terminating() { is_terminating_ = true; }
 
+  void record_agent_activity(int agent_index, AgentActivity activity) { agent_activities_.at(agent_index) = activity; }
+  // Resets kRunning, so that the next call shows whether the agent has run since this one.
+  AgentActivity take_agent_activity(int agent_index);
+
   [[nodiscard]] int get_exit_status() const { return exit_status_; }
 
  private:
   ReportFilter filter_;
+  std::array<std::atomic<AgentActivity>, kMaxHostCount> agent_activities_{};
   std::atomic<int> exit_status_ = 0;
   std::atomic<bool> is_terminating_ = false;  // The user has signalled the job, so its failures are not reported.
 };

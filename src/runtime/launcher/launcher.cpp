@@ -1,6 +1,7 @@
 #include "runtime/launcher/launcher.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -78,6 +79,7 @@ class Launcher {
     int host_id = 0;
     HostNetwork network;  // The launcher keeps the socket, so that a restarted agent has the same address.
     int restart_count = 0;
+    int hung_sample_count = 0;
     std::optional<protocol::Departure> departure;  // Set once no restart remains.
   };
 
@@ -85,11 +87,13 @@ class Launcher {
   void start_agent(std::size_t index);
   void run_agent(std::size_t index, pid_t launcher);
   void reap_agents();
-  void on_agent_exit(std::size_t index, const ProcessExit& exit);
+  void kill_hung_agents();
+  void on_agent_exit(std::size_t index, ProcessExit exit);
   void on_signal(int signal);
   void signal_agents(int signal) const;
 
   LaunchOptions options_;
+  HangPolicy hang_policy_{options_};
   RankCommand command_;
   protocol::Key key_;
   std::shared_ptr<JobStatus> job_status_ = JobStatus::create();
@@ -138,8 +142,10 @@ void Launcher::bind_networks() {
 int Launcher::run() {
   for (std::size_t index = 0; index < hosts_.size(); ++index) start_agent(index);
   while (!hosts_by_process_.empty()) {
-    transport::wait_until_readable(signals_.get_descriptor(), kill_time_);
+    transport::wait_until_readable(signals_.get_descriptor(),
+                                   std::min(kill_time_, hang_policy_.get_next_sample_time()));
     while (const std::optional<int> signal = signals_.read_signal()) on_signal(*signal);
+    if (hang_policy_.begin_sample(transport::get_monotonic_time())) kill_hung_agents();
     if (transport::get_monotonic_time() >= kill_time_) {
       signal_agents(SIGKILL);
       kill_time_ = kNever;
@@ -210,10 +216,17 @@ void Launcher::on_signal(int signal) {
     reap_agents();
     return;
   }
+  // The agents lead background process groups, which the terminal does not signal.
+  if (signal == SIGTSTP) {
+    signal_agents(SIGSTOP);
+    std::raise(SIGSTOP);
+    signal_agents(SIGCONT);
+    return;
+  }
   if (is_termination_signal(signal)) {
     job_status_->set_terminating();
     if (termination_signal_ == 0) termination_signal_ = signal;
-    kill_time_ = std::min(kill_time_, transport::get_monotonic_time() + 2 * kTerminationGraceNs);
+    kill_time_ = std::min(kill_time_, add_duration(get_kill_time(options_, signal), kTerminationGraceNs));
   }
   for (const auto& [process, index] : hosts_by_process_) ::kill(process, signal);
 }
@@ -232,12 +245,32 @@ void Launcher::reap_agents() {
   }
 }
 
-void Launcher::on_agent_exit(std::size_t index, const ProcessExit& exit) {
+void Launcher::kill_hung_agents() {
+  // An agent that is blocked on standard error waits for the user.
+  pollfd standard_error{STDERR_FILENO, POLLOUT};
+  const bool can_print = ::poll(&standard_error, 1, 0) != 0;
+  for (const auto& [process, index] : hosts_by_process_) {
+    const AgentActivity activity = job_status_->take_agent_activity(static_cast<int>(index));
+    const bool is_hung = activity != AgentActivity::kRunning &&
+                         ((activity == AgentActivity::kNone && can_print) || is_process_stopped(process));
+    int& sample_count = hosts_[index].hung_sample_count;
+    sample_count = is_hung ? sample_count + 1 : 0;
+    if (hang_policy_.should_kill(sample_count)) ::kill(-process, SIGKILL);
+  }
+}
+
+void Launcher::on_agent_exit(std::size_t index, ProcessExit exit) {
   Host& host = hosts_[index];
+  const bool was_hung = hang_policy_.should_kill(std::exchange(host.hung_sample_count, 0));
+  if (was_hung) exit.description = hang_policy_.describe_kill();
   if (exit.exit_status == 0 || termination_signal_ != 0 || host.departure) return;
-  if (!exit.is_signal || host.restart_count >= options_.max_restarts || job_status_->get_exit_status() != 0) {
-    host.departure = {fmt::format("the agent of host {} {}", host.host_id, exit.description), exit.exit_status};
+  const std::string message = fmt::format("the agent of host {} {}", host.host_id, exit.description);
+  const bool is_restartable = was_hung ? hang_policy_.should_restart() : exit.is_signal;
+  if (!is_restartable || host.restart_count >= options_.max_restarts || job_status_->get_exit_status() != 0) {
+    host.departure = {message, exit.exit_status};
     job_status_->record_departure(*host.departure);
+  } else if (was_hung) {
+    print_diagnostic(message);
   }
   ++host.restart_count;
   start_agent(index);

@@ -21,7 +21,7 @@ class SignalSource {
   SignalSource() {
     sigset_t signals;
     ::sigemptyset(&signals);
-    for (const int signal : {SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2, SIGPIPE}) {
+    for (const int signal : {SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2, SIGTSTP, SIGPIPE}) {
       struct sigaction action {};
       ::sigaction(signal, nullptr, &action);
       if (signal != SIGHUP || action.sa_handler != SIG_IGN) ::sigaddset(&signals, signal);  // As under nohup.

@@ -21,6 +21,7 @@ Supervisor::Supervisor(AgentOptions options, RankCommand command, JobStatus& job
       signals_(signals),
       launcher_(launcher),
       job_(options.job),
+      agent_index_(job_.virtual_node_count > 0 ? options.host_id : 0),
       host_restart_count_(host_restart_count),
       pending_ranks_(options.local_ranks.begin(), options.local_ranks.end()),
       first_rank_(options.local_ranks.front()),
@@ -47,12 +48,36 @@ void Supervisor::run() {
   while (true) {
     while (const std::optional<int> signal = signals_.read_signal()) on_signal(*signal);
     check_job_failure();
+    if (hang_policy_.begin_sample(get_monotonic_time())) {
+      job_status_.record_agent_activity(agent_index_, AgentActivity::kRunning);
+      kill_hung_ranks();
+    }
     spawn_pending_ranks();
     if (!has_ranks()) {
       if (!is_terminating_) agent_.finish();
-      if (is_terminating_ ? !agent_.is_view_change_pending() : agent_.is_done()) return;
+      if (is_terminating_ ? !agent_.is_view_change_pending() : agent_.is_done()) break;
     }
-    agent_.run_once(pending_ranks_.empty() ? std::min(terminate_time_, kill_time_) : 0, signals_.get_descriptor());
+    const Nanoseconds deadline = std::min({terminate_time_, kill_time_, hang_policy_.get_next_sample_time()});
+    agent_.run_once(pending_ranks_.empty() ? deadline : 0, signals_.get_descriptor());
+  }
+  job_status_.record_agent_activity(agent_index_, AgentActivity::kFlushingOutput);
+}
+
+// While the job runs, the call timeout finds a hung rank. Before connect() and after its last call a rank may compute
+// for any time, so there only a stopped one counts as hung. A short recovery is not delayed by reading /proc.
+void Supervisor::kill_hung_ranks() {
+  const bool is_job_running = agent_.is_job_running() || !pending_ranks_.empty();
+  const bool is_job_stalled = !std::exchange(was_job_running_, is_job_running) && !is_job_running;
+  for (const auto& [process, rank] : ranks_by_process_) {
+    int& sample_count = ranks_.at(rank).hung_sample_count;
+    if (hang_policy_.should_kill(sample_count)) continue;
+    const pid_t connected_process = agent_.get_process(rank).value_or(process);
+    const bool is_hung = is_job_stalled && (agent_.is_blocking_recovery(rank) || is_process_stopped(connected_process));
+    sample_count = is_hung ? sample_count + 1 : 0;
+    if (!hang_policy_.should_kill(sample_count)) continue;
+    ::kill(process, SIGKILL);
+    ::kill(connected_process, SIGKILL);
+    if (hang_policy_.should_restart()) print_diagnostic(fmt::format("rank {} {}", rank, hang_policy_.describe_kill()));
   }
 }
 
@@ -86,7 +111,7 @@ void Supervisor::on_signal(int signal) {
   if (!is_termination_signal(signal)) return;
   is_terminating_ = true;
   pending_ranks_.clear();
-  kill_time_ = std::min(kill_time_, get_monotonic_time() + kTerminationGraceNs);
+  kill_time_ = std::min(kill_time_, get_kill_time(job_, signal));
   ::kill(0, SIGCONT);
 }
 
@@ -94,7 +119,11 @@ void Supervisor::reap_ranks() {
   int wait_status = 0;
   for (pid_t process = 0; (process = ::waitpid(-1, &wait_status, WNOHANG)) > 0;) {
     const auto node = ranks_by_process_.extract(process);
-    if (!node.empty()) on_rank_exit(node.mapped(), decode_wait_status(wait_status));
+    if (node.empty()) continue;
+    ProcessExit exit = decode_wait_status(wait_status);
+    if (hang_policy_.should_kill(ranks_.at(node.mapped()).hung_sample_count))
+      exit.description = hang_policy_.describe_kill();
+    on_rank_exit(node.mapped(), exit);
   }
 }
 
@@ -103,17 +132,27 @@ void Supervisor::on_rank_exit(int rank, const ProcessExit& exit) {
   // The failure is announced before the restart, whose fork would delay it.
   if (exit.exit_status != 0) agent_.run_once(0);
   if (is_terminating_) return;
-  const bool has_crashed = !state.has_closed && (exit.is_signal || (state.is_open && exit.exit_status != 0));
-  int& restart_count = ranks_.at(rank).restart_count;
-  if (has_crashed && restart_count < job_.max_restarts && !agent_.get_departure()) {
-    ++restart_count;
-    pending_ranks_.push_back(rank);
-    return;
+  std::string message = fmt::format("rank {} {}", rank, exit.description);
+  if (exit.exit_status != 0) {
+    const std::string reason = explain_no_restart(rank, exit, state);
+    if (reason.empty()) {
+      ranks_.at(rank) = {.restart_count = ranks_.at(rank).restart_count + 1};
+      pending_ranks_.push_back(rank);
+      return;
+    }
+    message += ", and is not restarted because " + reason;
   }
-  const bool is_out_of_restarts = has_crashed && restart_count == job_.max_restarts;
-  record_departure({fmt::format("rank {} {}{}", rank, exit.description,
-                                is_out_of_restarts ? fmt::format(", and --max-restarts is {}", job_.max_restarts) : ""),
-                    exit.exit_status});
+  record_departure({message, exit.exit_status});
+}
+
+std::string Supervisor::explain_no_restart(int rank, const ProcessExit& exit, const Agent::RankState& state) const {
+  if (ranks_.at(rank).restart_count >= job_.max_restarts) return fmt::format("--max-restarts is {}", job_.max_restarts);
+  if (state.has_closed) return "it had closed its communicator";
+  if (!exit.is_signal && !state.is_open) return "it was not connected";
+  if (hang_policy_.should_kill(ranks_.at(rank).hung_sample_count) && !hang_policy_.should_restart())
+    return "--kill-after is never";
+  const std::optional<protocol::Departure> departure = agent_.get_departure();
+  return departure ? fmt::format("the job cannot recover after {}", departure->message) : "";
 }
 
 void Supervisor::record_departure(const protocol::Departure& departure) {

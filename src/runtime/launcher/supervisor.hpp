@@ -7,14 +7,20 @@
 
 #include "runtime/agent/agent.hpp"
 #include "runtime/agent/process_info.hpp"
+#include "runtime/launcher/hang_policy.hpp"
 #include "runtime/launcher/job_status.hpp"
 #include "runtime/launcher/rank_spawner.hpp"
 #include "runtime/launcher/signal_source.hpp"
 
 namespace rankscan::runtime {
 
-// The time from a termination signal to SIGKILL.
+// The time from a termination signal to SIGKILL, unless --grace-period applies.
 inline constexpr protocol::Nanoseconds kTerminationGraceNs = 2'000'000'000;
+
+inline protocol::Nanoseconds get_kill_time(const LaunchOptions& options, int forwarded_signal) {
+  return add_duration(transport::get_monotonic_time(),
+                      forwarded_signal == SIGTERM ? options.grace_period_ns : kTerminationGraceNs);
+}
 
 class Supervisor {
  public:
@@ -31,6 +37,7 @@ class Supervisor {
   struct Rank {
     pid_t process = 0;
     int restart_count = 0;
+    int hung_sample_count = 0;
   };
 
   AgentOptions add_callbacks(AgentOptions options);
@@ -39,6 +46,9 @@ class Supervisor {
   void on_rank_exit(int rank, const ProcessExit& exit);
   void on_signal(int signal);
   void check_job_failure();
+  void kill_hung_ranks();
+  // Returns the empty string if the rank may be restarted.
+  [[nodiscard]] std::string explain_no_restart(int rank, const ProcessExit& exit, const Agent::RankState& state) const;
   void record_departure(const protocol::Departure& departure);
   [[nodiscard]] bool has_ranks() const { return !ranks_by_process_.empty() || !pending_ranks_.empty(); }
 
@@ -46,6 +56,8 @@ class Supervisor {
   const SignalSource& signals_;
   pid_t launcher_;
   LaunchOptions job_;
+  HangPolicy hang_policy_{job_};
+  int agent_index_;  // Among the agents of the launcher.
   int host_restart_count_;
   std::deque<int> pending_ranks_;
   int first_rank_;
@@ -55,6 +67,7 @@ class Supervisor {
   Agent agent_;
   bool is_terminating_ = false;  // By a signal to the launcher. The other hosts then wait for a replacement.
   bool has_job_failed_ = false;
+  bool was_job_running_ = true;  // At the previous sample.
   protocol::Nanoseconds terminate_time_ = protocol::kNever;
   protocol::Nanoseconds kill_time_ = protocol::kNever;
 };

@@ -22,6 +22,18 @@ TEST(ForeignLauncher, OpenMpi) { check_mpi_launcher({"mpirun.openmpi", "--allow-
 
 TEST(ForeignLauncher, Mpich) { check_mpi_launcher({"mpiexec.mpich"}); }
 
+TEST(ForeignLauncher, ExportedRankAndWorldSizeDoNotSplitAnMpiJob) {
+  check_mpi_launcher({"env", "RANK=0", "WORLD_SIZE=1", "mpiexec.mpich"});
+}
+
+TEST(ForeignLauncher, AgentHoldsNoMemoryOfTheApplication) {
+  const ProcessResult result = Subprocess({get_program_path("large_heap_rank")}).wait();
+  const auto sizes = find_matches(result.standard_output, R"(RssAnon:\s*(\d+) kB)");
+  ASSERT_EQ(sizes.size(), 2U) << result;
+  EXPECT_GT(std::stoi(sizes[0]), 256 * 1024) << "the rank";
+  EXPECT_LT(std::stoi(sizes[1]), 64 * 1024) << "the agent";
+}
+
 // Six ranks, placed round-robin on two hosts.
 std::vector<ProcessResult> run_with_torchrun_variables(std::vector<std::string> arguments) {
   const TemporaryDirectory directory;

@@ -45,6 +45,21 @@ TEST(ForeignJob, InnerLauncherTakesPrecedenceOverSlurm) {
   EXPECT_EQ(detect_job(variables).options.rank_count, 2);
 }
 
+TEST(ForeignJob, ExportedVariablesOfOneRankYieldToALauncher) {
+  Variables variables = make_slurm_variables();
+  variables.insert({{"RANK", "0"}, {"WORLD_SIZE", "1"}});
+  EXPECT_EQ(detect_job(variables).options.rank_count, 11);
+}
+
+TEST(ForeignJob, ContradictoryLaunchersAreAnErrorUnlessTorchrunIsNested) {
+  Variables variables = {
+      {"RANK", "0"}, {"WORLD_SIZE", "2"}, {"OMPI_COMM_WORLD_RANK", "1"}, {"OMPI_COMM_WORLD_SIZE", "3"}};
+  EXPECT_THAT([&] { detect_job(variables); },
+              ThrowsMessage<Error>(HasSubstr("RANK=0 WORLD_SIZE=2 contradict OMPI_COMM_WORLD_RANK=1")));
+  variables.emplace("TORCHELASTIC_RUN_ID", "none");
+  EXPECT_EQ(detect_job(variables).options.rank_count, 2);
+}
+
 TEST(ForeignJob, SeveralHostsRequireAKeyFileAndARendezvous) {
   Variables variables = {{"RANK", "0"}, {"WORLD_SIZE", "4"}, {"LOCAL_WORLD_SIZE", "2"}};
   EXPECT_THAT([&] { detect_job(variables); }, ThrowsMessage<Error>(HasSubstr("RANKSCAN_RENDEZVOUS")));

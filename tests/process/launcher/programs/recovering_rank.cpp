@@ -3,8 +3,8 @@
 // Arguments are NAME=VALUE:
 //   steps=N        Scans in each epoch. Default 10.
 //   recoveries=N   Keeps scanning until the communicator has recovered N times. Default 0.
-//   fault=KIND     kill, bus-error, exit (status 3, without closing), stop, or kill-agent; on `victim` at step 3, in
-//                  each of the first `faults` epochs (default 1).
+//   fault=KIND     kill, bus-error, exit (status 3, without closing), throw, stop, hang, kill-agent or stop-agent; on
+//                  `victim` at step 3, in each of the first `faults` epochs (default 1).
 //   split=N        Scans in N sub-communicators, in reverse rank order, too.
 //   subgroup=1     Each epoch begins by forming a subgroup of all ranks; the fault comes before that instead.
 #include <fmt/format.h>
@@ -68,6 +68,9 @@ void inject_fault(const std::string& kind) {
   if (kind == "bus-error" && std::signal(SIGBUS, SIG_DFL) != SIG_ERR) std::raise(SIGBUS);
   if (kind == "exit") ::_exit(3);
   if (kind == "stop") std::raise(SIGSTOP);
+  if (kind == "throw") throw std::runtime_error("injected exception");
+  if (kind == "hang") ::pause();
+  if (kind == "stop-agent") ::kill(::getppid(), SIGSTOP);
   if (kind == "kill-agent") ::kill(::getppid(), SIGKILL);
 }
 

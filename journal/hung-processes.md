@@ -1,0 +1,44 @@
+# Hung processes, and calls after a peer has closed
+
+## The problem
+
+One SIGSTOP to a rank or an agent hung the replay for ever, without a message. The call timed out as promised, but the
+recovery then waited for the stopped rank, and nothing ever ended that process. Separately, a call after a peer had closed
+its communicator took the whole timeout, and never returned under `--timeout none`.
+
+## What counts as a hung rank
+
+| Rule | Verdict |
+|---|---|
+| It has not called `recover()` some time after the failure | Rejected. A program may answer a failure by writing a long dump and exiting, and a kill would lose that data |
+| The kernel reports it as stopped | Not enough: it misses a deadlock and an endless loop |
+| Another rank waits in `recover()`, and it does not | Kept. Somebody is provably blocked by it |
+| The same rule before `connect()` | Rejected. A program whose start-up takes longer than `--kill-after` would be killed at every restart |
+
+So the third rule applies to connected ranks, and the second wherever a rank may legitimately compute for long: before
+`connect()`, and after another rank has exited. Without that last case a rank that stops between its last call and its
+exit still hung the launcher.
+
+Time is counted in consecutive samples, 250 ms apart. With the clock, a suspended machine or Ctrl-Z would kill every
+process on resumption, because the observer can run first. A single sample is no evidence either, since `strace` shows a
+process as stopped at each system call. `/proc` is read only from the second sample of a stall, so an ordinary recovery
+does not pay for it.
+
+## What counts as a hung agent
+
+The agent sets a byte in memory that it shares with the launcher, at each sample. Two blocked states are not hangs, and a
+kill in them would lose the ranks' output: a write to a full standard error, and the final flush of the output relay to a
+slow reader such as a pager. In both only a stopped agent is killed.
+
+## Calls after a closure
+
+| Option | Verdict |
+|---|---|
+| Start a view change at every closure | Rejected. Every job and every freed MPI communicator would pay for one, and without agreement it can fail a slower rank's last call |
+| Broadcast the closed rank's last step, and let each host fail later steps by itself | Rejected. It is a second way to decide, and hosts could name different ranks |
+| The closed rank's agent watches for a later step, in shared memory and in retransmission requests | Kept. It samples every 10 ms |
+
+The last option alone has a gap: that agent exits a few seconds after its ranks, and a call that starts later would wait
+again, perhaps without a majority. So the agent also starts the view change when the communicator outlives the closure by
+1 s. That cannot fail an earlier call, because the closed rank had completed it. The launcher does not print this
+decision, since a program whose rank 0 goes on to write a report has done nothing wrong.

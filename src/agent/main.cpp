@@ -1,0 +1,68 @@
+// rankscan-agent: the agent of a host under a foreign launcher. The host's first rank spawns it in connect().
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/field_codec.hpp"
+#include "job/agent_start.hpp"
+#include "runtime/agent/agent.hpp"
+#include "runtime/agent/process_info.hpp"
+#include "runtime/environment.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+AgentOptions receive_options() {
+  std::optional<Packet> packet = receive_packet(kAgentStartDescriptor);
+  const auto request = packet ? decode_fields<AgentStartRequest>(packet->bytes) : std::nullopt;
+  if (!request || packet->descriptors.empty()) {
+    throw Error(StatusCode::kUnavailable, "rankscan-agent must be started by the librankscan of its own version");
+  }
+  AgentOptions options{.job = read_launch_options(get_process_variable),
+                       .host_id = request->rank,
+                       .local_rank_count = request->local_rank_count,
+                       .key = request->key,
+                       .listener = std::move(packet->descriptors[0])};
+  options.job.rank_count = request->rank_count;
+  options.job.recover_timeout_ns = request->recover_timeout_ns;
+  options.job.rendezvous = request->rendezvous;
+  if (packet->descriptors.size() > 1) {
+    options.network = {.socket = std::move(packet->descriptors[1]), .spans_machines = true};
+  } else if (request->local_rank_count < request->rank_count) {
+    options.network = bind_cluster_network(request->rendezvous, request->rank == 0);
+  } else {
+    options.network = bind_loopback_network();
+  }
+  return options;
+}
+
+void send_reply(const AgentStartReply& reply) {
+  if (!send_packet(kAgentStartDescriptor, encode_fields(reply))) print_diagnostic(reply.message);
+}
+
+int run_agent() {
+  // The agent ends when its ranks have; it outlives a signal to all of them in order to report their failure.
+  for (const int signal : {SIGINT, SIGHUP, SIGPIPE, SIGUSR1, SIGUSR2}) std::signal(signal, SIG_IGN);
+  ::setpgid(0, 0);
+  try {
+    raise_descriptor_limit(0, "the ranks");
+    Agent agent(receive_options());
+    send_reply({});
+    while (!agent.is_done()) agent.run_once(protocol::kNever);
+    return EXIT_SUCCESS;
+  } catch (const Error& error) {
+    send_reply({error.status().code(), error.status().message()});
+  } catch (const std::exception& error) {
+    send_reply({StatusCode::kUnavailable, error.what()});
+  }
+  return EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace rankscan::runtime
+
+// The fork hides the agent from the application's wait calls.
+int main() {
+  if (::fork() != 0) ::_exit(EXIT_SUCCESS);
+  return rankscan::runtime::run_agent();
+}
