@@ -22,12 +22,14 @@ std::uint64_t read_ticks() noexcept {
 #endif
 }
 
-// Algorithm R, with a Fibonacci hash of `step` as its random number. An index from kMaxSampleCount on is not stored.
+// Algorithm R, with a hash of `step` as its random number. An index from kMaxSampleCount on is not stored.
 std::uint64_t get_sample_index(std::uint64_t step) noexcept {
   if (step < StepTimer::kMaxSampleCount) {
     return step;
   }
-  const std::uint64_t hash = step * 0x9e3779b97f4a7c15;
+  constexpr std::uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  const std::uint64_t product = step * kMultiplier;
+  const std::uint64_t hash = (product ^ (product >> 32U)) * kMultiplier;
   return static_cast<std::uint64_t>((static_cast<__uint128_t>(hash) * (step + 1)) >> 64U);
 }
 
