@@ -37,6 +37,7 @@ RankReplay::RankReplay(Communicator& communicator, const ReplayConfig& config)
                 .step_count = partition_.step_count,
                 .rank_count = partition_.rank_count},
       history_(state_.books.size()) {
+  fee_rates_.assign(state_.books.size(), config.input.fee_rate);
   if (!config.output_directory.empty()) {
     output_ = std::make_unique<OutputCoordinator>(communicator, config, identity_);
   }
@@ -85,7 +86,9 @@ void RankReplay::restore_state(bool is_host_leader) {
 }
 
 [[gnu::hot]] void RankReplay::run_step() {
-  const std::span<AffineMap> maps = kernel_.fold_events(partition_.get_range(state_.step, rank_));
+  maps_.assign(std::max<std::size_t>(state_.books.size(), kCounterCount), {});
+  const std::span<AffineMap> maps = maps_;
+  kernel_.fold_events(partition_.get_range(state_.step, rank_), fee_rates_, maps);
   maps[kDigestLowCounter].counter = static_cast<std::uint32_t>(previous_digest_);
   maps[kDigestHighCounter].counter = static_cast<std::uint32_t>(previous_digest_ >> kHalfDigestBits);
   maps[kSignalCounter].counter = output_ ? output_->get_signals(is_history_step()) : 0;
@@ -154,8 +157,12 @@ void RankReplay::restore_state(bool is_host_leader) {
 
 [[gnu::hot]] void RankReplay::replay_events(std::span<const AffineMap> prefix, std::uint64_t record_count) {
   Record* records = output_ ? output_->get_writer().begin_extent(state_.step, record_count) : nullptr;
-  previous_digest_ = kernel_.replay_events(prefix, records);
+  maps_.assign(prefix.begin(), prefix.end());
+  records_.clear();
+  previous_digest_ = kernel_.replay_events(partition_.get_range(state_.step, rank_), fee_rates_, maps_,
+                                           records != nullptr ? &records_ : nullptr);
   if (records != nullptr) {
+    std::ranges::copy(records_, records);
     output_->get_writer().end_extent(prefix[kRecordCounter].counter, previous_digest_);
   }
 }

@@ -63,6 +63,9 @@ class RankReplay {
 
   std::uint64_t first_step_ = 0;
   bool is_timer_started_ = false;
+  std::vector<FeeRate> fee_rates_;
+  std::vector<AffineMap> maps_;
+  std::vector<Record> records_;
   std::vector<AffineMap> initial_;  // Empty except on rank 0.
   std::vector<AffineMap> outputs_;  // The prefix and the total of a blocking call.
   RunIdentity identity_;

@@ -3,15 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <bit>
-#include <cstring>
 
 #include "replay/checked_arithmetic.hpp"
 
 namespace rankscan::replay {
 namespace {
-
-constexpr std::size_t kWordBits = 64;
 
 std::size_t get_map_count(std::size_t book_count) { return std::max<std::size_t>(book_count, kCounterCount); }
 
@@ -36,12 +32,6 @@ void scale_row(AffineMap& map, std::size_t row, std::int64_t factor) {
     coefficient = multiply_checked(coefficient, factor);
   }
   scale_row(map.translation, row, factor);
-}
-
-// GCC compiles `map = {}` to `rep stos`, whose start-up costs as much as folding an event; a copy is eight moves.
-void reset_map(AffineMap& map) {
-  static constexpr AffineMap kIdentity;
-  std::memcpy(&map, &kIdentity, sizeof(map));
 }
 
 AffineState& get_translation(AffineState& state) { return state; }
@@ -89,21 +79,11 @@ void load_initial_value(const Snapshot& snapshot, std::vector<AffineMap>& initia
   snapshot.record_count = total[kRecordCounter].counter;
 }
 
-StepKernel::StepKernel(const InputConfig& config)
-    : source_(config), fee_rate_(config.fee_rate), maps_(get_map_count(source_.get_book_count())) {}
+StepKernel::StepKernel(const InputConfig& config) : source_(config) {}
 
 template <typename Visitor>
-void StepKernel::visit_touched_books(Visitor&& visit) const {
-  for (std::size_t first = 0; first < maps_.size(); first += kWordBits) {
-    for (std::uint64_t word = touched_books_; word != 0; word &= word - 1) {
-      if (const std::size_t book = first + std::countr_zero(word); book < maps_.size()) visit(book);
-    }
-  }
-}
-
-template <typename Visitor>
-void StepKernel::visit_events(Visitor&& visit) {
-  source_.visit_events(range_, [&](std::uint64_t index, const Event& event) {
+void StepKernel::visit_events(EventRange range, Visitor&& visit) {
+  source_.visit_events(range, [&](std::uint64_t index, const Event& event) {
     try {
       visit(index, event);
     } catch (const std::overflow_error& error) {
@@ -113,33 +93,27 @@ void StepKernel::visit_events(Visitor&& visit) {
   });
 }
 
-[[gnu::hot, gnu::flatten]] std::span<AffineMap> StepKernel::fold_events(EventRange range) {
-  visit_touched_books([&](std::size_t book) { reset_map(maps_[book]); });
-  touched_books_ = 0;
-  range_ = range;
+[[gnu::hot, gnu::flatten]] void StepKernel::fold_events(EventRange range, std::span<const FeeRate> fee_rates,
+                                                        std::span<AffineMap> maps) {
   std::int64_t record_count = 0;
-  visit_events([&](std::uint64_t /*index*/, const Event& event) {
-    touched_books_ |= std::uint64_t{1} << (event.book % kWordBits);
-    apply_event(event, fee_rate_, maps_[event.book], [&](std::uint16_t /*leg*/) { ++record_count; });
+  visit_events(range, [&](std::uint64_t /*index*/, const Event& event) {
+    apply_event(event, fee_rates[event.book], maps[event.book], [&](std::uint16_t /*leg*/) { ++record_count; });
   });
-  maps_[kRecordCounter].counter = record_count;
-  return maps_;
+  maps[kRecordCounter].counter = record_count;
 }
 
-[[gnu::hot, gnu::flatten]] std::uint64_t StepKernel::replay_events(std::span<const AffineMap> prefix, Record* records) {
-  if (range_.begin == range_.end) {
-    return 0;
-  }
-  visit_touched_books([&](std::size_t book) { maps_[book].translation = prefix[book].translation; });
-  std::uint64_t offset = prefix[kRecordCounter].counter;
+[[gnu::hot, gnu::flatten]] std::uint64_t StepKernel::replay_events(EventRange range, std::span<const FeeRate> fee_rates,
+                                                                   std::span<AffineMap> state,
+                                                                   std::vector<Record>* records) {
+  std::uint64_t offset = state[kRecordCounter].counter;
   std::uint64_t digest = 0;
-  visit_events([&](std::uint64_t index, const Event& event) {
-    AffineState& state = maps_[event.book].translation;
-    apply_event(event, fee_rate_, state, [&](std::uint16_t leg) {
-      const Record record{index, event.book, static_cast<std::uint16_t>(event.kind), leg, state};
+  visit_events(range, [&](std::uint64_t index, const Event& event) {
+    AffineState& book = state[event.book].translation;
+    apply_event(event, fee_rates[event.book], book, [&](std::uint16_t leg) {
+      const Record record{index, event.book, static_cast<std::uint16_t>(event.kind), leg, book};
       digest += hash_record(record, offset++);
       if (records != nullptr) {
-        *records++ = record;
+        records->push_back(record);
       }
     });
   });

@@ -29,6 +29,7 @@ void load_initial_value(const Snapshot& snapshot, std::vector<AffineMap>& initia
 // Sets the books and the record count of `snapshot` from the total of such a scan.
 void store_total(std::span<const AffineMap> total, Snapshot& snapshot) noexcept;
 
+// No call depends on an earlier one.
 // Methods throw std::overflow_error, naming the event and the book, if a result is not representable.
 class StepKernel {
  public:
@@ -36,28 +37,20 @@ class StepKernel {
 
   [[nodiscard]] const EventSource& get_source() const noexcept { return source_; }
 
-  // Returns this rank's input of the scan, with kRecordCounter set. The caller sets the other counters.
-  std::span<AffineMap> fold_events(EventRange range);
+  // Folds the events into `maps`, which are identities, and sets kRecordCounter to the number of their records.
+  // `fee_rates` has one rate for each book.
+  void fold_events(EventRange range, std::span<const FeeRate> fee_rates, std::span<AffineMap> maps);
 
-  // Overwrites the input of the scan. Replays the events of the latest fold, and returns the digest of their records.
-  // `prefix` comes from a scan whose initial value was set by load_initial_value. Stores the records in `records`
-  // unless it is null.
-  std::uint64_t replay_events(std::span<const AffineMap> prefix, Record* records);
+  // Applies the events to the translations of the constant maps `state`, whose kRecordCounter is the offset of the
+  // first record. Returns the digest of the records, and appends them to `records` unless it is null.
+  std::uint64_t replay_events(EventRange range, std::span<const FeeRate> fee_rates, std::span<AffineMap> state,
+                              std::vector<Record>* records);
 
  private:
   template <typename Visitor>
-  void visit_touched_books(Visitor&& visit) const;
-  template <typename Visitor>
-  void visit_events(Visitor&& visit);
+  void visit_events(EventRange range, Visitor&& visit);
 
   EventSource source_;
-  FeeRate fee_rate_;
-  EventRange range_;
-  // The identity, apart from counters, for each book that is not touched. After the scan, the translation of a touched
-  // book holds its state.
-  std::vector<AffineMap> maps_;
-  std::uint64_t touched_books_ =
-      0;  // Bit i stands for all books that are i modulo 64. Set if one has an event in range_.
 };
 
 }  // namespace rankscan::replay

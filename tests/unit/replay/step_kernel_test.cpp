@@ -16,16 +16,17 @@ using testing::ThrowsMessage;
 Snapshot replay_in_parts(const InputConfig& config, const Partition& partition, std::vector<Record>& records) {
   StepKernel kernel(config);
   Snapshot state{.books = std::vector<AffineState>(config.book_count)};
+  const std::vector<FeeRate> fee_rates(config.book_count, config.fee_rate);
   while (state.step < partition.step_count) {
     std::vector<AffineMap> prefix;
     load_initial_value(state, prefix);
     for (std::uint64_t rank = 0; rank < partition.rank_count; ++rank) {
-      const std::span<const AffineMap> maps = kernel.fold_events(partition.get_range(state.step, rank));
-      const std::size_t offset = records.size();
-      records.resize(offset + maps[kRecordCounter].counter);
+      const EventRange range = partition.get_range(state.step, rank);
+      std::vector<AffineMap> maps(prefix.size());
+      kernel.fold_events(range, fee_rates, maps);
       std::vector<AffineMap> next(prefix.size());
       compose_maps(prefix, maps, next);
-      state.digest += kernel.replay_events(prefix, records.data() + offset);
+      state.digest += kernel.replay_events(range, fee_rates, prefix, &records);
       prefix = next;
     }
     store_total(prefix, state);
@@ -54,19 +55,26 @@ TEST(StepKernel, EqualsTheSequentialReplayForAnyPartition) {
 
 TEST(StepKernel, FoldsMapsThatDoNotCommute) {
   StepKernel kernel({.event_count = 2000, .book_count = 1});
-  const AffineMap first = kernel.fold_events({0, 1000})[0];
-  const AffineMap second = kernel.fold_events({1000, 2000})[0];
-  EXPECT_EQ(compose_maps(first, second), kernel.fold_events({0, 2000})[0]);
+  const auto fold_range = [&](EventRange range) {
+    AffineMap map;
+    kernel.fold_events(range, std::vector<FeeRate>(1), {&map, 1});
+    return map;
+  };
+  const AffineMap first = fold_range({0, 1000});
+  const AffineMap second = fold_range({1000, 2000});
+  EXPECT_EQ(compose_maps(first, second), fold_range({0, 2000}));
   EXPECT_NE(compose_maps(first, second), compose_maps(second, first));
 }
 
 TEST(StepKernel, OverflowNamesTheEventAndTheBook) {
   StepKernel kernel({.event_count = 1000, .book_count = 1});
-  kernel.fold_events({0, 1000});
   std::vector<AffineMap> prefix;
   load_initial_value({.books = {{Int128{1} << 120U, 0, 0}}}, prefix);
-  EXPECT_THAT([&] { kernel.replay_events(prefix, nullptr); },
-              ThrowsMessage<std::overflow_error>(testing::AllOf(HasSubstr("at event"), HasSubstr("BOOK-0"))));
+  EXPECT_THAT(
+      [&] {
+        kernel.replay_events({0, 1000}, std::vector<FeeRate>(1), prefix, nullptr);
+      },
+      ThrowsMessage<std::overflow_error>(testing::AllOf(HasSubstr("at event"), HasSubstr("BOOK-0"))));
 }
 
 }  // namespace
