@@ -5,5 +5,6 @@
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/communicator.hpp"
 #include "rankscan/operator.hpp"
+#include "rankscan/output.hpp"
 #include "rankscan/rounding_affine.hpp"
 #include "rankscan/status.hpp"

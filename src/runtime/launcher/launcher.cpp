@@ -48,9 +48,9 @@ std::size_t count_required_descriptors(const LaunchOptions& options) {
 
 // The launcher's environment without the variables that describe a rank of an enclosing job.
 std::vector<std::string> copy_environment() {
-  constexpr std::array<std::string_view, 7> kReplacedPrefixes = {
-      "RANKSCAN_RANK=",  "RANKSCAN_SIZE=",          "RANKSCAN_LOCAL_",          "RANKSCAN_HOST=",
-      "RANKSCAN_AGENT=", "RANKSCAN_RESTART_COUNT=", "RANKSCAN_RECOVER_TIMEOUT="};
+  constexpr std::array<std::string_view, 8> kReplacedPrefixes = {
+      "RANKSCAN_RANK=",  "RANKSCAN_SIZE=",          "RANKSCAN_LOCAL_",           "RANKSCAN_HOST=",
+      "RANKSCAN_AGENT=", "RANKSCAN_RESTART_COUNT=", "RANKSCAN_RECOVER_TIMEOUT=", "RANKSCAN_LAUNCH_ID="};
   std::vector<std::string> variables;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const auto is_prefix = [entry](std::string_view prefix) { return std::string_view(*entry).starts_with(prefix); };
@@ -116,6 +116,7 @@ Launcher::Launcher(LaunchOptions options, RankCommand command)
   ::getrlimit(RLIMIT_NOFILE, &command_.descriptor_limit);
   raise_descriptor_limit(count_required_descriptors(options_), fmt::format("{} ranks", options_.rank_count));
   bind_networks();
+  command_.environment.push_back(fmt::format("RANKSCAN_LAUNCH_ID={:016x}", transport::generate_random_id()));
   if (!options_.trace_file.empty()) {
     // Machines have their own clocks and may share a file system, so each writes its own file.
     const std::string suffix = options_.node_rank == 0 ? "" : fmt::format(".{}", options_.node_rank);

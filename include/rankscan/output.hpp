@@ -1,0 +1,71 @@
+// The output directory of a StepLoop: its options, and a reader. docs/output-directory.md describes the files.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "rankscan/export.h"
+
+namespace rankscan {
+
+namespace storage {
+struct Version1Converter;
+}  // namespace storage
+
+// The names and values of everything that determines a run's output, such as {"input", "2027-01-08.csv"}.
+using RunIdentity = std::vector<std::pair<std::string, std::string>>;
+
+struct OutputOptions {
+  // On a shared file system or on each host's own disk. If it is empty, nothing is stored.
+  std::filesystem::path directory;
+  // Continue the run in the directory, or start it if there is none. Otherwise a directory with a run is refused.
+  bool resume = false;
+  // A directory whose run has another identity is refused, with the first name and the two values that differ.
+  RunIdentity identity;
+  // Set it if the carry after each step does not depend on the rank count. A run may then resume on another count.
+  bool allows_other_rank_count = false;
+  // A JSON value for the directory's manifest.json, such as the layout of a record.
+  std::string metadata;
+  // The time from one saved checkpoint to the start of the next.
+  std::chrono::nanoseconds checkpoint_interval = std::chrono::seconds(5);
+  // A file operation that takes longer stops the job. After a sixth of this time it is reported on standard error.
+  std::chrono::nanoseconds io_timeout = std::chrono::seconds(60);
+  // Internal: lets `rankscan replay` migrate its directories of format version 1.
+  std::shared_ptr<const storage::Version1Converter> version_1_converter;
+};
+
+// Reads the saved output as one stream of bytes: step by step, and within a step in rank order. It returns only bytes
+// whose checksum it has verified. Every method throws Error if bytes are missing or corrupt in all directories.
+class RANKSCAN_EXPORT OutputReader {
+ public:
+  explicit OutputReader(const std::filesystem::path& directory);
+  // The directories of a job's hosts, in any order. Where several hold the same bytes, an intact copy is read.
+  explicit OutputReader(std::span<const std::filesystem::path> directories);
+  OutputReader(OutputReader&&) noexcept;
+  OutputReader& operator=(OutputReader&&) noexcept;
+  ~OutputReader();
+
+  [[nodiscard]] const RunIdentity& get_identity() const noexcept;
+  [[nodiscard]] const std::string& get_metadata() const noexcept;
+  [[nodiscard]] std::uint64_t get_step_count() const noexcept;
+  // The steps before the latest checkpoint, which are those that the reader reads. Fewer than get_step_count() if the
+  // run is unfinished.
+  [[nodiscard]] std::uint64_t get_saved_step_count() const noexcept;
+
+  // Both return the byte count, which is less than requested only at the end of the saved output.
+  std::size_t read(std::span<std::byte> buffer);
+  std::uint64_t skip(std::uint64_t byte_count);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace rankscan

@@ -1,0 +1,16 @@
+// XXH3-64, the checksum of every stored format.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+
+namespace rankscan::storage {
+
+[[nodiscard]] std::uint64_t compute_checksum(std::span<const std::byte> bytes, std::uint64_t seed = 0) noexcept;
+
+// The checksum of the chunks that read_chunk() returns before an empty one.
+[[nodiscard]] std::uint64_t compute_stream_checksum(const std::function<std::span<const std::byte>()>& read_chunk);
+
+}  // namespace rankscan::storage

@@ -1,0 +1,214 @@
+#include "loop/storage/directory_survey.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+#include <stdexcept>
+#include <system_error>
+
+#include "loop/storage/checkpoint_file.hpp"
+#include "loop/storage/checksum.hpp"
+#include "loop/storage/part_reader.hpp"
+
+namespace rankscan::storage {
+namespace {
+
+// Without a manifest, only the files themselves tell whose directory it is.
+void check_files_belong_to_run(const Directory& directory, const std::vector<std::string>& names,
+                               const Manifest& manifest) {
+  for (const std::string& name : names) {
+    bool is_foreign = name == kVersion1CheckpointName && !manifest.version_1_parts;
+    if (parse_part_name(name)) {
+      const std::optional<StoredBlock> block = PartReader(directory, name).read_next_block();
+      is_foreign = block && !block->belongs_to(manifest);
+    } else if (parse_checkpoint_name(name)) {
+      const auto file = decode_checkpoint(directory.read_file(name).value_or(std::vector<std::byte>()));
+      is_foreign = file && file->run_id != manifest.run_id;
+    }
+    if (is_foreign) throw std::runtime_error(fmt::format("{} belongs to another run", directory.get_path(name)));
+  }
+}
+
+// Adds the directory's files of format version 1 to `manifest`, and returns their converted checkpoint.
+std::optional<Checkpoint> plan_migration(const Directory& directory, const Version1Converter* converter,
+                                         Manifest& manifest) {
+  const std::optional<Version1Run> run = converter != nullptr ? read_version_1_run(directory) : std::nullopt;
+  if (!run) return std::nullopt;
+  converter->check_identity(run->identity, directory.get_path());
+  manifest.version_1_parts = run->get_parts();
+  if (!run->checkpoint) return std::nullopt;
+  return Checkpoint{run->checkpoint->step, converter->convert_state(*run->checkpoint)};
+}
+
+// Some rank has thrown, and fails the next call with its message.
+[[noreturn]] void wait_for_failure(RankGroup& group) {
+  group.reduce_max(0);
+  throw std::logic_error("a rank that refused the output directory did not fail the next call");
+}
+
+}  // namespace
+
+struct DirectorySurvey::LeaderReport {
+  std::uint32_t rank = 0;
+  std::int32_t host_index = 0;
+  std::uint64_t run_id = 0;
+  std::uint64_t launch_id = 0;
+  std::uint64_t directory_key = 0;  // Equal for leaders that share the directory. 0 if it has no manifest.
+  std::uint64_t checkpoint_step = 0;
+  Version1Parts version_1_parts;
+  std::uint32_t generation_count = 0;
+  std::uint32_t part_rank_count = 0;
+  // Flags, in fields that leave no padding.
+  std::uint16_t has_run = 0;
+  std::uint16_t is_refused = 0;
+  std::uint32_t may_continue_run = 0;
+};
+
+struct DirectorySurvey::Inspection {
+  LeaderReport report;
+  bool is_from_this_launch = false;
+  std::string refusal;
+};
+
+DirectorySurvey::DirectorySurvey(const CollectiveIo& io, std::shared_ptr<const Directory> directory, Manifest manifest,
+                                 const OutputOptions& options, Launch launch)
+    : io_(io),
+      directory_(std::move(directory)),
+      manifest_(std::make_shared<Manifest>(std::move(manifest))),
+      converter_(options.version_1_converter),
+      launch_id_(launch.id),
+      may_continue_run_(options.resume),
+      may_have_created_directory_(launch.is_restarted) {}
+
+SurveyResult DirectorySurvey::open_directories() {
+  const std::string location =
+      fmt::format("{} {} {}", io_.group.get_host_index(), manifest_->run_id, directory_->get_path());
+  const std::uint64_t location_key = compute_checksum(std::as_bytes(std::span(location))) | 1U;
+  const bool is_leader = io_.group.scan_last(location_key) != location_key;
+  std::vector<LeaderReport> reports = inspect_directories(is_leader);
+  if (std::ranges::count(reports, 0U, &LeaderReport::directory_key) > 0) {
+    create_directories(reports);
+    // A concurrent job may have created a manifest first.
+    reports = inspect_directories(is_leader);
+  }
+  if (const auto report = std::ranges::find(reports, 0U, &LeaderReport::directory_key); report != reports.end()) {
+    throw std::runtime_error(fmt::format("{} of rank {} was removed after its creation", kManifestName, report->rank));
+  }
+  may_continue_run_ = true;
+  return summarize_reports(reports);
+}
+
+DirectorySurvey::Inspection DirectorySurvey::inspect_directory(const Directory& directory, const Manifest& expected,
+                                                               std::uint64_t launch_id,
+                                                               const Version1Converter* converter) {
+  Inspection inspection;
+  LeaderReport& report = inspection.report;
+  const std::vector<std::string> names = directory.list_files();
+  for (const std::string& name : names) {
+    const std::optional<PartName> part = parse_part_name(name);
+    if (part) {
+      report.generation_count = std::max(report.generation_count, part->generation + 1);
+      report.part_rank_count = std::max(report.part_rank_count, part->rank + 1);
+    }
+    if (part || parse_checkpoint_name(name) || name == kVersion1CheckpointName) report.has_run = 1;
+  }
+  try {
+    if (const std::optional<Manifest> manifest = read_manifest(directory)) {
+      report.has_run = 1;
+      check_same_run(*manifest, expected, directory.get_path());
+      // The change time tells a copy of the directory from the original.
+      report.directory_key =
+          (manifest->directory_id ^ directory.read_status(kManifestName).value_or(FileStatus()).change_time_ns) | 1U;
+      report.version_1_parts = manifest->version_1_parts.value_or(Version1Parts());
+      inspection.is_from_this_launch = std::ranges::count(manifest->launch_ids, launch_id) > 0;
+    } else {
+      Manifest migrated = expected;
+      std::ignore = plan_migration(directory, converter, migrated);
+      check_files_belong_to_run(directory, names, migrated);
+    }
+  } catch (const std::system_error&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    inspection.refusal = error.what();
+    report.is_refused = 1;
+    return inspection;
+  }
+  const CheckpointSearch search = find_checkpoint(directory, expected.run_id, expected.step_count);
+  report.checkpoint_step = search.checkpoint ? search.checkpoint->step : 0;
+  return inspection;
+}
+
+std::vector<DirectorySurvey::LeaderReport> DirectorySurvey::inspect_directories(bool is_leader) {
+  Inspection inspection = io_.run_task(
+      [is_leader, directory = directory_, manifest = manifest_, launch_id = launch_id_, converter = converter_] {
+        return is_leader ? inspect_directory(*directory, *manifest, launch_id, converter.get()) : Inspection();
+      });
+  LeaderReport& report = inspection.report;
+  report.rank = io_.group.get_rank();
+  report.host_index = io_.group.get_host_index();
+  report.run_id = manifest_->run_id;
+  report.launch_id = launch_id_;
+  report.may_continue_run =
+      may_continue_run_ || (may_have_created_directory_ && inspection.is_from_this_launch) ? 1 : 0;
+  std::vector<LeaderReport> reports = io_.group.all_gather<LeaderReport>({&report, is_leader ? 1U : 0U});
+
+  if (std::ranges::count(reports, reports.front().run_id, &LeaderReport::run_id) != std::ssize(reports)) {
+    check_same_run_on_all_ranks();
+  }
+  const auto is_set_anywhere = [&](auto flag) { return std::ranges::any_of(reports, std::identity(), flag); };
+  if (is_set_anywhere(&LeaderReport::has_run) && !is_set_anywhere(&LeaderReport::may_continue_run)) {
+    if (report.has_run == 0) wait_for_failure(io_.group);
+    throw std::runtime_error(fmt::format(
+        "{} already holds a run; continue it with the resume option (--resume), or choose another output directory",
+        directory_->get_path()));
+  }
+  if (report.is_refused != 0) throw std::runtime_error(inspection.refusal);
+  if (is_set_anywhere(&LeaderReport::is_refused)) wait_for_failure(io_.group);
+  return reports;
+}
+
+void DirectorySurvey::check_same_run_on_all_ranks() {
+  const Manifest identity{.run_id = manifest_->run_id, .identity = manifest_->identity};
+  const auto content =
+      io_.group.all_gather_bytes(io_.group.get_rank() == 0 ? encode_manifest(identity) : std::vector<std::byte>());
+  check_same_run(decode_manifest(content, "rank 0"), identity, "rank 0");
+  wait_for_failure(io_.group);
+}
+
+void DirectorySurvey::create_directories(const std::vector<LeaderReport>& reports) {
+  may_have_created_directory_ = true;
+  std::optional<Manifest> manifest;
+  const auto own_report = std::ranges::find(reports, io_.group.get_rank(), &LeaderReport::rank);
+  if (own_report != reports.end() && own_report->directory_key == 0) {
+    std::set<std::uint64_t> launch_ids;
+    for (const LeaderReport& report : reports) launch_ids.insert(report.launch_id);
+    manifest.emplace(*manifest_).launch_ids.assign(launch_ids.begin(), launch_ids.end());
+  }
+  io_.run_task([directory = directory_, manifest = std::move(manifest), converter = converter_]() mutable {
+    if (!manifest) return;
+    if (const std::optional<Checkpoint> checkpoint = plan_migration(*directory, converter.get(), *manifest)) {
+      CheckpointWriter(*directory, manifest->run_id, manifest->step_count).ensure_checkpoint(*checkpoint);
+    }
+    publish_manifest(*directory, *manifest);
+  });
+}
+
+SurveyResult DirectorySurvey::summarize_reports(const std::vector<LeaderReport>& reports) const {
+  const LeaderReport& own_leader =
+      *std::prev(std::ranges::upper_bound(reports, io_.group.get_rank(), {}, &LeaderReport::rank));
+  SurveyResult result{.version_1_parts = own_leader.version_1_parts};
+  for (std::size_t index = 0; index < reports.size(); ++index) {
+    const LeaderReport& report = reports[index];
+    result.checkpoint_step = std::max(result.checkpoint_step, report.checkpoint_step);
+    result.generation_count = std::max(result.generation_count, report.generation_count);
+    result.part_rank_count = std::max(result.part_rank_count, report.part_rank_count);
+    if (report.directory_key != own_leader.directory_key) continue;
+    const std::uint32_t end_rank = index + 1 < reports.size() ? reports[index + 1].rank : io_.group.get_rank_count();
+    result.rank_ranges.emplace_back(report.rank, end_rank);
+    if (report.host_index == own_leader.host_index) result.host_rank_count += end_rank - report.rank;
+  }
+  return result;
+}
+
+}  // namespace rankscan::storage

@@ -1,0 +1,61 @@
+// The first phase of opening a job's output: decide together whether the job may use its directories, create the
+// missing ones, and find out which ranks share one.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "loop/storage/collective_io.hpp"
+#include "loop/storage/manifest.hpp"
+#include "loop/storage/version_1.hpp"
+
+namespace rankscan::storage {
+
+struct Launch {
+  std::uint64_t id = 0;       // Equal for all processes that one launcher starts.
+  bool is_restarted = false;  // An earlier process of this job may have created the directory.
+};
+
+struct SurveyResult {
+  // Maxima over all directories of the job.
+  std::uint64_t checkpoint_step = 0;
+  std::uint32_t generation_count = 0;
+  std::uint32_t part_rank_count = 0;  // Exceeds the rank in every part's name.
+
+  // Of this rank's directory.
+  Version1Parts version_1_parts;
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> rank_ranges;  // The ranks that use it: ascending, half-open.
+  std::uint32_t host_rank_count = 0;                                 // Those among them on this rank's host.
+};
+
+// Only the first of consecutive ranks on a host, their leader, reads the directory. No rank creates anything before all
+// leaders have accepted their directories.
+class DirectorySurvey {
+ public:
+  DirectorySurvey(const CollectiveIo& io, std::shared_ptr<const Directory> directory, Manifest manifest,
+                  const OutputOptions& options, Launch launch);
+
+  // Collective. Throws on a leader whose directory holds another run, or an earlier run without options.resume.
+  SurveyResult open_directories();
+
+ private:
+  struct LeaderReport;
+  struct Inspection;
+
+  static Inspection inspect_directory(const Directory& directory, const Manifest& expected, std::uint64_t launch_id,
+                                      const Version1Converter* converter);
+  std::vector<LeaderReport> inspect_directories(bool is_leader);
+  void check_same_run_on_all_ranks();
+  void create_directories(const std::vector<LeaderReport>& reports);
+  [[nodiscard]] SurveyResult summarize_reports(const std::vector<LeaderReport>& reports) const;
+
+  CollectiveIo io_;
+  std::shared_ptr<const Directory> directory_;
+  std::shared_ptr<const Manifest> manifest_;
+  std::shared_ptr<const Version1Converter> converter_;
+  std::uint64_t launch_id_;
+  bool may_continue_run_;
+  bool may_have_created_directory_;
+};
+
+}  // namespace rankscan::storage

@@ -1,0 +1,34 @@
+// Detects a file operation that does not return. No system call has a timeout, so another thread has to watch it.
+#pragma once
+
+#include <chrono>
+#include <mutex>
+#include <string>
+
+namespace rankscan::storage {
+
+class IoWatchdog {
+ public:
+  explicit IoWatchdog(std::chrono::nanoseconds timeout) : timeout_(timeout) {}
+
+  // For the thread that does the I/O. `verb` is a string literal, and `path` stays valid until end_operation().
+  void begin_operation(const char* verb, const std::string& path);
+  void end_operation();
+
+  // For the watching thread. Reports a slow operation on standard error, and throws once it has exceeded the timeout.
+  void check_operation();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  std::chrono::nanoseconds timeout_;
+  std::mutex mutex_;
+  const char* verb_ = nullptr;  // Null between operations.
+  const std::string* path_ = nullptr;
+  Clock::time_point check_time_;
+  std::chrono::nanoseconds blocked_time_{};
+  bool is_reported_ = false;
+  std::string timeout_message_;
+};
+
+}  // namespace rankscan::storage

@@ -1,0 +1,135 @@
+#include "loop/storage/manifest.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+#include "loop/storage/checksum.hpp"
+
+namespace rankscan::storage {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr const char* kFormatName = "rankscan-output";
+
+// Many JSON parsers round integers above 2^53.
+std::string format_id(std::uint64_t id) { return fmt::format("{:016x}", id); }
+std::uint64_t parse_id(const Json& text) { return std::stoull(text.get<std::string>(), nullptr, 16); }
+
+// The end of the file: its last member, which is the checksum of all text before it.
+std::string format_trailer(std::string_view text) {
+  return fmt::format(",\n  \"checksum\": \"{:016x}\"\n}}\n", compute_checksum(std::as_bytes(std::span(text))));
+}
+
+std::string find_value(const RunIdentity& identity, const std::string& name) {
+  const auto parameter = std::ranges::find(identity, name, &RunIdentity::value_type::first);
+  return parameter == identity.end() ? "unset" : parameter->second;
+}
+
+Manifest parse_fields(const Json& object) {
+  Manifest manifest{.run_id = parse_id(object.at("run_id")),
+                    .step_count = object.at("step_count"),
+                    .directory_id = parse_id(object.at("directory_id"))};
+  for (const auto& parameter : object.at("identity").items()) {
+    manifest.identity.emplace_back(parameter.key(), parameter.value().get<std::string>());
+  }
+  for (const Json& id : object.at("launch_ids")) manifest.launch_ids.push_back(parse_id(id));
+  if (object.contains("metadata")) manifest.metadata = object["metadata"].dump();
+  if (const auto parts = object.find("version_1_parts"); parts != object.end()) {
+    manifest.version_1_parts = {parse_id(parts->at("identity_checksum")), parts->at("durable_step_count")};
+  }
+  return manifest;
+}
+
+}  // namespace
+
+Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int rank_count) {
+  if (!options.metadata.empty() && !Json::accept(options.metadata)) {
+    throw std::invalid_argument("the output's metadata is not valid JSON");
+  }
+  Manifest manifest{.identity = options.identity, .step_count = step_count, .metadata = options.metadata};
+  manifest.identity.emplace_back("step count", std::to_string(step_count));
+  if (!options.allows_other_rank_count) manifest.identity.emplace_back("rank count", std::to_string(rank_count));
+  // A sum, so that the order of the parameters does not matter.
+  for (const auto& [name, value] : manifest.identity) {
+    manifest.run_id +=
+        compute_checksum(std::as_bytes(std::span(value)), compute_checksum(std::as_bytes(std::span(name))));
+  }
+  return manifest;
+}
+
+void check_same_run(const Manifest& found, const Manifest& expected, std::string_view origin) {
+  if (found.run_id == expected.run_id) return;
+  for (const RunIdentity* identity : {&expected.identity, &found.identity}) {
+    for (const auto& parameter : *identity) {
+      const std::string found_value = find_value(found.identity, parameter.first);
+      const std::string expected_value = find_value(expected.identity, parameter.first);
+      if (found_value != expected_value) {
+        throw std::runtime_error(fmt::format("{} belongs to another run: its {} is {}, not {}", origin, parameter.first,
+                                             found_value, expected_value));
+      }
+    }
+  }
+  throw std::runtime_error(fmt::format("{} belongs to another run", origin));
+}
+
+std::vector<std::byte> encode_manifest(const Manifest& manifest) {
+  Json object{{"format", kFormatName},
+              {"version", kFormatVersion},
+              {"run_id", format_id(manifest.run_id)},
+              {"step_count", manifest.step_count},
+              {"identity", Json::object()}};
+  for (const auto& [name, value] : manifest.identity) object["identity"][name] = value;
+  if (!manifest.metadata.empty()) object["metadata"] = Json::parse(manifest.metadata);
+  if (const auto& parts = manifest.version_1_parts) {
+    object["version_1_parts"] = {{"identity_checksum", format_id(parts->identity_checksum)},
+                                 {"durable_step_count", parts->durable_step_count}};
+  }
+  object["launch_ids"] = Json::array();
+  for (const std::uint64_t id : manifest.launch_ids) object["launch_ids"].push_back(format_id(id));
+  object["directory_id"] = format_id(manifest.directory_id);
+  std::string text = object.dump(2, ' ', false, Json::error_handler_t::replace);
+  text.erase(text.rfind('\n'));
+  text += format_trailer(text);
+  const std::span<const std::byte> bytes = std::as_bytes(std::span(text));
+  return {bytes.begin(), bytes.end()};
+}
+
+Manifest decode_manifest(std::span<const std::byte> content, std::string_view origin) {
+  const std::string_view text(reinterpret_cast<const char*>(content.data()), content.size());
+  const Json object = Json::parse(text, nullptr, false);
+  if (!object.is_discarded() && (!object.contains("format") || object["format"] != kFormatName)) {
+    throw std::runtime_error(fmt::format("{} is not the manifest of a rankscan output directory", origin));
+  }
+  if (object.contains("version") && object["version"].is_number() && object["version"] != kFormatVersion) {
+    throw std::runtime_error(fmt::format("{} has format version {}, and this program reads {}", origin,
+                                         object["version"].dump(), kFormatVersion));
+  }
+  const std::size_t trailer_offset = text.size() - std::min(text.size(), format_trailer("").size());
+  if (object.is_discarded() || text.substr(trailer_offset) != format_trailer(text.substr(0, trailer_offset))) {
+    throw std::runtime_error(
+        fmt::format("{} is truncated or corrupt. Delete it and resume the run; the output stays", origin));
+  }
+  try {
+    return parse_fields(object);
+  } catch (const std::exception& error) {
+    throw std::runtime_error(fmt::format("{} is not a valid manifest: {}", origin, error.what()));
+  }
+}
+
+std::optional<Manifest> read_manifest(const Directory& directory) {
+  const std::optional<std::vector<std::byte>> content = directory.read_file(kManifestName);
+  if (!content) return std::nullopt;
+  return decode_manifest(*content, directory.get_path(kManifestName));
+}
+
+void publish_manifest(const Directory& directory, Manifest manifest) {
+  manifest.directory_id = generate_unique_id();
+  directory.create();
+  directory.publish_file(kManifestName, encode_manifest(manifest));
+}
+
+}  // namespace rankscan::storage

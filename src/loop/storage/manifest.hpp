@@ -1,0 +1,50 @@
+// manifest.json, which describes an output directory and assigns it to one run. It is created once and never changes.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "loop/storage/directory.hpp"
+#include "rankscan/output.hpp"
+
+namespace rankscan::storage {
+
+inline constexpr std::uint32_t kFormatVersion = 2;
+inline constexpr std::string_view kManifestName = "manifest.json";
+
+// The part files of format version 1 that belong to a migrated run.
+struct Version1Parts {
+  std::uint64_t identity_checksum = 0;   // Of the identity in their headers.
+  std::uint64_t durable_step_count = 0;  // The step of their checkpoint.
+};
+
+struct Manifest {
+  // A hash of the identity. Every checkpoint and block carries it, and those with another one are ignored.
+  std::uint64_t run_id = 0;
+  RunIdentity identity;
+  std::uint64_t step_count = 0;
+  std::string metadata;
+  // The launchers of the job that created the directory. Their restarted ranks continue the run without `resume`.
+  std::vector<std::uint64_t> launch_ids;
+  std::uint64_t directory_id = 0;  // Random, so that hosts find out whether they share the directory.
+  std::optional<Version1Parts> version_1_parts;
+};
+
+// Adds the step count to the identity, and the rank count unless the options allow another.
+[[nodiscard]] Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int rank_count);
+
+// Throws an error that names `origin`, the first parameter that differs, and both of its values.
+void check_same_run(const Manifest& found, const Manifest& expected, std::string_view origin);
+
+[[nodiscard]] std::vector<std::byte> encode_manifest(const Manifest& manifest);
+// Throws an error that names `origin` unless the content is an intact manifest of this format version.
+[[nodiscard]] Manifest decode_manifest(std::span<const std::byte> content, std::string_view origin);
+
+[[nodiscard]] std::optional<Manifest> read_manifest(const Directory& directory);
+// Creates the directory and, unless it has one, its manifest, with a new directory_id.
+void publish_manifest(const Directory& directory, Manifest manifest);
+
+}  // namespace rankscan::storage

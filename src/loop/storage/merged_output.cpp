@@ -1,0 +1,210 @@
+#include "loop/storage/merged_output.hpp"
+
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <stdexcept>
+#include <utility>
+
+namespace rankscan::storage {
+namespace {
+
+// The read-ahead of all files together, unless there are so many that each gets the minimum.
+constexpr std::size_t kTotalBufferBytes = std::size_t{64} << 20U;
+
+// Leaves half of the descriptors to the program.
+std::size_t get_max_open_file_count() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur / 2;
+}
+
+std::string describe_directories(std::span<const Directory> directories) {
+  return directories.size() == 1 ? directories.front().get_path()
+                                 : fmt::format("the {} directories", directories.size());
+}
+
+}  // namespace
+
+std::optional<SavedRun> read_saved_run(std::span<const Directory> directories) {
+  std::optional<SavedRun> run;
+  for (const Directory& directory : directories) {
+    const std::optional<Manifest> manifest = read_manifest(directory);
+    if (!manifest) continue;
+    if (!run) run = SavedRun{*manifest};
+    check_same_run(*manifest, run->manifest, directory.get_path());
+    if (manifest->version_1_parts) run->manifest.version_1_parts = manifest->version_1_parts;
+  }
+  if (!run) return std::nullopt;
+  std::map<std::uint64_t, std::string> corrupt_paths;  // By step.
+  for (const Directory& directory : directories) {
+    CheckpointSearch search = find_checkpoint(directory, run->manifest.run_id, run->manifest.step_count);
+    if (!search.corrupt_name.empty()) corrupt_paths[search.corrupt_step] = directory.get_path(search.corrupt_name);
+    if (search.checkpoint && (!run->checkpoint || search.checkpoint->step > run->checkpoint->step)) {
+      run->checkpoint = std::move(search.checkpoint);
+    }
+  }
+  if (!corrupt_paths.empty() && (!run->checkpoint || corrupt_paths.rbegin()->first > run->checkpoint->step)) {
+    throw std::runtime_error(
+        fmt::format("{} is not a valid checkpoint; resume the run to recompute it", corrupt_paths.rbegin()->second));
+  }
+  return run;
+}
+
+MergedOutput::MergedOutput(std::vector<Directory> directories, std::optional<SavedRun> run)
+    : directories_(std::move(directories)) {
+  if (!run || !run->checkpoint) {
+    throw std::runtime_error(fmt::format("there is no {} in {}, so no output is saved",
+                                         run ? "checkpoint" : kManifestName, describe_directories(directories_)));
+  }
+  checkpoint_ = std::move(*run->checkpoint);
+  manifest_ = std::move(run->manifest);
+  // After the checkpoint was read, so that the files of a running job are at least as recent.
+  open_parts();
+}
+
+void MergedOutput::open_parts() {
+  std::vector<std::pair<std::string, const Directory*>> files;
+  for (const Directory& directory : directories_) {
+    for (std::string& name : directory.list_files()) {
+      if (parse_part_name(name)) files.emplace_back(std::move(name), &directory);
+    }
+  }
+  std::ranges::sort(files);
+  const std::size_t buffer_bytes =
+      std::clamp(std::bit_floor(kTotalBufferBytes / std::max<std::size_t>(files.size(), 1)), kBlockAlignment,
+                 PartReader::kMaxBufferBytes);
+  const std::size_t max_open_file_count = get_max_open_file_count();
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    PartReader reader(*files[index].second, files[index].first, buffer_bytes, index < max_open_file_count);
+    const std::optional<StoredBlock> block = reader.read_next_block();
+    if (block && block->belongs_to(manifest_)) {
+      layouts_[block->header.rank_count][block->header.rank].push_back({std::move(reader), block});
+    }
+  }
+}
+
+const Extent* MergedOutput::find_extent(PartCursor& part) {
+  while (part.block && (part.block->get_steps().end <= step_ || !part.block->belongs_to(manifest_))) {
+    part.block = part.reader.read_next_block();
+    part.has_read_index = false;
+  }
+  if (!part.block || part.block->header.first_step > step_) return nullptr;
+  const StoredBlock& block = *part.block;
+  if (!std::exchange(part.has_read_index, true)) part.extents = part.reader.read_index(block);
+  return part.extents.empty() ? nullptr : &part.extents[step_ - block.header.first_step];
+}
+
+MergedOutput::PartCursor* MergedOutput::select_part(RankParts& parts, bool verifies_extent) {
+  for (PartCursor& part : parts) {
+    const Extent* const extent = find_extent(part);
+    if (extent != nullptr && part.block && (!verifies_extent || part.reader.verify_extent(*part.block, *extent))) {
+      extent_ = *extent;
+      return &part;
+    }
+  }
+  return nullptr;
+}
+
+std::uint32_t MergedOutput::count_present_ranks(Layout& layout, bool verifies_extents) {
+  std::uint32_t count = 0;
+  for (auto& [rank, parts] : layout) {
+    if (rank != count || select_part(parts, verifies_extents) == nullptr) break;
+    ++count;
+  }
+  return count;
+}
+
+void MergedOutput::select_layout() {
+  // All of a step comes from one layout. With only one candidate, its extents are checked as they are read.
+  std::vector<std::uint32_t> candidates;
+  for (const auto& entry : layouts_) candidates.push_back(entry.first);
+  std::pair<std::uint32_t, std::uint32_t> furthest_gap{0, 0};  // A rank and its rank count.
+  for (const bool verifies_extents : {false, true}) {
+    if (candidates.size() <= 1) break;
+    std::erase_if(candidates, [&](std::uint32_t rank_count) {
+      const std::uint32_t present_count = count_present_ranks(layouts_[rank_count], verifies_extents);
+      if (present_count < rank_count) furthest_gap = std::max(furthest_gap, {present_count, rank_count});
+      return present_count < rank_count;
+    });
+  }
+  if (candidates.empty()) throw_missing_extent(furthest_gap.second, furthest_gap.first);
+  rank_count_ = candidates.front();
+  rank_ = layouts_[rank_count_].begin();
+}
+
+bool MergedOutput::advance_to_unread_bytes() {
+  while (extent_.byte_count == 0) {
+    std::uint32_t rank = 0;
+    if (rank_count_ != 0 && rank_->first + 1 < rank_count_) {
+      rank = (rank_++)->first + 1;
+    } else {
+      if (std::exchange(rank_count_, 0) != 0) ++step_;
+      if (step_ == checkpoint_.step) return false;
+      select_layout();
+    }
+    const bool has_parts = rank_ != layouts_[rank_count_].end() && rank_->first == rank;
+    part_ = has_parts ? select_part(rank_->second, false) : nullptr;
+    if (part_ == nullptr) throw_missing_extent(rank_count_, rank);
+    is_extent_verified_ = false;
+  }
+  return true;
+}
+
+void MergedOutput::verify_extent() {
+  const std::uint64_t unread_bytes = extent_.byte_count;
+  part_ = select_part(rank_->second, true);
+  if (part_ == nullptr || extent_.byte_count < unread_bytes) throw_missing_extent(rank_count_, rank_->first);
+  extent_.file_offset += extent_.byte_count - unread_bytes;
+  extent_.byte_count = unread_bytes;
+  is_extent_verified_ = true;
+}
+
+std::size_t MergedOutput::read(std::span<std::byte> buffer) {
+  std::size_t read_bytes = 0;
+  while (read_bytes < buffer.size() && advance_to_unread_bytes()) {
+    if (!is_extent_verified_) verify_extent();
+    Extent request{extent_.file_offset, std::min<std::uint64_t>(extent_.byte_count, buffer.size() - read_bytes)};
+    const std::span<const std::byte> chunk = part_->reader.read_chunk(request);
+    if (chunk.empty()) throw_missing_extent(rank_count_, rank_->first);
+    std::ranges::copy(chunk, buffer.subspan(read_bytes).begin());
+    extent_.file_offset += chunk.size();
+    extent_.byte_count -= chunk.size();
+    read_bytes += chunk.size();
+  }
+  return read_bytes;
+}
+
+std::uint64_t MergedOutput::skip(std::uint64_t byte_count) {
+  std::uint64_t skipped_bytes = 0;
+  while (skipped_bytes < byte_count && advance_to_unread_bytes()) {
+    const std::uint64_t chunk_bytes = std::min(extent_.byte_count, byte_count - skipped_bytes);
+    extent_.file_offset += chunk_bytes;
+    extent_.byte_count -= chunk_bytes;
+    skipped_bytes += chunk_bytes;
+  }
+  return skipped_bytes;
+}
+
+void MergedOutput::throw_missing_extent(std::uint32_t rank_count, std::uint32_t rank) const {
+  constexpr const char* kAdvice = "name the directories of all hosts, or resume the run to recompute it";
+  const auto layout = layouts_.find(rank_count);
+  if (layout == layouts_.end() || !layout->second.contains(rank)) {
+    throw std::runtime_error(fmt::format("{} is missing from {}; {}", format_part_name({.rank = rank}),
+                                         describe_directories(directories_), kAdvice));
+  }
+  std::string paths;
+  for (const PartCursor& part : layout->second.at(rank)) {
+    if (part.block && part.block->header.first_step <= step_) {
+      throw std::runtime_error(
+          fmt::format("{} is truncated or corrupt in step {}, in the block at byte {}; resume the run to recompute it",
+                      part.reader.get_path(), step_, part.block->file_offset));
+    }
+    paths += (paths.empty() ? "" : ", ") + part.reader.get_path();
+  }
+  throw std::runtime_error(
+      fmt::format("the output of rank {} in step {} is missing from {}; {}", rank, step_, paths, kAdvice));
+}
+
+}  // namespace rankscan::storage

@@ -1,0 +1,76 @@
+// Merges the part files of one or more directories into a run's output, in step order and then rank order.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "loop/storage/checkpoint_file.hpp"
+#include "loop/storage/part_reader.hpp"
+
+namespace rankscan::storage {
+
+struct SavedRun {
+  Manifest manifest;
+  std::optional<Checkpoint> checkpoint;  // The latest.
+};
+
+// Returns nullopt if no directory has a manifest. Throws if they hold different runs, or if every copy of the latest
+// checkpoint is corrupt.
+[[nodiscard]] std::optional<SavedRun> read_saved_run(std::span<const Directory> directories);
+
+// It returns only bytes whose checksum it has verified, and throws std::runtime_error if no file has intact ones.
+class MergedOutput {
+ public:
+  // Throws unless there is a run with a checkpoint.
+  MergedOutput(std::vector<Directory> directories, std::optional<SavedRun> run);
+  explicit MergedOutput(const std::vector<Directory>& directories)
+      : MergedOutput(directories, read_saved_run(directories)) {}
+  MergedOutput(const MergedOutput&) = delete;
+  MergedOutput& operator=(const MergedOutput&) = delete;
+
+  [[nodiscard]] const Manifest& get_manifest() const noexcept { return manifest_; }
+  [[nodiscard]] const Checkpoint& get_checkpoint() const noexcept { return checkpoint_; }
+
+  // Both return the byte count, which is less than requested only at the checkpoint's step.
+  std::size_t read(std::span<std::byte> buffer);
+  std::uint64_t skip(std::uint64_t byte_count);
+
+ private:
+  struct PartCursor {
+    PartReader reader;
+    std::optional<StoredBlock> block;  // The first that ends after the current step.
+    std::vector<Extent> extents;       // Of `block`.
+    bool has_read_index = false;
+  };
+  using RankParts = std::vector<PartCursor>;
+  // The files that jobs of one rank count have written, by rank.
+  using Layout = std::map<std::uint32_t, RankParts>;
+
+  void open_parts();
+  const Extent* find_extent(PartCursor& part);
+  // Returns the first part that has an extent of the current step, and sets extent_ to that.
+  PartCursor* select_part(RankParts& parts, bool verifies_extent);
+  // The number of leading ranks whose extents of the current step exist.
+  std::uint32_t count_present_ranks(Layout& layout, bool verifies_extents);
+  void select_layout();
+  // Moves to the next extent, unless the current one has unread bytes. Returns false at the end.
+  bool advance_to_unread_bytes();
+  // Takes the unread bytes from a copy of the extent that is intact.
+  void verify_extent();
+  [[noreturn]] void throw_missing_extent(std::uint32_t rank_count, std::uint32_t rank) const;
+
+  std::vector<Directory> directories_;
+  Manifest manifest_;
+  Checkpoint checkpoint_;
+  std::map<std::uint32_t, Layout> layouts_;  // By rank count.
+
+  std::uint64_t step_ = 0;
+  std::uint32_t rank_count_ = 0;  // Of the current step's layout. 0 before that is selected.
+  Layout::iterator rank_;
+  PartCursor* part_ = nullptr;
+  Extent extent_;  // The unread bytes of the current extent.
+  bool is_extent_verified_ = false;
+};
+
+}  // namespace rankscan::storage

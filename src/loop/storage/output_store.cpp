@@ -1,0 +1,201 @@
+#include "loop/storage/output_store.hpp"
+
+#include <algorithm>
+#include <cstdlib>
+#include <stdexcept>
+#include <utility>
+
+#include "loop/storage/missing_output.hpp"
+
+namespace rankscan::storage {
+namespace {
+
+// The signal word has three rank counts, and rank 0's request in its highest bit. Each phase has a count of its own, so
+// a term that was added during an earlier phase cannot end a later one.
+constexpr unsigned kCountBits = 21;
+constexpr std::uint64_t kSyncedRank = 1;
+constexpr std::uint64_t kCheckpointedRank = kSyncedRank << kCountBits;
+constexpr std::uint64_t kCongestedRank = kCheckpointedRank << kCountBits;
+constexpr std::uint64_t kCheckpointRequest = kCongestedRank << kCountBits;
+
+// Each rank has one write in progress, so fewer ranks need the page cache to keep a disk busy.
+constexpr std::uint32_t kMinDirectIoRankCount = 16;
+
+std::uint64_t extract_count(std::uint64_t total, std::uint64_t unit) {
+  return total / unit % (std::uint64_t{1} << kCountBits);
+}
+
+Launch read_launch(const Communicator& communicator) {
+  const char* const id = std::getenv("RANKSCAN_LAUNCH_ID");
+  const char* const restart_count = std::getenv("RANKSCAN_RESTART_COUNT");
+  return {.id = id != nullptr ? std::strtoull(id, nullptr, 16) : generate_unique_id(),
+          .is_restarted =
+              communicator.get_recovery_count() > 0 || (restart_count != nullptr && std::atoi(restart_count) > 0)};
+}
+
+// The latest step at which the job can start without leaving a new gap in this rank's output. A rank that has lost its
+// disk has a gap anyway, and does not make the job repeat anything now.
+std::uint64_t get_max_first_step(const PartSet& parts, std::uint64_t checkpoint_step, std::uint64_t step_count) {
+  if (!parts.has_files()) return step_count;
+  const StepSet steps = parts.get_own_steps();
+  if (steps.get_ranges().empty()) return checkpoint_step;
+  const std::uint64_t end_step = steps.get_ranges().back().end;
+  return end_step < checkpoint_step ? step_count : end_step;
+}
+
+}  // namespace
+
+// What the tasks of the I/O thread share.
+struct OutputStore::Files {
+  Files(const StoreEnvironment& environment, const RankGroup& group, const OutputOptions& options, const Manifest& run)
+      : watchdog(std::make_shared<IoWatchdog>(options.io_timeout)),
+        directory(*environment.file_system, options.directory, watchdog),
+        manifest{.run_id = run.run_id, .identity = run.identity, .step_count = run.step_count},
+        parts(directory, group.get_rank(), group.get_rank_count()),
+        checkpoint_writer(directory, run.run_id, run.step_count) {}
+
+  std::shared_ptr<IoWatchdog> watchdog;
+  Directory directory;
+  Manifest manifest;
+  PartSet parts;
+  CheckpointWriter checkpoint_writer;
+};
+
+OutputStore::OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count)
+    : OutputStore({.group = make_rank_group(communicator), .launch = read_launch(communicator)}, options, step_count) {}
+
+OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count)
+    : OutputStore(environment, options,
+                  make_manifest(options, step_count, static_cast<int>(environment.group->get_rank_count()))) {}
+
+OutputStore::OutputStore(StoreEnvironment& environment, const OutputOptions& options, Manifest manifest)
+    : group_(std::move(environment.group)),
+      files_(std::make_shared<Files>(environment, *group_, options, manifest)),
+      io_thread_(files_->watchdog),
+      queue_(io_thread_, {files_, &files_->parts}, environment.max_blocking_time),
+      collective_io_{*group_, io_thread_, environment.max_blocking_time},
+      step_count_(manifest.step_count),
+      survey_(collective_io_, {files_, &files_->directory}, std::move(manifest), options, environment.launch),
+      checkpoint_interval_(options.checkpoint_interval) {
+  if (options.io_timeout < std::chrono::milliseconds(1)) throw std::invalid_argument("io_timeout is less than 1 ms");
+}
+
+StepRange OutputStore::open() {
+  queue_.end_steps();
+  phase_ = Phase::kIdle;
+  final_checkpoint_.reset();
+  survey_result_ = survey_.open_directories();
+  writes_checkpoints_ = survey_result_.rank_ranges.front().first == group_->get_rank();
+
+  auto [max_first_step, stored_steps] = collective_io_.run_task([files = files_, survey = survey_result_] {
+    const std::uint64_t step_count = files->manifest.step_count;
+    files->manifest.version_1_parts = survey.version_1_parts;
+    files->parts.open(files->manifest, survey.generation_count, survey.host_rank_count >= kMinDirectIoRankCount);
+    const std::uint64_t max_step = get_max_first_step(files->parts, survey.checkpoint_step, step_count);
+    // Even an empty file tells this rank's successor that the disk was not lost.
+    if (survey.checkpoint_step < step_count) files->parts.create_file();
+    return std::pair(max_step, files->parts.get_own_steps());
+  });
+  queue_.set_stored_steps(std::move(stored_steps));
+  return {step_count_ - group_->reduce_max(step_count_ - max_first_step), step_count_};
+}
+
+std::optional<Checkpoint> OutputStore::load_checkpoint(std::uint64_t max_step) {
+  const Checkpoint found = collective_io_.run_task([files = files_, is_reader = writes_checkpoints_, max_step] {
+    if (!is_reader) return Checkpoint();
+    return find_checkpoint(files->directory, files->manifest.run_id, max_step).checkpoint.value_or(Checkpoint());
+  });
+  const std::uint64_t step = group_->reduce_max(found.step);
+  if (step == 0) return std::nullopt;
+  const bool is_sender = group_->reduce_max(found.step == step ? group_->get_rank() : 0) == group_->get_rank();
+  return Checkpoint{step, group_->all_gather_bytes(is_sender ? found.state : std::span<const std::byte>())};
+}
+
+[[gnu::hot]] std::uint64_t OutputStore::get_signals() {
+  const std::uint64_t congestion = queue_.poll_congestion() ? kCongestedRank : 0;
+  if (phase_ == Phase::kIdle) {
+    const bool is_due = writes_checkpoints_ && group_->get_rank() == 0 && !final_checkpoint_ &&
+                        std::chrono::steady_clock::now() - checkpoint_time_ >= checkpoint_interval_;
+    return congestion + (is_due ? kCheckpointRequest : 0);
+  }
+  if (phase_ == Phase::kRequested || !io_thread_.is_complete(phase_ticket_)) return congestion;
+  return congestion + (phase_ == Phase::kSyncingOutput ? kSyncedRank : kCheckpointedRank);
+}
+
+[[gnu::hot]] SignalActions OutputStore::on_signals(std::uint64_t total) {
+  SignalActions actions{.must_pause = extract_count(total, kCongestedRank) > 0};
+  if (phase_ == Phase::kIdle && total >= kCheckpointRequest) {
+    phase_ = Phase::kRequested;
+    actions.must_checkpoint = true;
+  } else if (phase_ == Phase::kSyncingOutput && extract_count(total, kSyncedRank) == group_->get_rank_count()) {
+    phase_ = Phase::kWritingCheckpoint;
+    if (writes_checkpoints_) phase_ticket_ = io_thread_.submit_task(make_checkpoint_task(pending_checkpoint_, false));
+  } else if (phase_ == Phase::kWritingCheckpoint &&
+             extract_count(total, kCheckpointedRank) == group_->get_rank_count()) {
+    phase_ = Phase::kIdle;
+    checkpoint_time_ = std::chrono::steady_clock::now();
+    actions.saved_step = pending_checkpoint_.step;
+  }
+  return actions;
+}
+
+void OutputStore::start_checkpoint(Checkpoint checkpoint) {
+  queue_.commit_steps(checkpoint.step);
+  queue_.flush_committed_steps();
+  pending_checkpoint_ = writes_checkpoints_ ? std::move(checkpoint) : Checkpoint{.step = checkpoint.step};
+  phase_ = Phase::kSyncingOutput;
+  phase_ticket_ = io_thread_.submit_task([files = files_] { files->parts.sync_files(); });
+}
+
+std::function<void()> OutputStore::make_checkpoint_task(Checkpoint checkpoint, bool may_exist) const {
+  if (!writes_checkpoints_) return [] {};
+  return [files = files_, checkpoint = std::move(checkpoint), may_exist] {
+    const std::optional<Manifest> manifest = read_manifest(files->directory);
+    if (!manifest)
+      throw std::runtime_error(files->directory.get_path(kManifestName) + " was removed while the job ran");
+    check_same_run(*manifest, files->manifest, files->directory.get_path());
+    may_exist ? files->checkpoint_writer.ensure_checkpoint(checkpoint)
+              : files->checkpoint_writer.write_checkpoint(checkpoint);
+  };
+}
+
+void OutputStore::wait_for_disks() {
+  while (group_->reduce_max(queue_.wait_for_capacity(collective_io_.max_blocking_time) ? 0 : 1) != 0) {
+  }
+}
+
+void OutputStore::save(Checkpoint checkpoint) {
+  queue_.commit_steps(checkpoint.step);
+  queue_.flush_committed_steps();
+  phase_ = Phase::kIdle;
+  collective_io_.run_task([files = files_] { files->parts.sync_files(); });
+  collective_io_.run_task(make_checkpoint_task(std::move(checkpoint), true));
+}
+
+StepRange OutputStore::finish(Checkpoint checkpoint) {
+  if (!final_checkpoint_) {
+    if (checkpoint.step != step_count_) throw std::logic_error("finish() was called before the last step");
+    final_checkpoint_ = writes_checkpoints_ ? std::move(checkpoint) : Checkpoint{.step = step_count_};
+  }
+  save(*final_checkpoint_);
+  const bool is_complete = collective_io_.run_task([files = files_] {
+    files->parts.verify_files();
+    files->parts.sync_files();
+    return files->parts.get_own_steps().contains({0, files->manifest.step_count});
+  });
+  return group_->reduce_max(is_complete ? 0 : 1) == 0 ? StepRange() : find_missing_steps();
+}
+
+StepRange OutputStore::find_missing_steps() {
+  const std::vector<StoredSteps> entries =
+      collective_io_.run_task([files = files_, ranks = assign_orphaned_ranks(survey_result_, group_->get_rank())] {
+        for (const std::uint32_t rank : ranks) files->parts.inherit_orphaned_files(rank);
+        return files->parts.list_stored_steps();
+      });
+  MissingOutput missing = find_missing_output(group_->all_gather<StoredSteps>(entries), step_count_,
+                                              group_->get_rank_count(), group_->get_rank());
+  queue_.set_stored_steps(std::move(missing.stored_steps));
+  return missing.next_steps;
+}
+
+}  // namespace rankscan::storage

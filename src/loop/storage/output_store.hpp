@@ -1,0 +1,113 @@
+// One rank's side of a job's checkpoints and durable ordered output. A step loop uses it like this:
+//
+//   after connect() and after each recover():
+//     steps = store.open();
+//     do {
+//       state = the latest in-memory snapshot or store.load_checkpoint(steps.begin), at most at steps.begin;
+//       store.begin_steps(state.step);
+//       for each step from state.step to steps.end:
+//         apply it, with append() if needs_output(step); end_step(); commit_steps() once it is committed;
+//         for each batch, add get_signals() over all ranks and pass the sum to on_signals();
+//       steps = store.finish(state);
+//     } while (!steps.is_empty());
+//
+// Output that was lost with a disk does not delay the job: finish() returns its steps, and they run again at the end.
+// A failed call is thrown as rankscan::Error. Any other exception is a permanent failure of this rank alone, which the
+// caller passes to Communicator::fail_call.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "loop/storage/checkpoint_file.hpp"
+#include "loop/storage/directory_survey.hpp"
+#include "loop/storage/output_queue.hpp"
+#include "rankscan/communicator.hpp"
+#include "rankscan/output.hpp"
+
+namespace rankscan::storage {
+
+struct StoreEnvironment {
+  std::unique_ptr<RankGroup> group;
+  FileSystem* file_system = &get_kernel_file_system();
+  Launch launch;
+  // How long a rank may wait for its disk between two calls.
+  std::chrono::nanoseconds max_blocking_time = std::chrono::milliseconds(100);
+};
+
+// Equal on all ranks.
+struct SignalActions {
+  bool must_checkpoint = false;  // Call start_checkpoint() now or in a later batch, with one step on all ranks.
+  bool must_pause = false;       // Call wait_for_disks() now or after the batches in flight, at one point on all ranks.
+  std::optional<std::uint64_t> saved_step;  // A checkpoint that has just become durable in every directory.
+};
+
+class OutputStore {
+ public:
+  // Does no I/O. The store outlives recoveries.
+  OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count);
+  OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count);
+
+  // Collective. Discards uncommitted output. The job may start at any step up to `begin`; `end` is the step count.
+  StepRange open();
+  // Collective. The latest stored checkpoint at or before max_step.
+  std::optional<Checkpoint> load_checkpoint(std::uint64_t max_step);
+  // The next end_step() is that of first_step.
+  void begin_steps(std::uint64_t first_step) { queue_.begin_steps(first_step); }
+
+  // False if this rank's output of `step` is stored already. What is appended in such a step is discarded.
+  [[nodiscard]] bool needs_output(std::uint64_t step) const noexcept { return queue_.needs_output(step); }
+  // Extends the current step's output. The caller fills the result, which is valid until the next call of any method.
+  [[nodiscard]] std::span<std::byte> append(std::size_t byte_count) { return queue_.append(byte_count); }
+  // Once for every step, in order, with or without output.
+  void end_step() { queue_.end_step(); }
+  // The steps before end_step are committed, so their output may go to the disk. They need not have ended yet.
+  void commit_steps(std::uint64_t end_step) { queue_.commit_steps(end_step); }
+
+  // This rank's term of a sum over all ranks. Any number of sums may be in flight, if they arrive in order.
+  [[nodiscard]] std::uint64_t get_signals();
+  SignalActions on_signals(std::uint64_t total);
+  // All steps before checkpoint.step are ended and committed. Its state is read only if writes_checkpoints().
+  void start_checkpoint(Checkpoint checkpoint);
+  // True on the lowest rank of each directory.
+  [[nodiscard]] bool writes_checkpoints() const noexcept { return writes_checkpoints_; }
+  // Collective: polls with short calls until no rank's disk is behind.
+  void wait_for_disks();
+
+  // Collective: returns once `checkpoint` and the output before it are durable. For a stop request.
+  void save(Checkpoint checkpoint);
+  // Collective: saves the checkpoint of the last step, then returns steps whose output is missing on some rank. If
+  // there are none, the run is complete. After such steps, `checkpoint` is ignored.
+  StepRange finish(Checkpoint checkpoint);
+
+ private:
+  // Each phase of a checkpoint ends when all ranks have signalled that their part of it is complete.
+  enum class Phase : std::uint8_t { kIdle, kRequested, kSyncingOutput, kWritingCheckpoint };
+  struct Files;
+
+  OutputStore(StoreEnvironment& environment, const OutputOptions& options, Manifest manifest);
+  [[nodiscard]] std::function<void()> make_checkpoint_task(Checkpoint checkpoint, bool may_exist) const;
+  StepRange find_missing_steps();
+
+  std::unique_ptr<RankGroup> group_;
+  std::shared_ptr<Files> files_;
+  IoThread io_thread_;
+  OutputQueue queue_;
+  CollectiveIo collective_io_;
+  std::uint64_t step_count_;
+  DirectorySurvey survey_;
+  SurveyResult survey_result_;
+  bool writes_checkpoints_ = false;
+
+  std::chrono::nanoseconds checkpoint_interval_;
+  std::chrono::steady_clock::time_point checkpoint_time_ = std::chrono::steady_clock::now();
+  Phase phase_ = Phase::kIdle;
+  IoThread::Ticket phase_ticket_ = 0;
+  Checkpoint pending_checkpoint_;
+  std::optional<Checkpoint> final_checkpoint_;  // Set from the first finish() to the next open().
+};
+
+}  // namespace rankscan::storage

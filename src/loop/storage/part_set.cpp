@@ -1,0 +1,181 @@
+#include "loop/storage/part_set.hpp"
+
+#include <algorithm>
+#include <stdexcept>
+#include <utility>
+
+#include "loop/storage/checksum.hpp"
+
+namespace rankscan::storage {
+namespace {
+
+// Bounds what a restarted rank has to copy.
+constexpr std::uint64_t kMaxUnsyncedBytes = std::uint64_t{64} << 20U;
+
+}  // namespace
+
+PartSet::PartSet(const Directory& directory, std::uint32_t rank, std::uint32_t rank_count)
+    : directory_(directory), rank_(rank), rank_count_(rank_count) {}
+
+void PartSet::open(const Manifest& manifest, std::uint32_t generation_count, bool uses_direct_io) {
+  generation_count_ = generation_count;
+  if (std::exchange(is_open_, true)) return;
+  manifest_ = manifest;
+  uses_direct_io_ = uses_direct_io;
+  inherit_own_files();
+}
+
+void PartSet::inherit_own_files() {
+  std::vector<std::pair<std::string, std::vector<StoredBlock>>> unsynced_files;
+  for (std::uint32_t generation = 0; generation < generation_count_; ++generation) {
+    const std::string name = format_part_name({rank_, generation});
+    PartReader reader(directory_, name);
+    if (!reader.get_status()) continue;
+    Part& part = parts_[name] = {.rank = rank_};
+    std::vector<StoredBlock> blocks = scan_file(reader, part, false);
+    if (!blocks.empty() && part.rank_count == rank_count_) unsynced_files.emplace_back(name, std::move(blocks));
+  }
+  for (const auto& [name, blocks] : unsynced_files) {
+    PartReader reader(directory_, name);
+    copy_blocks(reader, blocks);
+  }
+  if (unsynced_bytes_ > 0) sync_files();
+}
+
+std::vector<StoredBlock> PartSet::scan_file(PartReader& reader, Part& part, bool verifies_extents) const {
+  part = {.rank = part.rank, .status = reader.get_status().value_or(FileStatus()), .is_verified = verifies_extents};
+  const std::uint64_t version_1_step_count = manifest_.version_1_parts.value_or(Version1Parts()).durable_step_count;
+  std::vector<StoredBlock> unsynced_blocks;
+  StepSet unsynced_steps;
+  while (const std::optional<StoredBlock> block = reader.read_next_block()) {
+    const BlockHeader& header = block->header;
+    if (!block->belongs_to(manifest_) || header.rank != part.rank) break;
+    if (header.version == 1 && header.first_step >= version_1_step_count) break;
+    part.rank_count = header.rank_count;
+    if (verifies_extents) {
+      std::uint64_t step = header.first_step;
+      for (const Extent& extent : reader.read_index(*block)) {
+        if (reader.verify_extent(*block, extent)) unsynced_steps.insert({step, step + 1});
+        ++step;
+      }
+    } else {
+      unsynced_steps.insert(block->get_steps());
+    }
+    unsynced_blocks.push_back(*block);
+    if (header.step_count == 0 || header.version == 1) {
+      part.steps.insert(std::exchange(unsynced_steps, {}));
+      unsynced_blocks.clear();
+    }
+  }
+  unsynced_blocks.erase(std::ranges::find(unsynced_blocks, true, &StoredBlock::follows_corruption),
+                        unsynced_blocks.end());
+  return unsynced_blocks;
+}
+
+void PartSet::copy_blocks(PartReader& reader, const std::vector<StoredBlock>& blocks) {
+  const StepSet own_steps = get_own_steps();
+  BlockBuffer buffer;
+  for (const StoredBlock& block : blocks) {
+    if (own_steps.contains(block.get_steps())) continue;
+    buffer.reset(block.header.first_step);
+    for (Extent extent : reader.read_index(block)) {
+      for (auto chunk = reader.read_chunk(extent); !chunk.empty(); chunk = reader.read_chunk(extent)) {
+        std::ranges::copy(chunk, buffer.extend_extent(chunk.size()).begin());
+      }
+      if (extent.byte_count != 0 || compute_checksum(buffer.get_open_extent()) != extent.checksum) return;
+      buffer.close_extent();
+    }
+    if (buffer.get_steps() != block.get_steps()) return;
+    append_block(buffer);
+  }
+}
+
+void PartSet::create_file() {
+  for (std::uint32_t generation = generation_count_; !file_; ++generation) {
+    const std::string name = format_part_name({rank_, generation});
+    if (!parse_part_name(name)) throw std::runtime_error(directory_.get_path(name) + " exceeds the highest generation");
+    std::optional<File> file = directory_.create_file(name);
+    if (!file) continue;
+    file_ = std::make_unique<File>(std::move(*file));
+    if (uses_direct_io_) file_->request_direct_io();
+    const FileStatus status{.inode = directory_.read_status(name).value_or(FileStatus()).inode};
+    current_part_ = &(parts_[name] = {rank_, rank_count_, status, {}, true});
+    directory_.sync();
+  }
+}
+
+void PartSet::append_block(BlockBuffer& block) {
+  const std::span<const StepRange> ranges = file_ ? current_part_->steps.get_ranges() : std::span<const StepRange>();
+  if (!ranges.empty() && block.get_steps().begin < ranges.back().end) {
+    sync_files();
+    file_.reset();
+  }
+  create_file();
+  write_block(block);
+  current_part_->steps.insert(block.get_steps());
+  unsynced_bytes_ += block.get_encoded_bytes();
+  if (unsynced_bytes_ >= kMaxUnsyncedBytes) sync_files();
+}
+
+void PartSet::write_block(BlockBuffer& block) {
+  const BlockHeader header{.run_id = manifest_.run_id, .rank = rank_, .rank_count = rank_count_};
+  const std::span<const std::byte> bytes = block.encode_block(header, current_part_->status.byte_count);
+  file_->append(bytes);
+  current_part_->status.byte_count += bytes.size();
+}
+
+void PartSet::sync_files() {
+  if (std::exchange(unsynced_bytes_, 0) > 0) {
+    file_->sync();
+    write_block(sync_marker_);
+    file_->sync();
+  }
+  std::erase_if(parts_, [&](const auto& entry) {
+    const Part& part = entry.second;
+    const bool is_current = file_ && &part == current_part_;
+    const std::optional<FileStatus> status = directory_.read_status(entry.first);
+    // The writer of an inherited file may still be alive and append to it.
+    const bool is_intact =
+        status && status->inode == part.status.inode &&
+        (is_current ? status->byte_count == part.status.byte_count : status->byte_count >= part.status.byte_count);
+    if (is_current && !is_intact) file_.reset();
+    return !is_intact;
+  });
+}
+
+void PartSet::inherit_orphaned_files(std::uint32_t rank) {
+  for (std::uint32_t generation = 0; generation < generation_count_; ++generation) {
+    const std::string name = format_part_name({rank, generation});
+    if (parts_.contains(name)) continue;
+    PartReader reader(directory_, name);
+    if (reader.get_status()) scan_file(reader, parts_[name] = {.rank = rank}, true);
+  }
+}
+
+void PartSet::verify_files() {
+  for (auto& [name, part] : parts_) {
+    if (part.is_verified || part.steps.get_ranges().empty()) continue;
+    PartReader reader(directory_, name);
+    scan_file(reader, part, true);
+  }
+}
+
+StepSet PartSet::get_own_steps() const {
+  StepSet steps;
+  for (const auto& [name, part] : parts_) {
+    if (part.rank == rank_ && part.rank_count == rank_count_) steps.insert(part.steps);
+  }
+  return steps;
+}
+
+std::vector<StoredSteps> PartSet::list_stored_steps() const {
+  std::map<std::pair<std::uint32_t, std::uint32_t>, StepSet> steps_by_writer;
+  for (const auto& [name, part] : parts_) steps_by_writer[{part.rank_count, part.rank}].insert(part.steps);
+  std::vector<StoredSteps> entries;
+  for (const auto& [writer, steps] : steps_by_writer) {
+    for (const StepRange range : steps.get_ranges()) entries.push_back({writer.first, writer.second, range});
+  }
+  return entries;
+}
+
+}  // namespace rankscan::storage

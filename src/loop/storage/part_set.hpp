@@ -1,0 +1,78 @@
+// The part files for which one rank is responsible: the one that it appends to, and those that it has inherited from
+// earlier processes. Only the rank's I/O thread uses it while tasks are pending.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "loop/storage/block_buffer.hpp"
+#include "loop/storage/part_reader.hpp"
+
+namespace rankscan::storage {
+
+// Steps whose output of one rank, in a job of rank_count ranks, is stored.
+struct StoredSteps {
+  std::uint32_t rank_count = 0;
+  std::uint32_t rank = 0;
+  StepRange steps;
+};
+
+// An inherited block counts only if a sync marker follows it. The page cache can serve any other block although the
+// disk has refused it, so such a block is copied to a new file.
+class PartSet {
+ public:
+  PartSet(const Directory& directory, std::uint32_t rank, std::uint32_t rank_count);
+
+  // Inherits this rank's files of the generations below generation_count, without reading their synchronised extents.
+  // Calls after the first only update the generation of new files.
+  void open(const Manifest& manifest, std::uint32_t generation_count, bool uses_direct_io);
+  // False if the directory holds no trace of this rank.
+  [[nodiscard]] bool has_files() const noexcept { return !parts_.empty(); }
+  // Creates the file to append to, unless one is open.
+  void create_file();
+
+  void append_block(BlockBuffer& block);
+  // Makes the appended blocks durable, and forgets the files that were removed, replaced or truncated.
+  void sync_files();
+
+  // Inherits and verifies the files of a rank that now uses another directory, or no longer exists.
+  void inherit_orphaned_files(std::uint32_t rank);
+  // Reads each inherited file once, and forgets the extents that are corrupt.
+  void verify_files();
+
+  // The steps of this rank in this job's rank count.
+  [[nodiscard]] StepSet get_own_steps() const;
+  [[nodiscard]] std::vector<StoredSteps> list_stored_steps() const;
+
+ private:
+  struct Part {
+    std::uint32_t rank = 0;
+    std::uint32_t rank_count = 0;
+    FileStatus status;
+    StepSet steps;
+    bool is_verified = false;  // This process has written or read all extents of `steps`.
+  };
+
+  // Sets the steps of `part` to its durable ones. Returns the consecutive blocks after the last sync marker.
+  std::vector<StoredBlock> scan_file(PartReader& reader, Part& part, bool verifies_extents) const;
+  void inherit_own_files();
+  void copy_blocks(PartReader& reader, const std::vector<StoredBlock>& blocks);
+  void write_block(BlockBuffer& block);
+
+  const Directory& directory_;
+  std::uint32_t rank_;
+  std::uint32_t rank_count_;
+  bool is_open_ = false;
+  Manifest manifest_;
+  std::uint32_t generation_count_ = 0;
+  bool uses_direct_io_ = false;
+  std::map<std::string, Part> parts_;  // By file name.
+
+  std::unique_ptr<File> file_;
+  Part* current_part_ = nullptr;  // That of file_.
+  std::uint64_t unsynced_bytes_ = 0;
+  BlockBuffer sync_marker_;
+};
+
+}  // namespace rankscan::storage

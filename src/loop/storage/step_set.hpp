@@ -1,0 +1,33 @@
+// Ranges and sets of step indices.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace rankscan::storage {
+
+struct StepRange {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+
+  [[nodiscard]] bool is_empty() const noexcept { return begin >= end; }
+  friend bool operator==(const StepRange&, const StepRange&) = default;
+};
+
+class StepSet {
+ public:
+  void insert(StepRange range);
+  void insert(const StepSet& other);
+
+  // Ascending, and neither empty nor adjacent.
+  [[nodiscard]] std::span<const StepRange> get_ranges() const noexcept { return ranges_; }
+  [[nodiscard]] bool contains(StepRange range) const noexcept;
+  // The steps below step_count that are not in the set.
+  [[nodiscard]] StepSet get_complement(std::uint64_t step_count) const;
+
+ private:
+  std::vector<StepRange> ranges_;
+};
+
+}  // namespace rankscan::storage
