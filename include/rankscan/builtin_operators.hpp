@@ -65,6 +65,8 @@ constexpr DataType get_data_type() noexcept {
 
 template <BuiltinElement T>
 struct BuiltinFunction {
+  static constexpr bool kIsBuiltin = true;  // Its exactness needs no check.
+
   OperatorView::Function apply;
 
   void operator()(std::span<const T> lower, std::span<const T> upper, std::span<T> result) const noexcept {

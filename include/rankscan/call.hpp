@@ -41,7 +41,7 @@ struct Call {
   void* prefix = nullptr;         // Output of the three scans.
   void* total = nullptr;          // Output of kExclusiveScanWithTotal, kAllReduce, kBroadcast, and kReduce on the root.
   const void* initial = nullptr;  // Optional; read on rank 0 only. It precedes rank 0's input, in totals too.
-  OperatorView operation;         // kBroadcast reads only element_bytes.
+  OperatorView operation{};       // kBroadcast reads only element_bytes.
   // If set, the call fails on all ranks with kInvalidArgument and this text. For checks that a binding makes.
   const char* argument_error = nullptr;
 };

@@ -57,7 +57,8 @@ class RANKSCAN_EXPORT Communicator {
   [[nodiscard]] Communicator create_subgroup(std::span<const int> ranks, std::uint64_t tag) const;
 
   Status run(const Call& call);
-  [[nodiscard]] Request start(const Call& call);
+  // The request keeps `owner` until it is destroyed, for whatever `call` points to.
+  [[nodiscard]] Request start(const Call& call, std::shared_ptr<const void> owner = nullptr);
 
   // prefix = the inputs of all lower ranks, combined in rank order. Rank 0 gets the identity.
   template <typename Operation>
@@ -66,10 +67,11 @@ class RANKSCAN_EXPORT Communicator {
     return run(detail::make_call(Collective::kExclusiveScan, input, prefix, {}, operation, options));
   }
   template <typename Operation>
-  [[nodiscard]] Request start_exclusive_scan(detail::Input<Operation> input, detail::Output<Operation> prefix,
+  [[nodiscard]] Request start_exclusive_scan(detail::RequestInput<Operation> input, detail::Output<Operation> prefix,
                                              const Operation& operation,
-                                             const detail::Options<Operation>& options = {}) {
-    return start(detail::make_call(Collective::kExclusiveScan, input, prefix, {}, operation, options));
+                                             const detail::RequestOptions<Operation>& options = {}) {
+    return start(detail::make_call(Collective::kExclusiveScan, input, prefix, {}, operation, options),
+                 operation.share_state());
   }
 
   // Also gives every rank the combination of all inputs.
@@ -80,11 +82,12 @@ class RANKSCAN_EXPORT Communicator {
     return run(detail::make_call(Collective::kExclusiveScanWithTotal, input, prefix, total, operation, options));
   }
   template <typename Operation>
-  [[nodiscard]] Request start_exclusive_scan_with_total(detail::Input<Operation> input,
+  [[nodiscard]] Request start_exclusive_scan_with_total(detail::RequestInput<Operation> input,
                                                         detail::Output<Operation> prefix,
                                                         detail::Output<Operation> total, const Operation& operation,
-                                                        const detail::Options<Operation>& options = {}) {
-    return start(detail::make_call(Collective::kExclusiveScanWithTotal, input, prefix, total, operation, options));
+                                                        const detail::RequestOptions<Operation>& options = {}) {
+    return start(detail::make_call(Collective::kExclusiveScanWithTotal, input, prefix, total, operation, options),
+                 operation.share_state());
   }
 
   // prefix includes this rank's input.
@@ -94,10 +97,11 @@ class RANKSCAN_EXPORT Communicator {
     return run(detail::make_call(Collective::kInclusiveScan, input, prefix, {}, operation, options));
   }
   template <typename Operation>
-  [[nodiscard]] Request start_inclusive_scan(detail::Input<Operation> input, detail::Output<Operation> prefix,
+  [[nodiscard]] Request start_inclusive_scan(detail::RequestInput<Operation> input, detail::Output<Operation> prefix,
                                              const Operation& operation,
-                                             const detail::Options<Operation>& options = {}) {
-    return start(detail::make_call(Collective::kInclusiveScan, input, prefix, {}, operation, options));
+                                             const detail::RequestOptions<Operation>& options = {}) {
+    return start(detail::make_call(Collective::kInclusiveScan, input, prefix, {}, operation, options),
+                 operation.share_state());
   }
 
   // Only `root` gets the total; on other ranks `total` may be empty.
@@ -107,10 +111,11 @@ class RANKSCAN_EXPORT Communicator {
     return run(detail::make_call(Collective::kReduce, input, {}, total, operation, options, root));
   }
   template <typename Operation>
-  [[nodiscard]] Request start_reduce(detail::Input<Operation> input, detail::Output<Operation> total,
+  [[nodiscard]] Request start_reduce(detail::RequestInput<Operation> input, detail::Output<Operation> total,
                                      const Operation& operation, int root,
-                                     const detail::Options<Operation>& options = {}) {
-    return start(detail::make_call(Collective::kReduce, input, {}, total, operation, options, root));
+                                     const detail::RequestOptions<Operation>& options = {}) {
+    return start(detail::make_call(Collective::kReduce, input, {}, total, operation, options, root),
+                 operation.share_state());
   }
 
   // Every rank gets the total, with the same bits.
@@ -120,9 +125,11 @@ class RANKSCAN_EXPORT Communicator {
     return run(detail::make_call(Collective::kAllReduce, input, {}, total, operation, options));
   }
   template <typename Operation>
-  [[nodiscard]] Request start_all_reduce(detail::Input<Operation> input, detail::Output<Operation> total,
-                                         const Operation& operation, const detail::Options<Operation>& options = {}) {
-    return start(detail::make_call(Collective::kAllReduce, input, {}, total, operation, options));
+  [[nodiscard]] Request start_all_reduce(detail::RequestInput<Operation> input, detail::Output<Operation> total,
+                                         const Operation& operation,
+                                         const detail::RequestOptions<Operation>& options = {}) {
+    return start(detail::make_call(Collective::kAllReduce, input, {}, total, operation, options),
+                 operation.share_state());
   }
 
   // Copies the root's buffer to every rank's.
@@ -130,7 +137,7 @@ class RANKSCAN_EXPORT Communicator {
   Status broadcast(Range&& buffer, int root) {
     return run(detail::make_broadcast(buffer, root, Commit::kBlocking));
   }
-  template <std::ranges::contiguous_range Range>
+  template <std::ranges::borrowed_range Range>
   [[nodiscard]] Request start_broadcast(Range&& buffer, int root, Commit commit = Commit::kBlocking) {
     return start(detail::make_broadcast(buffer, root, commit));
   }

@@ -2,12 +2,16 @@
 // function that is the same on all ranks. The first operand always comes from the lower ranks.
 #pragma once
 
+#include <array>
 #include <concepts>
 #include <cstddef>
+#include <functional>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 #include <type_traits>
+#include <typeinfo>
 #include <utility>
 
 namespace rankscan {
@@ -26,7 +30,7 @@ struct OperatorView {
   // max(64, element_alignment) bytes. It may throw if `can_fail` is set.
   using Function = void (*)(const void* context, const void* lower, const void* upper, void* result, std::size_t count);
 
-  std::string_view name;  // Compared across ranks.
+  std::string_view name{};  // Compared across ranks.
   Function apply = nullptr;
   const void* context = nullptr;
   const void* identity = nullptr;  // One element. If null, rank 0's exclusive-scan output is left unchanged.
@@ -35,7 +39,42 @@ struct OperatorView {
   bool can_fail = true;
   bool is_exact = false;
   bool is_element_wise = false;
+  // Optional. With it, Provisional refuses a view of another type.
+  const std::type_info* element_type = nullptr;
+  // Optional; compares two elements. With it, a call fails if it finds operands that contradict `is_exact`.
+  bool (*is_equal)(const void* first, const void* second) = nullptr;
 };
+
+namespace detail {
+
+// Null in a program that is compiled without run-time type information.
+template <typename T>
+const std::type_info* get_type_info() noexcept {
+#if defined(__cpp_rtti)
+  return &typeid(T);
+#else
+  return nullptr;
+#endif
+}
+
+// Comparable types that may contain floating-point numbers.
+template <typename T>
+inline constexpr bool kHasExactnessCheck = std::floating_point<T> ||
+                                           (std::is_aggregate_v<T> && std::equality_comparable<T> &&
+                                            !std::has_unique_object_representations_v<T>);
+template <typename T, std::size_t kSize>
+inline constexpr bool kHasExactnessCheck<std::array<T, kSize>> = kHasExactnessCheck<T>;
+
+// Two elements that both contain a NaN count as equal.
+template <typename T>
+bool is_equal(const void* first, const void* second) {
+  const T& left = *static_cast<const T*>(first);
+  const T& right = *static_cast<const T*>(second);
+  const std::equal_to<T> equals;
+  return equals(left, right) || (!equals(left, left) && !equals(right, right));
+}
+
+}  // namespace detail
 
 template <typename T>
 concept Element = std::is_trivially_copyable_v<T>;
@@ -46,28 +85,45 @@ concept ElementFunction = std::is_invocable_r_v<T, const Function&, const T&, co
 template <typename Function, typename T>
 concept VectorFunction = std::invocable<const Function&, std::span<const T>, std::span<const T>, std::span<T>>;
 
+// Copies share one immutable state, and so does each request that uses the operator.
 template <Element T, typename Function>
 class Operator {
  public:
   using ElementType = T;
 
   Operator(std::string name, const T& identity, Function function, OperatorOptions options)
-      : identity_(identity), name_(std::move(name)), function_(std::move(function)), options_(options) {}
+      : state_(std::make_shared<const State>(State{identity, std::move(name), std::move(function), options})) {}
 
-  // The view is valid while this object exists and is not moved.
+  // The view is valid while this object or a copy of it exists.
   [[nodiscard]] OperatorView get_view() const noexcept {
-    return {.name = name_,
-            .apply = &apply,
-            .context = &function_,
-            .identity = &identity_,
-            .element_bytes = sizeof(T),
-            .element_alignment = alignof(T),
-            .can_fail = !is_noexcept(),
-            .is_exact = options_.is_exact,
-            .is_element_wise = options_.is_element_wise || ElementFunction<Function, T>};
+    OperatorView view{.name = state_->name,
+                      .apply = &apply,
+                      .context = &state_->function,
+                      .identity = &state_->identity,
+                      .element_bytes = sizeof(T),
+                      .element_alignment = alignof(T),
+                      .can_fail = !is_noexcept(),
+                      .is_exact = state_->options.is_exact,
+                      .is_element_wise = state_->options.is_element_wise || ElementFunction<Function, T>,
+                      .element_type = detail::get_type_info<T>()};
+    constexpr bool kIsBuiltin = requires { Function::kIsBuiltin; };
+    if constexpr (detail::kHasExactnessCheck<T> && !kIsBuiltin) {
+      if (view.is_exact) view.is_equal = &detail::is_equal<T>;
+    }
+    return view;
   }
 
+  // Keeps the view valid.
+  [[nodiscard]] std::shared_ptr<const void> share_state() const noexcept { return state_; }
+
  private:
+  struct State {
+    T identity;
+    std::string name;
+    Function function;
+    OperatorOptions options;
+  };
+
   static constexpr bool is_noexcept() {
     if constexpr (ElementFunction<Function, T>) {
       return std::is_nothrow_invocable_v<const Function&, const T&, const T&>;
@@ -91,10 +147,7 @@ class Operator {
     }
   }
 
-  T identity_;
-  std::string name_;
-  Function function_;
-  OperatorOptions options_;
+  std::shared_ptr<const State> state_;
 };
 
 // `function` is either T(const T& lower, const T& upper), or, for whole vectors,

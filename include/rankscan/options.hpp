@@ -38,12 +38,13 @@ struct Bootstrap {
 
 struct ConnectOptions {
   // Defaults for settings that neither the launcher nor the RANKSCAN_* environment gives. Equal on all ranks.
-  std::optional<std::chrono::nanoseconds> timeout;
-  std::optional<Agreement> agreement;
-  std::optional<Bootstrap> bootstrap;
+  std::optional<std::chrono::nanoseconds> timeout{};
+  std::optional<Agreement> agreement{};
+  std::optional<Bootstrap> bootstrap{};
   // Called on the waiting thread about every `idle_interval` while a call, connect() or recover() waits. Returning
-  // false interrupts the wait: a call then fails on all ranks with kInterrupted.
-  std::function<bool()> on_idle;
+  // false interrupts the wait: a call then fails on all ranks with kInterrupted. An exception does the same, and
+  // is rethrown to the caller once the wait has ended.
+  std::function<bool()> on_idle{};
   std::chrono::nanoseconds idle_interval = std::chrono::milliseconds(20);
   // A default, like `agreement`.
   Parenthesisation parenthesisation = Parenthesisation::kAuto;

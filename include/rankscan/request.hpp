@@ -7,6 +7,7 @@
 #include <span>
 
 #include "rankscan/export.h"
+#include "rankscan/operator.hpp"
 #include "rankscan/status.hpp"
 
 namespace rankscan {
@@ -17,26 +18,42 @@ class CommunicatorState;
 namespace protocol {
 struct PendingCall;
 }
+namespace detail {
+// Throws Error(kInvalidArgument) if both types are known and differ.
+RANKSCAN_EXPORT void check_view_type(const std::type_info* view_type, const std::type_info* element_type);
+}  // namespace detail
 
 // The exact value of a call whose outcome is not agreed yet. The views are valid until the communicator's next call
 // starts, or this request completes (recover() completes all) or is destroyed. A view of an output that the collective
 // lacks is empty.
 struct Provisional {
-  Status status;
-  std::span<const std::byte> prefix;
-  std::span<const std::byte> total;
+  Status status{};
+  std::span<const std::byte> prefix{};
+  std::span<const std::byte> total{};
+  const std::type_info* element_type = nullptr;  // OperatorView::element_type of the call.
 
+  // Both throw Error(kInvalidArgument) unless T is the element type of the call, or a byte type.
   template <typename T>
-  [[nodiscard]] std::span<const T> get_prefix() const noexcept {
-    return {reinterpret_cast<const T*>(prefix.data()), prefix.size() / sizeof(T)};
+  [[nodiscard]] std::span<const T> get_prefix() const {
+    return cast_view<T>(prefix);
   }
   template <typename T>
-  [[nodiscard]] std::span<const T> get_total() const noexcept {
-    return {reinterpret_cast<const T*>(total.data()), total.size() / sizeof(T)};
+  [[nodiscard]] std::span<const T> get_total() const {
+    return cast_view<T>(total);
+  }
+
+ private:
+  template <typename T>
+  [[nodiscard]] std::span<const T> cast_view(std::span<const std::byte> bytes) const {
+    constexpr bool kIsByte =
+        std::is_same_v<T, std::byte> || std::is_same_v<T, unsigned char> || std::is_same_v<T, char>;
+    const std::type_info* view_type = detail::get_type_info<T>();
+    if (!kIsByte && view_type != element_type) detail::check_view_type(view_type, element_type);
+    return {reinterpret_cast<const T*>(bytes.data()), bytes.size() / sizeof(T)};
   }
 };
 
-// The call's buffers and operator belong to the request until it completes; a deferred call releases its input when
+// The call's buffers must stay valid until the request completes; a deferred call releases its input when
 // wait_provisional returns. Calls advance only inside methods of their own communicator and its requests. The timeout
 // runs from the first test or wait. Destroying an incomplete request waits for it.
 class RANKSCAN_EXPORT Request {
@@ -58,10 +75,12 @@ class RANKSCAN_EXPORT Request {
 
  private:
   friend class Communicator;
-  Request(std::shared_ptr<runtime::CommunicatorState> state, protocol::PendingCall* call) noexcept;
+  Request(std::shared_ptr<runtime::CommunicatorState> state, protocol::PendingCall* call,
+          std::shared_ptr<const void> owner = nullptr) noexcept;
 
   std::shared_ptr<runtime::CommunicatorState> state_;
   protocol::PendingCall* call_ = nullptr;
+  std::shared_ptr<const void> owner_;  // Of the operator.
 };
 
 }  // namespace rankscan

@@ -18,6 +18,7 @@ enum class StatusCode : std::int32_t {
   // Agreed failures: every live rank gets the same one. A rerun after recover() can succeed.
   kTimeout = 1,
   kRankFailed = 2,
+  // An agreed failure that a rank requested. It is not transient, so that a retry loop ends; recover() still works.
   kInterrupted = 3,
   // Agreed failures that a rerun with the same arguments repeats.
   kOperatorFailed = 4,
@@ -46,7 +47,8 @@ class [[nodiscard, gnu::visibility("default")]] Status {
   [[nodiscard]] std::uint64_t sequence() const noexcept;
   // The ranks that died, were late, were unreachable or raised the error, in ascending order.
   [[nodiscard]] std::span<const int> failed_ranks() const noexcept;
-  // True if recover() and a rerun with the same arguments can succeed.
+  // True if a fault caused the failure, so that recover() and a rerun with the same arguments can succeed: kTimeout,
+  // kRankFailed, kNoQuorum and kEvicted.
   [[nodiscard]] bool is_transient() const noexcept;
   void throw_if_failed() const;
 

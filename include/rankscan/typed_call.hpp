@@ -1,9 +1,11 @@
 // Builds a Call from typed ranges.
 #pragma once
 
+#include <memory>
 #include <ranges>
 #include <span>
 #include <type_traits>
+#include <utility>
 
 #include "rankscan/call.hpp"
 
@@ -19,10 +21,18 @@ struct CallOptions {
       : commit(commit_mode), initial(initial_value) {}
 };
 
+// Options whose initial value is a temporary. Only blocking calls accept them.
+template <typename T>
+struct TemporaryCallOptions : CallOptions<T> {
+  using CallOptions<T>::CallOptions;
+};
+
 // Returns the options of a call whose result starts from `initial`.
 template <std::ranges::contiguous_range Range>
-CallOptions<std::ranges::range_value_t<Range>> with_initial(const Range& initial, Commit commit = Commit::kBlocking) {
-  return {commit, initial};
+auto with_initial(Range&& initial, Commit commit = Commit::kBlocking) {
+  using T = std::ranges::range_value_t<Range>;
+  return std::conditional_t<std::ranges::borrowed_range<Range>, CallOptions<T>, TemporaryCallOptions<T>>(commit,
+                                                                                                         initial);
 }
 
 namespace detail {
@@ -33,6 +43,32 @@ template <typename Operation>
 using Output = std::span<typename Operation::ElementType>;
 template <typename Operation>
 using Options = CallOptions<typename Operation::ElementType>;
+
+// A request reads its input and initial value after start_* has returned, so these types refuse temporaries.
+template <typename T>
+struct BorrowedSpan : std::span<const T> {
+  BorrowedSpan() = default;
+  template <std::contiguous_iterator Iterator, typename EndOrCount>
+  BorrowedSpan(Iterator first, EndOrCount end_or_count) : std::span<const T>(first, end_or_count) {}
+  template <std::convertible_to<std::span<const T>> Range>
+  requires std::is_lvalue_reference_v<Range> || std::ranges::borrowed_range<Range>
+  // NOLINTNEXTLINE(bugprone-forwarding-reference-overload): it copies a BorrowedSpan correctly too.
+  BorrowedSpan(Range&& range) : std::span<const T>(range) {}
+};
+
+template <typename T>
+struct BorrowedCallOptions : CallOptions<T> {
+  BorrowedCallOptions() = default;
+  BorrowedCallOptions(Commit commit_mode, BorrowedSpan<T> initial_value = {})
+      : CallOptions<T>(commit_mode, initial_value) {}
+  BorrowedCallOptions(const CallOptions<T>& options) : CallOptions<T>(options) {}
+  BorrowedCallOptions(const TemporaryCallOptions<T>& options) = delete;
+};
+
+template <typename Operation>
+using RequestInput = BorrowedSpan<typename Operation::ElementType>;
+template <typename Operation>
+using RequestOptions = BorrowedCallOptions<typename Operation::ElementType>;
 
 // An empty output becomes a null pointer, which the engine accepts only where that output is optional.
 template <typename Operation>
@@ -57,13 +93,14 @@ template <std::ranges::contiguous_range Range>
 Call make_broadcast(Range& buffer, int root, Commit commit) noexcept {
   using T = std::ranges::range_value_t<Range>;
   static_assert(Element<T>);
-  return {.collective = Collective::kBroadcast,
-          .commit = commit,
-          .root = root,
-          .count = std::ranges::size(buffer),
-          .input = std::ranges::data(buffer),
-          .total = std::ranges::data(buffer),
-          .operation = {.element_bytes = sizeof(T), .element_alignment = alignof(T)}};
+  return {
+      .collective = Collective::kBroadcast,
+      .commit = commit,
+      .root = root,
+      .count = std::ranges::size(buffer),
+      .input = std::ranges::data(buffer),
+      .total = std::ranges::data(buffer),
+      .operation = {.element_bytes = sizeof(T), .element_alignment = alignof(T), .element_type = get_type_info<T>()}};
 }
 
 }  // namespace detail

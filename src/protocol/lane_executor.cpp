@@ -115,10 +115,15 @@ void LaneExecutor::combine(StepRun& run, const plan::Instruction& instruction) {
   CachedPlan& cached = *run.cached;
   const bool is_timed = cached.is_calibrating || observer_ != nullptr;
   const Nanoseconds start_time = is_timed ? platform_.get_time() : 0;
-  run.operation->apply(run.operation->context, get_value(run, instruction.lower) + extent.offset,
-                       get_value(run, instruction.upper) + extent.offset,
-                       get_value(run, instruction.result) + extent.offset, extent.element_count);
+  const std::byte* lower = get_value(run, instruction.lower) + extent.offset;
+  const std::byte* upper = get_value(run, instruction.upper) + extent.offset;
+  std::byte* result = get_value(run, instruction.result) + extent.offset;
+  run.operation->apply(run.operation->context, lower, upper, result, extent.element_count);
   ++run.application_count;
+  if (run.operation->is_equal != nullptr) {
+    run.application_count +=
+        exactness_check_.check_application(run.step, *run.operation, {lower, upper, result, extent.element_count});
+  }
   if (!is_timed) return;
   const Nanoseconds end_time = platform_.get_time();
   if (observer_ != nullptr) observer_->on_application(start_time, end_time);

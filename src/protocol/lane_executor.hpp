@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/endpoint_port.hpp"
+#include "protocol/engine/exactness_check.hpp"
 #include "protocol/shared_region.hpp"
 #include "protocol/step_run.hpp"
 #include "rankscan/statistics.hpp"
@@ -60,6 +61,7 @@ class LaneExecutor {
   std::vector<LaneView> lanes_;
   const LaneView& lane_;
   EndpointPort port_;
+  ExactnessCheck exactness_check_;
 };
 
 }  // namespace rankscan::protocol

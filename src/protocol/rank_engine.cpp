@@ -83,12 +83,17 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
   const auto make_view = [&](const std::byte* value) {
     return value == nullptr ? Bytes() : Bytes(value, pending.get_byte_count());
   };
-  return {.prefix = make_view(pending.prefix_value), .total = make_view(pending.total_value)};
+  return {.prefix = make_view(pending.prefix_value),
+          .total = make_view(pending.total_value),
+          .element_type = pending.call.operation.element_type};
 }
 
 [[gnu::hot]] Status RankEngine::complete(PendingCall& pending) {
   if (pending.holder != nullptr) *pending.holder = nullptr;
-  if (!is_committed(pending)) return get_failure(pending);
+  if (!is_committed(pending)) {
+    failure_return_sequence_ = std::min(failure_return_sequence_, started_sequence_);
+    return get_failure(pending);
+  }
   pending.write_outputs();
   return {};
 }

@@ -116,6 +116,7 @@ class RankEngine {
   StepWindow window_;
   SharedRegion region_;
   Decision failure_;
+  std::uint64_t failure_return_sequence_ = UINT64_MAX;  // The calls started before a wait first returned the failure.
   Nanoseconds recovery_elapsed_ns_ = 0;
   Nanoseconds recovery_tick_time_ = 0;
   StagingBuffer initial_operands_;

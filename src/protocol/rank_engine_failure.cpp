@@ -156,7 +156,10 @@ void RankEngine::fail(Decision failure) {
 }
 
 Status RankEngine::get_failure(const PendingCall& pending) const {
-  return {failure_.code, failure_.message, pending.sequence, failure_.failed_ranks};
+  // The message must be equal on all ranks. Under kSurvivors, a silent host can see its first failure a call later.
+  const bool is_repeated = pending.sequence > failure_return_sequence_ && agreement_ != Agreement::kSurvivors;
+  const char* hint = is_repeated ? "; an earlier call failed, and every call fails until all ranks call recover()" : "";
+  return {failure_.code, failure_.message + hint, pending.sequence, failure_.failed_ranks};
 }
 
 }  // namespace rankscan::protocol

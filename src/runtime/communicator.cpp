@@ -41,10 +41,13 @@ Status Communicator::recover() { return state_->recover(); }
   protocol::PendingCall& pending = state_->start(call);
   Status status = state_->wait(pending);
   state_->release(pending);
+  state_->get_epoch().rethrow_idle_exception();
   return status;
 }
 
-[[gnu::hot]] Request Communicator::start(const Call& call) { return {state_, &state_->start(call)}; }
+[[gnu::hot]] Request Communicator::start(const Call& call, std::shared_ptr<const void> owner) {
+  return {state_, &state_->start(call), std::move(owner)};
+}
 
 Status Communicator::fail_call(const Status& cause) {
   const bool is_resource_error = cause.code() == StatusCode::kResourceExhausted;

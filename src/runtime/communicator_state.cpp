@@ -58,6 +58,7 @@ void CommunicatorState::attach() {
 Status CommunicatorState::recover() {
   std::ranges::sort(calls_, {}, [](const auto& pending) { return pending->sequence; });
   for (const auto& pending : calls_) static_cast<void>(wait(*pending));
+  epoch_->rethrow_idle_exception();
   const protocol::Nanoseconds start_time = transport::get_monotonic_time();
   Status status;
   try {

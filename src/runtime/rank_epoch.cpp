@@ -1,5 +1,7 @@
 #include "runtime/rank_epoch.hpp"
 
+#include <cxxabi.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -111,11 +113,12 @@ template <typename Function>
     }
     const bool may_spin = blocker.is_leader && spin_ns_ != 0;
     // Ranks that the agent has moved here need the core while this leader waits for them.
-    const bool has_guests = may_spin && engine_.get_lane_control().has_migrated_ranks.load(std::memory_order_relaxed);
-    if (has_guests) transport::invoke_system_call(SYS_sched_yield);
+    const bool has_migrated_ranks =
+        may_spin && engine_.get_lane_control().has_migrated_ranks.load(std::memory_order_relaxed);
+    if (has_migrated_ranks) transport::invoke_system_call(SYS_sched_yield);
     // A wait that ends within the first polls reads no clock.
     constexpr unsigned kPollsPerClockRead = 32;
-    const bool is_core_shared = has_guests || (contention_ && contention_->is_core_shared());
+    const bool is_core_shared = has_migrated_ranks || (contention_ && contention_->is_core_shared());
     if (may_spin && !is_core_shared && blocker.word != nullptr && (poll_count + 1) % kPollsPerClockRead != 0) {
       pause_processor();
       continue;
@@ -152,7 +155,15 @@ bool RankEpoch::continue_spinning(Nanoseconds now, Nanoseconds stall_ns) {
 
 Nanoseconds RankEpoch::run_idle_callback(protocol::PendingCall& pending, Nanoseconds now, Nanoseconds idle_time) {
   if (now < idle_time) return idle_time;
-  if (idle_time != 0 && !options_.on_idle()) engine_.interrupt(pending, now);
+  bool should_continue = false;
+  try {
+    should_continue = !idle_exception_ && (idle_time == 0 || options_.on_idle());
+  } catch (const abi::__forced_unwind&) {
+    throw;  // The thread is exiting.
+  } catch (...) {
+    idle_exception_ = std::current_exception();
+  }
+  if (!should_continue) engine_.interrupt(pending, now);
   return now + options_.idle_interval.count();
 }
 

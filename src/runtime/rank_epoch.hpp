@@ -1,7 +1,9 @@
 // One rank's resources in one epoch of a communicator, and its blocking wait.
 #pragma once
 
+#include <exception>
 #include <optional>
+#include <utility>
 
 #include "protocol/rank_engine.hpp"
 #include "rankscan/options.hpp"
@@ -26,6 +28,13 @@ class RankEpoch final : public protocol::Platform {
   void wait_until(protocol::PendingCall& pending, protocol::Goal goal);
   // Does not block.
   bool test(protocol::PendingCall& pending, protocol::Goal goal);
+
+  // An exception of the idle callback interrupts the wait, but must not end it: the call would outlive its buffers.
+  // After wait_until(), call one of these.
+  void rethrow_idle_exception() {
+    if (idle_exception_) std::rethrow_exception(std::exchange(idle_exception_, nullptr));
+  }
+  void discard_idle_exception() noexcept { idle_exception_ = nullptr; }
 
   protocol::Nanoseconds get_time() override;
   void wake_all(std::atomic<std::uint32_t>& word) override;
@@ -55,6 +64,7 @@ class RankEpoch final : public protocol::Platform {
   protocol::Observer* observer_;
   bool has_avx512_state_;
   bool has_idle_callback_;
+  std::exception_ptr idle_exception_;
   protocol::Nanoseconds spin_ns_;
   unsigned max_yield_count_;
   std::optional<ContentionPolicy> contention_;  // Unless the lane is bound to a core of its own.

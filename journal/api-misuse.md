@@ -1,0 +1,31 @@
+# Mistakes in the use of the C++ API
+
+## Problem
+Five mistakes that a new user makes compiled, and then gave a wrong value or a memory error. Each was reproduced with a
+program of a few lines; `tests/process/collectives/misuse_test.cpp` keeps them.
+
+| Mistake | Options | Choice |
+|---|---|---|
+| A temporary operator in a `start_` call | Refuse it at compile time; copy it into the request; share it | Share. Refusing misses a named operator that goes out of scope, and a copy allocates and copies captured tables in every call. Sharing costs one reference count |
+| A temporary input, initial value or broadcast buffer | Copy it; refuse it | Refuse, unless the type is a borrowed range such as `std::span`. A hidden copy of up to 64 GiB is a surprise too |
+| `get_total<double>()` of a call on `long` | Compare sizes; compare types | Types, through `std::type_info`. The sizes are equal in this very case |
+| `on_idle` throws | Detach the call from its buffers; finish the wait first | Interrupt the call, finish the wait and rethrow. A leader applies the operator for its whole lane, so it cannot drop a call that the others may commit |
+| `is_exact = true` for an operator that rounds | See below | Test associativity on real operands |
+
+## A false `is_exact`
+With 13 ranks and `--flat`, the circulant plan parenthesises the total differently on each rank, so a floating-point sum
+that claimed to be exact gave several totals.
+
+1. **Refuse the flag for floating-point types.** Wrong for a minimum, and for sums of whole numbers stored as doubles.
+2. **Probe with made-up operands, or with x·x·x.** The first can leave the operator's domain. The second finds nothing
+   for a commutative operator.
+3. **Compare a hash of the total across ranks.** It changes the wire format, misses scans without a total, and fails
+   correct programs whose elements have padding bytes.
+4. **Compute the other parenthesisation of three adjacent operands** that a lane combines anyway, once in each step, for
+   the first 16 elements. Chosen. Another plan could have computed that value, so a correct operator always passes. The
+   check precedes `kPrepare`, so the failure is agreed, and the example fails in its first call that rounds.
+
+Its limits: it samples, so a call can pass although other operands rounded. It needs `==`, since bytes may be padding. It
+runs only for types that can hold floating-point numbers, because its two applications would otherwise burden every
+integer operator; a type-erased operator can ask for it through `OperatorView::is_equal`. No complete check is cheap: it
+would need the value of every parenthesisation that some plan uses.
