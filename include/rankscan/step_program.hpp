@@ -1,0 +1,115 @@
+// The type-erased step loop, which StepLoop and the language bindings wrap. docs/step-loop.md describes the loop.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <ranges>
+#include <span>
+#include <string_view>
+
+#include "rankscan/communicator.hpp"
+#include "rankscan/export.h"
+#include "rankscan/output.hpp"
+
+namespace rankscan {
+
+inline constexpr std::uint64_t kAutoWindow = 0;
+
+// Equal on all ranks. It covers the steps since the job started or resumed.
+struct SpeculationStatistics {
+  std::uint64_t batch_count = 0;             // Fused calls.
+  std::uint64_t scanned_step_count = 0;      // Steps in all batches, discarded ones included.
+  std::uint64_t window_sum = 0;              // The sum, over scanned steps, of the steps in flight at their start.
+  std::uint64_t rollback_count = 0;          // Batches whose totals revealed at least one misprediction.
+  std::uint64_t discarded_step_count = 0;    // Scanned steps that had to be folded and scanned again.
+  std::uint64_t parameter_change_count = 0;  // Steps whose parameters differ from those of the previous step.
+
+  [[nodiscard]] double get_mean_window() const noexcept {
+    return scanned_step_count == 0 ? 0 : static_cast<double>(window_sum) / static_cast<double>(scanned_step_count);
+  }
+};
+
+struct StepLoopProgress {
+  std::uint64_t step_count = 0;        // This rank has applied the steps before it. A recovery can lower it.
+  std::uint64_t saved_step_count = 0;  // The output of the steps before it is durable on every host.
+};
+
+// Equal on all ranks.
+struct StepLoopSummary {
+  std::uint64_t step_count = 0;  // The completed steps, to which the carry and the digest belong.
+  bool is_stopped = false;       // A stop request ended the loop before it was complete.
+  std::uint64_t digest = 0;      // The sum of all StepOutput::add_to_digest values of all ranks, modulo 2^64.
+  SpeculationStatistics statistics{};
+};
+
+// step_count, window, commit, output.identity and whether output.directory is empty must be equal on all ranks.
+// Callbacks are optional, and run on the loop's thread. An exception in one fails the loop on all ranks.
+struct StepLoopOptions {
+  std::uint64_t step_count = 0;
+  // The most steps in flight; 1 is lockstep. Memory and the timeout can lower it. kAutoWindow also adapts it to the
+  // mispredictions.
+  std::uint64_t window = kAutoWindow;
+  OutputOptions output{};
+  // With kBlocking each batch runs its own agreement, and batches do not overlap.
+  Commit commit = Commit::kDeferred;
+
+  // Polled once for each batch. Once it returns true on any rank, all ranks save a checkpoint and return.
+  std::function<bool()> is_stop_requested{};
+  // Called before the first step and after each recovery, with the next step. It may make collective calls.
+  std::function<void(std::uint64_t first_step)> on_start{};
+  // Called after each batch, and after the last checkpoint. It must not make collective calls.
+  std::function<void(const StepLoopProgress&)> on_progress{};
+  // Called with the result; again if a rank fails before all ranks have returned from it. It may make collective calls.
+  std::function<void(const StepLoopSummary&, std::span<const std::byte> carry)> on_finish{};
+};
+
+// Collects what `apply` produces in one step on one rank.
+class StepOutput {
+ public:
+  // False if appended bytes are discarded: there is no output directory, or it already has this step's bytes.
+  [[nodiscard]] virtual bool is_stored() const = 0;
+  virtual void append_bytes(std::span<const std::byte> bytes) = 0;
+  // Adds `value` to StepLoopSummary::digest, exactly once in spite of recoveries.
+  virtual void add_to_digest(std::uint64_t value) noexcept = 0;
+
+  void append_text(std::string_view text) { append_bytes(std::as_bytes(std::span(text))); }
+  // Padding bytes of `record` are stored as they are, so use a type without padding.
+  template <Element Record>
+  void append_record(const Record& record) {
+    static_assert(!std::ranges::borrowed_range<Record> && !std::is_pointer_v<Record>,
+                  "append_record would store an address; use append_bytes or append_text");
+    append_bytes(std::as_bytes(std::span(&record, 1)));
+  }
+
+ protected:
+  ~StepOutput() = default;
+};
+
+// The three pure functions of a loop. Vectors have the size of the carry, and are aligned as an operator's operands.
+class StepProgram {
+ public:
+  // An immutable value of a type that only the program knows.
+  using Parameters = std::shared_ptr<const void>;
+
+  // Never returns null. To save an allocation it may return `candidate`, if that is not null and has the same value.
+  virtual Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry,
+                                    const Parameters& candidate) = 0;
+  virtual bool are_equal(const void* first_parameters, const void* second_parameters) = 0;
+  // `input` holds identity elements, or zeros if the operator has no identity.
+  virtual void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) = 0;
+  // `state` is carry·prefix, and may be overwritten.
+  virtual void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) = 0;
+
+ protected:
+  ~StepProgram() = default;
+};
+
+// Collective. `carry` holds the initial vector, of which rank 0's value counts, and receives the final one. Recovers
+// from transient failures; throws Error for any other, and then leaves `carry` unchanged.
+RANKSCAN_EXPORT StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& operation,
+                                              StepProgram& program, std::span<std::byte> carry,
+                                              const StepLoopOptions& options);
+
+}  // namespace rankscan

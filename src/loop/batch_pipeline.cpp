@@ -1,0 +1,210 @@
+#include "loop/batch_pipeline.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "base/assert.hpp"
+
+namespace rankscan::loop {
+namespace {
+
+// A step in flight takes one block of shared memory, and two private ones while an earlier step is scanned again.
+constexpr std::uint64_t kMaxWindowBytes = std::uint64_t{544} << 10U;
+constexpr std::uint64_t kMaxWindow = 1024;
+// Bounds the work that a recovery repeats.
+constexpr std::chrono::milliseconds kSnapshotInterval{50};
+
+WindowLimits get_window_limits(const LoopContext& context, const BatchScanner& scanner) {
+  const std::uint64_t memory_limit = std::max<std::uint64_t>(kMaxWindowBytes / context.operation.get_block_bytes(), 1);
+  const std::uint64_t limit = std::bit_floor(std::min({memory_limit, kMaxWindow, scanner.get_max_batch_length()}));
+  const bool is_automatic = context.options.window == kAutoWindow;
+  const std::uint64_t max_window = is_automatic ? limit : std::min(context.options.window, limit);
+  // After a recovery the window starts small, because its size may have caused a timeout.
+  return {.initial_window = is_automatic || context.communicator.get_recovery_count() > 0 ? 1 : max_window,
+          .max_window = max_window,
+          .adapts_to_mispredictions = is_automatic,
+          .timeout = std::chrono::seconds(2)};
+}
+
+struct RankResult {
+  std::uint64_t digest = 0;
+  StepFailure failure;
+};
+
+}  // namespace
+
+BatchPipeline::BatchPipeline(LoopContext& context, const Snapshot& start, std::uint64_t end_step)
+    : context_(context),
+      start_digest_(start.digest),
+      statistics_(start.statistics),
+      scanner_(context.communicator, context.operation),
+      limits_(get_window_limits(context, scanner_)),
+      applier_(context.program, context.operation, context.store.get(), context.communicator.rank(), start),
+      speculator_(context.program, context.operation, applier_, statistics_, end_step, limits_.max_window),
+      policy_(limits_) {}
+
+[[gnu::hot]] Snapshot BatchPipeline::run_steps() {
+  while (!must_halt_ && !speculator_.is_finished()) {
+    if (must_pause_ && finished_count_ == started_count_) {
+      context_.store->wait_for_disks();
+      commit_batches(started_count_);
+      must_pause_ = false;
+    }
+    while (!must_pause_ && start_batch()) {
+    }
+    applier_.apply_pending_step();  // After the next batch has been sent, so that it overlaps the network.
+    report_progress();
+    finish_batch();
+  }
+  applier_.apply_pending_step();
+  report_progress();
+  return agree_on_result();
+}
+
+[[gnu::hot]] bool BatchPipeline::start_batch() {
+  const int concurrency = context_.options.commit == Commit::kBlocking ? 1 : policy_.get_concurrency();
+  if (std::cmp_greater_equal(started_count_ - finished_count_, concurrency)) {
+    return false;
+  }
+  RANKSCAN_ASSERT(started_count_ - committed_count_ < batches_.size());
+  PendingBatch& batch = get_batch(started_count_);
+  const std::uint64_t window = policy_.get_window();
+  speculator_.select_steps(window, window / concurrency, batch.steps);
+  if (batch.steps.empty()) {
+    return false;
+  }
+  batch.concurrency = concurrency;
+  batch.sample = {.window = window,
+                  .validated_step_count = applier_.get_next_step(),
+                  .discarded_step_count = statistics_.discarded_step_count,
+                  .parameter_change_count = statistics_.parameter_change_count};
+  if (std::exchange(must_snapshot_, false)) {
+    batch.snapshot = take_snapshot();
+  }
+  // An exception inside start_batch would lose its status code.
+  const std::pair input(&batch, collect_signals());
+  batch.request = scanner_.start_batch(batch.steps.size(), concurrency, [this, &input](std::span<std::byte> blocks) {
+    speculator_.fold_steps(input.first->steps, blocks.data());
+    get_header(blocks.data()).signals = input.second;
+  });
+  ++started_count_;
+  return true;
+}
+
+[[gnu::hot]] BatchSignals BatchPipeline::collect_signals() const {
+  const auto& is_stop_requested = context_.options.is_stop_requested;
+  const bool has_clock = context_.communicator.rank() == 0;
+  return {.time_ns = has_clock ? std::chrono::nanoseconds(std::chrono::steady_clock::now() - start_time_).count() : 0,
+          .digest = applier_.get_digest(),
+          .storage_signals = context_.store ? context_.store->get_signals() : 0,
+          .output_bytes = applier_.get_output_bytes(),
+          .must_halt = applier_.get_failure().has_failed() || (is_stop_requested && is_stop_requested())};
+}
+
+[[gnu::hot]] void BatchPipeline::finish_batch() {
+  RANKSCAN_ASSERT(finished_count_ < started_count_);
+  PendingBatch& batch = get_batch(finished_count_++);
+  const BatchResult result = scanner_.wait_for_result(batch.request);
+  const BatchSignals signals = get_header(result.totals).signals;
+  speculator_.validate_steps(batch.steps, result.prefixes, result.totals);
+  batch.validated_step_count = applier_.get_next_step();
+  if (signals.must_halt) {
+    batch.snapshot.reset();  // A rank whose `apply` has failed lacks the digest and the output of earlier steps.
+  } else if (batch.snapshot) {
+    batch.snapshot->digest += signals.digest;
+  }
+  if (context_.options.commit == Commit::kBlocking || !scanner_.is_fused()) {
+    applier_.apply_pending_step();
+    commit_batches(finished_count_);
+  } else {
+    // This batch carried the agreement of those that had to finish before it started, so these waits send nothing.
+    commit_batches(finished_count_ - std::min<std::uint64_t>(batch.concurrency, finished_count_));
+  }
+
+  must_halt_ = signals.must_halt;
+  batch.sample.time = std::chrono::nanoseconds(signals.time_ns);
+  batch.sample.output_bytes = signals.output_bytes;
+  policy_.add_sample(batch.sample);
+  if (batch.sample.time - snapshot_time_ >= kSnapshotInterval) {
+    snapshot_time_ = batch.sample.time;
+    must_snapshot_ = true;
+  }
+  if (context_.store) {
+    handle_storage_signals(signals.storage_signals);
+  }
+}
+
+[[gnu::hot]] void BatchPipeline::commit_batches(std::uint64_t end_index) {
+  for (; committed_count_ < end_index; ++committed_count_) {
+    PendingBatch& batch = get_batch(committed_count_);
+    batch.request.wait().throw_if_failed();
+    if (context_.store) {
+      context_.store->commit_steps(
+          std::min({batch.validated_step_count, applier_.get_applied_step_count(), applier_.get_failure().step}));
+    }
+    if (!batch.snapshot) {
+      continue;
+    }
+    if (std::exchange(must_checkpoint_, false)) {
+      context_.store->start_checkpoint({batch.snapshot->step, context_.store->writes_checkpoints()
+                                                                  ? encode_checkpoint_state(*batch.snapshot)
+                                                                  : std::vector<std::byte>()});
+    }
+    context_.history.add_snapshot(*std::exchange(batch.snapshot, std::nullopt));
+  }
+}
+
+void BatchPipeline::handle_storage_signals(std::uint64_t signals) {
+  const storage::SignalActions actions = context_.store->on_signals(signals);
+  must_pause_ = must_pause_ || actions.must_pause;
+  must_checkpoint_ = must_checkpoint_ || actions.must_checkpoint;
+  must_snapshot_ = must_snapshot_ || actions.must_checkpoint;
+  context_.progress.saved_step_count = actions.saved_step.value_or(context_.progress.saved_step_count);
+}
+
+[[gnu::hot]] void BatchPipeline::report_progress() {
+  // Steps that run again only to restore lost output are no progress.
+  context_.progress.step_count = std::max(context_.progress.step_count, applier_.get_applied_step_count());
+  if (context_.options.on_progress) {
+    context_.options.on_progress(context_.progress);
+  }
+}
+
+// The digest still lacks the ranks' sums since the start.
+Snapshot BatchPipeline::take_snapshot() const {
+  return {applier_.get_applied_step_count(), start_digest_, statistics_, applier_.copy_applied_carry()};
+}
+
+// The all-reduce also commits every batch. The steps of those that are still in flight are dropped.
+Snapshot BatchPipeline::agree_on_result() {
+  for (; finished_count_ < started_count_; ++finished_count_) {
+    PendingBatch& batch = get_batch(finished_count_);
+    const BatchResult dropped = scanner_.wait_for_result(batch.request);
+    batch.snapshot.reset();
+    batch.validated_step_count = applier_.get_next_step();
+    if (context_.store) {
+      handle_storage_signals(get_header(dropped.totals).signals.storage_signals);
+    }
+  }
+  const auto operation = make_operator(
+      "step-result", RankResult{},
+      [](const RankResult& lower, const RankResult& upper) noexcept {
+        return RankResult{lower.digest + upper.digest, select_earlier_failure(lower.failure, upper.failure)};
+      },
+      {.is_exact = true});
+  RankResult result{applier_.get_digest(), applier_.get_failure()};
+  context_.communicator.all_reduce({&result, 1}, {&result, 1}, operation).throw_if_failed();
+  if (result.failure.has_failed()) {
+    throw Error(convert_to_status(result.failure));
+  }
+  commit_batches(started_count_);
+  Snapshot snapshot = take_snapshot();
+  snapshot.digest += result.digest;
+  if (context_.store) {
+    context_.store->commit_steps(snapshot.step);
+  }
+  return snapshot;
+}
+
+}  // namespace rankscan::loop

@@ -1,0 +1,45 @@
+// Runs the scan of a batch of blocks on the communicator.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "loop/block_operator.hpp"
+#include "rankscan/communicator.hpp"
+
+namespace rankscan::loop {
+
+using InputWriter = std::function<void(std::span<std::byte> input)>;
+
+// Valid until the next batch starts, or this batch's request completes.
+struct BatchResult {
+  const std::byte* prefixes = nullptr;  // Undefined on rank 0.
+  const std::byte* totals = nullptr;
+};
+
+// A block that is too long for a fused call is scanned by ordinary blocking calls, one step at a time.
+// Methods throw Error if a call fails.
+class BatchScanner {
+ public:
+  // It is valid until the next recovery.
+  BatchScanner(Communicator& communicator, const BlockOperator& operation);
+
+  [[nodiscard]] bool is_fused() const noexcept { return max_batch_length_ > 0; }
+  [[nodiscard]] std::uint64_t get_max_batch_length() const noexcept { return is_fused() ? max_batch_length_ : 1; }
+
+  [[nodiscard]] Request start_batch(std::uint64_t block_count, int concurrency, const InputWriter& write_input);
+  [[nodiscard]] BatchResult wait_for_result(Request& request) const;
+
+ private:
+  void scan_long_block(const InputWriter& write_input);
+
+  Communicator& communicator_;
+  const BlockOperator& operation_;
+  std::array<AlignedBuffer, 4> buffers_;
+  std::uint64_t batch_count_ = 0;
+  std::uint64_t max_batch_length_ = 0;
+  AlignedBuffer long_blocks_;  // The prefix and the total, unless is_fused().
+};
+
+}  // namespace rankscan::loop

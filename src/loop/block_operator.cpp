@@ -1,0 +1,86 @@
+#include "loop/block_operator.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#include "loop/exception_status.hpp"
+
+namespace rankscan::loop {
+namespace {
+
+constexpr std::size_t kMinAlignment = 64;
+constexpr std::size_t kIdentityChunkBytes = 1024;
+static_assert(sizeof(BlockHeader) <= kMinAlignment);
+
+}  // namespace
+
+BlockOperator::BlockOperator(const OperatorView& operation, std::size_t vector_bytes)
+    : operation_(operation),
+      element_count_(vector_bytes / operation.element_bytes),
+      vector_bytes_(vector_bytes),
+      alignment_(std::max(kMinAlignment, operation.element_alignment)),
+      block_bytes_(alignment_ + (vector_bytes + alignment_ - 1) / alignment_ * alignment_) {
+  const std::size_t element_bytes = operation.element_bytes;
+  identity_elements_.resize(std::max<std::size_t>(kIdentityChunkBytes / element_bytes, 1) * element_bytes);
+  if (operation.identity != nullptr) {
+    for (std::size_t offset = 0; offset < identity_elements_.size(); offset += element_bytes) {
+      std::memcpy(&identity_elements_[offset], operation.identity, element_bytes);
+    }
+  }
+}
+
+OperatorView BlockOperator::get_view() const noexcept {
+  return {.name = operation_.name,
+          .apply = &combine_blocks,
+          .context = this,
+          .element_bytes = block_bytes_,
+          .element_alignment = alignment_,
+          .can_fail = false,
+          .is_exact = operation_.is_exact,
+          .is_element_wise = true};
+}
+
+[[gnu::hot]] void BlockOperator::initialize_block(std::uint64_t step, std::byte* block) const noexcept {
+  new (block) BlockHeader{.step = step};
+  for (std::size_t offset = 0; offset < vector_bytes_; offset += identity_elements_.size()) {
+    std::memcpy(get_vector(block) + offset, identity_elements_.data(),
+                std::min(identity_elements_.size(), vector_bytes_ - offset));
+  }
+}
+
+[[gnu::hot]] BlockHeader BlockOperator::combine_headers(const BlockHeader& lower, const BlockHeader& upper) noexcept {
+  return {.step = lower.step,
+          .has_fold_failed = lower.has_fold_failed || upper.has_fold_failed,
+          .has_operator_failed = lower.has_operator_failed || upper.has_operator_failed,
+          .has_step_mismatch = lower.has_step_mismatch || upper.has_step_mismatch || lower.step != upper.step,
+          .signals = {.time_ns = lower.signals.time_ns,
+                      .digest = lower.signals.digest + upper.signals.digest,
+                      .storage_signals = lower.signals.storage_signals + upper.signals.storage_signals,
+                      .output_bytes = std::max(lower.signals.output_bytes, upper.signals.output_bytes),
+                      .must_halt = lower.signals.must_halt || upper.signals.must_halt}};
+}
+
+[[gnu::hot]] void BlockOperator::combine_blocks(const void* context, const void* lower, const void* upper, void* result,
+                                                std::size_t block_count) {
+  const auto& self = *static_cast<const BlockOperator*>(context);
+  for (std::size_t offset = 0; offset < block_count * self.block_bytes_; offset += self.block_bytes_) {
+    const std::byte* lower_block = static_cast<const std::byte*>(lower) + offset;
+    const std::byte* upper_block = static_cast<const std::byte*>(upper) + offset;
+    std::byte* result_block = static_cast<std::byte*>(result) + offset;
+    auto* header = new (result_block) BlockHeader(combine_headers(get_header(lower_block), get_header(upper_block)));
+    if (!header->has_vector()) {
+      continue;
+    }
+    try {
+      self.combine_vectors(self.get_vector(lower_block), self.get_vector(upper_block), self.get_vector(result_block));
+    } catch (...) {
+      header->has_operator_failed = true;
+      Status error = convert_current_exception(StatusCode::kOperatorFailed);
+      if (self.first_error_.ok()) {
+        self.first_error_ = std::move(error);
+      }
+    }
+  }
+}
+
+}  // namespace rankscan::loop

@@ -1,0 +1,91 @@
+// A block is one step of a batch: a header, then the step's vector. A batch is a single scan whose elements are blocks.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "loop/aligned_buffer.hpp"
+#include "rankscan/operator.hpp"
+#include "rankscan/status.hpp"
+
+namespace rankscan::loop {
+
+// What the ranks tell each other with each batch. The comments say how two ranks' values are combined.
+struct BatchSignals {
+  std::int64_t time_ns = 0;           // The lower rank's, so the total has rank 0's clock.
+  std::uint64_t digest = 0;           // The sum.
+  std::uint64_t storage_signals = 0;  // The sum.
+  std::uint64_t output_bytes = 0;     // The maximum.
+  bool must_halt = false;             // The disjunction. Set for a stop request, or after `apply` has thrown.
+};
+
+struct BlockHeader {
+  std::uint64_t step = 0;
+  // The vector is undefined if any of these three is set.
+  bool has_fold_failed = false;
+  bool has_operator_failed = false;
+  bool has_step_mismatch = false;
+  BatchSignals signals;  // Used in the first block of a batch.
+
+  [[nodiscard]] bool has_vector() const noexcept {
+    return !has_fold_failed && !has_operator_failed && !has_step_mismatch;
+  }
+};
+
+[[nodiscard]] inline const BlockHeader& get_header(const std::byte* block) noexcept {
+  return *reinterpret_cast<const BlockHeader*>(block);
+}
+[[nodiscard]] inline BlockHeader& get_header(std::byte* block) noexcept {
+  return *reinterpret_cast<BlockHeader*>(block);
+}
+
+// Lifts the user's operator to blocks. It never throws: an exception in a speculated step must not fail the call, so
+// it becomes a flag of that step's header.
+class BlockOperator {
+ public:
+  BlockOperator(const OperatorView& operation, std::size_t vector_bytes);
+  BlockOperator(const BlockOperator&) = delete;
+  BlockOperator& operator=(const BlockOperator&) = delete;
+
+  [[nodiscard]] OperatorView get_view() const noexcept;
+  [[nodiscard]] const OperatorView& get_vector_operator() const noexcept { return operation_; }
+  [[nodiscard]] std::size_t get_element_count() const noexcept { return element_count_; }
+  [[nodiscard]] std::size_t get_vector_bytes() const noexcept { return vector_bytes_; }
+  [[nodiscard]] std::size_t get_block_bytes() const noexcept { return block_bytes_; }
+  template <typename Byte>
+  [[nodiscard]] Byte* get_vector(Byte* block) const noexcept {
+    return block + alignment_;
+  }
+
+  [[nodiscard]] AlignedBuffer allocate_vector() const { return allocate_aligned(vector_bytes_, alignment_); }
+  [[nodiscard]] AlignedBuffer allocate_blocks(std::size_t block_count) const {
+    return allocate_aligned(block_count * block_bytes_, alignment_);
+  }
+
+  // Writes the header of `step` and identity elements.
+  void initialize_block(std::uint64_t step, std::byte* block) const noexcept;
+  // Throws what the user's operator throws.
+  void combine_vectors(const std::byte* lower, const std::byte* upper, std::byte* result) const {
+    operation_.apply(operation_.context, lower, upper, result, element_count_);
+  }
+  [[nodiscard]] static BlockHeader combine_headers(const BlockHeader& lower, const BlockHeader& upper) noexcept;
+
+  // Returns the first exception that a scan has caught in this process since the previous call, or an ok status.
+  Status take_error() noexcept { return std::exchange(first_error_, {}); }
+
+ private:
+  static void combine_blocks(const void* context, const void* lower, const void* upper, void* result,
+                             std::size_t block_count);
+
+  OperatorView operation_;
+  std::size_t element_count_;
+  std::size_t vector_bytes_;
+  std::size_t alignment_;  // Also the offset of the vector in its block.
+  std::size_t block_bytes_;
+  std::vector<std::byte> identity_elements_;  // A long vector is filled with several copies of them.
+  mutable Status first_error_;
+};
+
+}  // namespace rankscan::loop

@@ -1,0 +1,44 @@
+#include "rankscan/recovery.hpp"
+
+#include <tuple>
+
+#include "loop/exception_status.hpp"
+
+namespace rankscan {
+
+Status run_with_recovery(Communicator& communicator, const std::function<void()>& attempt,
+                         const std::function<bool(const Status&)>& on_failure) {
+  Status local_error;
+  const auto run_guarded = [&](const auto& function) -> Status {
+    try {
+      function();
+    } catch (const Error& error) {
+      return error.status();
+    } catch (...) {
+      local_error = loop::convert_current_exception(StatusCode::kInvalidArgument);
+    }
+    return {};
+  };
+  while (true) {
+    Status status = local_error.ok() ? run_guarded(attempt) : Status();
+    if (!local_error.ok()) {
+      // If another fault is agreed first, the error is raised again after the recovery.
+      status = communicator.fail_call(local_error);
+    }
+    bool must_recover = status.is_transient();
+    if (must_recover && on_failure) {
+      std::ignore = run_guarded([&] { must_recover = on_failure(status); });
+    }
+    if (!must_recover) {
+      return status;
+    }
+    do {
+      status = communicator.recover();
+    } while (status.is_transient());
+    if (!status.ok()) {
+      return status;
+    }
+  }
+}
+
+}  // namespace rankscan

@@ -1,0 +1,240 @@
+#include "loop/speculator.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <bit>
+#include <tuple>
+#include <utility>
+
+#include "base/assert.hpp"
+#include "loop/exception_status.hpp"
+
+namespace rankscan::loop {
+namespace {
+
+// Each batch length needs its own plan, so lengths have at most two significant bits: 1, 2, 3, 4, 6, 8, 12 and so on.
+std::uint64_t round_batch_length(std::uint64_t step_count) {
+  const std::uint64_t highest_bit = std::bit_floor(step_count);
+  return step_count & (highest_bit | highest_bit >> 1U);
+}
+
+}  // namespace
+
+Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepApplier& applier,
+                       SpeculationStatistics& statistics, std::uint64_t end_step, std::uint64_t max_window)
+    : program_(program),
+      operation_(operation),
+      applier_(applier),
+      statistics_(statistics),
+      end_step_(end_step),
+      next_new_step_(applier.get_next_step()),
+      entries_(std::bit_ceil(max_window)) {}
+
+[[gnu::hot]] void Speculator::select_steps(std::uint64_t window, std::uint64_t max_count,
+                                           std::vector<std::uint64_t>& steps) {
+  RANKSCAN_ASSERT(window <= entries_.size());
+  if (is_confirming_failure_) {
+    max_count = scanning_count_ == 0 ? 1 : 0;
+  }
+  const std::uint64_t first_step = applier_.get_next_step();
+  const std::uint64_t new_count = std::max(std::min(first_step + window, end_step_), next_new_step_) - next_new_step_;
+  const std::uint64_t count = round_batch_length(std::min(discarded_count_ + new_count, max_count));
+  steps.clear();
+  for (std::uint64_t step = first_step; discarded_count_ > 0 && steps.size() < count; ++step) {
+    if (Entry& entry = get_entry(step); entry.state == StepState::kDiscarded) {
+      entry.state = StepState::kScanning;
+      --discarded_count_;
+      steps.push_back(step);
+    }
+  }
+  const std::byte* carry = estimated_carry_ != nullptr ? estimated_carry_ : applier_.get_carry();
+  while (steps.size() < count) {
+    const std::uint64_t step = next_new_step_++;
+    Entry& entry = get_entry(step);
+    entry.parameters = predict_parameters(
+        step, carry, step == first_step ? applier_.get_latest_parameters() : get_entry(step - 1).parameters);
+    entry.state = StepState::kScanning;
+    entry.has_true_parameters = step == first_step && entry.parameters != nullptr;
+    entry.total = nullptr;
+    steps.push_back(step);
+  }
+  scanning_count_ += count;
+  statistics_.batch_count += count > 0 ? 1 : 0;
+  statistics_.scanned_step_count += count;
+  statistics_.window_sum += count * (next_new_step_ - first_step);
+}
+
+[[gnu::hot]] void Speculator::fold_steps(std::span<const std::uint64_t> steps, std::byte* blocks) {
+  if (is_confirming_failure_) {
+    std::ignore = operation_.take_error();
+  }
+  for (const std::uint64_t step : steps) {
+    Entry& entry = get_entry(step);
+    operation_.initialize_block(step, blocks);
+    entry.fold_error = {};
+    try {
+      if (entry.parameters != nullptr) {
+        program_.fold(step, entry.parameters.get(), {operation_.get_vector(blocks), operation_.get_vector_bytes()});
+      }
+    } catch (...) {
+      entry.fold_error = convert_current_exception(StatusCode::kOperatorFailed);
+    }
+    get_header(blocks).has_fold_failed = entry.parameters == nullptr || !entry.fold_error.ok();
+    blocks += operation_.get_block_bytes();
+  }
+}
+
+[[gnu::hot]] void Speculator::validate_steps(std::span<const std::uint64_t> steps, const std::byte* prefixes,
+                                             const std::byte* totals) {
+  for (std::size_t index = 0; index < steps.size(); ++index) {
+    Entry& entry = get_entry(steps[index]);
+    entry.state = StepState::kScanned;
+    entry.prefix = prefixes + index * operation_.get_block_bytes();
+    entry.total = totals + index * operation_.get_block_bytes();
+    if (get_header(entry.total).has_step_mismatch) {
+      throw Error(StatusCode::kMismatch,
+                  fmt::format("get_parameters returned different values on different ranks, at or before step {}",
+                              get_header(entry.total).step));
+    }
+  }
+  scanning_count_ -= steps.size();
+  const std::uint64_t previous_discard_count = statistics_.discarded_step_count;
+  while (applier_.get_next_step() < next_new_step_ && validate_next_step()) {
+  }
+  estimated_carry_ = nullptr;
+  if (has_failed_) {
+    return;
+  }
+  for (const std::uint64_t step : steps) {
+    if (step >= applier_.get_next_step()) {
+      retain_blocks(get_entry(step));
+    }
+  }
+  update_predictions();
+  statistics_.rollback_count += statistics_.discarded_step_count > previous_discard_count ? 1 : 0;
+}
+
+// Returns null if get_parameters throws.
+[[gnu::hot]] StepProgram::Parameters Speculator::predict_parameters(std::uint64_t step, const std::byte* carry,
+                                                                    const StepProgram::Parameters& candidate,
+                                                                    Status* error) {
+  try {
+    return program_.get_parameters(step, {carry, operation_.get_vector_bytes()}, candidate);
+  } catch (...) {
+    Status status = convert_current_exception(StatusCode::kOperatorFailed);
+    if (error != nullptr) {
+      *error = std::move(status);
+    }
+    return nullptr;
+  }
+}
+
+bool Speculator::are_equal(const StepProgram::Parameters& first, const StepProgram::Parameters& second) {
+  return first == second || (first != nullptr && second != nullptr && program_.are_equal(first.get(), second.get()));
+}
+
+void Speculator::set_parameters(Entry& entry, StepProgram::Parameters parameters) {
+  if (entry.state == StepState::kScanned && !are_equal(entry.parameters, parameters)) {
+    discard_scan(entry);
+  }
+  entry.parameters = std::move(parameters);
+}
+
+void Speculator::discard_scan(Entry& entry) {
+  entry.state = StepState::kDiscarded;
+  ++discarded_count_;
+  ++statistics_.discarded_step_count;
+}
+
+[[gnu::hot]] bool Speculator::validate_next_step() {
+  const std::uint64_t step = applier_.get_next_step();
+  Entry& entry = get_entry(step);
+  if (entry.state != StepState::kScanning && !entry.has_true_parameters) {
+    Status error;
+    StepProgram::Parameters parameters = predict_parameters(step, applier_.get_carry(), entry.parameters, &error);
+    if (!error.ok()) {
+      applier_.record_failure(step, StepPhase::kGetParameters, error);
+      has_failed_ = true;
+      return false;
+    }
+    set_parameters(entry, std::move(parameters));
+    entry.has_true_parameters = true;
+  }
+  if (entry.state != StepState::kScanned) {
+    return false;
+  }
+  if (!get_header(entry.total).has_vector()) {
+    handle_failed_scan(step, entry);
+    return false;
+  }
+  is_confirming_failure_ = false;
+  const StepProgram::Parameters& previous_parameters = applier_.get_latest_parameters();
+  if (previous_parameters != nullptr && !are_equal(previous_parameters, entry.parameters)) {
+    ++statistics_.parameter_change_count;
+  }
+  has_failed_ =
+      !applier_.accept_step(entry.parameters, operation_.get_vector(entry.prefix), operation_.get_vector(entry.total));
+  if (entry.retained_blocks != nullptr) {
+    free_blocks_.push_back(std::move(entry.retained_blocks));
+  }
+  return !has_failed_;
+}
+
+// The step's parameters are the true ones. Only the ranks that caught the exception know its message.
+void Speculator::handle_failed_scan(std::uint64_t step, Entry& entry) {
+  const bool has_fold_failed = get_header(entry.total).has_fold_failed;
+  if (!has_fold_failed && !std::exchange(is_confirming_failure_, true)) {
+    discard_scan(entry);
+    return;
+  }
+  has_failed_ = true;
+  if (const Status error = has_fold_failed ? entry.fold_error : operation_.take_error(); !error.ok()) {
+    applier_.record_failure(step, has_fold_failed ? StepPhase::kFold : StepPhase::kScan, error);
+  }
+}
+
+void Speculator::retain_blocks(Entry& entry) {
+  if (entry.retained_blocks == nullptr && free_blocks_.empty()) {
+    entry.retained_blocks = operation_.allocate_blocks(2);
+  } else if (entry.retained_blocks == nullptr) {
+    entry.retained_blocks = std::move(free_blocks_.back());
+    free_blocks_.pop_back();
+  }
+  std::byte* const prefix = entry.retained_blocks.get();
+  std::byte* const total = std::copy_n(entry.prefix, operation_.get_block_bytes(), prefix);
+  std::copy_n(entry.total, operation_.get_block_bytes(), total);
+  entry.prefix = prefix;
+  entry.total = total;
+}
+
+// Chains the latest totals from the true carry, stale ones included. An exception only ends the estimate.
+[[gnu::hot]] void Speculator::update_predictions() {
+  const std::byte* carry = applier_.get_carry();
+  for (std::uint64_t step = applier_.get_next_step(); step < next_new_step_; ++step) {
+    Entry& entry = get_entry(step);
+    if (entry.state != StepState::kScanning && !entry.has_true_parameters) {
+      StepProgram::Parameters parameters = predict_parameters(step, carry, entry.parameters);
+      if (parameters == nullptr) {
+        return;
+      }
+      set_parameters(entry, std::move(parameters));
+    }
+    if (entry.total == nullptr || !get_header(entry.total).has_vector()) {
+      return;
+    }
+    AlignedBuffer& buffer = estimate_buffers_[step % 2];
+    if (buffer == nullptr) {
+      buffer = operation_.allocate_vector();
+    }
+    try {
+      operation_.combine_vectors(carry, operation_.get_vector(entry.total), buffer.get());
+    } catch (...) {
+      std::ignore = convert_current_exception(StatusCode::kOperatorFailed);
+      return;
+    }
+    estimated_carry_ = carry = buffer.get();
+  }
+}
+
+}  // namespace rankscan::loop

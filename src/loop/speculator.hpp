@@ -1,0 +1,80 @@
+// The steps in flight: their predicted parameters, their validation, and the choice of the steps to scan again.
+//
+// A step's prefix and total depend on its parameters alone, not on the carry. A misprediction therefore discards only
+// the steps whose own parameters were wrong. Their stale totals still give an estimate of the later carries, from which
+// the later parameters are predicted again, so one batch can correct many steps.
+//
+// Every decision depends on agreed totals alone, so all ranks select the same steps without a message.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "loop/block_operator.hpp"
+#include "loop/step_applier.hpp"
+
+namespace rankscan::loop {
+
+class Speculator {
+ public:
+  Speculator(StepProgram& program, BlockOperator& operation, StepApplier& applier, SpeculationStatistics& statistics,
+             std::uint64_t end_step, std::uint64_t max_window);
+
+  // Replaces `steps` with those of the next batch, in ascending order: discarded steps, then new ones within `window`.
+  // It is empty if nothing can start before a batch in flight ends.
+  void select_steps(std::uint64_t window, std::uint64_t max_count, std::vector<std::uint64_t>& steps);
+  // Writes this rank's input, one block for each of the selected `steps`.
+  void fold_steps(std::span<const std::uint64_t> steps, std::byte* blocks);
+  // Takes the result of the oldest batch in flight, and passes every step that is now validated to the applier.
+  // It does not use `prefixes` and `totals` after it returns.
+  void validate_steps(std::span<const std::uint64_t> steps, const std::byte* prefixes, const std::byte* totals);
+
+  // True, on all ranks, once the end step is reached or a validated step has failed.
+  [[nodiscard]] bool is_finished() const noexcept { return has_failed_ || applier_.get_next_step() == end_step_; }
+
+ private:
+  enum class StepState : std::uint8_t { kScanning, kScanned, kDiscarded };
+
+  struct Entry {
+    StepProgram::Parameters parameters;  // Null if get_parameters threw on the predicted carry.
+    StepState state = StepState::kScanning;
+    bool has_true_parameters = false;
+    // The blocks of the latest scan, or null. `total` remains as an estimate while the step is scanned again.
+    const std::byte* prefix = nullptr;
+    const std::byte* total = nullptr;
+    AlignedBuffer retained_blocks;  // Holds both if the step was not validated as soon as they arrived.
+    Status fold_error;
+  };
+
+  Entry& get_entry(std::uint64_t step) noexcept { return entries_[step & (entries_.size() - 1)]; }
+  StepProgram::Parameters predict_parameters(std::uint64_t step, const std::byte* carry,
+                                             const StepProgram::Parameters& candidate, Status* error = nullptr);
+  bool are_equal(const StepProgram::Parameters& first, const StepProgram::Parameters& second);
+  void set_parameters(Entry& entry, StepProgram::Parameters parameters);
+  void discard_scan(Entry& entry);
+  bool validate_next_step();
+  void handle_failed_scan(std::uint64_t step, Entry& entry);
+  void retain_blocks(Entry& entry);
+  void update_predictions();
+
+  StepProgram& program_;
+  BlockOperator& operation_;
+  StepApplier& applier_;
+  SpeculationStatistics& statistics_;
+  std::uint64_t end_step_;
+  std::uint64_t next_new_step_;  // The steps in flight are those from applier_.get_next_step() up to this one.
+  std::uint64_t scanning_count_ = 0;
+  std::uint64_t discarded_count_ = 0;
+  bool has_failed_ = false;
+  // The operator failed in the scan of the next step. That step is scanned again alone, with the plan of lockstep.
+  bool is_confirming_failure_ = false;
+  std::vector<Entry> entries_;                  // A ring whose size is a power of two.
+  const std::byte* estimated_carry_ = nullptr;  // After the last step that has a total. Null for the true carry.
+  std::array<AlignedBuffer, 2> estimate_buffers_;
+  std::vector<AlignedBuffer> free_blocks_;
+};
+
+}  // namespace rankscan::loop

@@ -1,0 +1,116 @@
+#include "loop/window_policy.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+namespace rankscan::loop {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr int kIntervalBatchCount = 8;
+// A neighbouring window is measured again after this many intervals, so probes take about 3% of the batches.
+constexpr std::uint64_t kMeasurementLifetime = 32;
+// Of two windows within this ratio the smaller one wins, so that noise does not inflate the window.
+constexpr double kMinSpeedup = 1.05;
+constexpr double kMaxDiscardedFraction = 0.125;
+// A window grows only if a round trip validates at least this fraction of it.
+constexpr double kMinValidatedFraction = 1.0 / 3;
+constexpr int kMaxLevelIncrease = 2;
+
+// Fractions of the timeout: for a round trip, and for the part of it that the window adds to the latency. The second
+// leaves room for a network that becomes ten times slower.
+constexpr double kMaxRoundTripFraction = 1.0 / 4;
+constexpr double kMaxAddedTimeFraction = 1.0 / 12;
+// A longer timeout would only delay progress reports, checkpoints and stop requests.
+constexpr Seconds kMaxEffectiveTimeout{8};
+// Output stays in memory until its batch is committed.
+constexpr double kMaxOutputBytes = 768 << 10U;
+
+int get_level(std::uint64_t window) { return static_cast<int>(std::bit_width(window - 1)); }
+
+}  // namespace
+
+WindowPolicy::WindowPolicy(const WindowLimits& limits) : limits_(limits) {
+  set_level(get_level(limits.initial_window));
+}
+
+[[gnu::hot]] void WindowPolicy::add_sample(const WindowSample& sample) {
+  if (limits_.max_window == 1 || sample.window != window_) {
+    return;
+  }
+  if (!interval_start_) {
+    interval_start_ = sample;
+    interval_batch_count_ = 0;
+    return;
+  }
+  if (++interval_batch_count_ % get_concurrency() != 0) {
+    return;
+  }
+  const auto get_increase = [&](std::uint64_t WindowSample::*field) {
+    return static_cast<double>(sample.*field - (*interval_start_).*field);
+  };
+  const double seconds = Seconds(sample.time - interval_start_->time).count();
+  const double round_trip_count = static_cast<double>(interval_batch_count_) / get_concurrency();
+  const double round_trip_seconds = seconds / round_trip_count;
+  const double step_count = std::max(get_increase(&WindowSample::validated_step_count), 1.0);
+  const auto window = static_cast<double>(window_);
+  if (window_ == 1 && (latency_seconds_ == 0 || round_trip_seconds < latency_seconds_)) {
+    latency_seconds_ = round_trip_seconds;
+  }
+  // Lockstep discards nothing, but a larger window would have mispredicted each change.
+  const double discard_count =
+      get_increase(window_ == 1 ? &WindowSample::parameter_change_count : &WindowSample::discarded_step_count);
+  const bool is_accurate = !limits_.adapts_to_mispredictions || discard_count <= kMaxDiscardedFraction * step_count;
+  is_slow_start_ = is_slow_start_ && is_accurate;
+
+  const int max_level =
+      find_max_level(round_trip_seconds, get_increase(&WindowSample::output_bytes) / step_count * window);
+  if (is_slow_start_ || max_level < level_) {
+    set_level(max_level);
+  } else if (interval_batch_count_ >= kIntervalBatchCount) {
+    const bool can_grow = max_level > level_ && step_count / round_trip_count >= kMinValidatedFraction * window;
+    const int fastest_level = select_fastest_level(seconds / step_count, can_grow);
+    set_level(is_accurate ? std::min(level_ + 1, max_level) : fastest_level);
+  }
+}
+
+// Extrapolates the time and the output of the current window in proportion to the window.
+int WindowPolicy::find_max_level(double round_trip_seconds, double output_bytes) const {
+  const double timeout_seconds = std::min<Seconds>(limits_.timeout, kMaxEffectiveTimeout).count();
+  const double load = std::max({round_trip_seconds / (kMaxRoundTripFraction * timeout_seconds),
+                                (round_trip_seconds - latency_seconds_) / (kMaxAddedTimeFraction * timeout_seconds),
+                                output_bytes / kMaxOutputBytes});
+  int level = std::min(level_ + kMaxLevelIncrease, get_level(limits_.max_window));
+  while (level > 0 && std::ldexp(load, level - level_) > 1) {
+    --level;
+  }
+  return level;
+}
+
+int WindowPolicy::select_fastest_level(double step_seconds, bool can_grow) {
+  const auto is_measured = [&](int level) { return interval_count_ < measurements_.at(level).expiry_interval; };
+  Measurement& current = measurements_.at(level_);
+  current.step_seconds = is_measured(level_) ? (current.step_seconds + step_seconds) / 2 : step_seconds;
+  current.expiry_interval = ++interval_count_ + kMeasurementLifetime;
+
+  const bool can_shrink = level_ > 0;
+  if (can_shrink && is_measured(level_ - 1) &&
+      measurements_.at(level_ - 1).step_seconds < kMinSpeedup * current.step_seconds) {
+    return level_ - 1;
+  }
+  if (can_grow &&
+      (!is_measured(level_ + 1) || kMinSpeedup * measurements_.at(level_ + 1).step_seconds <= current.step_seconds)) {
+    return level_ + 1;
+  }
+  return can_shrink && !is_measured(level_ - 1) ? level_ - 1 : level_;
+}
+
+void WindowPolicy::set_level(int level) {
+  level_ = level;
+  window_ = std::min(std::uint64_t{1} << static_cast<unsigned>(level), limits_.max_window);
+  interval_start_.reset();
+}
+
+}  // namespace rankscan::loop

@@ -1,0 +1,67 @@
+// Chooses the window: the most steps in flight. It is a pure function of samples that are equal on all ranks.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <optional>
+
+namespace rankscan::loop {
+
+// The state of the loop at the start of a batch. Counts are cumulative.
+struct WindowSample {
+  std::uint64_t window = 1;
+  std::chrono::nanoseconds time{};  // On rank 0's clock.
+  std::uint64_t validated_step_count = 0;
+  std::uint64_t discarded_step_count = 0;
+  std::uint64_t parameter_change_count = 0;
+  std::uint64_t output_bytes = 0;  // Of the rank with the most.
+};
+
+struct WindowLimits {
+  std::uint64_t initial_window = 1;
+  std::uint64_t max_window = 1;
+  // If false, only the time and the output of a window keep it below max_window.
+  bool adapts_to_mispredictions = true;
+  std::chrono::nanoseconds timeout{};
+};
+
+// The window is a power of two, or max_window. It grows while few steps are discarded. Otherwise the best window
+// depends on the ratio of latency to work, so the policy climbs to the least measured time for a validated step.
+class WindowPolicy {
+ public:
+  explicit WindowPolicy(const WindowLimits& limits);
+
+  [[nodiscard]] std::uint64_t get_window() const noexcept { return window_; }
+  // The number of batches that share the window.
+  [[nodiscard]] int get_concurrency() const noexcept { return window_ >= kMinOverlappedWindow ? 2 : 1; }
+
+  // Takes one sample for each batch, in order.
+  void add_sample(const WindowSample& sample);
+
+ private:
+  // A shorter batch costs mostly wake-ups and messages, which a second batch would double.
+  static constexpr std::uint64_t kMinOverlappedWindow = 64;
+
+  struct Measurement {
+    double step_seconds = 0;
+    std::uint64_t expiry_interval = 0;  // It is valid while interval_count_ is less.
+  };
+
+  [[nodiscard]] int find_max_level(double round_trip_seconds, double output_bytes) const;
+  [[nodiscard]] int select_fastest_level(double step_seconds, bool can_grow);
+  void set_level(int level);
+
+  WindowLimits limits_;
+  std::uint64_t window_ = 1;
+  int level_ = 0;  // ceil(log2(window_)).
+  bool is_slow_start_ = true;
+  // An interval is a run of batches with one window.
+  std::optional<WindowSample> interval_start_;
+  int interval_batch_count_ = 0;
+  std::uint64_t interval_count_ = 0;
+  double latency_seconds_ = 0;                  // The shortest round trip in lockstep; 0 until one is measured.
+  std::array<Measurement, 32> measurements_{};  // By level.
+};
+
+}  // namespace rankscan::loop

@@ -1,0 +1,91 @@
+#include "loop/window_policy.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+namespace rankscan::loop {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+// A round trip takes latency + window * step_time, within 20%, and validates the steps up to the first change.
+struct Workload {
+  std::chrono::nanoseconds latency = milliseconds(10);
+  std::chrono::nanoseconds step_time = microseconds(200);
+  double change_probability = 0;
+  std::uint64_t step_output_bytes = 0;
+};
+
+struct SimulatedRun {
+  double seconds = 0;
+  std::uint64_t max_window = 0;
+  std::uint64_t last_window = 0;
+};
+
+constexpr WindowLimits kAutomatic{.max_window = 512, .timeout = std::chrono::seconds(2)};
+
+SimulatedRun simulate_run(const Workload& workload, const WindowLimits& limits) {
+  std::mt19937_64 random(1);
+  std::uniform_real_distribution<double> uniform;
+  WindowPolicy policy(limits);
+  WindowSample state;
+  SimulatedRun run;
+  while (state.validated_step_count < 20'000) {
+    state.window = run.last_window = policy.get_window();
+    run.max_window = std::max(run.max_window, state.window);
+    for (int count = policy.get_concurrency(); count > 0; --count) policy.add_sample(state);
+    std::uint64_t valid_count = 0;
+    bool has_changed = false;
+    for (; valid_count < state.window && !has_changed; ++valid_count) {
+      has_changed = uniform(random) < workload.change_probability;
+    }
+    state.time += std::chrono::duration_cast<std::chrono::nanoseconds>(
+        (workload.latency + state.window * workload.step_time) * (0.8 + 0.4 * uniform(random)));
+    state.validated_step_count += valid_count;
+    state.discarded_step_count += state.window - valid_count;
+    state.parameter_change_count += has_changed ? 1 : 0;
+    state.output_bytes += valid_count * workload.step_output_bytes;
+  }
+  run.seconds = std::chrono::duration<double>(state.time).count();
+  return run;
+}
+
+double find_best_fixed_seconds(const Workload& workload) {
+  double seconds = HUGE_VAL;
+  for (std::uint64_t window = 1; window <= kAutomatic.max_window; window *= 2) {
+    seconds = std::min(seconds, simulate_run(workload, {window, window, false, kAutomatic.timeout}).seconds);
+  }
+  return seconds;
+}
+
+TEST(WindowPolicy, IsCloseToTheBestFixedWindowForEveryLatencyAndMispredictionRate) {
+  for (const microseconds latency : {microseconds(10), microseconds(1000), microseconds(10'000)}) {
+    for (const double change_probability : {0.0, 0.01, 0.1, 0.5, 1.0}) {
+      const Workload workload{.latency = latency, .change_probability = change_probability};
+      EXPECT_LT(simulate_run(workload, kAutomatic).seconds / find_best_fixed_seconds(workload),
+                change_probability == 1.0 ? 1.05 : 1.25)
+          << latency.count() << " us, probability " << change_probability;
+    }
+  }
+}
+
+TEST(WindowPolicy, KeepsTheWindowOfSlowStepsWellWithinTheTimeout) {
+  EXPECT_LE(simulate_run({.step_time = milliseconds(20)}, kAutomatic).max_window, 16U);
+  EXPECT_EQ(simulate_run({.step_time = milliseconds(400)}, kAutomatic).max_window, 1U);
+}
+
+TEST(WindowPolicy, GrowsOnALinkWhoseLatencyIsATenthOfTheTimeout) {
+  EXPECT_GE(simulate_run({.latency = milliseconds(200), .step_time = microseconds(10)}, kAutomatic).last_window, 256U);
+}
+
+TEST(WindowPolicy, BoundsTheOutputOfAWindowEvenIfItIsFixed) {
+  const Workload workload{.step_output_bytes = 100'000};
+  EXPECT_EQ(simulate_run(workload, kAutomatic).max_window, 4U);
+  EXPECT_EQ(simulate_run(workload, {100, 100, false, kAutomatic.timeout}).last_window, 4U);
+}
+
+}  // namespace
+}  // namespace rankscan::loop
