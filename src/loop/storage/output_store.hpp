@@ -76,6 +76,10 @@ class OutputStore {
   [[nodiscard]] bool writes_checkpoints() const noexcept { return writes_checkpoints_; }
   // Collective: polls with short calls until no rank's disk is behind.
   void wait_for_disks();
+  // Returns false if file operations of this rank are still pending after `timeout`.
+  bool wait_until_idle(std::chrono::nanoseconds timeout) {
+    return io_thread_.wait_for_task(io_thread_.submit_task([] {}), timeout);
+  }
 
   // Collective: returns once `checkpoint` and the output before it are durable. For a stop request.
   void save(Checkpoint checkpoint);
