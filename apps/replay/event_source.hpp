@@ -24,6 +24,13 @@ class EventSource {
   [[nodiscard]] std::uint64_t get_fingerprint() const noexcept { return fingerprint_; }
   [[nodiscard]] std::string get_symbol(std::size_t book) const;
 
+  void read_block(EventRange range, EventBlock& block) {
+    block.event_count = std::min<std::uint64_t>(range.end - range.begin, EventBlock::kCapacity);
+    if (generator_) return generator_->generate_block(range.begin, block);
+    visit_events({range.begin, range.begin + block.event_count},
+                 [&](std::uint64_t index, const Event& event) { block.set_event(index - range.begin, event); });
+  }
+
   // Calls visit(index, event) for each event of `range`, in order.
   template <typename Visitor>
   void visit_events(EventRange range, Visitor&& visit) {

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "replay/input/input_error.hpp"
+#include "replay/word_vector.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -49,6 +50,64 @@ EventGenerator::EventGenerator(std::uint64_t seed, std::uint32_t book_count) : k
       underfull.push_back(alias);
     }
   }
+}
+
+#if defined(__x86_64__)
+// get_event for eight indices at a time.
+REPLAY_TARGET_AVX512 void EventGenerator::generate_block_avx512(std::uint64_t first_index,
+                                                                EventBlock& block) const noexcept {
+  // Indexed by the selector modulo 32. The last selector of a trade stands for all of them.
+  struct KindTables {
+    alignas(64) std::array<std::uint32_t, 32> kinds, quantities, cent_prices;
+  };
+  static constexpr KindTables kTables = [] {
+    KindTables tables{};
+    for (std::uint64_t selector = kTradeSelectorCount - 1; selector < 256; ++selector) {
+      const Event event = selector < kTradeSelectorCount ? Event{.price = kCent}
+                                                         : make_book_event(selector - kTradeSelectorCount, kCent, 0);
+      tables.kinds[selector % 32] = static_cast<std::uint32_t>(event.kind);
+      tables.quantities[selector % 32] = static_cast<std::uint32_t>(event.quantity);
+      tables.cent_prices[selector % 32] = static_cast<std::uint32_t>(event.price);
+    }
+    return tables;
+  }();
+  const std::span columns(columns_);
+  const std::size_t event_count = block.event_count;
+  const __m512i last_trade_selector = _mm512_set1_epi64(kTradeSelectorCount - 1);
+  WordVector counters = kWordIndices * kWeylIncrement + (key_ + first_index * kWeylIncrement);
+  for (std::size_t first = 0; first < event_count; first += kVectorWordCount) {
+    WordVector bits = (counters ^ counters >> 30U) * kFirstMultiplier;
+    bits = (bits ^ bits >> 27U) * kSecondMultiplier;
+    bits ^= bits >> 31U;
+    counters += kVectorWordCount * kWeylIncrement;
+
+    const WordVector scaled = multiply_low_halves(bits >> 40U, WordVector{} + columns.size());
+    const WordVector column = look_up_words(columns, scaled >> 24U);
+    const WordVector books = (scaled >> 8U & 0xffffU) >= (column & 0xffffU) ? column >> 32U : scaled >> 24U;
+
+    const __m512i selectors = _mm512_maskz_max_epu64(0xff, __m512i(bits & 0xffU), last_trade_selector);
+    const auto look_up_kind = [selectors](const std::array<std::uint32_t, 32>& table) REPLAY_TARGET_AVX512 {
+      return WordVector(
+          _mm512_permutex2var_epi32(_mm512_load_si512(table.data()), selectors, _mm512_load_si512(&table[16])));
+    };
+    const __m512i hundredths = __m512i(bits << 40U) >> 48U | 1;
+    store_words(&block.quantities[first],
+                WordVector(_mm512_mask_mul_epi32(__m512i(look_up_kind(kTables.quantities)),
+                                                 _mm512_cmpeq_epi64_mask(selectors, last_trade_selector), hundredths,
+                                                 _mm512_set1_epi64(kQuantityScale / 100))));
+    store_words(&block.prices[first],
+                multiply_low_halves((bits >> 24U & 0xfffU) + 10'000, look_up_kind(kTables.cent_prices)));
+    store_words(&block.tags[first], books | look_up_kind(kTables.kinds) << 32U);
+  }
+}
+#endif
+
+[[gnu::hot]] void EventGenerator::generate_block(std::uint64_t first_index, EventBlock& block) const noexcept {
+#if defined(__x86_64__)
+  if (has_avx512()) return generate_block_avx512(first_index, block);
+#endif
+  for (std::size_t index = 0; index < block.event_count; ++index)
+    block.set_event(index, get_event(first_index + index));
 }
 
 }  // namespace rankscan::replay

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "replay/input/event.hpp"
+#include "replay/event_block.hpp"
 
 namespace rankscan::replay {
 
@@ -30,25 +30,30 @@ class EventGenerator {
     return make_book_event(selector - kTradeSelectorCount, cents * kCent, book);
   }
 
+  // Sets the events of `block` to those from `first_index` on.
+  void generate_block(std::uint64_t first_index, EventBlock& block) const noexcept;
+
  private:
   static constexpr std::uint64_t kWeylIncrement = 0x9e3779b97f4a7c15;
+  static constexpr std::uint64_t kFirstMultiplier = 0xbf58476d1ce4e5b9;
+  static constexpr std::uint64_t kSecondMultiplier = 0x94d049bb133111eb;
   static constexpr std::uint64_t kTradeSelectorCount = 232;
   static constexpr std::int64_t kCent = kPriceScale / 100;
 
   // One column of Walker's alias table: its own book below `threshold`, otherwise `alias`.
   struct Column {
-    std::uint16_t threshold = 0;
-    std::uint16_t alias = 0;
+    std::uint32_t threshold = 0;
+    std::uint32_t alias = 0;
   };
 
   // The output function of SplitMix64.
   static constexpr std::uint64_t mix_bits(std::uint64_t bits) noexcept {
-    bits = (bits ^ (bits >> 30U)) * 0xbf58476d1ce4e5b9;
-    bits = (bits ^ (bits >> 27U)) * 0x94d049bb133111eb;
+    bits = (bits ^ (bits >> 30U)) * kFirstMultiplier;
+    bits = (bits ^ (bits >> 27U)) * kSecondMultiplier;
     return bits ^ (bits >> 31U);
   }
 
-  static Event make_book_event(std::uint64_t selector, std::int64_t price, std::uint32_t book) noexcept {
+  static constexpr Event make_book_event(std::uint64_t selector, std::int64_t price, std::uint32_t book) noexcept {
     if (selector < 8) {
       return {0, price / 10'000, book, EventKind::kFinancing};
     }
@@ -69,6 +74,8 @@ class EventGenerator {
     const auto is_alias = static_cast<std::uint32_t>(static_cast<std::uint16_t>(scaled >> 8U) >= column.threshold);
     return index ^ ((index ^ column.alias) & (0U - is_alias));
   }
+
+  void generate_block_avx512(std::uint64_t first_index, EventBlock& block) const noexcept;
 
   std::uint64_t key_;
   std::vector<Column> columns_;

@@ -47,4 +47,7 @@ static_assert(sizeof(Record) == 64, "no padding");
   return hash_object(words, offset);
 }
 
+// The sum of the hashes of consecutive records.
+[[nodiscard]] std::uint64_t hash_records(std::span<const Record> records, std::uint64_t first_offset) noexcept;
+
 }  // namespace rankscan::replay

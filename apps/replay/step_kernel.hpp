@@ -47,8 +47,8 @@ class StepKernel {
                               std::vector<Record>* records);
 
  private:
-  template <typename Visitor>
-  void visit_events(EventRange range, Visitor&& visit);
+  template <typename RecordSink>
+  void apply_events(EventRange range, std::span<const FeeRate> fee_rates, std::span<AffineMap> maps, RecordSink& sink);
 
   EventSource source_;
 };
