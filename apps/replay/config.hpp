@@ -9,11 +9,13 @@
 namespace rankscan::replay {
 
 struct InputConfig {
-  std::string trade_file;  // A binary trade file. If empty, the next three fields select generated events.
+  std::string trade_file;  // A binary trade file or shards. If empty, the next three fields select generated events.
   std::uint64_t event_count = 0;
   std::uint64_t seed = 1;
   std::uint32_t book_count = 8;
   FeeRate fee_rate;
+  std::string opening_file;      // The books before event 0. If empty, all are zero.
+  std::uint32_t host_count = 1;  // Affects only how far ranks read ahead.
 };
 
 struct ReplayConfig {

@@ -2,26 +2,102 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "replay/hash.hpp"
+#include "replay/input/books_file.hpp"
+#include "replay/input/symbol_table.hpp"
+#include "replay/input/trade_input.hpp"
 
 namespace rankscan::replay {
+namespace {
 
-EventSource::EventSource(const InputConfig& config) {
+class GeneratedEvents final : public EventReader {
+ public:
+  explicit GeneratedEvents(const InputConfig& config)
+      : generator_(config.seed, config.book_count),
+        summary_{config.event_count, hash_object(config.seed, EventGenerator::kVersion), {}} {
+    for (std::uint32_t book = 0; book < config.book_count; ++book) {
+      summary_.book_names.push_back(fmt::format("BOOK-{}", book));
+    }
+  }
+
+  [[nodiscard]] const EventSummary& get_summary() const noexcept override { return summary_; }
+
+ private:
+  [[nodiscard]] std::span<const Event> read_valid_range(EventRange range) override {
+    constexpr std::uint64_t kMaxEventCountInCache = 1024;
+    const std::size_t count = std::min(range.end - range.begin, kMaxEventCountInCache);
+    events_.resize(std::max(events_.size(), count));
+    for (std::size_t index = 0; index < count; ++index) {
+      events_[index] = generator_.get_event(range.begin + index);
+    }
+    return std::span(events_).first(count);
+  }
+
+  EventGenerator generator_;
+  EventSummary summary_;
+  std::vector<Event> events_;
+};
+
+}  // namespace
+
+std::unique_ptr<EventReader> open_event_reader(const InputConfig& config) {
+  return config.trade_file.empty() ? std::make_unique<GeneratedEvents>(config) : open_stored_events(config.trade_file);
+}
+
+EventSource::EventSource(const InputConfig& config)
+    : reader_(open_event_reader(config)),
+      event_count_(reader_->get_summary().event_count),
+      fingerprint_(reader_->get_summary().fingerprint),
+      host_count_(config.host_count),
+      book_names_(reader_->get_summary().book_names) {
   if (config.trade_file.empty()) {
     generator_.emplace(config.seed, config.book_count);
-    event_count_ = config.event_count;
-    book_count_ = config.book_count;
-    fingerprint_ = hash_object(config.seed, EventGenerator::kVersion);
-  } else {
-    file_ = std::make_unique<TradeFile>(config.trade_file);
-    event_count_ = file_->get_event_count();
-    book_count_ = file_->get_symbols().size();
-    fingerprint_ = file_->get_fingerprint();
+  }
+  if (!config.opening_file.empty()) {
+    load_opening_books(config.opening_file);
   }
 }
 
+void EventSource::load_opening_books(const std::string& path) {
+  SymbolTable symbols(SymbolCase::kDistinct);
+  for (const NamedBook& book : read_books_file(path)) {
+    std::ignore = symbols.find_or_add_book(split_book_name(book.name));
+    opening_books_.push_back(book.state);
+    fingerprint_ = hash_object(book.state, hash_bytes(std::as_bytes(std::span(book.name)), fingerprint_));
+  }
+  renumbering_ = BookRenumbering(symbols.add_stored_books(book_names_));
+  book_names_ = symbols.get_book_names();
+}
+
 std::string EventSource::get_symbol(std::size_t book) const {
-  return file_ ? file_->get_symbols().at(book) : fmt::format("BOOK-{}", book);
+  return std::string(split_book_name(book_names_.at(book)).symbol);
+}
+
+std::string EventSource::get_account(std::size_t book) const {
+  return std::string(split_book_name(book_names_.at(book)).account);
+}
+
+std::vector<AffineState> EventSource::get_opening_books() const {
+  std::vector<AffineState> books = opening_books_;
+  books.resize(book_names_.size());
+  return books;
+}
+
+std::uint64_t EventSource::choose_step_count(std::uint64_t rank_count) const {
+  return reader_->get_stored_step_count().value_or(
+      replay::choose_step_count(event_count_, rank_count, book_names_.size()));
+}
+
+Partition EventSource::select_rank(std::uint64_t step_count, std::uint64_t rank_count, std::uint64_t rank) {
+  const Partition partition{event_count_, step_count, rank_count, is_generated()};
+  reader_->prepare_reads({partition, rank, host_count_});
+  return partition;
+}
+
+std::span<const Event> EventSource::read_events(EventRange range) {
+  return renumbering_.renumber_events(reader_->read_events(range));
 }
 
 }  // namespace rankscan::replay

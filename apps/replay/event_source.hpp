@@ -1,32 +1,53 @@
-// The ordered events of a replay, generated or read from a binary trade file.
+// The ordered events of a replay, generated or stored, and the books that they start from.
 #pragma once
 
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
+#include <vector>
 
+#include "rankscan/affine.hpp"
 #include "replay/config.hpp"
 #include "replay/generator.hpp"
-#include "replay/input/trade_file.hpp"
+#include "replay/input/book_renumbering.hpp"
+#include "replay/input/event_stream.hpp"
 #include "replay/partition.hpp"
 
 namespace rankscan::replay {
 
+// The events that `config` selects, without its opening books.
+[[nodiscard]] std::unique_ptr<EventReader> open_event_reader(const InputConfig& config);
+
+// The opening books come first, in their order, and then the other books of the events. Not thread-safe.
 class EventSource {
  public:
   explicit EventSource(const InputConfig& config);
 
   [[nodiscard]] bool is_generated() const noexcept { return generator_.has_value(); }
   [[nodiscard]] std::uint64_t get_event_count() const noexcept { return event_count_; }
-  [[nodiscard]] std::size_t get_book_count() const noexcept { return book_count_; }
-  // Identifies the events, together with the two counts.
+  [[nodiscard]] std::size_t get_book_count() const noexcept { return book_names_.size(); }
+  // Identifies the events and the opening books, together with the two counts.
   [[nodiscard]] std::uint64_t get_fingerprint() const noexcept { return fingerprint_; }
   [[nodiscard]] std::string get_symbol(std::size_t book) const;
+  // Empty if the books have no accounts.
+  [[nodiscard]] std::string get_account(std::size_t book) const;
+  // The state of every book before event 0.
+  [[nodiscard]] std::vector<AffineState> get_opening_books() const;
+  // The default of --steps.
+  [[nodiscard]] std::uint64_t choose_step_count(std::uint64_t rank_count) const;
+
+  // Returns the job's partition, and reads ahead of the events of `rank` from now on. Throws InputError if a shard that
+  // holds them is missing, foreign or truncated.
+  Partition select_rank(std::uint64_t step_count, std::uint64_t rank_count, std::uint64_t rank);
+
+  // Returns the events at the start of the nonempty `range`: at least one, valid until the next read.
+  [[nodiscard]] std::span<const Event> read_events(EventRange range);
 
   void read_block(EventRange range, EventBlock& block) {
     block.event_count = std::min<std::uint64_t>(range.end - range.begin, EventBlock::kCapacity);
-    if (generator_) return generator_->generate_block(range.begin, block);
+    if (generator_ && renumbering_.is_identity()) return generator_->generate_block(range.begin, block);
     visit_events({range.begin, range.begin + block.event_count},
                  [&](std::uint64_t index, const Event& event) { block.set_event(index - range.begin, event); });
   }
@@ -35,21 +56,29 @@ class EventSource {
   template <typename Visitor>
   void visit_events(EventRange range, Visitor&& visit) {
     std::uint64_t index = range.begin;
-    if (generator_) {
+    if (generator_ && renumbering_.is_identity()) {
       for (; index < range.end; ++index) {
         visit(index, generator_->get_event(index));
       }
-    } else {
-      file_->visit_events(range.begin, range.end, [&](const Event& event) { visit(index++, event); });
+    }
+    while (index < range.end) {
+      for (const Event& event : read_events({index, range.end})) {
+        visit(index++, event);
+      }
     }
   }
 
  private:
+  void load_opening_books(const std::string& path);
+
   std::optional<EventGenerator> generator_;
-  std::unique_ptr<TradeFile> file_;
-  std::uint64_t event_count_ = 0;
-  std::size_t book_count_ = 0;
-  std::uint64_t fingerprint_ = 0;
+  BookRenumbering renumbering_;  // From the books of reader_.
+  std::unique_ptr<EventReader> reader_;
+  std::uint64_t event_count_;
+  std::uint64_t fingerprint_;
+  std::uint32_t host_count_;
+  std::vector<std::string> book_names_;
+  std::vector<AffineState> opening_books_;  // Of the first books.
 };
 
 }  // namespace rankscan::replay

@@ -41,8 +41,18 @@ std::uint64_t scale_count(std::uint64_t count, std::uint64_t numerator, std::uin
           begin + scale_count(length, get_weight(rank + 1), total_weight)};
 }
 
-std::uint64_t choose_step_count(std::uint64_t event_count, std::uint64_t rank_count) noexcept {
-  const std::uint64_t step_length = std::min<std::uint64_t>(150'000, 4096 * rank_count);
+std::uint64_t Partition::get_step_begin(std::uint64_t step) const noexcept {
+  return scale_count(event_count, step, step_count);
+}
+
+std::uint64_t Partition::find_step(std::uint64_t event_index) const noexcept {
+  return static_cast<std::uint64_t>((static_cast<__uint128_t>(event_index + 1) * step_count - 1) / event_count);
+}
+
+std::uint64_t choose_step_count(std::uint64_t event_count, std::uint64_t rank_count,
+                                std::uint64_t book_count) noexcept {
+  const std::uint64_t step_length =
+      std::max(std::min<std::uint64_t>(150'000, 4096 * rank_count), book_count > 256 ? book_count * rank_count : 0);
   return std::clamp<std::uint64_t>((event_count + step_length - 1) / step_length, 1, kMaxStepCount);
 }
 

@@ -23,9 +23,15 @@ struct Partition {
   bool is_uneven = false;
 
   [[nodiscard]] EventRange get_range(std::uint64_t step, std::uint64_t rank) const noexcept;
+  // The first event of `step`, which may be step_count.
+  [[nodiscard]] std::uint64_t get_step_begin(std::uint64_t step) const noexcept;
+  // Requires event_index < event_count.
+  [[nodiscard]] std::uint64_t find_step(std::uint64_t event_index) const noexcept;
 };
 
 // Steps of about 150,000 events, more of them if a rank would otherwise get over 4,096 events in a step.
-[[nodiscard]] std::uint64_t choose_step_count(std::uint64_t event_count, std::uint64_t rank_count) noexcept;
+// With more than 256 books a rank gets at least one event for each book, since it scans a map for each in every step.
+[[nodiscard]] std::uint64_t choose_step_count(std::uint64_t event_count, std::uint64_t rank_count,
+                                              std::uint64_t book_count = 0) noexcept;
 
 }  // namespace rankscan::replay

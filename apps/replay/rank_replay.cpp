@@ -23,12 +23,11 @@ std::uint64_t choose_history_interval(const Partition& partition) {
 RankReplay::RankReplay(Communicator& communicator, const ReplayConfig& config)
     : communicator_(communicator),
       kernel_(config.input),
-      partition_{kernel_.get_source().get_event_count(), config.step_count,
-                 static_cast<std::uint64_t>(communicator.size()), kernel_.get_source().is_generated()},
+      partition_(kernel_.get_source().select_rank(config.step_count, communicator.size(), communicator.rank())),
       rank_(communicator.rank()),
       commit_(config.is_blocking ? Commit::kBlocking : Commit::kDeferred),
       history_interval_(choose_history_interval(partition_)),
-      state_{.books = std::vector<AffineState>(kernel_.get_source().get_book_count())},
+      state_{.books = kernel_.get_source().get_opening_books()},
       timer_(config.step_count),
       identity_{.input_fingerprint = kernel_.get_source().get_fingerprint(),
                 .event_count = partition_.event_count,
@@ -36,7 +35,7 @@ RankReplay::RankReplay(Communicator& communicator, const ReplayConfig& config)
                 .fee_rate = config.input.fee_rate.numerator,
                 .step_count = partition_.step_count,
                 .rank_count = partition_.rank_count},
-      history_(state_.books.size()) {
+      history_(state_) {
   fee_rates_.assign(state_.books.size(), config.input.fee_rate);
   if (!config.output_directory.empty()) {
     output_ = std::make_unique<OutputCoordinator>(communicator, config, identity_);

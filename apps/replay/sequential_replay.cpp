@@ -25,7 +25,7 @@ void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, Sna
       add_checked(fees, multiply_checked(position, event.price));
       break;
     case EventKind::kDividend:
-      add_checked(cash, multiply_checked(position, event.price));
+      add_checked(cash, multiply_checked(event.quantity != 0 ? event.quantity : position, event.price));
       emit_record(0);
       break;
     case EventKind::kSplit:
@@ -52,7 +52,7 @@ void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, Sna
 [[gnu::flatten]] Snapshot replay_sequentially(const InputConfig& config) {
   EventSource source(config);
   Snapshot result;
-  result.books.resize(source.get_book_count());
+  result.books = source.get_opening_books();
   source.visit_events({0, source.get_event_count()}, [&](std::uint64_t index, const Event& event) {
     replay_event(index, event, config.fee_rate, result);
   });

@@ -31,8 +31,7 @@ Snapshot decode_snapshot(std::span<const std::byte> bytes) {
   return snapshot;
 }
 
-SnapshotHistory::SnapshotHistory(std::size_t book_count) {
-  initial_.books.resize(book_count);
+SnapshotHistory::SnapshotHistory(Snapshot initial) : initial_(std::move(initial)) {
   recent_.fill(initial_);  // No step then allocates.
 }
 

@@ -29,7 +29,7 @@ struct Snapshot {
 
 class SnapshotHistory {
  public:
-  explicit SnapshotHistory(std::size_t book_count);
+  explicit SnapshotHistory(Snapshot initial);
 
   // Replaces the oldest of the recent snapshots.
   void add_recent(const Snapshot& snapshot);

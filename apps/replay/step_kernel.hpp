@@ -36,6 +36,7 @@ class StepKernel {
   explicit StepKernel(const InputConfig& config);
 
   [[nodiscard]] const EventSource& get_source() const noexcept { return source_; }
+  [[nodiscard]] EventSource& get_source() noexcept { return source_; }
 
   // Folds the events into `maps`, which are identities, and sets kRecordCounter to the number of their records.
   // `fee_rates` has one rate for each book.

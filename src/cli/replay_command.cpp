@@ -4,18 +4,15 @@
 
 #include <chrono>
 #include <cstdlib>
-#include <filesystem>
 #include <memory>
-#include <optional>
 
-#include "cli/csv_options.hpp"
 #include "cli/integer_range.hpp"
 #include "cli/launch_options.hpp"
+#include "cli/prepared_input.hpp"
 #include "cli/replay_monitor.hpp"
 #include "cli/replay_report.hpp"
 #include "cli/replay_worker.hpp"
 #include "common/process_metrics.hpp"
-#include "replay/input/conversion.hpp"
 #include "replay/sequential_replay.hpp"
 
 namespace rankscan::cli {
@@ -23,14 +20,11 @@ namespace {
 
 constexpr protocol::Nanoseconds kDefaultKillAfterNs = 10'000'000'000;
 constexpr int kDefaultMaxRestarts = 100;
-constexpr const char* kGeneratedFeeBps = "2.5";
 
 struct ReplayOptions {
   LaunchOptions launch{.max_restarts = kDefaultMaxRestarts, .kill_after_ns = kDefaultKillAfterNs};
   replay::ReplayConfig config{.step_count = 0};  // A step count of 0 is chosen from the event count.
-  std::string trades_path;
-  replay::CsvOptions csv;
-  std::string fee_bps;
+  ReplayInputOptions input;
   std::string commit = "deferred";
   bool is_verified = false;
   bool is_json = false;
@@ -61,32 +55,18 @@ int report_result(const ReplayOptions& options, nlohmann::ordered_json result) {
     verify_result(options.config.input, result);
   }
   fmt::print("{}", options.is_json ? dump_json(result, 2) + "\n" : format_replay_summary(result));
-  return options.is_verified && result.at("verified") != true ? EXIT_FAILURE : EXIT_SUCCESS;
-}
-
-void check_trace_path(const ReplayOptions& options) {
-  std::error_code missing_file_error;
-  if (std::filesystem::equivalent(options.launch.trace_file, options.trades_path, missing_file_error)) {
-    throw CLI::ValidationError("--trace",
-                               options.launch.trace_file + " is the file of --trades, and would be overwritten");
+  if (options.is_verified && result.at("verified") != true) {
+    return EXIT_FAILURE;
   }
+  write_closing_books(options.input, result.at("books"));
+  return EXIT_SUCCESS;
 }
 
 int run_replay(ReplayOptions options) {
-  check_trace_path(options);
   apps::record_launch_time();
   replay::ReplayConfig& config = options.config;
-  const char* default_fee_bps = options.trades_path.empty() ? kGeneratedFeeBps : "0";
-  config.input.fee_rate = replay::parse_fee_bps(options.fee_bps.empty() ? default_fee_bps : options.fee_bps);
   config.is_blocking = options.commit == "blocking";
-  std::optional<replay::PreparedTradeFile> trade_file;
-  if (!options.trades_path.empty()) {
-    config.input.trade_file = trade_file.emplace(options.trades_path, options.csv).get_path().string();
-  }
-  const std::uint64_t event_count = replay::EventSource(config.input).get_event_count();
-  if (config.step_count == 0) {
-    config.step_count = replay::choose_step_count(event_count, options.launch.rank_count);
-  }
+  const PreparedInput input(options.input, options.launch, options.is_verified, config);
 
   const ReplayMonitor monitor;
   const int job_status =
@@ -101,26 +81,6 @@ int run_replay(ReplayOptions options) {
   return report_result(options, nlohmann::ordered_json::parse(result));
 }
 
-void add_input_options(CLI::App& command, ReplayOptions& options) {
-  replay::InputConfig& input = options.config.input;
-  CLI::Option_group* source = command.add_option_group("Input", "Exactly one of these");
-  source->require_option(1);
-  source->add_option("--trades", options.trades_path, "A CSV or binary trade file")->type_name("FILE");
-  CLI::Option* generate = source->add_option("--generate", input.event_count, "Generate this many events")
-                              ->transform(make_integer_range(std::uint64_t{0}, replay::kMaxEventCount));
-  command.add_option("--seed", input.seed, "The seed of generated events")
-      ->transform(make_integer_range(std::uint64_t{0}))
-      ->needs(generate)
-      ->capture_default_str();
-  command.add_option("--books", input.book_count, "The number of generated books; a file has one for each symbol")
-      ->transform(make_integer_range(1U, replay::EventGenerator::kMaxBookCount))
-      ->capture_default_str();
-  command.add_option(
-      "--fee-bps", options.fee_bps,
-      fmt::format("The fee in basis points; 0 for a file and {} for generated events", kGeneratedFeeBps));
-  add_csv_options(command, options.csv);
-}
-
 }  // namespace
 
 void add_replay_command(CLI::App& app, int& exit_status) {
@@ -128,7 +88,7 @@ void add_replay_command(CLI::App& app, int& exit_status) {
   auto options = std::make_shared<ReplayOptions>();
   replay::ReplayConfig& config = options->config;
   add_launch_options(*command, options->launch);
-  add_input_options(*command, *options);
+  add_replay_input_options(*command, options->input, config.input);
   command->add_option("--steps", config.step_count, "The number of steps; by default one for up to 150,000 events")
       ->transform(make_integer_range(std::uint64_t{1}, replay::kMaxStepCount));
   CLI::Option* output = command->add_option("--output", config.output_directory, "Write records and checkpoints here")

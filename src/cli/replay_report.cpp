@@ -29,6 +29,10 @@ std::string format_book_table(const nlohmann::ordered_json& books) {
   std::vector<Row> rows{{"symbol", "position", "cash", "fees"}};
   for (const auto& book : books) {
     rows.push_back({book.at("symbol"), book.at("position"), book.at("cash"), book.at("fees")});
+    if (book.contains("account")) {
+      rows.front()[0] = "account / symbol";
+      rows.back()[0].insert(0, book.at("account").get<std::string>() + " / ");
+    }
   }
   std::array<std::size_t, 4> widths{};
   for (std::size_t column = 1; column < widths.size(); ++column) pad_fractions(std::span(rows).subspan(1), column);
@@ -54,6 +58,7 @@ nlohmann::ordered_json describe_snapshot(const replay::Snapshot& snapshot, const
                      {"position", replay::format_decimal(state[kPosition], replay::kQuantityDecimals)},
                      {"cash", replay::format_decimal(state[kCash], replay::kMoneyDecimals)},
                      {"fees", replay::format_decimal(state[kFees], replay::kMoneyDecimals)}});
+    if (std::string account = source.get_account(book); !account.empty()) books.back()["account"] = std::move(account);
   }
   return {
       {"record_count", snapshot.record_count}, {"digest", fmt::format("{:016x}", snapshot.digest)}, {"books", books}};

@@ -106,6 +106,8 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--seed", config.input.seed);
   visit("--books", config.input.book_count);
   visit("--fee-rate", config.input.fee_rate.numerator);
+  visit("--opening", config.input.opening_file);
+  visit("--hosts", config.input.host_count);
   visit("--steps", config.step_count);
   visit("--blocking", config.is_blocking);
   visit("--output", config.output_directory);

@@ -8,13 +8,20 @@
 #include "replay/input/csv_reader.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/trade_file.hpp"
+#include "replay/input/trade_file_writer.hpp"
 #include "unit/trade_input/temporary_file.hpp"
 
 namespace rankscan::replay {
 namespace {
 
 // Bytes from 128 up stand for these, so that random input reaches the row parser.
-constexpr std::array<std::string_view, 16> kTokens{"A,buy,1,2\n",
+constexpr std::array<std::string_view, 22> kTokens{"A,sell,-1,$2\n",
+                                                   "A,buy,1,€2,\n",
+                                                   "1/2/31,x,A,1,2\n",
+                                                   "2/1/31 9:00,x,B,-1,2\n",
+                                                   "13/1/31,y,B,1,2\n",
+                                                   ",x,A,1,2\n",
+                                                   "A,buy,1,2\n",
                                                    "B,sell,0.5,3e2\r\n",
                                                    "a,split,2,\n",
                                                    "\"A\n\",buy,\"1,234\",1\n",
@@ -30,7 +37,8 @@ constexpr std::array<std::string_view, 16> kTokens{"A,buy,1,2\n",
                                                    "\n",
                                                    "dividend",
                                                    "symbol,side,quantity,price\n"};
-constexpr std::array<std::string_view, 3> kHeaders{"symbol,side,quantity,price\n", "symbol;side;qty;price\n", ""};
+constexpr std::array<std::string_view, 4> kHeaders{"date,account,symbol,qty,price\n", "symbol,side,quantity,price\n",
+                                                   "symbol;side;qty;price\n", ""};
 
 std::string expand_tokens(std::span<const std::uint8_t> bytes) {
   std::string text(kHeaders[bytes.size() % kHeaders.size()]);
@@ -45,21 +53,25 @@ std::string convert_text(std::string_view text, std::size_t thread_count) {
   File output = make_temporary_file("");
   try {
     const CsvHeader header = find_csv_header(text, {});
-    TradeFileWriter writer(output);
-    CsvReader reader(header, {}, writer, thread_count);
-    for (text.remove_prefix(header.offset); !text.empty();) {
+    TradeFileWriter writer(&output);
+    InputContext context(CsvOptions{});
+    CsvReader reader(
+        "file", header, {}, context, [&](std::span<const Event> events) { writer.append_events(events); },
+        thread_count);
+    for (text.remove_prefix(header.start.offset); !text.empty();) {
       const std::size_t last = thread_count == 1 ? text.size() : text.find_first_of("\r\n", 4);
       const std::size_t chunk_bytes = std::min(last, text.size() - 1) + 1;
       reader.add_chunk(std::string(text.substr(0, chunk_bytes)));
       text.remove_prefix(chunk_bytes);
     }
-    writer.finish(reader.finish());
+    reader.finish();
+    writer.finish(context.symbols.get_book_names());
   } catch (const InputError& error) {
     return error.what();
   }
   TradeFile trades(output.get_descriptor_path());
-  trades.visit_events(0, trades.get_event_count(), [](const Event&) {});
-  return std::to_string(trades.get_fingerprint());
+  trades.copy_events({0, trades.get_summary().event_count}, [](std::span<const Event>) {});
+  return std::to_string(trades.get_summary().fingerprint);
 }
 
 }  // namespace

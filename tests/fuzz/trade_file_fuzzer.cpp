@@ -35,10 +35,12 @@ File make_checksummed_file(std::string_view bytes, std::size_t event_count) {
 void check_events(const File& file) {
   fuzz::try_parse([&] {
     TradeFile trades(file.get_descriptor_path());
-    trades.visit_events(0, trades.get_event_count(), [&](const Event& event) {
-      fuzz::check_property(event.book < trades.get_symbols().size() && event.kind <= kLastEventKind,
-                           "the book and the kind of an event exist");
-      fuzz::check_property(event.quantity != INT64_MIN && event.price != INT64_MIN, "its values can be negated");
+    trades.copy_events({0, trades.get_summary().event_count}, [&](std::span<const Event> events) {
+      for (const Event& event : events) {
+        fuzz::check_property(event.book < trades.get_summary().book_names.size() && event.kind <= kLastEventKind,
+                             "the book and the kind of an event exist");
+        fuzz::check_property(event.quantity != INT64_MIN && event.price != INT64_MIN, "its values can be negated");
+      }
     });
   });
 }

@@ -27,7 +27,7 @@ std::size_t find_last_row_end(std::string_view text) {
 
 }  // namespace
 
-ChunkReader::ChunkReader(const std::filesystem::path& path) : file_(File::open_for_reading(path)) { fill_buffer(); }
+ChunkReader::ChunkReader(const std::filesystem::path& path) : stream_(path) { fill_buffer(); }
 
 std::string ChunkReader::take_chunk() {
   const std::size_t chunk_bytes = find_last_row_end(buffer_);
@@ -40,7 +40,7 @@ std::string ChunkReader::take_chunk() {
 void ChunkReader::fill_buffer() {
   const std::size_t carried_bytes = buffer_.size();
   buffer_.resize(kMaxChunkBytes);
-  buffer_.resize(carried_bytes + file_.read_next(std::as_writable_bytes(std::span(buffer_).subspan(carried_bytes))));
+  buffer_.resize(carried_bytes + stream_.read_next(std::as_writable_bytes(std::span(buffer_).subspan(carried_bytes))));
 }
 
 }  // namespace rankscan::replay

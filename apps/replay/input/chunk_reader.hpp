@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "replay/input/file.hpp"
+#include "replay/input/input_stream.hpp"
 
 namespace rankscan::replay {
 
@@ -16,7 +16,8 @@ class ChunkReader {
 
   explicit ChunkReader(const std::filesystem::path& path);
 
-  [[nodiscard]] const std::string& get_name() const noexcept { return file_.get_name(); }
+  [[nodiscard]] const std::string& get_name() const noexcept { return stream_.get_name(); }
+  [[nodiscard]] bool is_compressed() const noexcept { return stream_.is_compressed(); }
   // The text that follows the chunks taken so far. Empty at the end of the file.
   [[nodiscard]] std::string_view peek_text() const noexcept { return buffer_; }
   // Discards the start of peek_text(), such as a title.
@@ -27,7 +28,7 @@ class ChunkReader {
  private:
   void fill_buffer();
 
-  File file_;
+  InputStream stream_;
   std::string buffer_;
 };
 

@@ -1,74 +1,23 @@
 #include "replay/input/conversion.hpp"
 
-#include <fmt/format.h>
-
-#include <algorithm>
-#include <string>
-#include <thread>
-
-#include "replay/input/chunk_reader.hpp"
-#include "replay/input/csv_header.hpp"
-#include "replay/input/csv_reader.hpp"
-#include "replay/input/input_error.hpp"
-#include "replay/input/trade_file.hpp"
 #include "replay/input/trade_file_writer.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-constexpr std::size_t kHeaderSearchBytes = 256 << 10;
-constexpr unsigned kMaxThreadCount = 16;  // Beyond this, the thread that reads and writes is the limit.
-
-// Matches half of the magic number, so that TradeFile diagnoses a file whose line ends were translated.
-bool is_binary_trade_file(std::string_view start) {
-  return start.starts_with(std::string_view(kTradeFileMagic.data(), kTradeFileMagic.size() / 2));
-}
-
-void check_is_text(std::string_view start) {
-  if (start.empty()) {
-    throw InputError("the file is empty");
-  }
-  if (is_binary_trade_file(start)) {
-    throw InputError("the file is already a binary trade file");
-  }
-  if (start.find('\0') != std::string_view::npos) {
-    throw InputError("the file has NUL bytes, as UTF-16, spreadsheet and compressed files do; save it as CSV in UTF-8");
-  }
-}
-
-ConversionSummary convert_rows(ChunkReader& input, File& output, const CsvOptions& options) {
-  const std::string_view start = input.peek_text().substr(0, kHeaderSearchBytes);
-  check_is_text(start);
-  const CsvHeader header = find_csv_header(start, options);
-  input.skip_bytes(header.offset);
-  TradeFileWriter writer(output);
-  CsvReader reader(header, options, writer, std::min(std::thread::hardware_concurrency(), kMaxThreadCount));
-  while (!input.peek_text().empty()) {
-    reader.add_chunk(input.take_chunk());
-  }
-  const std::vector<std::string>& symbols = reader.finish();
-  const TradeFileHeader written = writer.finish(symbols);
-  return {.event_count = written.event_count, .book_count = symbols.size(), .fingerprint = written.fingerprint};
-}
-
-ConversionSummary convert_named_input(ChunkReader& input, File& output, const CsvOptions& options) {
-  try {
-    return convert_rows(input, output, options);
-  } catch (const InputError& error) {
-    throw InputError(fmt::format("{}: {}", input.get_name(), error.what()));
-  }
+EventSummary write_events(const EventProducer& produce_events, File& output) {
+  TradeFileWriter writer(&output);
+  return writer.finish(produce_events([&](std::span<const Event> events) { writer.append_events(events); }));
 }
 
 }  // namespace
 
-ConversionSummary convert_csv_file(const std::filesystem::path& csv_path, const std::filesystem::path& output_path,
-                                   const CsvOptions& options) {
-  ChunkReader input(csv_path);
+EventSummary write_trade_file(const EventProducer& produce_events, const std::filesystem::path& output_path) {
   File output = File::create_new(output_path);
   try {
-    const ConversionSummary summary = convert_named_input(input, output, options);
+    EventSummary summary = write_events(produce_events, output);
     output.sync();
-    File::open_for_reading(std::filesystem::absolute(output_path).parent_path()).sync();
+    sync_parent_directory(output_path);
     return summary;
   } catch (...) {
     std::error_code ignored;
@@ -77,20 +26,25 @@ ConversionSummary convert_csv_file(const std::filesystem::path& csv_path, const 
   }
 }
 
-PreparedTradeFile::PreparedTradeFile(const std::filesystem::path& path, const CsvOptions& options) {
-  ChunkReader input(path);
-  if (is_binary_trade_file(input.peek_text())) {
-    if (!std::filesystem::is_regular_file(path)) {
-      throw InputError(fmt::format("{} is a binary trade file in a pipe; ranks read it by offset, so save it to a file",
-                                   input.get_name()));
-    }
-    const TradeFile checked(path);  // Fails once here, and not in every rank.
-    path_ = std::filesystem::canonical(path);
+EventSummary convert_to_shards(const TradeInput& input, const ShardOptions& options,
+                               const std::filesystem::path& directory) {
+  if (input.expected_event_count && !is_stored_input(input)) {
+    return write_shards_in_order(std::bind_front(read_trade_input, input), *input.expected_event_count, options,
+                                 directory);
+  }
+  const PreparedTradeFile prepared(input);
+  return write_shards([&] { return open_stored_events(prepared.get_path()); }, options, directory);
+}
+
+PreparedTradeFile::PreparedTradeFile(const TradeInput& input) {
+  if (is_stored_input(input)) {
+    check_stored_input(input);  // Fails once here, and not in every rank.
+    path_ = std::filesystem::canonical(input.paths.front());
     return;
   }
-  converted_file_ = File::create_unnamed(std::filesystem::temp_directory_path());
-  convert_named_input(input, *converted_file_, options);
-  path_ = converted_file_->get_descriptor_path();
+  File& file = converted_file_.emplace(File::create_unnamed(std::filesystem::temp_directory_path()));
+  write_events(std::bind_front(read_trade_input, input), file);
+  path_ = file.get_descriptor_path();
 }
 
 }  // namespace rankscan::replay

@@ -1,34 +1,31 @@
-// Streaming conversion of a CSV file to a binary trade file. Throws InputError or std::system_error.
+// Stores an input as a binary trade file or as shards. Throws InputError or std::system_error.
 #pragma once
 
-#include <cstddef>
-#include <cstdint>
 #include <filesystem>
 #include <optional>
 
-#include "replay/input/csv_options.hpp"
 #include "replay/input/file.hpp"
+#include "replay/input/shard_writer.hpp"
+#include "replay/input/trade_input.hpp"
 
 namespace rankscan::replay {
 
-struct ConversionSummary {
-  std::uint64_t event_count = 0;
-  std::size_t book_count = 0;
-  std::uint64_t fingerprint = 0;
-};
-
 // `output_path` must not exist. It is synchronised to disk on success and removed on failure. The header is completed
 // last, so what a killed conversion leaves is not accepted as a trade file.
-ConversionSummary convert_csv_file(const std::filesystem::path& csv_path, const std::filesystem::path& output_path,
-                                   const CsvOptions& options = {});
+EventSummary write_trade_file(const EventProducer& produce_events, const std::filesystem::path& output_path);
 
-// The launcher's view of --trades, which is either format. A CSV file is converted into an unnamed file in the
-// temporary directory, which disappears with this object or its process.
+// Files that are not stored input need a temporary copy, unless their event count is given: the shard of an event
+// depends on that count.
+EventSummary convert_to_shards(const TradeInput& input, const ShardOptions& options,
+                               const std::filesystem::path& directory);
+
+// The launcher's view of --trades. Unless the input is stored, it is converted into an unnamed file in the temporary
+// directory, which disappears with this object or its process.
 class PreparedTradeFile {
  public:
-  explicit PreparedTradeFile(const std::filesystem::path& path, const CsvOptions& options = {});
+  explicit PreparedTradeFile(const TradeInput& input);
 
-  // The path that the ranks of this host pass to TradeFile. Valid while this object exists.
+  // The path that the ranks of this host pass to open_stored_events. Valid while this object exists.
   [[nodiscard]] const std::filesystem::path& get_path() const noexcept { return path_; }
 
  private:

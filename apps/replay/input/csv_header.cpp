@@ -14,65 +14,10 @@
 namespace rankscan::replay {
 namespace {
 
-constexpr std::string_view kDelimiters = ",;\t|";
-
-struct ColumnNames {
-  std::string_view name;
-  std::string CsvOptions::*option;
-  // Normalised, between spaces. The second list has names that may mean something else, as "amount" and "type" do
-  // beside "quantity" and "side"; it is used only if nothing matches the first.
-  std::array<std::string_view, 2> aliases;
-};
-
-constexpr std::array<ColumnNames, kColumnCount> kColumnNames{{
-    {"symbol",
-     &CsvOptions::symbol_column,
-     {" SYMBOL SYM TICKER TICKERSYMBOL TRADINGSYMBOL ",
-      " INSTRUMENT SECURITY PRODUCT PRODUCTID PAIR MARKET ISIN BOOK "}},
-    {"side", &CsvOptions::side_column, {" SIDE BUYSELL BS TRADESIDE ", " DIRECTION ACTION TYPE TRADETYPE EVENT "}},
-    {"quantity",
-     &CsvOptions::quantity_column,
-     {" QUANTITY QTY SHARES UNITS TRADEQUANTITY TRADEQTY LASTQTY FILLQTY ", " SIZE AMOUNT VOLUME VOL "}},
-    {"price", &CsvOptions::price_column, {" PRICE PX UNITPRICE TRADEPRICE EXECUTIONPRICE LASTPX FILLPRICE ", " RATE "}},
-}};
-
-// A row read as a header.
-struct Candidate {
-  CsvHeader header;
-  std::vector<std::string> fields;
-  std::array<std::vector<std::size_t>, kColumnCount> matches;  // Field indices.
-  std::size_t matched_column_count = 0;
-};
-
-std::vector<std::size_t> match_column(const std::vector<std::string>& fields, const ColumnNames& names,
-                                      const CsvOptions& options) {
-  const std::string& mapped_name = options.*names.option;
-  std::vector<std::size_t> matches;
-  for (std::size_t tier = 0; tier < names.aliases.size() && matches.empty(); ++tier) {
-    for (std::size_t index = 0; index < fields.size(); ++index) {
-      const bool is_match = mapped_name.empty() ? names.aliases[tier].find(' ' + normalize_name(fields[index]) + ' ') !=
-                                                      std::string_view::npos
-                                                : equals_ignoring_case(fields[index], mapped_name);
-      if (is_match) {
-        matches.push_back(index);
-      }
-    }
-  }
-  return matches;
-}
-
-// The first row of `text`, or no fields if it is malformed, as a title may be.
-std::vector<std::string> read_first_row(std::string_view text, char delimiter) {
-  std::vector<std::string> fields;
-  CsvTokenizer tokenizer(delimiter, 1, [&](const CsvRow& row) { fields.assign(row.fields.begin(), row.fields.end()); });
-  try {
-    tokenizer.parse_text(text);
-    tokenizer.finish();
-  } catch (const InputError&) {
-    fields.clear();
-  }
-  return fields;
-}
+// The first wins a tie. The comma is last, since values in files with the other delimiters often contain one.
+constexpr std::string_view kDelimiters = "\t;|,";
+constexpr std::size_t kHeaderSearchBytes = 256 << 10;
+constexpr std::size_t kSampleRowCount = 20;
 
 // The text before the first line break outside quotes.
 std::string_view get_first_record(std::string_view text) {
@@ -84,38 +29,17 @@ std::string_view get_first_record(std::string_view text) {
   return {text.begin(), end};
 }
 
-Candidate make_candidate(std::string_view text, const CsvHeader& header, const CsvOptions& options) {
-  Candidate candidate{header, read_first_row(get_first_record(text.substr(header.offset)), header.delimiter)};
-  for (std::size_t column = 0; column < kColumnCount; ++column) {
-    candidate.matches[column] = match_column(candidate.fields, kColumnNames[column], options);
-    candidate.matched_column_count += candidate.matches[column].empty() ? 0 : 1;
+// The first row of `text`, or no fields if it is malformed, as a title may be.
+CsvFields read_first_row(std::string_view text, char delimiter) {
+  CsvFields fields;
+  CsvTokenizer tokenizer(delimiter, 1, [&](const CsvRow& row) { fields.assign(row.fields.begin(), row.fields.end()); });
+  try {
+    tokenizer.parse_text(get_first_record(text));
+    tokenizer.finish();
+  } catch (const InputError&) {
+    fields.clear();
   }
-  return candidate;
-}
-
-CsvHeader resolve_columns(const Candidate& candidate, const CsvOptions& options) {
-  CsvHeader header = candidate.header;
-  for (std::size_t column = 0; column < kColumnCount; ++column) {
-    const std::vector<std::size_t>& matches = candidate.matches[column];
-    const std::string_view name = kColumnNames[column].name;
-    const std::string& mapped_name = options.*kColumnNames[column].option;
-    if (matches.empty()) {
-      throw InputError(fmt::format("line {}: the header {} has no column named {}; select one with --{}-column NAME",
-                                   header.line, quote_value(fmt::format("{}", fmt::join(candidate.fields, ", "))),
-                                   quote_value(mapped_name.empty() ? name : mapped_name), name));
-    }
-    if (matches.size() > 1) {
-      throw InputError(fmt::format("line {0}: both {1} and {2} could be the {3}; rename one, or use --{3}-column NAME",
-                                   header.line, quote_value(candidate.fields[matches[0]]),
-                                   quote_value(candidate.fields[matches[1]]), name));
-    }
-    if (std::count(header.field_indices.begin(), header.field_indices.begin() + column, matches[0]) != 0) {
-      throw InputError(fmt::format("line {}: column {} is selected twice; select another with --{}-column NAME",
-                                   header.line, quote_value(candidate.fields[matches[0]]), name));
-    }
-    header.field_indices[column] = matches[0];
-  }
-  return header;
+  return fields;
 }
 
 std::size_t find_next_line(std::string_view text, std::size_t offset) {
@@ -123,44 +47,96 @@ std::size_t find_next_line(std::string_view text, std::size_t offset) {
   return end + (text.substr(end).starts_with("\r\n") ? 2 : 1);
 }
 
-// Sorting or reversing a file moves its header down. The events above it must not be skipped as a title.
-void check_no_event_precedes(std::string_view text, const CsvHeader& header) {
-  const std::size_t side_index = header.field_indices[kSideColumn];
-  const std::size_t last_index = std::ranges::max(header.field_indices);
-  std::size_t offset = 0;
-  for (std::uint64_t line = 1; line < header.line; ++line, offset = find_next_line(text, offset)) {
-    const std::string_view record = get_first_record(text.substr(offset));
-    const std::vector<std::string> fields = read_first_row(record, header.delimiter);
-    if (fields.size() > last_index && find_side(fields[side_index]) != nullptr) {
-      throw InputError(fmt::format("line {}: the event {} precedes the header in line {}; move the header above it",
-                                   line, quote_value(record), header.line));
+std::vector<CsvFields> read_sample_rows(std::string_view text, const CsvHeader& header) {
+  const TableStart& start = header.start;
+  std::vector<CsvFields> rows;
+  for (std::size_t offset = start.offset; offset < text.size() && rows.size() < kSampleRowCount;
+       offset = text.find_first_not_of("\r\n", offset + get_first_record(text.substr(offset)).size())) {
+    CsvFields row = read_first_row(text.substr(offset), start.delimiter);
+    if (!row.empty() && !(header.has_names && row == start.fields)) {
+      row.resize(start.fields.size());
+      rows.push_back(std::move(row));
     }
   }
+  return rows;
+}
+
+bool is_event_row(const CsvFields& row, const CsvHeader& header) {
+  const auto& fields = header.columns.fields;
+  const auto get_field = [&](Column column) { return fields[column] < row.size() ? row[fields[column]] : ""; };
+  if (fields[kSideColumn] == kNoField) {
+    return looks_like_number(get_field(kQuantityColumn)) &&
+           (!header.has_names || std::ranges::any_of(get_field(kPriceColumn), is_digit));
+  }
+  return find_side(get_field(kSideColumn)) != nullptr && (!header.has_names || row.size() > std::ranges::max(fields));
 }
 
 }  // namespace
 
-CsvHeader find_csv_header(std::string_view text, const CsvOptions& options) {
-  Candidate best;
+void check_no_row_precedes(std::string_view text, const TableStart& start, std::string_view noun, bool has_names,
+                           const std::function<bool(const CsvFields&)>& is_data_row) {
+  std::size_t offset = 0;
+  for (std::uint64_t line = 1; line < start.line; ++line, offset = find_next_line(text, offset)) {
+    const std::string_view record = get_first_record(text.substr(offset));
+    if (is_data_row(read_first_row(record, start.delimiter))) {
+      throw InputError(
+          fmt::format("line {}: the {} {} {}", line, noun, quote_value(record),
+                      has_names ? fmt::format("precedes the header in line {}; move the header above it", start.line)
+                                : "lacks a selected column"));
+    }
+  }
+}
+
+std::optional<TableStart> find_table_start(std::string_view text,
+                                           const std::function<std::size_t(const CsvFields&)>& get_score) {
+  text = text.substr(0, kHeaderSearchBytes);
+  if (text.empty()) {
+    throw InputError("the file is empty");
+  }
+  if (text.find('\0') != std::string_view::npos) {
+    throw InputError("the file has NUL bytes, as UTF-16, spreadsheet and zip files do; save it as CSV in UTF-8");
+  }
+  std::optional<TableStart> best;
+  std::size_t best_score = 0;
   std::size_t offset = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
-  for (std::uint64_t line = 1;
-       line <= kMaxHeaderLine && offset < text.size() && best.matched_column_count < kColumnCount; ++line) {
+  for (std::uint64_t line = 1; line <= kMaxHeaderLine && offset < text.size(); ++line) {
     for (const char delimiter : kDelimiters) {
-      Candidate candidate = make_candidate(text, {.delimiter = delimiter, .offset = offset, .line = line}, options);
-      if (candidate.matched_column_count > best.matched_column_count) {
-        best = std::move(candidate);
+      CsvFields fields = read_first_row(text.substr(offset), delimiter);
+      if (const std::size_t score = get_score(fields); score > best_score) {
+        best = {delimiter, offset, line, std::move(fields)};
+        best_score = score;
       }
     }
     offset = find_next_line(text, offset);
   }
-  if (best.matched_column_count == 0) {
-    throw InputError(fmt::format(
-        "no header in the first {} lines; expected UTF-8 text with the columns symbol, side, quantity and price, or "
-        "those that --symbol-column, --side-column, --quantity-column and --price-column select",
-        kMaxHeaderLine));
+  return best;
+}
+
+CsvHeader find_csv_header(std::string_view text, const CsvOptions& options) {
+  text = text.substr(0, kHeaderSearchBytes);
+  const auto start = find_table_start(text, [&](const CsvFields& row) { return count_named_columns(row, options); });
+  if (!start) {
+    throw InputError(
+        fmt::format("no header in the first {} lines; expected UTF-8 text with the columns symbol, side, quantity and "
+                    "price. Select "
+                    "other columns by name or by number, as in --symbol-column 1 --side-column 2 --quantity-column 3 "
+                    "--price-column 4",
+                    kMaxHeaderLine));
   }
-  const CsvHeader header = resolve_columns(best, options);
-  check_no_event_precedes(text, header);
+  CsvHeader header{.start = *start};
+  CsvFields names = start->fields;
+  const std::size_t greatest_number = get_greatest_column_number(options);
+  header.has_names = greatest_number == 0 || greatest_number > names.size() || is_header_row(names, options);
+  for (std::size_t field = 0; !header.has_names && field < names.size(); ++field) {
+    names[field] = std::to_string(field + 1);
+  }
+  try {
+    header.columns = resolve_columns(names, read_sample_rows(text, header), options);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("line {}: {}", start->line, error.what()));
+  }
+  check_no_row_precedes(text, header.start, "event", header.has_names,
+                        [&](const CsvFields& row) { return is_event_row(row, header); });
   return header;
 }
 

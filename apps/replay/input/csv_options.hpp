@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace rankscan::replay {
 
@@ -12,14 +13,34 @@ enum class SymbolCase : std::uint8_t {
   kDistinct,    // They are two books.
 };
 
-// What is left unset is inferred from the file, and is an error if the file is ambiguous.
+enum class RowOrder : std::uint8_t {
+  kAscending,  // The order of the file. A book whose times decrease is an error.
+  kFile,       // The order of the file, whatever the times are.
+  kReverse,    // From the last row to the first. A book whose times increase in the file is an error.
+};
+
+// A row is read if, in each column, it matches one of the including filters and none of the excluding ones.
+struct RowFilter {
+  std::string column;
+  std::string value;
+  bool is_excluding = false;
+};
+
+// What is left unset is inferred from the file, and is an error if the file is ambiguous. A column is selected by its
+// name, or by its number from 1.
 struct CsvOptions {
   std::string symbol_column;
   std::string side_column;
   std::string quantity_column;
   std::string price_column;
+  std::string account_column;
+  std::string time_column;
   std::optional<char> decimal_separator;
   SymbolCase symbol_case = SymbolCase::kConsistent;
+  RowOrder row_order = RowOrder::kAscending;
+  bool has_signed_quantities = false;  // The sign of the quantity is the side, and no side column is read.
+  std::vector<std::string> ignored_columns;
+  std::vector<RowFilter> filters;
 };
 
 }  // namespace rankscan::replay

@@ -1,8 +1,8 @@
 // Parses the chunks of a CSV file on several threads, with exactly the result and the errors of a sequential parse.
 //
 // A thread parses its chunk with a parser and a symbol table of its own. Its events are renumbered and used only if
-// the chunk turns out to begin and end between rows, and that parser neither failed nor inferred anything about the
-// decimal separator. Any other chunk is parsed again in order.
+// the chunk turns out to begin and end between rows, and that parser neither failed nor settled a convention of the
+// file. Any other chunk is parsed again in order.
 #pragma once
 
 #include <cstddef>
@@ -15,40 +15,58 @@
 
 #include "replay/input/csv_header.hpp"
 #include "replay/input/csv_tokenizer.hpp"
+#include "replay/input/event_stream.hpp"
 #include "replay/input/row_parser.hpp"
-#include "replay/input/trade_file_writer.hpp"
+#include "replay/input/time_order.hpp"
 
 namespace rankscan::replay {
 
+// What carries over from one file of an input to the next.
+struct InputContext {
+  explicit InputContext(const CsvOptions& options) : symbols(options.symbol_case), time_order(options.row_order) {}
+
+  SymbolTable symbols;
+  TimeOrderChecker time_order;
+  std::string_view currency_sign;
+};
+
 class CsvReader {
  public:
-  // `writer` outlives the reader. Up to `thread_count` chunks are in memory at once.
-  CsvReader(const CsvHeader& header, const CsvOptions& options, TradeFileWriter& writer, std::size_t thread_count);
+  // `header` and `context` outlive the reader. Up to `thread_count` chunks are in memory at once.
+  CsvReader(const std::string& file_name, const CsvHeader& header, const CsvOptions& options, InputContext& context,
+            EventSink sink, std::size_t thread_count);
 
-  // The first chunk begins with the header row. A chunk may end anywhere, but is fastest if it ends after a row.
+  // The first chunk begins with the table's first row. A chunk may end anywhere, but is fastest if it ends after a row.
   void add_chunk(std::string text);
-  // Returns the symbols, once every event has been passed to the writer.
-  [[nodiscard]] const std::vector<std::string>& finish();
+  // Passes the remaining events to the sink. Returns the number of rows that the filters removed.
+  std::uint64_t finish();
 
  private:
   struct SpeculativeResult {
-    std::vector<Event> events;  // Their books are indices into `symbols`.
-    std::vector<std::string> symbols;
+    SymbolTable symbols;
+    std::vector<Event> events;                             // Their books are indices into `symbols`.
+    std::vector<std::pair<RowTime, std::uint64_t>> times;  // With the line in the chunk. Empty without a time column.
     std::uint64_t line_count = 0;
+    std::uint64_t filtered_row_count = 0;
   };
   struct PendingChunk {
     std::string text;
     std::future<std::optional<SpeculativeResult>> result;  // Destroyed first, which joins the thread that reads `text`.
   };
 
-  static std::optional<SpeculativeResult> parse_speculatively(std::string_view text, char delimiter, RowParser parser);
+  static std::optional<SpeculativeResult> parse_speculatively(std::string_view text, const CsvHeader& header,
+                                                              RowParser parser, SymbolCase symbol_case);
+  void add_row(const CsvRow& row);
   void retire_oldest_chunk();
 
-  char delimiter_;
+  const CsvHeader& header_;
+  InputContext& context_;
+  EventSink sink_;
   std::size_t thread_count_;
-  TradeFileWriter& writer_;
   RowParser parser_;
   CsvTokenizer tokenizer_;
+  bool is_first_chunk_ = true;
+  std::uint64_t filtered_row_count_ = 0;  // Of the chunks that parser_ has not seen.
   std::deque<PendingChunk> pending_chunks_;
 };
 

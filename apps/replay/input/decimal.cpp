@@ -12,7 +12,6 @@
 namespace rankscan::replay {
 namespace {
 
-constexpr std::int64_t kMaxValue = std::numeric_limits<std::int64_t>::max();
 constexpr std::int64_t kExponentLimit = 1'000'000'000;  // Larger exponents saturate here, with the same outcome.
 
 // Returns true for a minus sign.
@@ -25,14 +24,17 @@ bool consume_sign(std::string_view& text) {
 }
 
 // The unsigned number digits * 10^exponent.
+template <typename Integer>
 struct Significand {
-  std::int64_t digits = 0;
+  Integer digits = 0;
   std::int64_t exponent = 0;
   std::int64_t dropped_digit_count = 0;  // Trailing digits that did not fit `digits`.
   std::int64_t lost_digit_count = 0;     // The same, up to the last nonzero one.
 };
 
-void append_digit(Significand& significand, int digit) {
+template <typename Integer>
+void append_digit(Significand<Integer>& significand, int digit) {
+  constexpr Integer kMaxValue = std::numeric_limits<Integer>::max();
   const bool fits = significand.digits < kMaxValue / 10 ||
                     (significand.digits == kMaxValue / 10 && digit <= static_cast<int>(kMaxValue % 10));
   if (fits && significand.dropped_digit_count == 0) {
@@ -47,7 +49,8 @@ void append_digit(Significand& significand, int digit) {
 }
 
 // Returns the digit count.
-std::int64_t consume_digits(std::string_view& text, Significand& significand) {
+template <typename Integer>
+std::int64_t consume_digits(std::string_view& text, Significand<Integer>& significand) {
   std::size_t count = 0;
   for (; count < text.size() && is_digit(text[count]); ++count) {
     append_digit(significand, text[count] - '0');
@@ -76,8 +79,9 @@ std::optional<std::int64_t> parse_exponent(std::string_view text) {
 }
 
 // Computes significand * 10^shift as an integer.
-ParsedDecimal scale_significand(const Significand& significand, std::int64_t shift) {
-  std::int64_t value = significand.digits;
+template <typename Integer>
+ParsedDecimal<Integer> scale_significand(const Significand<Integer>& significand, std::int64_t shift) {
+  Integer value = significand.digits;
   shift += significand.exponent;
   if (significand.lost_digit_count != 0) {
     return {.error = shift > 0 ? DecimalError::kOutOfRange : DecimalError::kTooManyDecimals};
@@ -98,9 +102,10 @@ ParsedDecimal scale_significand(const Significand& significand, std::int64_t shi
 
 }  // namespace
 
-ParsedDecimal parse_decimal(std::string_view text, int decimals, char separator) noexcept {
+template <typename Integer>
+ParsedDecimal<Integer> parse_decimal(std::string_view text, int decimals, char separator) noexcept {
   const bool is_negative = consume_sign(text);
-  Significand significand;
+  Significand<Integer> significand;
   const std::int64_t integer_digit_count = consume_digits(text, significand);
   std::int64_t fraction_digit_count = 0;
   if (text.starts_with(separator)) {
@@ -111,18 +116,21 @@ ParsedDecimal parse_decimal(std::string_view text, int decimals, char separator)
   if (integer_digit_count + fraction_digit_count == 0 || !exponent) {
     return {.error = DecimalError::kNotANumber};
   }
-  const ParsedDecimal magnitude = scale_significand(significand, decimals + *exponent - fraction_digit_count);
+  const ParsedDecimal<Integer> magnitude = scale_significand(significand, decimals + *exponent - fraction_digit_count);
   return {.value = is_negative ? -magnitude.value : magnitude.value, .error = magnitude.error};
 }
 
-std::string describe_decimal_error(DecimalError error, int decimals) {
+template ParsedDecimal<std::int64_t> parse_decimal(std::string_view text, int decimals, char separator) noexcept;
+template ParsedDecimal<Int128> parse_decimal(std::string_view text, int decimals, char separator) noexcept;
+
+std::string describe_decimal_error(DecimalError error, int decimals, Int128 max_value) {
   switch (error) {
     case DecimalError::kNone:
       return "is valid";
     case DecimalError::kTooManyDecimals:
       return fmt::format("has more than {0} decimals and is never rounded implicitly; round it to {0}", decimals);
     case DecimalError::kOutOfRange:
-      return fmt::format("exceeds the largest magnitude, {}", format_decimal(kMaxValue, decimals));
+      return fmt::format("exceeds the largest magnitude, {}", format_decimal(max_value, decimals));
     case DecimalError::kNotANumber:
       break;
   }

@@ -11,16 +11,19 @@ namespace rankscan::replay {
 
 enum class DecimalError : std::uint8_t { kNone, kNotANumber, kTooManyDecimals, kOutOfRange };
 
+// Integer is std::int64_t or Int128.
+template <typename Integer>
 struct ParsedDecimal {
-  std::int64_t value = 0;  // Never INT64_MIN.
+  Integer value = 0;  // Never the least value of its type.
   DecimalError error = DecimalError::kNone;
 };
 
 // Parses [sign] digits [separator digits] [e [sign] digits] into value * 10^decimals.
-[[nodiscard]] ParsedDecimal parse_decimal(std::string_view text, int decimals, char separator = '.') noexcept;
+template <typename Integer = std::int64_t>
+[[nodiscard]] ParsedDecimal<Integer> parse_decimal(std::string_view text, int decimals, char separator = '.') noexcept;
 
 // The predicate of a sentence whose subject is the value, such as "has more than 8 decimals".
-[[nodiscard]] std::string describe_decimal_error(DecimalError error, int decimals);
+[[nodiscard]] std::string describe_decimal_error(DecimalError error, int decimals, Int128 max_value);
 
 // Formats value / 10^decimals without an exponent or trailing zeros: "-85.59277477", "12", "0". `decimals` is at
 // most 38.

@@ -15,12 +15,12 @@ inline constexpr std::int64_t kQuantityScale = 100'000'000;
 inline constexpr std::int64_t kPriceScale = 100'000'000;
 
 inline constexpr std::size_t kMaxBookCount = 65'536;
-inline constexpr std::size_t kMaxSymbolBytes = 255;
+inline constexpr std::size_t kMaxSymbolBytes = 255;  // Of a book name: the symbol, and the account with its separator.
 
 enum class EventKind : std::uint8_t {
   kTrade,          // position += quantity; cash -= quantity * price; fees += compute_fee(...). A sale has quantity < 0.
   kFinancing,      // fees += position * price, where price is the charge for one unit held.
-  kDividend,       // cash += position * price, where price is the payment for one unit held.
+  kDividend,       // cash += (quantity, or position if that is 0) * price, where price is the payment for one unit.
   kSplit,          // position *= quantity, where quantity is an unscaled integer ratio of at least 1.
   kFeeSettlement,  // cash -= fees; fees = 0.
   kCloseOut,       // cash += position * price; position = 0. No fee is charged.

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdlib>
 #include <system_error>
@@ -38,6 +39,14 @@ std::size_t transfer_all(std::size_t size, const char* action, const std::string
   return done;
 }
 
+template <typename Transfer>
+void write_all(std::size_t size, const std::string& name, const Transfer& transfer) {
+  if (transfer_all(size, "write", name, transfer) < size) {
+    errno = ENOSPC;
+    throw_file_error("write", name);
+  }
+}
+
 }  // namespace
 
 File::File(int descriptor, std::string name) : descriptor_(descriptor), name_(std::move(name)) {}
@@ -67,6 +76,8 @@ File File::open_with_flags(const std::filesystem::path& path, int flags) {
 File File::open_for_reading(const std::filesystem::path& path) { return open_with_flags(path, O_RDONLY); }
 
 File File::open_for_writing(const std::filesystem::path& path) { return open_with_flags(path, O_RDWR | O_CREAT); }
+
+File File::open_stream(const std::filesystem::path& path) { return open_with_flags(path, O_WRONLY); }
 
 File File::create_new(const std::filesystem::path& path) { return open_with_flags(path, O_RDWR | O_CREAT | O_EXCL); }
 
@@ -106,13 +117,34 @@ std::size_t File::read_at(std::uint64_t offset, std::span<std::byte> buffer) con
 }
 
 void File::write_at(std::uint64_t offset, std::span<const std::byte> bytes) {
-  const std::size_t written = transfer_all(bytes.size(), "write", name_, [&](std::size_t done) {
+  write_all(bytes.size(), name_, [&](std::size_t done) {
     return ::pwrite(descriptor_, &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done));
   });
-  if (written < bytes.size()) {
-    errno = ENOSPC;
-    throw_file_error("write", name_);
+}
+
+void File::write_next(std::span<const std::byte> bytes) {
+  write_all(bytes.size(), name_,
+            [&](std::size_t done) { return ::write(descriptor_, &bytes[done], bytes.size() - done); });
+}
+
+void File::reserve_space(std::uint64_t size) {
+  if (::fallocate(descriptor_, 0, 0, static_cast<off_t>(size)) != 0 &&
+      (errno == ENOSPC || errno == EDQUOT || errno == EFBIG)) {
+    throw_file_error("allocate", name_);
   }
+}
+
+void File::prefetch_range(std::uint64_t offset, std::uint64_t size) const noexcept {
+  // Linux shortens one hint to the larger of the device's request size and its read-ahead size.
+  constexpr std::uint64_t kMaxHintBytes = 1 << 20;
+  for (std::uint64_t done = 0; done < size; done += kMaxHintBytes) {
+    ::posix_fadvise(descriptor_, static_cast<off_t>(offset + done),
+                    static_cast<off_t>(std::min(size - done, kMaxHintBytes)), POSIX_FADV_WILLNEED);
+  }
+}
+
+void File::start_writeback(std::uint64_t offset, std::uint64_t size) const noexcept {
+  ::sync_file_range(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size), SYNC_FILE_RANGE_WRITE);
 }
 
 void File::truncate(std::uint64_t size) {
@@ -124,6 +156,17 @@ void File::truncate(std::uint64_t size) {
 void File::sync() const {
   if (::fsync(descriptor_) != 0) {
     throw_file_error("synchronise", name_);
+  }
+}
+
+void sync_parent_directory(const std::filesystem::path& path) {
+  try {
+    File::open_for_reading(std::filesystem::absolute(path).parent_path()).sync();
+  } catch (const std::system_error& error) {
+    // Some network file systems cannot synchronise a directory.
+    if (error.code() != std::errc::invalid_argument) {
+      throw;
+    }
   }
 }
 

@@ -16,6 +16,8 @@ class File {
   [[nodiscard]] static File open_for_writing(const std::filesystem::path& path);
   // The file has no directory entry, so a process that is killed leaves nothing behind.
   [[nodiscard]] static File create_unnamed(const std::filesystem::path& directory);
+  // Opens a pipe or a device for writing.
+  [[nodiscard]] static File open_stream(const std::filesystem::path& path);
   // Fails if `path` exists.
   [[nodiscard]] static File create_new(const std::filesystem::path& path);
 
@@ -34,6 +36,12 @@ class File {
   [[nodiscard]] std::size_t read_next(std::span<std::byte> buffer);
   [[nodiscard]] std::size_t read_at(std::uint64_t offset, std::span<std::byte> buffer) const;
   void write_at(std::uint64_t offset, std::span<const std::byte> bytes);
+  void write_next(std::span<const std::byte> bytes);
+  // Allocates the first `size` bytes, if the file system can do so without writing them.
+  void reserve_space(std::uint64_t size);
+  // Both are hints that start I/O without waiting for it. Its errors are reported by a later read or by sync().
+  void prefetch_range(std::uint64_t offset, std::uint64_t size) const noexcept;
+  void start_writeback(std::uint64_t offset, std::uint64_t size) const noexcept;
   void truncate(std::uint64_t size);
   // Synchronises a file, or a directory that was opened for reading, to disk.
   void sync() const;
@@ -45,5 +53,8 @@ class File {
   int descriptor_ = -1;
   std::string name_;
 };
+
+// Makes the creation or renaming of `path` durable.
+void sync_parent_directory(const std::filesystem::path& path);
 
 }  // namespace rankscan::replay

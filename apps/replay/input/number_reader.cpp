@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
@@ -13,6 +14,7 @@ namespace {
 
 constexpr std::size_t kGroupDigits = 3;
 constexpr std::string_view kDigits = "0123456789";
+constexpr std::array<std::string_view, 11> kCurrencySigns{"US$", "HK$", "A$", "C$", "R$", "$", "€", "£", "¥", "₹", "₩"};
 
 char get_other_separator(char separator) { return separator == '.' ? ',' : '.'; }
 
@@ -34,48 +36,88 @@ std::optional<std::string> remove_grouping(std::string_view text, std::string_vi
   return plain.append(text);
 }
 
-ParsedDecimal parse_grouped_decimal(std::string_view text, int decimals, char separator) {
+template <typename Integer>
+ParsedDecimal<Integer> parse_grouped_decimal(std::string_view text, int decimals, char separator) {
   const std::array<std::string_view, 6> marks{
       separator == '.' ? "," : ".", " ", "'", kNoBreakSpace, "\u202F", "\u2019"};
-  ParsedDecimal parsed = parse_decimal(text, decimals, separator);
+  ParsedDecimal<Integer> parsed = parse_decimal<Integer>(text, decimals, separator);
   for (std::size_t index = 0; index < marks.size() && parsed.error == DecimalError::kNotANumber; ++index) {
     if (const std::optional<std::string> plain = remove_grouping(text, marks[index])) {
-      parsed = parse_decimal(*plain, decimals, separator);
+      parsed = parse_decimal<Integer>(*plain, decimals, separator);
     }
   }
   return parsed;
 }
 
+struct MoneyText {
+  std::string_view currency_sign;
+  std::string number;
+};
+
+// Accepts "$5", "-$5", "$-5" and "5 $".
+std::optional<MoneyText> split_currency_sign(std::string_view text) {
+  if (text.empty() || (is_digit(text.front()) && is_digit(text.back()))) {
+    return std::nullopt;
+  }
+  const std::string_view minus = text.substr(0, text.starts_with('-') ? 1 : 0);
+  text.remove_prefix(minus.size());
+  for (const std::string_view sign : kCurrencySigns) {
+    if (text.starts_with(sign) || text.ends_with(sign)) {
+      const std::string_view number = text.substr(text.starts_with(sign) ? sign.size() : 0, text.size() - sign.size());
+      return MoneyText{sign, std::string(minus).append(trim_field(number))};
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
-NumberReader::NumberReader(char delimiter, std::optional<char> decimal_separator)
+NumberReader::NumberReader(char delimiter, std::optional<char> decimal_separator, std::string_view currency_sign)
     : delimiter_(delimiter),
       separator_(decimal_separator.value_or(delimiter == ';' ? ',' : '.')),
-      is_confirmed_(decimal_separator.has_value()) {}
+      is_confirmed_(decimal_separator.has_value()),
+      currency_sign_(currency_sign) {}
 
-std::int64_t NumberReader::read_number(std::string_view text, int decimals, std::string_view name, std::uint64_t line) {
-  ParsedDecimal parsed = parse_decimal(text, decimals, separator_);
+std::int64_t NumberReader::read_price(std::string_view text, int decimals, std::uint64_t line) {
+  const auto amount = split_currency_sign(text);
+  if (!amount) {
+    return read_number(text, decimals, "price", line);
+  }
+  if (!currency_sign_.empty() && currency_sign_ != amount->currency_sign) {
+    throw InputError(
+        fmt::format("line {}: price {} is not in {}, as earlier prices are; replay each currency separately", line,
+                    quote_value(text), currency_sign_));
+  }
+  currency_sign_ = amount->currency_sign;
+  return read_number(amount->number, decimals, "price", line);
+}
+
+template <typename Integer>
+Integer NumberReader::read_number(std::string_view text, int decimals, std::string_view name, std::uint64_t line) {
+  ParsedDecimal<Integer> parsed = parse_decimal<Integer>(text, decimals, separator_);
   if (!is_confirmed_ && text.find_first_not_of(kDigits) != std::string_view::npos) {
-    parsed = parse_and_infer(text, decimals, name, line);
+    parsed = parse_and_infer<Integer>(text, decimals, name, line);
   } else if (parsed.error == DecimalError::kNotANumber) {
-    parsed = parse_grouped_decimal(text, decimals, separator_);
+    parsed = parse_grouped_decimal<Integer>(text, decimals, separator_);
   }
   if (parsed.error == DecimalError::kNone) {
     return parsed.value;
   }
   if (parsed.error == DecimalError::kNotANumber &&
-      parse_grouped_decimal(text, decimals, get_other_separator(separator_)).error != DecimalError::kNotANumber) {
+      parse_grouped_decimal<Integer>(text, decimals, get_other_separator(separator_)).error !=
+          DecimalError::kNotANumber) {
     throw InputError(fmt::format("line {}: {} {} does not use this file's decimal separator, '{}'; use one throughout",
                                  line, name, quote_value(text), separator_));
   }
-  throw InputError(
-      fmt::format("line {}: {} {} {}", line, name, quote_value(text), describe_decimal_error(parsed.error, decimals)));
+  throw InputError(fmt::format("line {}: {} {} {}", line, name, quote_value(text),
+                               describe_decimal_error(parsed.error, decimals, std::numeric_limits<Integer>::max())));
 }
 
-ParsedDecimal NumberReader::parse_and_infer(std::string_view text, int decimals, std::string_view name,
-                                            std::uint64_t line) {
-  const ParsedDecimal assumed = parse_grouped_decimal(text, decimals, separator_);
-  const ParsedDecimal other = parse_grouped_decimal(text, decimals, get_other_separator(separator_));
+template <typename Integer>
+ParsedDecimal<Integer> NumberReader::parse_and_infer(std::string_view text, int decimals, std::string_view name,
+                                                     std::uint64_t line) {
+  const ParsedDecimal<Integer> assumed = parse_grouped_decimal<Integer>(text, decimals, separator_);
+  const ParsedDecimal<Integer> other = parse_grouped_decimal<Integer>(text, decimals, get_other_separator(separator_));
   if (other.error == DecimalError::kNotANumber) {
     is_confirmed_ = true;
   } else if (assumed.error == DecimalError::kNotANumber) {
@@ -94,6 +136,11 @@ ParsedDecimal NumberReader::parse_and_infer(std::string_view text, int decimals,
   }
   return assumed;
 }
+
+template std::int64_t NumberReader::read_number(std::string_view text, int decimals, std::string_view name,
+                                                std::uint64_t line);
+template Int128 NumberReader::read_number(std::string_view text, int decimals, std::string_view name,
+                                          std::uint64_t line);
 
 void NumberReader::finish() const {
   if (!is_confirmed_ && !ambiguity_message_.empty()) {

@@ -1,4 +1,4 @@
-// Reads the numbers of one CSV file, with a decimal point or comma and optional digit grouping.
+// Reads the numbers of one CSV file, with a decimal point or comma, digit grouping and one currency sign.
 //
 // One file has one decimal separator. A value such as 1,234 fits both, so it is read under an assumption, which a
 // value that fits only one must confirm by the end of the file. Only the point in a comma-delimited file needs none.
@@ -15,27 +15,35 @@ namespace rankscan::replay {
 
 class NumberReader {
  public:
-  NumberReader(char delimiter, std::optional<char> decimal_separator);
+  NumberReader(char delimiter, std::optional<char> decimal_separator, std::string_view currency_sign = {});
 
-  // `name` and `line` are for the message of InputError.
-  [[nodiscard]] std::int64_t read_number(std::string_view text, int decimals, std::string_view name,
-                                         std::uint64_t line);
+  // `name` and `line` are for the message of InputError. Integer is std::int64_t or Int128.
+  template <typename Integer = std::int64_t>
+  [[nodiscard]] Integer read_number(std::string_view text, int decimals, std::string_view name, std::uint64_t line);
+  // The same for an amount of money, which may have a currency sign before or after it.
+  [[nodiscard]] std::int64_t read_price(std::string_view text, int decimals, std::uint64_t line);
 
   // Throws InputError if an ambiguous value was read and nothing has confirmed the assumption.
   void finish() const;
 
   // Increases whenever the state changes.
   [[nodiscard]] std::size_t get_revision() const noexcept {
-    return (is_confirmed_ ? 1 : 0) + (ambiguity_message_.empty() ? 0 : 1);
+    return (is_confirmed_ ? 1 : 0) + (ambiguity_message_.empty() ? 0 : 1) + (currency_sign_.empty() ? 0 : 1);
   }
 
+  // Empty until a price has had one. The files of one input share it.
+  [[nodiscard]] std::string_view get_currency_sign() const noexcept { return currency_sign_; }
+
  private:
-  ParsedDecimal parse_and_infer(std::string_view text, int decimals, std::string_view name, std::uint64_t line);
+  template <typename Integer>
+  ParsedDecimal<Integer> parse_and_infer(std::string_view text, int decimals, std::string_view name,
+                                         std::uint64_t line);
 
   char delimiter_;
   char separator_;  // Assumed until is_confirmed_.
   bool is_confirmed_;
-  std::string ambiguity_message_;  // For the first value that depends on the assumption.
+  std::string ambiguity_message_;   // For the first value that depends on the assumption.
+  std::string_view currency_sign_;  // Refers to a constant.
 };
 
 }  // namespace rankscan::replay

@@ -1,30 +1,56 @@
-// Numbers the symbols of a CSV file in order of first appearance.
+// Numbers books in order of first appearance.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <unordered_map>
 #include <vector>
 
+#include "replay/input/book_name.hpp"
 #include "replay/input/csv_options.hpp"
 
 namespace rankscan::replay {
 
+// A value that all rows of a book must share.
+enum class BookProperty : std::uint8_t { kOwner, kCurrency };
+
+// Its methods throw InputError, without a line number.
 class SymbolTable {
  public:
   explicit SymbolTable(SymbolCase symbol_case) : symbol_case_(symbol_case) {}
 
-  // Returns the book index. `line` is for the message of InputError.
-  [[nodiscard]] std::uint32_t find_or_add_book(std::string_view symbol, std::uint64_t line);
-  [[nodiscard]] const std::vector<std::string>& get_symbols() const noexcept { return symbols_; }
+  // Returns the book index.
+  [[nodiscard]] std::uint32_t find_or_add_book(const BookName& name) { return find_or_add_book(name, names_.size()); }
+  // Returns the index of each of `names`. They are distinct books even if they differ only in letter case, because an
+  // option has settled that when they were stored.
+  [[nodiscard]] std::vector<std::uint32_t> add_stored_books(const std::vector<std::string>& names);
+  // Records the first value of `column` for `book`, and fails if a later one differs.
+  void check_property(std::uint32_t book, BookProperty property, std::string_view column, std::string_view value);
+  // Adds the books and properties of `other`, and returns the index here of each of its books. Returns nullopt on a
+  // conflict; adding the same rows one by one then throws the error.
+  [[nodiscard]] std::optional<std::vector<std::uint32_t>> merge_table(const SymbolTable& other);
+
+  [[nodiscard]] const std::vector<std::string>& get_book_names() const noexcept { return names_; }
   [[nodiscard]] SymbolCase get_symbol_case() const noexcept { return symbol_case_; }
 
  private:
+  struct PropertyColumn {
+    BookProperty property;
+    std::string name;
+    std::vector<std::string> values;  // Of each book. Empty until a row has had one.
+  };
+
+  // A name may differ only in letter case from those of the books from `first_exempt_book` on.
+  std::uint32_t find_or_add_book(const BookName& name, std::size_t first_exempt_book);
+
   SymbolCase symbol_case_;
-  std::vector<std::string> symbols_;
-  std::unordered_map<std::string, std::uint32_t> books_;  // Keys are in upper case, except under kDistinct.
-  std::string key_;                                       // Reused, so that a lookup does not allocate.
+  std::vector<std::string> names_;
+  std::unordered_map<std::string, std::uint32_t> books_;
+  std::unordered_map<std::string, std::uint32_t> upper_case_books_;  // Used only under kConsistent.
+  std::vector<PropertyColumn> property_columns_;
+  std::string key_;  // Reused, so that a lookup does not allocate.
 };
 
 }  // namespace rankscan::replay

@@ -9,6 +9,9 @@ namespace {
 
 bool is_visible_ascii(char character) { return character > ' ' && character <= '~'; }
 
+// The apostrophe is among these, so that escaping is reversible.
+bool needs_apostrophe(std::string_view text) { return text.find_first_of("=+-@'") == 0; }
+
 }  // namespace
 
 std::string_view trim_field(std::string_view text) noexcept {
@@ -30,7 +33,7 @@ std::string normalize_name(std::string_view text) {
   std::string name;
   for (const char character : text) {
     const char upper = to_upper(character);
-    if ((upper >= 'A' && upper <= 'Z') || is_digit(upper) || static_cast<unsigned char>(upper) > '\x7F') {
+    if (is_letter(upper) || is_digit(upper) || static_cast<unsigned char>(upper) > '\x7F') {
       name += upper;
     }
   }
@@ -49,6 +52,19 @@ bool is_printable_utf8(std::string_view text) {
 std::string quote_value(std::string_view text) {
   constexpr std::size_t kMaxQuotedBytes = 100;
   return fmt::format("{:?}{}", text.substr(0, kMaxQuotedBytes), text.size() > kMaxQuotedBytes ? "..." : "");
+}
+
+std::string format_csv_text(std::string_view text) {
+  std::string field = needs_apostrophe(text) ? "'" : "";
+  for (const char character : text) {
+    field.append(character == '"' ? 2 : 1, character);
+  }
+  // A spreadsheet in another locale splits fields at semicolons.
+  return text.find_first_of(",;\"") == std::string_view::npos ? field : fmt::format("\"{}\"", field);
+}
+
+std::string_view unescape_csv_text(std::string_view field) noexcept {
+  return field.starts_with('\'') && needs_apostrophe(field.substr(1)) ? field.substr(1) : field;
 }
 
 }  // namespace rankscan::replay

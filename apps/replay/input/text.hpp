@@ -13,6 +13,17 @@ constexpr char to_upper(char character) noexcept {
   return character >= 'a' && character <= 'z' ? static_cast<char>(character - 'a' + 'A') : character;
 }
 
+constexpr bool is_letter(char character) noexcept { return to_upper(character) >= 'A' && to_upper(character) <= 'Z'; }
+
+inline bool looks_like_number(std::string_view text) noexcept {
+  return std::ranges::any_of(text, is_digit) && std::ranges::none_of(text, is_letter);
+}
+
+// Statements print a dash for a value that does not apply.
+constexpr bool is_empty_field(std::string_view text) noexcept {
+  return text.empty() || text == "-" || text == "--" || text == "\u2013" || text == "\u2014";
+}
+
 inline bool equals_ignoring_case(std::string_view left, std::string_view right) noexcept {
   return std::ranges::equal(left, right, {}, to_upper, to_upper);
 }
@@ -30,5 +41,10 @@ inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 // Quotes a value for an error message, shortened and with control characters escaped.
 [[nodiscard]] std::string quote_value(std::string_view text);
+
+// A field of a comma-delimited file. Text that a spreadsheet would evaluate as a formula gets a leading apostrophe.
+[[nodiscard]] std::string format_csv_text(std::string_view text);
+// Removes that apostrophe from an unquoted field.
+[[nodiscard]] std::string_view unescape_csv_text(std::string_view field) noexcept;
 
 }  // namespace rankscan::replay

@@ -3,109 +3,92 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <stdexcept>
 
-#include "rankscan/affine.hpp"
+#include "base/rank_placement.hpp"
 #include "replay/input/input_error.hpp"
-#include "replay/input/text.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-[[noreturn]] void throw_corrupt(const File& file, std::string_view cause) {
-  throw InputError(fmt::format("{} is corrupt: {}; copy or convert it again", file.get_name(), cause));
-}
+constexpr std::uint64_t kMaxReadCount = 4096;
+constexpr std::uint64_t kHostReadAheadBytes = 32 << 20;
 
-[[noreturn]] void throw_truncated(const File& file, Int128 expected_size) {
-  throw InputError(fmt::format("{} is truncated: it has {} bytes, expected at least {}; copy or convert it again",
-                               file.get_name(), file.get_size(), expected_size));
-}
+std::uint64_t get_event_offset(std::uint64_t index) { return sizeof(TradeFileHeader) + index * sizeof(StoredEvent); }
 
 }  // namespace
 
 TradeFile::TradeFile(const std::filesystem::path& path) : file_(File::open_for_reading(path)) {
-  read_header();
-  read_symbols();
+  const TradeFileHeader header = read_header();
+  summary_ = {header.event_count, header.fingerprint,
+              read_symbol_table(file_, get_event_offset(header.event_count), header.symbol_table_bytes,
+                                header.symbol_table_checksum)};
 }
 
-void TradeFile::read_exactly(std::uint64_t offset, std::span<std::byte> buffer) const {
-  if (file_.read_at(offset, buffer) < buffer.size()) {
-    throw_truncated(file_, offset + buffer.size());
-  }
-}
-
-void TradeFile::read_header() {
-  read_exactly(0, std::as_writable_bytes(std::span(&header_, 1)));
-  if (header_.magic != kTradeFileMagic) {
+TradeFileHeader TradeFile::read_header() const {
+  TradeFileHeader header;
+  read_exactly(file_, 0, std::as_writable_bytes(std::span(&header, 1)));
+  if (header.magic != kTradeFileMagic) {
     throw InputError(
         fmt::format("{} is not a binary trade file; create one with `rankscan convert`", file_.get_name()));
   }
-  if (header_.version != kTradeFileVersion) {
-    throw InputError(fmt::format("{} has format version {}, expected {}; convert it again", file_.get_name(),
-                                 header_.version, kTradeFileVersion));
+  if (header.version == 0 || header.version > kTradeFileVersion) {
+    throw InputError(fmt::format("{} has format version {}, expected 1 to {}; convert it again", file_.get_name(),
+                                 header.version, kTradeFileVersion));
   }
-  if (header_.header_checksum == 0 && header_.fingerprint == 0) {
+  if (header.header_checksum == 0 && header.fingerprint == 0) {
     throw InputError(fmt::format(
         "{} is incomplete: its conversion has not finished; if it was interrupted, delete the file and convert again",
         file_.get_name()));
   }
-  if (header_.header_checksum != compute_header_checksum(header_) ||
-      header_.symbol_table_bytes > kMaxBookCount * (1 + kMaxSymbolBytes)) {
+  if (header.header_checksum != compute_header_checksum(header) || header.symbol_table_bytes > kMaxSymbolTableBytes) {
     throw_corrupt(file_, "the header is invalid");
   }
-  const Int128 expected_size =
-      sizeof(header_) + Int128{header_.event_count} * sizeof(StoredEvent) + header_.symbol_table_bytes;
-  const std::uint64_t size = file_.get_size();
-  if (size < expected_size) {
-    throw_truncated(file_, expected_size);
-  }
-  if (size > expected_size) {
-    throw_corrupt(file_, fmt::format("it has {} bytes, expected {}", size, expected_size));
-  }
-}
-
-void TradeFile::read_symbols() {
-  std::string table(header_.symbol_table_bytes, '\0');
-  read_exactly(sizeof(header_) + header_.event_count * sizeof(StoredEvent), std::as_writable_bytes(std::span(table)));
-  if (header_.symbol_table_checksum != compute_symbol_table_checksum(table)) {
-    throw_corrupt(file_, "the symbol table does not match its checksum");
-  }
-  for (std::string_view rest = table; !rest.empty();) {
-    const std::size_t length = static_cast<unsigned char>(rest.front());
-    if (length == 0 || length >= rest.size() || symbols_.size() == kMaxBookCount ||
-        !is_printable_utf8(rest.substr(1, length))) {
-      throw_corrupt(file_, fmt::format("symbol {} is invalid", symbols_.size()));
-    }
-    symbols_.emplace_back(rest.substr(1, length));
-    rest.remove_prefix(1 + length);
-  }
-}
-
-std::span<const Event> TradeFile::read_events(std::uint64_t begin, std::uint64_t end) {
-  if (begin > end || end > get_event_count()) {
-    throw std::out_of_range(fmt::format("events [{}, {}) are not within [0, {})", begin, end, get_event_count()));
-  }
-  const auto count = static_cast<std::size_t>(std::min<std::uint64_t>(end - begin, kMaxReadCount));
-  if (begin < loaded_begin_ || begin + count > loaded_end_) {
-    load_events(begin, count);
-  }
-  return std::span(events_).subspan(begin - loaded_begin_, count);
+  check_file_size(file_, sizeof(header) + Int128{header.event_count} * sizeof(StoredEvent) + header.symbol_table_bytes);
+  return header;
 }
 
 // One pread is cheaper than the page fault that a mapping would take at each step: see journal/trade-file.md.
-void TradeFile::load_events(std::uint64_t begin, std::size_t count) {
-  if (count > events_.size()) {
-    stored_events_.resize(count);
-    events_.resize(count);
+std::span<const Event> TradeFile::read_valid_range(EventRange range) {
+  if (!buffer_.contains_event(range.begin)) {
+    if (read_ahead_) {
+      prefetch_after(range.begin, *read_ahead_);
+    }
+    buffer_.load_events({file_, get_event_offset(0), 0, summary_.book_names.size()},
+                        {range.begin, std::min(range.end, range.begin + kMaxReadCount)});
   }
-  loaded_begin_ = loaded_end_ = begin;
-  const std::span<StoredEvent> stored = std::span(stored_events_).first(count);
-  read_exactly(sizeof(header_) + begin * sizeof(StoredEvent), std::as_writable_bytes(stored));
-  const std::size_t decoded_count = decode_events(stored, begin, symbols_.size(), events_);
-  if (decoded_count < count) {
-    throw_corrupt(file_, fmt::format("event {} is invalid or does not match its checksum", begin + decoded_count));
+  return buffer_.get_events(range);
+}
+
+void TradeFile::prepare_reads(const ReadPlan& plan) {
+  const auto rank_count = static_cast<int>(plan.partition.rank_count);
+  const auto host_count = static_cast<int>(plan.host_count);
+  const int host = find_block(rank_count, host_count, static_cast<int>(plan.rank));
+  const std::uint64_t first_rank = get_block_start(rank_count, host_count, host);
+  const std::uint64_t host_step_bytes =
+      summary_.event_count / plan.partition.step_count * sizeof(StoredEvent) / plan.host_count;
+  constexpr std::uint64_t kPageBytes = 4096;
+  read_ahead_ = {.partition = plan.partition,
+                 .first_rank = first_rank,
+                 .local_rank_count = get_block_start(rank_count, host_count, host + 1) - first_rank,
+                 .distance_steps = kHostReadAheadBytes / (host_step_bytes + kPageBytes),
+                 .next_step = plan.rank - first_rank};
+  // Long parts are sequential reads, and short steps leave no page unread. The kernel reads ahead of both.
+  if (read_ahead_->distance_steps == 0 || host_step_bytes * plan.host_count < kPageBytes) {
+    read_ahead_.reset();
   }
-  loaded_end_ = begin + count;
+}
+
+void TradeFile::prefetch_after(std::uint64_t event_index, ReadAhead& state) const {
+  const std::uint64_t step = state.partition.find_step(event_index);
+  const std::uint64_t last_step = std::min(step + state.distance_steps, state.partition.step_count - 1);
+  for (; state.next_step <= last_step; state.next_step += state.local_rank_count) {
+    if (state.next_step >= step) {
+      const std::uint64_t begin = state.partition.get_range(state.next_step, state.first_rank).begin;
+      const std::uint64_t end =
+          state.partition.get_range(state.next_step, state.first_rank + state.local_rank_count - 1).end;
+      file_.prefetch_range(get_event_offset(begin), (end - begin) * sizeof(StoredEvent));
+    }
+  }
 }
 
 }  // namespace rankscan::replay

@@ -2,39 +2,56 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+
+#include "replay/input/book_name.hpp"
+
 namespace rankscan::replay {
+namespace {
 
-TradeFileWriter::TradeFileWriter(File& file) : file_(file) { write_header(); }
+// Part of the format: the fingerprint is chained over blocks of this size.
+constexpr std::size_t kBlockEventCount = 16'384;
 
-void TradeFileWriter::write_header() { file_.write_at(0, std::as_bytes(std::span(&header_, 1))); }
+}  // namespace
+
+TradeFileWriter::TradeFileWriter(File* file) : file_(file), block_(kBlockEventCount) {
+  write_bytes(0, std::as_bytes(std::span(&header_, 1)));
+}
+
+void TradeFileWriter::write_bytes(std::uint64_t offset, std::span<const std::byte> bytes) {
+  if (file_ != nullptr) {
+    file_->write_at(offset, bytes);
+  }
+}
 
 void TradeFileWriter::append_bytes(std::span<const std::byte> bytes) {
-  file_.write_at(offset_, bytes);
+  write_bytes(offset_, bytes);
   offset_ += bytes.size();
   header_.fingerprint = XXH3_64bits_withSeed(bytes.data(), bytes.size(), header_.fingerprint);
 }
 
-void TradeFileWriter::write_pending_events() {
-  stored_events_.resize(pending_events_.size());
-  encode_events(pending_events_, header_.event_count, stored_events_);
-  append_bytes(std::as_bytes(std::span(stored_events_)));
-  header_.event_count += pending_events_.size();
-  pending_events_.clear();
+void TradeFileWriter::append_events(std::span<const Event> events) {
+  while (!events.empty()) {
+    const std::span<StoredEvent> free_space = std::span(block_).subspan(header_.event_count % kBlockEventCount);
+    const std::size_t count = std::min(events.size(), free_space.size());
+    encode_events(events.first(count), header_.event_count, free_space.first(count));
+    header_.event_count += count;
+    events = events.subspan(count);
+    if (count == free_space.size()) {
+      append_bytes(std::as_bytes(std::span(block_)));
+    }
+  }
 }
 
-TradeFileHeader TradeFileWriter::finish(std::span<const std::string> symbols) {
-  write_pending_events();
-  std::string table;
-  for (const std::string& symbol : symbols) {
-    table += static_cast<char>(symbol.size());
-    table += symbol;
-  }
+EventSummary TradeFileWriter::finish(std::vector<std::string> book_names) {
+  append_bytes(std::as_bytes(std::span(block_).first(header_.event_count % kBlockEventCount)));
+  const std::string table = encode_book_names(book_names);
   append_bytes(std::as_bytes(std::span(table)));
   header_.symbol_table_bytes = static_cast<std::uint32_t>(table.size());
   header_.symbol_table_checksum = compute_symbol_table_checksum(table);
   header_.header_checksum = compute_header_checksum(header_);
-  write_header();
-  return header_;
+  write_bytes(0, std::as_bytes(std::span(&header_, 1)));
+  return {header_.event_count, header_.fingerprint, std::move(book_names)};
 }
 
 }  // namespace rankscan::replay

@@ -16,7 +16,9 @@ static_assert(std::endian::native == std::endian::little, "the structures are st
 
 // The first byte is not text, and the line end detects a transfer in text mode.
 inline constexpr std::array<char, 8> kTradeFileMagic{'\x89', 'R', 'S', 'T', 'R', 'D', '\r', '\n'};
-inline constexpr std::uint32_t kTradeFileVersion = 1;
+// Version 2 added accounts and dividends with a quantity. Every file of version 1 is also valid as version 2.
+inline constexpr std::uint32_t kTradeFileVersion = 2;
+inline constexpr std::size_t kMaxSymbolTableBytes = kMaxBookCount * (1 + kMaxSymbolBytes);
 
 struct TradeFileHeader {
   std::array<char, 8> magic = kTradeFileMagic;
@@ -42,11 +44,12 @@ static_assert(sizeof(StoredEvent) == 24);
 [[nodiscard]] std::uint64_t compute_header_checksum(const TradeFileHeader& header) noexcept;
 [[nodiscard]] std::uint64_t compute_symbol_table_checksum(std::string_view symbol_table) noexcept;
 
-// `first_index` is the index of events[0] in the file. Both spans have the same size.
-void encode_events(std::span<const Event> events, std::uint64_t first_index, std::span<StoredEvent> stored) noexcept;
+// The checksum of events[i] is seeded with first_seed + i. Both spans have the same size.
+void encode_events(std::span<const Event> events, std::uint64_t first_seed, std::span<StoredEvent> stored) noexcept;
 
-// Returns the number of events decoded, which is less than stored.size() if the next one is corrupt or invalid.
-[[nodiscard]] std::size_t decode_events(std::span<const StoredEvent> stored, std::uint64_t first_index,
-                                        std::size_t book_count, std::span<Event> events) noexcept;
+// Each element of `events` holds the bytes of a StoredEvent. Returns the number of events decoded, which is less than
+// events.size() if the next one is corrupt or invalid.
+[[nodiscard]] std::size_t decode_events_in_place(std::span<Event> events, std::uint64_t first_seed,
+                                                 std::size_t book_count) noexcept;
 
 }  // namespace rankscan::replay

@@ -6,7 +6,7 @@ namespace rankscan::replay {
 namespace {
 
 TEST(SnapshotHistory, FindsTheLatestSnapshotUpToAStep) {
-  SnapshotHistory history(1);
+  SnapshotHistory history({.books = std::vector<AffineState>(1)});
   history.set_checkpoint({.step = 3});
   for (std::uint64_t step = 10; step <= 200; step += 10) {
     history.add_recent({.step = step});

@@ -5,14 +5,13 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-#include <array>
 #include <system_error>
 
 #include "replay/input/csv_tokenizer.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/trade_file.hpp"
 #include "replay/input/trade_file_writer.hpp"
-#include "unit/trade_input/temporary_file.hpp"
+#include "unit/trade_input/csv_conversion.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -22,19 +21,6 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 const std::string kHeader = "symbol,side,quantity,price\n";
-
-std::vector<Event> convert_text(std::string_view text, const CsvOptions& options = {}) {
-  const File csv = make_temporary_file(text);
-  const PreparedTradeFile prepared(csv.get_descriptor_path(), options);
-  TradeFile trades(prepared.get_path());
-  std::vector<Event> events;
-  trades.visit_events(0, trades.get_event_count(), [&](const Event& event) { events.push_back(event); });
-  return events;
-}
-
-void expect_error(const std::string& text, const std::string& message, const CsvOptions& options = {}) {
-  EXPECT_THAT([&] { convert_text(text, options); }, ThrowsMessage<InputError>(HasSubstr(message)));
-}
 
 TEST(ConversionTest, ReadsEverySpellingOfOneFile) {
   for (const char* text : {
@@ -65,13 +51,13 @@ TEST(ConversionTest, ReadsEveryEventKind) {
 
 TEST(ConversionTest, NamesTheLineAndValueOfAnInvalidField) {
   expect_error(kHeader + "A,hold,1,1\n", R"(line 2: side "hold")");
-  expect_error(kHeader + "A,sell,-1,1\n", R"(line 2: quantity "-1" is negative)");
+  expect_error(kHeader + "A,buy,-1,1\n", R"(line 2: quantity "-1" is negative)");
   expect_error(kHeader + "A,buy,1,0.123456789\n", R"(price "0.123456789" has more than 8 decimals)");
   expect_error(kHeader + "A,buy,1e11,1\n", R"(quantity "1e11" exceeds)");
   expect_error(kHeader + "A,buy,,1\n", R"(quantity "" is not a decimal)");
   expect_error(kHeader + "A,buy,1 2,1\n", R"(quantity "1 2" is not a decimal)");
   expect_error(kHeader + "A,split,1.5,\n", R"(split ratio "1.5")");
-  expect_error(kHeader + "A,dividend,100,1\n", "takes no quantity");
+  expect_error(kHeader + "A,financing,100,1\n", "takes no quantity");
   expect_error(kHeader + ",buy,1,1\n", R"(symbol "" is invalid)");
   expect_error(kHeader + "\x1B[2J,buy,1,1\n", R"(symbol "\x1b[2J" is invalid)");
   expect_error(kHeader + "M\xFCller,buy,1,1\n", "UTF-8");
@@ -130,22 +116,13 @@ TEST(ConversionTest, RejectsEventsAboveTheHeader) {
 
 TEST(ConversionTest, NamesAnInterruptedConversion) {
   File file = make_temporary_file("");
-  TradeFileWriter writer(file);
-  for (int index = 0; index < 20'000; ++index) {
-    writer.append_event({});
-  }
-  EXPECT_THAT([&] { return PreparedTradeFile(file.get_descriptor_path()); },
-              ThrowsMessage<InputError>(HasSubstr("is incomplete")));
-}
-
-TEST(ConversionTest, NamesABinaryFileInAPipe) {
-  std::array<int, 2> ends{};
-  ASSERT_EQ(pipe(ends.data()), 0);
-  ASSERT_EQ(write(ends[1], kTradeFileMagic.data(), kTradeFileMagic.size()), std::ssize(kTradeFileMagic));
-  close(ends[1]);
-  EXPECT_THAT([&] { return PreparedTradeFile(fmt::format("/proc/self/fd/{}", ends[0])); },
-              ThrowsMessage<InputError>(HasSubstr("in a pipe")));
-  close(ends[0]);
+  TradeFileWriter writer(&file);
+  writer.append_events(std::vector<Event>(20'000));
+  EXPECT_THAT(
+      [&] {
+        return PreparedTradeFile({{file.get_descriptor_path()}, {}});
+      },
+      ThrowsMessage<InputError>(HasSubstr("is incomplete")));
 }
 
 TEST(ConversionTest, EnforcesTheLimits) {
@@ -187,18 +164,22 @@ TEST(ConversionTest, NumbersBooksByFirstAppearanceAcrossChunksWithEveryLineEnd) 
     }
     EXPECT_TRUE(convert_text(text) == expected);
     expect_error(fmt::format("{0}T,buy,1,1{1}s7,buy,1,1{1}U,buy,1,1{1}", text, line_end),
-                 R"(line 200003: symbol "s7" differs from "S7")");
+                 R"(line 200003: symbol "s7" differs from symbol "S7")");
   }
 }
 
 TEST(ConversionTest, NeverOverwritesOrLeavesAPartialOutput) {
   const std::filesystem::path output =
       std::filesystem::temp_directory_path() / fmt::format("rankscan-{}.trades", getpid());
-  EXPECT_THROW(convert_csv_file(make_temporary_file(kHeader + "x\n").get_descriptor_path(), output), InputError);
+  const auto convert_to_output = [&](const std::string& text) {
+    const File csv = make_temporary_file(text);
+    return write_trade_file(std::bind_front(read_trade_input, TradeInput{{csv.get_descriptor_path()}}), output);
+  };
+  EXPECT_THROW(convert_to_output(kHeader + "x\n"), InputError);
   EXPECT_FALSE(std::filesystem::exists(output));
-  const auto summary = convert_csv_file(make_temporary_file(kHeader + "A,buy,1,1\n").get_descriptor_path(), output);
-  EXPECT_THROW(convert_csv_file(make_temporary_file(kHeader).get_descriptor_path(), output), std::system_error);
-  EXPECT_EQ(TradeFile(PreparedTradeFile(output).get_path()).get_fingerprint(), summary.fingerprint);
+  const EventSummary summary = convert_to_output(kHeader + "A,buy,1,1\n");
+  EXPECT_THROW(convert_to_output(kHeader), std::system_error);
+  EXPECT_EQ(TradeFile(output).get_summary().fingerprint, summary.fingerprint);
   std::filesystem::remove(output);
 }
 

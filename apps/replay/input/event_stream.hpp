@@ -1,0 +1,59 @@
+// The two ends between which events move: a source with random access, and a consumer that takes them in order.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "replay/input/event.hpp"
+#include "replay/partition.hpp"
+
+namespace rankscan::replay {
+
+using EventSink = std::function<void(std::span<const Event>)>;
+// Passes all events to the sink, and returns the names of their books.
+using EventProducer = std::function<std::vector<std::string>(const EventSink&)>;
+
+struct EventSummary {
+  std::uint64_t event_count = 0;
+  // A hash of the events and book names. CSV files that differ only in formatting have the same fingerprint.
+  std::uint64_t fingerprint = 0;
+  std::vector<std::string> book_names;  // In order of first appearance.
+};
+
+// The events that one rank is going to read, step by step.
+struct ReadPlan {
+  Partition partition;
+  std::uint64_t rank = 0;
+  std::uint64_t host_count = 1;  // Only a hint of which ranks share a page cache.
+};
+
+// Not thread-safe. Throws InputError for missing or corrupt data, and std::system_error if a file cannot be read.
+class EventReader {
+ public:
+  EventReader() = default;
+  EventReader(const EventReader&) = delete;
+  EventReader& operator=(const EventReader&) = delete;
+  virtual ~EventReader() = default;
+
+  [[nodiscard]] virtual const EventSummary& get_summary() const noexcept = 0;
+  // The step count for which the events are arranged, if any.
+  [[nodiscard]] virtual std::optional<std::uint64_t> get_stored_step_count() const noexcept { return std::nullopt; }
+
+  // Returns the events at the start of `range`: at least one, valid until the next call. Throws std::out_of_range if
+  // `range` is empty or ends after the last event.
+  [[nodiscard]] std::span<const Event> read_events(EventRange range);
+
+  // Checks that the events of `plan` are available, and reads ahead of them from now on.
+  virtual void prepare_reads(const ReadPlan& /*plan*/) {}
+
+  void copy_events(EventRange range, const EventSink& sink);
+
+ private:
+  [[nodiscard]] virtual std::span<const Event> read_valid_range(EventRange range) = 0;
+};
+
+}  // namespace rankscan::replay

@@ -1,0 +1,134 @@
+#include "replay/input/input_stream.hpp"
+
+#define ZLIB_CONST
+#include <fmt/format.h>
+#include <zlib.h>
+#include <zstd.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <cstring>
+#include <new>
+
+#include "replay/input/input_error.hpp"
+
+namespace rankscan::replay {
+
+class Decompressor {
+ public:
+  Decompressor() = default;
+  Decompressor(const Decompressor&) = delete;
+  Decompressor& operator=(const Decompressor&) = delete;
+  virtual ~Decompressor() = default;
+
+  // Removes what it consumes from `input` and what it fills from `output`. Returns true at the end of a frame, whose
+  // checksum it has then verified. Another frame may follow.
+  virtual bool decompress_bytes(std::span<const std::byte>& input, std::span<std::byte>& output) = 0;
+};
+
+namespace {
+
+constexpr std::size_t kInputBufferBytes = 128 << 10;
+
+class GzipDecompressor final : public Decompressor {
+ public:
+  GzipDecompressor() {
+    constexpr int kGzipWindowBits = 16 + MAX_WBITS;
+    if (inflateInit2(&stream_, kGzipWindowBits) != Z_OK) {
+      throw std::bad_alloc();
+    }
+  }
+  ~GzipDecompressor() override { inflateEnd(&stream_); }
+
+  bool decompress_bytes(std::span<const std::byte>& input, std::span<std::byte>& output) override {
+    stream_.next_in = reinterpret_cast<const Bytef*>(input.data());
+    stream_.avail_in = static_cast<uInt>(input.size());
+    stream_.next_out = reinterpret_cast<Bytef*>(output.data());
+    stream_.avail_out = static_cast<uInt>(output.size());
+    const int status = inflate(&stream_, Z_NO_FLUSH);
+    if (status != Z_OK && status != Z_STREAM_END && status != Z_BUF_ERROR) {
+      throw InputError(
+          fmt::format("the gzip data is corrupt: {}", stream_.msg != nullptr ? stream_.msg : zError(status)));
+    }
+    input = input.last(stream_.avail_in);
+    output = output.last(stream_.avail_out);
+    return status == Z_STREAM_END && inflateReset(&stream_) == Z_OK;
+  }
+
+ private:
+  z_stream stream_{};
+};
+
+class ZstdDecompressor final : public Decompressor {
+ public:
+  ZstdDecompressor() {
+    if (context_ == nullptr) {
+      throw std::bad_alloc();
+    }
+  }
+  ~ZstdDecompressor() override { ZSTD_freeDCtx(context_); }
+
+  bool decompress_bytes(std::span<const std::byte>& input, std::span<std::byte>& output) override {
+    ZSTD_inBuffer source{input.data(), input.size(), 0};
+    ZSTD_outBuffer destination{output.data(), output.size(), 0};
+    const std::size_t status = ZSTD_decompressStream(context_, &destination, &source);
+    if (ZSTD_isError(status) != 0) {
+      throw InputError(fmt::format("cannot decompress the zstd data: {}", ZSTD_getErrorName(status)));
+    }
+    input = input.subspan(source.pos);
+    output = output.subspan(destination.pos);
+    return status == 0;
+  }
+
+ private:
+  ZSTD_DCtx* context_ = ZSTD_createDCtx();
+};
+
+std::unique_ptr<Decompressor> make_decompressor(std::span<const std::byte> start) {
+  constexpr std::uint16_t kGzipMagic = 0x8B1F;
+  std::uint32_t magic = 0;
+  std::memcpy(&magic, start.data(), std::min(start.size(), sizeof(magic)));
+  if (magic == ZSTD_MAGICNUMBER || (magic & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START) {
+    return std::make_unique<ZstdDecompressor>();
+  }
+  return static_cast<std::uint16_t>(magic) == kGzipMagic ? std::make_unique<GzipDecompressor>() : nullptr;
+}
+
+}  // namespace
+
+InputStream::InputStream(const std::filesystem::path& path)
+    : file_(File::open_for_reading(path)), input_buffer_(kInputBufferBytes) {
+  fill_input();
+  decompressor_ = make_decompressor(input_);
+}
+
+InputStream::~InputStream() = default;
+
+void InputStream::fill_input() { input_ = std::span(input_buffer_).first(file_.read_next(input_buffer_)); }
+
+std::size_t InputStream::read_next(std::span<std::byte> buffer) {
+  if (!decompressor_) {
+    const std::size_t buffered_bytes = std::min(input_.size(), buffer.size());
+    std::copy_n(input_.begin(), buffered_bytes, buffer.begin());
+    input_ = input_.subspan(buffered_bytes);
+    return buffered_bytes + file_.read_next(buffer.subspan(buffered_bytes));
+  }
+  std::span<std::byte> output = buffer;
+  while (!output.empty()) {
+    if (input_.empty()) {
+      fill_input();
+    }
+    const bool is_at_end = input_.empty();
+    if (is_at_end && is_between_frames_) {
+      break;
+    }
+    const std::size_t free_bytes = output.size();
+    is_between_frames_ = decompressor_->decompress_bytes(input_, output);
+    if (is_at_end && !is_between_frames_ && output.size() == free_bytes) {
+      throw InputError("the compressed data is truncated; copy the file again");
+    }
+  }
+  return buffer.size() - output.size();
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,94 @@
+// A directory of shards: a manifest, and for each rank one file with that rank's events of all steps, in order.
+// docs/trade-files.md specifies the format. The functions throw InputError or std::system_error.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <string_view>
+#include <vector>
+
+#include "replay/input/event_stream.hpp"
+#include "replay/input/file.hpp"
+#include "replay/partition.hpp"
+
+namespace rankscan::replay {
+
+inline constexpr std::array<char, 8> kManifestMagic{'\x89', 'R', 'S', 'M', 'A', 'N', '\r', '\n'};
+inline constexpr std::array<char, 8> kShardMagic{'\x89', 'R', 'S', 'S', 'H', 'D', '\r', '\n'};
+inline constexpr std::uint32_t kShardFormatVersion = 1;
+inline constexpr std::uint32_t kMaxShardCount = 1 << 20;
+
+struct ShardLocation {
+  std::uint32_t shard = 0;
+  EventRange range;  // Indices within the shard.
+};
+
+// Shard r has the events that an even Partition gives to rank r.
+struct ShardLayout {
+  std::uint64_t event_count = 0;
+  std::uint64_t step_count = 1;
+  std::uint64_t shard_count = 1;
+
+  [[nodiscard]] Partition get_partition() const noexcept { return {event_count, step_count, shard_count}; }
+  // The number of events that `shard` has in the steps before `step`, which may be step_count.
+  [[nodiscard]] std::uint64_t count_events_before(std::uint64_t step, std::uint32_t shard) const noexcept;
+  [[nodiscard]] std::uint64_t count_events(std::uint32_t shard) const noexcept {
+    return count_events_before(step_count, shard);
+  }
+  // Locates the longest start of the nonempty `range` that is in one step of one shard.
+  [[nodiscard]] ShardLocation locate_events(EventRange range) const noexcept;
+  // The shards, ascending, that hold the events of `rank` in a job with the same steps and `rank_count` ranks.
+  [[nodiscard]] std::vector<std::uint32_t> list_rank_shards(std::uint64_t rank_count, std::uint64_t rank) const;
+
+  friend bool operator==(const ShardLayout&, const ShardLayout&) = default;
+};
+
+// The shards that a directory holds: those of one host's ranks, and of the ranks whose backup host it is.
+struct ShardSelection {
+  std::uint32_t host_count = 1;  // A single host has all shards.
+  std::uint32_t host = 0;
+
+  [[nodiscard]] std::vector<std::uint32_t> list_shards(std::uint64_t shard_count) const;
+  [[nodiscard]] bool is_home_shard(std::uint64_t shard_count, std::uint32_t shard) const noexcept;
+};
+
+struct ShardManifest {
+  ShardLayout layout;
+  ShardSelection selection;
+  EventSummary summary;
+};
+
+// The events of the shard follow it, as StoredEvent.
+struct ShardHeader {
+  std::array<char, 8> magic = kShardMagic;
+  std::uint32_t version = kShardFormatVersion;
+  std::uint32_t shard = 0;
+  ShardLayout layout;
+  std::uint64_t input_id = 0;  // See get_input_id.
+  // Of the first event's checksum. It is random, so events that an interrupted copy left of another file are invalid.
+  std::uint64_t checksum_seed = 0;
+  std::uint64_t header_checksum = 0;  // Of the preceding fields.
+};
+static_assert(sizeof(ShardHeader) == 64);
+
+// The fingerprint of generated events does not cover their book count, so shards are identified by both.
+[[nodiscard]] inline std::uint64_t get_input_id(const EventSummary& summary) noexcept {
+  return summary.fingerprint + summary.book_names.size();
+}
+
+// Whether a file that begins with `start` is a shard or a manifest.
+[[nodiscard]] bool is_shard_file(std::string_view start) noexcept;
+[[nodiscard]] std::filesystem::path get_shard_path(const std::filesystem::path& directory, std::uint32_t shard);
+[[nodiscard]] std::filesystem::path get_manifest_path(const std::filesystem::path& directory);
+
+// Sets the checksum of `header`, and writes it.
+void write_shard_header(File& file, ShardHeader header);
+// Returns the header, after checking that `file` is `shard` of the input of `manifest`, and has the right size.
+[[nodiscard]] ShardHeader read_shard_header(const File& file, const ShardManifest& manifest, std::uint32_t shard);
+
+// Creates the manifest and synchronises it, which completes the directory.
+void write_manifest(const std::filesystem::path& directory, const ShardManifest& manifest);
+[[nodiscard]] ShardManifest read_manifest(const std::filesystem::path& directory);
+
+}  // namespace rankscan::replay

@@ -1,0 +1,223 @@
+#include "replay/input/trade_input.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "replay/input/book_renumbering.hpp"
+#include "replay/input/chunk_reader.hpp"
+#include "replay/input/csv_reader.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/input/shard_reader.hpp"
+#include "replay/input/trade_file.hpp"
+#include "replay/input/trade_file_writer.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+constexpr unsigned kMaxThreadCount = 16;  // Beyond this, the thread that reads and writes is the limit.
+constexpr std::uint64_t kReversalBlockEventCount = 1 << 16;
+
+// Matches half of the magic number, so that TradeFile diagnoses a file whose line ends were translated.
+bool is_binary_trade_file(std::string_view start) {
+  return start.starts_with(std::string_view(kTradeFileMagic.data(), kTradeFileMagic.size() / 2));
+}
+
+// Ignoring one of these would give other books than the user asked for.
+void check_no_csv_option(const std::string& path, const CsvOptions& options) {
+  const auto check_option = [&](bool is_set, const char* name) {
+    if (is_set) {
+      throw InputError(fmt::format("{} is already converted, so {} cannot apply; pass it when you convert the CSV file",
+                                   path, name));
+    }
+  };
+  check_option(!options.filters.empty(), "--where or --where-not");
+  check_option(options.row_order == RowOrder::kReverse, "--row-order reverse");
+}
+
+void check_accounts(const std::string& path, const std::vector<std::string>& book_names, bool needs_accounts) {
+  const auto has_account = [](const std::string& name) { return !split_book_name(name).account.empty(); };
+  if ((needs_accounts || std::ranges::any_of(book_names, has_account)) &&
+      !std::ranges::all_of(book_names, has_account)) {
+    throw InputError(fmt::format(
+        "{}: some books would have no account; convert and replay all files with --account-column, or none", path));
+  }
+}
+
+class FileSequenceReader {
+ public:
+  FileSequenceReader(const TradeInput& input, const EventSink& sink)
+      : input_(input), sink_(sink), context_(input.csv) {}
+
+  void read_file(const std::string& path) {
+    if (std::filesystem::is_directory(path)) {
+      read_stored_events(path, path);
+    } else if (const std::optional<File> binary_file = read_csv_or_spool(path)) {
+      read_stored_events(path, binary_file->get_descriptor_path());
+    }
+    check_accounts(path, context_.symbols.get_book_names(), !input_.csv.account_column.empty());
+  }
+
+  std::vector<std::string> finish() {
+    if (event_count_ == 0 && filtered_row_count_ > 0) {
+      throw InputError(fmt::format("--where and --where-not leave none of the {} rows", filtered_row_count_));
+    }
+    check_event_count(event_count_, input_.expected_event_count);
+    return context_.symbols.get_book_names();
+  }
+
+ private:
+  void emit_events(std::span<const Event> events) {
+    event_count_ += events.size();
+    sink_(events);
+  }
+
+  // Reads a CSV file, or returns a binary file in a form that can be read by offset, since its symbols come last.
+  std::optional<File> read_csv_or_spool(const std::string& path) {
+    try {
+      ChunkReader chunks(path);
+      if (is_shard_file(chunks.peek_text())) {
+        throw InputError("the file is a part of a directory of shards; pass that directory");
+      }
+      if (!is_binary_trade_file(chunks.peek_text())) {
+        read_csv_rows(chunks);
+        return std::nullopt;
+      }
+      if (!chunks.is_compressed() && std::filesystem::is_regular_file(path)) {
+        return File::open_for_reading(path);
+      }
+      File copy = File::create_unnamed(std::filesystem::temp_directory_path());
+      while (!chunks.peek_text().empty()) {
+        const std::string chunk = chunks.take_chunk();
+        copy.write_at(copy.get_size(), std::as_bytes(std::span(chunk)));
+      }
+      return copy;
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("{}: {}", path, error.what()));
+    }
+  }
+
+  void read_csv_rows(ChunkReader& chunks) {
+    const CsvHeader header = find_csv_header(chunks.peek_text(), input_.csv);
+    // Files with the same columns get one notice.
+    if (std::string description = describe_columns(header.columns); description != column_description_) {
+      input_.on_notice(fmt::format("{}: {}", chunks.get_name(), description));
+      column_description_ = std::move(description);
+    }
+    chunks.skip_bytes(header.start.offset);
+    CsvReader reader(
+        chunks.get_name(), header, input_.csv, context_, [this](std::span<const Event> events) { emit_events(events); },
+        std::min(std::thread::hardware_concurrency(), kMaxThreadCount));
+    while (!chunks.peek_text().empty()) {
+      reader.add_chunk(chunks.take_chunk());
+    }
+    const std::uint64_t filtered_row_count = reader.finish();
+    filtered_row_count_ += filtered_row_count;
+    if (!input_.csv.filters.empty()) {
+      input_.on_notice(fmt::format("{}: rows skipped by the filters: {}", chunks.get_name(), filtered_row_count));
+    }
+  }
+
+  void read_stored_events(const std::string& name, const std::filesystem::path& path) {
+    check_no_csv_option(name, input_.csv);
+    try {
+      const std::unique_ptr<EventReader> reader = open_stored_events(path);
+      const EventSummary& summary = reader->get_summary();
+      BookRenumbering renumbering(context_.symbols.add_stored_books(summary.book_names));
+      reader->copy_events({0, summary.event_count},
+                          [&](std::span<const Event> events) { emit_events(renumbering.renumber_events(events)); });
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("{}: {}", name, error.what()));
+    }
+  }
+
+  const TradeInput& input_;
+  const EventSink& sink_;
+  InputContext context_;
+  std::string column_description_;
+  std::uint64_t event_count_ = 0;
+  std::uint64_t filtered_row_count_ = 0;
+};
+
+std::vector<std::string> read_files(const TradeInput& input, const std::vector<std::string>& paths,
+                                    const EventSink& sink) {
+  FileSequenceReader reader(input, sink);
+  for (const std::string& path : paths) {
+    reader.read_file(path);
+  }
+  return reader.finish();
+}
+
+// Stores all rows from the newest to the oldest, and reads them backwards. Books are numbered again, so that the result
+// equals that of files in ascending order.
+std::vector<std::string> read_reversed_files(const TradeInput& input, const EventSink& sink) {
+  File file = File::create_unnamed(std::filesystem::temp_directory_path());
+  TradeFileWriter writer(&file);
+  const EventSummary summary =
+      writer.finish(read_files(input, {input.paths.rbegin(), input.paths.rend()},
+                               [&](std::span<const Event> events) { writer.append_events(events); }));
+  TradeFile reader(file.get_descriptor_path());
+  constexpr std::uint32_t kUnnumbered = UINT32_MAX;
+  std::vector<std::uint32_t> books(summary.book_names.size(), kUnnumbered);
+  std::vector<std::string> book_names;
+  std::vector<Event> block;
+  for (std::uint64_t end = summary.event_count; end > 0; end -= block.size()) {
+    block.clear();
+    reader.copy_events({end - std::min(end, kReversalBlockEventCount), end},
+                       [&](std::span<const Event> events) { block.insert(block.end(), events.begin(), events.end()); });
+    std::reverse(block.begin(), block.end());
+    for (Event& event : block) {
+      if (books[event.book] == kUnnumbered) {
+        books[event.book] = static_cast<std::uint32_t>(book_names.size());
+        book_names.push_back(summary.book_names[event.book]);
+      }
+      event.book = books[event.book];
+    }
+    sink(block);
+  }
+  return book_names;
+}
+
+}  // namespace
+
+std::vector<std::string> read_trade_input(const TradeInput& input, const EventSink& sink) {
+  return input.csv.row_order == RowOrder::kReverse ? read_reversed_files(input, sink)
+                                                   : read_files(input, input.paths, sink);
+}
+
+bool is_stored_input(const TradeInput& input) {
+  if (input.paths.size() != 1) {
+    return false;
+  }
+  const std::string& path = input.paths.front();
+  std::string start(kTradeFileMagic.size(), '\0');
+  if (std::filesystem::is_regular_file(path)) {
+    start.resize(File::open_for_reading(path).read_at(0, std::as_writable_bytes(std::span(start))));
+  }
+  return is_binary_trade_file(start) || std::filesystem::is_directory(path);
+}
+
+void check_stored_input(const TradeInput& input) {
+  const std::string& path = input.paths.front();
+  check_no_csv_option(path, input.csv);
+  const std::unique_ptr<EventReader> reader = open_stored_events(path);
+  check_accounts(path, reader->get_summary().book_names, !input.csv.account_column.empty());
+  check_event_count(reader->get_summary().event_count, input.expected_event_count);
+}
+
+std::unique_ptr<EventReader> open_stored_events(const std::filesystem::path& path) {
+  if (std::filesystem::is_directory(path)) {
+    return std::make_unique<ShardReader>(path);
+  }
+  return std::make_unique<TradeFile>(path);
+}
+
+void check_event_count(std::uint64_t event_count, std::optional<std::uint64_t> expected_event_count) {
+  if (expected_event_count && event_count != *expected_event_count) {
+    throw InputError(
+        fmt::format("the input has {} events, but --expect-events is {}", event_count, *expected_event_count));
+  }
+}
+
+}  // namespace rankscan::replay

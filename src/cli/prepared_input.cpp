@@ -1,0 +1,155 @@
+#include "cli/prepared_input.hpp"
+
+#include <fmt/core.h>
+
+#include <filesystem>
+
+#include "cli/input_options.hpp"
+#include "replay/event_source.hpp"
+#include "replay/input/books_file.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/input/number_reader.hpp"
+#include "replay/input/shard_reader.hpp"
+#include "replay/input/symbol_table.hpp"
+
+namespace rankscan::cli {
+namespace {
+
+constexpr const char* kGeneratedFeeBps = "2.5";
+
+void check_not_overwritten(const char* input_option, const std::string& input_path, const char* output_option,
+                           const std::string& output_path) {
+  std::error_code missing_file_error;
+  if (std::filesystem::equivalent(input_path, output_path, missing_file_error)) {
+    throw CLI::ValidationError(
+        output_option, fmt::format("{} is the file of {}, and would be overwritten", output_path, input_option));
+  }
+}
+
+// A closing file that replaced the opening file would make a rerun of the command apply the night twice.
+void check_output_paths(const ReplayInputOptions& options, const LaunchOptions& launch) {
+  for (const auto& [option, path] : {std::pair{"--trace", launch.trace_file}, {"--closing", options.closing_path}}) {
+    for (const std::string& trades_path : options.files.paths) {
+      check_not_overwritten("--trades", trades_path, option, path);
+    }
+    check_not_overwritten("--opening", options.opening_path, option, path);
+  }
+  if (!options.closing_path.empty()) {
+    replay::check_books_file_destination(options.closing_path);
+  }
+}
+
+// The job does not need second copies until a host is lost, so it starts without them.
+void report_second_copies(const std::string& directory) {
+  const std::vector<std::string> messages = replay::ShardReader(directory).check_second_copies();
+  if (!messages.empty()) {
+    fmt::print(stderr, "rankscan: warning: this host cannot take over {} of the ranks that it backs up: {}\n",
+               messages.size(), messages.front());
+  }
+}
+
+void check_same_naming(const std::vector<std::string>& opening_names, const std::vector<std::string>& traded_names,
+                       replay::SymbolCase symbol_case) {
+  if (opening_names.empty() || traded_names.empty()) {
+    return;
+  }
+  const bool has_opening_accounts = !replay::split_book_name(opening_names.front()).account.empty();
+  if (has_opening_accounts == replay::split_book_name(traded_names.front()).account.empty()) {
+    throw replay::InputError(has_opening_accounts
+                                 ? "its books have accounts, but the trades have none; pass --account-column"
+                                 : "the trades have accounts, but its books have none; add a column named account");
+  }
+  // Upper case cannot be applied to the symbols of a converted file, so they must match as they are.
+  replay::SymbolTable symbols(symbol_case == replay::SymbolCase::kUpper ? replay::SymbolCase::kConsistent
+                                                                        : symbol_case);
+  std::ignore = symbols.add_stored_books(opening_names);
+  std::ignore = symbols.add_stored_books(traded_names);
+}
+
+}  // namespace
+
+void add_replay_input_options(CLI::App& command, ReplayInputOptions& options, replay::InputConfig& config) {
+  CLI::Option_group* const source = command.add_option_group("Input", "Exactly one of these");
+  source->require_option(1);
+  source
+      ->add_option("--trades", options.files.paths,
+                   "Trade files in order (CSV or binary; plain, gzip or zstd), or a directory of shards")
+      ->type_name("PATH");
+  add_event_options(command, *source, config, options.files);
+  command.add_option(
+      "--fee-bps", options.fee_bps,
+      fmt::format("The fee in basis points; 0 for a file and {} for generated events", kGeneratedFeeBps));
+  command.add_option("--opening", options.opening_path, "The books before the first event, as CSV")->type_name("FILE");
+  command.add_option("--closing", options.closing_path, "Write the books after the last event here, as CSV")
+      ->type_name("FILE");
+}
+
+PreparedInput::PreparedInput(const ReplayInputOptions& options, const LaunchOptions& launch, bool is_verified,
+                             replay::ReplayConfig& config) {
+  check_output_paths(options, launch);
+  replay::InputConfig& input = config.input;
+  const bool is_generated = options.files.paths.empty();
+  const char* const default_fee_bps = is_generated ? kGeneratedFeeBps : "0";
+  input.fee_rate = replay::parse_fee_bps(options.fee_bps.empty() ? default_fee_bps : options.fee_bps);
+  input.host_count = launch.get_host_count();
+  if (is_generated) {
+    replay::check_event_count(input.event_count, options.files.expected_event_count);
+  } else {
+    input.trade_file = trade_file_.emplace(options.files).get_path().string();
+  }
+  if (!options.opening_path.empty()) {
+    prepare_opening_books(options, input);
+  }
+  replay::EventSource source(input);
+  if (config.step_count == 0) {
+    config.step_count = source.choose_step_count(launch.rank_count);
+  }
+  if (is_verified) {
+    try {
+      source.select_rank(config.step_count, 1, 0);
+    } catch (const replay::InputError& error) {
+      throw replay::InputError(fmt::format("--verify reads all events on this host, but {}", error.what()));
+    }
+  }
+  if (std::filesystem::is_directory(input.trade_file)) {
+    report_second_copies(input.trade_file);
+  }
+}
+
+// The ranks read a private copy, so the file may be a pipe, and a rank that restarts cannot find it changed.
+void PreparedInput::prepare_opening_books(const ReplayInputOptions& options, replay::InputConfig& config) {
+  const replay::CsvOptions& csv = options.files.csv;
+  const bool is_upper_case = csv.symbol_case == replay::SymbolCase::kUpper;
+  const std::vector<replay::NamedBook> books = replay::read_books_file(
+      options.opening_path, is_upper_case ? csv.symbol_case : replay::SymbolCase::kDistinct, csv.decimal_separator);
+  std::vector<std::string> names(books.size());
+  std::ranges::transform(books, names.begin(), &replay::NamedBook::name);
+  try {
+    check_same_naming(names, replay::open_event_reader(config)->get_summary().book_names, csv.symbol_case);
+  } catch (const replay::InputError& error) {
+    throw replay::InputError(fmt::format("--opening {}: {}", options.opening_path, error.what()));
+  }
+  const std::string text = replay::format_books_file(books);
+  replay::File& copy = opening_file_.emplace(replay::File::create_unnamed(std::filesystem::temp_directory_path()));
+  copy.write_at(0, std::as_bytes(std::span(text)));
+  config.opening_file = copy.get_descriptor_path();
+}
+
+void write_closing_books(const ReplayInputOptions& options, const nlohmann::ordered_json& books) {
+  if (options.closing_path.empty()) {
+    return;
+  }
+  std::vector<replay::NamedBook> named_books;
+  for (const auto& book : books) {
+    replay::NamedBook& named_book = named_books.emplace_back();
+    replay::join_book_name({book.value("account", ""), book.at("symbol").get<std::string>()}, named_book.name);
+    for (std::size_t index = 0; index < kStateSize; ++index) {
+      const auto text = book.at(replay::kStateNames[index]).get<std::string>();
+      named_book.state[index] = replay::NumberReader(',', '.').read_number<Int128>(
+          text, replay::kStateDecimals[index], replay::kStateNames[index], named_books.size() + 1);
+    }
+  }
+  replay::write_books_file(options.closing_path, named_books);
+}
+
+}  // namespace rankscan::cli

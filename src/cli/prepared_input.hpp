@@ -1,0 +1,42 @@
+// What the launcher of a replay does with its input before the ranks start, and with the books after they end.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+
+#include "cli/launch_options.hpp"
+#include "replay/config.hpp"
+#include "replay/input/conversion.hpp"
+
+namespace rankscan::cli {
+
+struct ReplayInputOptions {
+  replay::TradeInput files;  // Without paths, the events are generated.
+  std::string fee_bps;
+  std::string opening_path;
+  std::string closing_path;
+};
+
+// `options` and `config` must outlive the parsing of the command line.
+void add_replay_input_options(CLI::App& command, ReplayInputOptions& options, replay::InputConfig& config);
+
+class PreparedInput {
+ public:
+  // Checks and converts the input, and completes config.input and a config.step_count of 0. The paths that it stores
+  // there are valid while this object exists. If `is_verified`, this host must have all events.
+  PreparedInput(const ReplayInputOptions& options, const LaunchOptions& launch, bool is_verified,
+                replay::ReplayConfig& config);
+
+ private:
+  void prepare_opening_books(const ReplayInputOptions& options, replay::InputConfig& config);
+
+  std::optional<replay::PreparedTradeFile> trade_file_;
+  std::optional<replay::File> opening_file_;
+};
+
+// Writes the file of --closing, if there is one. `books` is that key of the replay's result.
+void write_closing_books(const ReplayInputOptions& options, const nlohmann::ordered_json& books);
+
+}  // namespace rankscan::cli

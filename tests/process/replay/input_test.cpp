@@ -1,0 +1,170 @@
+// The replay's input through the command line: CSV options, shards, and the books between two nights.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "replay/replay_job.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+const std::string kHeader = "symbol,side,quantity,price\n";
+
+// In a command, "@/" stands for the test's directory.
+class ReplayInput : public testing::Test {
+ protected:
+  [[nodiscard]] std::filesystem::path get_path(const std::string& name) const { return directory_.get_path() / name; }
+
+  void write_file(const std::string& name, const std::string& text) const { std::ofstream(get_path(name)) << text; }
+
+  [[nodiscard]] ProcessResult run_command(const std::string& words) const {
+    std::vector<std::string> arguments = make_rankscan_command(words);
+    for (std::string& argument : arguments) {
+      if (argument.starts_with("@/")) argument = get_path(argument.substr(2));
+    }
+    return Subprocess(arguments).wait();
+  }
+
+  void expect_success(const std::string& words) const {
+    const ProcessResult result = run_command(words);
+    EXPECT_EQ(result.exit_status, 0) << result;
+  }
+
+  void expect_failure(const std::string& words, const std::string& message) const {
+    const ProcessResult result = run_command(words);
+    EXPECT_NE(result.exit_status, 0) << words;
+    EXPECT_THAT(result.standard_error, HasSubstr(message)) << words;
+    EXPECT_EQ(result.standard_output, "") << words;
+  }
+
+  [[nodiscard]] nlohmann::json replay_input(const std::string& options) const {
+    return parse_replay_result(run_command("replay --json " + options));
+  }
+
+ private:
+  TemporaryDirectory directory_;
+};
+
+TEST_F(ReplayInput, ADividendWithAQuantityPaysQuantityTimesPrice) {
+  for (const char* dividend : {"20,0.25", "1.0,5.00", ",0.25"}) {
+    write_file("trades.csv", kHeader + "A,buy,20,50\nA,dividend," + dividend + "\n");
+    const nlohmann::json expected{{"symbol", "A"}, {"position", "20"}, {"cash", "-995"}, {"fees", "0"}};
+    EXPECT_EQ(replay_input("-n 2 --verify --trades @/trades.csv")["books"][0], expected) << dividend;
+  }
+}
+
+TEST_F(ReplayInput, BothCommandsTakeTheCsvOptionsAndPrintTheColumns) {
+  write_file("trades.csv",
+             "Date,Client,Ticker,Qty,Px,Status\n2031-01-03,x,A,1,5,Open\n2031-01-02,y,A,2,5,Filled\n"
+             "2031-01-01,x,A,4,5,Filled\n");
+  const std::string options = "--signed-quantities --row-order reverse --ignore-column Client ";
+  for (const std::string& command :
+       {"convert " + options + "--where Status=Filled @/trades.csv @/trades.bin",
+        "replay -n 1 " + options + "--where-not Status=Open --trades @/trades.csv --expect-events 2"}) {
+    const ProcessResult result = run_command(command);
+    EXPECT_EQ(result.exit_status, 0) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr(R"(symbol = "Ticker", side = the sign of the quantity)"));
+  }
+  EXPECT_EQ(replay_input("-n 1 --trades @/trades.bin")["books"][0]["position"], "6");
+}
+
+TEST_F(ReplayInput, AnotherEventCountFailsBeforeAnythingIsWritten) {
+  write_file("trades.csv", kHeader + "A,buy,1,1\n");
+  expect_success("convert @/trades.csv @/trades.bin --expect-events 1");
+  expect_success("convert @/trades.bin @/shards -n 2");
+  for (const char* input : {"--trades @/trades.csv", "--trades @/trades.bin", "--trades @/shards", "--generate 1"}) {
+    expect_failure(fmt::format("replay -n 2 {} --expect-events 2 --output @/output", input),
+                   "the input has 1 events, but --expect-events is 2");
+  }
+  expect_failure("convert @/trades.csv @/output --expect-events 0", "--expect-events is 0");
+  EXPECT_FALSE(std::filesystem::exists(get_path("output")));
+}
+
+TEST_F(ReplayInput, ShardsGiveTheResultOfTheirSourceOnAnyRankCount) {
+  const std::string events = "--generate 100003 --seed 9 --books 5";
+  const nlohmann::json expected = replay_input("-n 1 " + events);
+  expect_success("convert @/shards -n 6 --steps 50 " + events);
+  expect_success("convert @/shards @/trades.bin");
+  for (const char* job : {"@/shards -n 6 --virtual-nodes 2 --verify", "@/shards -n 4", "@/shards -n 3 --steps 7",
+                          "@/trades.bin -n 6 --virtual-nodes 2 --steps 50"}) {
+    const nlohmann::json result = replay_input(fmt::format("--fee-bps 2.5 --trades {}", job));
+    EXPECT_EQ(result["digest"], expected["digest"]) << job;
+    EXPECT_EQ(result["books"], expected["books"]) << job;
+  }
+  EXPECT_EQ(replay_input("-n 2 --trades @/shards")["step_count"], 50);
+}
+
+TEST_F(ReplayInput, AMissingOrForeignShardFailsBeforeTheFirstStep) {
+  expect_success("convert @/shards -n 4 --generate 1000");
+  expect_success("convert @/other -n 4 --generate 1000 --books 7");
+  const std::string command = "replay -n 4 --virtual-nodes 2 --trades @/shards --output @/output";
+  std::filesystem::rename(get_path("other/shard-00003"), get_path("shards/shard-00003"));
+  expect_failure(command, "shard-00003 is a foreign shard");
+  std::filesystem::remove(get_path("shards/shard-00003"));
+  expect_failure(command, "shard-00003 is missing");
+  expect_failure(command + " --verify", "--verify reads all events on this host");
+  EXPECT_FALSE(std::filesystem::exists(get_path("output")));
+}
+
+TEST_F(ReplayInput, TwoNightsGiveTheBooksOfOneLongNight) {
+  const std::string header = "account," + kHeader;
+  write_file("monday.csv", header + "x,IDLE,buy,1,3\nx,A,buy,10.12345678,100.1\ny,A,sell,4,99\nx,=B,buy,2,7\n");
+  write_file("tuesday.csv", header +
+                                "y,NEW,buy,1,1\nx,=B,close-out,,8\nx,A,split,3,\nx,A,dividend,,0.07\n"
+                                "y,A,financing,,0.01\nx,A,fee-settlement,,\n");
+  const std::string job = "-n 3 --verify --fee-bps 1.2345 --account-column account --trades ";
+  const nlohmann::json expected = replay_input(job + "@/monday.csv @/tuesday.csv --closing @/both.csv");
+  ASSERT_EQ(expected["books"].size(), 5U);
+  EXPECT_EQ(expected["books"][2]["account"], "y");
+  EXPECT_EQ(expected["books"][2]["position"], "-4");
+  std::ignore = replay_input(job + "@/monday.csv --closing @/first.csv");
+  const nlohmann::json result =
+      replay_input(job + "@/tuesday.csv --opening @/first.csv --closing @/second.csv --steps 2");
+  EXPECT_EQ(result["books"], expected["books"]);
+  EXPECT_EQ(read_file(get_path("second.csv")), read_file(get_path("both.csv")));
+  EXPECT_THAT(read_file(get_path("second.csv")),
+              testing::StartsWith("account,symbol,position,cash,fees\nx,IDLE,1,-3,0.00037035\n"));
+}
+
+TEST_F(ReplayInput, GeneratedEventsStartFromOpeningBooksInAnyOrder) {
+  write_file("opening.csv", "symbol,position,cash\nBOOK-1,0,0\nOTHER,5,6\n");
+  const nlohmann::json expected = replay_input("-n 2 --generate 5000 --books 2")["books"];
+  const nlohmann::json books = replay_input("-n 2 --generate 5000 --books 2 --verify --opening @/opening.csv")["books"];
+  EXPECT_EQ(books[0], expected[1]);
+  EXPECT_EQ(books[1]["cash"], "6");
+  EXPECT_EQ(books[2], expected[0]);
+}
+
+TEST_F(ReplayInput, OpeningBooksMustMatchTheTradesAndTheResumedRun) {
+  write_file("trades.csv", kHeader + "A,buy,1,1\n");
+  const std::string command = "replay -n 2 --trades @/trades.csv --opening @/opening.csv --output @/output --resume";
+  write_file("opening.csv", "account,symbol,position\nx,A,1\n");
+  expect_failure(command, "pass --account-column");
+  write_file("opening.csv", "symbol,position\na,1\n");
+  expect_failure(command, "only in letter case");
+  expect_success(command + " --symbol-case upper");
+  write_file("opening.csv", "symbol,position\nA,2\n");
+  expect_failure(command, "another run");
+}
+
+TEST_F(ReplayInput, TheClosingFileReplacesOnlyAnotherClosingFileAndOnlyOnSuccess) {
+  write_file("trades.csv", kHeader + "A,buy,1,1\n");
+  write_file("notes.txt", "keep");
+  const std::string command = "replay -n 1 --trades @/trades.csv --closing ";
+  expect_success(command + "@/books.csv");
+  expect_success(command + "@/books.csv");
+  expect_failure(command + "@/books.csv --opening @/books.csv", "is the file of --opening");
+  expect_failure(command + "@/trades.csv", "is the file of --trades");
+  expect_failure(command + "@/notes.txt", "is not a closing file");
+  expect_failure(command + "@/absent/books.csv", "No such file or directory");
+  write_file("trades.csv", kHeader + "A,buy,9e10,9e10\nA,buy,9e10,9e10\nA,buy,9e10,9e10\n");
+  expect_failure(command + "@/books.csv", "overflow");
+  EXPECT_EQ(read_file(get_path("books.csv")), "symbol,position,cash,fees\nA,1,-1,0\n");
+  EXPECT_EQ(read_file(get_path("notes.txt")), "keep");
+}
+
+}  // namespace
+}  // namespace rankscan::test
