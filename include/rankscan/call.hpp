@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 
 #include "rankscan/operator.hpp"
 
@@ -44,6 +45,9 @@ struct Call {
   OperatorView operation{};       // kBroadcast reads only element_bytes.
   // If set, the call fails on all ranks with kInvalidArgument and this text. For checks that a binding makes.
   const char* argument_error = nullptr;
+  // Optional text that is compared across ranks, such as the data type and shape of a dynamically typed array. If it
+  // differs, the call fails with kMismatch. It must outlive the call.
+  std::string_view data_description = {};
 };
 
 }  // namespace rankscan

@@ -14,16 +14,33 @@ namespace {
 
 static_assert(std::has_unique_object_representations_v<Signature>);
 
+std::string_view read_text(const Signature& signature, std::size_t offset) {
+  const auto& text = signature.operator_name;
+  if (offset >= text.size()) return {};
+  return {&text[offset], strnlen(&text[offset], text.size() - offset)};
+}
+
+void write_text(Signature& signature, std::string_view name, std::string_view data_description) {
+  auto& text = signature.operator_name;
+  signature.operator_hash = XXH3_64bits(name.data(), name.size());
+  const std::size_t offset = name.copy(text.data(), text.size()) + 1;
+  if (data_description.empty()) return;
+  signature.operator_hash =
+      XXH3_64bits_withSeed(data_description.data(), data_description.size(), signature.operator_hash);
+  if (offset < text.size()) data_description.copy(&text[offset], text.size() - offset);
+}
+
 auto list_parameters(const Signature& signature) {
-  const auto& name = signature.operator_name;
+  const std::string_view name = read_text(signature, 0);
   const auto format_flag = [](std::uint8_t flag) { return std::string(flag != 0 ? "true" : "false"); };
   return std::to_array<std::pair<std::string_view, std::string>>({
       {"collective", std::string(get_call_name(signature))},
       {"element size", fmt::format("{} bytes", signature.element_bytes)},
       {"count", std::to_string(signature.count)},
       {"root", std::to_string(signature.root)},
-      {"operator", fmt::format("\"{}\"", std::string_view(name.data(), strnlen(name.data(), name.size())))},
-      {"operator name hash", fmt::format("{:016x}", signature.operator_hash)},
+      {"operator", fmt::format("\"{}\"", name)},
+      {"data type", fmt::format("\"{}\"", read_text(signature, name.size() + 1))},
+      {"data type or operator name hash", fmt::format("{:016x}", signature.operator_hash)},
       {"commit", signature.commit == Commit::kDeferred ? "deferred" : "blocking"},
       {"element alignment", std::to_string(signature.element_alignment)},
       {"operator can_fail", format_flag(signature.can_fail)},
@@ -50,12 +67,11 @@ Signature make_signature(const Call& call) {
   signature.element_bytes = operation.element_bytes;
   signature.element_alignment = static_cast<std::uint32_t>(operation.element_alignment);
   if (call.collective == Collective::kReduce || call.collective == Collective::kBroadcast) signature.root = call.root;
+  write_text(signature, call.collective == Collective::kBroadcast ? "" : operation.name, call.data_description);
   if (call.collective == Collective::kBroadcast) return signature;
-  signature.operator_hash = XXH3_64bits(operation.name.data(), operation.name.size());
   signature.can_fail = operation.can_fail ? 1 : 0;
   signature.is_exact = operation.is_exact ? 1 : 0;
   signature.is_element_wise = operation.is_element_wise ? 1 : 0;
-  operation.name.copy(signature.operator_name.data(), signature.operator_name.size());
   return signature;
 }
 

@@ -13,7 +13,7 @@ namespace rankscan::protocol {
 struct Signature {
   std::uint64_t count = 0;
   std::uint64_t element_bytes = 0;
-  std::uint64_t operator_hash = 0;  // Of the whole name.
+  std::uint64_t operator_hash = 0;  // Of the whole name and Call::data_description.
   std::int32_t root = 0;
   std::uint32_t element_alignment = 1;
   Collective collective = Collective::kBarrier;
@@ -21,8 +21,9 @@ struct Signature {
   std::uint8_t can_fail = 0;
   std::uint8_t is_exact = 1;
   std::uint8_t is_element_wise = 1;
-  std::uint8_t is_inserted = 0;          // A barrier that the library inserted.
-  std::array<char, 42> operator_name{};  // Truncated, and not terminated if full.
+  std::uint8_t is_inserted = 0;  // A barrier that the library inserted.
+  // The name, a null byte and Call::data_description. Truncated, and not terminated if full.
+  std::array<char, 42> operator_name{};
 
   bool operator==(const Signature&) const = default;
 };
