@@ -57,7 +57,7 @@ using namespace rankscan::c_api;
 
 rankscan_code rankscan_run(rankscan_communicator* communicator, const rankscan_call* call) {
   return invoke_guarded(
-      [&] { return dereference_argument(communicator, "communicator").communicator.run(convert_call(call)); });
+      [&] { return dereference_handle(communicator, "communicator").communicator.run(convert_call(call)); });
 }
 
 rankscan_code rankscan_exclusive_scan(rankscan_communicator* communicator, const void* input, void* prefix,
@@ -96,22 +96,24 @@ rankscan_code rankscan_barrier(rankscan_communicator* communicator) {
 rankscan_code rankscan_start(rankscan_communicator* communicator, const rankscan_call* call,
                              rankscan_request** request) {
   return invoke_guarded([&] {
-    dereference_argument(request, "request") = nullptr;
+    if (request != nullptr) *request = nullptr;
+    Communicator& target = dereference_handle(communicator, "communicator").communicator;
+    if (request == nullptr) return target.fail_call({StatusCode::kInvalidArgument, "request is NULL"});
     auto created = std::make_unique<rankscan_request>();
-    created->request = dereference_argument(communicator, "communicator").communicator.start(convert_call(call));
+    created->request = target.start(convert_call(call));
     *request = created.release();
     return Status();
   });
 }
 
 rankscan_code rankscan_wait(rankscan_request* request) {
-  return invoke_guarded([&] { return dereference_argument(request, "request").request.wait(); });
+  return invoke_guarded([&] { return dereference_handle(request, "request").request.wait(); });
 }
 
 rankscan_code rankscan_test(rankscan_request* request, int* is_complete) {
   return invoke_guarded([&] {
     dereference_argument(is_complete, "is_complete") = 0;
-    const std::optional<Status> outcome = dereference_argument(request, "request").request.test();
+    const std::optional<Status> outcome = dereference_handle(request, "request").request.test();
     *is_complete = outcome ? 1 : 0;
     return outcome.value_or(Status());
   });
@@ -119,11 +121,13 @@ rankscan_code rankscan_test(rankscan_request* request, int* is_complete) {
 
 rankscan_code rankscan_wait_provisional(rankscan_request* request, const void** prefix, const void** total) {
   return invoke_guarded([&] {
-    const Provisional value = dereference_argument(request, "request").request.wait_provisional();
+    const Provisional value = dereference_handle(request, "request").request.wait_provisional();
     if (prefix != nullptr) *prefix = value.prefix.data();
     if (total != nullptr) *total = value.total.data();
     return value.status;
   });
 }
 
-void rankscan_destroy_request(rankscan_request* request) { delete request; }
+void rankscan_destroy_request(rankscan_request* request) {
+  if (!is_inherited(request)) delete request;
+}

@@ -50,16 +50,20 @@ rankscan_code rankscan_connect(const rankscan_connect_options* options, rankscan
   });
 }
 
-void rankscan_close(rankscan_communicator* communicator) { delete communicator; }
+void rankscan_close(rankscan_communicator* communicator) {
+  if (!is_inherited(communicator)) delete communicator;
+}
 
 rankscan_code rankscan_recover(rankscan_communicator* communicator) {
-  return invoke_guarded([&] { return dereference_argument(communicator, "communicator").communicator.recover(); });
+  return invoke_guarded([&] { return dereference_handle(communicator, "communicator").communicator.recover(); });
 }
 
 rankscan_code rankscan_split(rankscan_communicator* communicator, int color, int key, rankscan_communicator** child) {
   return invoke_guarded([&] {
-    dereference_argument(child, "child") = nullptr;
-    auto result = dereference_argument(communicator, "communicator").communicator.split(color, key);
+    if (child != nullptr) *child = nullptr;
+    Communicator& parent = dereference_handle(communicator, "communicator").communicator;
+    if (child == nullptr) return parent.fail_call({StatusCode::kInvalidArgument, "child is NULL"});
+    auto result = parent.split(color, key);
     if (result) *child = new rankscan_communicator{std::move(*result)};
     return Status();
   });
@@ -70,7 +74,7 @@ int rankscan_get_rank(const rankscan_communicator* communicator) { return commun
 int rankscan_get_size(const rankscan_communicator* communicator) { return communicator->communicator.size(); }
 
 uint64_t rankscan_get_recovery_count(const rankscan_communicator* communicator) {
-  return communicator->communicator.get_recovery_count();
+  return is_inherited(communicator) ? 0 : communicator->communicator.get_recovery_count();
 }
 
 rankscan_code rankscan_get_statistics(const rankscan_communicator* communicator, rankscan_statistics* statistics) {

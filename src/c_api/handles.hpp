@@ -9,12 +9,21 @@
 #include "rankscan/communicator.hpp"
 #include "rankscan/rankscan.h"
 
+namespace rankscan::c_api {
+
+// Greater in a forked child than in its parent.
+unsigned get_fork_depth();
+
+}  // namespace rankscan::c_api
+
 struct rankscan_communicator {
   rankscan::Communicator communicator;
+  unsigned fork_depth = rankscan::c_api::get_fork_depth();
 };
 
 struct rankscan_request {
   rankscan::Request request;
+  unsigned fork_depth = rankscan::c_api::get_fork_depth();
 };
 
 struct rankscan_operator {
@@ -48,6 +57,21 @@ template <typename T>
 T& dereference_argument(T* pointer, const char* parameter_name) {
   if (pointer == nullptr) throw Error(StatusCode::kInvalidArgument, std::string(parameter_name) + " is NULL");
   return *pointer;
+}
+
+// A forked child lacks the shared memory and may reuse its addresses, so it neither uses nor destroys such a handle.
+template <typename Handle>
+bool is_inherited(const Handle* handle) {
+  return handle != nullptr && handle->fork_depth != get_fork_depth();
+}
+
+template <typename Handle>
+Handle& dereference_handle(Handle* handle, const char* parameter_name) {
+  if (is_inherited(handle)) {
+    throw Error(StatusCode::kInvalidArgument,
+                std::string(parameter_name) + " was inherited through fork; only the parent process may use it");
+  }
+  return dereference_argument(handle, parameter_name);
 }
 
 // Throws unless `struct_size` is that of this library's header. A later version that appends a field must also

@@ -1,6 +1,9 @@
 /* One rank of the C API's test. It is compiled as C99, linked to the shared library, and run with at least 3 ranks. */
+#define _POSIX_C_SOURCE 200809L
 #include <rankscan/rankscan.h>
 #include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include "digit_map.h"
 
@@ -117,6 +120,35 @@ static void test_invalid_local_arguments_are_refused(void) {
   check_failure(rankscan_barrier(NULL), RANKSCAN_INVALID_ARGUMENT, "communicator is NULL");
 }
 
+/* If rank 1 only skipped its call, its next call would match this one of the other ranks. */
+static void test_null_result_pointer_fails_the_call_on_all_ranks(void) {
+  const rankscan_call barrier = {.struct_size = sizeof(barrier), .collective = RANKSCAN_BARRIER};
+  check_failure(rank == 1 ? rankscan_start(world, &barrier, NULL) : rankscan_barrier(world), RANKSCAN_INVALID_ARGUMENT,
+                "request is NULL");
+  CHECK(rankscan_recover(world) == RANKSCAN_OK);
+  rankscan_communicator* child = NULL;
+  check_failure(rankscan_split(world, 0, 0, rank == 1 ? NULL : &child), RANKSCAN_INVALID_ARGUMENT, "child is NULL");
+  CHECK(rankscan_recover(world) == RANKSCAN_OK);
+}
+
+static void test_forked_child_cannot_use_but_may_destroy_inherited_handles(void) {
+  const rankscan_call barrier = {.struct_size = sizeof(barrier), .collective = RANKSCAN_BARRIER};
+  rankscan_request* request = NULL;
+  CHECK(rankscan_start(world, &barrier, &request) == RANKSCAN_OK);
+  const pid_t child = fork();
+  if (child == 0) {
+    check_failure(rankscan_barrier(world), RANKSCAN_INVALID_ARGUMENT, "inherited through fork");
+    check_failure(rankscan_wait(request), RANKSCAN_INVALID_ARGUMENT, "inherited through fork");
+    rankscan_destroy_request(request);
+    rankscan_close(world);
+    _Exit(EXIT_SUCCESS);
+  }
+  int wait_status = -1;
+  CHECK(waitpid(child, &wait_status, 0) == child && wait_status == 0);
+  CHECK(rankscan_wait(request) == RANKSCAN_OK);
+  rankscan_destroy_request(request);
+}
+
 int main(void) {
   static char error_message[] = "scale is zero";
   CHECK(rankscan_connect(NULL, &world) == RANKSCAN_OK);
@@ -133,6 +165,8 @@ int main(void) {
   test_affine_map_has_the_library_layout();
   test_split_orders_by_key();
   test_failures_reach_all_ranks_and_leave_the_output();
+  test_null_result_pointer_fails_the_call_on_all_ranks();
+  test_forked_child_cannot_use_but_may_destroy_inherited_handles();
   test_collectives_equal_the_sequential_fold(1);
   test_invalid_local_arguments_are_refused();
 
