@@ -12,8 +12,8 @@ foreach(implementation IN ITEMS openmpi mpich)
   target_compile_definitions(PkgConfig::${implementation} INTERFACE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
 
   set(target rankscan_mpi_${implementation})
-  add_library(${target} SHARED communicator_registry.cpp datatype.cpp interposition.cpp job.cpp predefined.cpp
-                               reduction.cpp)
+  add_library(${target} SHARED argument_check.cpp communicator_registry.cpp datatype.cpp interposition.cpp job.cpp
+                               mpi_error.cpp operand_storage.cpp predefined.cpp reduction.cpp user_operators.cpp)
   target_include_directories(${target} PUBLIC include)
   target_link_libraries(${target} PUBLIC rankscan PkgConfig::${implementation})
   target_link_options(${target} PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

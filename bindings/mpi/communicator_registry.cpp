@@ -6,6 +6,8 @@
 #include <numeric>
 #include <utility>
 
+#include "mpi_error.hpp"
+
 namespace rankscan::mpi {
 namespace {
 
@@ -17,48 +19,45 @@ constexpr std::int64_t kNoTag = 0;
 // Empty if rankscan cannot serve the communicator. Every member gets the same answer: if the members come from several
 // MPI_COMM_WORLDs, each finds one outside its own.
 std::vector<int> get_world_ranks(MPI_Comm handle) {
-  int is_intercommunicator = 0;
   int size = 0;
-  PMPI_Comm_test_inter(handle, &is_intercommunicator);
-  PMPI_Comm_size(handle, &size);
-  if (is_intercommunicator != 0 || size == 1) return {};
+  RANKSCAN_CALL_MPI(MPI_Comm_size, handle, &size);
+  if (size == 1) return {};
 
   MPI_Group group = MPI_GROUP_NULL;
   MPI_Group world_group = MPI_GROUP_NULL;
-  PMPI_Comm_group(handle, &group);
-  PMPI_Comm_group(MPI_COMM_WORLD, &world_group);
+  RANKSCAN_CALL_MPI(MPI_Comm_group, handle, &group);
+  RANKSCAN_CALL_MPI(MPI_Comm_group, MPI_COMM_WORLD, &world_group);
   std::vector<int> ranks(size);
   std::iota(ranks.begin(), ranks.end(), 0);
   std::vector<int> world_ranks(size);
-  PMPI_Group_translate_ranks(group, size, ranks.data(), world_group, world_ranks.data());
-  PMPI_Group_free(&group);
-  PMPI_Group_free(&world_group);
+  RANKSCAN_CALL_MPI(MPI_Group_translate_ranks, group, size, ranks.data(), world_group, world_ranks.data());
+  RANKSCAN_CALL_MPI(MPI_Group_free, &group);
+  RANKSCAN_CALL_MPI(MPI_Group_free, &world_group);
   if (std::ranges::count(world_ranks, MPI_UNDEFINED) > 0) return {};
   return world_ranks;
 }
 
 template <std::size_t kCount>
 std::array<std::int64_t, kCount> reduce_to_minimum(MPI_Comm handle, std::array<std::int64_t, kCount> values) {
-  PMPI_Allreduce(MPI_IN_PLACE, values.data(), kCount, MPI_INT64_T, MPI_MIN, handle);
+  RANKSCAN_CALL_MPI(MPI_Allreduce, MPI_IN_PLACE, values.data(), kCount, MPI_INT64_T, MPI_MIN, handle);
   return values;
 }
 
 }  // namespace
 
 CommunicatorRegistry::CommunicatorRegistry(Communicator world) : world_(std::move(world)) {
-  PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, &on_attribute_deleted, &key_, this);
+  RANKSCAN_CALL_MPI(MPI_Comm_create_keyval, MPI_COMM_NULL_COPY_FN, &on_attribute_deleted, &key_, this);
 }
 
 Communicator* CommunicatorRegistry::find_communicator(MPI_Comm handle) {
-  if (!world_) return nullptr;
   if (handle == MPI_COMM_WORLD) return &*world_;
-  if (handle == MPI_COMM_NULL || handle == MPI_COMM_SELF) return nullptr;
+  if (handle == MPI_COMM_SELF) return nullptr;
   Subgroup* subgroup = nullptr;
   int is_bound = 0;
-  if (PMPI_Comm_get_attr(handle, key_, &subgroup, &is_bound) != MPI_SUCCESS) return nullptr;
+  RANKSCAN_CALL_MPI(MPI_Comm_get_attr, handle, key_, &subgroup, &is_bound);
   if (is_bound == 0) {
     subgroup = bind_subgroup(handle);
-    PMPI_Comm_set_attr(handle, key_, subgroup);
+    RANKSCAN_CALL_MPI(MPI_Comm_set_attr, handle, key_, subgroup);
   }
   return subgroup == nullptr ? nullptr : &subgroup->communicator;
 }

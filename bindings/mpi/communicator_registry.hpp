@@ -22,7 +22,8 @@ class CommunicatorRegistry {
   CommunicatorRegistry(const CommunicatorRegistry&) = delete;
   CommunicatorRegistry& operator=(const CommunicatorRegistry&) = delete;
 
-  // Collective at the first call for `handle`. Returns null, on all its ranks, if its calls are to be forwarded.
+  // Collective at the first call for `handle`, an intra-communicator. Returns null, on all its ranks, if its calls are
+  // to be forwarded. Throws MpiError.
   Communicator* find_communicator(MPI_Comm handle);
 
   // Prevents the reuse of `communicator`, which a call has left in the failed state.

@@ -1,40 +1,43 @@
 // Converts between a vector of an MPI datatype and its packed bytes. Ranks exchange packed bytes only, so their
-// datatypes need the same type signature and nothing more.
+// datatypes need the same type signature and nothing more. All functions throw MpiError.
 #pragma once
 
 #include <mpi.h>
 
 #include <cstddef>
-#include <vector>
+#include <cstdint>
 
 namespace rankscan::mpi {
 
-// Creates the attribute key that caches is_packed_layout. Call it once, after MPI is initialized.
-void create_datatype_key();
+// Identifies the layout of a datatype. Unlike a handle, it is never reused.
+using LayoutId = std::uintptr_t;
+// A vector in memory is its own packed form: no gap, no offset and no permutation.
+inline constexpr LayoutId kPackedLayout = 0;
+
+struct Extents {
+  MPI_Aint extent = 0;
+  MPI_Aint true_lower_bound = 0;
+  MPI_Aint true_extent = 0;
+};
+
+// Call these once: after MPI is initialized, and while it is finalized.
+void initialize_datatypes();
+void finalize_datatypes();
+
+// A duplicate of MPI_COMM_SELF that returns errors, so that they never reach an error handler of the program.
+MPI_Comm get_private_self();
+
+Extents get_extents(MPI_Datatype datatype);
 
 // The MPI standard leaves the packed format to the implementation, which may add a header or convert values. The other
 // functions require the values' own bytes and nothing else.
 bool has_native_packing();
 
-// True if a vector of `datatype` in memory is its own packed form: no gap, no offset and no permutation.
-bool is_packed_layout(MPI_Datatype datatype, std::size_t element_bytes);
+// Throws with the class MPI_ERR_TYPE if `datatype` is not committed.
+LayoutId get_layout(MPI_Datatype datatype, std::size_t element_bytes);
 
+// `vector` may be MPI_BOTTOM.
 void pack_vector(const void* vector, int count, MPI_Datatype datatype, void* packed, std::size_t packed_bytes);
 void unpack_vector(const void* packed, std::size_t packed_bytes, void* vector, int count, MPI_Datatype datatype);
-
-// Storage for `count` elements in the layout of `datatype`.
-class UnpackedVector {
- public:
-  UnpackedVector(int count, MPI_Datatype datatype);
-  UnpackedVector(const UnpackedVector&) = delete;
-  UnpackedVector& operator=(const UnpackedVector&) = delete;
-
-  // The address that the datatype's displacements are relative to. It may lie outside the storage.
-  [[nodiscard]] void* get_base() const { return base_; }
-
- private:
-  std::vector<std::byte> storage_;
-  void* base_ = nullptr;
-};
 
 }  // namespace rankscan::mpi

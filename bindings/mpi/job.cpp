@@ -7,11 +7,13 @@
 #include <cstdio>
 #include <cstdlib>
 #include <numeric>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "datatype.hpp"
+#include "mpi_error.hpp"
 
 namespace rankscan::mpi {
 namespace {
@@ -24,7 +26,7 @@ constexpr int kProbesPerInterval = 4;
 // An all-gather in which a rank whose connect() has failed takes part once more, so that no other waits for it forever.
 class BootstrapExchange {
  public:
-  explicit BootstrapExchange(MPI_Comm world) : world_(world) { PMPI_Comm_size(world, &size_); }
+  explicit BootstrapExchange(MPI_Comm world) : world_(world) { RANKSCAN_CALL_MPI(MPI_Comm_size, world, &size_); }
 
   std::vector<std::string> gather_contributions(const std::string& contribution) {
     const std::vector<int> lengths = gather_lengths(static_cast<int>(contribution.size()));
@@ -32,8 +34,8 @@ class BootstrapExchange {
     std::vector<int> offsets(size_);
     std::exclusive_scan(lengths.begin(), lengths.end(), offsets.begin(), 0);
     std::string bytes(offsets.back() + lengths.back(), '\0');
-    PMPI_Allgatherv(contribution.data(), static_cast<int>(contribution.size()), MPI_BYTE, bytes.data(), lengths.data(),
-                    offsets.data(), MPI_BYTE, world_);
+    RANKSCAN_CALL_MPI(MPI_Allgatherv, contribution.data(), static_cast<int>(contribution.size()), MPI_BYTE,
+                      bytes.data(), lengths.data(), offsets.data(), MPI_BYTE, world_);
     std::vector<std::string> contributions(size_);
     for (int rank = 0; rank < size_; ++rank) contributions[rank] = bytes.substr(offsets[rank], lengths[rank]);
     return contributions;
@@ -52,7 +54,7 @@ class BootstrapExchange {
 
   std::vector<int> gather_lengths(int length) {
     std::vector<int> lengths(size_);
-    PMPI_Allgather(&length, 1, MPI_INT, lengths.data(), 1, MPI_INT, world_);
+    RANKSCAN_CALL_MPI(MPI_Allgather, &length, 1, MPI_INT, lengths.data(), 1, MPI_INT, world_);
     has_failure_ = std::ranges::count(lengths, kFailureLength) > 0;
     return lengths;
   }
@@ -63,11 +65,12 @@ class BootstrapExchange {
 };
 
 // Another rank may need this one to advance a transfer before it can enter the collective. No point-to-point message
-// is ever sent on `world`, so the probe matches nothing and only runs MPI's progress engine.
+// is ever sent on `world`, so the probe matches nothing and only runs MPI's progress engine. If that fails, the call is
+// interrupted.
 bool advance_mpi(MPI_Comm world) {
   for (int probe = 0; probe < kProbesPerInterval; ++probe) {
     int has_message = 0;
-    PMPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, world, &has_message, MPI_STATUS_IGNORE);
+    if (PMPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, world, &has_message, MPI_STATUS_IGNORE) != MPI_SUCCESS) return false;
   }
   return true;
 }
@@ -77,8 +80,8 @@ bool advance_mpi(MPI_Comm world) {
 std::optional<Communicator> connect_job(MPI_Comm world) {
   BootstrapExchange exchange(world);
   Bootstrap bootstrap{.all_gather = [&](const std::string& bytes) { return exchange.gather_contributions(bytes); }};
-  PMPI_Comm_rank(world, &bootstrap.rank);
-  PMPI_Comm_size(world, &bootstrap.size);
+  RANKSCAN_CALL_MPI(MPI_Comm_rank, world, &bootstrap.rank);
+  RANKSCAN_CALL_MPI(MPI_Comm_size, world, &bootstrap.size);
   std::optional<Communicator> communicator;
   try {
     communicator = Communicator::connect({.timeout = kNoTimeout,
@@ -103,12 +106,12 @@ std::size_t agree_on_max_bytes(MPI_Comm world) {
     const std::string_view text = variable;
     const auto [end, error] = std::from_chars(text.begin(), text.end(), max_bytes);
     if (error != std::errc() || end != text.end()) {
-      std::fprintf(stderr, "rankscan_mpi: RANKSCAN_MPI_MAX_BYTES is \"%s\", expected a number of bytes\n", variable);
-      PMPI_Abort(world, EXIT_FAILURE);
+      throw std::invalid_argument("RANKSCAN_MPI_MAX_BYTES is \"" + std::string(text) +
+                                  "\", expected a number of bytes");
     }
   }
   max_bytes = has_native_packing() ? std::min(max_bytes, kMaxCallBytes) : 0;
-  PMPI_Allreduce(MPI_IN_PLACE, &max_bytes, 1, MPI_UINT64_T, MPI_MIN, world);
+  RANKSCAN_CALL_MPI(MPI_Allreduce, MPI_IN_PLACE, &max_bytes, 1, MPI_UINT64_T, MPI_MIN, world);
   return max_bytes;
 }
 

@@ -14,7 +14,7 @@ namespace rankscan::mpi {
 // connect, it prints the cause, and all ranks get nullopt.
 std::optional<Communicator> connect_job(MPI_Comm world);
 
-// Collective: the least RANKSCAN_MPI_MAX_BYTES of all ranks, so that all forward the same calls. Aborts the job if the
+// Collective: the least RANKSCAN_MPI_MAX_BYTES of all ranks, so that all forward the same calls. Throws if the
 // value is not a number. Returns 0 if any rank lacks has_native_packing().
 std::size_t agree_on_max_bytes(MPI_Comm world);
 

@@ -47,9 +47,6 @@ const PredefinedOperator* find_predefined_operator(MPI_Op handle) {
       {MPI_BXOR, "MPI_BXOR", kBitwise, BuiltinOperator::kBitwiseXor},
       {MPI_MAXLOC, "MPI_MAXLOC", kPair},
       {MPI_MINLOC, "MPI_MINLOC", kPair},
-      {MPI_REPLACE, "MPI_REPLACE", 0},
-      {MPI_NO_OP, "MPI_NO_OP", 0},
-      {MPI_OP_NULL, "MPI_OP_NULL", 0},
   };
   return find_entry(table, handle);
 }

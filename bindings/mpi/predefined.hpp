@@ -24,7 +24,7 @@ struct PredefinedType {
   std::optional<DataType> data_type;
 };
 
-// Returns null for a user's operator.
+// Returns null for a user's operator, and for one that the standard does not define for reductions.
 const PredefinedOperator* find_predefined_operator(MPI_Op handle);
 
 // Returns null for a derived datatype, and for one that only Fortran has.

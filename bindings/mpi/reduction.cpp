@@ -1,11 +1,18 @@
 #include "reduction.hpp"
 
 #include <algorithm>
+#include <cstdint>
 #include <cstring>
+#include <memory>
+#include <new>
+#include <utility>
 #include <vector>
 
 #include "datatype.hpp"
+#include "mpi_error.hpp"
+#include "operand_storage.hpp"
 #include "predefined.hpp"
+#include "user_operators.hpp"
 
 namespace rankscan::mpi {
 namespace {
@@ -21,7 +28,8 @@ struct LocalOperator {
 
   // MPI_Reduce_local(a, b) computes b = a·b.
   void reduce_into(const void* lower_vector, void* upper_vector) const {
-    PMPI_Reduce_local(lower_vector, upper_vector, get_count(), arguments.datatype, arguments.operation);
+    RANKSCAN_CALL_MPI(MPI_Reduce_local, lower_vector, upper_vector, get_count(), arguments.datatype,
+                      arguments.operation);
   }
 };
 
@@ -40,6 +48,16 @@ void apply_to_other_layout(const void* context, const void* lower, const void* u
   pack_vector(local.upper->get_base(), local.get_count(), datatype, result, local.byte_count);
 }
 
+// The result may be another rank's, and other ranks may have returned already, so the call can no longer fail.
+template <OperatorView::Function kApply>
+void apply_or_abort(const void* context, const void* lower, const void* upper, void* result, std::size_t count) {
+  try {
+    kApply(context, lower, upper, result, count);
+  } catch (const MpiError& error) {
+    abort_job(error);
+  }
+}
+
 // The whole vector is one element, so that 4 x MPI_INT matches 1 x a contiguous type of 4. The operator is declared
 // inexact, because MPI_Allreduce must give all ranks the same bits even if it rounds.
 OperatorView make_view(const Reduction& reduction, OperatorView::Function apply, const LocalOperator& local) {
@@ -50,9 +68,10 @@ OperatorView make_view(const Reduction& reduction, OperatorView::Function apply,
           .can_fail = false};
 }
 
-bool has_output(const Arguments& arguments, int rank) {
-  if (arguments.collective == Collective::kReduce) return rank == arguments.root;
-  return arguments.collective != Collective::kExclusiveScan || rank != 0;
+bool overlaps_partially(const void* input, const void* output, std::size_t byte_count) {
+  const auto [lower, upper] =
+      std::minmax({reinterpret_cast<std::uintptr_t>(input), reinterpret_cast<std::uintptr_t>(output)});
+  return lower != upper && upper - lower < byte_count;
 }
 
 Status run_call(const Arguments& arguments, const Reduction& reduction, OperatorView operation, const void* input,
@@ -65,21 +84,30 @@ Status run_call(const Arguments& arguments, const Reduction& reduction, Operator
             .operation = operation};
   const bool is_reduction =
       arguments.collective == Collective::kReduce || arguments.collective == Collective::kAllReduce;
-  if (has_output(arguments, communicator.rank())) (is_reduction ? call.total : call.prefix) = output;
+  if (arguments.has_output(communicator.rank())) (is_reduction ? call.total : call.prefix) = output;
   return communicator.run(call);
 }
 
 Status run_with_packing(const Arguments& arguments, const Reduction& reduction, const void* input,
                         Communicator& communicator) {
   const auto count = static_cast<int>(arguments.count);
-  const UnpackedVector lower(count, arguments.datatype);
-  const UnpackedVector upper(count, arguments.datatype);
-  const LocalOperator local{arguments, reduction.byte_count, &lower, &upper};
-  std::vector<std::byte> packed(reduction.byte_count);
-  pack_vector(input, count, arguments.datatype, packed.data(), packed.size());
-  Status status = run_call(arguments, reduction, make_view(reduction, &apply_to_other_layout, local), packed.data(),
-                           packed.data(), communicator);
-  if (status.ok() && has_output(arguments, communicator.rank())) {
+  std::unique_ptr<OperandStorage> operands;
+  std::vector<std::byte> packed;
+  try {
+    operands = acquire_operand_storage(reduction.layout, count, arguments.datatype);
+    packed.resize(reduction.byte_count);
+    pack_vector(input, count, arguments.datatype, packed.data(), packed.size());
+  } catch (const std::bad_alloc&) {
+    return communicator.fail_call(
+        {StatusCode::kResourceExhausted, "cannot allocate two operands with the extent of the datatype"});
+  } catch (const MpiError& error) {
+    return communicator.fail_call({StatusCode::kInvalidArgument, error.what()});
+  }
+  const LocalOperator local{arguments, reduction.byte_count, &operands->lower, &operands->upper};
+  const OperatorView operation = make_view(reduction, &apply_or_abort<apply_to_other_layout>, local);
+  Status status = run_call(arguments, reduction, operation, packed.data(), packed.data(), communicator);
+  cache_operand_storage(std::move(operands));
+  if (status.ok() && arguments.has_output(communicator.rank())) {
     unpack_vector(packed.data(), packed.size(), arguments.receive_buffer, count, arguments.datatype);
   }
   return status;
@@ -97,33 +125,31 @@ std::optional<Reduction> classify_reduction(const Arguments& arguments, std::siz
     if (operation->builtin && type->data_type) {
       reduction.builtin = find_builtin_operator(*operation->builtin, *type->data_type);
     }
+  } else if (!is_user_operator(arguments.operation)) {
+    return std::nullopt;
   }
   MPI_Count element_bytes = 0;
-  PMPI_Type_size_x(arguments.datatype, &element_bytes);
+  RANKSCAN_CALL_MPI(MPI_Type_size_x, arguments.datatype, &element_bytes);
   const std::size_t limit = std::min<std::size_t>(max_bytes, reduction.builtin ? kMaxCallBytes : kMaxSegmentBytes);
   if (element_bytes <= 0 || arguments.count > static_cast<MPI_Count>(limit) / element_bytes) return std::nullopt;
   reduction.byte_count = arguments.count * element_bytes;
+  if (!reduction.builtin) reduction.layout = get_layout(arguments.datatype, element_bytes);
   return reduction;
 }
 
-bool has_valid_buffers(const Arguments& arguments, const Communicator& communicator) {
-  if (arguments.root < 0 || arguments.root >= communicator.size()) return false;
-  if (arguments.collective == Collective::kReduce && communicator.rank() != arguments.root) {
-    return arguments.send_buffer != MPI_IN_PLACE;
-  }
-  return arguments.receive_buffer != MPI_IN_PLACE;
-}
-
 Status execute_reduction(const Arguments& arguments, const Reduction& reduction, Communicator& communicator) {
-  const void* input = arguments.send_buffer == MPI_IN_PLACE ? arguments.receive_buffer : arguments.send_buffer;
+  const void* input = arguments.get_input();
+  if (reduction.layout != kPackedLayout) return run_with_packing(arguments, reduction, input, communicator);
+  // MPI does not detect this overlap, so the other ranks expect the call to proceed.
+  if (arguments.has_output(communicator.rank()) &&
+      overlaps_partially(input, arguments.receive_buffer, reduction.byte_count)) {
+    input = std::memmove(arguments.receive_buffer, input, reduction.byte_count);
+  }
   if (reduction.builtin) {
     return run_call(arguments, reduction, *reduction.builtin, input, arguments.receive_buffer, communicator);
   }
-  if (!is_packed_layout(arguments.datatype, reduction.byte_count / arguments.count)) {
-    return run_with_packing(arguments, reduction, input, communicator);
-  }
   const LocalOperator local{arguments, reduction.byte_count};
-  return run_call(arguments, reduction, make_view(reduction, &apply_to_packed_layout, local), input,
+  return run_call(arguments, reduction, make_view(reduction, &apply_or_abort<apply_to_packed_layout>, local), input,
                   arguments.receive_buffer, communicator);
 }
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string_view>
 
+#include "datatype.hpp"
 #include "rankscan/communicator.hpp"
 
 namespace rankscan::mpi {
@@ -20,21 +21,27 @@ struct Arguments {
   MPI_Op operation;
   MPI_Comm communicator;
   int root = 0;
+
+  [[nodiscard]] const void* get_input() const { return send_buffer == MPI_IN_PLACE ? receive_buffer : send_buffer; }
+
+  [[nodiscard]] bool has_output(int rank) const {
+    if (collective == Collective::kReduce) return rank == root;
+    return collective != Collective::kExclusiveScan || rank != 0;
+  }
 };
 
-// What the ranks of a correct program have in common, even if their handles, counts and layouts differ.
+// Except for `layout`, equal on all ranks of a correct program, even if their handles and counts differ.
 struct Reduction {
   std::size_t byte_count = 0;
   std::string_view operator_name;
   std::optional<OperatorView> builtin;  // If absent, MPI_Reduce_local applies the operator.
+  LayoutId layout = kPackedLayout;
 };
 
-// Returns nullopt, on all ranks of a correct program alike, if the call is to be forwarded.
+// Returns nullopt, on all ranks of a correct program alike, if the call is to be forwarded. Throws MpiError.
 std::optional<Reduction> classify_reduction(const Arguments& arguments, std::size_t max_bytes);
 
-// True if the root and the use of MPI_IN_PLACE are valid. The MPI library reports a call where they are not.
-bool has_valid_buffers(const Arguments& arguments, const Communicator& communicator);
-
+// `arguments` has passed check_arguments. Throws MpiError only after the call has completed.
 Status execute_reduction(const Arguments& arguments, const Reduction& reduction, Communicator& communicator);
 
 }  // namespace rankscan::mpi

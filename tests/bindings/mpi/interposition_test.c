@@ -2,13 +2,13 @@
  * the library preloaded. Every case checks both its results and how many calls the library executed. */
 #define _GNU_SOURCE
 #include <complex.h>
-#include <dlfcn.h>
 #include <mpi.h>
 #include <pthread.h>
 #include <string.h>
 #include <unistd.h>
 
 #include "c/digit_map.h"
+#include "mpi_checks.h"
 
 enum { kCount = 3, kCollectiveCount = 4 };
 
@@ -19,18 +19,6 @@ static MPI_Datatype map_type;
 static MPI_Datatype swapped_type; /* The same signature without a gap, but `offset` is stored first. */
 static MPI_Datatype strided_type; /* The same signature, with a gap of one map after each. */
 static MPI_Op compose;
-
-/* Checks the counts since the previous check. */
-static void check_call_counts(int expected_executed, int expected_forwarded) {
-  static uint64_t previous_executed;
-  static uint64_t previous_forwarded;
-  void (*get_call_counts)(uint64_t*, uint64_t*) = dlsym(RTLD_DEFAULT, "rankscan_mpi_get_call_counts");
-  CHECK(get_call_counts != NULL);
-  const uint64_t executed = previous_executed + expected_executed;
-  const uint64_t forwarded = previous_forwarded + expected_forwarded;
-  get_call_counts(&previous_executed, &previous_forwarded);
-  CHECK(previous_executed == executed && previous_forwarded == forwarded);
-}
 
 static DigitMap swap_fields(DigitMap map) { return (DigitMap){map.offset, map.scale}; }
 
@@ -197,19 +185,6 @@ static void test_waiting_rank_advances_other_traffic_without_timeout(void) {
   MPI_Wait(&request, MPI_STATUS_IGNORE);
   CHECK(rank_count == world_size);
   check_call_counts(1, 0);
-}
-
-static int handled_code = MPI_SUCCESS;
-
-static void handle_error(MPI_Comm* communicator, int* code, ...) {
-  (void)communicator;
-  handled_code = *code;
-}
-
-static void check_error(int code, int expected_class) {
-  int error_class = MPI_SUCCESS;
-  MPI_Error_class(code, &error_class);
-  CHECK(error_class == expected_class && handled_code == code);
 }
 
 static void test_errors_reach_the_error_handler(void) {
