@@ -1,38 +1,41 @@
 #include "array_call.hpp"
 
 #include <stdexcept>
+#include <vector>
 
 #include "array_operator.hpp"
+#include "arrays.hpp"
 
 namespace rankscan::python {
 namespace {
 
 py::array borrow_array(py::handle array) { return py::reinterpret_borrow<py::array>(array); }
 
-// Copies only what is not a C-contiguous array already.
-py::array convert_input(py::handle value, const char* parameter_name) {
-  py::array array = py::array::ensure(value, py::array::c_style);
-  if (!array) throw std::invalid_argument(std::string(parameter_name) + " cannot be converted to an array");
-  return array;
-}
-
 // `contents` is copied if it is not null.
 py::array make_array_like(const py::array& model, const void* contents = nullptr) {
-  return {model.dtype(), py::array::ShapeContainer(model.shape(), model.shape() + model.ndim()), contents};
+  return make_array(model.dtype(), get_shape(model), contents);
+}
+
+std::vector<py::ssize_t> get_squeezed_shape(const py::array& array) {
+  std::vector<py::ssize_t> shape(array.shape(), array.shape() + array.ndim());
+  std::erase(shape, 1);
+  return shape;
+}
+
+// Flattening and axes of length 1 keep the meaning of each element. Shapes such as (2, 3) and (3, 2) do not.
+bool has_compatible_shape(const py::array& array, const py::array& input) {
+  return array.ndim() <= 1 || input.ndim() <= 1 || get_squeezed_shape(array) == get_squeezed_shape(input);
 }
 
 void check_same_elements(const py::array& array, const py::array& input, const char* parameter_name) {
-  if (array.dtype().equal(input.dtype()) && array.size() == input.size()) return;
-  throw std::invalid_argument(py::str("{} has {} elements of dtype {}; the input has {} of dtype {}")
-                                  .format(parameter_name, array.size(), array.dtype(), input.size(), input.dtype()));
-}
-
-py::array require_writable_array(py::handle value, const char* parameter_name) {
-  if (py::isinstance<py::array>(value)) {
-    py::array array = borrow_array(value);
-    if (array.writeable() && (array.flags() & py::array::c_style) != 0) return array;
+  if (!array.dtype().equal(input.dtype()) || array.size() != input.size()) {
+    throw_invalid_argument("{} has {} elements of dtype {}; the input has {} of dtype {}", parameter_name, array.size(),
+                           array.dtype(), input.size(), input.dtype());
   }
-  throw std::invalid_argument(std::string(parameter_name) + " must be a writable, C-contiguous numpy.ndarray");
+  if (!has_compatible_shape(array, input)) {
+    throw_invalid_argument("{} has shape {}; the input has shape {}", parameter_name, array.attr("shape"),
+                           input.attr("shape"));
+  }
 }
 
 py::array prepare_output(py::handle value, const py::array& input, const char* parameter_name) {
@@ -56,10 +59,14 @@ ArrayCall::ArrayCall(const CallArguments& arguments, int rank)
     } else if (arguments.collective != Collective::kBarrier) {
       bind_reduction(arguments, rank);
     }
+    if (input_) data_description_ = describe_array(borrow_array(input_));
+  } catch (const py::error_already_set& error) {  // Such as a MemoryError for an output.
+    argument_error_ = record_python_error(error);
   } catch (const std::invalid_argument& error) {
     argument_error_ = error.what();
-    call_.argument_error = argument_error_.c_str();
   }
+  if (!argument_error_.empty()) call_.argument_error = argument_error_.c_str();
+  call_.data_description = data_description_;
   call_.input = get_address(input_);
   call_.prefix = get_address(prefix_);
   call_.total = get_address(total_);
@@ -70,11 +77,11 @@ void ArrayCall::bind_reduction(const CallArguments& arguments, int rank) {
   if (!py::isinstance<ArrayOperator>(arguments.operation)) {
     throw std::invalid_argument("operator must be a rankscan.Operator, such as rankscan.SUM");
   }
-  const py::array input = convert_input(arguments.input, "input");
+  const py::array input = convert_to_array(arguments.input, "input");
   input_ = input;
   operation_ = py::reinterpret_borrow<py::object>(arguments.operation);
   call_.operation = operation_.cast<const ArrayOperator&>().get_view(input);
-  call_.count = input.nbytes() / call_.operation.element_bytes;
+  call_.count = get_byte_count(input) / call_.operation.element_bytes;
 
   const Collective collective = arguments.collective;
   if (collective != Collective::kReduce && collective != Collective::kAllReduce) {
@@ -86,17 +93,16 @@ void ArrayCall::bind_reduction(const CallArguments& arguments, int rank) {
     total_ = prepare_output(arguments.total, input, "out");
   }
   if (rank == 0 && !arguments.initial.is_none()) {
-    initial_ = convert_input(arguments.initial, "initial");
+    initial_ = convert_to_array(arguments.initial, "initial");
     check_same_elements(borrow_array(initial_), input, "initial");
   }
 }
 
 void ArrayCall::bind_broadcast(py::handle buffer) {
   const py::array array = require_writable_array(buffer, "buffer");
-  check_plain_data(array, "buffer");
   input_ = total_ = array;
   call_.count = array.size();
-  call_.operation.element_bytes = array.itemsize();
+  call_.operation.element_bytes = get_item_bytes(array.dtype());
 }
 
 py::object ArrayCall::copy_result(const Provisional& value) const {

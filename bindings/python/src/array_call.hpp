@@ -43,6 +43,7 @@ class ArrayCall {
 
   Call call_;
   std::string argument_error_;
+  std::string data_description_;
   py::object input_;  // Each is null if the call lacks it.
   py::object operation_;
   py::object prefix_;

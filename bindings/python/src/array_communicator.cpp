@@ -48,13 +48,24 @@ ArrayCommunicator::~ArrayCommunicator() {
 }
 
 void ArrayCommunicator::close_all() {
+  stop_other_threads();
   while (!open_communicators.empty()) {
-    ArrayCommunicator* communicator = open_communicators.extract(open_communicators.begin()).value();
+    // close() releases the GIL, and another thread may then drop its reference.
+    const auto communicator = open_communicators.extract(open_communicators.begin()).value()->shared_from_this();
     if (!communicator->is_busy_) communicator->close();
   }
 }
 
+void ArrayCommunicator::abandon_all() {
+  forget_other_threads();
+  for (ArrayCommunicator* communicator : std::exchange(open_communicators, {})) {
+    communicator->inherited_self_ = communicator->shared_from_this();
+  }
+}
+
 Communicator& ArrayCommunicator::get_communicator() {
+  if (inherited_self_)
+    throw std::runtime_error("the communicator was inherited through fork; only the parent process may use it");
   if (is_busy_) throw std::runtime_error("the communicator is in a call; one thread at a time may use it");
   if (!communicator_) throw py::value_error("the communicator is closed");
   return *communicator_;
@@ -136,7 +147,7 @@ std::shared_ptr<ArrayCommunicator> ArrayCommunicator::split(int color, int key) 
 }
 
 void ArrayCommunicator::close() {
-  if (!is_busy_ && !communicator_) return;
+  if (inherited_self_ || (!is_busy_ && !communicator_)) return;
   run_exclusively([&](Communicator&) {
     wait_for_incomplete_calls();
     communicator_.reset();

@@ -18,20 +18,23 @@ struct StartedCall {
   std::optional<Status> outcome;
 };
 
-class ArrayCommunicator {
+class ArrayCommunicator : public std::enable_shared_from_this<ArrayCommunicator> {
  public:
   explicit ArrayCommunicator(Communicator communicator);
   ArrayCommunicator(const ArrayCommunicator&) = delete;
   ArrayCommunicator& operator=(const ArrayCommunicator&) = delete;
   ~ArrayCommunicator();  // NOLINT(bugprone-exception-escape)
 
-  // Closes every communicator that no thread is using. Python does not destroy all objects at exit, and a process that
-  // exits with an open communicator has failed.
+  // Stops the calls of other threads, and closes every communicator. Python does not destroy all objects at exit, and a
+  // process that exits with an open communicator has failed.
   static void close_all();
+  // For the child of a fork, which lacks the shared memory and may reuse its addresses. The communicators that it
+  // inherited are never used, closed or destroyed.
+  static void abandon_all();
 
   [[nodiscard]] int get_rank() const { return rank_; }
   [[nodiscard]] int get_size() const { return size_; }
-  // Throws if the communicator is closed, or is in a call on another thread or further up the stack.
+  // Throws if the communicator is closed or inherited, or is in a call on another thread or further up the stack.
   Communicator& get_communicator();
 
   py::object run(const CallArguments& arguments);
@@ -53,6 +56,8 @@ class ArrayCommunicator {
   int rank_;
   int size_;
   bool is_busy_ = false;
+  // Set by abandon_all. The reference cycle prevents destruction.
+  std::shared_ptr<ArrayCommunicator> inherited_self_;
   // The library may write the arrays of these calls, so they outlive a Request that Python has dropped.
   std::list<std::shared_ptr<StartedCall>> incomplete_calls_;
 };

@@ -7,19 +7,15 @@
 #include <utility>
 #include <vector>
 
+#include "arrays.hpp"
+
 namespace rankscan::python {
 namespace {
 
 constexpr char kForeignByteOrder = std::endian::native == std::endian::little ? '>' : '<';
-constexpr char kHasObjectFlag = 0x01;  // NPY_ITEM_HASOBJECT
-
-template <typename... Arguments>
-[[noreturn]] void throw_invalid_argument(const char* format, const Arguments&... arguments) {
-  throw std::invalid_argument(py::str(format).format(arguments...));
-}
 
 std::optional<DataType> find_data_type(const py::dtype& dtype, BuiltinOperator kind) {
-  const auto element_bytes = static_cast<std::size_t>(dtype.itemsize());
+  const std::size_t element_bytes = get_item_bytes(dtype);
   const auto widen = [&](DataType narrowest) {
     return static_cast<DataType>(static_cast<int>(narrowest) + std::countr_zero(element_bytes));
   };
@@ -39,26 +35,22 @@ bool has_trailing_shape(const py::array& array, const py::array& element) {
 
 }  // namespace
 
-void check_plain_data(const py::array& array, const char* parameter_name) {
-  if ((array.dtype().flags() & kHasObjectFlag) == 0) return;
-  throw_invalid_argument("{} has dtype {}, which holds Python objects", parameter_name, array.dtype());
-}
-
 ArrayOperator::ArrayOperator(std::string name, BuiltinOperator kind) : name_(std::move(name)), builtin_(kind) {}
 
 ArrayOperator::ArrayOperator(const OperatorView& view, const py::dtype& dtype)
-    : name_(view.name), identity_(dtype, std::vector<py::ssize_t>{}, view.identity), view_(view) {}
+    : name_(view.name), identity_(make_array(dtype, {}, view.identity)), view_(view) {}
 
 ArrayOperator::ArrayOperator(std::string name, py::function function, const py::object& identity,
                              OperatorOptions options)
-    : name_(std::move(name)), identity_(py::array(identity).attr("copy")("C")), function_(std::move(function)) {
-  check_plain_data(identity_, "identity");
-  if (identity_.nbytes() == 0) throw_invalid_argument("identity is empty");
+    : name_(std::move(name)),
+      identity_(convert_to_array(identity, "identity").attr("copy")("C")),
+      function_(std::move(function)) {
+  if (get_byte_count(identity_) == 0) throw_invalid_argument("identity is empty");
   view_ = {.name = name_,
            .apply = &apply,
            .context = this,
            .identity = identity_.data(),
-           .element_bytes = static_cast<std::size_t>(identity_.nbytes()),
+           .element_bytes = get_byte_count(identity_),
            .is_exact = options.is_exact,
            .is_element_wise = options.is_element_wise};
 }
@@ -78,12 +70,11 @@ OperatorView ArrayOperator::get_view(const py::array& input) const {
 }
 
 void ArrayOperator::apply(const void* context, const void* lower, const void* upper, void* result, std::size_t count) {
-  const py::gil_scoped_acquire acquire;
+  const GilLock lock;
   try {
     static_cast<const ArrayOperator*>(context)->call_function(lower, upper, result, count);
   } catch (const py::error_already_set& error) {
-    if (!error.matches(PyExc_Exception)) pending_interrupt = std::current_exception();
-    throw std::runtime_error(py::str("{}: {}").format(error.type().attr("__name__"), error.value()));
+    throw std::runtime_error(record_python_error(error));
   }
 }
 
@@ -92,16 +83,18 @@ void ArrayOperator::call_function(const void* lower, const void* upper, void* re
   std::vector<py::ssize_t> shape = {static_cast<py::ssize_t>(count)};
   shape.insert(shape.end(), identity_.shape(), identity_.shape() + identity_.ndim());
   const py::dtype dtype = identity_.dtype();
-  const py::array lower_array(dtype, shape, lower);
-  const py::object returned = function_(lower_array, py::array(dtype, shape, upper));
-  const py::array value = py::array::ensure(returned, py::array::c_style);
-  if (!value) throw_invalid_argument("the function returned a {}; expected an array", py::type::handle_of(returned));
+  const py::array lower_array = make_array(dtype, shape, lower);
+  const py::tuple operands = py::make_tuple(lower_array, make_array(dtype, shape, upper));
+  const auto returned = py::reinterpret_steal<py::object>(
+      call_without_unwinding([&] { return PyObject_CallObject(function_.ptr(), operands.ptr()); }));
+  if (!returned) throw py::error_already_set();
+  const py::array value = convert_to_array(returned, "the function's result");
   if (!value.dtype().equal(dtype) ||
       !std::equal(shape.begin(), shape.end(), value.shape(), value.shape() + value.ndim())) {
     throw_invalid_argument("the function returned dtype {} and shape {}; expected {} and {}", value.dtype(),
                            value.attr("shape"), dtype, lower_array.attr("shape"));
   }
-  std::memcpy(result, value.data(), value.nbytes());
+  std::memcpy(result, value.data(), get_byte_count(value));
 }
 
 }  // namespace rankscan::python

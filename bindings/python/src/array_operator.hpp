@@ -11,9 +11,6 @@
 
 namespace rankscan::python {
 
-// Throws std::invalid_argument if the elements of `array` refer to Python objects, which only one process has.
-void check_plain_data(const py::array& array, const char* parameter_name);
-
 class ArrayOperator {
  public:
   // Each array's dtype selects the function.

@@ -7,11 +7,17 @@ namespace rankscan::python {
 std::function<bool()> make_signal_check() {
   const auto main_thread = py::module_::import("threading").attr("main_thread")().attr("ident").cast<unsigned long>();
   return [main_thread] {
-    if (PyThread_get_thread_ident() != main_thread) return true;  // Only the main thread runs signal handlers.
-    const py::gil_scoped_acquire acquire;
+    // Only the main thread runs signal handlers.
+    if (PyThread_get_thread_ident() != main_thread) return !is_thread_stopped();
+    const GilLock lock;
     if (PyErr_CheckSignals() != 0) pending_interrupt = std::make_exception_ptr(py::error_already_set());
     return !pending_interrupt;
   };
+}
+
+std::string record_python_error(const py::error_already_set& error) {
+  if (!error.matches(PyExc_Exception)) pending_interrupt = std::make_exception_ptr(error);
+  return py::str("{}: {}").format(error.type().attr("__name__"), error.value());
 }
 
 void set_python_error(const Status& status) {

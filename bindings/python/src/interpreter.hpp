@@ -5,18 +5,49 @@
 
 #include <exception>
 #include <functional>
+#include <string>
 
 #include "rankscan/status.hpp"
+#include "shutdown.hpp"
 
 namespace rankscan::python {
 
 namespace py = pybind11;
 
+// Unlike pybind11's guards, these two are safe in a daemon thread while the interpreter is finalized.
+class GilRelease {
+ public:
+  GilRelease() = default;
+  GilRelease(const GilRelease&) = delete;
+  GilRelease& operator=(const GilRelease&) = delete;
+  ~GilRelease() {
+    call_without_unwinding([this] { PyEval_RestoreThread(state_); });
+  }
+
+ private:
+  PyThreadState* state_ = PyEval_SaveThread();
+};
+
+class GilLock {
+ public:
+  GilLock() = default;
+  GilLock(const GilLock&) = delete;
+  GilLock& operator=(const GilLock&) = delete;
+  ~GilLock() { PyGILState_Release(state_); }
+
+ private:
+  PyGILState_STATE state_ = call_without_unwinding(&PyGILState_Ensure);
+};
+
 // An exception such as KeyboardInterrupt that was raised inside a library call. It takes precedence over the status.
 inline thread_local std::exception_ptr pending_interrupt;
 
-// For ConnectOptions::on_idle: runs Python's signal handlers, and returns false if one raised an exception.
+// For ConnectOptions::on_idle: runs Python's signal handlers, and returns false if one raised an exception or if
+// is_thread_stopped().
 std::function<bool()> make_signal_check();
+
+// Returns the type and the text of `error`. An interrupt, such as KeyboardInterrupt, also becomes pending_interrupt.
+std::string record_python_error(const py::error_already_set& error);
 
 // Raises the subclass of rankscan.Error that corresponds to `status`.
 void set_python_error(const Status& status);
@@ -26,12 +57,13 @@ template <typename Function>
 void run_without_gil(const Function& function) {
   Status status;
   try {
-    const py::gil_scoped_release release;
+    const GilRelease release;
     status = function();
   } catch (const Error& error) {
     status = error.status();
   }
   if (pending_interrupt) std::rethrow_exception(std::exchange(pending_interrupt, nullptr));
+  if (!status.ok()) exit_thread_if_stopped();
   status.throw_if_failed();
 }
 

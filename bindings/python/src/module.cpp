@@ -10,6 +10,7 @@
 
 #include "array_communicator.hpp"
 #include "array_operator.hpp"
+#include "arrays.hpp"
 #include "rankscan/affine.hpp"
 
 namespace rankscan::python {
@@ -18,6 +19,7 @@ namespace {
 using namespace pybind11::literals;
 using CommunicatorPointer = std::shared_ptr<ArrayCommunicator>;
 using CommunicatorClass = py::class_<ArrayCommunicator, CommunicatorPointer>;
+using CallGuard = py::call_guard<ActiveCallScope>;
 
 std::chrono::nanoseconds convert_timeout(double seconds) {
   if (std::isnan(seconds) || seconds <= 0) {
@@ -64,14 +66,14 @@ void define_collective(CommunicatorClass& type, const std::string& name, const c
   type.def(
       name.c_str(),
       [describe](ArrayCommunicator& self, Parameters... parameters) { return self.run(describe(parameters...)); },
-      annotations..., documentation);
+      annotations..., CallGuard(), documentation);
   type.def(("start_" + name).c_str(),
            [describe](const CommunicatorPointer& self, Parameters... parameters, bool is_deferred) {
              CallArguments arguments = describe(parameters...);
              arguments.is_deferred = is_deferred;
              return ArrayRequest{self, self->start(arguments)};
            },
-           annotations..., "deferred"_a = false, "Start the call and return its Request.");
+           annotations..., CallGuard(), "deferred"_a = false, "Start the call and return its Request.");
 }
 
 template <Collective kCollective>
@@ -121,14 +123,14 @@ void define_collectives(CommunicatorClass& type) {
 void define_communicator(py::module_& module) {
   py::class_<ArrayRequest>(module, "Request", "A call in flight. Its arrays belong to it until it completes.")
       .def(
-          "wait", [](ArrayRequest& self) { return self.communicator->wait(*self.call); },
+          "wait", [](ArrayRequest& self) { return self.communicator->wait(*self.call); }, CallGuard(),
           "Return the agreed result, or raise the agreed failure.")
       .def(
-          "test", [](ArrayRequest& self) { return self.communicator->test(*self.call); },
+          "test", [](ArrayRequest& self) { return self.communicator->test(*self.call); }, CallGuard(),
           "Return whether the call is complete, or raise the agreed failure. Does not block.")
       .def(
           "wait_provisional", [](ArrayRequest& self) { return self.communicator->wait_provisional(*self.call); },
-          "Return a copy of a deferred call's result before it is agreed.");
+          CallGuard(), "Return a copy of a deferred call's result before it is agreed.");
 
   CommunicatorClass type(module, "Communicator", "An ordered group of processes. Create one with connect().");
   type.def_property_readonly("rank", &ArrayCommunicator::get_rank)
@@ -136,17 +138,21 @@ void define_communicator(py::module_& module) {
       .def("get_recovery_count", [](ArrayCommunicator& self) { return self.get_communicator().get_recovery_count(); })
       .def("get_statistics", &get_statistics)
       .def("reset_statistics", [](ArrayCommunicator& self) { self.get_communicator().reset_statistics(); })
-      .def("recover", &ArrayCommunicator::recover, "Wait until all ranks are present again after a failure.")
-      .def("split", &ArrayCommunicator::split, "color"_a, "key"_a = 0,
+      .def("recover", &ArrayCommunicator::recover, CallGuard(),
+           "Wait until all ranks are present again after a failure.")
+      .def("split", &ArrayCommunicator::split, CallGuard(), "color"_a, "key"_a = 0,
            "Group the ranks by color, ordered by key. A negative color gives None.")
-      .def("close", &ArrayCommunicator::close, "Wait for incomplete requests and leave the group.")
+      .def("close", &ArrayCommunicator::close, CallGuard(), "Wait for incomplete requests and leave the group.")
       .def("__enter__", [](const CommunicatorPointer& self) { return self; })
-      .def("__exit__", [](ArrayCommunicator& self, const py::args&) { self.close(); });
+      .def(
+          "__exit__", [](ArrayCommunicator& self, const py::args&) { self.close(); }, CallGuard());
   define_collectives(type);
 
-  module.def("connect", &connect_job, py::kw_only(), "timeout"_a = py::none(), "agreement"_a = py::none(),
+  module.def("connect", &connect_job, CallGuard(), py::kw_only(), "timeout"_a = py::none(), "agreement"_a = py::none(),
              "Join the job that the launcher's environment describes, or a job of one rank.");
   py::module_::import("atexit").attr("register")(py::cpp_function(&ArrayCommunicator::close_all));
+  py::module_::import("os").attr("register_at_fork")("after_in_child"_a =
+                                                         py::cpp_function(&ArrayCommunicator::abandon_all));
 }
 
 void define_operators(py::module_& module) {
@@ -174,7 +180,9 @@ void define_operators(py::module_& module) {
 
   static const AffineOperator affine = make_affine_operator();
   const py::dtype affine_dtype = py::module_::import("rankscan.affine").attr("MAP_DTYPE");
-  if (affine_dtype.itemsize() != sizeof(AffineMap)) throw py::import_error("MAP_DTYPE differs in size from AffineMap");
+  if (get_item_bytes(affine_dtype) != sizeof(AffineMap)) {
+    throw py::import_error("MAP_DTYPE differs in size from AffineMap");
+  }
   module.attr("AFFINE") = std::make_unique<ArrayOperator>(affine.get_view(), affine_dtype);
 }
 
@@ -192,6 +200,7 @@ void translate_error(std::exception_ptr exception) {
 PYBIND11_MODULE(_core, module) {
   module.attr("__version__") = RANKSCAN_VERSION;
   pybind11::register_local_exception_translator(&rankscan::python::translate_error);
+  rankscan::python::initialize_arrays();
   rankscan::python::define_operators(module);
   rankscan::python::define_communicator(module);
 }

@@ -1,10 +1,13 @@
 """One rank of the Python tests: `rank_program.py NAME` runs check_NAME on the communicator of the job."""
 
+import contextlib
 import functools
+import mmap
 import os
 import signal
 import sys
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -99,6 +102,92 @@ def check_invalid_arguments(world):
         world.recover()
     with pytest.raises(rankscan.MismatchError, match="count"):
         world.all_reduce(np.ones(world.rank + 1), rankscan.SUM)
+
+
+def check_mismatched_arrays(world):
+    long_name = "field" * 20
+    cases = [("<f8", "<i8"), (">f8", "<f8"), ("M8[s]", "M8[ms]"), ("S4", "U1"), ("i4,f4", "f4,i4"),
+             ([(long_name, "<f8")], [(long_name, ">f8")]), ([("a", "i4", (2, 3))], [("a", "i4", (3, 2))])]
+    for dtypes in cases:
+        buffer = np.ones(2, dtypes[0]) if world.rank == 0 else np.zeros(2, dtypes[1])
+        expected_bytes = buffer.tobytes()
+        with pytest.raises(rankscan.MismatchError, match="data type"):
+            world.broadcast(buffer, root=0)
+        assert buffer.tobytes() == expected_bytes
+        world.recover()
+    with pytest.raises(rankscan.MismatchError, match=r"<f8\[3,2\]"):
+        world.all_reduce(np.ones((3, 2) if world.rank == 1 else (2, 3)), rankscan.SUM)
+    world.recover()
+    values = np.ones(2, "f8" if world.rank == 1 else "i8")
+    with pytest.raises(rankscan.MismatchError, match="data type"):
+        world.start_all_reduce(values, rankscan.Operator("add", np.add, values[0] * 0), deferred=True).wait()
+    world.recover()
+    dtype = np.dtype([("a", np.longlong)], align=True) if world.rank == 1 else np.dtype([("a", "=i8")])
+    assert world.broadcast(np.full(2, world.rank, dtype), root=2)["a"].tolist() == [2, 2]
+
+
+def check_lossy_arguments(world):
+    plain, masked = np.ones((2, 3)), np.ma.array(np.ones((2, 3)), mask=np.eye(2, 3))
+    valid = {"input": plain, "operator": rankscan.SUM}
+    cases = [({"input": masked}, "masked"), ({"input": list(masked)}, "masked"), ({"out": masked}, "masked"),
+             ({"initial": masked}, "masked"), ({"initial": plain.T}, "shape"), ({"out": np.ones((3, 2))}, "shape")]
+    for change, message in cases:
+        with pytest.raises(rankscan.InvalidArgumentError, match=message):
+            world.all_reduce(**(valid | change if world.rank == 0 else valid))
+        world.recover()
+    assert world.all_reduce(**valid, out=np.zeros(6)).tolist() == [world.size] * 6
+    with pytest.raises(rankscan.InvalidArgumentError, match="masked"):
+        world.broadcast(masked, root=0)
+    world.recover()
+    with pytest.raises(rankscan.OperatorFailedError, match="masked"):
+        world.all_reduce(plain, rankscan.Operator("divide", np.ma.divide, 1.0))
+
+
+def check_forked_child(world):
+    request = world.start_all_reduce(make_input(world.rank), COMPOSE)
+    child = os.fork()
+    if child == 0:
+        # These mappings take the addresses at which the parent has its shared memory.
+        mappings = [mmap.mmap(-1, 1 << 16) for _ in range(1000)]
+        for method in (world.barrier, world.get_recovery_count, request.wait):
+            with pytest.raises(RuntimeError, match="inherited through fork"):
+                method()
+        world.close()
+        assert not any(mapping[0] for mapping in mappings)
+        sys.exit(0)
+    assert os.waitpid(child, 0)[1] == 0
+    assert np.array_equal(request.wait(), fold_inputs(world.size))
+
+
+def check_exit_during_daemon_calls(world):
+    """At exit, one thread makes call after call, and another waits in a call that no other rank makes."""
+    has_started = threading.Event()
+
+    def run_calls(communicator):
+        with contextlib.suppress(rankscan.Error):
+            while True:
+                communicator.all_reduce(make_input(0), COMPOSE)
+                has_started.set()
+
+    groups = [world.split(0) for _ in range(world.size)]
+    for communicator in (groups[world.rank], world.split(0)):
+        threading.Thread(target=run_calls, args=(communicator,), daemon=True).start()
+    assert has_started.wait(30)
+    world.barrier()
+
+
+def check_exit_during_daemon_operator(world):
+    """The operator never returns, and takes the GIL again and again while the interpreter is finalized."""
+    has_started = threading.Event()
+
+    def loop_forever(lower, upper):
+        has_started.set()
+        while True:
+            time.sleep(0.0001)
+
+    arguments = ([1], rankscan.Operator("endless", loop_forever, 0), None, [1])
+    threading.Thread(target=world.split(world.rank).all_reduce, args=arguments, daemon=True).start()
+    assert has_started.wait(30)
 
 
 def check_operator_failures(world):

@@ -27,7 +27,10 @@ def run_command(*arguments, **options):
 @pytest.mark.parametrize("name, launch_options", [
     ("collectives", ""), ("collectives", "--virtual-nodes 2"), ("builtin_operators", ""), ("affine_operator", ""),
     ("deferred_commit", "--virtual-nodes 3"), ("split", ""), ("invalid_arguments", ""), ("operator_failures", ""),
-    ("interrupt", ""), ("restart", "--max-restarts 1"),
+    ("interrupt", ""), ("restart", "--max-restarts 1"), ("mismatched_arrays", ""),
+    ("mismatched_arrays", "--virtual-nodes 3"), ("lossy_arguments", ""), ("forked_child", ""),
+    ("exit_during_daemon_calls", ""), ("exit_during_daemon_calls", "--virtual-nodes 3"),
+    ("exit_during_daemon_operator", ""),
 ])
 def test_three_ranks(name, launch_options):
     run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", *launch_options.split(), "--",
@@ -50,7 +53,7 @@ def test_connect_refuses_invalid_options(options):
         rankscan.connect(**options)
 
 
-@pytest.mark.parametrize("identity", [None, []])
+@pytest.mark.parametrize("identity", [None, [], np.ma.array([0], mask=[True])])
 def test_operator_refuses_an_identity_that_cannot_be_sent(identity):
     with pytest.raises(ValueError, match="identity"):
         rankscan.Operator("add", np.add, identity)

@@ -1,0 +1,92 @@
+#include "arrays.hpp"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+namespace rankscan::python {
+namespace {
+
+// Never released: static destructors run after the interpreter has been finalized.
+py::handle ndarray_type;
+py::handle masked_array_type;
+py::handle describe_dtype;
+py::handle itemsize_name;
+py::handle hasobject_name;
+
+// NumPy also drops the masks of arrays inside lists and tuples, which are searched to `max_depth`.
+void check_not_masked(py::handle value, py::ssize_t max_depth, const char* parameter_name) {
+  if (py::type::handle_of(value).is(ndarray_type)) return;
+  if (PyObject_TypeCheck(value.ptr(), reinterpret_cast<PyTypeObject*>(masked_array_type.ptr())) != 0) {
+    throw_invalid_argument("{} is or contains a masked array, whose mask would be ignored; use numpy.ma.filled()",
+                           parameter_name);
+  }
+  if (max_depth == 0 || !(py::isinstance<py::list>(value) || py::isinstance<py::tuple>(value))) return;
+  for (const py::handle item : value) check_not_masked(item, max_depth - 1, parameter_name);
+}
+
+void check_plain_data(py::handle source, const py::array& array, const char* parameter_name) {
+  if (array.dtype().attr(hasobject_name).cast<bool>()) {
+    throw_invalid_argument("{} has dtype {}, which holds Python objects", parameter_name, array.dtype());
+  }
+  check_not_masked(source, array.ndim(), parameter_name);
+}
+
+}  // namespace
+
+std::size_t get_item_bytes(const py::dtype& dtype) { return dtype.attr(itemsize_name).cast<std::size_t>(); }
+
+std::size_t get_byte_count(const py::array& array) { return array.size() * get_item_bytes(array.dtype()); }
+
+py::array make_array(const py::dtype& dtype, Shape shape, const void* contents) {
+  std::vector<py::ssize_t> strides(shape.size());
+  auto stride = static_cast<py::ssize_t>(get_item_bytes(dtype));
+  for (std::size_t axis = shape.size(); axis-- > 0;) {
+    strides[axis] = stride;
+    stride *= std::max<py::ssize_t>(shape[axis], 1);
+  }
+  return {dtype, py::array::ShapeContainer(shape.begin(), shape.end()), std::move(strides), contents};
+}
+
+std::string describe_array(const py::array& array) {
+  const auto dtype_text =
+      py::reinterpret_steal<py::str>(PyObject_CallOneArg(describe_dtype.ptr(), array.dtype().ptr()));
+  if (!dtype_text) throw py::error_already_set();
+  std::string description = dtype_text.cast<std::string>() + '[';
+  for (const py::ssize_t length : get_shape(array)) {
+    if (description.back() != '[') description += ',';
+    description += std::to_string(length);
+  }
+  description += ']';
+  return description;
+}
+
+py::array convert_to_array(py::handle value, const char* parameter_name) {
+  py::array array = py::array::ensure(value, py::array::c_style);
+  if (!array) throw_invalid_argument("{} cannot be converted to an array", parameter_name);
+  check_plain_data(value, array, parameter_name);
+  return array;
+}
+
+py::array require_writable_array(py::handle value, const char* parameter_name) {
+  if (py::isinstance<py::array>(value)) {
+    auto array = py::reinterpret_borrow<py::array>(value);
+    check_plain_data(value, array, parameter_name);
+    if (array.writeable() && (array.flags() & py::array::c_style) != 0) return array;
+  }
+  throw_invalid_argument("{} must be a writable, C-contiguous numpy.ndarray", parameter_name);
+}
+
+void initialize_arrays() {
+  const auto import_name = [](const char* module_name, const char* name) {
+    return py::getattr(py::module_::import(module_name), name).release();
+  };
+  ndarray_type = import_name("numpy", "ndarray");
+  masked_array_type = import_name("numpy.ma", "MaskedArray");
+  describe_dtype = import_name("rankscan._dtypes", "describe_dtype");
+  const py::object intern_string = py::module_::import("sys").attr("intern");
+  itemsize_name = intern_string("itemsize").release();
+  hasobject_name = intern_string("hasobject").release();
+}
+
+}  // namespace rankscan::python
