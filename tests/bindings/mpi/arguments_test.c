@@ -49,7 +49,10 @@ static void test_aliased_buffers_on_one_rank_fail_without_communication(void) {
   int values[2] = {1, 2};
   if (rank == 0) check_error(MPI_Reduce(values, values, 2, MPI_INT, MPI_SUM, 0, communicator), kAliasedReduceClass);
   MPI_Barrier(communicator);
+  /* Open MPI raises this error on MPI_COMM_WORLD, whichever communicator the call has. */
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   check_error(MPI_Allreduce(values, values, 2, MPI_INT, MPI_SUM, communicator), MPI_ERR_BUFFER);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_ARE_FATAL);
   CHECK(values[0] == 1 && values[1] == 2);
   check_communicator_is_usable();
 }
