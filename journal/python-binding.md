@@ -39,5 +39,5 @@ That is half the budget, so a hand-written vectorcall entry was not tried, and n
 ## The wheel
 
 Debian 12 has no scikit-build-core, so `setup.py` runs CMake and installs the component `wheel` into the package. The test
-packages the existing build, which avoids compiling the core twice. pybind11 2.10 predates NumPy 2's descriptor layout, so
-the wheel requires `numpy<2`.
+packages the existing build, which avoids compiling the core twice. The wheel first required `numpy<2`;
+[python-safety.md](python-safety.md) removed that limit.

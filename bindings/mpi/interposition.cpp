@@ -44,6 +44,9 @@ void print_report() {
 int on_finalize(MPI_Comm, int, void*, void*) {
   try {
     print_report();
+    // Closing waits for the other hosts without advancing MPI, and one of their ranks may still need this rank to
+    // advance a transfer, such as that of an MPI_Bsend.
+    RANKSCAN_CALL_MPI(MPI_Barrier, private_world);
     if (registry != nullptr) std::exchange(registry, nullptr)->close();
     cache_operand_storage(nullptr);
     finalize_datatypes();

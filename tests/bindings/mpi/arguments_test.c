@@ -60,7 +60,9 @@ static void test_aliased_buffers_on_one_rank_fail_without_communication(void) {
 static void test_aliased_buffers_are_accepted_only_if_mpi_accepts_them(void) {
   int expected = 1;
   int expected_class = MPI_SUCCESS;
-  MPI_Error_class(PMPI_Allreduce(&expected, &expected, 1, MPI_INT, MPI_SUM, communicator), &expected_class);
+  handled_code = MPI_SUCCESS;
+  PMPI_Allreduce(&expected, &expected, 1, MPI_INT, MPI_SUM, communicator);
+  MPI_Error_class(handled_code, &expected_class);
   int actual = 1;
   int actual_class = MPI_SUCCESS;
   MPI_Error_class(MPI_Allreduce(&actual, &actual, 1, MPI_INT, MPI_SUM, communicator), &actual_class);

@@ -187,6 +187,13 @@ static void test_waiting_rank_advances_other_traffic_without_timeout(void) {
   check_call_counts(1, 0);
 }
 
+static void check_forwarded_error(int code, int expected_class) {
+#if defined(MPICH_NUMVERSION) && MPICH_NUMVERSION >= 50000000
+  if (code == MPI_SUCCESS) code = handled_code; /* MPICH 5 returns MPI_SUCCESS after a user's error handler. */
+#endif
+  check_error(code, expected_class);
+}
+
 static void test_errors_reach_the_error_handler(void) {
   MPI_Comm communicator;
   MPI_Errhandler handler;
@@ -195,8 +202,8 @@ static void test_errors_reach_the_error_handler(void) {
   MPI_Comm_set_errhandler(communicator, handler);
   const double input[2] = {0};
   double output[2];
-  check_error(MPI_Allreduce(input, output, 1, MPI_DOUBLE, MPI_BAND, communicator), MPI_ERR_OP);
-  check_error(MPI_Reduce(input, output, 1, MPI_DOUBLE, MPI_SUM, world_size, communicator), MPI_ERR_ROOT);
+  check_forwarded_error(MPI_Allreduce(input, output, 1, MPI_DOUBLE, MPI_BAND, communicator), MPI_ERR_OP);
+  check_forwarded_error(MPI_Reduce(input, output, 1, MPI_DOUBLE, MPI_SUM, world_size, communicator), MPI_ERR_ROOT);
   const int code = MPI_Allreduce(input, output, world_rank == 1 ? 2 : 1, MPI_DOUBLE, MPI_SUM, communicator);
   CHECK(code != MPI_SUCCESS && handled_code == code);
   char text[MPI_MAX_ERROR_STRING];
@@ -210,6 +217,23 @@ static void test_errors_reach_the_error_handler(void) {
   MPI_Comm_dup(MPI_COMM_WORLD, &communicator); /* It must not inherit the failed state. */
   check_collectives(communicator, map_type, 0);
   check_call_counts(kCollectiveCount, 0);
+}
+
+/* Rank 0 enters MPI_Finalize with a buffered message that rank 1 can receive only while rank 0 advances MPI. */
+static void test_finalizing_rank_advances_its_buffered_send(void) {
+  enum { kByteCount = 1 << 20, kTimeoutSeconds = 25 };
+  static char message[kByteCount];
+  static char buffer[kByteCount + MPI_BSEND_OVERHEAD];
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (world_rank == 0) {
+    MPI_Buffer_attach(buffer, sizeof(buffer));
+    MPI_Bsend(message, kByteCount, MPI_CHAR, 1, 0, MPI_COMM_WORLD);
+  } else if (world_rank == 1) {
+    usleep(200000);
+    const double deadline = MPI_Wtime() + kTimeoutSeconds;
+    MPI_Recv(message, kByteCount, MPI_CHAR, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    CHECK(MPI_Wtime() < deadline);
+  }
 }
 
 int main(int argc, char** argv) {
@@ -227,6 +251,7 @@ int main(int argc, char** argv) {
   test_unsupported_calls_are_forwarded();
   test_waiting_rank_advances_other_traffic_without_timeout();
   test_errors_reach_the_error_handler();
+  test_finalizing_rank_advances_its_buffered_send();
 
   MPI_Op_free(&compose);
   MPI_Type_free(&strided_type);
