@@ -204,7 +204,7 @@ Decision compose_no_quorum(const EpochConfig& config, std::span<const std::strin
   const EpochSettings& settings = config.settings;
   std::string message = fmt::format(
       "{} did not reach a majority of the {} hosts within {}, so the outcome on other hosts is unknown",
-      format_hosts({settings.host}, host_names), settings.host_count, format_duration(settings.allowance_ns));
+      format_hosts({settings.host}, host_names), settings.host_count, format_duration(settings.view_change_timeout_ns));
   if (!report.cause.message.empty()) message += "; local cause: " + truncate_text(report.cause.message, kMaxCauseBytes);
   return {confirmed_step, StatusCode::kNoQuorum, std::move(message), normalize_indices(report.cause.ranks)};
 }

@@ -16,8 +16,9 @@ namespace {
 Nanoseconds compute_deadline_interval(const EpochSettings& settings) {
   constexpr Nanoseconds kMinReserveNs = 60'000'000;
   if (settings.timeout_ns == kNever) return kNever;
-  const Nanoseconds reserve_ns = std::max(settings.allowance_ns / 8, std::min(kMinReserveNs, settings.timeout_ns / 8));
-  return std::max(settings.timeout_ns - settings.allowance_ns - reserve_ns, settings.timeout_ns / 8);
+  const Nanoseconds reserve_ns =
+      std::max(settings.view_change_timeout_ns / 8, std::min(kMinReserveNs, settings.timeout_ns / 8));
+  return std::max(settings.timeout_ns - settings.view_change_timeout_ns - reserve_ns, settings.timeout_ns / 8);
 }
 
 }  // namespace

@@ -12,7 +12,8 @@ namespace {
 
 // Bounds the catching up after a decision, for calls without a timeout too.
 constexpr Nanoseconds kMaxCatchUpNs = 10'000'000'000;
-// The allowance counts only time in which the rank runs: it wakes this often, and credits at most two intervals.
+// The view change timeout counts only time in which the rank runs: it wakes this often, and credits at most two
+// intervals.
 constexpr Nanoseconds kRecoveryTickCount = 8;
 
 }  // namespace
@@ -42,11 +43,11 @@ Nanoseconds RankEngine::run_recovery_timer(Nanoseconds now) {
     recovery_tick_time_ = now;
     raise({.code = StatusCode::kTimeout});
   }
-  const Nanoseconds allowance = region_.get_settings().allowance_ns;
-  const Nanoseconds interval = allowance / kRecoveryTickCount;
+  const Nanoseconds timeout_ns = region_.get_settings().view_change_timeout_ns;
+  const Nanoseconds interval = timeout_ns / kRecoveryTickCount;
   recovery_elapsed_ns_ += std::min(now - recovery_tick_time_, 2 * interval);
   recovery_tick_time_ = now;
-  if (recovery_elapsed_ns_ < allowance) return now + std::min(interval, allowance - recovery_elapsed_ns_);
+  if (recovery_elapsed_ns_ < timeout_ns) return now + std::min(interval, timeout_ns - recovery_elapsed_ns_);
   if (is_decided_) {
     evict();
   } else {

@@ -263,7 +263,7 @@ Nanoseconds ViewChange::get_request_interval() const {
 
 // Early enough that the ranks see the agent's kNoQuorum, which names the cause, before their own timers expire.
 Nanoseconds ViewChange::get_give_up_time() const {
-  return config_.settings.allowance_ns - config_.settings.allowance_ns / 16;
+  return config_.settings.view_change_timeout_ns - config_.settings.view_change_timeout_ns / 16;
 }
 
 }  // namespace rankscan::protocol

@@ -23,12 +23,12 @@ int find_stride(int host_count) {
 Nanoseconds compute_interval(const EpochSettings& settings) {
   const Nanoseconds latency_ns = std::max({Nanoseconds{1}, static_cast<Nanoseconds>(settings.costs.latency_ns),
                                            settings.link.delay_ns + settings.link.jitter_ns});
-  return std::max(settings.allowance_ns / kIntervalsPerAllowance, kHopsPerInterval * latency_ns);
+  return std::max(settings.view_change_timeout_ns / kIntervalsPerAllowance, kHopsPerInterval * latency_ns);
 }
 
 }  // namespace
 
-Nanoseconds compute_allowance(Nanoseconds timeout_ns, int host_count, Nanoseconds latency_ns) {
+Nanoseconds compute_view_change_timeout(Nanoseconds timeout_ns, int host_count, Nanoseconds latency_ns) {
   const Nanoseconds required_ns =
       kIntervalsPerAllowance * kHopsPerInterval * latency_ns + kBroadcastsPerAllowance * host_count * kSendCostNs;
   const Nanoseconds preferred_ns = std::min(timeout_ns / 4, kMaxPreferredAllowanceNs);

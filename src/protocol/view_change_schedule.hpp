@@ -9,9 +9,9 @@ namespace rankscan::protocol {
 // The agent reads its socket between batches; otherwise the replies of 1,000 hosts would overflow its buffer.
 inline constexpr int kBroadcastBatchSize = 32;
 
-// The part of `timeout_ns` (which may be kNever) to reserve for a view change: EpochSettings::allowance_ns.
+// The part of `timeout_ns` (which may be kNever) to reserve for a view change: EpochSettings::view_change_timeout_ns.
 // `latency_ns` is one hop between hosts.
-Nanoseconds compute_allowance(Nanoseconds timeout_ns, int host_count, Nanoseconds latency_ns);
+Nanoseconds compute_view_change_timeout(Nanoseconds timeout_ns, int host_count, Nanoseconds latency_ns);
 
 // Hosts take over as coordinator in a cyclic order that begins at host 0. A host's index in it is its position. The
 // order advances by about 0.618 of the host count, so the loss of a block of adjacent hosts, such as a rack, removes at

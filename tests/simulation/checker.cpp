@@ -102,7 +102,7 @@ class OutcomeChecker {
         if (!record.status || record.status->code() != code) continue;
         Nanoseconds& success_time = success_times[affected_hosts_.contains(job_.find_host(rank))];
         if (code == StatusCode::kOk) success_time = std::min(success_time, record.end_time);
-        require(code == StatusCode::kOk || success_time > record.end_time - settings_.allowance_ns / 2,
+        require(code == StatusCode::kOk || success_time > record.end_time - settings_.view_change_timeout_ns / 2,
                 "liveness: rank {} has no quorum for call {}, which succeeded on a host that it reaches", rank, call);
       }
     }

@@ -34,7 +34,7 @@ BUGS = [
         "&& !pending.is_commit_requested && !has_reached_goal())"),
     Bug("step-beyond-commit-index-reuses-entry", "rank_engine.cpp",
         "if (is_decided_ && last_step_ >= commit_index_) return false;", ""),
-    Bug("deadline-ignores-allowance", "rank_engine.cpp", "settings.timeout_ns - settings.allowance_ns -",
+    Bug("deadline-ignores-view-change", "rank_engine.cpp", "settings.timeout_ns - settings.view_change_timeout_ns -",
         "settings.timeout_ns -"),
     Bug("commit-index-commits-unprepared-step", "step_window.cpp", "kStepMask) >= run.step",
         "kStepMask) + 1 >= run.step"),

@@ -44,8 +44,8 @@ void draw_layout(Random& random, int endpoint_count, protocol::EpochConfig& conf
 
 void set_timeout(protocol::EpochSettings& settings, Nanoseconds timeout_ns) {
   settings.timeout_ns = timeout_ns;
-  settings.allowance_ns =
-      protocol::compute_allowance(timeout_ns, settings.host_count, static_cast<Nanoseconds>(settings.costs.latency_ns));
+  settings.view_change_timeout_ns = protocol::compute_view_change_timeout(
+      timeout_ns, settings.host_count, static_cast<Nanoseconds>(settings.costs.latency_ns));
 }
 
 void draw_settings(Random& random, protocol::EpochSettings& settings) {

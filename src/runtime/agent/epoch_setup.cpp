@@ -58,8 +58,8 @@ protocol::EpochConfig make_epoch_config(const protocol::Roster& roster, int host
   settings.host_count = static_cast<int>(roster.hosts.size());
   settings.sender_count = plan::Topology{roster.endpoints}.get_rank_count() + settings.host_count;
   settings.timeout_ns = roster.settings.timeout_ns;
-  settings.allowance_ns = protocol::compute_allowance(settings.timeout_ns, settings.host_count,
-                                                      static_cast<protocol::Nanoseconds>(roster.costs.latency_ns));
+  settings.view_change_timeout_ns = protocol::compute_view_change_timeout(
+      settings.timeout_ns, settings.host_count, static_cast<protocol::Nanoseconds>(roster.costs.latency_ns));
   settings.max_datagram_bytes = roster.max_payload_bytes - transport::kEpochOverheadBytes;
   settings.plan = roster.settings.plan;
   settings.costs = roster.costs;

@@ -48,7 +48,8 @@ class ViewChangeCluster {
   explicit ViewChangeCluster(int host_count, std::uint64_t seed = 0) : hosts(host_count), random_(seed) {
     EpochConfig config = make_cluster_config(host_count, kRanksPerHost);
     config.settings.costs.latency_ns = kHopNs;
-    config.settings.allowance_ns = compute_allowance(config.settings.timeout_ns, host_count, kHopNs);
+    config.settings.view_change_timeout_ns =
+        compute_view_change_timeout(config.settings.timeout_ns, host_count, kHopNs);
     for (int index = 0; index < host_count; ++index) {
       Host& host = hosts[index];
       host.config = config;
@@ -78,7 +79,7 @@ class ViewChangeCluster {
     now = end;
   }
 
-  [[nodiscard]] Nanoseconds get_allowance() const { return hosts[0].config.settings.allowance_ns; }
+  [[nodiscard]] Nanoseconds get_allowance() const { return hosts[0].config.settings.view_change_timeout_ns; }
   [[nodiscard]] Decision get_decision(int index) const {
     return hosts[index].view_change->get_decision().value_or(Decision{});
   }

@@ -280,10 +280,10 @@ INSTANTIATE_TEST_SUITE_P(HostCounts, ViewChangeAtScale, testing::Values(3, 8, 17
                          testing::PrintToStringParamName());
 
 TEST(ComputeAllowance, GrowsWithHostsAndLatencyButLeavesHalfOfTheTimeout) {
-  EXPECT_EQ(compute_allowance(2000 * kMillisecond, 16, kMillisecond), 500 * kMillisecond);
-  EXPECT_EQ(compute_allowance(2000 * kMillisecond, 1000, 2 * kMillisecond), 1000 * kMillisecond);
-  EXPECT_EQ(compute_allowance(kNever, 1, 0), 2000 * kMillisecond);
-  EXPECT_GT(compute_allowance(kNever, 16, 50 * kMillisecond), 6000 * kMillisecond);
+  EXPECT_EQ(compute_view_change_timeout(2000 * kMillisecond, 16, kMillisecond), 500 * kMillisecond);
+  EXPECT_EQ(compute_view_change_timeout(2000 * kMillisecond, 1000, 2 * kMillisecond), 1000 * kMillisecond);
+  EXPECT_EQ(compute_view_change_timeout(kNever, 1, 0), 2000 * kMillisecond);
+  EXPECT_GT(compute_view_change_timeout(kNever, 16, 50 * kMillisecond), 6000 * kMillisecond);
 }
 
 }  // namespace
