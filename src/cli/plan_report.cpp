@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <nlohmann/json.hpp>
 
@@ -20,7 +21,7 @@ struct RoundSummary {
   bool is_confirm = false;
   int message_count = 0;
   int ports = 0;
-  std::size_t max_message_vectors = 0;
+  double max_message_vectors = 0;
   int receiver = 0;  // The highest endpoint that receives, whose messages are the example.
   std::vector<const plan::MessageRecord*> received;
 };
@@ -35,7 +36,7 @@ std::vector<RoundSummary> summarize_rounds(const plan::Verification& verificatio
     ++round.message_count;
     round.ports = std::max({round.ports, ++send_counts[{message.round, message.sender}],
                             ++receive_counts[{message.round, message.receiver}]});
-    round.max_message_vectors = std::max(round.max_message_vectors, message.values.size());
+    round.max_message_vectors = std::max(round.max_message_vectors, message.count_vectors());
     if (message.receiver > round.receiver) {
       round.receiver = message.receiver;
       round.received.clear();
@@ -45,8 +46,9 @@ std::vector<RoundSummary> summarize_rounds(const plan::Verification& verificatio
   return rounds;
 }
 
-std::uint64_t get_vector_bytes(const PlanReport& report) {
-  return report.get_plan().segment_elements * report.shape.element_bytes;
+std::int64_t count_bytes(const PlanReport& report, double vector_count) {
+  return std::llround(vector_count *
+                      static_cast<double>(report.get_plan().segment_elements * report.shape.element_bytes));
 }
 
 int get_round_bound(const PlanReport& report) {
@@ -108,19 +110,20 @@ std::string format_summary(const PlanReport& report) {
   add_row("algorithm", topology.get_endpoint_count() == 1
                            ? apps::kSharedMemoryPlanName
                            : fmt::format("{}, radix {}", get_algorithm_name(chosen.algorithm), chosen.radix));
+  if (chosen.endpoint_slice_count > 1) add_row("slices", std::to_string(chosen.endpoint_slice_count));
   add_row("lanes", describe_lanes(report));
   add_row("agreement", describe_agreement(report));
   if (chosen.payload == plan::Payload::kCanonical) add_row("bits", "canonical tree");
   if (chosen.is_pipelined) {
     add_row("pipeline", fmt::format("{} segments of {} bytes, {} in flight; the counts below are for one",
-                                    chosen.segment_count, get_vector_bytes(report), chosen.window));
+                                    chosen.segment_count, count_bytes(report, 1), chosen.window));
   }
   add_row("rounds", fmt::format("{}, of which {} confirm; the bound is {}", counts.rounds, counts.confirm_rounds,
                                 get_round_bound(report)));
   add_row("ports", std::to_string(counts.ports));
   add_row("applications", fmt::format("at most {} on one rank, {} on all ranks, {} on the critical path",
                                       counts.max_applications, counts.total_applications, counts.application_depth));
-  add_row("bytes", fmt::format("at most {} sent by one endpoint", counts.max_sent_vectors * get_vector_bytes(report)));
+  add_row("bytes", fmt::format("at most {} sent by one endpoint", count_bytes(report, counts.max_sent_vectors)));
   if (!chosen.is_pipelined && counts.rounds > get_round_bound(report)) {
     add_row("note", topology.get_rank_count() == 2
                         ? "two ranks need one round to compute and one to confirm"
@@ -138,7 +141,7 @@ std::string format_rounds(const PlanReport& report) {
   for (std::size_t index = 0; index < std::min(rounds.size(), kMaxPrintedRounds); ++index) {
     const RoundSummary& round = rounds[index];
     text += fmt::format(kRow, index + 1, round.is_confirm ? "confirm" : "compute", round.message_count, round.ports,
-                        round.max_message_vectors * get_vector_bytes(report), describe_example(round));
+                        count_bytes(report, round.max_message_vectors), describe_example(round));
   }
   if (rounds.size() > kMaxPrintedRounds)
     text += fmt::format("{} more rounds; --json lists all\n", rounds.size() - kMaxPrintedRounds);
@@ -179,32 +182,36 @@ std::string format_plan_text(const PlanReport& report) {
 std::string format_plan_json(const PlanReport& report) {
   const plan::Plan& chosen = report.get_plan();
   const plan::PlanCounts& counts = report.verification.counts;
-  nlohmann::ordered_json json{{"algorithm", get_algorithm_name(chosen.algorithm)},
-                              {"rounds", counts.rounds},
-                              {"ports", counts.ports},
-                              {"max_applications", counts.max_applications},
-                              {"total_applications", counts.total_applications},
-                              {"application_depth", counts.application_depth},
-                              {"confirm_rounds", counts.confirm_rounds},
-                              {"round_bound", get_round_bound(report)},
-                              {"shared_memory_steps", counts.shared_memory_steps},
-                              {"max_sent_bytes", counts.max_sent_vectors * get_vector_bytes(report)},
-                              {"collective", report.collective_name},
-                              {"rank_count", report.context.topology.get_rank_count()},
-                              {"endpoint_count", report.context.topology.get_endpoint_count()},
-                              {"agreement", runtime::get_agreement_name(chosen.agreement)},
-                              {"radix", chosen.radix},
-                              {"lane_shape", get_lane_shape_name(chosen.lane_shape)},
-                              {"is_canonical", chosen.payload == plan::Payload::kCanonical},
-                              {"segment_count", chosen.segment_count},
-                              {"segment_bytes", get_vector_bytes(report)},
-                              {"window", chosen.window},
-                              {"schedule", nlohmann::ordered_json::array()}};
+  nlohmann::ordered_json json{
+      {"algorithm", get_algorithm_name(chosen.algorithm)},
+      {"rounds", counts.rounds},
+      {"ports", counts.ports},
+      {"max_applications", counts.max_applications},
+      {"total_applications", counts.total_applications},
+      {"application_depth", counts.application_depth},
+      {"confirm_rounds", counts.confirm_rounds},
+      {"round_bound", get_round_bound(report)},
+      {"extra_applications", counts.max_extra_applications},
+      {"extra_application_bound", plan::compute_application_bound(report.context.topology.get_rank_count())},
+      {"shared_memory_steps", counts.shared_memory_steps},
+      {"max_sent_bytes", count_bytes(report, counts.max_sent_vectors)},
+      {"collective", report.collective_name},
+      {"rank_count", report.context.topology.get_rank_count()},
+      {"endpoint_count", report.context.topology.get_endpoint_count()},
+      {"agreement", runtime::get_agreement_name(chosen.agreement)},
+      {"radix", chosen.radix},
+      {"slice_count", chosen.endpoint_slice_count},
+      {"lane_shape", get_lane_shape_name(chosen.lane_shape)},
+      {"is_canonical", chosen.payload == plan::Payload::kCanonical},
+      {"segment_count", chosen.segment_count},
+      {"segment_bytes", count_bytes(report, 1)},
+      {"window", chosen.window},
+      {"schedule", nlohmann::ordered_json::array()}};
   for (const RoundSummary& round : summarize_rounds(report.verification)) {
     json["schedule"].push_back({{"phase", round.is_confirm ? "confirm" : "compute"},
                                 {"messages", round.message_count},
                                 {"ports", round.ports},
-                                {"max_message_bytes", round.max_message_vectors * get_vector_bytes(report)}});
+                                {"max_message_bytes", count_bytes(report, round.max_message_vectors)}});
   }
   for (const plan::Candidate& candidate : report.candidates) {
     json["candidates"].push_back({{"algorithm", get_algorithm_name(candidate.plan.algorithm)},

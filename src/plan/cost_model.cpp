@@ -77,6 +77,7 @@ CostModel::CostModel(const PlanningContext& context, EndpointSize size, const Ca
       bytes_(static_cast<double>(element_count * shape.element_bytes)),
       has_network_(context.topology.get_endpoint_count() > 1),
       is_long_vector_(shape.count * shape.element_bytes >= kMinPipelinedBytes),
+      is_sustained_(is_long_vector_ || shape.concurrency > 1),
       is_pipelined_(element_count < shape.count),
       sliced_application_ns_(shape.sliced_application_ns) {
   if (element_count == 0 || shape.collective == Collective::kBroadcast) return;
@@ -113,7 +114,7 @@ int CostModel::get_max_window(LaneOption option) const {
 }
 
 double CostModel::get_link_byte_ns() const {
-  if (!is_long_vector_) return costs_.load_factor * costs_.byte_ns;
+  if (!is_sustained_) return costs_.load_factor * costs_.byte_ns;
   // The calibration measures a short burst, and sustained transfers between all endpoints are slower by the load factor
   // again. Each datagram of a long message has the overhead of a message.
   return costs_.load_factor * costs_.load_factor * (costs_.byte_ns + costs_.message_overhead_ns / kMaxDatagramBytes);
@@ -197,16 +198,16 @@ Duration CostModel::estimate_whole_vectors(LaneOption option, const PatternNeeds
   return duration;
 }
 
-Duration CostModel::estimate_endpoints(const PatternCounts& counts, double nodes_per_vector) const {
-  const double vector_bytes = nodes_per_vector * bytes_;
-  const bool overflows = counts.ports * vector_bytes > get_usable_buffer_bytes(costs_);
-  const double vector_ns = vector_bytes * get_link_byte_ns() * (overflows ? kOverflowFactor : 1);
+Duration CostModel::estimate_endpoints(const PatternCounts& counts) const {
+  const bool overflows = counts.round_vectors * bytes_ > get_usable_buffer_bytes(costs_);
+  const double vector_ns = bytes_ * get_link_byte_ns() * (overflows ? kOverflowFactor : 1);
   const auto estimate_load = [&](const PatternCounts::Load& load) {
     return load.messages * costs_.message_overhead_ns + load.vectors * vector_ns +
            load.applications * network_application_ns_;
   };
   // Endpoints that share a core wait for each other's work, whether or not it is on the critical path.
-  const double contention_ns = (costs_.lanes_per_core - 1) * estimate_load(counts.mean_endpoint);
+  const double contention_ns =
+      std::max(0.0, costs_.lanes_per_core / counts.endpoints_per_member - 1) * estimate_load(counts.mean_endpoint);
   const double transit_ns = std::max(0.0, costs_.load_factor * costs_.latency_ns - costs_.message_overhead_ns);
   const double fabric_ns = (costs_.load_factor - 1) * counts.endpoint_count * counts.mean_endpoint.messages *
                            costs_.message_overhead_ns / kFabricParallelism;

@@ -45,8 +45,7 @@ class CostModel {
   [[nodiscard]] Duration estimate_ranks(const PatternNeeds& needs) const;
   [[nodiscard]] Duration estimate_lanes(LaneOption option, const PatternNeeds& needs) const;
   [[nodiscard]] Duration estimate_confirm_lanes() const;
-  // `nodes_per_vector` is 1 unless the plan is canonical.
-  [[nodiscard]] Duration estimate_endpoints(const PatternCounts& counts, double nodes_per_vector) const;
+  [[nodiscard]] Duration estimate_endpoints(const PatternCounts& counts) const;
   // With `window` segments in flight.
   [[nodiscard]] Duration estimate_cache_misses(int window) const;
   [[nodiscard]] LaneShape choose_confirm_lane_shape() const;
@@ -66,6 +65,7 @@ class CostModel {
   double bytes_;
   bool has_network_;
   bool is_long_vector_;
+  bool is_sustained_;  // The links are busy for longer than a burst.
   bool is_pipelined_;
   bool is_costly_ = false;
   double application_ns_ = 0;

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "plan/partial.hpp"
+#include "plan/runs.hpp"
 #include "plan/topology.hpp"
 
 namespace rankscan::plan {
@@ -29,10 +29,17 @@ class Group {
   }
   [[nodiscard]] Range get_all_ranks() const { return get_ranks({0, size_}); }
 
-  // Begins the next step by offering `partial` to `readers`.
-  virtual void publish(const Partial& partial, std::span<const int> readers) = 0;
-  // Blocks for what `member` published in the current step. With empty `ranks`, it only synchronizes.
-  virtual Partial fetch(int member, Range ranks) = 0;
+  // The runs that consecutive members hold, attached endpoints included.
+  [[nodiscard]] virtual std::vector<Range> list_runs(Range members) const { return {get_ranks(members)}; }
+
+  // Begins the next step by offering `runs` to `readers`.
+  virtual void publish_runs(std::span<const Partial> runs, std::span<const int> readers) = 0;
+  // Blocks for what `member` published in the current step, and appends it to `runs`.
+  virtual void fetch_runs(int member, std::span<const Range> ranges, Runs& runs) = 0;
+
+  // The same for one run. With empty `ranks`, fetch() only synchronizes.
+  void publish(const Partial& partial, std::span<const int> readers) { publish_runs({&partial, 1}, readers); }
+  Partial fetch(int member, Range ranks);
 
  private:
   // Valid for member == get_size() too.
@@ -43,26 +50,37 @@ class Group {
   int index_;
 };
 
-// A step is a message round.
+// A step is a message round. The members are all endpoints, or the gateways if the algebra's plan uses them. Then
+// get_ranks() gives each gateway the ranks up to the next one, which serves only plans without payload.
 class EndpointGroup final : public Group {
  public:
-  EndpointGroup(PartialAlgebra& algebra, const Topology& topology, int endpoint, int first_round)
-      : Group(algebra, topology.get_endpoint_count(), endpoint), topology_(topology), round_(first_round - 1) {}
+  EndpointGroup(PartialAlgebra& algebra, const Topology& topology, int endpoint, int first_round);
+
+  // The member that sends and receives for `endpoint`.
+  [[nodiscard]] int find_member(int endpoint) const;
 
   void advance_rounds(int round_count) { round_ += round_count; }
   [[nodiscard]] int get_round() const { return round_; }
 
-  void send(int endpoint, std::initializer_list<Partial> partials);
+  void send_values(int member, std::span<const Value> values);
+  void receive_values(int member, std::span<const Value> values);
+  void send(int member, std::initializer_list<Partial> partials);
   // Returns the two partials of a message, of which either can be empty.
-  std::pair<Partial, Partial> receive(int endpoint, Range first_ranks, Range second_ranks);
+  std::pair<Partial, Partial> receive(int member, Range first_ranks, Range second_ranks);
 
-  void publish(const Partial& partial, std::span<const int> readers) override;
-  Partial fetch(int member, Range ranks) override { return receive(member, ranks, {}).first; }
+  void publish_runs(std::span<const Partial> runs, std::span<const int> readers) override;
+  void fetch_runs(int member, std::span<const Range> ranges, Runs& runs) override;
+  [[nodiscard]] std::vector<Range> list_runs(Range members) const override;
 
  private:
+  EndpointGroup(PartialAlgebra& algebra, const Topology& topology, std::vector<int> gateways, int endpoint,
+                int first_round);
+
   [[nodiscard]] int get_first_rank(int member) const override;
+  [[nodiscard]] int get_endpoint(int member) const { return gateways_.empty() ? member : gateways_[member]; }
 
   Topology topology_;
+  std::vector<int> gateways_;  // Empty if each endpoint is a member.
   int round_;
 };
 
@@ -78,17 +96,20 @@ class LaneGroup final : public Group {
 
   // Every lane makes the same calls. Returns the first of `key_count` consecutive keys.
   int reserve_keys(int key_count);
-  // Takes one key for each value. An input of this endpoint is not exported, but read in place.
+  // Takes one key for each value. An input of this endpoint that stays intact is not exported, but read directly.
   void export_partial(const Partial& partial, int key);
   // Emits no instruction: the caller awaits `lane` before it uses the result.
   Partial import_partial(int lane, Range ranks, int key);
+  // The same for the vectors from which the endpoint derives its prefixes.
+  void export_prefix(const Partial& prefix, int key);
+  Partial import_prefix(int lane, int key);
 
   void signal();
   // Blocks until `lane` has signalled as often as this lane, and `steps_ahead` more times.
   void await(int lane, int steps_ahead = 0);
 
-  void publish(const Partial& partial, std::span<const int> readers) override;
-  Partial fetch(int member, Range ranks) override;
+  void publish_runs(std::span<const Partial> runs, std::span<const int> readers) override;
+  void fetch_runs(int member, std::span<const Range> ranges, Runs& runs) override;
 
  private:
   [[nodiscard]] int get_first_rank(int member) const override { return layout_.get_first_rank(member); }

@@ -3,6 +3,7 @@
 
 #include "plan/all_gather.hpp"
 #include "plan/collective_traits.hpp"
+#include "plan/gateway_link.hpp"
 #include "plan/generators/generators.hpp"
 #include "plan/generators/sliced.hpp"
 #include "plan/planner.hpp"
@@ -16,7 +17,9 @@ ScanResult emit_endpoint_scan(EndpointGroup& endpoints, const ScanRequest& reque
     case Algorithm::kButterfly:
       return emit_butterfly(endpoints, request);
     case Algorithm::kTree:
-      return emit_tree(endpoints, request);
+    case Algorithm::kSlicedTree:
+    case Algorithm::kStar:
+      return emit_tree(endpoints, request, algorithm);
     case Algorithm::kBinaryTree:
     case Algorithm::kTwoTree:
       return emit_binary_tree(endpoints, request, variant);
@@ -44,13 +47,6 @@ ScanResult emit_lane_scan(LaneGroup& lanes, const ScanRequest& request, LaneShap
   }
 }
 
-// Ranks that share a core evict each other from its caches, so their outputs reuse the memory of their inputs. That
-// excludes plans that read an input again: from another lane, to retransmit it, or to recompute a step.
-bool can_run_in_place(const Plan& plan) {
-  return plan.payload == Payload::kCombined && !plan.is_pipelined && plan.algorithm != Algorithm::kAllGather &&
-         plan.agreement != Agreement::kSurvivors;
-}
-
 class LaneComposer {
  public:
   LaneComposer(const Topology& topology, const Plan& plan, int variant, int endpoint, int lane)
@@ -59,8 +55,9 @@ class LaneComposer {
         layout_(topology.endpoints[endpoint]),
         variant_(variant),
         endpoint_(endpoint),
-        builder_(lane, layout_.get_rank_count(lane), can_run_in_place(plan) && layout_.get_rank_count(lane) > 1),
+        builder_(lane, layout_.get_rank_count(lane), is_lane_in_place(plan, layout_.get_rank_count(lane))),
         algebra_(builder_, plan, topology.get_rank_count()),
+        link_(algebra_, topology, plan, endpoint),
         lanes_(algebra_, layout_, lane, count_reserved_keys()),
         endpoints_(algebra_, topology, endpoint, 0) {}
 
@@ -71,6 +68,7 @@ class LaneComposer {
       for (const Partial& input : inputs) {
         lane_total = algebra_.combine(lane_total, input);
       }
+      algebra_.list_values({&lane_total, 1});  // Computes the canonical nodes while all inputs are intact.
       const ScanResult result = scan_lane_totals(lane_total);
       if (plan_.payload != Payload::kNone) {
         emit_outputs(inputs, result);
@@ -86,20 +84,19 @@ class LaneComposer {
   }
 
  private:
-  // The slots that follow the rank inputs hold the all-gather's endpoint inputs, or an in-place program's total.
+  // The slots that follow the rank inputs hold the all-gather's endpoint inputs, or an in-place program's total and
+  // the exports of the gateway link.
   [[nodiscard]] int count_reserved_keys() const {
     if (plan_.algorithm == Algorithm::kAllGather) {
       return count_gathered_values(topology_, plan_, topology_.get_endpoint_count());
     }
-    return can_run_in_place(plan_) && layout_.rank_count > layout_.lane_count ? 1 : 0;
+    const int max_lane_rank_count = (layout_.rank_count - 1) / layout_.lane_count + 1;
+    return std::max(link_.get_end_key(), is_lane_in_place(plan_, max_lane_rank_count) ? 1 : 0);
   }
 
   [[nodiscard]] bool has_network() const { return endpoints_.get_size() > 1; }
   [[nodiscard]] bool is_network_lane() const { return lanes_.get_index() == kNetworkLane; }
   [[nodiscard]] bool is_reduce() const { return plan_.collective == Collective::kReduce; }
-  [[nodiscard]] bool has_total_output(Range ranks) const {
-    return has_total(plan_.collective) && (!is_reduce() || ranks.contains(plan_.root));
-  }
   [[nodiscard]] Range get_lane_ranks() const { return lanes_.get_ranks({lanes_.get_index(), lanes_.get_index() + 1}); }
 
   std::vector<Partial> list_inputs() {
@@ -107,7 +104,12 @@ class LaneComposer {
     std::vector<Partial> inputs;
     inputs.reserve(ranks.get_size());
     for (int rank = ranks.first; rank < ranks.end; ++rank) {
-      const Value input = builder_.refer_to({lanes_.get_index(), rank - ranks.first});
+      Value input = builder_.refer_to({lanes_.get_index(), rank - ranks.first});
+      // A canonical leaf whose sibling is in another lane leaves this one, so it must outlive its slot.
+      const int sibling = rank + 1 - 2 * (rank % 2);
+      if (algebra_.is_canonical() && is_lane_in_place(plan_, ranks.get_size()) && !ranks.contains(sibling)) {
+        input = builder_.copy_value(input);
+      }
       const Range own{rank, rank + 1};
       inputs.push_back(algebra_.assemble(own, std::span(&input, algebra_.count_values(own))));
     }
@@ -138,6 +140,7 @@ class LaneComposer {
                               .root = kNetworkLane,
                               .radix = plan_.lane_radix};
     const ScanResult local = emit_lane_scan(lanes_, request, plan_.lane_shape);
+    if (!is_network_lane() && link_.has_peers()) lanes_.signal();
     const ScanResult global = distribute_result(is_network_lane() ? scan_endpoint_totals(local.total) : ScanResult{});
     return {.prefix = request.needs_prefix ? algebra_.combine(global.prefix, local.prefix) : Partial{},
             .total = global.total};
@@ -147,18 +150,28 @@ class LaneComposer {
     if (!has_network()) {
       return {.inclusive = endpoint_total, .total = endpoint_total};
     }
-    const ScanRequest request = make_request(endpoint_total, plan_.radix, topology_.find_endpoint(plan_.root));
-    return emit_endpoint_scan(endpoints_, request, plan_.algorithm, variant_, layout_.get_rank_count(kNetworkLane));
+    if (link_.is_attached()) return link_.exchange_with_gateway(lanes_, endpoint_total);
+    ScanRequest request =
+        make_request(endpoint_total, plan_.radix, endpoints_.find_member(topology_.find_endpoint(plan_.root)));
+    request.slice_count = plan_.endpoint_slice_count;
+    request.attached_inputs = link_.gather_totals();
+    if (plan_.payload == Payload::kNone) {
+      request.input = {endpoints_.get_ranks({endpoints_.get_index(), endpoints_.get_index() + 1})};
+      request.attached_inputs.clear();
+    }
+    ScanResult result =
+        emit_endpoint_scan(endpoints_, request, plan_.algorithm, variant_, layout_.get_rank_count(kNetworkLane));
+    link_.scatter_results(lanes_, result);
+    return result;
   }
 
   // Passes the endpoint's prefix and the total from kNetworkLane to the other lanes.
   ScanResult distribute_result(const ScanResult& result) {
-    const Range prefix_ranks = has_prefix(plan_.collective) ? Range{0, layout_.first_rank} : Range{};
-    const Range total_ranks = has_total_output(lanes_.get_all_ranks()) ? endpoints_.get_all_ranks() : Range{};
-    const int prefix_key = lanes_.reserve_keys(algebra_.count_values(prefix_ranks));
+    const Range total_ranks = has_total_output(plan_, lanes_.get_all_ranks()) ? endpoints_.get_all_ranks() : Range{};
+    const int prefix_key = lanes_.reserve_keys(algebra_.count_prefix_values(layout_.get_ranks()));
     const int total_key = lanes_.reserve_keys(1);
     if (is_network_lane()) {
-      lanes_.export_partial(prefix_ranks.is_empty() ? Partial{} : result.prefix, prefix_key);
+      lanes_.export_prefix(result.prefix, prefix_key);
       lanes_.export_partial(total_ranks.is_empty() ? Partial{} : result.total, total_key);
       lanes_.signal();
       return result;
@@ -167,32 +180,31 @@ class LaneComposer {
     if (plan_.lane_shape != LaneShape::kCentral) {
       lanes_.signal();
     }
-    if (!is_reduce() || plan_.synchronizes_compute || has_total_output(get_lane_ranks())) {
+    if (!is_reduce() || plan_.synchronizes_compute || has_total_output(plan_, get_lane_ranks())) {
       lanes_.await(kNetworkLane);
     }
-    return {.prefix = lanes_.import_partial(kNetworkLane, prefix_ranks, prefix_key),
+    return {.prefix = lanes_.import_prefix(kNetworkLane, prefix_key),
             .total = lanes_.import_partial(kNetworkLane, total_ranks, total_key)};
   }
 
   void emit_outputs(const std::vector<Partial>& inputs, const ScanResult& result) {
+    // Canonical values are computed on first use, which must come before an output overwrites one of their operands.
+    const Value total = has_total_output(plan_, get_lane_ranks()) ? algebra_.evaluate(result.total) : kNoValue;
     if (has_prefix(plan_.collective)) {
       Partial exclusive = result.prefix;
       for (const Partial& input : inputs) {
         const bool is_known = result.inclusive.ranks == Range{0, input.ranks.end};
         const Partial inclusive = is_known ? result.inclusive : algebra_.combine(exclusive, input);
+        if (&input != &inputs.back()) algebra_.evaluate(inclusive);
         builder_.add_prefix(algebra_.evaluate(is_exclusive_scan(plan_.collective) ? exclusive : inclusive));
         exclusive = inclusive;
       }
     }
-    if (has_total_output(get_lane_ranks())) {
-      builder_.set_total(algebra_.evaluate(result.total));
-    }
+    if (total != kNoValue) builder_.set_total(total);
   }
 
   void emit_confirm() {
-    if (lanes_.get_size() == 1) {
-      emit_endpoint_barrier();
-    } else if (plan_.confirm_lane_shape == LaneShape::kButterfly) {
+    if (lanes_.get_size() > 1 && plan_.confirm_lane_shape == LaneShape::kButterfly) {
       lanes_.signal();
       for (int distance = 1; distance < lanes_.get_size(); ++distance) {
         lanes_.await((lanes_.get_index() + distance) % lanes_.get_size());
@@ -201,11 +213,13 @@ class LaneComposer {
       for (int lane = 1; lane < lanes_.get_size(); ++lane) {
         lanes_.await(lane, 1);
       }
-      emit_endpoint_barrier();
-      lanes_.signal();
+      if (link_.is_attached()) lanes_.signal();
+      link_.await_confirmations();
+      if (!link_.is_attached()) emit_endpoint_barrier();
+      if (lanes_.get_size() > 1 || (link_.has_peers() && !link_.is_attached())) lanes_.signal();
     } else {
       lanes_.signal();
-      lanes_.await(kNetworkLane);
+      lanes_.await(kNetworkLane, link_.is_attached() ? 1 : 0);
     }
   }
 
@@ -213,9 +227,12 @@ class LaneComposer {
     if (!has_network()) {
       return;
     }
-    PartialAlgebra payload_free(builder_, Plan{.payload = Payload::kNone}, topology_.get_rank_count());
+    PartialAlgebra payload_free(builder_, Plan{.payload = Payload::kNone, .uses_gateways = plan_.uses_gateways},
+                                topology_.get_rank_count());
     EndpointGroup group(payload_free, topology_, endpoint_, endpoints_.get_round() + 1);
-    const ScanRequest request{.input = {lanes_.get_all_ranks()}, .needs_total = true, .radix = plan_.confirm_radix};
+    const ScanRequest request{.input = {group.get_ranks({group.get_index(), group.get_index() + 1})},
+                              .needs_total = true,
+                              .radix = plan_.confirm_radix};
     emit_endpoint_scan(group, request, plan_.confirm_algorithm, 0, 0);
   }
 
@@ -226,6 +243,7 @@ class LaneComposer {
   int endpoint_;
   ProgramBuilder builder_;
   PartialAlgebra algebra_;
+  GatewayLink link_;
   LaneGroup lanes_;
   EndpointGroup endpoints_;
 };

@@ -20,13 +20,21 @@ inline std::uint64_t compute_slot_bytes(const CallShape& shape, std::uint64_t el
   return (element_count * shape.element_bytes + alignment - 1) / alignment * alignment;
 }
 
-inline bool fits_lane_memory(const LaneProgram& program, int rank_count, std::uint64_t slot_bytes) {
-  return (program.slot_count - rank_count) * slot_bytes <= 2 * kMaxSegmentBytes * rank_count + kSpareLaneBytes;
+// `slot_count` includes the inputs of the lane's `rank_count` ranks.
+inline bool fits_lane_memory(int slot_count, int rank_count, std::uint64_t slot_bytes) {
+  return (slot_count - rank_count) * slot_bytes <= 2 * kMaxSegmentBytes * rank_count + kSpareLaneBytes;
 }
 
 // The rounds that a fault-free call may take, agreement included.
 inline int compute_round_bound(Collective collective, int rank_count) {
   return compute_ceil_log(2, rank_count) + (is_exclusive_scan(collective) ? 1 : 0);
+}
+
+// The applications that the leader of a lane may make in a fault-free call, beyond two for each rank of the lane. A
+// gateway may make as many for each endpoint of its host.
+inline int compute_application_bound(int rank_count) {
+  const int depth = compute_ceil_log(2, rank_count) + 1;
+  return depth * depth;
 }
 
 }  // namespace rankscan::plan

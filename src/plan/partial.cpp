@@ -4,6 +4,8 @@
 #include <bit>
 #include <cassert>
 
+#include "plan/collective_traits.hpp"
+
 namespace rankscan::plan {
 namespace {
 
@@ -18,7 +20,32 @@ int get_first_node_size(Range ranks) {
   return ranks.first == 0 ? largest : std::min(largest, get_lowest_bit(ranks.first));
 }
 
+// Passes the end of each prefix that count_prefix_values describes to `visit`.
+template <typename Visit>
+void visit_prefix_ends(const Plan& plan, Range run, Visit visit) {
+  if (!has_prefix(plan.collective) || run.first == 0) return;
+  if (plan.payload == Payload::kCombined) visit(run.first);
+  if (plan.payload != Payload::kCanonical) return;
+  // An inclusive scan extends no prefix of odd length.
+  const int shift = is_exclusive_scan(plan.collective) ? 0 : 1;
+  for (int end = run.first + shift * (run.first % 2); end < run.end + shift; end += get_lowest_bit(end)) visit(end);
+}
+
 }  // namespace
+
+int count_canonical_nodes(Range ranks) {
+  // The nodes grow up to the most aligned rank of the range, and shrink after it.
+  const auto first = static_cast<unsigned>(ranks.first);
+  const auto end = static_cast<unsigned>(ranks.end);
+  const unsigned middle = end & ~(std::bit_floor(first ^ end) - 1);
+  return std::popcount(middle - first) + std::popcount(end - middle);
+}
+
+int count_prefix_values(const Plan& plan, Range run) {
+  int value_count = 0;
+  visit_prefix_ends(plan, run, [&](int /*end*/) { ++value_count; });
+  return value_count;
+}
 
 std::vector<Range> list_canonical_nodes(Range ranks) {
   std::vector<Range> nodes;
@@ -39,11 +66,7 @@ int count_values(const Plan& plan, int rank_count, Range ranks) {
   if (plan.payload == Payload::kCombined || ranks.get_size() == rank_count) {
     return 1;
   }
-  int node_count = 0;
-  for (; !ranks.is_empty(); ranks.first += get_first_node_size(ranks)) {
-    ++node_count;
-  }
-  return node_count;
+  return count_canonical_nodes(ranks);
 }
 
 int PartialAlgebra::find_input_rank(Range ranks) const {
@@ -90,6 +113,25 @@ void PartialAlgebra::append_values(const Partial& partial, std::vector<Value>& v
   for (const Range node : list_canonical_nodes(partial.ranks)) {
     values.push_back(evaluate_node(node));
   }
+}
+
+std::vector<Value> PartialAlgebra::list_values(std::span<const Partial> partials) {
+  std::vector<Value> values;
+  for (const Partial& partial : partials) append_values(partial, values);
+  return values;
+}
+
+Partial PartialAlgebra::assemble_prefix(Range run, std::span<const Value> values) {
+  if (!has_prefix(plan_.collective)) return {};
+  if (!is_canonical()) return assemble({0, run.first}, values);
+  auto value = values.begin();
+  visit_prefix_ends(plan_, run, [&](int end) { canonical_values_.emplace(make_key({0, end}), *value++); });
+  return {{0, run.first}};
+}
+
+void PartialAlgebra::append_prefix_values(const Partial& prefix, Range run, std::vector<Value>& values) {
+  visit_prefix_ends(plan_, run,
+                    [&](int end) { values.push_back(is_canonical() ? evaluate_prefix(end) : prefix.value); });
 }
 
 Value PartialAlgebra::evaluate(const Partial& partial) {

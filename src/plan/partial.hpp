@@ -23,17 +23,29 @@ struct Partial {
 // The maximal aligned power-of-two blocks of `ranks`, in rank order. There are at most 2 log2(size) + 1.
 std::vector<Range> list_canonical_nodes(Range ranks);
 
+int count_canonical_nodes(Range ranks);
+
+// The vectors from which the holder of a run's inputs derives the prefixes of all its ranks. That is one prefix, unless
+// the run starts at rank 0. In a canonical plan it is each prefix that ends in the run with a node that starts before
+// it.
+int count_prefix_values(const Plan& plan, Range run);
+
 // The vectors that represent `ranks` in a plan of `rank_count` ranks.
 int count_values(const Plan& plan, int rank_count, Range ranks);
 
 class PartialAlgebra {
  public:
+  // The canonical nodes and prefixes that the lane has, by range. They are computed on first use.
+  using CanonicalValues = std::unordered_map<std::uint64_t, Value>;
+
   PartialAlgebra(ProgramBuilder& builder, const Plan& plan, int rank_count)
       : builder_(builder), plan_(plan), rank_count_(rank_count) {}
 
   [[nodiscard]] ProgramBuilder& get_builder() const { return builder_; }
+  [[nodiscard]] const Plan& get_plan() const { return plan_; }
   [[nodiscard]] bool is_canonical() const { return plan_.payload == Payload::kCanonical; }
   [[nodiscard]] int count_values(Range ranks) const { return plan::count_values(plan_, rank_count_, ranks); }
+  [[nodiscard]] int count_prefix_values(Range run) const { return plan::count_prefix_values(plan_, run); }
   // The rank whose unmodified input represents `ranks`, or -1.
   [[nodiscard]] int find_input_rank(Range ranks) const;
 
@@ -42,8 +54,15 @@ class PartialAlgebra {
   // `values` has count_values(ranks) entries.
   Partial assemble(Range ranks, std::span<const Value> values);
   void append_values(const Partial& partial, std::vector<Value>& values);
+  std::vector<Value> list_values(std::span<const Partial> partials);
+  // The same for the count_prefix_values(run) vectors of `prefix`, which ends where `run` starts.
+  Partial assemble_prefix(Range run, std::span<const Value> values);
+  void append_prefix_values(const Partial& prefix, Range run, std::vector<Value>& values);
   // The single vector of a range that starts at rank 0, or kNoValue if it is empty.
   Value evaluate(const Partial& partial);
+
+  [[nodiscard]] const CanonicalValues& get_canonical_values() const { return canonical_values_; }
+  void set_canonical_values(CanonicalValues values) { canonical_values_ = std::move(values); }
 
  private:
   Value evaluate_node(Range node);
@@ -52,8 +71,7 @@ class PartialAlgebra {
   ProgramBuilder& builder_;
   Plan plan_;
   int rank_count_;
-  // The canonical nodes and prefixes that the lane has, by range. They are computed on first use.
-  std::unordered_map<std::uint64_t, Value> canonical_values_;
+  CanonicalValues canonical_values_;
 };
 
 }  // namespace rankscan::plan

@@ -1,7 +1,7 @@
 // Closed-form counts of the patterns between endpoints. The planner uses them instead of generating programs.
 #pragma once
 
-#include "plan/planner.hpp"
+#include "plan/pattern_geometry.hpp"
 
 namespace rankscan::plan {
 
@@ -12,18 +12,22 @@ struct PatternNeeds {
   bool is_reduce = false;
 };
 
-// For one segment. A vector stands for all canonical nodes of a rank range.
+// For one segment. A slice counts as its fraction of a vector, or of an application.
 struct PatternCounts {
   Algorithm algorithm = Algorithm::kAuto;
   int radix = 2;
-  int endpoint_count = 1;
+  int endpoint_count = 1;  // The members of the pattern.
+  int endpoints_per_member = 1;
+  int slice_count = 1;
 
-  // Upper bounds on any endpoint.
+  // Upper bounds on any endpoint. For a canonical plan that is no block pattern, the vector counts are estimates.
   int rounds = 0;
   int ports = 0;
   int received_messages = 0;
-  int received_vectors = 0;
-  int applications = 0;
+  double received_vectors = 0;
+  double round_vectors = 0;  // Received in one round.
+  double applications = 0;
+  int slots = 0;
 
   // Estimates. One send and one receive together count as one message, or as one vector.
   struct Load {
@@ -41,6 +45,13 @@ constexpr bool is_window_schedule(Algorithm algorithm) {
   return algorithm >= Algorithm::kTwoPhase && algorithm <= Algorithm::kCirculant;
 }
 
-PatternCounts count_pattern(Algorithm algorithm, int endpoint_count, int radix, const PatternNeeds& needs);
+// The patterns that cut the members into blocks. Only these can run between gateways.
+constexpr bool is_block_pattern(Algorithm algorithm) {
+  return algorithm >= Algorithm::kButterfly && algorithm <= Algorithm::kStar;
+}
+
+// `max_slice_count` applies to Algorithm::kSlicedTree.
+PatternCounts count_pattern(Algorithm algorithm, PatternGeometry& geometry, int radix, const PatternNeeds& needs,
+                            int max_slice_count = 1);
 
 }  // namespace rankscan::plan

@@ -10,6 +10,10 @@ namespace {
 
 constexpr std::uint64_t kMinSegmentBytes = 8192;
 constexpr std::uint64_t kMinNetworkSegmentBytes = 16384;  // Shorter ones were slower; see journal/cost-model.md.
+// More slices save under 5% of the bytes, and the verifier executes each.
+constexpr std::uint64_t kMaxSliceCount = 64;
+// It leaves room for the messages of a confirm barrier.
+constexpr int kMaxStarRadix = kMaxReceiveCount / 2;
 
 // The least radix for each round count, since a greater one only adds messages.
 std::vector<int> list_radices(int member_count, int forced_radix) {
@@ -23,8 +27,12 @@ std::vector<int> list_radices(int member_count, int forced_radix) {
   return radices;
 }
 
-std::vector<int> list_algorithm_radices(const PlanningContext& context, Algorithm algorithm) {
-  const PlanSettings& settings = context.settings;
+std::vector<int> list_algorithm_radices(const PlanSettings& settings, Algorithm algorithm,
+                                        const std::vector<int>& radices) {
+  if (algorithm == Algorithm::kStar && settings.radix == 0) {
+    const int max_radix = settings.max_ports == 0 ? kMaxStarRadix : std::min(kMaxStarRadix, settings.max_ports + 1);
+    return {*(std::ranges::upper_bound(radices, max_radix) - 1)};
+  }
   if (algorithm == Algorithm::kBinaryTree || algorithm == Algorithm::kTwoTree) {
     return {settings.max_ports == 1 || settings.radix == 2 ? 2 : 3};
   }
@@ -32,25 +40,37 @@ std::vector<int> list_algorithm_radices(const PlanningContext& context, Algorith
   const bool is_one_ported = is_window_schedule(settings.algorithm) && settings.agreement == Agreement::kNone &&
                              settings.max_ports == 0 && settings.radix == 0;
   if (is_one_ported || algorithm == Algorithm::kLinear || algorithm == Algorithm::kAllGather) return {2};
-  return list_radices(context.topology.get_endpoint_count(), settings.radix);
+  return radices;
 }
 
 // In order of preference among equal estimates.
-std::vector<Algorithm> list_algorithms(const PlanningContext& context, const Plan& plan) {
+std::vector<Algorithm> list_algorithms(const PlanSettings& settings, const Plan& plan) {
   using enum Algorithm;
   if (plan.agreement == Agreement::kSurvivors) return {kAllGather};
-  if (context.settings.algorithm != kAuto) return {context.settings.algorithm};
-  if (has_total(plan.collective)) return {kCirculant, kButterfly, kTree, kLinear, kTwoTree, kBinaryTree};
+  if (settings.algorithm != kAuto) return {settings.algorithm};
+  if (has_total(plan.collective))
+    return {kCirculant, kButterfly, kTree, kSlicedTree, kStar, kLinear, kTwoTree, kBinaryTree};
   if (plan.collective == Collective::kInclusiveScan) {
-    return {kDoubling, kButterfly, kTree, kLinear, kTwoTree, kBinaryTree};
+    return {kDoubling, kButterfly, kTree, kSlicedTree, kStar, kLinear, kTwoTree, kBinaryTree};
   }
-  return {kTwoPhase, kShiftDoubling, kButterfly, kTree, kLinear, kTwoTree, kBinaryTree};
+  return {kTwoPhase, kShiftDoubling, kButterfly, kTree, kSlicedTree, kStar, kLinear, kTwoTree, kBinaryTree};
 }
 
 void add_pattern(const PlanSettings& settings, const PatternCounts& counts, std::vector<PatternCounts>& patterns) {
   if ((settings.max_ports == 0 || counts.ports <= settings.max_ports) && counts.received_messages <= kMaxReceiveCount) {
     patterns.push_back(counts);
   }
+}
+
+// Slices the lowest level, the lowest two, and so on. Each further level saves fewer bytes, and adds messages.
+std::vector<int> list_slice_counts(const CallShape& shape, Algorithm algorithm, int member_count, int radix) {
+  std::vector<int> counts{1};
+  if (algorithm != Algorithm::kSlicedTree || !shape.is_element_wise || shape.count <= 1) return counts;
+  for (const int factor :
+       choose_slice_factors(member_count, radix, static_cast<int>(std::min(shape.count, kMaxSliceCount)))) {
+    if (factor > 1) counts.push_back(counts.back() * factor);
+  }
+  return counts;
 }
 
 bool can_slice(const Topology& topology, const CallShape& shape, const Plan& plan) {
@@ -72,33 +92,41 @@ PatternNeeds get_pattern_needs(const Plan& plan) {
           .is_reduce = plan.collective == Collective::kReduce};
 }
 
-std::vector<PatternCounts> list_compute_patterns(const PlanningContext& context, const Plan& plan, bool is_exact) {
-  const int endpoint_count = context.topology.get_endpoint_count();
+std::vector<PatternCounts> list_compute_patterns(const PlanSettings& settings, const CallShape& shape, const Plan& plan,
+                                                 PatternGeometry& geometry) {
+  const int member_count = geometry.get_member_count();
   // Each endpoint of the circulant graph parenthesises the total differently.
   const bool excludes_circulant =
-      !is_exact && plan.payload == Payload::kCombined && has_total(plan.collective) && endpoint_count > 1;
+      !shape.is_exact && plan.payload == Payload::kCombined && has_total(plan.collective) && member_count > 1;
+  const std::vector<int> radices = list_radices(member_count, settings.radix);
   std::vector<PatternCounts> patterns;
-  for (const Algorithm algorithm : list_algorithms(context, plan)) {
+  for (const Algorithm algorithm : list_algorithms(settings, plan)) {
     if (algorithm == Algorithm::kCirculant && excludes_circulant) continue;
-    for (const int radix : list_algorithm_radices(context, algorithm)) {
-      PatternCounts counts = count_pattern(algorithm, endpoint_count, radix, get_pattern_needs(plan));
-      if (algorithm == Algorithm::kDoubling && plan.collective == Collective::kInclusiveScan &&
-          endpoint_count == context.topology.get_rank_count()) {
-        counts.critical_path.applications = counts.mean_endpoint.applications = counts.received_vectors;
+    if (plan.uses_gateways && !is_block_pattern(algorithm)) continue;
+    for (const int radix : list_algorithm_radices(settings, algorithm, radices)) {
+      for (const int slice_count : list_slice_counts(shape, algorithm, member_count, radix)) {
+        PatternCounts counts = count_pattern(algorithm, geometry, radix, get_pattern_needs(plan), slice_count);
+        if (algorithm == Algorithm::kDoubling && plan.collective == Collective::kInclusiveScan &&
+            member_count == geometry.get_rank_count()) {
+          counts.critical_path.applications = counts.mean_endpoint.applications = counts.received_messages;
+        }
+        // With one slice it is the tree.
+        if (algorithm == Algorithm::kSlicedTree && counts.slice_count == 1 && settings.algorithm != algorithm) continue;
+        add_pattern(settings, counts, patterns);
       }
-      add_pattern(context.settings, counts, patterns);
     }
-    if (endpoint_count == 1) break;
+    if (member_count == 1) break;
   }
   return patterns;
 }
 
-std::vector<PatternCounts> list_confirm_patterns(const PlanningContext& context) {
-  const int endpoint_count = context.topology.get_endpoint_count();
+std::vector<PatternCounts> list_confirm_patterns(const PlanningContext& context, bool uses_gateways) {
+  PatternGeometry geometry(context.topology, {.uses_gateways = uses_gateways});
+  const std::vector<int> radices = list_radices(geometry.get_member_count(), 0);
   std::vector<PatternCounts> patterns;
   for (const Algorithm algorithm : {Algorithm::kCirculant, Algorithm::kTree}) {
-    for (const int radix : list_radices(endpoint_count, 0)) {
-      add_pattern(context.settings, count_pattern(algorithm, endpoint_count, radix, {.total = true}), patterns);
+    for (const int radix : radices) {
+      add_pattern(context.settings, count_pattern(algorithm, geometry, radix, {.total = true}), patterns);
     }
   }
   return patterns;

@@ -12,9 +12,11 @@ namespace rankscan::plan {
 
 PatternNeeds get_pattern_needs(const Plan& plan);
 
-// `plan` has its collective, agreement, payload and synchronization. `is_exact` is that of the operator.
-std::vector<PatternCounts> list_compute_patterns(const PlanningContext& context, const Plan& plan, bool is_exact);
-std::vector<PatternCounts> list_confirm_patterns(const PlanningContext& context);
+// `plan` has its collective, agreement, payload and synchronization, and `geometry` is that of `plan`. Sliced trees
+// come with several slice counts, of which a segment can use those that do not exceed its elements.
+std::vector<PatternCounts> list_compute_patterns(const PlanSettings& settings, const CallShape& shape, const Plan& plan,
+                                                 PatternGeometry& geometry);
+std::vector<PatternCounts> list_confirm_patterns(const PlanningContext& context, bool uses_gateways);
 // `plan` also has its segment size.
 std::vector<LaneOption> list_lane_options(const PlanningContext& context, const CallShape& shape, const Plan& plan,
                                           int lane_count);

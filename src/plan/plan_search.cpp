@@ -1,10 +1,11 @@
 #include "plan/plan_search.hpp"
 
 #include <algorithm>
-#include <bit>
+#include <cmath>
 #include <limits>
 #include <optional>
 #include <tuple>
+#include <utility>
 
 #include "plan/limits.hpp"
 #include "plan/partial.hpp"
@@ -22,10 +23,11 @@ struct ConfirmOption {
 };
 
 // Fastest first.
-std::vector<ConfirmOption> list_confirm_options(const PlanningContext& context, const CostModel& barrier_model) {
+std::vector<ConfirmOption> list_confirm_options(const PlanningContext& context, const CostModel& barrier_model,
+                                                bool uses_gateways) {
   std::vector<ConfirmOption> options;
-  for (const PatternCounts& counts : list_confirm_patterns(context)) {
-    options.push_back({counts, barrier_model.estimate_endpoints(counts, 1).latency_ns});
+  for (const PatternCounts& counts : list_confirm_patterns(context, uses_gateways)) {
+    options.push_back({counts, barrier_model.estimate_endpoints(counts).latency_ns});
   }
   std::ranges::stable_sort(options, {}, &ConfirmOption::duration_ns);
   return options;
@@ -36,9 +38,29 @@ int count_lane_slots(LaneShape shape, int lane_count) {
   return shape == LaneShape::kCentral ? lane_count : compute_ceil_log(2, lane_count) + 1;
 }
 
+// An upper bound on those of one lane in the scan between lanes, and to extend the endpoint's prefix.
+double count_lane_applications(const Plan& plan, LaneOption lanes, int lane_count, int rank_count) {
+  switch (lanes.shape) {
+    case LaneShape::kSliced:
+      return (plan.payload == Payload::kCanonical ? 2 : 1) * (lane_count - 1) *
+             std::min(1.0, static_cast<double>(lanes.slice_elements) / static_cast<double>(plan.segment_elements));
+    case LaneShape::kFenwick:
+      return 3 * compute_ceil_log(2, rank_count);  // The nodes above the lane, its first prefix, and the total.
+    case LaneShape::kButterfly:
+      return lanes.radix * compute_ceil_log(lanes.radix, lane_count);
+    case LaneShape::kSklansky:
+      return compute_ceil_log(2, lane_count) + 1;
+    case LaneShape::kChain:
+      return std::min(2, lane_count - 1);
+    default:
+      return lane_count - 1;
+  }
+}
+
 Plan complete_plan(Plan plan, const PatternCounts& counts, LaneOption lanes, int window) {
   plan.algorithm = counts.algorithm;
   plan.radix = counts.radix;
+  plan.endpoint_slice_count = counts.slice_count;
   plan.window = window;
   plan.variant_count = plan.is_pipelined && counts.algorithm == Algorithm::kTwoTree ? 2 : 1;
   plan.lane_shape = lanes.shape;
@@ -61,6 +83,13 @@ double count_mean_received_vectors(const PatternCounts& counts) {
   return counts.algorithm == Algorithm::kTwoTree ? counts.mean_endpoint.vectors : counts.received_vectors;
 }
 
+// The largest slice, as a multiple of the mean.
+double compute_slice_imbalance(const PatternCounts& counts, std::uint64_t element_count) {
+  if (counts.slice_count == 1) return 1;
+  const double mean_elements = static_cast<double>(element_count) / counts.slice_count;
+  return std::ceil(mean_elements) / mean_elements;
+}
+
 int choose_window(double buffer_capacity, int max_window) {
   return static_cast<int>(std::clamp<double>(buffer_capacity, 1, max_window));
 }
@@ -75,7 +104,8 @@ bool do_programs_fit_memory(const Topology& topology, const Plan& plan, std::uin
         if (instruction.opcode == Opcode::kReceive) received_count += instruction.value_count;
       }
       const int rank_count = topology.endpoints[endpoint].get_rank_count(kNetworkLane);
-      if (received_count * slot_bytes > kSpareLaneBytes || !fits_lane_memory(program, rank_count, slot_bytes)) {
+      if (received_count * slot_bytes > kSpareLaneBytes ||
+          !fits_lane_memory(program.slot_count, rank_count, slot_bytes)) {
         return false;
       }
     }
@@ -85,27 +115,30 @@ bool do_programs_fit_memory(const Topology& topology, const Plan& plan, std::uin
 
 class PlanSearch {
  public:
-  PlanSearch(const PlanningContext& context, const CallShape& shape, const CostParameters& window_costs,
-             MemoryCheck memory_check)
+  PlanSearch(const PlanningContext& context, const CallShape& shape, const Plan& prototype,
+             const CostParameters& window_costs, MemoryCheck memory_check)
       : context_(context),
         shape_(shape),
         window_costs_(window_costs),
         memory_check_(memory_check),
         size_(find_largest_endpoint(context.topology)),
+        geometry_(context.topology, prototype),
         barrier_model_(context, size_, shape, 0),
-        confirms_(list_confirm_options(context, barrier_model_)),
-        round_bound_(compute_round_bound(shape.collective, context.topology.get_rank_count())) {}
+        confirms_(list_confirm_options(context, barrier_model_, prototype.uses_gateways)),
+        round_bound_(compute_round_bound(shape.collective, context.topology.get_rank_count())),
+        application_bound_(compute_application_bound(geometry_.get_rank_count()) *
+                           geometry_.get_max_endpoints_per_member()) {}
 
   void add_unpipelined_plans(Plan plan) {
     plan.segment_elements = shape_.count;
     plan.confirm_lane_shape = barrier_model_.choose_confirm_lane_shape();
-    add_plans(plan, list_compute_patterns(context_, plan, shape_.is_exact));
+    add_plans(plan, list_compute_patterns(context_.settings, shape_, plan, geometry_));
   }
 
   void add_pipelined_plans(Plan plan, const std::vector<std::uint64_t>& segment_sizes) {
     plan.is_pipelined = plan.is_synchronizing = plan.synchronizes_compute = true;
     plan.has_confirm = false;
-    const std::vector<PatternCounts> patterns = list_compute_patterns(context_, plan, shape_.is_exact);
+    const std::vector<PatternCounts> patterns = list_compute_patterns(context_.settings, shape_, plan, geometry_);
     for (const std::uint64_t segment_elements : segment_sizes) {
       plan.segment_elements = segment_elements;
       plan.segment_count = (shape_.count - 1) / segment_elements + 1;
@@ -119,6 +152,7 @@ class PlanSearch {
   struct TimedLaneOption {
     LaneOption option;
     Duration duration;
+    double applications = 0;
   };
 
   void add_plans(const Plan& prototype, const std::vector<PatternCounts>& patterns) {
@@ -131,9 +165,11 @@ class PlanSearch {
       if (prototype.has_confirm && option.shape != LaneShape::kSliced) {
         duration = duration + barrier_model_.estimate_confirm_lanes();
       }
-      lane_options.push_back({option, duration});
+      lane_options.push_back(
+          {option, duration, count_lane_applications(prototype, option, size_.lane_count, geometry_.get_rank_count())});
     }
     for (const PatternCounts& counts : patterns) {
+      if (counts.slice_count > 1 && std::cmp_greater(counts.slice_count, prototype.segment_elements)) continue;
       if (const auto best = find_best_candidate(model, prototype, counts, lane_options)) {
         add_confirmed_plans(*best, counts);
       }
@@ -144,23 +180,33 @@ class PlanSearch {
   [[nodiscard]] std::optional<Candidate> find_best_candidate(const CostModel& model, const Plan& prototype,
                                                              const PatternCounts& counts,
                                                              const std::vector<TimedLaneOption>& lane_options) const {
-    const double node_count = estimate_nodes_per_vector(prototype, counts);
-    const Duration network = model.estimate_endpoints(counts, node_count);
-    const double vector_bytes = node_count * static_cast<double>(prototype.segment_elements * shape_.element_bytes);
+    const double imbalance = compute_slice_imbalance(counts, prototype.segment_elements);
+    PatternCounts largest_slices = counts;
+    largest_slices.critical_path.vectors *= imbalance;
+    largest_slices.busiest_endpoint.vectors *= imbalance;
+    const Duration network = model.estimate_endpoints(largest_slices);
+    const auto vector_bytes = static_cast<double>(prototype.segment_elements * shape_.element_bytes);
     // The window affects no bit, so it follows the real buffer even if the estimate uses fixed costs.
     const double actual_capacity =
         compute_buffer_capacity(window_costs_, count_mean_received_vectors(counts), vector_bytes);
     const double capacity = compute_buffer_capacity(context_.costs, count_mean_received_vectors(counts), vector_bytes);
     std::optional<Candidate> best;
-    for (const auto& [option, local] : lane_options) {
+    for (const auto& [option, local, lane_applications] : lane_options) {
       const int max_window = model.get_max_window(option);
       const int window = choose_window(capacity, max_window);
       double estimated_ns =
           estimate_call(prototype, counts, local + network + model.estimate_cache_misses(window), window);
       if (prototype.is_pipelined && capacity < 1) estimated_ns *= kOverflowFactor / capacity;
-      if ((!best || estimated_ns < best->estimated_ns) && fits_memory(prototype, counts, option)) {
-        best = {complete_plan(prototype, counts, option, choose_window(actual_capacity, max_window)), counts.rounds,
-                counts.ports, 0, estimated_ns};
+      const int excess_applications = count_excess_applications(imbalance * counts.applications + lane_applications);
+      const bool is_better = !best || std::pair(excess_applications, estimated_ns) <
+                                          std::pair(best->excess_applications, best->estimated_ns);
+      if (is_better && fits_memory(prototype, counts, option)) {
+        best = {complete_plan(prototype, counts, option, choose_window(actual_capacity, max_window)),
+                counts.rounds,
+                counts.ports,
+                0,
+                estimated_ns,
+                excess_applications};
       }
     }
     return best;
@@ -205,32 +251,27 @@ class PlanSearch {
            barrier_model_.estimate_ranks({}).latency_ns + confirms_.front().duration_ns;
   }
 
-  // Samples one range that the pattern sends.
-  [[nodiscard]] double estimate_nodes_per_vector(const Plan& plan, const PatternCounts& counts) const {
-    if (plan.payload != Payload::kCanonical || context_.topology.get_endpoint_count() == 1) return 1;
-    const Topology& topology = context_.topology;
-    const int sample = 2 * topology.get_endpoint_count() / 3;
-    Range members{topology.get_endpoint_count() / 3, sample + 1};
-    if (counts.algorithm == Algorithm::kButterfly || counts.algorithm == Algorithm::kTree) {
-      const Block top = list_enclosing_blocks(topology.get_endpoint_count(), counts.radix, sample).back();
-      members = top.get_part(top.own_part);
-    }
-    const EndpointLayout& last = topology.endpoints[members.end - 1];
-    return count_values(plan, topology.get_rank_count(),
-                        {topology.endpoints[members.first].first_rank, last.first_rank + last.rank_count});
+  // The bound does not restrict a user who names an algorithm, a radix or a lane shape.
+  [[nodiscard]] int count_excess_applications(double applications) const {
+    const PlanSettings& settings = context_.settings;
+    if (settings.algorithm != Algorithm::kAuto || settings.radix != 0 || settings.lane_shape != LaneShape::kAuto)
+      return 0;
+    return std::max(0, static_cast<int>(std::ceil(applications)) - application_bound_);
   }
 
-  // An upper bound on the slots of a lane beyond three for each rank must fit kSpareLaneBytes.
   [[nodiscard]] bool fits_memory(const Plan& plan, const PatternCounts& counts, LaneOption lanes) const {
-    const int max_nodes = plan.payload == Payload::kCanonical
-                              ? 2 * static_cast<int>(std::bit_width<unsigned>(context_.topology.get_rank_count()))
-                              : 1;
-
-    // Joining two ranges creates one canonical node at most. The lane level exports two ranges, and folds one.
-    const auto slot_count = static_cast<std::uint64_t>(max_nodes) * (counts.received_vectors + 3) + counts.applications;
+    if (memory_check_ == MemoryCheck::kNone) return true;
+    // The lane level exports the nodes of a lane and the prefixes of the endpoint, and a gateway those of its host.
+    const int size_count = geometry_.is_canonical() ? compute_ceil_log(2, size_.lane_count * size_.ranks_per_lane) : 0;
+    const int slot_count = counts.slots + (2 + counts.endpoints_per_member) * (size_count + 1) +
+                           count_lane_slots(lanes.shape, size_.lane_count) + kBaseSlotCount;
     const std::uint64_t slot_bytes = compute_slot_bytes(shape_, plan.segment_elements);
-    if ((slot_count + count_lane_slots(lanes.shape, size_.lane_count) + kBaseSlotCount) * slot_bytes <=
-        kSpareLaneBytes) {
+    if (slot_count * slot_bytes <= kSpareLaneBytes) return true;
+    // Slices fill little of their slots and of the mailbox, and can use what the lane's ranks leave of their two slots.
+    const int rank_count = geometry_.get_min_network_lane_ranks();
+    const int rank_slot_count = is_lane_in_place(plan, rank_count) ? rank_count / 2 : 2 * rank_count;
+    if (counts.slice_count > 1 && fits_lane_memory(rank_count + rank_slot_count + slot_count, rank_count, slot_bytes) &&
+        2 * counts.received_vectors * static_cast<double>(slot_bytes) <= kSpareLaneBytes) {
       return true;
     }
     return memory_check_ == MemoryCheck::kExact &&
@@ -242,9 +283,11 @@ class PlanSearch {
   const CostParameters& window_costs_;
   MemoryCheck memory_check_;
   EndpointSize size_;
+  PatternGeometry geometry_;
   CostModel barrier_model_;
   std::vector<ConfirmOption> confirms_;
   int round_bound_;
+  int application_bound_;
   std::vector<Candidate> candidates_;
 };
 
@@ -252,7 +295,7 @@ class PlanSearch {
 
 std::vector<Candidate> search_plans(const PlanningContext& context, const CallShape& shape, const Plan& prototype,
                                     const CostParameters& window_costs, MemoryCheck memory_check) {
-  PlanSearch search(context, shape, window_costs, memory_check);
+  PlanSearch search(context, shape, prototype, window_costs, memory_check);
   if (can_run_unpipelined(context, shape)) search.add_unpipelined_plans(prototype);
   const std::vector<std::uint64_t> segment_sizes = list_segment_sizes(context, shape);
   if (!segment_sizes.empty() && prototype.agreement != Agreement::kSurvivors) {
@@ -263,7 +306,7 @@ std::vector<Candidate> search_plans(const PlanningContext& context, const CallSh
 
 void add_fastest_confirm(const PlanningContext& context, Plan& plan) {
   const CostModel model(context, find_largest_endpoint(context.topology), {}, 0);
-  const PatternCounts fastest = list_confirm_options(context, model).front().counts;
+  const PatternCounts fastest = list_confirm_options(context, model, plan.uses_gateways).front().counts;
   plan.has_confirm = plan.is_synchronizing = true;
   plan.confirm_algorithm = fastest.algorithm;
   plan.confirm_radix = fastest.radix;

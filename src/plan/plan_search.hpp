@@ -8,6 +8,7 @@
 namespace rankscan::plan {
 
 enum class MemoryCheck : std::uint8_t {
+  kNone,        // For estimates only.
   kUpperBound,  // A closed form.
   kExact,       // Where that fails, builds the program of every endpoint. This can take milliseconds.
 };

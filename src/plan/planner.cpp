@@ -16,6 +16,9 @@ namespace rankscan::plan {
 namespace {
 
 constexpr CostParameters kLayoutCosts{.receive_buffer_bytes = std::uint64_t{1} << 22U};
+constexpr CostParameters kSlowNetworkCosts{
+    .latency_ns = 1.5e6, .message_overhead_ns = 1.5e5, .byte_ns = 16, .receive_buffer_bytes = std::uint64_t{1} << 23U};
+constexpr double kMaxBatchSlowdown = 1.1;
 
 template <typename... Arguments>
 void check_argument(bool is_valid, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -63,6 +66,15 @@ std::vector<Agreement> list_agreements(const PlanSettings& settings, const CallS
   return {Agreement::kSurvivors, Agreement::kUniform};
 }
 
+// In order of preference, too. A gateway may lack the memory for the vectors of all its endpoints.
+std::vector<bool> list_gateway_uses(const PlanningContext& context, Agreement agreement) {
+  const Algorithm algorithm = context.settings.algorithm;
+  const bool allows_gateways =
+      agreement != Agreement::kSurvivors && (algorithm == Algorithm::kAuto || is_block_pattern(algorithm));
+  if (allows_gateways && context.topology.has_attached_endpoints()) return {true, false};
+  return {false};
+}
+
 Plan make_prototype(const CallShape& shape, Payload payload, Agreement agreement) {
   Plan plan{.collective = shape.collective, .root = shape.root, .agreement = agreement, .payload = payload};
   plan.has_confirm = agreement == Agreement::kUniform && shape.commit == Commit::kBlocking;
@@ -84,9 +96,12 @@ std::vector<Candidate> search_payloads(const PlanningContext& context, const Cal
       search_shape.application_ns = search_shape.sliced_application_ns = 0;
     }
     for (const Agreement agreement : list_agreements(context.settings, shape)) {
-      auto candidates = search_plans(search_context, search_shape, make_prototype(shape, payload, agreement),
-                                     context.costs, memory_check);
-      if (!candidates.empty()) return candidates;
+      Plan prototype = make_prototype(shape, payload, agreement);
+      for (const bool uses_gateways : list_gateway_uses(context, agreement)) {
+        prototype.uses_gateways = uses_gateways;
+        auto candidates = search_plans(search_context, search_shape, prototype, context.costs, memory_check);
+        if (!candidates.empty()) return candidates;
+      }
     }
   }
   return {};
@@ -119,8 +134,8 @@ std::vector<Candidate> select_best_of_each_algorithm(const std::vector<Candidate
   const bool minimises_ports = is_window_schedule(settings.algorithm) && settings.max_ports == 0;
   const auto get_preference = [&](const Candidate& candidate) {
     const bool is_pipelined = candidate.plan.is_pipelined;
-    return std::tuple(is_pipelined, is_pipelined ? 0 : candidate.excess_rounds, minimises_ports ? candidate.ports : 0,
-                      candidate.estimated_ns);
+    return std::tuple(is_pipelined, is_pipelined ? 0 : candidate.excess_rounds, candidate.excess_applications,
+                      minimises_ports ? candidate.ports : 0, candidate.estimated_ns);
   };
   std::vector<Candidate> best;
   for (const Candidate& candidate : candidates) {
@@ -149,7 +164,8 @@ std::vector<Candidate> rank_candidates(const PlanningContext& context, const Cal
       select_best_of_each_algorithm(find_candidates(context, planned_shape), context.settings);
   // A pipeline is exempt from the round bound, but only if it is faster than the best plan that is not.
   const auto pipeline = std::ranges::find_if(ranked, [](const Candidate& other) { return other.plan.is_pipelined; });
-  if (pipeline != ranked.end() && pipeline->estimated_ns < ranked.front().estimated_ns) {
+  if (pipeline != ranked.end() && std::pair(pipeline->excess_applications, pipeline->estimated_ns) <
+                                      std::pair(ranked.front().excess_applications, ranked.front().estimated_ns)) {
     std::rotate(ranked.begin(), pipeline, ranked.end());
   }
   return ranked;
@@ -162,9 +178,18 @@ Plan choose_plan(const PlanningContext& context, const CallShape& shape) {
 std::uint64_t find_max_batch_elements(const PlanningContext& context, CallShape shape) {
   shape.is_batch = true;
   shape.commit = Commit::kDeferred;
-  for (shape.count = kMaxSegmentBytes / shape.element_bytes; shape.count > 0; shape.count /= 2) {
-    if (has_plan_within_round_bound(search_payloads({context.topology}, shape, MemoryCheck::kUpperBound)) &&
-        !search_payloads(context, shape, MemoryCheck::kUpperBound).empty()) {
+  for (shape.count = kMaxSegmentBytes / shape.element_bytes; shape.count > 1; shape.count /= 2) {
+    // Fixed costs of a slow network rank the plans, so that the size does not exclude those that send few bytes.
+    const PlanningContext reference{context.topology, context.settings, kSlowNetworkCosts};
+    const std::vector<Candidate> fitting = search_payloads(reference, shape, MemoryCheck::kUpperBound);
+    if (fitting.empty()) continue;
+    const auto get_best = [&](const std::vector<Candidate>& candidates) {
+      return select_best_of_each_algorithm(candidates, context.settings).front();
+    };
+    const Candidate best = get_best(fitting);
+    const Candidate unlimited = get_best(search_payloads(reference, shape, MemoryCheck::kNone));
+    if (best.plan.uses_gateways == unlimited.plan.uses_gateways && best.excess_rounds == unlimited.excess_rounds &&
+        best.estimated_ns <= kMaxBatchSlowdown * unlimited.estimated_ns) {
       break;
     }
   }
@@ -172,7 +197,7 @@ std::uint64_t find_max_batch_elements(const PlanningContext& context, CallShape 
 }
 
 Plan choose_commit_plan(const PlanningContext& context) {
-  Plan plan{.has_compute = false};
+  Plan plan{.has_compute = false, .uses_gateways = list_gateway_uses(context, context.settings.agreement).front()};
   add_fastest_confirm(context, plan);
   plan.algorithm = plan.confirm_algorithm;
   return plan;

@@ -25,6 +25,8 @@ enum class Algorithm : std::uint8_t {
   kCirculant,
   kButterfly,
   kTree,
+  kSlicedTree,
+  kStar,
   kBinaryTree,
   kTwoTree,
   kLinear,
@@ -127,6 +129,7 @@ struct Plan {
   Payload payload = Payload::kNone;
   bool has_compute = true;            // False for the commit plan.
   bool synchronizes_compute = false;  // Every lane's kPrepare depends on the start of every lane.
+  bool uses_gateways = false;         // The members of the patterns between endpoints are the gateways.
   int radix = 2;
   LaneShape lane_shape = LaneShape::kCentral;
   int lane_radix = 2;
@@ -168,8 +171,8 @@ struct PlanningContext {
 // Throws Error(kInvalidArgument) if the settings cannot serve the call, or the call exceeds a limit of program.hpp.
 Plan choose_plan(const PlanningContext& context, const CallShape& shape);
 
-// The greatest `count` of a batch of this shape that has a plan without excess rounds. It is a power-of-two fraction of
-// kMaxSegmentBytes, or 0, and depends on no cost.
+// The greatest `count` of a batch of this shape at which the limits on memory exclude no plan that is much faster. It
+// is a power-of-two fraction of kMaxSegmentBytes, at least 1, and depends on no measured cost.
 std::uint64_t find_max_batch_elements(const PlanningContext& context, CallShape shape);
 
 // A plan that the planner considered.
@@ -179,6 +182,7 @@ struct Candidate {
   int ports = 0;
   int excess_rounds = 0;  // Beyond the round bound. Only a forced setting, or a pipeline, makes it positive.
   double estimated_ns = 0;
+  int excess_applications = 0;  // An upper bound on those beyond the application bound; 0 if the plan is forced.
 };
 
 // The best candidate of each algorithm, unpipelined and pipelined, in order of preference. choose_plan takes the first.

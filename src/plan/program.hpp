@@ -26,7 +26,7 @@ struct ValueRef {
   static constexpr int kAbsent = -1;    // The rank has no such output.
   static constexpr int kIdentity = -2;  // Rank 0's exclusive prefix.
 
-  int lane = 0;
+  int lane = 0;  // From the endpoint's lane count on, see Topology::list_linked_endpoints.
   int slot = kAbsent;
 
   bool operator==(const ValueRef&) const = default;

@@ -47,7 +47,7 @@ class SlotAllocator {
 }  // namespace
 
 ProgramBuilder::ProgramBuilder(int lane, int input_count, bool is_in_place)
-    : lane_(lane), input_count_(input_count), is_in_place_(is_in_place) {
+    : lane_(lane), input_count_(input_count), is_in_place_(is_in_place), last_input_reads_(input_count + 1, -1) {
   if (is_in_place) exported_slots_.push_back(input_count);
 }
 
@@ -61,19 +61,46 @@ Value ProgramBuilder::define_value() {
   return static_cast<Value>(definitions_.size()) - 1;
 }
 
+std::vector<Value> ProgramBuilder::refer_to_slots(ValueRef first, int value_count) {
+  std::vector<Value> values(value_count);
+  for (Value& value : values) value = refer_to({first.lane, first.slot++});
+  return values;
+}
+
+std::vector<Value> ProgramBuilder::define_values(int value_count) {
+  std::vector<Value> values(value_count);
+  for (Value& value : values) value = define_value();
+  return values;
+}
+
+void ProgramBuilder::add_operation(Opcode opcode, Value result, Value lower, Value upper) {
+  const auto index = static_cast<int>(operations_.size());
+  for (const Value operand : {lower, upper}) {
+    const ValueRef location = operand == kNoValue ? ValueRef{} : definitions_[operand].location;
+    if (location.lane == lane_ && Range{0, input_count_}.contains(location.slot))
+      last_input_reads_[location.slot] = index;
+  }
+  if (opcode == Opcode::kCombine) definitions_[result].operation = index;
+  operations_.push_back({{.opcode = opcode, .slices = slices_}, result, lower, upper});
+}
+
 Value ProgramBuilder::combine(Value lower, Value upper) {
   if (lower == kNoValue || upper == kNoValue) {
     return lower == kNoValue ? upper : lower;
   }
   const Value result = define_value();
-  operations_.push_back({{.opcode = Opcode::kCombine}, result, lower, upper});
+  add_operation(Opcode::kCombine, result, lower, upper);
   return result;
 }
 
 Value ProgramBuilder::copy_value(Value value) {
   const Value result = define_value();
-  operations_.push_back({{.opcode = Opcode::kCopy}, result, value});
+  copy_into(result, value);
   return result;
+}
+
+void ProgramBuilder::copy_into(Value destination, Value source) {
+  add_operation(Opcode::kCopy, destination, source, kNoValue);
 }
 
 Value ProgramBuilder::export_value(Value value, int slot) {
@@ -82,6 +109,10 @@ Value ProgramBuilder::export_value(Value value, int slot) {
   definitions_[result].is_retained = true;
   exported_slots_.push_back(slot);
   return result;
+}
+
+void ProgramBuilder::export_values(std::span<const Value> values, int first_slot) {
+  for (const Value value : values) export_value(value, first_slot++);
 }
 
 void ProgramBuilder::signal() { operations_.push_back({{.opcode = Opcode::kSignal}}); }
@@ -96,6 +127,7 @@ void ProgramBuilder::add_message(Opcode opcode, int endpoint, int round, std::sp
   operations_.push_back({{.opcode = opcode,
                           .peer = endpoint,
                           .round = round,
+                          .slices = slices_,
                           .first_value = static_cast<int>(message_values_.size()),
                           .value_count = static_cast<int>(values.size())}});
   for (const Value value : values) {
@@ -108,10 +140,13 @@ void ProgramBuilder::send(int endpoint, int round, std::span<const Value> values
   add_message(Opcode::kSend, endpoint, round, values);
 }
 
-std::vector<Value> ProgramBuilder::receive(int endpoint, int round, int value_count) {
-  std::vector<Value> values(value_count);
-  std::generate(values.begin(), values.end(), [this] { return define_value(); });
+void ProgramBuilder::receive_into(int endpoint, int round, std::span<const Value> values) {
   add_message(Opcode::kReceive, endpoint, round, values);
+}
+
+std::vector<Value> ProgramBuilder::receive(int endpoint, int round, int value_count) {
+  std::vector<Value> values = define_values(value_count);
+  receive_into(endpoint, round, values);
   return values;
 }
 
@@ -122,7 +157,10 @@ Value ProgramBuilder::retain_output(Value value, int in_place_slot) {
   const ValueRef location = definitions_[value].location;
   if (is_in_place_) {
     const ValueRef destination{lane_, in_place_slot};
-    const Value output = location == destination ? value : copy_value(value);
+    // An application that follows the last read of the input can overwrite it directly.
+    const bool is_direct =
+        !definitions_[value].is_retained && definitions_[value].operation > last_input_reads_[in_place_slot];
+    const Value output = is_direct || location == destination ? value : copy_value(value);
     definitions_[output] = {.location = destination, .is_retained = true};
     return output;
   }

@@ -19,10 +19,20 @@ class ProgramBuilder {
 
   // An input, or a slot that another lane exported.
   Value refer_to(ValueRef location);
+  std::vector<Value> refer_to_slots(ValueRef first, int value_count);
   // A kNoValue operand is the identity, and costs no application.
   Value combine(Value lower, Value upper);
+  Value copy_value(Value value);
   // Stores `value` in `slot`, whose index other lanes or the agent can compute. Returns the stored value.
   Value export_value(Value value, int slot);
+  void export_values(std::span<const Value> values, int first_slot);
+
+  // The following instructions touch only `slices`, or whole vectors if it is empty.
+  void select_slices(Range slices) { slices_ = slices; }
+  // The caller writes each slice of these values once: by receive_into(), and then by copy_into().
+  std::vector<Value> define_values(int value_count);
+  void receive_into(int endpoint, int round, std::span<const Value> values);
+  void copy_into(Value destination, Value source);
 
   void signal();
   void await(int lane, int signal_count);
@@ -41,6 +51,7 @@ class ProgramBuilder {
     ValueRef location;         // The slot is kAbsent until it is allocated.
     bool is_retained = false;  // The slot is never reused.
     int last_use = -1;         // Index into operations_.
+    int operation = -1;        // The kCombine that computes it.
   };
   struct Operation {
     Instruction instruction;
@@ -50,7 +61,7 @@ class ProgramBuilder {
   };
 
   Value define_value();
-  Value copy_value(Value value);
+  void add_operation(Opcode opcode, Value result, Value lower, Value upper);
   Value retain_output(Value value, int in_place_slot);
   void add_message(Opcode opcode, int endpoint, int round, std::span<const Value> values);
   [[nodiscard]] bool is_used(const Operation& operation) const;
@@ -60,6 +71,8 @@ class ProgramBuilder {
   int lane_;
   int input_count_;
   bool is_in_place_;
+  Range slices_;
+  std::vector<int> last_input_reads_;  // By slot, the total's included: an index into operations_, or -1.
   std::vector<Definition> definitions_;
   std::vector<Operation> operations_;
   std::vector<Value> message_values_;

@@ -18,6 +18,12 @@ Symbol combine_symbols(const Symbol& lower, const Symbol& upper) {
   return {{lower.ranks.first, upper.ranks.end}, XXH3_64bits(hashes.data(), sizeof(hashes))};
 }
 
+double get_vector_share(const Plan& plan, const Instruction& instruction) {
+  if (instruction.slices.is_empty()) return 1;
+  return static_cast<double>(get_extent(plan, instruction, plan.segment_elements, 1).element_count) /
+         static_cast<double>(plan.segment_elements);
+}
+
 void LaneSet::insert(int lane) {
   words_.resize(std::max<std::size_t>(words_.size(), lane / 64 + 1));
   words_[lane / 64] |= std::uint64_t{1} << static_cast<unsigned>(lane % 64);
@@ -38,15 +44,18 @@ void History::merge(const History& other) {
   prepared.merge(other.prepared);
   hops = std::max(hops, other.hops);
   application_depth = std::max(application_depth, other.application_depth);
+  signal_counts.resize(std::max(signal_counts.size(), other.signal_counts.size()));
   for (std::size_t lane = 0; lane < other.signal_counts.size(); ++lane) {
     signal_counts[lane] = std::max(signal_counts[lane], other.signal_counts[lane]);
   }
 }
 
 SymbolicMachine::SymbolicMachine(const Topology& topology, const Plan& plan, const ProgramSet& programs, int slice)
-    : slice_(slice) {
+    : plan_(plan), slice_(slice), linked_endpoints_(topology.endpoints.size()) {
+  std::vector<int> host_lane_counts(topology.endpoints.size());
   for (int endpoint = 0; endpoint < topology.get_endpoint_count(); ++endpoint) {
     const EndpointLayout& layout = topology.endpoints[endpoint];
+    if (plan.uses_gateways) linked_endpoints_[endpoint] = topology.list_linked_endpoints(endpoint);
     first_lanes_.push_back(static_cast<int>(lanes_.size()));
     for (int index = 0; index < layout.lane_count; ++index) {
       LaneState lane{.program = &programs.at(endpoint).at(index),
@@ -62,7 +71,8 @@ SymbolicMachine::SymbolicMachine(const Topology& topology, const Plan& plan, con
         }
       }
       lane.history.started.insert(static_cast<int>(lanes_.size()));
-      lane.history.signal_counts.resize(layout.lane_count);
+      lane.host_lane = host_lane_counts[plan.uses_gateways ? topology.get_gateway(endpoint) : endpoint]++;
+      lane.history.signal_counts.resize(lane.host_lane + 1);
       lanes_.push_back(std::move(lane));
     }
     runnable_endpoints_.push_back(topology.get_endpoint_count() - 1 - endpoint);
@@ -108,7 +118,8 @@ void SymbolicMachine::run_lane(LaneState& lane) {
 }
 
 bool SymbolicMachine::execute(LaneState& lane, const Instruction& instruction) {
-  if (!instruction.slices.is_empty() && !instruction.slices.contains(slice_)) return true;
+  const bool is_message = instruction.opcode == Opcode::kSend || instruction.opcode == Opcode::kReceive;
+  if (!touches_slice(instruction) && !(is_message && slice_ == 0)) return true;
   // A sliced copy cannot fail, and its source was written before its owner's kPrepare.
   const bool is_sliced_copy = instruction.opcode == Opcode::kCopy && !instruction.slices.is_empty();
   const bool has_payload = instruction.result.slot >= 0 || instruction.value_count > 0;
@@ -119,14 +130,14 @@ bool SymbolicMachine::execute(LaneState& lane, const Instruction& instruction) {
                  "result slot {} is also an operand", instruction.result.slot);
       write_slot(lane, instruction.result,
                  combine_symbols(read_slot(lane, instruction.lower), read_slot(lane, instruction.upper)));
-      ++lane.application_count;
       ++lane.history.application_depth;
       break;
     case Opcode::kCopy:
       write_slot(lane, instruction.result, read_slot(lane, instruction.lower));
       break;
     case Opcode::kSignal:
-      ++lane.history.signal_counts[lane.lane];
+      ++lane.history.signal_counts[lane.host_lane];
+      std::ranges::copy(linked_endpoints_[lane.endpoint], std::back_inserter(runnable_endpoints_));
       lane.signals.push_back(lane.history);
       break;
     case Opcode::kAwait:
@@ -170,16 +181,17 @@ std::span<const ValueRef> SymbolicMachine::check_message(LaneState& lane, const 
 }
 
 void SymbolicMachine::execute_send(LaneState& lane, const Instruction& instruction) {
-  Message message{.history = lane.history};
+  Message message{.history = lane.history, .slices = instruction.slices};
   message.history.signal_counts.clear();
   ++message.history.hops;
   MessageRecord record{instruction.round, lane.endpoint, instruction.peer, lane.prepare_count > 0};
   for (const ValueRef location : check_message(lane, instruction)) {
-    message.values.push_back(read_slot(lane, location, true));
+    message.values.push_back(touches_slice(instruction) ? read_slot(lane, location, true) : Symbol{});
     record.values.push_back(message.values.back().ranks);
   }
   in_flight_.emplace(MessageKey{instruction.round, lane.endpoint, instruction.peer}, std::move(message));
-  records_.push_back(std::move(record));
+  record.share = get_vector_share(plan_, instruction);
+  if (instruction.slices.first == slice_) records_.push_back(std::move(record));
   runnable_endpoints_.push_back(instruction.peer);
 }
 
@@ -192,7 +204,9 @@ bool SymbolicMachine::execute_receive(LaneState& lane, const Instruction& instru
   const Message& message = entry.mapped();
   check_rule(message.values.size() == locations.size(), "receives {} values, but endpoint {} sent {}", locations.size(),
              instruction.peer, message.values.size());
+  check_rule(message.slices == instruction.slices, "receives other slices than endpoint {} sent", instruction.peer);
   lane.history.merge(message.history);
+  if (!touches_slice(instruction)) return true;
   for (std::size_t index = 0; index < locations.size(); ++index) {
     write_slot(lane, locations[index], message.values[index]);
     SlotState& slot = lane.slots[locations[index].slot];
@@ -203,8 +217,10 @@ bool SymbolicMachine::execute_receive(LaneState& lane, const Instruction& instru
 }
 
 LaneState& SymbolicMachine::find_lane(int endpoint, int lane) {
-  check_rule(lane >= 0 && first_lanes_[endpoint] + lane < first_lanes_[endpoint + 1], "lane {} does not exist", lane);
-  return lanes_[first_lanes_[endpoint] + lane];
+  const int linked_index = lane - (first_lanes_[endpoint + 1] - first_lanes_[endpoint]);
+  const std::vector<int>& linked = linked_endpoints_[endpoint];
+  check_rule(lane >= 0 && linked_index < std::ssize(linked), "lane {} does not exist", lane);
+  return lanes_[linked_index < 0 ? first_lanes_[endpoint] + lane : first_lanes_[linked[linked_index]]];
 }
 
 Symbol SymbolicMachine::read_slot(LaneState& reader, ValueRef location, bool must_retain) {
@@ -215,8 +231,10 @@ Symbol SymbolicMachine::read_slot(LaneState& reader, ValueRef location, bool mus
              "reads slot {} of lane {}, which has no value", location.slot, location.lane);
   SlotState& slot = owner.slots[location.slot];
   const bool is_remote = location.lane != reader.lane;
-  check_rule(!is_remote || reader.history.signal_counts[location.lane] > slot.signal_count,
-             "no kAwait orders the read of slot {} of lane {} after its write", location.slot, location.lane);
+  const std::vector<int>& signal_counts = reader.history.signal_counts;
+  check_rule(
+      !is_remote || (owner.host_lane < std::ssize(signal_counts) && signal_counts[owner.host_lane] > slot.signal_count),
+      "no kAwait orders the read of slot {} of lane {} after its write", location.slot, location.lane);
   check_rule(!(is_remote || must_retain) || !owner.program->is_in_place || location.slot > owner.ranks.get_size(),
              "slot {} of lane {} is in place, but is sent or read by another lane", location.slot, location.lane);
   slot.is_retained = slot.is_retained || is_remote || must_retain;

@@ -28,6 +28,9 @@ Symbol make_input_symbol(int rank);
 // Throws VerificationError unless the operands are adjacent.
 Symbol combine_symbols(const Symbol& lower, const Symbol& upper);
 
+// The fraction of a vector that `instruction` touches.
+double get_vector_share(const Plan& plan, const Instruction& instruction);
+
 class LaneSet {
  public:
   void insert(int lane);
@@ -44,7 +47,7 @@ struct History {
   LaneSet prepared;
   int hops = 0;
   int application_depth = 0;
-  std::vector<int> signal_counts;  // Of the lanes of this endpoint.
+  std::vector<int> signal_counts;  // By LaneState::host_lane.
 
   void merge(const History& other);
 };
@@ -60,10 +63,10 @@ struct LaneState {
   const LaneProgram* program = nullptr;
   int endpoint = 0;
   int lane = 0;
+  int host_lane = 0;  // Its index among the lanes of the endpoints that share a gateway.
   Range ranks;
   std::size_t next_instruction = 0;
   int round = 0;
-  int application_count = 0;
   int prepare_count = 0;
   int started_at_prepare = 0;  // The lanes whose start precedes kPrepare.
   History history;
@@ -73,7 +76,8 @@ struct LaneState {
 
 class SymbolicMachine {
  public:
-  // Of a sliced plan, it executes the instructions that touch `slice`.
+  // Of a sliced plan, it executes the instructions that touch `slice`. For slice 0 the other messages are sent too,
+  // without their values, which proves that they are matched and cause no deadlock.
   SymbolicMachine(const Topology& topology, const Plan& plan, const ProgramSet& programs, int slice);
 
   // Throws VerificationError on a violated rule, a deadlock, or a message without a receive.
@@ -87,6 +91,7 @@ class SymbolicMachine {
   struct Message {
     std::vector<Symbol> values;
     History history;
+    Range slices;
   };
   using MessageKey = std::tuple<int, int, int>;  // Round, sender, receiver.
 
@@ -96,6 +101,9 @@ class SymbolicMachine {
   bool execute_receive(LaneState& lane, const Instruction& instruction);
   void execute_send(LaneState& lane, const Instruction& instruction);
 
+  [[nodiscard]] bool touches_slice(const Instruction& instruction) const {
+    return instruction.slices.is_empty() || instruction.slices.contains(slice_);
+  }
   void run_lane(LaneState& lane);
   void resume_lanes(int endpoint);
   LaneState& find_lane(int endpoint, int lane);
@@ -103,7 +111,9 @@ class SymbolicMachine {
   Symbol read_slot(LaneState& reader, ValueRef location, bool must_retain = false);
   static void write_slot(LaneState& writer, ValueRef location, const Symbol& symbol);
 
+  Plan plan_;
   int slice_;
+  std::vector<std::vector<int>> linked_endpoints_;
   std::vector<LaneState> lanes_;
   std::vector<int> first_lanes_;  // By endpoint, with one entry after the last.
   std::map<MessageKey, Message> in_flight_;

@@ -98,12 +98,20 @@ void check_synchronization(const Plan& plan, const LaneState& lane, int lane_cou
              prepared, lane_count);
 }
 
-void count_lane(const LaneState& lane, PlanCounts& counts) {
+void count_lane(const Plan& plan, const LaneState& lane, PlanCounts& counts) {
+  int application_count = 0;
+  double extra_applications = -2.0 * lane.ranks.get_size();
+  for (const Instruction& instruction : lane.program->instructions) {
+    if (instruction.opcode != Opcode::kCombine) continue;
+    ++application_count;
+    extra_applications += get_vector_share(plan, instruction);
+  }
+  counts.max_extra_applications = std::max(counts.max_extra_applications, extra_applications);
   counts.hops = std::max(counts.hops, lane.history.hops);
   counts.application_depth = std::max(counts.application_depth, lane.history.application_depth);
   counts.shared_memory_steps = std::max(counts.shared_memory_steps, static_cast<int>(lane.signals.size()));
-  counts.max_applications = std::max(counts.max_applications, lane.application_count);
-  counts.total_applications += lane.application_count;
+  counts.max_applications = std::max(counts.max_applications, application_count);
+  counts.total_applications += application_count;
 }
 
 void count_messages(std::vector<MessageRecord>& messages, int endpoint_count, PlanCounts& counts) {
@@ -117,12 +125,12 @@ void count_messages(std::vector<MessageRecord>& messages, int endpoint_count, Pl
     int round = -1;
     int ports = 0;
     int messages = 0;
-    int vectors = 0;
+    double vectors = 0;
 
     void add(const MessageRecord& record) {
       ports = std::exchange(round, record.round) == record.round ? ports + 1 : 1;
       ++messages;
-      vectors += static_cast<int>(record.values.size());
+      vectors += record.count_vectors();
     }
   };
   std::vector<Traffic> sent(endpoint_count);
@@ -148,7 +156,7 @@ void check_limits(const Plan& plan, const CallShape& shape, const PlanCounts& co
              counts.shared_memory_steps);
   check_rule(plan.window >= 1 && plan.window <= kMaxWindow, "window {} is out of range", plan.window);
   const std::uint64_t slot_bytes = compute_slot_bytes(shape, plan.segment_elements);
-  check_rule(counts.max_received_vectors * slot_bytes <= kSpareLaneBytes,
+  check_rule(counts.max_received_vectors * static_cast<double>(slot_bytes) <= kSpareLaneBytes,
              "{} received vectors of {} bytes exceed kSpareLaneBytes", counts.max_received_vectors, slot_bytes);
 }
 
@@ -162,15 +170,14 @@ Verification verify_slice(const Topology& topology, const Plan& plan, const Prog
     output_checker.check_lane(lane, verification);
     check_synchronization(plan, lane, static_cast<int>(machine.get_lanes().size()));
     const int input_count = lane.ranks.get_size();
-    check_rule(fits_lane_memory(*lane.program, input_count, compute_slot_bytes(shape, plan.segment_elements)),
-               "{} slots exceed the memory of a lane of {} ranks", lane.slots.size(), input_count);
-    count_lane(lane, verification.counts);
+    check_rule(
+        fits_lane_memory(lane.program->slot_count, input_count, compute_slot_bytes(shape, plan.segment_elements)),
+        "{} slots exceed the memory of a lane of {} ranks", lane.slots.size(), input_count);
+    count_lane(plan, lane, verification.counts);
   }
   const std::vector<std::uint64_t>& totals = verification.total_hashes;
   check_rule(shape.is_exact || std::ranges::adjacent_find(totals, std::not_equal_to<>()) == totals.end(),
              "the operator is inexact, but the totals do not share one parenthesisation");
-  count_messages(verification.messages, topology.get_endpoint_count(), verification.counts);
-  check_limits(plan, shape, verification.counts);
   return verification;
 }
 
@@ -189,11 +196,12 @@ ProgramSet build_programs(const Topology& topology, const Plan& plan, int varian
 Verification verify_programs(const Topology& topology, const Plan& plan, const ProgramSet& programs,
                              const CallShape& shape) {
   Verification verification = verify_slice(topology, plan, programs, shape, 0);
-  // A lane applies the operator to one slice only, so the maxima of all slices are equal.
   for (int slice = 1; slice < count_slices(plan); ++slice) {
-    verification.counts.total_applications +=
-        verify_slice(topology, plan, programs, shape, slice).counts.total_applications;
+    Verification other = verify_slice(topology, plan, programs, shape, slice);
+    std::ranges::move(other.messages, std::back_inserter(verification.messages));
   }
+  count_messages(verification.messages, topology.get_endpoint_count(), verification.counts);
+  check_limits(plan, shape, verification.counts);
   return verification;
 }
 

@@ -24,6 +24,9 @@ struct MessageRecord {
   int receiver = 0;
   bool is_confirm = false;
   std::vector<Range> values;  // The ranks that each vector of the payload combines.
+  double share = 1;           // The fraction of each vector that it carries.
+
+  [[nodiscard]] double count_vectors() const { return share * static_cast<double>(values.size()); }
 };
 
 // For one segment of one variant. The leader of a lane executes all of the lane's applications.
@@ -34,9 +37,11 @@ struct PlanCounts {
   int ports = 0;  // The most sends, or receives, of an endpoint in a round.
   int shared_memory_steps = 0;
   int max_applications = 0;
-  int application_depth = 0;  // On the critical path, if each lane has a core.
-  int max_sent_vectors = 0;   // By one endpoint.
-  int max_received_vectors = 0;
+  // Beyond two for each rank of the lane. Here and in the vector counts, a slice counts as its fraction.
+  double max_extra_applications = 0;
+  int application_depth = 0;    // On the critical path, if each lane has a core.
+  double max_sent_vectors = 0;  // By one endpoint.
+  double max_received_vectors = 0;
   std::int64_t total_applications = 0;
 };
 

@@ -189,13 +189,16 @@ std::byte* SharedRegion::get_mailbox_memory(int endpoint) const {
 std::vector<LaneView> SharedRegion::list_lanes(int endpoint) const {
   std::vector<LaneView> lanes(get_topology().endpoints[endpoint].lane_count);
   for (std::size_t lane = 0; lane < lanes.size(); ++lane) lanes[lane] = get_lane(endpoint, static_cast<int>(lane));
+  for (const int linked : get_topology().list_linked_endpoints(endpoint))
+    lanes.push_back(get_lane(linked, plan::kNetworkLane));
   return lanes;
 }
 
 std::vector<LaneView> SharedRegion::list_local_lanes() const {
   std::vector<LaneView> lanes;
   for (int endpoint = 0; endpoint < header_->endpoint_count; ++endpoint) {
-    if (is_local(endpoint)) std::ranges::copy(list_lanes(endpoint), std::back_inserter(lanes));
+    const int lane_count = is_local(endpoint) ? get_topology().endpoints[endpoint].lane_count : 0;
+    for (int lane = 0; lane < lane_count; ++lane) lanes.push_back(get_lane(endpoint, lane));
   }
   return lanes;
 }

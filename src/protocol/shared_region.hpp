@@ -73,6 +73,7 @@ class SharedRegion {
   // `endpoint` is local.
   [[nodiscard]] LaneView get_lane(int endpoint, int lane) const;
   [[nodiscard]] std::byte* get_mailbox_memory(int endpoint) const;
+  // Indexed by plan::ValueRef::lane: the endpoint's lanes, then the network lanes of its linked endpoints.
   [[nodiscard]] std::vector<LaneView> list_lanes(int endpoint) const;
   [[nodiscard]] std::vector<LaneView> list_local_lanes() const;
 

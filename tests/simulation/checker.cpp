@@ -168,7 +168,7 @@ class OutcomeChecker {
   }
 
   // docs/algorithms.md: with an exact operator, a flat plan other than an all-gather applies it at most twice for each
-  // port and round, and twice more.
+  // port and round, and twice more. A gateway does so for each endpoint of its host.
   void check_application_bound() const {
     const bool is_flat = std::cmp_equal(job_.config.endpoints.size(), job_.get_rank_count());
     if (!is_flat || settings_.plan.lane_shape == plan::LaneShape::kFenwick) return;
@@ -177,7 +177,10 @@ class OutcomeChecker {
     const bool has_survivors = settings_.plan.agreement == Agreement::kSurvivors;
     if (has_survivors || settings_.plan.algorithm == plan::Algorithm::kAllGather) return;
     for (const RankHistory& rank : history_.ranks) {
-      const std::uint64_t bound = 2 * rank.statistics.max_ports * rank.statistics.max_rounds + 2;
+      const auto endpoint = static_cast<int>(&rank - history_.ranks.data());
+      const std::uint64_t bound =
+          (2 * rank.statistics.max_ports * rank.statistics.max_rounds + 2) *
+          (1 + std::ranges::count(job_.config.endpoints, endpoint, &plan::EndpointLayout::gateway));
       require(rank.statistics.max_applications <= bound, "bounded: {} applications exceed {}",
               rank.statistics.max_applications, bound);
     }

@@ -40,6 +40,8 @@ void draw_layout(Random& random, int endpoint_count, protocol::EpochConfig& conf
   }
   for (int host = 0; host < host_count; ++host) config.agent_addresses.push_back(make_address(endpoint_count + host));
   config.settings.host_count = host_count;
+  // The other jobs are flat: the endpoints of a host communicate through sockets.
+  if ((first_rank + host_count) % 3 != 0) plan::assign_gateways(config.endpoints);
 }
 
 void set_timeout(protocol::EpochSettings& settings, Nanoseconds timeout_ns) {

@@ -14,6 +14,10 @@ struct ScanRequest {
   bool must_synchronize = false;  // Every member's end depends on every member's start.
   int root = -1;                  // If not negative, only this member needs the total.
   int radix = 2;
+  int slice_count = 1;   // For the sliced tree.
+  Runs attached_inputs;  // Of the endpoints that are attached to this gateway, for the butterfly and the trees.
+
+  [[nodiscard]] Runs list_inputs() const;
 };
 
 // Ranges are relative to the group: `prefix` starts at its first rank. Fields that were not requested are unspecified.
@@ -22,12 +26,19 @@ struct ScanResult {
   Partial prefix;
   Partial inclusive;  // Empty unless the pattern has it more cheaply than as prefix·input.
   Partial total;
+  std::vector<Partial> attached_prefixes;
 };
 
 // Whether this member's result depends on every member.
 inline bool awaits_all_members(const Group& group, const ScanRequest& request) {
   return request.must_synchronize || (request.needs_total && (request.root < 0 || request.root == group.get_index()));
 }
+
+// The runs that another member needs to be sent.
+std::span<const Partial> select_needed_runs(const Group& group, const ScanRequest& request, const Runs& runs);
+// Receives those of `members` from `source`, and appends all their runs to `runs`.
+void fetch_needed_runs(Group& group, const ScanRequest& request, int source, Range members, Runs& runs);
+ScanResult collect_results(const ScanRequest& request, RunFolder& folder, const Partial& total);
 
 // For lanes and for endpoints.
 ScanResult emit_butterfly(Group& group, const ScanRequest& request);
@@ -42,7 +53,8 @@ struct WindowPort {
 // The messages of a round that starts with `window`, nearest sender first.
 std::vector<WindowPort> list_window_ports(int endpoint_count, int radix, int window, int digit);
 ScanResult emit_window_scan(EndpointGroup& group, const ScanRequest& request, Algorithm algorithm);
-ScanResult emit_tree(EndpointGroup& group, const ScanRequest& request);
+// `algorithm` is kTree, kSlicedTree or kStar.
+ScanResult emit_tree(EndpointGroup& group, const ScanRequest& request, Algorithm algorithm);
 Partial emit_tree_broadcast(EndpointGroup& group, Partial total, int root, int radix);
 // Variant 0 has its leaves at the even endpoints, and variant 1 at the odd ones.
 ScanResult emit_binary_tree(EndpointGroup& group, const ScanRequest& request, int variant);

@@ -86,7 +86,8 @@ std::uint64_t choose_slice_elements(std::uint64_t element_count, std::uint64_t e
 }
 
 int count_slices(const Plan& plan) {
-  return plan.slice_elements == 0 ? 1 : static_cast<int>((plan.segment_elements - 1) / plan.slice_elements + 1);
+  return plan.slice_elements == 0 ? plan.endpoint_slice_count
+                                  : static_cast<int>((plan.segment_elements - 1) / plan.slice_elements + 1);
 }
 
 LaneProgram build_sliced_program(const Plan& plan, int lane_count, int lane) {

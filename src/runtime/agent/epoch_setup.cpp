@@ -49,6 +49,7 @@ protocol::HostOffer describe_host(const std::vector<int>& ranks, const AgentOpti
 protocol::EpochConfig make_epoch_config(const protocol::Roster& roster, int host, const protocol::Key& job_key,
                                         const protocol::LinkEmulation& link) {
   protocol::EpochConfig config{.endpoints = roster.endpoints};
+  if (!roster.settings.is_flat) plan::assign_gateways(config.endpoints);
   protocol::EpochSettings& settings = config.settings;
   settings.epoch_id = roster.epoch_id;
   settings.recovery_count = roster.generation - 1;

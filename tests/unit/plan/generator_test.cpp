@@ -37,6 +37,10 @@ Plan draw_plan(const Topology& topology) {
   if (topology.get_endpoint_count() == 1 && draw_boolean()) {
     plan.confirm_lane_shape = LaneShape::kButterfly;
   }
+  plan.uses_gateways = is_block_pattern(plan.algorithm) && topology.has_attached_endpoints();
+  PatternGeometry geometry(topology, plan);
+  plan.endpoint_slice_count = count_pattern(plan.algorithm, geometry, plan.radix, {}, draw_integer(1, 20)).slice_count;
+  plan.segment_elements = plan.endpoint_slice_count;
   plan.synchronizes_compute |= has_total(plan.collective) && plan.collective != Collective::kReduce;
   plan.is_synchronizing = plan.synchronizes_compute || plan.has_confirm;
   return plan;
@@ -53,13 +57,15 @@ TEST(Generators, EveryCombinationIsExactOnUnevenHosts) {
 }
 
 // The formulas of docs/algorithms.md.
-int compute_application_bound(const Plan& plan, int endpoint_count) {
+int compute_pattern_application_bound(const Plan& plan, int endpoint_count) {
   const int fold_count = (plan.radix - 1) * compute_ceil_log(plan.radix, endpoint_count);
   const int final_count = plan.collective == Collective::kInclusiveScan ? 1 : 0;
   switch (plan.algorithm) {
     case Algorithm::kButterfly:
       return has_prefix(plan.collective) ? fold_count + compute_ceil_log(plan.radix, endpoint_count) : fold_count;
     case Algorithm::kTree:
+    case Algorithm::kSlicedTree:
+    case Algorithm::kStar:
       return has_prefix(plan.collective) ? 2 * fold_count : fold_count;
     case Algorithm::kBinaryTree:
     case Algorithm::kTwoTree:
@@ -84,14 +90,20 @@ TEST(Generators, FlatPlansMeetTheDocumentedAndThePlannedBounds) {
     plan.has_confirm = false;
     plan.is_synchronizing = plan.synchronizes_compute;
     const PlanCounts counts = verify_plan({layouts}, plan, {}).counts;
-    const PatternCounts planned = count_pattern(plan.algorithm, rank_count, plan.radix, get_pattern_needs(plan));
+    PatternGeometry geometry({layouts}, plan);
+    const PatternCounts planned =
+        count_pattern(plan.algorithm, geometry, plan.radix, get_pattern_needs(plan), plan.endpoint_slice_count);
     RC_ASSERT(counts.rounds <= planned.rounds);
     RC_ASSERT(counts.ports <= planned.ports);
     if (plan.payload == Payload::kCanonical) {
-      RC_ASSERT(counts.max_applications <= counts.max_received_vectors + 3 * compute_ceil_log(2, rank_count));
+      // The leaders of a tree also compute the prefixes that they send, at most one for each node that they received.
+      const int weight = is_block_pattern(plan.algorithm) && plan.algorithm != Algorithm::kButterfly ? 2 : 1;
+      RC_ASSERT(counts.max_extra_applications <= planned.applications + 3 * compute_ceil_log(2, rank_count));
+      RC_ASSERT(counts.max_extra_applications + 2 <=
+                weight * counts.max_received_vectors + 3 * compute_ceil_log(2, rank_count));
     } else {
-      RC_ASSERT(counts.max_received_vectors <= planned.received_vectors);
-      RC_ASSERT(counts.max_applications <= compute_application_bound(plan, rank_count));
+      RC_ASSERT(counts.max_received_vectors <= planned.received_vectors + 1e-9);
+      RC_ASSERT(counts.max_applications <= compute_pattern_application_bound(plan, rank_count));
     }
   });
 }

@@ -6,6 +6,7 @@
 #include <rapidcheck.h>
 
 #include "plan/limits.hpp"
+#include "plan/pattern_geometry.hpp"
 #include "plan/verifier.hpp"
 #include "rankscan/status.hpp"
 #include "unit/plan/random_inputs.hpp"
@@ -99,6 +100,32 @@ TEST(Planner, DefaultMeetsTheRoundBoundForEveryCollective) {
     const PlanCounts counts = verify_choice(context, shape).counts;
     RC_ASSERT(counts.rounds <= (rank_count == 2 && shape.commit == Commit::kBlocking ? 2 : bound));
   });
+}
+
+TEST(Planner, DefaultMeetsTheApplicationBoundForEveryCall) {
+  check_property(20, [] {
+    const std::vector<EndpointLayout> layouts =
+        draw_boolean() ? draw_layouts() : make_flat_layouts(draw_integer(1, 130));
+    const PlanningContext context{{layouts}, {}, draw_costs()};
+    CallShape shape = draw_shape(context.topology);
+    if (draw_boolean()) shape.count = draw_integer(0, 1);
+    const Plan plan = choose_plan(context, shape);
+    const int endpoint_count = PatternGeometry(context.topology, plan).get_max_endpoints_per_member();
+    RC_ASSERT(verify_plan(context.topology, plan, shape).counts.max_extra_applications <=
+              endpoint_count * compute_application_bound(context.topology.get_rank_count()));
+  });
+}
+
+TEST(Planner, SlowLinkDoesNotTradeApplicationsBeyondTheBoundForRounds) {
+  for (const int rank_count : {100, 250, 1000}) {
+    const auto layouts = make_flat_layouts(rank_count);
+    CallShape shape = make_shape(Collective::kExclusiveScan);
+    for (const bool is_exact : {true, false}) {
+      shape.is_exact = is_exact;
+      const PlanCounts counts = verify_choice({{layouts}, {}, {.latency_ns = 2e7}}, shape).counts;
+      EXPECT_LE(counts.max_extra_applications, compute_application_bound(rank_count)) << rank_count;
+    }
+  }
 }
 
 TEST(Planner, LayoutParenthesisationIgnoresMeasuredCosts) {
@@ -213,7 +240,7 @@ TEST(Planner, LongScanOnSharedCoresHasOneSegmentInFlight) {
   EXPECT_EQ(plan.window, 1);
 }
 
-TEST(Planner, MebibyteBetweenMachinesIsATwoTreeEvenIfTheCalibrationFindsNoByteCost) {
+TEST(Planner, MebibyteBetweenMachinesIsSplitEvenIfTheCalibrationFindsNoByteCost) {
   const std::vector<EndpointLayout> layouts = make_flat_layouts(32);
   const CostParameters costs{
       .latency_ns = 1.5e6, .message_overhead_ns = 1.7e5, .load_factor = 2, .receive_buffer_bytes = 8 << 20};
@@ -221,7 +248,8 @@ TEST(Planner, MebibyteBetweenMachinesIsATwoTreeEvenIfTheCalibrationFindsNoByteCo
        {Collective::kExclusiveScan, Collective::kInclusiveScan, Collective::kReduce, Collective::kAllReduce}) {
     CallShape shape = make_shape(collective);
     shape.count = 8192;
-    EXPECT_EQ(choose_plan({{layouts}, {}, costs}, shape).algorithm, Algorithm::kTwoTree);
+    EXPECT_THAT(choose_plan({{layouts}, {}, costs}, shape).algorithm,
+                ::testing::AnyOf(Algorithm::kTwoTree, Algorithm::kSlicedTree));
   }
 }
 
@@ -259,8 +287,9 @@ TEST(Planner, PipelineWindowFitsTheReceiveBuffer) {
   const Plan plan = choose_plan(context, shape);
   ASSERT_TRUE(plan.is_pipelined);
   const PlanCounts counts = verify_plan(context.topology, plan, shape).counts;
-  EXPECT_LE(plan.segment_elements * shape.element_bytes * plan.window * counts.max_received_vectors,
-            context.costs.receive_buffer_bytes);
+  EXPECT_LE(
+      static_cast<double>(plan.segment_elements * shape.element_bytes) * plan.window * counts.max_received_vectors,
+      context.costs.receive_buffer_bytes);
 }
 
 TEST(Planner, RefusesInvalidCallsAndNamesTheCause) {

@@ -28,7 +28,13 @@ inline std::vector<EndpointLayout> draw_layouts() {
     rank_count = draw_integer(1, max_rank_count);
     lane_count = draw_boolean() ? rank_count : draw_integer(1, rank_count);
   }
-  return make_layouts(sizes);
+  std::vector<EndpointLayout> layouts = make_layouts(sizes);
+  if (draw_integer(0, 2) == 0) {
+    const int last_host = draw_integer(1, 20);
+    for (EndpointLayout& layout : layouts) layout.host = draw_integer(0, last_host);
+    assign_gateways(layouts);
+  }
+  return layouts;
 }
 
 // Checks `property` on `batch_count` times RapidCheck's 100 cases.

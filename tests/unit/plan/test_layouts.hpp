@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <utility>
 #include <vector>
 
@@ -27,6 +28,17 @@ inline std::vector<EndpointLayout> make_layouts(const std::vector<std::pair<int,
 
 inline std::vector<EndpointLayout> make_flat_layouts(int rank_count) {
   return make_layouts(std::vector<std::pair<int, int>>(rank_count, {1, 1}));
+}
+
+// Takes the host of each rank. Every host has two cores.
+inline std::vector<EndpointLayout> make_placed_layouts(int rank_count, const std::function<int(int)>& get_host) {
+  std::vector<EndpointLayout> layouts;
+  for (int rank = 0; rank < rank_count; ++rank) {
+    if (layouts.empty() || layouts.back().host != get_host(rank)) layouts.push_back({rank, 0, 1, get_host(rank)});
+    layouts.back().lane_count = std::min(2, ++layouts.back().rank_count);
+  }
+  assign_gateways(layouts);
+  return layouts;
 }
 
 // Eight affine maps.

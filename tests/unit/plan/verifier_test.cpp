@@ -23,8 +23,7 @@ class PlantedBug : public ::testing::Test {
   }
 
   void build_plan_with_separate_outputs() {
-    shape_.is_exact = false;
-    build_plan({.parenthesisation = Parenthesisation::kCanonical});
+    build_plan({.segment_bytes = 256});
     ASSERT_FALSE(get_program().is_in_place);
   }
 

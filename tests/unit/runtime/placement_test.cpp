@@ -27,7 +27,7 @@ TEST(Placement, VirtualNodesDivideOrShareTheCores) {
 TEST(Placement, EndpointsAreMaximalRunsUnlessFlat) {
   const std::array ranks = {0, 1, 2, 5, 7, 8};
   EXPECT_THAT(divide_into_endpoints(ranks, false, 2),
-              ElementsAre(FieldsAre(0, 3, 2, 0), FieldsAre(5, 1, 1, 0), FieldsAre(7, 2, 2, 0)));
+              ElementsAre(FieldsAre(0, 3, 2, 0, -1), FieldsAre(5, 1, 1, 0, -1), FieldsAre(7, 2, 2, 0, -1)));
   EXPECT_EQ(divide_into_endpoints(ranks, true, 2).size(), ranks.size());
 }
 

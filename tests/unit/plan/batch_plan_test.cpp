@@ -1,0 +1,89 @@
+// The plans of fused steps between machines, with ranks in blocks and placed otherwise.
+#include <gtest/gtest.h>
+
+#include "base/rank_placement.hpp"
+#include "plan/limits.hpp"
+#include "plan/verifier.hpp"
+#include "unit/plan/test_layouts.hpp"
+
+namespace rankscan::plan {
+namespace {
+
+constexpr CostParameters kMachineCosts{
+    .latency_ns = 8e5, .message_overhead_ns = 1.5e5, .byte_ns = 4, .load_factor = 2, .receive_buffer_bytes = 8 << 20};
+
+CallShape make_batch_shape(std::uint64_t step_count, bool is_exact = true) {
+  return {.collective = Collective::kExclusiveScanWithTotal,
+          .commit = Commit::kDeferred,
+          .count = step_count,
+          .element_bytes = 1088,
+          .is_exact = is_exact,
+          .is_batch = true,
+          .concurrency = step_count > 1 ? 2 : 1};
+}
+
+std::vector<EndpointLayout> make_block_layouts(int rank_count, int host_count) {
+  return make_placed_layouts(rank_count, [&](int rank) { return find_block(rank_count, host_count, rank); });
+}
+
+// Hosts 8 to 15 of 64 are lost.
+std::vector<EndpointLayout> make_takeover_layouts(int rank_count) {
+  return make_placed_layouts(rank_count, [&](int rank) {
+    const int host = find_block(rank_count, 64, rank);
+    return host / 8 == 1 ? get_default_backup_host(rank_count, 64, rank) : host;
+  });
+}
+
+Verification verify_batch(const std::vector<EndpointLayout>& layouts, const CallShape& shape) {
+  const Plan plan = choose_plan({{layouts}, {}, kMachineCosts}, shape);
+  EXPECT_FALSE(plan.is_pipelined);
+  EXPECT_EQ(plan.payload, shape.is_exact ? Payload::kCombined : Payload::kCanonical);
+  Verification verification = verify_plan({layouts}, plan, shape);
+  EXPECT_LE(verification.counts.rounds, compute_round_bound(shape.collective, Topology{layouts}.get_rank_count()));
+  return verification;
+}
+
+TEST(BatchPlan, SendsAboutFourVectorsThroughAHost) {
+  for (const int host_count : {56, 61, 64, 256, 1000}) {
+    const PlanCounts counts = verify_batch(make_block_layouts(4096, host_count), make_batch_shape(256)).counts;
+    EXPECT_LE(std::max(counts.max_sent_vectors, counts.max_received_vectors), host_count <= 256 ? 4 : 4.5)
+        << host_count << " hosts";
+  }
+  EXPECT_LE(verify_batch(make_block_layouts(4096, 64), make_batch_shape(256, false)).counts.max_sent_vectors, 4);
+}
+
+TEST(BatchPlan, EverySizeUpToTheMaximumIsInPlaceAndWithinTheRoundBound) {
+  for (const auto& layouts : {make_block_layouts(3000, 64), make_takeover_layouts(3000)}) {
+    for (const bool is_exact : {true, false}) {
+      const std::uint64_t max_count = find_max_batch_elements({{layouts}}, make_batch_shape(2, is_exact));
+      EXPECT_GE(max_count, is_exact ? 200U : 50U);
+      for (std::uint64_t count = max_count; count > 0; count /= 5) {
+        const CallShape shape = make_batch_shape(count, is_exact);
+        verify_batch(layouts, shape);
+        EXPECT_TRUE(build_lane_program({layouts}, choose_plan({{layouts}}, shape), 0, 1, 0).is_in_place);
+      }
+    }
+  }
+}
+
+TEST(BatchPlan, TakeoverAddsNoMessagesToAStepAndAtMostDoublesTheBytesOfAHost) {
+  const auto before = make_block_layouts(4096, 64);
+  const auto after = make_takeover_layouts(4096);
+  EXPECT_LE(verify_batch(after, make_batch_shape(1)).messages.size(),
+            verify_batch(before, make_batch_shape(1)).messages.size());
+  EXPECT_LE(verify_batch(after, make_batch_shape(256)).counts.max_sent_vectors,
+            2 * verify_batch(before, make_batch_shape(256)).counts.max_sent_vectors);
+}
+
+TEST(BatchPlan, RoundRobinPlacementSendsOnlyBetweenGateways) {
+  const auto layouts = make_placed_layouts(3000, [](int rank) { return rank % 64; });
+  for (const bool is_exact : {true, false}) {
+    const Verification verification = verify_batch(layouts, make_batch_shape(8, is_exact));
+    EXPECT_LE(verification.counts.max_sent_vectors, 4 * 47);
+    for (const MessageRecord& message : verification.messages)
+      ASSERT_LT(std::max(message.sender, message.receiver), 64);
+  }
+}
+
+}  // namespace
+}  // namespace rankscan::plan
