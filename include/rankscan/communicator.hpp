@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 
+#include "rankscan/batch.hpp"
 #include "rankscan/call.hpp"
 #include "rankscan/export.h"
 #include "rankscan/options.hpp"
@@ -39,6 +40,8 @@ class RANKSCAN_EXPORT Communicator {
   // The index of this rank's host, and the number of hosts.
   [[nodiscard]] int get_host_index() const noexcept;
   [[nodiscard]] int get_host_count() const noexcept;
+  // The limit on each wait, or kNoTimeout.
+  [[nodiscard]] std::chrono::nanoseconds get_timeout() const noexcept;
   [[nodiscard]] Statistics get_statistics() const noexcept;
   void reset_statistics() noexcept;
   // The algorithm of the latest call, as `--algorithm` spells it.
@@ -59,6 +62,12 @@ class RANKSCAN_EXPORT Communicator {
   Status run(const Call& call);
   // The request keeps `owner` until it is destroyed, for whatever `call` points to.
   [[nodiscard]] Request start(const Call& call, std::shared_ptr<const void> owner = nullptr);
+
+  // Waits until the batch can begin, and then calls `write_input`, unless the communicator has failed. If that throws,
+  // the batch fails on all ranks like a call whose operator throws. Read the result with Request::wait_provisional.
+  [[nodiscard]] Request start_batch(const Batch& batch, const InputWriter& write_input);
+  // The greatest `count` of such a batch, or 0. It is equal on all ranks, and can change in recover().
+  [[nodiscard]] std::uint64_t find_max_batch_count(const Batch& batch) const;
 
   // prefix = the inputs of all lower ranks, combined in rank order. Rank 0 gets the identity.
   template <typename Operation>

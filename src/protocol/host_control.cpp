@@ -12,9 +12,17 @@ namespace {
 
 Step get_prepared_step(const LaneView& lane) { return lane.control->state.load() & LaneControl::kStepMask; }
 
+Step find_finished_step(const LaneView& lane) {
+  Step step = 0;
+  for (const EntryControl& entry : std::span(lane.entries, kEntryCount)) {
+    step = std::max(step, Step{entry.finished_step.load().step});
+  }
+  return step;
+}
+
 void add_rank_progress(const LaneView& lane, HostReport& report) {
   // A leader that has entered a step blocks it even before it starts the program, while it waits for the inputs.
-  if (lane.control->is_executing.load() || lane.entered_steps[0].load() > get_prepared_step(lane)) {
+  if (lane.entered_steps[0].load() > std::min(get_prepared_step(lane), find_finished_step(lane))) {
     report.leader_ranks.push_back(lane.first_rank);
   }
   for (int index = 0; index < lane.rank_count; ++index) {
@@ -37,16 +45,6 @@ std::map<Step, StepDescriptor> list_retained_steps(const LaneView& lane, Step la
     if (const auto descriptor = lane.read_descriptor(entry, step)) steps.emplace(step, *descriptor);
   }
   return steps;
-}
-
-// Derived from words that the lane writes anyway, so that a fault-free step pays nothing for it. A leader sets
-// is_executing before it prepares a step and clears it at the end of the program, so the loads must be in this order.
-Step find_finished_step(const LaneView& lane) {
-  const Step prepared = get_prepared_step(lane);
-  const bool has_finished = !lane.control->is_executing.load() ||
-                            std::ranges::any_of(std::span(lane.entered_steps, lane.rank_count),
-                                                [&](const auto& entered) { return entered.load() > prepared; });
-  return has_finished || prepared == 0 ? prepared : prepared - 1;
 }
 
 // True if the lane has all inputs of `step`, its leader's latest, and the call cannot return yet. Its ranks then wait
@@ -97,15 +95,15 @@ HostReport HostControl::freeze() {
   return report;
 }
 
-// The rules by which a rank commits: a confirm barrier confirms its own step, and a synchronizing step the previous
-// one.
 Step HostControl::find_confirmed_step() const {
   Step confirmed = 0;
   for (const LaneView& lane : local_lanes_) {
-    for (const auto& [step, descriptor] : list_retained_steps(lane, find_finished_step(lane))) {
-      const plan::Plan& plan = descriptor.plan;
-      if (plan.is_pipelined || !plan.is_synchronizing) continue;
-      confirmed = std::max(confirmed, plan.has_confirm ? step : step - 1);
+    for (int entry = 0; entry < kEntryCount; ++entry) {
+      const FinishedStep finished = lane.entries[entry].finished_step.load();
+      const auto descriptor = lane.read_descriptor(entry, finished.step);
+      if (!descriptor) continue;
+      const StepPosition position{finished.step, descriptor->depth, entry};
+      confirmed = std::max(confirmed, get_confirmed_step(descriptor->plan, position, finished.completion));
     }
   }
   return confirmed;

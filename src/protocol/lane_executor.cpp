@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/assert.hpp"
 #include "protocol/working_set.hpp"
 
 namespace rankscan::protocol {
@@ -52,16 +53,17 @@ void LaneExecutor::advance(StepRun& run, Step commit_index) {
 void LaneExecutor::start(StepRun& run) {
   const CachedPlan& cached = *run.cached;
   EntryControl& entry = lane_.entries[run.entry];
-  const std::uint64_t descriptor_key = cached.hash + (run.value_bytes << 16U) + run.variant;
+  RANKSCAN_ASSERT(entry.finished_step.load(std::memory_order_relaxed).step ==
+                  entry.started_step.load(std::memory_order_relaxed));
+  const std::uint64_t descriptor_key = cached.hash + (run.value_bytes << 16U) + (run.depth << 8U) + run.variant;
   if (entry.descriptor_key != descriptor_key) {
     entry.started_step.exchange(0);
-    lane_.descriptors[run.entry] = {cached.hash, cached.signature, cached.plan,
-                                    run.variant, run.value_bytes,  cached.stride};
+    lane_.descriptors[run.entry] = {cached.hash, cached.signature, cached.plan,  run.variant,
+                                    run.depth,   run.value_bytes,  cached.stride};
     entry.descriptor_key = descriptor_key;
   }
   entry.sent_instruction_count.store(0, std::memory_order_relaxed);
   entry.started_step.store(run.step, std::memory_order_release);
-  lane_.control->is_executing.store(true, std::memory_order_relaxed);
   // Fixed before the first signal, so that the minimum over all lanes is the same wherever the step ends.
   run.application_ns = cached.measured_application_ns;
   run.is_started = true;
@@ -71,6 +73,7 @@ WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruct
   // The decision replaces the confirm barrier. The lane then sends no further confirmation either: a peer that has not
   // seen the decision would conclude that all lanes have prepared the step, and reuse entries that some still need.
   const bool is_confirmed = run.is_prepared && run.can_skip_confirm(commit_index);
+  run.is_confirm_skipped |= is_confirmed;
   WaitReason reason = WaitReason::kNone;
   switch (instruction.opcode) {
     case plan::Opcode::kCombine:
@@ -191,6 +194,9 @@ WaitReason LaneExecutor::await_batch(StepRun& run, int max_signal_count) const {
 WaitReason LaneExecutor::prepare(StepRun& run, Step commit_index) const {
   std::atomic<std::uint64_t>& state = lane_.control->state;
   std::uint64_t expected = state.load(std::memory_order_relaxed);
+  // The word stands for all earlier steps too, so overlapping batches are prepared in order.
+  if (run.depth > 1 && (expected & LaneControl::kStepMask) + 1 < run.step) return WaitReason::kLeader;
+  RANKSCAN_ASSERT((expected & LaneControl::kStepMask) < run.step);
   do {
     if ((expected & LaneControl::kFrozen) != 0 && run.step > commit_index) return WaitReason::kLeader;
   } while (!state.compare_exchange_weak(expected, (expected & ~LaneControl::kStepMask) | run.step));
@@ -203,12 +209,17 @@ void LaneExecutor::finish(const StepRun& run) {
   raise_maximum(statistics_.max_applications, run.application_count);
   raise_maximum(statistics_.max_hops, run.hop_count);
   raise_maximum(statistics_.max_shared_memory_steps, run.signal_count);
-  lane_.control->is_executing.store(false, std::memory_order_relaxed);
-  if (lane_.rank_count == 1) return;
+  RANKSCAN_ASSERT(run.is_prepared != run.cached->plan.is_pipelined);
   EntryControl& entry = lane_.entries[run.entry];
   entry.final_application_ns = run.application_ns;
   entry.final_round_count = run.round_count;
-  entry.finished_step.store(run.step);
+  const FinishedStep finished{run.step & FinishedStep::kStepMask,
+                              run.is_confirm_skipped ? Completion::kByDecision : Completion::kByBarrier};
+  if (lane_.rank_count == 1) {
+    entry.finished_step.store(finished, std::memory_order_release);
+    return;
+  }
+  entry.finished_step.store(finished);
   lane_.control->finished.notify(platform_);
 }
 

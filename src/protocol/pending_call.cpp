@@ -78,6 +78,16 @@ bool overlaps(const void* first, const void* second, std::uint64_t byte_count) {
   }
 }
 
+[[gnu::hot]] void validate_batch(const PendingCall& pending) {
+  if (pending.batch.concurrency != pending.get_max_depth()) {
+    refuse("the concurrency of a batch is {}; expected 1 to {}", pending.batch.concurrency, kMaxBatchConcurrency);
+  }
+  if (pending.get_byte_count() == 0 || pending.get_byte_count() > kMaxSegmentBytes) {
+    refuse("a batch with count {} has {} bytes; expected 1 to {}", pending.call.count, pending.get_byte_count(),
+           kMaxSegmentBytes);
+  }
+}
+
 }  // namespace
 
 std::byte* StagingBuffer::reserve(std::uint64_t byte_count) {
@@ -95,7 +105,8 @@ std::byte* StagingBuffer::reserve(std::uint64_t byte_count) {
   return memory_.get();
 }
 
-[[gnu::hot]] void PendingCall::reset(const Call& new_call, std::uint64_t new_sequence) {
+[[gnu::hot]] void PendingCall::reset(const Call& new_call, BatchInput new_batch, std::uint64_t new_sequence) {
+  batch = new_batch;
   call = new_call;
   if (call.argument_error != nullptr) {
     argument_error = call.argument_error;
@@ -118,14 +129,14 @@ PendingCall::Destinations PendingCall::reserve_staging() {
     prefix_value = nullptr;
     total_value = nullptr;
   } else {
-    const Destinations destinations = reserve_staging();
+    const Destinations copies = reserve_staging();
     const auto move_value = [&](const std::byte*& value, std::byte* destination) {
       if (value == nullptr || value == destination) return;
       copy_vector(destination, value, get_byte_count());
       value = destination;
     };
-    move_value(prefix_value, destinations.prefix);
-    move_value(total_value, destinations.total);
+    move_value(prefix_value, copies.prefix);
+    move_value(total_value, copies.total);
   }
   *std::exchange(holder, nullptr) = nullptr;
 }
@@ -160,7 +171,11 @@ bool PendingCall::write_first_prefix(std::byte* destination, std::uint64_t first
   }
   if (call.collective == Collective::kBarrier) return;
   validate_shape(call, rank_count);
-  if (call.count != 0) validate_buffers(call, rank);
+  if (pending.batch.write_input != nullptr) {
+    validate_batch(pending);
+  } else if (call.count != 0) {
+    validate_buffers(call, rank);
+  }
 }
 
 }  // namespace rankscan::protocol

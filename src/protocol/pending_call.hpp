@@ -1,6 +1,7 @@
 // One rank's state of one call, from its start until its outputs are written.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <memory>
 #include <new>
@@ -8,6 +9,7 @@
 #include <string>
 
 #include "protocol/decision.hpp"
+#include "rankscan/batch.hpp"
 #include "rankscan/call.hpp"
 
 namespace rankscan::protocol {
@@ -28,18 +30,32 @@ class StagingBuffer {
 
 struct PendingCall;
 
+// What distinguishes a batch from a deferred exclusive scan with total.
+struct BatchInput {
+  int concurrency = 0;                       // 0 for any other call.
+  const InputWriter* write_input = nullptr;  // Replaces Call::input. Valid until the call reaches Goal::kInputWritten.
+};
+
+enum class CallStage : std::uint8_t {
+  kQueued,
+  kEntered,   // This rank has entered all steps of the call.
+  kFinished,  // It has the value.
+};
+
 struct CallProgress {
   Step outcome_step = kNoStep;  // The call succeeds if a decision's commit index covers this step.
   PendingCall* next = nullptr;  // In the engine's queue.
-  // The calls up to this sequence are awaited: a barrier follows this call unless they are committed by then.
-  std::uint64_t awaited_sequence = 0;
+  // A barrier follows this call unless the steps up to its own commit this one.
+  Step awaited_step = 0;
+  // Set if the caller waited for the commit before outcome_step was known: the call whose awaited_step that becomes.
+  PendingCall* last_call_before_wait = nullptr;
 
   // The result, in shared memory or in `staging`. Null for an output that this rank lacks or has already written.
   const std::byte* prefix_value = nullptr;
   const std::byte* total_value = nullptr;
   // While the values are in shared memory: the engine's record that this call holds it.
   PendingCall** holder = nullptr;
-  bool has_value = false;
+  CallStage stage = CallStage::kQueued;
   bool is_value_read = false;  // wait_provisional has returned it.
   bool is_commit_requested = false;
 
@@ -49,24 +65,29 @@ struct CallProgress {
 // The caller owns it, and keeps it at one address from RankEngine::start until RankEngine::complete.
 struct PendingCall : CallProgress {
   Call call;
+  BatchInput batch;
   std::uint64_t sequence = 0;
   StatusCode argument_error_code = StatusCode::kInvalidArgument;  // Set by the owner, for call.argument_error.
   std::optional<Status> outcome;                                  // Set by the owner, from RankEngine::complete.
   Nanoseconds start_time = 0;                                     // Set by the owner, if it traces.
   std::string argument_error;                                     // Owns call.argument_error.
   StagingBuffer staging;
+  struct Destinations {
+    std::byte* prefix;
+    std::byte* total;
+  };
+  Destinations destinations{};  // Of a pipelined call's segments: staging memory, or the caller's outputs.
 
   // Prepares the object for a new call. It keeps its staging memory.
-  void reset(const Call& new_call, std::uint64_t new_sequence);
+  void reset(const Call& new_call, BatchInput new_batch, std::uint64_t new_sequence);
+
+  // The most calls in flight, this one included, when it begins.
+  [[nodiscard]] int get_max_depth() const { return std::clamp(batch.concurrency, 1, kMaxBatchConcurrency); }
 
   [[nodiscard]] std::uint64_t get_byte_count() const {
     return call.collective == Collective::kBarrier ? 0 : call.count * call.operation.element_bytes;
   }
 
-  struct Destinations {
-    std::byte* prefix;
-    std::byte* total;
-  };
   // Room for each output of the collective. Throws Error(kResourceExhausted).
   Destinations reserve_staging();
   // Gives up the shared memory, and stages the values if they are still needed. Throws Error(kResourceExhausted).

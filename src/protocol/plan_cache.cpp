@@ -26,12 +26,12 @@ bool has_same_name(std::string_view first, std::string_view second) {
 }
 
 // Equivalent to comparing with make_signature(call), without hashing the operator's name.
-[[gnu::hot]] bool matches(const CachedPlan& cached, const Call& call) {
+[[gnu::hot]] bool matches(const CachedPlan& cached, const Call& call, int batch_concurrency) {
   const Signature& signature = cached.signature;
   if (!uses_operator(call.collective)) return signature == make_signature(call);
   const OperatorView& operation = call.operation;
   return signature.collective == call.collective && signature.commit == call.commit && signature.count == call.count &&
-         signature.element_bytes == operation.element_bytes &&
+         signature.batch_concurrency == batch_concurrency && signature.element_bytes == operation.element_bytes &&
          signature.element_alignment == operation.element_alignment &&
          (call.collective != Collective::kReduce || signature.root == call.root) &&
          (signature.can_fail != 0) == operation.can_fail && (signature.is_exact != 0) == operation.is_exact &&
@@ -47,19 +47,24 @@ PlanCache::PlanCache(const plan::PlanningContext& context, int rank)
       endpoint_(context.topology.find_endpoint(rank)),
       lane_(context.topology.endpoints[endpoint_].find_lane(rank)) {}
 
-[[gnu::hot]] CachedPlan& PlanCache::find_plan(const Call& call) {
-  if (latest_plan_ == nullptr || !matches(*latest_plan_, call)) latest_plan_ = &find_other_plan(call);
+[[gnu::hot]] CachedPlan& PlanCache::find_plan(const Call& call, int batch_concurrency) {
+  if (latest_plan_ == nullptr || !matches(*latest_plan_, call, batch_concurrency))
+    latest_plan_ = &find_other_plan(call, batch_concurrency);
   return *latest_plan_;
 }
 
-CachedPlan& PlanCache::find_other_plan(const Call& call) {
-  auto found = std::ranges::find_if(plans_, [&](const auto& cached) { return matches(*cached, call); });
+CachedPlan& PlanCache::find_other_plan(const Call& call, int batch_concurrency) {
+  auto found =
+      std::ranges::find_if(plans_, [&](const auto& cached) { return matches(*cached, call, batch_concurrency); });
   if (found == plans_.end()) {
     auto cached = std::make_unique<CachedPlan>();
     cached->signature = make_signature(call);
+    cached->signature.batch_concurrency = static_cast<std::uint8_t>(batch_concurrency);
     cached->operator_name = call.operation.name;
     choose_plan(*cached, 0);
-    cached->is_calibrating = uses_operator(call.collective) && call.count != 0 && can_calibrate(cached->plan);
+    // Calibration replaces the plan, which an overlapping batch could be executing.
+    cached->is_calibrating =
+        batch_concurrency <= 1 && uses_operator(call.collective) && call.count != 0 && can_calibrate(cached->plan);
     if (plans_.size() == kMaxPlanCount) plans_.pop_back();
     found = plans_.insert(plans_.end(), std::move(cached));
   }
@@ -105,19 +110,24 @@ OutputSlots PlanCache::get_output_slots(const CachedPlan& cached, int variant) c
   return outputs;
 }
 
+plan::CallShape make_call_shape(const Signature& signature) {
+  return {.collective = signature.collective,
+          .commit = signature.commit,
+          .root = signature.root,
+          .count = signature.count,
+          .element_bytes = std::max<std::uint64_t>(signature.element_bytes, 1),
+          .element_alignment = signature.element_alignment,
+          .can_fail = signature.can_fail != 0,
+          .is_exact = signature.is_exact != 0,
+          .is_element_wise = signature.is_element_wise != 0,
+          .is_batch = signature.batch_concurrency != 0,
+          .concurrency = std::max<int>(signature.batch_concurrency, 1)};
+}
+
 void PlanCache::choose_plan(CachedPlan& cached, std::uint32_t application_ns) const {
-  const Signature& signature = cached.signature;
-  const plan::CallShape shape{.collective = signature.collective,
-                              .commit = signature.commit,
-                              .root = signature.root,
-                              .count = signature.count,
-                              .element_bytes = std::max<std::uint64_t>(signature.element_bytes, 1),
-                              .element_alignment = signature.element_alignment,
-                              .can_fail = signature.can_fail != 0,
-                              .is_exact = signature.is_exact != 0,
-                              .is_element_wise = signature.is_element_wise != 0,
-                              .application_ns = static_cast<double>(application_ns),
-                              .sliced_application_ns = static_cast<double>(cached.sliced_application_ns)};
+  plan::CallShape shape = make_call_shape(cached.signature);
+  shape.application_ns = application_ns;
+  shape.sliced_application_ns = cached.sliced_application_ns;
   install_plan(cached, plan::choose_plan(context_, shape), application_ns);
 }
 

@@ -37,12 +37,14 @@ struct CachedPlan {
   std::vector<plan::LaneProgram> programs;  // One for each variant.
 };
 
+plan::CallShape make_call_shape(const Signature& signature);
+
 class PlanCache {
  public:
   PlanCache(const plan::PlanningContext& context, int rank);
 
-  // The result is valid until the next lookup. Throws Error if no plan can serve the call.
-  CachedPlan& find_plan(const Call& call);
+  // The results of the latest kMaxBatchConcurrency lookups are valid. Throws Error if no plan can serve the call.
+  CachedPlan& find_plan(const Call& call, int batch_concurrency = 0);
   CachedPlan& get_commit_plan();
 
   // Call it when a step of `cached` has finished, with the cost that the step's messages agreed.
@@ -51,7 +53,7 @@ class PlanCache {
   [[nodiscard]] OutputSlots get_output_slots(const CachedPlan& cached, int variant) const;
 
  private:
-  CachedPlan& find_other_plan(const Call& call);
+  CachedPlan& find_other_plan(const Call& call, int batch_concurrency);
   void choose_plan(CachedPlan& cached, std::uint32_t application_ns) const;
   void install_plan(CachedPlan& cached, const plan::Plan& chosen, std::uint32_t application_ns) const;
 

@@ -1,86 +1,101 @@
-// The fault-free path of RankEngine. rank_engine_failure.cpp has timeouts, causes and decisions.
 #include "protocol/rank_engine.hpp"
 
-#include <algorithm>
-#include <cstring>
-#include <utility>
+#include <fmt/format.h>
 
-#include "protocol/streaming_copy.hpp"
-#include "protocol/vector_copy.hpp"
+#include <algorithm>
+
+#include "base/assert.hpp"
+#include "protocol/recomputation.hpp"
 
 namespace rankscan::protocol {
-namespace {
-
-// A reserve lets a rank that gives up be scheduled within the timeout. Scheduling delays on a busy machine do not
-// shrink with the timeout, so the reserve has a floor.
-Nanoseconds compute_deadline_interval(const EpochSettings& settings) {
-  constexpr Nanoseconds kMinReserveNs = 60'000'000;
-  if (settings.timeout_ns == kNever) return kNever;
-  const Nanoseconds reserve_ns =
-      std::max(settings.view_change_timeout_ns / 8, std::min(kMinReserveNs, settings.timeout_ns / 8));
-  return std::max(settings.timeout_ns - settings.view_change_timeout_ns - reserve_ns, settings.timeout_ns / 8);
-}
-
-}  // namespace
 
 RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform, Network& network,
                        Statistics& statistics)
     : rank_(rank),
       rank_count_(region.get_topology().get_rank_count()),
-      agreement_(region.get_settings().plan.agreement),
-      deadline_ns_(compute_deadline_interval(region.get_settings())),
-      platform_(platform),
       statistics_(statistics),
+      lane_(region.find_lane(rank)),
+      values_(lane_, rank, statistics),
+      failure_(region, *lane_.control, rank, platform),
       plans_({region.get_topology(), region.get_settings().plan, region.get_settings().costs}, rank),
-      window_(region, rank, platform, network, statistics),
-      region_(region) {}
+      region_(region),
+      window_(region, lane_, rank, platform, network, statistics) {}
 
-[[gnu::hot]] void RankEngine::start(PendingCall& pending, const Call& call) {
-  pending.reset(call, ++started_sequence_);
+[[gnu::hot]] void RankEngine::start(PendingCall& pending, const Call& call, BatchInput batch) {
+  pending.reset(call, batch, ++call_count_);
   ++statistics_.calls;
-  if (is_failed_) return;
-  (tail_ == nullptr ? head_ : tail_->next) = &pending;
-  tail_ = &pending;
+  if (failure_.is_failed()) return;
+  calls_.push_call(pending);
   advance();
 }
 
 [[gnu::hot]] bool RankEngine::poll(PendingCall& pending, Goal goal) {
+  if (failure_.is_failed()) return true;
   const auto has_reached_goal = [&] {
-    return is_failed_ || (goal == Goal::kValue ? pending.has_value : is_committed(pending));
+    if (goal == Goal::kOutcome) return is_committed(pending);
+    return pending.stage >= (goal == Goal::kValue ? CallStage::kFinished : CallStage::kEntered);
   };
+  // Even if a decision has committed the call, so that later calls have the same step numbers as on the other ranks.
   if (goal == Goal::kOutcome && pending.call.commit == Commit::kDeferred && !pending.is_commit_requested) {
-    // The barrier follows all calls started so far, whether or not they have finished on this rank. It is requested
-    // even if a decision has committed the call, so that later calls have the same step numbers as on the other ranks.
-    pending.is_commit_requested = true;
-    std::uint64_t& awaited_sequence = tail_ == nullptr ? awaited_sequence_ : tail_->awaited_sequence;
-    awaited_sequence = std::max(awaited_sequence, pending.sequence);
+    request_commit(pending);
   }
-  if (has_reached_goal()) return true;
-  advance();
-  return has_reached_goal();
+  if (!has_reached_goal()) advance();
+  if (!has_reached_goal()) return failure_.is_failed();
+  pending.deadline = 0;
+  return true;
+}
+
+// A barrier, if one is needed, follows all calls started so far, whether or not this rank has entered them yet.
+[[gnu::hot]] void RankEngine::request_commit(PendingCall& pending) {
+  pending.is_commit_requested = true;
+  PendingCall* newest = calls_.get_newest();
+  if (calls_.get_first_unentered() == nullptr) {
+    sequencer_.await_commit(pending.outcome_step);
+  } else if (pending.outcome_step == kNoStep) {
+    pending.last_call_before_wait = newest;
+  } else {
+    newest->awaited_step = std::max(newest->awaited_step, pending.outcome_step);
+  }
+}
+
+[[gnu::hot]] Nanoseconds RankEngine::run_timers(PendingCall& pending, Nanoseconds now) {
+  StepWindow::TimerResult result;
+  try {
+    result = window_.run_timers(now);
+  } catch (...) {
+    failure_.raise_current_exception();
+  }
+  if (result.cause) {
+    halt_at(result.cause->invalid_step, *result.cause);
+    return now;
+  }
+  return std::min(result.next_time, failure_.run_timer(pending, now));
 }
 
 [[gnu::hot]] void RankEngine::list_working_set(WorkingSet& working_set) const {
-  if (head_ == nullptr || window_.get_size() == 0) return;
-  working_set.add_members(head_, area_holder_);
-  working_set.add(&entries_, kCacheLineBytes);
-  working_set.add_members(entry_holders_[0], entry_holders_[1]);
+  const PendingCall* pending = calls_.get_oldest();
+  if (pending == nullptr || window_.get_size() == 0) return;
+  working_set.add_members(calls_, lane_);
+  sequencer_.list_working_set(working_set);
+  values_.list_working_set(working_set);
+  failure_.list_working_set(working_set);
+  working_set.add(&plans_, sizeof(void*));
   window_.list_working_set(working_set);
-  working_set.add_members(head_->outcome_step, head_->outcome);
+  working_set.add_members(pending->outcome_step, pending->outcome);
   working_set.add_members(statistics_.calls, statistics_.max_rounds);
-  working_set.add_vector(head_->call.input, head_->get_byte_count());
+  if (pending->call.input != nullptr) working_set.add_vector(pending->call.input, pending->get_byte_count());
 }
 
 [[gnu::hot]] bool RankEngine::is_committed(const PendingCall& pending) const {
-  return pending.has_value && (pending.sequence <= committed_sequence_ || pending.outcome_step <= commit_index_);
+  return pending.stage == CallStage::kFinished && pending.outcome_step <= committed_step_;
 }
 
 [[gnu::hot]] Provisional RankEngine::read_value(PendingCall& pending) {
-  // Calls that have already started would reuse the entry while the caller still reads it.
-  if (pending.holder != nullptr && head_ != nullptr) pending.release_shared_memory();
-  if (is_failed_ && !is_committed(pending)) return {.status = get_failure(pending)};
+  if (failure_.is_failed() && !is_committed(pending)) return {.status = failure_.get_failure(pending)};
+  RANKSCAN_ASSERT(pending.stage == CallStage::kFinished);
+  // A call that has been started but not entered could reuse the slots while the caller still reads them.
+  if (pending.holder != nullptr && calls_.get_first_unentered() != nullptr) pending.release_shared_memory();
   pending.is_value_read = true;
-  pending.deadline = 0;
   const auto make_view = [&](const std::byte* value) {
     return value == nullptr ? Bytes() : Bytes(value, pending.get_byte_count());
   };
@@ -92,8 +107,8 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
 [[gnu::hot]] Status RankEngine::complete(PendingCall& pending) {
   if (pending.holder != nullptr) *pending.holder = nullptr;
   if (!is_committed(pending)) {
-    failure_return_sequence_ = std::min(failure_return_sequence_, started_sequence_);
-    return get_failure(pending);
+    failure_.record_returned_failure(call_count_);
+    return failure_.get_failure(pending);
   }
   pending.write_outputs();
   return {};
@@ -102,215 +117,187 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
 [[gnu::hot]] void RankEngine::advance() {
   // A step that is blocked may be released by a decision, so the steps run again once it has been read.
   do {
-    if (is_halted_ || is_failed_) break;
     try {
-      run_steps();
+      do {
+        while (enter_next_step()) {
+        }
+      } while (finish_oldest_step());
     } catch (...) {
-      raise_current_exception();
+      is_halted_ = true;
+      failure_.raise_current_exception();
     }
   } while (read_decision());
-  if (is_halted_) read_decision();
-  if (is_decided_) fail_if_beyond_commit_index();
+  if (failure_.is_catching_up()) end_catching_up();
 }
 
-[[gnu::hot]] void RankEngine::run_steps() {
-  while (true) {
-    while (!is_halted_ && enter_next_step()) {
-    }
-    if (is_halted_ || window_.get_size() == 0 || (is_decided_ && deviates_at_commit_index())) return;
-    if (!window_.advance(commit_index_) && !(is_decided_ && recompute_committed_step())) return;
-    const StepRun& run = window_.get_oldest();
-    window_.remove_oldest();
-    finish_step(run);
-    read_decision();  // The lane's leader may have finished the step through it.
-  }
-}
-
-// Returns false if there is no step to enter, or no room for one.
-[[gnu::hot]] bool RankEngine::enter_next_step() {
-  // A step that finished through the commit index proves nothing about hosts that are not members. The next step could
-  // reuse an entry whose messages they still need.
-  if (is_decided_ && last_step_ >= commit_index_) return false;
-  if (active_.cached != nullptr) {
-    const plan::Plan& plan = active_.cached->plan;
-    if (active_.entered_segment_count < plan.segment_count) {
-      if (window_.get_size() == plan.window) return false;
-      enter_segment();
-      return true;
-    }
-  }
-  if (window_.get_size() != 0) return false;
-  if (active_.cached != nullptr || awaited_sequence_ > committed_sequence_) {
-    enter_barrier();
-    return true;
-  }
-  if (head_ == nullptr) return false;
-  begin_call();
+[[gnu::hot]] bool RankEngine::read_decision() {
+  if (!failure_.read_decision()) return false;
+  committed_step_ = std::max(committed_step_, failure_.get_commit_index());
+  window_.reset_backoff();
   return true;
 }
 
-[[gnu::hot]] void RankEngine::begin_call() {
-  PendingCall& pending = *head_;
+void RankEngine::halt_at(Step step, const Cause& cause) {
+  is_halted_ = true;
+  window_.remove_steps_from(step);
+  failure_.raise_cause(cause);
+}
+
+// Returns false if there is no step to enter, or if it must wait for earlier ones.
+[[gnu::hot]] bool RankEngine::enter_next_step() {
+  if (is_halted_) return false;
+  // The sequencer assumes that steps finish by their barriers. Up to the commit index that is safe in any case, because
+  // the members entered those steps before the decision. A later step could overwrite messages that a host still needs.
+  if (failure_.is_catching_up() && sequencer_.get_last_step() >= failure_.get_commit_index()) return false;
+  PendingCall* pending = calls_.get_first_unentered();
+  if (entering_plan_ != nullptr && entered_segment_count_ < entering_plan_->plan.segment_count) {
+    const int max_depth = std::max(entering_plan_->plan.window, pending->get_max_depth());
+    if (!can_enter_step(max_depth)) return false;
+    enter_segment(*pending, max_depth);
+  } else if (entering_plan_ != nullptr || sequencer_.needs_barrier()) {
+    if (!can_enter_step(1)) return false;
+    enter_barrier(entering_plan_ != nullptr ? pending : nullptr);
+  } else if (pending != nullptr && can_enter_step(pending->get_max_depth())) {
+    begin_call(*pending);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+[[gnu::hot]] void RankEngine::begin_call(PendingCall& pending) {
   validate_call(pending, rank_, rank_count_);
-  CachedPlan& cached = plans_.find_plan(pending.call);
+  CachedPlan& cached = plans_.find_plan(pending.call, pending.batch.concurrency);
   const plan::Plan& plan = cached.plan;
+  RANKSCAN_ASSERT(pending.batch.concurrency == 0 || (plan.is_synchronizing && !plan.is_pipelined));
+  if (pending.get_max_depth() == 1) sequencer_.add_fence();
   // One entry always stays free, for the barrier that frees the others.
-  if (!entries_.has_free_entries(plan.window + 1)) {
-    enter_barrier();
+  if (!sequencer_.has_free_entries(pending.get_max_depth(), plan.window + 1)) {
+    sequencer_.request_barrier();
     return;
   }
-  active_ = {.cached = &cached, .first_step = last_step_ + 1};
+  entering_plan_ = &cached;
+  entered_segment_count_ = 0;
   latest_algorithm_ = plan.algorithm;
-  pending.outcome_step = last_step_ + plan.segment_count;
+  const Call& call = pending.call;
+  const bool has_commit_barrier =
+      plan.is_pipelined && (plan.agreement != Agreement::kNone || call.commit == Commit::kDeferred);
+  pending.outcome_step = sequencer_.get_last_step() + plan.segment_count + (has_commit_barrier ? 1 : 0);
+  if (pending.last_call_before_wait != nullptr) pending.last_call_before_wait->awaited_step = pending.outcome_step;
   if (!plan.is_pipelined) return;
-  active_.is_direct = agreement_ == Agreement::kNone && pending.call.commit == Commit::kBlocking;
-  if (active_.is_direct) {
-    active_.destinations = {static_cast<std::byte*>(pending.call.prefix), static_cast<std::byte*>(pending.call.total)};
-    return;
-  }
-  ++pending.outcome_step;  // The commit barrier.
-  if (pending.call.collective != Collective::kReduce || pending.call.root == rank_) {
-    active_.destinations = pending.reserve_staging();
+  pending.destinations = {static_cast<std::byte*>(call.prefix), static_cast<std::byte*>(call.total)};
+  if (has_commit_barrier && (call.collective != Collective::kReduce || call.root == rank_)) {
+    pending.destinations = pending.reserve_staging();
   }
 }
 
-[[gnu::hot]] void RankEngine::enter_segment() {
-  CachedPlan& cached = *active_.cached;
-  const std::uint64_t index = active_.entered_segment_count++;
-  StepRun run{.step = ++last_step_, .cached = &cached, .operation = &head_->call.operation};
+[[gnu::hot]] void RankEngine::enter_segment(PendingCall& pending, int max_depth) {
+  CachedPlan& cached = *entering_plan_;
+  const std::uint64_t index = entered_segment_count_++;
+  StepRun run{sequencer_.append_step(cached.plan, max_depth), &cached, &pending, &pending.call.operation};
   run.first_element = index * cached.segment_elements;
   run.element_count = std::min(cached.segment_elements, cached.signature.count - run.first_element);
   run.value_bytes = run.element_count * cached.signature.element_bytes;
-  if (index != 0) {
-    run.variant = static_cast<int>(index % cached.plan.variant_count);
-    // This rank has finished the step one window back, so all ranks have entered that one, and have finished the step
-    // a window before it, or all steps before this call.
-    const auto window = static_cast<std::uint64_t>(cached.plan.window);
-    if (index >= window) entries_.record_finished_everywhere(run.step - std::min(2 * window, index + 1));
-  }
-  run.entry = entries_.allocate(run.step);
-  if (run.value_bytes != 0) {
-    if (cached.is_in_place) {
-      if (std::exchange(area_stride_, cached.stride) != cached.stride) area_.index ^= 1U;
-      area_.total_index ^= 1U;
-      run.area = area_;
-    }
-    // The lane overwrites the previous outputs only after all its ranks have entered this step.
-    if (PendingCall* holder = entry_holders_[run.entry]) holder->release_shared_memory();
-    if (cached.is_in_place && area_holder_ != nullptr) area_holder_->release_shared_memory();
-    write_input(run);
-  }
+  if (index != 0) run.variant = static_cast<int>(index % cached.plan.variant_count);
+  if (run.value_bytes != 0) values_.write_input(run);
   enter_step(run);
 }
 
-void RankEngine::enter_barrier() {
+// `pending` is the pipelined call that the barrier commits, or null.
+void RankEngine::enter_barrier(PendingCall* pending) {
   ++statistics_.barriers;
-  StepRun run{.step = ++last_step_, .cached = &plans_.get_commit_plan()};
-  run.entry = entries_.allocate(run.step);
-  enter_step(run);
+  CachedPlan& cached = plans_.get_commit_plan();
+  enter_step({sequencer_.append_step(cached.plan, 1), &cached, pending});
+  sequencer_.add_fence();
 }
 
 [[gnu::hot]] void RankEngine::enter_step(const StepRun& run) {
-  if (const auto mismatch = window_.enter(run)) raise(*mismatch);
+  RANKSCAN_ASSERT(run.get_predecessor() <= finished_step_ && run.step == finished_step_ + window_.get_size() + 1);
+  if (const auto mismatch = window_.enter(run)) halt_at(run.step, *mismatch);
+  if (!run.is_last_of_call()) return;
+  entering_plan_ = nullptr;
+  calls_.mark_entered(*run.pending);
+  sequencer_.await_commit(run.pending->awaited_step);
+  if (run.pending->get_max_depth() == 1) sequencer_.add_fence();
 }
 
-[[gnu::hot]] void RankEngine::write_input(const StepRun& run) {
-  const Call& call = head_->call;
-  if (call.collective == Collective::kBroadcast && call.root != rank_) return;
-  const std::uint64_t offset = run.first_element * call.operation.element_bytes;
-  const std::byte* input = static_cast<const std::byte*>(call.input) + offset;
-  if (rank_ != 0 || call.initial == nullptr || call.collective == Collective::kBroadcast) {
-    copy_vector(window_.get_input_slot(run), input, run.value_bytes);
-    return;
+// Returns false if there is no step in flight, or if the oldest one is blocked.
+[[gnu::hot]] bool RankEngine::finish_oldest_step() {
+  if (window_.get_size() == 0 || (failure_.is_catching_up() && deviates_at_commit_index())) return false;
+  Completion completion = window_.advance(failure_.get_commit_index());
+  const StepRun& run = window_.get_oldest();
+  try {
+    if (completion == Completion::kPending && failure_.is_catching_up()) completion = recompute_committed_step();
+    if (completion == Completion::kPending) return false;
+    read_decision();  // The lane's leader may have seen it first.
+    finish_step(run, completion);
+  } catch (...) {
+    window_.remove_steps_from(run.step);
+    throw;
   }
-  // The copies give the operator aligned operands.
-  std::byte* lower = initial_operands_.reserve(2 * run.cached->stride);
-  std::byte* upper = lower + run.cached->stride;
-  std::memcpy(lower, static_cast<const std::byte*>(call.initial) + offset, run.value_bytes);
-  std::memcpy(upper, input, run.value_bytes);
-  call.operation.apply(call.operation.context, lower, upper, window_.get_input_slot(run), run.element_count);
-  ++statistics_.applications;
+  window_.remove_oldest();
+  return true;
 }
 
-[[gnu::hot]] void RankEngine::finish_step(const StepRun& run) {
+[[gnu::hot]] void RankEngine::finish_step(const StepRun& run, Completion completion) {
+  RANKSCAN_ASSERT(run.step == finished_step_ + 1);
+  RANKSCAN_ASSERT(completion == Completion::kByBarrier || run.step <= failure_.get_commit_index());
+  CachedPlan& cached = *run.cached;
   statistics_.rounds += run.round_count;
   statistics_.max_rounds = std::max<std::uint64_t>(statistics_.max_rounds, run.round_count);
-  if (run.cached != active_.cached) {
-    finish_barrier(run);
-  } else if (run.cached->plan.is_pipelined) {
-    finish_segment(run);
-  } else {
-    finish_single_step(run);
+  committed_step_ = std::max(committed_step_, get_committed_step(cached.plan, run, completion));
+  if (cached.plan.is_pipelined) {
+    values_.copy_segment_result(run, plans_.get_output_slots(cached, run.variant));
+  } else if (run.value_bytes != 0) {
+    values_.hold_result(run);
+  }
+  finished_step_ = run.step;
+  if (run.is_last_of_call()) calls_.mark_finished(*run.pending);
+  if (cached.is_calibrating) {
+    RANKSCAN_ASSERT(window_.get_size() == 1);  // No other step executes the programs that this replaces.
+    plans_.record_use(cached, run.application_ns);
   }
 }
 
-void RankEngine::finish_barrier(const StepRun& run) {
-  entries_.record_finished_everywhere(run.step - 1);
-  if (active_.cached != nullptr) finish_call(true);
-  committed_sequence_ = finished_sequence_;
+// Finishes the oldest step without the endpoint's leaders, which may be dead or stopped, if it is a commit index that a
+// lane has committed under kSurvivors. That commit proves that all ranks have written their inputs of this step.
+// Returns kPending for any other step, and until the agent has fetched the other endpoints' inputs.
+Completion RankEngine::recompute_committed_step() {
+  StepRun& run = window_.get_oldest();
+  if (failure_.get_decision().repair_host < 0 || run.step != failure_.get_commit_index()) return Completion::kPending;
+  if (run.value_bytes != 0) {
+    const Bytes endpoint_inputs = region_.get_endpoint_inputs();
+    if (endpoint_inputs.empty() && region_.get_topology().get_endpoint_count() > 1) return Completion::kPending;
+    const auto [prefix, total] =
+        recompute_outputs(region_, rank_, run, endpoint_inputs, run.pending->reserve_staging());
+    run.pending->prefix_value = prefix;
+    run.pending->total_value = total;
+  }
+  run.is_recomputed = true;
+  return Completion::kByDecision;
 }
 
-void RankEngine::finish_segment(const StepRun& run) {
-  PendingCall& pending = *head_;
-  const CachedPlan& cached = *run.cached;
-  const OutputSlots slots = plans_.get_output_slots(cached, run.variant);
-  const auto [prefix, total] = active_.destinations;
-  const std::uint64_t offset = run.first_element * cached.signature.element_bytes;
-  const auto copy_output = [&](int slot, std::byte* destination) {
-    if (slot < 0) return false;
-    copy_result(destination + offset, window_.get_lane().get_slot(run.entry, slot, cached.stride), run.value_bytes,
-                pending.get_byte_count());
-    return true;
-  };
-  const bool has_prefix =
-      slots.prefix == plan::ValueRef::kIdentity
-          ? prefix != nullptr && pending.write_first_prefix(prefix + offset, run.first_element, run.element_count)
-          : copy_output(slots.prefix, prefix);
-  const bool has_total = copy_output(slots.total, total);
-
-  const std::uint64_t finished_count = run.step - active_.first_step + 1;
-  if (finished_count < cached.plan.segment_count) return;
-  entries_.record_finished_everywhere(run.step - std::min<std::uint64_t>(cached.plan.window, finished_count));
-  if (active_.is_direct) {
-    finish_call(true);
-    return;
-  }
-  pending.prefix_value = has_prefix ? prefix : nullptr;
-  pending.total_value = has_total ? total : nullptr;
+// The members could not compare their call with that of a host that did not report, so its ranks do it themselves. A
+// step behind the oldest is a batch or a segment, which no lane gets through unless all made the same call.
+bool RankEngine::deviates_at_commit_index() const {
+  const Decision& decision = failure_.get_decision();
+  if (decision.commit_hash == 0 || window_.get_size() == 0) return false;
+  const StepRun& run = window_.get_oldest();
+  return run.step == decision.commit_index && run.cached->hash != decision.commit_hash;
 }
 
-[[gnu::hot]] void RankEngine::finish_single_step(const StepRun& run) {
-  PendingCall& pending = *head_;
-  CachedPlan& cached = *run.cached;
-  if (run.value_bytes != 0 && !run.is_recomputed) {
-    const auto get_output = [&](int slot) { return slot < 0 ? nullptr : run.get_slot(window_.get_lane(), slot); };
-    pending.prefix_value = get_output(cached.first_outputs.prefix);
-    pending.total_value = get_output(cached.first_outputs.total);
-    pending.holder = cached.is_in_place ? &area_holder_ : &entry_holders_[run.entry];
-    *pending.holder = &pending;
+// Every step that could finish has. The epoch is over unless the next one is within the commit index.
+void RankEngine::end_catching_up() {
+  const PendingCall* oldest = calls_.get_oldest();
+  const Step next_step =
+      oldest != nullptr && oldest->outcome_step != kNoStep ? oldest->outcome_step : finished_step_ + 1;
+  if (deviates_at_commit_index()) {
+    failure_.fail_as_evicted(fmt::format("; mismatched calls: rank {} made another call than those hosts", rank_));
+  } else if (next_step > failure_.get_commit_index()) {
+    failure_.fail_as_decided();
+  } else if (is_halted_ && window_.get_size() == 0) {
+    failure_.fail_as_evicted();
   }
-  if (run.value_bytes != 0 && cached.first_outputs.prefix == plan::ValueRef::kIdentity) {
-    std::byte* prefix = pending.reserve_staging().prefix;
-    if (pending.write_first_prefix(prefix, 0, run.element_count)) pending.prefix_value = prefix;
-  }
-  // Every lane started this step after it had prepared the previous call, so this step is that call's confirmation.
-  if (cached.plan.is_synchronizing || cached.plan.has_confirm) {
-    entries_.record_finished_everywhere(run.step - 1);
-    committed_sequence_ = finished_sequence_;
-  }
-  finish_call(pending.call.commit == Commit::kBlocking || agreement_ == Agreement::kNone);
-  if (cached.is_calibrating) plans_.record_use(cached, run.application_ns);
-}
-
-[[gnu::hot]] void RankEngine::finish_call(bool is_committed) {
-  PendingCall& pending = *head_;
-  pending.has_value = true;
-  finished_sequence_ = pending.sequence;
-  if (is_committed) committed_sequence_ = pending.sequence;
-  awaited_sequence_ = std::max(awaited_sequence_, pending.awaited_sequence);
-  head_ = pending.next;
-  if (head_ == nullptr) tail_ = nullptr;
-  active_.cached = nullptr;
 }
 
 }  // namespace rankscan::protocol

@@ -30,7 +30,7 @@ struct TableOffsets {
 // Offsets inside a lane's control block, then inside the endpoint's part.
 struct EndpointOffsets {
   std::uint64_t entered_steps, entries, descriptors, control_bytes, area_bytes, block_bytes;
-  std::uint64_t records, mailbox, slots, input_bytes, entry_bytes, end;
+  std::uint64_t records, mailbox, slots, input_bytes, entry_bytes, batch_areas, batch_slot_bytes, lane_batch_bytes, end;
 
   EndpointOffsets(const plan::EndpointLayout& endpoint, const EpochSettings& settings) {
     const std::uint64_t max_lane_ranks = (endpoint.rank_count + endpoint.lane_count - 1) / endpoint.lane_count;
@@ -51,6 +51,10 @@ struct EndpointOffsets {
     records = counter.reserve(endpoint.rank_count * sizeof(RankRecord));
     mailbox = counter.reserve(Mailbox::get_memory_bytes(settings), kPageBytes);
     slots = counter.reserve(entry_bytes * kEntryCount * endpoint.lane_count, kPageBytes);
+    // The additional page spreads the slots over the sets of the TLB.
+    batch_slot_bytes = max_lane_ranks == 1 ? 0 : round_up(settings.max_segment_bytes, kPageBytes) + kPageBytes;
+    lane_batch_bytes = (max_lane_ranks + 1) * kMaxBatchConcurrency * batch_slot_bytes;
+    batch_areas = counter.reserve(lane_batch_bytes * endpoint.lane_count, kPageBytes);
     end = counter.get_page_aligned_end();
   }
 
@@ -175,10 +179,17 @@ LaneView SharedRegion::get_lane(int endpoint, int lane) const {
           .records = get_address<RankRecord>(base + offsets.records) + (first_rank - layout.first_rank),
           .origin = get_address<std::byte>(base + offsets.slots + offsets.entry_bytes * kEntryCount * lane +
                                            offsets.input_bytes),
+          .batch_areas = get_address<std::byte>(base + offsets.batch_areas + lane * offsets.lane_batch_bytes),
+          .batch_slot_bytes = offsets.batch_slot_bytes,
           .entry_bytes = offsets.entry_bytes,
           .control_bytes = offsets.control_bytes,
           .first_rank = first_rank,
           .rank_count = layout.get_rank_count(lane)};
+}
+
+LaneView SharedRegion::find_lane(int rank) const {
+  const int endpoint = get_topology().find_endpoint(rank);
+  return get_lane(endpoint, get_topology().endpoints[endpoint].find_lane(rank));
 }
 
 std::byte* SharedRegion::get_mailbox_memory(int endpoint) const {

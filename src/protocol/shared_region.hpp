@@ -1,7 +1,8 @@
 // The layout of one epoch's shared memory on one host.
 //
-//   header | tables | repair mailbox | for each local endpoint: lane blocks, rank records, mailbox, lane slots
-//   lane block: in-place area 1 | lane controls | in-place area 0
+//   header | tables | repair mailbox | for each local endpoint: lane blocks, rank records, mailbox, lane slots,
+//   batch areas
+//   lane block: packed area 1 | lane controls | packed area 0
 //
 // Capacities are for the largest step. Small steps touch only a few pages around each entry's origin.
 #pragma once
@@ -22,10 +23,13 @@ constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t power_of_two
   return (value + power_of_two - 1) & ~(power_of_two - 1);
 }
 
-// Where a step of an in-place program keeps its inputs and outputs.
+// Where a step of an in-place program keeps its inputs and outputs. The slots of a packed area are adjacent, so they
+// move with the stride. Those of a batch area are fixed, so a rank can reuse its own while other ranks read theirs.
 struct InPlaceArea {
-  std::uint8_t index = 0;        // Changes with the stride, so that no input overwrites another rank's output.
-  std::uint8_t total_index = 0;  // Changes in each step, so that a total outlives the next step.
+  // A packed area's changes with the stride, so that no input overwrites another rank's output.
+  std::uint8_t index = 0;
+  std::uint8_t total_index = 0;  // A packed area's changes in each step, so that a total outlives the next step.
+  bool is_batch_area = false;
 };
 
 struct LaneView {
@@ -35,6 +39,8 @@ struct LaneView {
   StepDescriptor* descriptors = nullptr;
   RankRecord* records = nullptr;
   std::byte* origin = nullptr;  // Of entry 0.
+  std::byte* batch_areas = nullptr;
+  std::uint64_t batch_slot_bytes = 0;
   std::uint64_t entry_bytes = 0;
   std::uint64_t control_bytes = 0;
   int first_rank = 0;
@@ -47,8 +53,9 @@ struct LaneView {
     return slot < rank_count ? entry_origin - (slot + 1) * stride : entry_origin + (slot - rank_count) * stride;
   }
 
-  // Slots 0 to rank_count of an in-place program. Both areas start at the controls, to share their page tables.
+  // Slots 0 to rank_count of an in-place program. Packed areas start at the controls, to share their page tables.
   [[nodiscard]] std::byte* get_slot(InPlaceArea area, int slot, std::uint64_t stride) const {
+    if (area.is_batch_area) return batch_areas + (slot * kMaxBatchConcurrency + area.index) * batch_slot_bytes;
     const int position = slot == rank_count ? area.total_index : slot + 2;
     auto* block = reinterpret_cast<std::byte*>(control);
     return area.index == 0 ? block + control_bytes + position * stride : block - (position + 1) * stride;
@@ -72,6 +79,7 @@ class SharedRegion {
   [[nodiscard]] bool is_local(int endpoint) const;
   // `endpoint` is local.
   [[nodiscard]] LaneView get_lane(int endpoint, int lane) const;
+  [[nodiscard]] LaneView find_lane(int rank) const;
   [[nodiscard]] std::byte* get_mailbox_memory(int endpoint) const;
   // Indexed by plan::ValueRef::lane: the endpoint's lanes, then the network lanes of its linked endpoints.
   [[nodiscard]] std::vector<LaneView> list_lanes(int endpoint) const;

@@ -7,8 +7,10 @@
 #include <cstdint>
 
 #include "plan/planner.hpp"
+#include "protocol/engine/commit_rule.hpp"
 #include "protocol/platform.hpp"
 #include "protocol/signature.hpp"
+#include "rankscan/batch.hpp"
 
 namespace rankscan::protocol {
 
@@ -46,20 +48,27 @@ struct LaneControl {
 
   // The last prepared step, and the two flags. Freezing and preparing are atomic updates of this one word.
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> state;
-  WakeWord finished;  // The lane's ranks sleep here until its leader has finished a step.
-  // The leader is inside a program. The agent infers a finished confirm barrier from it.
-  std::atomic<bool> is_executing;
+  WakeWord finished;                            // The lane's ranks sleep here until its leader has finished a step.
   std::atomic<bool> has_migrated_ranks;         // Set by the agent: ranks of other lanes may need this lane's core.
   alignas(kCacheLineBytes) WakeWord signalled;  // Leaders sleep here until this lane signals, or has all its inputs.
 };
 
+// The latest step that a leader has finished in an entry, and how.
+struct FinishedStep {
+  static constexpr Step kStepMask = (Step{1} << 56U) - 1;
+
+  Step step : 56;
+  Completion completion : 8;
+};
+static_assert(std::atomic<FinishedStep>::is_always_lock_free);
+
 // One lane's state of the step that uses an entry.
 struct EntryControl {
   // Used inside the lane, and by the agent.
-  alignas(kCacheLineBytes) std::atomic<std::uint64_t> arrivals;  // The sum of 1 + (hash << 20) over arrived ranks.
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> arrivals;  // The sum of 1 + ((hash + step) << 20) over ranks.
   std::atomic<Step> gathered_step;                               // All inputs are present.
   std::atomic<Step> started_step;                                // 0 while the descriptor is being rewritten.
-  std::atomic<Step> finished_step;
+  std::atomic<FinishedStep> finished_step;
   std::atomic<std::uint32_t> sent_instruction_count;  // Every kSend below this index has been executed.
   std::uint64_t descriptor_key;
   std::uint32_t final_application_ns;  // For the lane's other ranks; published by finished_step.
@@ -76,6 +85,7 @@ struct StepDescriptor {
   Signature signature;
   plan::Plan plan;
   int variant = 0;
+  int depth = 1;
   std::uint64_t value_bytes = 0;
   std::uint64_t stride = 0;
 
@@ -97,7 +107,8 @@ struct SharedText {
 
 // Written by its rank only, and not in the steady state.
 struct alignas(kCacheLineBytes) RankRecord {
-  Signature signature;  // Of the step that the rank has entered.
+  // Of the latest steps that the rank has entered, by step modulo the size.
+  std::array<Signature, kMaxBatchConcurrency> signatures;
   StatusCode code;
   Step invalid_step;
   std::array<int, 2> ranks;

@@ -42,6 +42,7 @@ auto list_parameters(const Signature& signature) {
       {"data type", fmt::format("\"{}\"", read_text(signature, name.size() + 1))},
       {"data type or operator name hash", fmt::format("{:016x}", signature.operator_hash)},
       {"commit", signature.commit == Commit::kDeferred ? "deferred" : "blocking"},
+      {"batch concurrency", std::to_string(signature.batch_concurrency)},
       {"element alignment", std::to_string(signature.element_alignment)},
       {"operator can_fail", format_flag(signature.can_fail)},
       {"operator is_exact", format_flag(signature.is_exact)},
@@ -55,6 +56,7 @@ std::string_view get_call_name(const Signature& signature) {
   static constexpr std::array<std::string_view, 7> kNames = {
       "exclusive-scan", "exclusive-scan-with-total", "inclusive-scan", "reduce", "all-reduce", "broadcast", "barrier"};
   if (signature.is_inserted != 0) return "a wait on a deferred call";
+  if (signature.batch_concurrency != 0) return "batch";
   const auto index = static_cast<std::size_t>(signature.collective);
   return index < kNames.size() ? kNames[index] : "unknown";
 }

@@ -21,9 +21,10 @@ struct Signature {
   std::uint8_t can_fail = 0;
   std::uint8_t is_exact = 1;
   std::uint8_t is_element_wise = 1;
-  std::uint8_t is_inserted = 0;  // A barrier that the library inserted.
+  std::uint8_t is_inserted = 0;        // A barrier that the library inserted.
+  std::uint8_t batch_concurrency = 0;  // 0 unless the call is a batch.
   // The name, a null byte and Call::data_description. Truncated, and not terminated if full.
-  std::array<char, 42> operator_name{};
+  std::array<char, 41> operator_name{};
 
   bool operator==(const Signature&) const = default;
 };

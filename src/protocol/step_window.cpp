@@ -1,6 +1,9 @@
 #include "protocol/step_window.hpp"
 
 #include <algorithm>
+#include <utility>
+
+#include "base/assert.hpp"
 
 namespace rankscan::protocol {
 namespace {
@@ -11,22 +14,17 @@ constexpr std::uint64_t kArrivalCountMask = (std::uint64_t{1} << kArrivalCountBi
 constexpr Nanoseconds kPipelinePollInterval = 200'000;
 constexpr Nanoseconds kMismatchCheckDelay = 20'000'000;
 
-LaneView find_lane_view(const SharedRegion& region, int rank) {
-  const plan::Topology topology = region.get_topology();
-  const int endpoint = topology.find_endpoint(rank);
-  return region.get_lane(endpoint, topology.endpoints[endpoint].find_lane(rank));
-}
-
 }  // namespace
 
-StepWindow::StepWindow(const SharedRegion& region, int rank, Platform& platform, Network& network,
+StepWindow::StepWindow(const SharedRegion& region, const LaneView& lane, int rank, Platform& platform, Network& network,
                        Statistics& statistics)
-    : lane_(find_lane_view(region, rank)),
+    : lane_(lane),
       rank_index_(rank - lane_.first_rank),
       platform_(platform),
       executor_(region, rank, platform, network, statistics) {}
 
 [[gnu::hot]] std::optional<Cause> StepWindow::enter(const StepRun& run) {
+  RANKSCAN_ASSERT(size_ < plan::kMaxWindow);
   if (size_ == 0) oldest_ = 0;
   StepRun& entered = get_run(size_++);
   entered = run;
@@ -36,13 +34,13 @@ StepWindow::StepWindow(const SharedRegion& region, int rank, Platform& platform,
 
 [[gnu::hot]] std::optional<Cause> StepWindow::count_arrival(StepRun& run) {
   const CachedPlan& cached = *run.cached;
-  if (published_hash_ != cached.hash) {
-    lane_.records[rank_index_].signature = cached.signature;
-    published_hash_ = cached.hash;
+  const std::size_t index = run.step % kMaxBatchConcurrency;
+  if (std::exchange(published_hashes_[index], cached.hash) != cached.hash) {
+    lane_.records[rank_index_].signatures[index] = cached.signature;
   }
   // One addition counts the rank and sums the hashes, so the last rank checks all signatures without reading them.
   EntryControl& entry = lane_.entries[run.entry];
-  const std::uint64_t increment = (cached.hash << kArrivalCountBits) + 1;
+  const std::uint64_t increment = ((cached.hash + run.step) << kArrivalCountBits) + 1;
   const std::uint64_t arrivals = entry.arrivals.fetch_add(increment, std::memory_order_acq_rel) + increment;
   if (is_leader()) run.wait_reason = WaitReason::kInputs;
   if ((arrivals & kArrivalCountMask) != static_cast<std::uint64_t>(lane_.rank_count)) return std::nullopt;
@@ -55,11 +53,13 @@ StepWindow::StepWindow(const SharedRegion& region, int rank, Platform& platform,
 
 Cause StepWindow::describe_lane_mismatch(const StepRun& run) const {
   const std::span<const RankRecord> records(lane_.records, lane_.rank_count);
-  const Signature& first = records.front().signature;
-  auto other = std::ranges::find_if(records, [&](const RankRecord& record) { return record.signature != first; });
+  const std::size_t index = run.step % kMaxBatchConcurrency;
+  const Signature& first = records.front().signatures[index];
+  auto other =
+      std::ranges::find_if(records, [&](const RankRecord& record) { return record.signatures[index] != first; });
   if (other == records.end()) --other;
   return describe_mismatch(run.step, lane_.first_rank, first,
-                           lane_.first_rank + static_cast<int>(other - records.begin()), other->signature);
+                           lane_.first_rank + static_cast<int>(other - records.begin()), other->signatures[index]);
 }
 
 [[gnu::hot]] void StepWindow::remove_oldest() {
@@ -69,14 +69,18 @@ Cause StepWindow::describe_lane_mismatch(const StepRun& run) const {
   stall_time_ = 0;
 }
 
-[[gnu::hot]] bool StepWindow::advance(Step commit_index) {
+void StepWindow::remove_steps_from(Step step) {
+  while (size_ != 0 && get_run(size_ - 1).step >= step) --size_;
+}
+
+[[gnu::hot]] Completion StepWindow::advance(Step commit_index) {
   StepRun& oldest = get_oldest();
   if (is_leader()) {
     while (advance_led_steps(commit_index) && executor_.get_port().drain_socket()) {
       stall_time_ = 0;
     }
   }
-  return is_finished(oldest, commit_index);
+  return read_completion(oldest, commit_index);
 }
 
 // Returns true if the oldest step is unfinished and a step waits for a message.
@@ -87,22 +91,30 @@ bool StepWindow::advance_led_steps(Step commit_index) {
     if (run.wait_reason == WaitReason::kNone) continue;
     if (run.wait_reason == WaitReason::kInputs && lane_.entries[run.entry].gathered_step.load() != run.step) break;
     const std::uint32_t previous_index = run.instruction_index;
-    executor_.advance(run, commit_index);
+    try {
+      executor_.advance(run, commit_index);
+    } catch (...) {
+      remove_steps_from(run.step);
+      throw;
+    }
     progress_count_ += run.instruction_index - previous_index;
     needs_message |= run.wait_reason == WaitReason::kMessage;
   }
   return needs_message && get_oldest().wait_reason != WaitReason::kNone;
 }
 
-[[gnu::hot]] bool StepWindow::is_finished(StepRun& run, Step commit_index) const {
-  if (is_leader()) return run.wait_reason == WaitReason::kNone;
+[[gnu::hot]] Completion StepWindow::read_completion(StepRun& run, Step commit_index) const {
   const EntryControl& entry = lane_.entries[run.entry];
-  if (entry.finished_step.load() == run.step) {
+  const FinishedStep finished = entry.finished_step.load();
+  if (finished.step == run.step) {
     run.application_ns = entry.final_application_ns;
     run.round_count = entry.final_round_count;
-    return true;
+    return finished.completion;
   }
-  return run.can_skip_confirm(commit_index) && (lane_.control->state.load() & LaneControl::kStepMask) >= run.step;
+  // The leader may have died or stopped inside the confirm barrier.
+  const bool is_decided = !is_leader() && run.can_skip_confirm(commit_index) &&
+                          (lane_.control->state.load() & LaneControl::kStepMask) >= run.step;
+  return is_decided ? Completion::kByDecision : Completion::kPending;
 }
 
 [[gnu::hot]] Blocker StepWindow::get_blocker() const {
@@ -126,7 +138,7 @@ bool StepWindow::advance_led_steps(Step commit_index) {
   working_set.add(lane_.control, kCacheLineBytes);
   working_set.add_members(lane_, runs_.front());
   working_set.add_members(run.cached->hash, run.cached->plan.window);
-  working_set.add_vector(get_input_slot(run), run.value_bytes);
+  working_set.add_vector(run.get_slot(lane_, rank_index_), run.value_bytes);
 }
 
 Nanoseconds StepWindow::run_gap_timer(Nanoseconds now) {

@@ -21,22 +21,23 @@ struct Blocker {
 
 class StepWindow {
  public:
-  StepWindow(const SharedRegion& region, int rank, Platform& platform, Network& network, Statistics& statistics);
+  StepWindow(const SharedRegion& region, const LaneView& lane, int rank, Platform& platform, Network& network,
+             Statistics& statistics);
 
-  [[nodiscard]] const LaneView& get_lane() const { return lane_; }
   [[nodiscard]] int get_size() const { return size_; }
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_; }
   [[nodiscard]] StepRun& get_oldest() { return runs_[oldest_]; }
-  [[nodiscard]] std::byte* get_input_slot(const StepRun& run) const { return run.get_slot(lane_, rank_index_); }
+  [[nodiscard]] const StepRun& get_oldest() const { return runs_[oldest_]; }
 
   // Enters a step whose input is in its slot. Returns a cause if the lane's ranks entered different calls.
   std::optional<Cause> enter(const StepRun& run);
   void remove_oldest();
-  void clear() { size_ = 0; }
+  void remove_steps_from(Step step);
 
-  // On the leader, advances every step. Returns true if the oldest step has finished. After a decision, a
-  // step up to `commit_index` that the lane has prepared has finished too. Exceptions of the operator propagate.
-  bool advance(Step commit_index);
+  // On the leader, advances every step. Returns how the oldest step has finished. After a decision, a step up to
+  // `commit_index` that the lane has prepared has finished too. An exception of the operator removes its step and all
+  // later ones, and propagates.
+  Completion advance(Step commit_index);
 
   // The next request for missing messages has no backoff.
   void reset_backoff() { stall_time_ = 0; }
@@ -61,15 +62,15 @@ class StepWindow {
   bool advance_led_steps(Step commit_index);
   // Requests the gaps in long messages. Returns when it is next due, or kNever.
   Nanoseconds run_gap_timer(Nanoseconds now);
-  bool is_finished(StepRun& run, Step commit_index) const;
+  Completion read_completion(StepRun& run, Step commit_index) const;
 
   // The members that a rank reads in every step come first, to touch few cache lines.
-  LaneView lane_;
+  const LaneView& lane_;
   int rank_index_;
   int oldest_ = 0;
   int size_ = 0;
   std::uint64_t progress_count_ = 0;
-  std::uint64_t published_hash_ = 0;
+  std::array<std::uint64_t, kMaxBatchConcurrency> published_hashes_{};  // Of RankRecord::signatures.
   Nanoseconds stall_time_ = 0;  // When run_timers first saw the current stall, or 0.
   Nanoseconds retry_time_ = 0;
   Nanoseconds retry_interval_ = 0;

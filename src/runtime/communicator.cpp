@@ -7,6 +7,16 @@
 #include "runtime/communicator_state.hpp"
 
 namespace rankscan {
+namespace {
+
+Call make_batch_call(const Batch& batch) {
+  return {.collective = Collective::kExclusiveScanWithTotal,
+          .commit = Commit::kDeferred,
+          .count = batch.count,
+          .operation = batch.operation};
+}
+
+}  // namespace
 
 Communicator::Communicator(std::shared_ptr<runtime::CommunicatorState> state) noexcept : state_(std::move(state)) {}
 
@@ -26,6 +36,11 @@ std::uint64_t Communicator::get_recovery_count() const noexcept {
 int Communicator::get_host_index() const noexcept { return state_->get_epoch().get_region().get_settings().host; }
 
 int Communicator::get_host_count() const noexcept { return state_->get_epoch().get_region().get_settings().host_count; }
+
+std::chrono::nanoseconds Communicator::get_timeout() const noexcept {
+  static_assert(kNoTimeout.count() == protocol::kNever);
+  return std::chrono::nanoseconds(state_->get_epoch().get_region().get_settings().timeout_ns);
+}
 
 Statistics Communicator::get_statistics() const noexcept { return state_->get_statistics(); }
 
@@ -49,10 +64,26 @@ Status Communicator::recover() { return state_->recover(); }
   return {state_, &state_->start(call), std::move(owner)};
 }
 
+[[gnu::hot]] Request Communicator::start_batch(const Batch& batch, const InputWriter& write_input) {
+  protocol::PendingCall& pending = state_->start(make_batch_call(batch), {batch.concurrency, &write_input});
+  Request request(state_, &pending);
+  state_->get_epoch().wait_until(pending, protocol::Goal::kInputWritten);
+  state_->get_epoch().rethrow_idle_exception();
+  return request;
+}
+
+std::uint64_t Communicator::find_max_batch_count(const Batch& batch) const {
+  const protocol::SharedRegion& region = state_->get_epoch().get_region();
+  protocol::Signature signature = protocol::make_signature(make_batch_call(batch));
+  signature.batch_concurrency = static_cast<std::uint8_t>(std::clamp(batch.concurrency, 1, kMaxBatchConcurrency));
+  return plan::find_max_batch_elements({region.get_topology(), region.get_settings().plan, region.get_settings().costs},
+                                       protocol::make_call_shape(signature));
+}
+
 Status Communicator::fail_call(const Status& cause) {
   const bool is_resource_error = cause.code() == StatusCode::kResourceExhausted;
   const StatusCode code = is_resource_error ? cause.code() : StatusCode::kInvalidArgument;
-  return Request(state_, &state_->start({.argument_error = cause.message().c_str()}, code)).wait();
+  return Request(state_, &state_->start({.argument_error = cause.message().c_str()}, {}, code)).wait();
 }
 
 std::optional<Communicator> Communicator::split(int color, int key) {

@@ -32,7 +32,8 @@ void CommunicatorState::attach() {
   }
 }
 
-[[gnu::hot]] protocol::PendingCall& CommunicatorState::start(const Call& call, StatusCode argument_error_code) {
+[[gnu::hot]] protocol::PendingCall& CommunicatorState::start(const Call& call, protocol::BatchInput batch,
+                                                             StatusCode argument_error_code) {
   if (free_calls_.empty()) {
     calls_.push_back(std::make_unique<protocol::PendingCall>());
     free_calls_.reserve(calls_.capacity());
@@ -42,7 +43,7 @@ void CommunicatorState::attach() {
   free_calls_.pop_back();
   pending.argument_error_code = argument_error_code;
   if (trace_) pending.start_time = transport::get_monotonic_time();
-  epoch_->get_engine().start(pending, call);
+  epoch_->get_engine().start(pending, call, batch);
   return pending;
 }
 

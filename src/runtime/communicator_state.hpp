@@ -25,7 +25,8 @@ class CommunicatorState {
   [[nodiscard]] Statistics& get_statistics() { return statistics_; }
 
   // The call stays at its address until release().
-  protocol::PendingCall& start(const Call& call, StatusCode argument_error_code = StatusCode::kInvalidArgument);
+  protocol::PendingCall& start(const Call& call, protocol::BatchInput batch = {},
+                               StatusCode argument_error_code = StatusCode::kInvalidArgument);
   const Status& wait(protocol::PendingCall& pending);
   // Requires an outcome.
   void release(protocol::PendingCall& pending) noexcept { free_calls_.push_back(&pending); }

@@ -125,6 +125,10 @@ class OutcomeChecker {
     if (history_.faults.empty() && script_.defect && call >= script_.defect->call) {
       const bool is_invalid = script_.defect->kind == DefectKind::kInvalidArgument;
       expected = is_invalid ? StatusCode::kInvalidArgument : StatusCode::kMismatch;
+      // An overlapping batch and another kind of call can use different entries, in which they never meet.
+      const bool may_time_out =
+          script_.defect->kind == DefectKind::kCollective && job_.calls[script_.defect->call].batch_concurrency > 1;
+      if (may_time_out && status.code() == StatusCode::kTimeout) expected = StatusCode::kTimeout;
     } else if (history_.faults.empty() && history_.has_operator_failed && !status.ok()) {
       expected = StatusCode::kOperatorFailed;
     } else if (const int killed_rank = find_only_faulty_rank(kNever); killed_rank >= 0 && !status.ok()) {
@@ -271,7 +275,8 @@ void ValueChecker::check_values(const EpochScript& script, const History& histor
       if (record.provisional_value) check_outputs(call, rank, *record.provisional_value);
       // The expected outputs are those of the other ranks' call. check_mismatch decides whether this one may succeed.
       if (script.defect && script.defect->call == call && script.defect->rank == rank) continue;
-      if (record.status && record.status->ok()) check_outputs(call, rank, record.outputs);
+      if (record.status && record.status->ok() && job_.calls[call].batch_concurrency == 0)
+        check_outputs(call, rank, record.outputs);
     }
   }
 }
@@ -289,6 +294,11 @@ void ValueChecker::check_vector(int call, int owner, const Vector& actual, const
   require(std::ranges::equal(actual, expected, is_same_map), "exact: output {} of call {} is wrong", owner, call);
   const Vector& first_value = first_values_.try_emplace({call, owner}, actual).first->second;
   require(actual == first_value, "reproducible: output {} of call {} has different bits", owner, call);
+  if (job_.calls[call].batch_concurrency == 0) return;
+  const std::uint64_t tree = batch_trees_.try_emplace(owner, actual.front().tree).first->second;
+  require(std::ranges::all_of(actual, [&](const Element& element) { return element.tree == tree; }),
+          "reproducible: the parenthesisation of output {} of batch {} differs from that of another batch", owner,
+          call);
 }
 
 }  // namespace rankscan::simulation

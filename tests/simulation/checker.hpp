@@ -30,6 +30,7 @@ class ValueChecker {
   std::vector<ExpectedOutputs> expected_;  // By call.
   // By call and owner: the rank for a prefix, and -1 for the total, which has the same bits on all ranks.
   std::map<std::pair<int, int>, Vector> first_values_;
+  std::map<int, std::uint64_t> batch_trees_;  // By owner.
 };
 
 // Promises 2 and 4, and progress.

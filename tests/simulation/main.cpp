@@ -40,7 +40,8 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   Options options;
   CLI::App app("Deterministic fault simulation of the rankscan protocol");
   app.option_defaults()->always_capture_default();
-  app.add_option("--first-seed", options.first_seed, "The first seed");
+  app.add_option("--first-seed", options.first_seed,
+                 fmt::format("The first seed; jobs from seed {} run batches", rankscan::simulation::kFirstBatchSeed));
   app.add_option("--seeds", options.seed_count, "The number of consecutive seeds");
   app.add_option("--endpoints", options.endpoint_count, "The number of endpoints; 0 draws small layouts")
       ->check(CLI::Range(0, 16'384));

@@ -13,6 +13,7 @@ CallSpec apply_defect(CallSpec spec, DefectKind kind, int rank_count) {
   if (kind == DefectKind::kRoot) spec.root = (spec.root + 1) % rank_count;
   if (kind == DefectKind::kCollective) {
     spec.collective = spec.collective == Collective::kReduce ? Collective::kExclusiveScan : Collective::kReduce;
+    spec.batch_concurrency = 0;
   }
   return spec;
 }
@@ -53,20 +54,22 @@ void RankProcess::run_turn() {
 }
 
 bool RankProcess::execute_action(const Action& action) {
-  if (action.kind == ActionKind::kStart) {
+  if (action.kind == ActionKind::kStart && !wait_start_time_) {
+    record_viewed_values();
     start_call(action.call);
-    return true;
+    if (calls_[action.call].spec.batch_concurrency == 0) return true;
   }
   const Nanoseconds start_time = wait_start_time_.value_or(get_running_time());
   wait_start_time_ = start_time;
-  const auto goal = action.kind == ActionKind::kWait ? protocol::Goal::kOutcome : protocol::Goal::kValue;
+  auto goal = action.kind == ActionKind::kWait ? protocol::Goal::kOutcome : protocol::Goal::kValue;
+  if (action.kind == ActionKind::kStart) goal = protocol::Goal::kInputWritten;
   if (!poll_or_sleep(calls_[action.call].pending, goal) || get_epoch().scheduler.is_stopping()) return false;
   wait_start_time_.reset();
   CallRecord& record = history_.calls[action.call];
   record.longest_wait_ns = std::max(record.longest_wait_ns, get_running_time() - start_time);
   if (action.kind == ActionKind::kWait) {
     record_outcome(action.call);
-  } else {
+  } else if (action.kind == ActionKind::kWaitProvisional) {
     record_provisional_value(action.call);
   }
   return true;
@@ -92,16 +95,31 @@ void RankProcess::start_call(int index) {
     state.total = &state.input;
   }
   const bool is_invalid = has_defect && defect->kind == DefectKind::kInvalidArgument;
-  engine_.start(state.pending, {.collective = spec.collective,
-                                .commit = spec.commit,
-                                .root = spec.root,
-                                .count = spec.count,
-                                .input = state.input.data(),
-                                .prefix = state.prefix->data(),
-                                .total = state.total->data(),
-                                .initial = state.initial.data(),
-                                .operation = make_operator_view(spec, state.context),
-                                .argument_error = is_invalid ? "invalid argument" : nullptr});
+  const Call call{.collective = spec.collective,
+                  .commit = spec.commit,
+                  .root = spec.root,
+                  .count = spec.count,
+                  .input = state.input.data(),
+                  .prefix = state.prefix->data(),
+                  .total = state.total->data(),
+                  .initial = state.initial.data(),
+                  .operation = make_operator_view(spec, state.context),
+                  .argument_error = is_invalid ? "invalid argument" : nullptr};
+  if (spec.batch_concurrency == 0) {
+    engine_.start(state.pending, call);
+  } else {
+    start_batch(state, call);
+  }
+}
+
+void RankProcess::start_batch(CallState& state, Call call) {
+  call.input = call.prefix = call.total = nullptr;
+  state.write_input = [this, &state](std::span<std::byte> slot) {
+    std::ranges::fill(slot, std::byte{0xAA});
+    pass_boundary();  // A fault here leaves an incomplete input in shared memory.
+    std::memcpy(slot.data(), state.input.data(), slot.size());
+  };
+  engine_.start(state.pending, call, {state.spec.batch_concurrency, &state.write_input});
 }
 
 // The same sequence as runtime::RankEpoch::wait_until, so that a lost wake-up shows as a slow call.
@@ -135,12 +153,19 @@ void RankProcess::record_provisional_value(int index) {
   const Provisional value = engine_.read_value(calls_[index].pending);
   CallRecord& record = history_.calls[index];
   record.provisional_status = value.status;
-  if (value.status.ok()) record.provisional_value = {copy_elements(value.prefix), copy_elements(value.total)};
+  if (value.status.ok()) views_.emplace(index, value);
+}
+
+void RankProcess::record_viewed_values() {
+  for (const auto& [index, value] : std::exchange(views_, {})) {
+    history_.calls[index].provisional_value = {copy_elements(value.prefix), copy_elements(value.total)};
+  }
 }
 
 void RankProcess::record_outcome(int index) {
   CallState& state = calls_[index];
   CallRecord& record = history_.calls[index];
+  if (views_.contains(index)) record_viewed_values();
   record.status = engine_.complete(state.pending);
   record.end_time = get_time();
   record.outputs = {*state.prefix, *state.total};

@@ -1,6 +1,7 @@
 // A rank: it executes the job's actions on the production RankEngine, and sleeps as the runtime does.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "protocol/rank_engine.hpp"
@@ -27,14 +28,17 @@ class RankProcess final : public SimulatedProcess {
     Outputs outputs;
     Vector* prefix = nullptr;  // `input` for an in-place call.
     Vector* total = nullptr;
+    InputWriter write_input;
     protocol::PendingCall pending;
   };
 
   // Returns false if the rank has gone to sleep.
   bool execute_action(const Action& action);
   void start_call(int index);
+  void start_batch(CallState& state, Call call);
   bool poll_or_sleep(protocol::PendingCall& pending, protocol::Goal goal);
   void record_provisional_value(int index);
+  void record_viewed_values();
   void record_outcome(int index);
   void on_application(const CallSpec& spec, const Element& first_result);
   [[nodiscard]] Nanoseconds get_running_time() { return get_time() - get_paused_duration(); }
@@ -42,6 +46,8 @@ class RankProcess final : public SimulatedProcess {
   RankHistory& history_;
   protocol::RankEngine engine_;
   std::vector<CallState> calls_;
+  // Provisional values by call. They are copied at the last moment at which their views are valid.
+  std::map<int, Provisional> views_;
   std::size_t action_index_ = 0;
   std::optional<Nanoseconds> wait_start_time_;
   bool is_interrupt_requested_ = false;

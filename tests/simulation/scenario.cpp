@@ -126,6 +126,48 @@ void draw_actions(Random& random, Job& job) {
   wait_until_below(1);
 }
 
+void draw_batch_calls(Random& random, Job& job) {
+  const int call_count = is_large(job) ? 4 : random.draw_one_of({3, 5, 8, 12, 24});
+  const int change_percent = random.draw_one_of({0, 30, 100});
+  CallSpec batch = draw_call(random, job);
+  batch.collective = Collective::kExclusiveScanWithTotal;
+  batch.commit = Commit::kDeferred;
+  batch.is_in_place = batch.has_initial = false;
+  for (int call = 0; call < call_count; ++call) {
+    if (call == 0 || random.draw_percent(change_percent)) {
+      batch.count = is_large(job) ? 2 : random.draw_one_of<std::uint64_t>({1, 1, 2, 3, 8, 50, 180});
+    }
+    if (call == 0 || random.draw_percent(change_percent / 2)) {
+      batch.batch_concurrency = random.draw_between(1, kMaxBatchConcurrency);
+    }
+    job.calls.push_back(random.draw_percent(88) ? batch : draw_call(random, job));
+  }
+  if (count_forced_segments(job) > kMaxShortSegmentCount) set_timeout(job.config.settings, kLongTimeoutNs);
+}
+
+// Like a step loop, the ranks read each value some calls late, and its outcome later still. They skip some values.
+void draw_batch_actions(Random& random, Job& job) {
+  const auto call_count = static_cast<int>(job.calls.size());
+  const int irregular_percent = random.draw_one_of({0, 30});
+  int read_count = 0;
+  int completed_count = 0;
+  for (int call = 0; call <= call_count; ++call) {
+    int value_lag = call == call_count ? 0 : std::max(job.calls[call].batch_concurrency - 1, 0);
+    int outcome_lag = call == call_count ? 0 : value_lag + 1;
+    if (call < call_count && random.draw_percent(irregular_percent)) {
+      value_lag = random.draw_between(0, 5);
+      outcome_lag = random.draw_between(0, 5);
+    }
+    for (; read_count < call - value_lag; ++read_count) {
+      if (job.calls[read_count].commit == Commit::kDeferred && random.draw_percent(90)) {
+        job.actions.push_back({ActionKind::kWaitProvisional, read_count});
+      }
+    }
+    while (completed_count < read_count - outcome_lag) job.actions.push_back({ActionKind::kWait, completed_count++});
+    if (call < call_count) job.actions.push_back({ActionKind::kStart, call});
+  }
+}
+
 bool can_plan_all_calls(const Job& job) {
   try {
     for (const CallSpec& call : job.calls) choose_plan(job, call);
@@ -162,8 +204,8 @@ Job draw_job(std::uint64_t seed, int endpoint_count) {
   protocol::EpochSettings& settings = job.config.settings;
   draw_layout(random, endpoint_count, job.config);
   draw_settings(random, settings);
-  draw_calls(random, job);
-  draw_actions(random, job);
+  (seed < kFirstBatchSeed ? draw_calls : draw_batch_calls)(random, job);
+  (seed < kFirstBatchSeed ? draw_actions : draw_batch_actions)(random, job);
   if (is_large(job) && settings.plan.agreement == Agreement::kSurvivors) settings.plan.agreement = Agreement::kUniform;
   // These algorithms take linear time or quadratic memory.
   if (is_large(job) && settings.plan.algorithm >= plan::Algorithm::kLinear) settings.plan.algorithm = {};
@@ -225,10 +267,11 @@ std::string describe_job(const Job& job) {
   }
   for (const CallSpec& call : job.calls) {
     const plan::Plan plan = choose_plan(job, call);
-    text +=
-        fmt::format("  call: collective {}, commit {}, root {}, count {}, is_exact {}, can_fail {}: {}, {} segments\n",
-                    static_cast<int>(call.collective), static_cast<int>(call.commit), call.root, call.count,
-                    call.is_exact, call.can_fail, plan::get_algorithm_name(plan.algorithm), plan.segment_count);
+    text += fmt::format(
+        "  call: collective {}, commit {}, root {}, count {}, is_exact {}, can_fail {}, "
+        "concurrency {}: {}, {} segments\n",
+        static_cast<int>(call.collective), static_cast<int>(call.commit), call.root, call.count, call.is_exact,
+        call.can_fail, call.batch_concurrency, plan::get_algorithm_name(plan.algorithm), plan.segment_count);
   }
   text += "  actions (start, provisional, wait):";
   for (const Action& action : job.actions)

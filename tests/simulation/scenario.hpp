@@ -13,6 +13,8 @@
 namespace rankscan::simulation {
 
 inline constexpr int kMaxSmallEndpointCount = 9;
+// Most calls of the jobs from this seed on are batches. Lower seeds have none.
+inline constexpr std::uint64_t kFirstBatchSeed = 1'000'000'000;
 
 struct CallSpec {
   Collective collective = Collective::kBarrier;
@@ -24,6 +26,7 @@ struct CallSpec {
   bool is_element_wise = true;
   bool is_in_place = false;
   bool has_initial = false;
+  int batch_concurrency = 0;  // 0 unless the call is a batch, which has no output buffers.
 };
 
 enum class ActionKind : std::uint8_t { kStart, kWaitProvisional, kWait };

@@ -24,6 +24,26 @@ TEST(Simulation, SmallJobsKeepAllPromises) {
   }
 }
 
+TEST(Simulation, BatchesKeepAllPromises) {
+  Coverage coverage = simulate_seeds(kFirstBatchSeed, 500, 0);
+  for (const char* name : {"faults during recovery", "status timeout", "status rank-failed", "status interrupted",
+                           "status operator-failed", "status mismatch", "status invalid-argument"}) {
+    EXPECT_GT(coverage[name], 0) << name;
+  }
+}
+
+TEST(Simulation, AFaultAtAnyPointOfABatchKeepsAllPromises) {
+  for (const FaultKind kind : {FaultKind::kProcess, FaultKind::kHost, FaultKind::kPartition}) {
+    for (const Nanoseconds duration_ns : {kNever, 600 * kMillisecond}) {
+      Coverage coverage;
+      for (std::uint64_t seed = kFirstBatchSeed; coverage["epochs"] < 1000; ++seed) {
+        sweep_boundaries(seed, {.kind = kind, .duration_ns = duration_ns}, 500, coverage);
+      }
+      EXPECT_GT(coverage["faults"], 500);
+    }
+  }
+}
+
 TEST(Simulation, ThousandEndpointsKeepAllPromises) { EXPECT_GT(simulate_seeds(0, 2, 1000)["faults"], 0); }
 
 // These seeds are too rare for the quick set. Each exposed a defect (journal/simulator.md, second-faults.md).

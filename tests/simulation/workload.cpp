@@ -66,6 +66,8 @@ plan::Plan choose_plan(const Job& job, const CallSpec& spec) {
     shape.is_exact = spec.is_exact;
     shape.is_element_wise = spec.is_element_wise;
   }
+  shape.is_batch = spec.batch_concurrency != 0;
+  shape.concurrency = std::max(spec.batch_concurrency, 1);
   return plan::choose_plan({{config.endpoints}, config.settings.plan, config.settings.costs}, shape);
 }
 

@@ -1,0 +1,29 @@
+// A batch is a deferred exclusive scan with total that copies neither its input nor its result, and that can be in
+// flight together with other batches. Its vector usually concatenates those of several steps of a loop.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+
+#include "rankscan/operator.hpp"
+
+namespace rankscan {
+
+inline constexpr int kMaxBatchConcurrency = 4;
+
+// Equal on all ranks. The bits of an element depend on neither `count` nor `concurrency`.
+struct Batch {
+  OperatorView operation{};  // Valid until the request completes.
+  std::uint64_t count = 0;   // At most Communicator::find_max_batch_count().
+  // The batch begins once at most `concurrency` - 1 earlier batches lack their values, and it commits all calls before
+  // those. With 1 it overlaps no other call.
+  int concurrency = 1;
+};
+
+// Writes all of this rank's input to uninitialized memory, which is aligned like the operator's operands. It must not
+// start or wait for calls of the communicator.
+using InputWriter = std::function<void(std::span<std::byte> input)>;
+
+}  // namespace rankscan

@@ -1,0 +1,132 @@
+#include "protocol/engine/failure_tracker.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/assert.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+// Bounds the catching up after a decision, for calls without a timeout too.
+constexpr Nanoseconds kMaxCatchUpNs = 10'000'000'000;
+// The view change timeout counts only time in which the rank runs: it wakes this often, and credits at most two
+// intervals.
+constexpr Nanoseconds kViewChangeTickCount = 8;
+
+// A reserve lets a rank that gives up be scheduled within the timeout. Scheduling delays on a busy machine do not
+// shrink with the timeout, so the reserve has a floor.
+Nanoseconds compute_deadline_interval(const EpochSettings& settings) {
+  constexpr Nanoseconds kMinReserveNs = 60'000'000;
+  if (settings.timeout_ns == kNever) return kNever;
+  const Nanoseconds reserve_ns =
+      std::max(settings.view_change_timeout_ns / 8, std::min(kMinReserveNs, settings.timeout_ns / 8));
+  return std::max(settings.timeout_ns - settings.view_change_timeout_ns - reserve_ns, settings.timeout_ns / 8);
+}
+
+}  // namespace
+
+FailureTracker::FailureTracker(const SharedRegion& region, const LaneControl& control, int rank, Platform& platform)
+    : control_(control),
+      rank_(rank),
+      deadline_ns_(compute_deadline_interval(region.get_settings())),
+      region_(region),
+      platform_(platform) {}
+
+void FailureTracker::load_decision() {
+  decision_ = region_.read_decision();
+  RANKSCAN_ASSERT(decision_.code != StatusCode::kOk);
+  phase_ = Phase::kCatchingUp;
+}
+
+void FailureTracker::raise_cause(const Cause& cause) {
+  if (cause.code != StatusCode::kTimeout && std::exchange(has_written_cause_, true)) return;
+  region_.write_cause(rank_, cause);
+  if ((control_.state.load() & LaneControl::kFrozen) == 0) platform_.notify_agent();
+}
+
+void FailureTracker::raise_current_exception() {
+  Cause cause{.code = StatusCode::kOperatorFailed, .ranks = {rank_}};
+  std::string description = "it threw an exception that is not a std::exception";
+  try {
+    throw;
+  } catch (const Error& error) {
+    // The engine's own refusals. Any other code comes from the operator, and is not the status of this call.
+    const StatusCode code = error.status().code();
+    if (code == StatusCode::kInvalidArgument || code == StatusCode::kResourceExhausted) cause.code = code;
+    description = error.what();
+  } catch (const std::exception& error) {
+    description = error.what();
+  } catch (...) {  // NOLINT(bugprone-empty-catch)
+  }
+  const bool is_operator = cause.code == StatusCode::kOperatorFailed;
+  cause.message = fmt::format("{}rank {}: {}", is_operator ? "the operator failed on " : "", rank_, description);
+  raise_cause(cause);
+}
+
+void FailureTracker::interrupt_wait(PendingCall& pending, Nanoseconds now) {
+  if (has_written_cause_ || is_failed()) return;
+  raise_cause({StatusCode::kInterrupted, fmt::format("rank {} was interrupted", rank_), {rank_}});
+  pending.deadline = now;
+}
+
+[[gnu::hot]] Nanoseconds FailureTracker::run_timer(PendingCall& pending, Nanoseconds now) {
+  if (pending.deadline == 0) pending.deadline = deadline_ns_ == kNever ? kNever : now + deadline_ns_;
+  if (is_catching_up()) pending.deadline = std::min(pending.deadline, now + kMaxCatchUpNs);
+  return now < pending.deadline ? pending.deadline : run_view_change_timer(now);
+}
+
+Nanoseconds FailureTracker::run_view_change_timer(Nanoseconds now) {
+  if (!std::exchange(has_timed_out_, true)) {
+    view_change_tick_time_ = now;
+    raise_cause({.code = StatusCode::kTimeout});
+  }
+  const Nanoseconds timeout_ns = region_.get_settings().view_change_timeout_ns;
+  const Nanoseconds interval_ns = timeout_ns / kViewChangeTickCount;
+  view_change_elapsed_ns_ += std::min(now - view_change_tick_time_, 2 * interval_ns);
+  view_change_tick_time_ = now;
+  if (view_change_elapsed_ns_ < timeout_ns) return now + std::min(interval_ns, timeout_ns - view_change_elapsed_ns_);
+  if (is_catching_up()) {
+    fail_as_evicted();
+  } else {
+    fail_as_unknown(StatusCode::kNoQuorum, fmt::format("the agent of host {} published no decision within the timeout",
+                                                       region_.get_settings().host));
+  }
+  return now;
+}
+
+void FailureTracker::fail_as_decided() {
+  RANKSCAN_ASSERT(is_catching_up());
+  phase_ = Phase::kFailed;
+}
+
+void FailureTracker::fail_as_evicted(std::string_view detail) {
+  RANKSCAN_ASSERT(is_catching_up());
+  fail_as_unknown(StatusCode::kEvicted,
+                  fmt::format("rank {} could not finish a call that other hosts completed after: {}{}", rank_,
+                              decision_.message, detail));
+}
+
+void FailureTracker::fail_as_unknown(StatusCode code, std::string_view reason) {
+  RANKSCAN_ASSERT(!is_failed());
+  decision_.code = code;
+  decision_.message = fmt::format("outcome unknown: {}", reason);
+  phase_ = Phase::kFailed;
+}
+
+Status FailureTracker::get_failure(const PendingCall& pending) const {
+  RANKSCAN_ASSERT(is_failed());
+  // The message must be equal on all ranks. Under kSurvivors, a silent host can see its first failure a call later.
+  const bool is_repeated =
+      pending.sequence > unaware_call_count_ && region_.get_settings().plan.agreement != Agreement::kSurvivors;
+  const char* hint = is_repeated ? "; an earlier call failed, and every call fails until all ranks call recover()" : "";
+  return {decision_.code, decision_.message + hint, pending.sequence, decision_.failed_ranks};
+}
+
+void FailureTracker::record_returned_failure(std::uint64_t started_call_count) {
+  unaware_call_count_ = std::min(unaware_call_count_, started_call_count);
+}
+
+}  // namespace rankscan::protocol

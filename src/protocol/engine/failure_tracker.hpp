@@ -1,0 +1,74 @@
+// How one rank's epoch ends: its timeouts, the cause that it raises, the agent's decision and the status of later
+// calls.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/pending_call.hpp"
+#include "protocol/shared_region.hpp"
+#include "protocol/working_set.hpp"
+
+namespace rankscan::protocol {
+
+class FailureTracker {
+ public:
+  FailureTracker(const SharedRegion& region, const LaneControl& control, int rank, Platform& platform);
+
+  // The rank has a decision, and is finishing the steps up to its commit index.
+  [[nodiscard]] bool is_catching_up() const { return phase_ == Phase::kCatchingUp; }
+  // Every call that is not committed has get_failure() as its outcome.
+  [[nodiscard]] bool is_failed() const { return phase_ == Phase::kFailed; }
+  // 0 before a decision.
+  [[nodiscard]] Step get_commit_index() const { return decision_.commit_index; }
+  // Requires is_catching_up().
+  [[nodiscard]] const Decision& get_decision() const { return decision_; }
+
+  // Returns true when it sees the decision for the first time.
+  bool read_decision() {
+    if (phase_ != Phase::kUndecided || (control_.state.load() & LaneControl::kDecided) == 0) return false;
+    load_decision();
+    return true;
+  }
+
+  // Asks the agent for a view change. Only the rank's first cause other than a timeout is reported.
+  void raise_cause(const Cause& cause);
+  // Call it in a catch block.
+  void raise_current_exception();
+  // Raises kInterrupted, and bounds the wait of `pending` for the decision.
+  void interrupt_wait(PendingCall& pending, Nanoseconds now);
+
+  // Starts or enforces the timeout of `pending`, which can fail the epoch. Returns when it is next due.
+  Nanoseconds run_timer(PendingCall& pending, Nanoseconds now);
+
+  // Each ends the catching up: after the step at the commit index, or because the rank cannot reach that step.
+  void fail_as_decided();
+  void fail_as_evicted(std::string_view detail = {});
+
+  [[nodiscard]] Status get_failure(const PendingCall& pending) const;
+  // A wait has returned the failure, after `started_call_count` calls.
+  void record_returned_failure(std::uint64_t started_call_count);
+
+  void list_working_set(WorkingSet& working_set) const { working_set.add_members(*this, decision_.commit_index); }
+
+ private:
+  enum class Phase : std::uint8_t { kUndecided, kCatchingUp, kFailed };
+
+  void load_decision();
+  Nanoseconds run_view_change_timer(Nanoseconds now);
+  void fail_as_unknown(StatusCode code, std::string_view reason);
+
+  const LaneControl& control_;
+  Phase phase_ = Phase::kUndecided;
+  bool has_written_cause_ = false;
+  bool has_timed_out_ = false;
+  int rank_;
+  Nanoseconds deadline_ns_;  // From the start of a wait to its deadline, or kNever.
+  Decision decision_;
+  SharedRegion region_;
+  Platform& platform_;
+  Nanoseconds view_change_elapsed_ns_ = 0;
+  Nanoseconds view_change_tick_time_ = 0;
+  std::uint64_t unaware_call_count_ = UINT64_MAX;  // The calls started before a wait first returned the failure.
+};
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,102 @@
+#include "protocol/engine/value_transfer.hpp"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "base/assert.hpp"
+#include "protocol/streaming_copy.hpp"
+#include "protocol/vector_copy.hpp"
+
+namespace rankscan::protocol {
+
+[[gnu::hot]] InPlaceArea ValueTransfer::choose_area(const StepRun& run) {
+  const CachedPlan& cached = *run.cached;
+  const int concurrency = run.pending->batch.concurrency;
+  if (concurrency == 0 || (concurrency == 1 && cached.stride < kPageBytes)) {
+    if (std::exchange(packed_stride_, cached.stride) != cached.stride) packed_area_.index ^= 1U;
+    packed_area_.total_index ^= 1U;
+    return packed_area_;
+  }
+  const auto area = std::ranges::find_if(batch_area_steps_, [&](Step step) { return step <= run.get_predecessor(); });
+  RANKSCAN_ASSERT(area != batch_area_steps_.end());
+  *area = run.step;
+  return {.index = static_cast<std::uint8_t>(area - batch_area_steps_.begin()), .is_batch_area = true};
+}
+
+[[gnu::hot]] PendingCall*& ValueTransfer::get_holder(const StepRun& run) {
+  if (!run.cached->is_in_place) return entry_holders_[run.entry];
+  return run.area.is_batch_area ? batch_area_holders_[run.area.index] : packed_area_holder_;
+}
+
+[[gnu::hot]] void ValueTransfer::write_input(StepRun& run) {
+  if (run.cached->is_in_place) run.area = choose_area(run);
+  // The lane overwrites the previous outputs only after all its ranks have entered this step.
+  if (PendingCall* holder = entry_holders_[run.entry]) holder->release_shared_memory();
+  if (PendingCall* holder = get_holder(run)) holder->release_shared_memory();
+
+  const Call& call = run.pending->call;
+  if (call.collective == Collective::kBroadcast && call.root != rank_) return;
+  std::byte* slot = run.get_slot(lane_, rank_ - lane_.first_rank);
+  if (const InputWriter* writer = run.pending->batch.write_input) {
+    (*writer)({slot, run.value_bytes});
+    return;
+  }
+  const std::byte* input = static_cast<const std::byte*>(call.input) + run.first_element * call.operation.element_bytes;
+  if (rank_ != 0 || call.initial == nullptr || call.collective == Collective::kBroadcast) {
+    copy_vector(slot, input, run.value_bytes);
+  } else {
+    prepend_initial_value(run, input, slot);
+  }
+}
+
+void ValueTransfer::prepend_initial_value(const StepRun& run, const std::byte* input, std::byte* slot) {
+  const Call& call = run.pending->call;
+  // The copies give the operator aligned operands.
+  std::byte* lower = initial_operands_.reserve(2 * run.cached->stride);
+  std::byte* upper = lower + run.cached->stride;
+  const std::uint64_t offset = run.first_element * call.operation.element_bytes;
+  std::memcpy(lower, static_cast<const std::byte*>(call.initial) + offset, run.value_bytes);
+  std::memcpy(upper, input, run.value_bytes);
+  call.operation.apply(call.operation.context, lower, upper, slot, run.element_count);
+  ++statistics_.applications;
+}
+
+[[gnu::hot]] void ValueTransfer::hold_result(const StepRun& run) {
+  PendingCall& pending = *run.pending;
+  const OutputSlots slots = run.cached->first_outputs;
+  if (!run.is_recomputed) {
+    const auto get_output = [&](int slot) { return slot < 0 ? nullptr : run.get_slot(lane_, slot); };
+    pending.prefix_value = get_output(slots.prefix);
+    pending.total_value = get_output(slots.total);
+    pending.holder = &get_holder(run);
+    RANKSCAN_ASSERT(*pending.holder == nullptr);
+    *pending.holder = &pending;
+  }
+  if (slots.prefix == plan::ValueRef::kIdentity) {
+    std::byte* prefix = pending.reserve_staging().prefix;
+    if (pending.write_first_prefix(prefix, 0, run.element_count)) pending.prefix_value = prefix;
+  }
+}
+
+void ValueTransfer::copy_segment_result(const StepRun& run, OutputSlots slots) const {
+  PendingCall& pending = *run.pending;
+  const CachedPlan& cached = *run.cached;
+  const auto [prefix, total] = pending.destinations;
+  const std::uint64_t offset = run.first_element * cached.signature.element_bytes;
+  const auto copy_output = [&](int slot, std::byte* destination) {
+    if (slot < 0) return false;
+    copy_result(destination + offset, lane_.get_slot(run.entry, slot, cached.stride), run.value_bytes,
+                pending.get_byte_count());
+    return true;
+  };
+  const bool has_prefix =
+      slots.prefix == plan::ValueRef::kIdentity
+          ? prefix != nullptr && pending.write_first_prefix(prefix + offset, run.first_element, run.element_count)
+          : copy_output(slots.prefix, prefix);
+  const bool has_total = copy_output(slots.total, total);
+  pending.prefix_value = has_prefix && prefix != pending.call.prefix ? prefix : nullptr;
+  pending.total_value = has_total && total != pending.call.total ? total : nullptr;
+}
+
+}  // namespace rankscan::protocol
