@@ -16,3 +16,6 @@ add_subdirectory(interfaces)
 
 add_executable(fault_probe fault_probe.cpp)
 target_link_libraries(fault_probe PRIVATE rankscan_core)
+
+add_executable(fusion_benchmark fusion_benchmark.cpp)
+target_link_libraries(fusion_benchmark PRIVATE rankscan_core CLI11::CLI11)

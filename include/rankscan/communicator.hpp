@@ -63,6 +63,13 @@ class RANKSCAN_EXPORT Communicator {
   // The request keeps `owner` until it is destroyed, for whatever `call` points to.
   [[nodiscard]] Request start(const Call& call, std::shared_ptr<const void> owner = nullptr);
 
+  // The short calls that are started between these two share their messages, and succeed or fail together. All ranks
+  // group the same calls. Neither method blocks, and groups can nest. A wait for a call that has not been sent yet
+  // sends the group's calls so far, so all ranks must make it at the same point.
+  void begin_group() noexcept;
+  // Throws Error(kInvalidArgument) if no group is open.
+  void end_group();
+
   // Waits until the batch can begin, and then calls `write_input`, unless the communicator has failed. If that throws,
   // the batch fails on all ranks like a call whose operator throws. Read the result with Request::wait_provisional.
   [[nodiscard]] Request start_batch(const Batch& batch, const InputWriter& write_input);

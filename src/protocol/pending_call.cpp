@@ -56,17 +56,17 @@ bool overlaps(const void* first, const void* second, std::uint64_t byte_count) {
   const std::uint64_t byte_count = call.count * call.operation.element_bytes;
   const bool needs_input = call.collective != Collective::kBroadcast || call.root == rank;
   const bool gets_prefix = has_prefix(call.collective);
-  const bool gets_total = has_total(call.collective) && (call.collective != Collective::kReduce || call.root == rank);
   if (needs_input && call.input == nullptr) refuse("input is null and count is {}", call.count);
   if (call.commit == Commit::kBlocking) {
     // Without an identity, rank 0 has no exclusive prefix.
     const bool needs_prefix = gets_prefix && (rank != 0 || call.collective == Collective::kInclusiveScan ||
                                               call.operation.identity != nullptr || call.initial != nullptr);
     if (needs_prefix && call.prefix == nullptr) refuse("the prefix output is empty and count is {}", call.count);
-    if (gets_total && call.total == nullptr) refuse("the total output is empty and count is {}", call.count);
+    if (gets_total(call, rank) && call.total == nullptr)
+      refuse("the total output is empty and count is {}", call.count);
   }
   const void* prefix = gets_prefix ? call.prefix : nullptr;
-  const void* total = gets_total ? call.total : nullptr;
+  const void* total = gets_total(call, rank) ? call.total : nullptr;
   if (overlaps(prefix, total, byte_count)) refuse("the prefix and total outputs overlap");
   for (const void* output : {prefix, total}) {
     if (needs_input && output != call.input && overlaps(output, call.input, byte_count)) {
@@ -141,6 +141,15 @@ PendingCall::Destinations PendingCall::reserve_staging() {
   *std::exchange(holder, nullptr) = nullptr;
 }
 
+void PendingCall::prepend_initial_value(std::uint64_t first_element, std::uint64_t element_count, std::byte* operands,
+                                        std::uint64_t stride, std::byte* result) const {
+  const std::uint64_t offset = first_element * call.operation.element_bytes;
+  const std::uint64_t byte_count = element_count * call.operation.element_bytes;
+  std::memcpy(operands, static_cast<const std::byte*>(call.initial) + offset, byte_count);
+  std::memcpy(operands + stride, static_cast<const std::byte*>(call.input) + offset, byte_count);
+  call.operation.apply(call.operation.context, operands, operands + stride, result, element_count);
+}
+
 bool PendingCall::write_first_prefix(std::byte* destination, std::uint64_t first_element,
                                      std::uint64_t element_count) const {
   const std::size_t element_bytes = call.operation.element_bytes;
@@ -161,6 +170,25 @@ bool PendingCall::write_first_prefix(std::byte* destination, std::uint64_t first
   const std::uint64_t byte_count = get_byte_count();
   if (prefix_value != nullptr && call.prefix != nullptr) copy_result(call.prefix, prefix_value, byte_count, byte_count);
   if (total_value != nullptr && call.total != nullptr) copy_result(call.total, total_value, byte_count, byte_count);
+}
+
+[[gnu::hot]] bool gets_total(const Call& call, int rank) {
+  return has_total(call.collective) && (call.collective != Collective::kReduce || call.root == rank);
+}
+
+Status describe_current_exception() {
+  try {
+    throw;
+  } catch (const Error& error) {
+    // The engine's own refusals. Any other code comes from the operator, and is not the status of this call.
+    const StatusCode code = error.status().code();
+    const bool is_refusal = code == StatusCode::kInvalidArgument || code == StatusCode::kResourceExhausted;
+    return {is_refusal ? code : StatusCode::kOperatorFailed, error.what()};
+  } catch (const std::exception& error) {
+    return {StatusCode::kOperatorFailed, error.what()};
+  } catch (...) {
+    return {StatusCode::kOperatorFailed, "it threw an exception that is not a std::exception"};
+  }
 }
 
 [[gnu::hot]] void validate_call(const PendingCall& pending, int rank, int rank_count) {

@@ -28,6 +28,7 @@ class StagingBuffer {
   std::uint64_t capacity_ = 0;
 };
 
+struct CallGroup;
 struct PendingCall;
 
 // What distinguishes a batch from a deferred exclusive scan with total.
@@ -64,6 +65,7 @@ struct CallProgress {
 
 // The caller owns it, and keeps it at one address from RankEngine::start until RankEngine::complete.
 struct PendingCall : CallProgress {
+  std::shared_ptr<CallGroup> group;  // If set, the engine runs the group's fused calls instead of this one.
   Call call;
   BatchInput batch;
   std::uint64_t sequence = 0;
@@ -92,10 +94,21 @@ struct PendingCall : CallProgress {
   Destinations reserve_staging();
   // Gives up the shared memory, and stages the values if they are still needed. Throws Error(kResourceExhausted).
   void release_shared_memory();
+  [[nodiscard]] bool has_initial_value(int rank) const {
+    return rank == 0 && call.initial != nullptr && call.collective != Collective::kBroadcast;
+  }
+  // Writes initial·input to `result`. `operands` has room for aligned copies of both, `stride` bytes apart.
+  void prepend_initial_value(std::uint64_t first_element, std::uint64_t element_count, std::byte* operands,
+                             std::uint64_t stride, std::byte* result) const;
   // Writes rank 0's exclusive prefix: the initial value, else the identity, else nothing (and returns false).
   bool write_first_prefix(std::byte* destination, std::uint64_t first_element, std::uint64_t element_count) const;
   void write_outputs() const;
 };
+
+bool gets_total(const Call& call, int rank);
+
+// In a catch block, returns the code and the text with which the exception fails a call.
+Status describe_current_exception();
 
 // Throws Error(kInvalidArgument) that names the argument, or call.argument_error with its code.
 void validate_call(const PendingCall& pending, int rank, int rank_count);

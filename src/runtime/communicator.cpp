@@ -64,6 +64,10 @@ Status Communicator::recover() { return state_->recover(); }
   return {state_, &state_->start(call), std::move(owner)};
 }
 
+void Communicator::begin_group() noexcept { state_->begin_group(); }
+
+void Communicator::end_group() { state_->end_group(); }
+
 [[gnu::hot]] Request Communicator::start_batch(const Batch& batch, const InputWriter& write_input) {
   protocol::PendingCall& pending = state_->start(make_batch_call(batch), {batch.concurrency, &write_input});
   Request request(state_, &pending);

@@ -8,6 +8,8 @@
 #include <set>
 #include <utility>
 
+#include "protocol/engine/call_group.hpp"
+
 namespace rankscan::runtime {
 
 CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options)
@@ -32,8 +34,7 @@ void CommunicatorState::attach() {
   }
 }
 
-[[gnu::hot]] protocol::PendingCall& CommunicatorState::start(const Call& call, protocol::BatchInput batch,
-                                                             StatusCode argument_error_code) {
+[[gnu::hot]] protocol::PendingCall& CommunicatorState::allocate_call(StatusCode argument_error_code) {
   if (free_calls_.empty()) {
     calls_.push_back(std::make_unique<protocol::PendingCall>());
     free_calls_.reserve(calls_.capacity());
@@ -43,11 +44,64 @@ void CommunicatorState::attach() {
   free_calls_.pop_back();
   pending.argument_error_code = argument_error_code;
   if (trace_) pending.start_time = transport::get_monotonic_time();
-  epoch_->get_engine().start(pending, call, batch);
   return pending;
 }
 
+[[gnu::hot]] protocol::PendingCall& CommunicatorState::start(const Call& call, protocol::BatchInput batch,
+                                                             StatusCode argument_error_code) {
+  const bool is_fused = group_depth_ != 0 && batch.write_input == nullptr && protocol::CallGroup::is_short_enough(call);
+  if (group_depth_ != 0 && !is_fused) flush_group();
+  protocol::PendingCall& pending = allocate_call(argument_error_code);
+  if (is_fused) {
+    add_to_group(pending, call);
+  } else {
+    epoch_->get_engine().start(pending, call, batch);
+  }
+  return pending;
+}
+
+void CommunicatorState::add_to_group(protocol::PendingCall& pending, const Call& call) {
+  if (!open_group_) open_group_ = std::make_shared<protocol::CallGroup>();
+  pending.reset(call, {}, epoch_->get_engine().get_call_count() + 1);
+  pending.group = open_group_;
+  open_group_->add_member(pending, rank_, rank_count_);
+}
+
+void CommunicatorState::end_group() {
+  if (group_depth_ == 0) throw Error(StatusCode::kInvalidArgument, "end_group() has no matching begin_group()");
+  if (--group_depth_ == 0) flush_group();
+}
+
+void CommunicatorState::flush_group() {
+  if (!open_group_) return;
+  open_group_->started_calls.reserve(open_group_->fused_calls.size());
+  const std::shared_ptr<protocol::CallGroup> group = std::exchange(open_group_, nullptr);
+  for (protocol::FusedCall& fused : group->fused_calls) {
+    const Call call = fused.make_call(&fused == &group->fused_calls.back() ? Commit::kBlocking : Commit::kDeferred);
+    protocol::PendingCall& pending = allocate_call(fused.get_argument_error_code());
+    group->started_calls.push_back(&pending);
+    epoch_->get_engine().start(pending, call);
+  }
+}
+
+void CommunicatorState::wait_for_group(protocol::CallGroup& group) {
+  if (&group == open_group_.get()) flush_group();
+  Status status;
+  for (protocol::PendingCall* pending : std::exchange(group.started_calls, {})) {
+    status = wait(*pending);  // If one fails, so does the last.
+    release(*pending);
+  }
+  for (protocol::FusedCall& fused : group.fused_calls) fused.finish_members(status, rank_);
+}
+
+bool CommunicatorState::test(protocol::PendingCall& pending) {
+  if (pending.outcome) return true;
+  if (pending.group == open_group_) flush_group();
+  return epoch_->test(pending.group ? *pending.group->started_calls.back() : pending, protocol::Goal::kOutcome);
+}
+
 [[gnu::hot]] const Status& CommunicatorState::wait(protocol::PendingCall& pending) {
+  if (pending.group && !pending.outcome) wait_for_group(*pending.group);
   if (!pending.outcome) {
     epoch_->wait_until(pending, protocol::Goal::kOutcome);
     pending.outcome = epoch_->get_engine().complete(pending);
@@ -57,6 +111,7 @@ void CommunicatorState::attach() {
 }
 
 Status CommunicatorState::recover() {
+  flush_group();
   std::ranges::sort(calls_, {}, [](const auto& pending) { return pending->sequence; });
   for (const auto& pending : calls_) static_cast<void>(wait(*pending));
   epoch_->rethrow_idle_exception();

@@ -28,8 +28,16 @@ class CommunicatorState {
   protocol::PendingCall& start(const Call& call, protocol::BatchInput batch = {},
                                StatusCode argument_error_code = StatusCode::kInvalidArgument);
   const Status& wait(protocol::PendingCall& pending);
+  // Returns true if wait() would not block.
+  bool test(protocol::PendingCall& pending);
   // Requires an outcome.
-  void release(protocol::PendingCall& pending) noexcept { free_calls_.push_back(&pending); }
+  void release(protocol::PendingCall& pending) noexcept {
+    pending.group.reset();
+    free_calls_.push_back(&pending);
+  }
+
+  void begin_group() noexcept { ++group_depth_; }
+  void end_group();
 
   Status recover();
 
@@ -40,11 +48,18 @@ class CommunicatorState {
 
  private:
   void attach();
+  protocol::PendingCall& allocate_call(StatusCode argument_error_code);
+  void add_to_group(protocol::PendingCall& pending, const Call& call);
+  // Starts the fused calls of the open group, if there is one.
+  void flush_group();
+  void wait_for_group(protocol::CallGroup& group);
 
   std::unique_ptr<TraceWriter> trace_;  // Null unless the job is traced.
   std::unique_ptr<RankEpoch> epoch_;
   std::vector<protocol::PendingCall*> free_calls_;  // Its capacity covers calls_, so release() cannot throw.
+  int group_depth_ = 0;
   Statistics statistics_;
+  std::shared_ptr<protocol::CallGroup> open_group_;  // Null if it would be empty.
   std::vector<std::unique_ptr<protocol::PendingCall>> calls_;
   std::shared_ptr<Session> session_;
   CommunicatorSpec spec_;

@@ -55,15 +55,13 @@ void detail::check_view_type(const std::type_info* view_type, const std::type_in
 }
 
 std::optional<Status> Request::test() {
-  if (call_ != nullptr && !call_->outcome && !state_->get_epoch().test(*call_, protocol::Goal::kOutcome)) {
-    return std::nullopt;
-  }
+  if (call_ != nullptr && !state_->test(*call_)) return std::nullopt;
   return wait();
 }
 
 [[gnu::hot]] Provisional Request::wait_provisional() {
   if (call_ == nullptr) return {};
-  if (call_->call.commit == Commit::kDeferred && !call_->outcome) {
+  if (call_->call.commit == Commit::kDeferred && !call_->outcome && !call_->group) {
     state_->get_epoch().wait_until(*call_, protocol::Goal::kValue);
     state_->get_epoch().rethrow_idle_exception();
     return state_->get_epoch().get_engine().read_value(*call_);
@@ -73,8 +71,8 @@ std::optional<Status> Request::test() {
   const auto make_view = [&](const void* output) {
     return protocol::Bytes(static_cast<const std::byte*>(output), output == nullptr ? 0 : call_->get_byte_count());
   };
-  result.prefix = make_view(call_->call.prefix);
-  result.total = make_view(call_->call.total);
+  result.prefix = make_view(call_->group ? call_->prefix_value : call_->call.prefix);
+  result.total = make_view(call_->group ? call_->total_value : call_->call.total);
   return result;
 }
 

@@ -48,22 +48,9 @@ void FailureTracker::raise_cause(const Cause& cause) {
 }
 
 void FailureTracker::raise_current_exception() {
-  Cause cause{.code = StatusCode::kOperatorFailed, .ranks = {rank_}};
-  std::string description = "it threw an exception that is not a std::exception";
-  try {
-    throw;
-  } catch (const Error& error) {
-    // The engine's own refusals. Any other code comes from the operator, and is not the status of this call.
-    const StatusCode code = error.status().code();
-    if (code == StatusCode::kInvalidArgument || code == StatusCode::kResourceExhausted) cause.code = code;
-    description = error.what();
-  } catch (const std::exception& error) {
-    description = error.what();
-  } catch (...) {  // NOLINT(bugprone-empty-catch)
-  }
-  const bool is_operator = cause.code == StatusCode::kOperatorFailed;
-  cause.message = fmt::format("{}rank {}: {}", is_operator ? "the operator failed on " : "", rank_, description);
-  raise_cause(cause);
+  const Status error = describe_current_exception();
+  const char* context = error.code() == StatusCode::kOperatorFailed ? "the operator failed on " : "";
+  raise_cause({error.code(), fmt::format("{}rank {}: {}", context, rank_, error.message()), {rank_}});
 }
 
 void FailureTracker::interrupt_wait(PendingCall& pending, Nanoseconds now) {

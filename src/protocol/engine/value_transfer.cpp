@@ -42,24 +42,15 @@ namespace rankscan::protocol {
     (*writer)({slot, run.value_bytes});
     return;
   }
-  const std::byte* input = static_cast<const std::byte*>(call.input) + run.first_element * call.operation.element_bytes;
-  if (rank_ != 0 || call.initial == nullptr || call.collective == Collective::kBroadcast) {
-    copy_vector(slot, input, run.value_bytes);
-  } else {
-    prepend_initial_value(run, input, slot);
+  if (run.pending->has_initial_value(rank_)) {
+    const std::uint64_t stride = run.cached->stride;
+    run.pending->prepend_initial_value(run.first_element, run.element_count, initial_operands_.reserve(2 * stride),
+                                       stride, slot);
+    ++statistics_.applications;
+    return;
   }
-}
-
-void ValueTransfer::prepend_initial_value(const StepRun& run, const std::byte* input, std::byte* slot) {
-  const Call& call = run.pending->call;
-  // The copies give the operator aligned operands.
-  std::byte* lower = initial_operands_.reserve(2 * run.cached->stride);
-  std::byte* upper = lower + run.cached->stride;
   const std::uint64_t offset = run.first_element * call.operation.element_bytes;
-  std::memcpy(lower, static_cast<const std::byte*>(call.initial) + offset, run.value_bytes);
-  std::memcpy(upper, input, run.value_bytes);
-  call.operation.apply(call.operation.context, lower, upper, slot, run.element_count);
-  ++statistics_.applications;
+  copy_vector(slot, static_cast<const std::byte*>(call.input) + offset, run.value_bytes);
 }
 
 [[gnu::hot]] void ValueTransfer::hold_result(const StepRun& run) {

@@ -29,7 +29,6 @@ class ValueTransfer {
  private:
   InPlaceArea choose_area(const StepRun& run);
   PendingCall*& get_holder(const StepRun& run);
-  void prepend_initial_value(const StepRun& run, const std::byte* input, std::byte* slot);
 
   const LaneView& lane_;
   Statistics& statistics_;

@@ -54,6 +54,72 @@ TEST_P(Requests, ManyCallsInFlightCompleteInAnyOrderOfWaits) {
   });
 }
 
+TEST_P(Requests, AGroupOfMixedCallsTakesTwoCallsAndCompletesInAnyOrderOfWaits) {
+  run_job([](Communicator& communicator) {
+    constexpr int kCallCount = 101;
+    std::deque<StartedCall> calls;
+    communicator.begin_group();
+    for (int index = 0; index < kCallCount; ++index) {
+      calls.emplace_back(communicator, CallSpec{.collective = static_cast<Collective>(index % 6),
+                                                .count = index % 11U,
+                                                .root = index / 6 % kRankCount,
+                                                .commit = index % 5 == 0 ? Commit::kDeferred : Commit::kBlocking,
+                                                .is_in_place = index % 7 < 3,
+                                                .has_initial = index % 13 < 4,
+                                                .seed = static_cast<std::uint64_t>(index)});
+    }
+    Request barrier = communicator.start_barrier();
+    communicator.end_group();
+    while (communicator.rank() == 1 && !barrier.test()) std::this_thread::yield();
+    for (int index = 0; index < kCallCount; ++index) {
+      StartedCall& started = calls[(index * 5 + communicator.rank() * 7) % kCallCount];
+      started.call.check_provisional(started.request.wait_provisional());
+      started.expect_outcome(started.request.wait());
+    }
+    EXPECT_EQ(communicator.get_statistics().calls, 2U);
+    EXPECT_EQ(communicator.get_statistics().barriers, 0U);
+  });
+}
+
+TEST_P(Requests, AGroupMayNestAndContainLongAndBlockingCalls) {
+  run_job([](Communicator& communicator) {
+    std::deque<StartedCall> calls;
+    communicator.begin_group();
+    for (int index = 0; index < 20; ++index) {
+      communicator.begin_group();
+      calls.emplace_back(communicator, make_varied_spec(index, Commit::kBlocking));
+      calls.emplace_back(communicator, CallSpec{.count = 1000});
+      communicator.end_group();
+      if (index == 9) expect_success(communicator, {});
+    }
+    communicator.end_group();
+    for (StartedCall& started : calls) started.expect_outcome(started.request.wait());
+    EXPECT_EQ(catch_error([&] { communicator.end_group(); }).code(), StatusCode::kInvalidArgument);
+  });
+}
+
+TEST_P(Requests, OneInvalidOrMismatchedCallFailsItsWholeGroupAndChangesNoBuffer) {
+  run_job([](Communicator& communicator) {
+    for (const int deviating_root : {2, kRankCount}) {
+      std::deque<StartedCall> calls;
+      CheckedCall reduce(communicator, {.collective = Collective::kReduce, .root = 1});
+      Call call = reduce.get_call();
+      if (communicator.rank() == 3) call.root = deviating_root;
+      communicator.begin_group();
+      calls.emplace_back(communicator, CallSpec{.collective = Collective::kInclusiveScan});
+      const Request request = communicator.start(call);
+      calls.emplace_back(communicator, CallSpec{.is_in_place = true});
+      communicator.end_group();
+      for (StartedCall& started : calls) {
+        const Status status = started.request.wait();
+        EXPECT_EQ(status.code(), deviating_root == 2 ? StatusCode::kMismatch : StatusCode::kInvalidArgument);
+        started.call.check_buffers(status);
+      }
+      communicator.recover().throw_if_failed();
+    }
+  });
+}
+
 TEST_P(Requests, TestAloneCompletesACall) {
   run_job([](Communicator& communicator) {
     for (const Commit commit : {Commit::kBlocking, Commit::kDeferred}) {
