@@ -133,7 +133,8 @@ BenchResult run_benchmark(Communicator& communicator, const BenchSettings& setti
   loop.run(kWarmupSeed, settings.warmup_count, timer);
   const Workload workload = loop.run(kTimedSeed, settings.iteration_count, timer);
 
-  BenchResult result{apps::gather_loop_report(communicator, timer, loop.get_element_bytes(), startup_seconds)};
+  BenchResult result{apps::gather_loop_report(communicator, apps::CallSummary(communicator), timer,
+                                              loop.get_element_bytes(), startup_seconds)};
   result.is_verified = loop.verify_results(workload);
   return result;
 }

@@ -16,7 +16,7 @@ namespace rankscan::apps {
 namespace {
 
 // Small calls keep the report from enlarging the shared memory of a job with thousands of ranks.
-constexpr std::size_t kDurationsPerCall = 1024;
+constexpr std::size_t kDurationsPerCall = 4096;
 
 struct Maxima {
   Statistics statistics;
@@ -83,21 +83,19 @@ double round_to_thousandths(double value) { return std::round(value * 1000) / 10
 
 }  // namespace
 
-LoopReport gather_loop_report(Communicator& communicator, const StepTimer& timer, std::uint64_t element_bytes,
-                              double startup_seconds) {
-  const Statistics statistics = communicator.get_statistics();
-  const std::string algorithm = communicator.get_algorithm_name();
+LoopReport gather_loop_report(Communicator& communicator, const CallSummary& calls, const StepTimer& timer,
+                              std::uint64_t element_bytes, double startup_seconds) {
   const std::uint64_t private_memory_bytes = get_private_memory_bytes();
   std::vector<float> durations_us = timer.get_step_durations_us();
 
-  const Maxima maxima = gather_maxima(communicator, {.statistics = statistics,
+  const Maxima maxima = gather_maxima(communicator, {.statistics = calls.statistics,
                                                      .step_count = timer.get_step_count(),
                                                      .sample_count = durations_us.size(),
                                                      .max_interval_us = timer.get_max_interval_us(),
                                                      .private_memory_bytes = private_memory_bytes,
                                                      .loop_seconds = timer.get_loop_seconds(),
                                                      .startup_seconds = startup_seconds});
-  const Statistics sums = gather_sums(communicator, statistics);
+  const Statistics sums = gather_sums(communicator, calls.statistics);
   durations_us = gather_slowest_durations(communicator, std::move(durations_us), maxima.sample_count);
   Latency latency = compute_latency(maxima.loop_seconds, maxima.step_count, std::move(durations_us));
   latency.max_us = std::max(latency.max_us, maxima.max_interval_us);
@@ -106,7 +104,7 @@ LoopReport gather_loop_report(Communicator& communicator, const StepTimer& timer
   const auto divide_by_call_count = [&](std::uint64_t sum) { return (sum + call_count / 2) / call_count; };
   return {.rank_count = communicator.size(),
           .host_count = communicator.get_host_count(),
-          .algorithm = algorithm,
+          .algorithm = calls.algorithm,
           .element_bytes = element_bytes,
           .rounds = maxima.statistics.max_rounds,
           .hops = maxima.statistics.max_hops,

@@ -44,11 +44,19 @@ struct LoopReport {
   std::uint64_t private_memory_bytes = 0;
 };
 
-// Collective; every rank gets the same report. Throws Error. Call Communicator::reset_statistics before the loop, and
-// this right after it: it reads the statistics and the algorithm of the latest call before it communicates.
+// One rank's calls in a loop. Call Communicator::reset_statistics before the loop, and construct this right after it.
+struct CallSummary {
+  explicit CallSummary(const Communicator& communicator)
+      : statistics(communicator.get_statistics()), algorithm(communicator.get_algorithm_name()) {}
+
+  Statistics statistics;
+  std::string algorithm;
+};
+
+// Collective; every rank gets the same report. Throws Error.
 // `timer` is stopped. Ranks may have recorded different steps, as after a restart.
-LoopReport gather_loop_report(Communicator& communicator, const StepTimer& timer, std::uint64_t element_bytes,
-                              double startup_seconds);
+LoopReport gather_loop_report(Communicator& communicator, const CallSummary& calls, const StepTimer& timer,
+                              std::uint64_t element_bytes, double startup_seconds);
 
 // Returns an object with one key for each field; those of `latency` are at the top level.
 nlohmann::ordered_json convert_to_json(const LoopReport& report);

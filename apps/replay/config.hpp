@@ -5,6 +5,7 @@
 #include <string>
 
 #include "replay/input/fee.hpp"
+#include "replay/surcharge.hpp"
 
 namespace rankscan::replay {
 
@@ -21,6 +22,8 @@ struct InputConfig {
 struct ReplayConfig {
   InputConfig input;
   std::uint64_t step_count = 1;
+  Surcharge surcharge;
+  std::uint64_t window = 0;      // As StepLoopOptions::window.
   bool is_blocking = false;      // Commit::kBlocking instead of Commit::kDeferred.
   std::string output_directory;  // If empty, records are only hashed.
   bool is_resumed = false;

@@ -49,13 +49,23 @@ void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, Sna
 
 }  // namespace
 
-[[gnu::flatten]] Snapshot replay_sequentially(const InputConfig& config) {
+[[gnu::flatten]] Snapshot replay_sequentially(const InputConfig& config, const Surcharge& surcharge,
+                                              std::uint64_t step_count) {
   EventSource source(config);
   Snapshot result;
   result.books = source.get_opening_books();
-  source.visit_events({0, source.get_event_count()}, [&](std::uint64_t index, const Event& event) {
-    replay_event(index, event, config.fee_rate, result);
-  });
+  const Partition partition{source.get_event_count(), surcharge.is_enabled() ? step_count : 1};
+  std::vector<FeeRate> fee_rates(result.books.size());
+  for (std::uint64_t step = 0; step < partition.step_count; ++step) {
+    for (std::size_t book = 0; book < fee_rates.size(); ++book) {
+      const Int128 position = result.books[book][kPosition];
+      const bool is_within_limit = -surcharge.position_limit <= position && position <= surcharge.position_limit;
+      fee_rates[book] = {config.fee_rate.numerator + (is_within_limit ? 0 : surcharge.rate.numerator)};
+    }
+    source.visit_events(partition.get_range(step, 0), [&](std::uint64_t index, const Event& event) {
+      replay_event(index, event, fee_rates[event.book], result);
+    });
+  }
   return result;
 }
 

@@ -6,7 +6,9 @@
 
 namespace rankscan::replay {
 
-// Returns the state after all events; `step` is 0. Throws std::overflow_error.
-[[nodiscard]] Snapshot replay_sequentially(const InputConfig& config);
+// Returns the state after all events; `step` is 0. `step_count` matters only to a surcharge.
+// Throws std::overflow_error.
+[[nodiscard]] Snapshot replay_sequentially(const InputConfig& config, const Surcharge& surcharge = {},
+                                           std::uint64_t step_count = 1);
 
 }  // namespace rankscan::replay

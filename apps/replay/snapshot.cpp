@@ -1,50 +1,37 @@
 #include "replay/snapshot.hpp"
 
-#include "replay/bytes.hpp"
+#include <fmt/core.h>
+
+#include <cstring>
+
+#include "loop/snapshot.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/step_kernel.hpp"
 
 namespace rankscan::replay {
-namespace {
 
-using Counters = std::array<std::uint64_t, 3>;
-
-}  // namespace
-
-std::size_t get_encoded_snapshot_bytes(std::size_t book_count) noexcept {
-  return sizeof(Counters) + book_count * sizeof(AffineState);
-}
-
-std::vector<std::byte> encode_snapshot(const Snapshot& snapshot) {
-  std::vector<std::byte> bytes;
-  append_object(bytes, Counters{snapshot.step, snapshot.record_count, snapshot.digest});
-  for (const AffineState& book : snapshot.books) {
-    append_object(bytes, book);
+Snapshot make_snapshot(std::uint64_t step, std::uint64_t digest, std::span<const std::byte> carry) {
+  if (carry.empty() || carry.size() % sizeof(AffineMap) != 0) {
+    throw InputError(fmt::format("a carry of {} bytes is not a replay's, which has {} for each book", carry.size(),
+                                 sizeof(AffineMap)));
   }
-  return bytes;
-}
-
-Snapshot decode_snapshot(std::span<const std::byte> bytes) {
-  const auto [step, record_count, digest] = take_object<Counters>(bytes);
-  Snapshot snapshot{step, record_count, digest, {}};
-  while (!bytes.empty()) {
-    snapshot.books.push_back(take_object<AffineState>(bytes));
-  }
+  std::vector<AffineMap> maps(carry.size() / sizeof(AffineMap));
+  std::memcpy(maps.data(), carry.data(), carry.size());
+  Snapshot snapshot{.step = step, .digest = digest, .books = std::vector<AffineState>(maps.size())};
+  store_total(maps, snapshot);
   return snapshot;
 }
 
-SnapshotHistory::SnapshotHistory(Snapshot initial) : initial_(std::move(initial)) {
-  recent_.fill(initial_);  // No step then allocates.
+std::vector<std::byte> encode_checkpoint_state(const Snapshot& snapshot) {
+  std::vector<AffineMap> maps;
+  load_initial_value(snapshot, maps);
+  const std::span<const std::byte> carry = std::as_bytes(std::span(maps));
+  return loop::encode_checkpoint_state({.digest = snapshot.digest, .carry = {carry.begin(), carry.end()}});
 }
 
-void SnapshotHistory::add_recent(const Snapshot& snapshot) { recent_[next_index_++ % recent_.size()] = snapshot; }
-
-const Snapshot& SnapshotHistory::find_latest(std::uint64_t max_step) const noexcept {
-  const Snapshot* latest = checkpoint_.step > 0 && checkpoint_.step <= max_step ? &checkpoint_ : &initial_;
-  for (const Snapshot& snapshot : recent_) {
-    if (snapshot.step > latest->step && snapshot.step <= max_step) {
-      latest = &snapshot;
-    }
-  }
-  return *latest;
+Snapshot decode_checkpoint_state(std::uint64_t step, std::span<const std::byte> state) {
+  const loop::Snapshot snapshot = loop::decode_checkpoint_state(step, state);
+  return make_snapshot(step, snapshot.digest, snapshot.carry);
 }
 
 }  // namespace rankscan::replay

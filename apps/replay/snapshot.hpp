@@ -1,7 +1,6 @@
-// The state between two steps, and the recent states that a recovery can return to.
+// The replay's state between two steps.
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -21,28 +20,11 @@ struct Snapshot {
   friend bool operator==(const Snapshot&, const Snapshot&) = default;
 };
 
-[[nodiscard]] std::size_t get_encoded_snapshot_bytes(std::size_t book_count) noexcept;
+// `carry` is the step loop's: one constant map for each book, not necessarily aligned. Throws InputError otherwise.
+[[nodiscard]] Snapshot make_snapshot(std::uint64_t step, std::uint64_t digest, std::span<const std::byte> carry);
 
-[[nodiscard]] std::vector<std::byte> encode_snapshot(const Snapshot& snapshot);
-// bytes.size() must be a value of get_encoded_snapshot_bytes.
-[[nodiscard]] Snapshot decode_snapshot(std::span<const std::byte> bytes);
-
-class SnapshotHistory {
- public:
-  explicit SnapshotHistory(Snapshot initial);
-
-  // Replaces the oldest of the recent snapshots.
-  void add_recent(const Snapshot& snapshot);
-  // Keeps `snapshot` until the next call.
-  void set_checkpoint(const Snapshot& snapshot) { checkpoint_ = snapshot; }
-  // The snapshot of step 0 is always available.
-  [[nodiscard]] const Snapshot& find_latest(std::uint64_t max_step) const noexcept;
-
- private:
-  Snapshot initial_;
-  Snapshot checkpoint_;
-  std::array<Snapshot, 16> recent_;
-  std::size_t next_index_ = 0;
-};
+// Convert to and from the state that the step loop stores in the checkpoint of `step`.
+[[nodiscard]] std::vector<std::byte> encode_checkpoint_state(const Snapshot& snapshot);
+[[nodiscard]] Snapshot decode_checkpoint_state(std::uint64_t step, std::span<const std::byte> state);
 
 }  // namespace rankscan::replay

@@ -9,8 +9,6 @@
 namespace rankscan::replay {
 namespace {
 
-std::size_t get_map_count(std::size_t book_count) { return std::max<std::size_t>(book_count, kCounterCount); }
-
 // An event is an elementary row operation, on a state and on a map alike, so no matrix product is needed.
 void add_row(AffineState& state, std::size_t target, std::size_t source, std::int64_t factor) {
   add_checked(state[target], multiply_checked(state[source], factor));
@@ -125,7 +123,7 @@ void apply_book_event(const Event& event, std::uint64_t event_index, AffineMap& 
 }  // namespace
 
 void load_initial_value(const Snapshot& snapshot, std::vector<AffineMap>& initial) {
-  initial.resize(get_map_count(snapshot.books.size()), {.linear = {}});
+  initial.resize(snapshot.books.size(), {.linear = {}});
   for (std::size_t book = 0; book < snapshot.books.size(); ++book) {
     initial[book].translation = snapshot.books[book];
   }

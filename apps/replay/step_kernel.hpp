@@ -14,19 +14,13 @@
 
 namespace rankscan::replay {
 
-// The scanned vector has one map for each book. The counters of its first maps carry these sums over the ranks.
-enum CounterIndex : std::size_t {
-  kRecordCounter,
-  kDigestLowCounter,  // The halves of the previous step's digest, so that no sum overflows.
-  kDigestHighCounter,
-  kSignalCounter,  // See OutputCoordinator.
-  kCounterCount,
-};
+// The scanned vector has one map for each book. The counter of the map with this index counts the records.
+inline constexpr std::size_t kRecordCounter = 0;
 
-// The scan starts from constant maps that yield the carried state. Every prefix and the total are then constant as
-// well, and their translations are states: no rank has to apply a map. `initial` is resized to the scanned vector.
+// Sets `initial` to constant maps that yield the books of `snapshot`. Their composition with any prefix or total is
+// constant as well, and its translations are states.
 void load_initial_value(const Snapshot& snapshot, std::vector<AffineMap>& initial);
-// Sets the books and the record count of `snapshot` from the total of such a scan.
+// Sets the books and the record count of `snapshot` from such constant maps.
 void store_total(std::span<const AffineMap> total, Snapshot& snapshot) noexcept;
 
 // No call depends on an earlier one.

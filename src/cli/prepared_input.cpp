@@ -91,6 +91,9 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, const LaunchOpti
   const bool is_generated = options.files.paths.empty();
   const char* const default_fee_bps = is_generated ? kGeneratedFeeBps : "0";
   input.fee_rate = replay::parse_fee_bps(options.fee_bps.empty() ? default_fee_bps : options.fee_bps);
+  if (!options.position_limit.empty()) {
+    config.surcharge = replay::parse_surcharge(options.position_limit, options.surcharge_bps, input.fee_rate);
+  }
   input.host_count = launch.get_host_count();
   if (is_generated) {
     replay::check_event_count(input.event_count, options.files.expected_event_count);
@@ -102,7 +105,8 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, const LaunchOpti
   }
   replay::EventSource source(input);
   if (config.step_count == 0) {
-    config.step_count = source.choose_step_count(launch.rank_count);
+    // With a surcharge the result depends on the step count, so its default must not depend on the rank count.
+    config.step_count = source.choose_step_count(config.surcharge.is_enabled() ? 4096 : launch.rank_count);
   }
   if (is_verified) {
     try {

@@ -15,6 +15,8 @@ namespace rankscan::cli {
 struct ReplayInputOptions {
   replay::TradeInput files;  // Without paths, the events are generated.
   std::string fee_bps;
+  std::string position_limit;
+  std::string surcharge_bps;
   std::string opening_path;
   std::string closing_path;
 };

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <chrono>
+#include <csignal>
 #include <cstdlib>
 #include <memory>
 
@@ -31,12 +32,12 @@ struct ReplayOptions {
 };
 
 // It runs after the ranks have exited, so it can neither slow them nor make one time out.
-void verify_result(const replay::InputConfig& input, nlohmann::ordered_json& result) {
+void verify_result(const replay::ReplayConfig& config, nlohmann::ordered_json& result) {
   const auto start_time = std::chrono::steady_clock::now();
-  const replay::Snapshot snapshot = replay::replay_sequentially(input);
+  const replay::Snapshot snapshot = replay::replay_sequentially(config.input, config.surcharge, config.step_count);
   const std::chrono::duration<double> duration = std::chrono::steady_clock::now() - start_time;
   const auto expected =
-      nlohmann::ordered_json::parse(dump_json(describe_snapshot(snapshot, replay::EventSource(input))));
+      nlohmann::ordered_json::parse(dump_json(describe_snapshot(snapshot, replay::EventSource(config.input))));
   result["verified"] = true;
   result["verify_seconds"] = duration.count();
   for (const auto& [key, value] : expected.items()) {
@@ -52,7 +53,7 @@ int report_result(const ReplayOptions& options, nlohmann::ordered_json result) {
     throw std::runtime_error(result.at("error").get<std::string>());
   }
   if (options.is_verified) {
-    verify_result(options.config.input, result);
+    verify_result(options.config, result);
   }
   fmt::print("{}", options.is_json ? dump_json(result, 2) + "\n" : format_replay_summary(result));
   if (options.is_verified && result.at("verified") != true) {
@@ -73,12 +74,43 @@ int run_replay(ReplayOptions options) {
       launch_replay_workers(options.launch, {config, monitor.get_path(), options.launch.node_count > 0});
   // A result is written only when the replay is complete and saved, so a later failure of a rank does not void it.
   const std::string result = monitor.read_result();
+  if (monitor.get_progress().is_stopped) {
+    fmt::print(stderr, "rankscan: SIGTERM stopped the replay after {} of {} steps{}\n",
+               monitor.get_progress().step_count.load(), config.step_count,
+               config.output_directory.empty() ? "" : ", which are saved; continue it with --resume");
+    return 128 + SIGTERM;
+  }
   if (result.empty()) {
     fmt::print(stderr, "rankscan: error: the replay stopped after {} of {} steps\n",
                monitor.get_progress().step_count.load(), config.step_count);
     return job_status == EXIT_SUCCESS ? EXIT_FAILURE : job_status;
   }
   return report_result(options, nlohmann::ordered_json::parse(result));
+}
+
+void add_speculation_options(CLI::App& command, ReplayOptions& options) {
+  const CLI::Validator window_validator(
+      [](std::string& text) {
+        if (text != "auto") return make_integer_range(std::uint64_t{1})(text);
+        text = std::to_string(kAutoWindow);
+        return std::string();
+      },
+      "");
+  command.add_option("--window", options.config.window, "The most steps in flight; 1 is lockstep")
+      ->transform(window_validator)
+      ->type_name("auto|N")
+      ->default_str("auto");
+  CLI::Option* limit =
+      command
+          .add_option(
+              "--position-limit", options.input.position_limit,
+              "A book whose absolute position exceeds this at the start of a step pays the surcharge in that step")
+          ->type_name("QUANTITY");
+  limit->needs(command
+                   .add_option("--surcharge-bps", options.input.surcharge_bps,
+                               "The surcharge in basis points, added to --fee-bps")
+                   ->type_name("F")
+                   ->needs(limit));
 }
 
 }  // namespace
@@ -91,6 +123,7 @@ void add_replay_command(CLI::App& app, int& exit_status) {
   add_replay_input_options(*command, options->input, config.input);
   command->add_option("--steps", config.step_count, "The number of steps; by default one for up to 150,000 events")
       ->transform(make_integer_range(std::uint64_t{1}, replay::kMaxStepCount));
+  add_speculation_options(*command, *options);
   CLI::Option* output = command->add_option("--output", config.output_directory, "Write records and checkpoints here")
                             ->type_name("DIRECTORY");
   command->add_flag("--resume", config.is_resumed, "Continue the run in the output directory")->needs(output);

@@ -32,6 +32,12 @@ void ReplayMonitor::write_result(const std::string& text) {
   progress_.result_bytes = text.size();
 }
 
+void ReplayMonitor::write_error(const std::string& text) {
+  if (!progress_.has_error.exchange(true) && progress_.result_bytes == 0) {
+    write_result(text);
+  }
+}
+
 std::string ReplayMonitor::read_result() const {
   return {reinterpret_cast<const char*>(&progress_ + 1), progress_.result_bytes};
 }
@@ -45,7 +51,11 @@ void ReplayMonitor::on_start(std::uint64_t step) {
   }
 }
 
-void ReplayMonitor::on_step(std::uint64_t step_count) {
+void ReplayMonitor::on_progress(const StepLoopProgress& loop_progress) {
+  if (loop_progress.saved_step_count > progress_.saved_step_count) {
+    progress_.saved_step_count = loop_progress.saved_step_count;
+  }
+  const std::uint64_t step_count = loop_progress.step_count;
   progress_.step_count.store(step_count, std::memory_order_relaxed);
   if (step_count <= progress_.furthest_step_count) {
     return;
@@ -58,7 +68,5 @@ void ReplayMonitor::on_step(std::uint64_t step_count) {
   progress_.furthest_step_count.store(step_count, std::memory_order_relaxed);
   progress_.furthest_seconds.store(seconds, std::memory_order_relaxed);
 }
-
-void ReplayMonitor::on_saved(std::uint64_t step_count) { progress_.saved_step_count = step_count; }
 
 }  // namespace rankscan::cli

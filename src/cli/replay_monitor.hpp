@@ -8,7 +8,7 @@
 
 #include "cli/worker_memory.hpp"
 #include "common/process_metrics.hpp"
-#include "replay/observer.hpp"
+#include "rankscan/step_program.hpp"
 
 namespace rankscan::cli {
 
@@ -23,10 +23,13 @@ struct ReplayProgress {
   std::atomic<std::uint64_t> furthest_step_count;
   std::atomic<double> furthest_seconds;
   std::atomic<bool> is_recovering;
+  std::atomic<bool> is_stopped;  // By SIGTERM.
+  std::atomic<bool> has_error;
+  std::atomic<double> claimed_attempt_id;
   std::atomic<std::uint64_t> result_bytes;
 };
 
-class ReplayMonitor final : public replay::Observer {
+class ReplayMonitor {
  public:
   ReplayMonitor();
   // `path` is get_path() of the launcher's monitor.
@@ -40,12 +43,20 @@ class ReplayMonitor final : public replay::Observer {
   [[nodiscard]] double get_recovery_seconds() const noexcept;
 
   void write_result(const std::string& text);
+  // Any number of ranks may call it. The first one writes `text` as the result, unless there is one.
+  void write_error(const std::string& text);
   // Empty until write_result has returned.
   [[nodiscard]] std::string read_result() const;
 
-  void on_start(std::uint64_t step) override;
-  void on_step(std::uint64_t step_count) override;
-  void on_saved(std::uint64_t step_count) override;
+  // Returns true for one of the ranks that call it with the same nonzero `attempt_id`.
+  [[nodiscard]] bool claim_attempt(double attempt_id) noexcept {
+    return progress_.claimed_attempt_id.exchange(attempt_id) != attempt_id;
+  }
+
+  // Only the reporting rank calls these.
+  void on_start(std::uint64_t step);
+  void on_progress(const StepLoopProgress& loop_progress);
+  void on_stop() noexcept { progress_.is_stopped = true; }
 
  private:
   WorkerMemory memory_;

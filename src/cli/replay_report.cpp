@@ -80,6 +80,8 @@ std::string format_replay_summary(const nlohmann::ordered_json& result) {
                                : fmt::format("{} ({})", format_count("rounds", "round"), get_text("algorithm"));
   text += fmt::format("step        mean {:.1f} us; slowest rank p50 {:.1f} us, p99 {:.1f} us; {}\n",
                       get_number("mean_us"), get_number("p50_us"), get_number("p99_us"), plan);
+  text += fmt::format("window      mean {:.1f} steps; {} discarded in {}\n", get_number("mean_window"),
+                      format_count("discarded_step_count", "step"), format_count("rollback_count", "rollback"));
   if (get_count("first_step") > 0) {
     text += fmt::format("resumed     at step {}\n", get_count("first_step"));
   }

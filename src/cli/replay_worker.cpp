@@ -2,99 +2,152 @@
 
 #include <fmt/core.h>
 
+#include <array>
+#include <atomic>
 #include <csignal>
 #include <cstdlib>
+#include <functional>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "cli/replay_monitor.hpp"
 #include "cli/replay_progress_bar.hpp"
 #include "cli/replay_report.hpp"
 #include "cli/worker_job.hpp"
-#include "replay/collectives.hpp"
-#include "replay/rank_replay.hpp"
-#include "replay/recovery_loop.hpp"
+#include "common/loop_report.hpp"
+#include "rankscan/recovery.hpp"
+#include "replay/output/output_options.hpp"
+#include "replay/replay_rules.hpp"
 
 namespace rankscan::cli {
 namespace {
 
 constexpr const char* kCommandName = "replay-worker";
-// A step that is longer than the timeout fails in every attempt.
-constexpr int kMaxTimeoutsWithoutProgress = 10;
 
-// What only the reporting rank has.
-struct Reporter {
-  explicit Reporter(const ReplayWorkerOptions& options)
-      : monitor(options.monitor_path), progress_bar(monitor, options.config.step_count) {}
-
-  ReplayMonitor monitor;
-  ReplayProgressBar progress_bar;
-};
+std::atomic<bool> has_received_sigterm = false;
 
 class ReplayWorker {
  public:
-  explicit ReplayWorker(const ReplayWorkerOptions& options) : options_(options) {}
+  explicit ReplayWorker(const ReplayWorkerOptions& options) : options_(options), timer_(options.config.step_count) {}
 
   // The launcher reports a failure, once. Exiting with an error status as well would only get this rank restarted.
   void run() {
-    const Status status = replay::run_with_recovery(
-        communicator_, [this] { run_attempt(); }, [this](const Status& failure) { check_progress(failure); });
-    if (!status.ok() && reporter_ && reporter_->monitor.read_result().empty()) {
-      reporter_->monitor.write_result(dump_json({{"error", status.message()}}));
+    try {
+      StepLoopOptions loop_options;
+      run_with_recovery(communicator_, [&] {
+        rules_.emplace(options_.config, communicator_.rank(), communicator_.size());
+        loop_options = make_loop_options();
+      }).throw_if_failed();
+      rules_->run_loop(communicator_, std::move(loop_options));
+    } catch (const Error& error) {
+      get_monitor().write_error(dump_json({{"error", error.status().message()}}));
     }
   }
 
  private:
-  void run_attempt() {
-    const bool is_host_leader = replay::elect_host_leader(communicator_);
-    if (!reporter_ && (options_.reports_on_each_host ? is_host_leader : communicator_.rank() == 0)) {
-      reporter_ = std::make_unique<Reporter>(options_);
-    }
-    if (!replay_) {
-      replay_.emplace(communicator_, options_.config);
-    }
-    const replay::ReplayResult result = replay_->run_attempt(is_host_leader, reporter_ ? &reporter_->monitor : nullptr);
-    if (reporter_) {
-      reporter_->monitor.write_result(dump_json(describe_result(result, reporter_->monitor)));
-    }
-    // No rank leaves while a reporting rank could still die without having delivered the result.
-    communicator_.barrier().throw_if_failed();
+  StepLoopOptions make_loop_options() {
+    const replay::ReplayConfig& config = options_.config;
+    return {.step_count = config.step_count,
+            .window = config.window,
+            .output = replay::make_output_options(config, rules_->get_source()),
+            .commit = config.is_blocking ? Commit::kBlocking : Commit::kDeferred,
+            .is_stop_requested = [] { return has_received_sigterm.load(std::memory_order_relaxed); },
+            .on_start = std::bind_front(&ReplayWorker::on_start, this),
+            .on_progress = [this](const StepLoopProgress& progress) { on_progress(progress); },
+            .on_finish = std::bind_front(&ReplayWorker::on_finish, this)};
   }
 
-  void check_progress(const Status& failure) {
-    const std::uint64_t first_step = replay_ ? replay_->get_first_step() : 0;
-    timeout_count_ =
-        failure.code() == StatusCode::kTimeout && first_step == failed_first_step_ ? timeout_count_ + 1 : 0;
-    failed_first_step_ = first_step;
-    if (timeout_count_ >= kMaxTimeoutsWithoutProgress) {
-      throw std::runtime_error(fmt::format("{} consecutive attempts from step {} timed out; raise --timeout or --steps",
-                                           timeout_count_, first_step));
+  ReplayMonitor& get_monitor() { return monitor_ ? *monitor_ : monitor_.emplace(options_.monitor_path); }
+  [[nodiscard]] bool is_reporter() const noexcept { return progress_bar_.has_value(); }
+
+  // Collective. A recovery can move ranks between hosts, so each attempt elects its own reporters.
+  bool elect_reporter() {
+    if (!options_.reports_on_each_host) {
+      return communicator_.rank() == 0;
+    }
+    std::array attempt_id{apps::get_monotonic_seconds()};
+    communicator_.broadcast(attempt_id, 0).throw_if_failed();
+    return get_monitor().claim_attempt(attempt_id[0]);
+  }
+
+  void on_start(std::uint64_t first_step) {
+    if (!elect_reporter()) {
+      progress_bar_.reset();
+    } else if (!progress_bar_) {
+      progress_bar_.emplace(get_monitor(), options_.config.step_count);
+    }
+    if (is_reporter()) {
+      monitor_->on_start(first_step);
+    }
+    if (!std::exchange(is_timer_started_, true)) {
+      timer_.start();
+    }
+    timer_.set_next_step(first_step);
+    step_calls_.reset();
+    communicator_.reset_statistics();
+  }
+
+  [[gnu::hot]] void on_progress(const StepLoopProgress& progress) {
+    timer_.record_steps(progress.step_count);
+    if (progress.step_count == options_.config.step_count && !step_calls_) {
+      timer_.stop();
+      step_calls_.emplace(communicator_);
+    }
+    if (is_reporter()) {
+      monitor_->on_progress(progress);
     }
   }
 
-  [[nodiscard]] nlohmann::ordered_json describe_result(const replay::ReplayResult& result,
-                                                       const ReplayMonitor& monitor) const {
-    const ReplayProgress& progress = monitor.get_progress();
-    nlohmann::ordered_json object = apps::convert_to_json(result.report);
-    object.update({{"startup_seconds", progress.start_seconds.load()},
-                   {"replay_seconds", monitor.get_elapsed_seconds() - progress.start_seconds},
-                   {"trade_count", replay_->get_source().get_event_count()},
-                   {"step_count", result.snapshot.step},
-                   {"first_step", progress.first_step.load()},
-                   {"recovery_count", communicator_.get_recovery_count()},
-                   {"recovery_seconds", monitor.get_recovery_seconds()},
-                   {"verified", false}});
-    object.update(describe_snapshot(result.snapshot, replay_->get_source()));
+  void on_finish(const StepLoopSummary& summary, std::span<const std::byte> carry) {
+    if (summary.is_stopped) {
+      if (is_reporter()) monitor_->on_stop();
+      return;
+    }
+    const nlohmann::ordered_json result = is_reporter() ? describe_result(summary, carry) : nullptr;
+    const auto write_result = [&](const apps::LoopReport& report) {
+      if (is_reporter()) {
+        nlohmann::ordered_json object = apps::convert_to_json(report);
+        object.update(result);
+        monitor_->write_result(dump_json(object));
+      }
+    };
+    // The result is agreed and durable, so a failure while the ranks gather their timings must not lose it.
+    write_result({.rank_count = communicator_.size(), .host_count = communicator_.get_host_count()});
+    write_result(apps::gather_loop_report(communicator_, step_calls_.value(), timer_, sizeof(AffineMap), 0));
+  }
+
+  [[nodiscard]] nlohmann::ordered_json describe_result(const StepLoopSummary& summary,
+                                                       std::span<const std::byte> carry) const {
+    const ReplayProgress& progress = monitor_->get_progress();
+    const SpeculationStatistics& statistics = summary.statistics;
+    nlohmann::ordered_json object{{"startup_seconds", progress.start_seconds.load()},
+                                  {"replay_seconds", monitor_->get_elapsed_seconds() - progress.start_seconds},
+                                  {"trade_count", rules_->get_source().get_event_count()},
+                                  {"step_count", summary.step_count},
+                                  {"first_step", progress.first_step.load()},
+                                  {"batch_count", statistics.batch_count},
+                                  {"mean_window", statistics.get_mean_window()},
+                                  {"parameter_change_count", statistics.parameter_change_count},
+                                  {"rollback_count", statistics.rollback_count},
+                                  {"discarded_step_count", statistics.discarded_step_count},
+                                  {"recovery_count", communicator_.get_recovery_count()},
+                                  {"recovery_seconds", monitor_->get_recovery_seconds()},
+                                  {"verified", false}};
+    object.update(
+        describe_snapshot(replay::make_snapshot(summary.step_count, summary.digest, carry), rules_->get_source()));
     return object;
   }
 
   const ReplayWorkerOptions& options_;
   Communicator communicator_ = Communicator::connect();
-  std::optional<replay::RankReplay> replay_;
-  std::unique_ptr<Reporter> reporter_;
-  std::uint64_t failed_first_step_ = 0;
-  int timeout_count_ = 0;
+  std::optional<replay::ReplayRules> rules_;
+  apps::StepTimer timer_;
+  bool is_timer_started_ = false;
+  std::optional<apps::CallSummary> step_calls_;  // Of the steps since the latest recovery; set after the last step.
+  std::optional<ReplayMonitor> monitor_;
+  std::optional<ReplayProgressBar> progress_bar_;  // Only a reporting rank has one.
 };
 
 // Calls visit(name, field) for each field, so that one list defines both the command line and its parser.
@@ -110,6 +163,9 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--hosts", config.input.host_count);
   visit("--steps", config.step_count);
   visit("--blocking", config.is_blocking);
+  visit("--window", config.window);
+  visit("--position-limit", config.surcharge.position_limit);
+  visit("--surcharge-rate", config.surcharge.rate.numerator);
   visit("--output", config.output_directory);
   visit("--resume", config.is_resumed);
   visit("--checkpoint-interval-ns", config.checkpoint_interval_ns);
@@ -134,6 +190,7 @@ void add_replay_worker_command(CLI::App& app, int& exit_status) {
   CLI::App* const command = add_worker_command(app, kCommandName, exit_status, [options] {
     // A write past the file size limit then fails with an error, instead of killing the rank in every attempt.
     std::signal(SIGXFSZ, SIG_IGN);
+    std::signal(SIGTERM, [](int /*signal_number*/) { has_received_sigterm = true; });
     ReplayWorker(*options).run();
     return EXIT_SUCCESS;
   });

@@ -19,7 +19,7 @@ struct ReplayWorkerOptions {
 // Returns the job's exit status.
 int launch_replay_workers(const runtime::LaunchOptions& launch, const ReplayWorkerOptions& options);
 
-// The reporting rank writes a JSON object to the monitor: the result, or the key "error".
+// The workers write a JSON object to the monitor: the result, or the key "error".
 void add_replay_worker_command(CLI::App& app, int& exit_status);
 
 }  // namespace rankscan::cli

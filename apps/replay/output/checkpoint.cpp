@@ -13,6 +13,28 @@
 
 namespace rankscan::replay {
 namespace {
+using Counters = std::array<std::uint64_t, 3>;
+std::size_t get_encoded_snapshot_bytes(std::size_t book_count) noexcept {
+  return sizeof(Counters) + book_count * sizeof(AffineState);
+}
+
+std::vector<std::byte> encode_snapshot(const Snapshot& snapshot) {
+  std::vector<std::byte> bytes;
+  append_object(bytes, Counters{snapshot.step, snapshot.record_count, snapshot.digest});
+  for (const AffineState& book : snapshot.books) {
+    append_object(bytes, book);
+  }
+  return bytes;
+}
+
+Snapshot decode_snapshot(std::span<const std::byte> bytes) {
+  const auto [step, record_count, digest] = take_object<Counters>(bytes);
+  Snapshot snapshot{step, record_count, digest, {}};
+  while (!bytes.empty()) {
+    snapshot.books.push_back(take_object<AffineState>(bytes));
+  }
+  return snapshot;
+}
 
 constexpr std::array<char, 8> kMagic{'R', 'S', 'C', 'H', 'K', 'P', 'N', 'T'};
 constexpr std::uint64_t kVersion = 1;

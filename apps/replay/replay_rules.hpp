@@ -1,0 +1,43 @@
+// The replay's three functions for rankscan::StepLoop.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "rankscan/affine.hpp"
+#include "rankscan/step_loop.hpp"
+#include "replay/config.hpp"
+#include "replay/step_kernel.hpp"
+
+namespace rankscan::replay {
+
+// The carry has one constant map for each book, so the translations of carry·prefix are the books that a rank inherits.
+class ReplayRules {
+ public:
+  // Throws InputError if this rank's input is unusable.
+  ReplayRules(const ReplayConfig& config, int rank, int rank_count);
+
+  [[nodiscard]] const EventSource& get_source() const noexcept { return kernel_.get_source(); }
+
+  // Collective. Throws rankscan::Error.
+  StepLoopSummary run_loop(Communicator& communicator, StepLoopOptions options);
+
+ private:
+  // A step's parameters: the books whose absolute position exceeds the limit at its start, in ascending order.
+  using SurchargedBooks = std::vector<std::uint32_t>;
+
+  [[nodiscard]] SurchargedBooks find_surcharged_books(std::span<const AffineMap> carry) const;
+  std::span<const FeeRate> get_fee_rates(const SurchargedBooks& books);
+  void apply_step(std::uint64_t step, const SurchargedBooks& books, std::span<AffineMap> state, StepOutput& output);
+
+  StepKernel kernel_;
+  Partition partition_;
+  std::uint64_t rank_;
+  Surcharge surcharge_;
+  std::vector<FeeRate> base_rates_;
+  std::vector<FeeRate> surcharged_rates_;
+  std::vector<Record> records_;
+};
+
+}  // namespace rankscan::replay
