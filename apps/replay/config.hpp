@@ -28,6 +28,7 @@ struct ReplayConfig {
   std::string output_directory;  // If empty, records are only hashed.
   bool is_resumed = false;
   std::int64_t checkpoint_interval_ns = 5'000'000'000;
+  std::int64_t io_timeout_ns = 60'000'000'000;
 };
 
 }  // namespace rankscan::replay

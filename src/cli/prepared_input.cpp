@@ -11,6 +11,7 @@
 #include "replay/input/number_reader.hpp"
 #include "replay/input/shard_reader.hpp"
 #include "replay/input/symbol_table.hpp"
+#include "replay/output/output_options.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -106,7 +107,8 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, const LaunchOpti
   replay::EventSource source(input);
   if (config.step_count == 0) {
     // With a surcharge the result depends on the step count, so its default must not depend on the rank count.
-    config.step_count = source.choose_step_count(config.surcharge.is_enabled() ? 4096 : launch.rank_count);
+    config.step_count = replay::read_resumed_step_count(config).value_or(
+        source.choose_step_count(config.surcharge.is_enabled() ? 4096 : launch.rank_count));
   }
   if (is_verified) {
     try {

@@ -1,70 +1,97 @@
 #include "cli/records_command.hpp"
 
-#include <fmt/compile.h>
+#include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
 #include <cstdio>
 #include <memory>
+#include <stdexcept>
 #include <string>
-#include <string_view>
 
 #include "cli/integer_range.hpp"
-#include "replay/input/decimal.hpp"
-#include "replay/output/output_reader.hpp"
+#include "replay/output/record_csv.hpp"
+#include "replay/output/record_reader.hpp"
 
 namespace rankscan::cli {
 namespace {
 
 struct RecordsOptions {
-  std::string directory;
+  std::vector<std::string> directories;
+  std::vector<std::string> books;
+  std::vector<std::string> accounts;
   std::uint64_t offset = 0;
   std::uint64_t count = UINT64_MAX;
   bool is_binary = false;
   bool is_check = false;
 };
 
-void append_csv_row(std::string& text, std::uint64_t offset, const replay::Record& record) {
-  constexpr std::array<std::string_view, 6> kKindNames{"trade", "financing",      "dividend",
-                                                       "split", "fee-settlement", "close-out"};
-  std::array<char, 96> prefix;
-  text.append(prefix.data(),
-              fmt::format_to(prefix.data(), FMT_COMPILE("{},{},{},{},{},"), offset, record.event_index, record.book,
-                             record.kind < kKindNames.size() ? kKindNames[record.kind] : "unknown", record.leg));
-  replay::append_decimal(text, record.state[kPosition], replay::kQuantityDecimals);
-  text += ',';
-  replay::append_decimal(text, record.state[kCash], replay::kMoneyDecimals);
-  text += ',';
-  replay::append_decimal(text, record.state[kFees], replay::kMoneyDecimals);
-  text += '\n';
-}
-
-void print_records(const RecordsOptions& options) {
-  const std::uint64_t end_offset = options.offset + std::min(options.count, UINT64_MAX - options.offset);
-  if (!options.is_binary) {
-    fmt::print("offset,event,book,kind,leg,position,cash,fees\n");
+std::vector<std::size_t> find_books(const std::vector<std::string>& labels, const std::string& name) {
+  std::vector<std::size_t> books;
+  for (std::size_t book = 0; book < labels.size(); ++book) {
+    if (labels[book] == name) books.push_back(book);
   }
-  std::string text;
-  replay::read_output(options.directory, options.offset, [&](std::uint64_t first_offset, auto records) {
-    const std::uint64_t chunk_end = first_offset + records.size();
-    const std::uint64_t begin = std::clamp(options.offset, first_offset, chunk_end);
-    const auto selected = records.subspan(begin - first_offset, std::clamp(end_offset, begin, chunk_end) - begin);
-    if (options.is_binary) {
-      std::fwrite(selected.data(), sizeof(replay::Record), selected.size(), stdout);
-    } else {
-      text.clear();
-      for (std::size_t index = 0; index < selected.size(); ++index)
-        append_csv_row(text, begin + index, selected[index]);
-      std::fwrite(text.data(), 1, text.size(), stdout);
-    }
-    return chunk_end < end_offset && std::ferror(stdout) == 0;
-  });
+  return books;
 }
 
-void check_records(const RecordsOptions& options) {
-  const replay::Checkpoint checkpoint = replay::read_output(options.directory, 0, [](auto, auto) { return true; });
-  fmt::print("{} records of {} of {} steps are intact, digest {:016x}\n", checkpoint.snapshot.record_count,
-             checkpoint.snapshot.step, checkpoint.identity.step_count, checkpoint.snapshot.digest);
+// Returns whether each book passes --book and --account.
+std::vector<bool> select_books(const RecordsOptions& options, const replay::BookLabels& labels,
+                               std::size_t book_count) {
+  std::vector<bool> matches_book(book_count, options.books.empty());
+  for (const std::string& name : options.books) {
+    std::vector<std::size_t> books = find_books(labels.symbols, name);
+    for (std::size_t book = 0; book < book_count && books.empty(); ++book) {
+      if (name == std::to_string(book)) books.push_back(book);
+    }
+    if (books.empty()) {
+      throw std::invalid_argument(
+          fmt::format("--book '{}' is neither a stored symbol nor an index below {}", name, book_count));
+    }
+    for (const std::size_t book : books) matches_book.at(book) = true;
+  }
+  if (options.accounts.empty()) return matches_book;
+  std::vector<bool> matches_both(book_count);
+  for (const std::string& name : options.accounts) {
+    const std::vector<std::size_t> books = find_books(labels.accounts, name);
+    if (books.empty()) throw std::invalid_argument(fmt::format("--account '{}' is not the account of any book", name));
+    for (const std::size_t book : books) matches_both.at(book) = matches_book.at(book);
+  }
+  return matches_both;
+}
+
+void print_records(const RecordsOptions& options, replay::RecordReader& reader) {
+  const replay::Snapshot& snapshot = reader.get_snapshot();
+  const std::vector<bool> is_selected = select_books(options, reader.get_labels(), snapshot.books.size());
+  if (snapshot.step < reader.get_step_count()) {
+    fmt::print(stderr, "rankscan: the run is unfinished; {} of its {} steps are saved\n", snapshot.step,
+               reader.get_step_count());
+  }
+  const replay::RecordCsvFormatter formatter(reader.get_labels());
+  std::string text = options.is_binary ? "" : formatter.get_header();
+  reader.skip_records(options.offset);
+  std::uint64_t remaining_count = options.count;
+  std::span<const replay::Record> records;
+  do {
+    const std::uint64_t first_offset = reader.get_offset();
+    records = reader.read_records(remaining_count);
+    for (std::size_t index = 0; index < records.size(); ++index) {
+      if (!is_selected.at(records[index].book)) continue;
+      --remaining_count;
+      if (options.is_binary) {
+        text.append(reinterpret_cast<const char*>(&records[index]), sizeof(replay::Record));
+      } else {
+        formatter.append_row(text, first_offset + index, records[index]);
+      }
+    }
+    std::fwrite(text.data(), 1, text.size(), stdout);
+    text.clear();
+  } while (!records.empty() && std::ferror(stdout) == 0);
+}
+
+void check_records(replay::RecordReader& reader) {
+  reader.verify_records();
+  const replay::Snapshot& snapshot = reader.get_snapshot();
+  fmt::print("{} records of {} of {} steps are intact, digest {:016x}\n", snapshot.record_count, snapshot.step,
+             reader.get_step_count(), snapshot.digest);
 }
 
 }  // namespace
@@ -72,10 +99,16 @@ void check_records(const RecordsOptions& options) {
 void add_records_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("records", "Print the saved records of a replay as CSV, or check them");
   auto options = std::make_shared<RecordsOptions>();
-  command->add_option("DIRECTORY", options->directory, "The replay's --output")
+  command->add_option("DIRECTORY", options->directories, "The replay's --output; with local disks, that of every host")
       ->required()
       ->check(CLI::ExistingDirectory);
   CLI::Option* check = command->add_flag("--check", options->is_check, "Only check all records against the digest");
+  command->add_option("--book", options->books, "Print only the books with this symbol, or else this index; repeatable")
+      ->allow_extra_args(false)
+      ->excludes(check);
+  command->add_option("--account", options->accounts, "Print only the books of this account; repeatable")
+      ->allow_extra_args(false)
+      ->excludes(check);
   command->add_option("--offset", options->offset, "The first record")
       ->transform(make_integer_range(std::uint64_t{0}))
       ->excludes(check);
@@ -83,7 +116,11 @@ void add_records_command(CLI::App& app) {
       ->transform(make_integer_range(std::uint64_t{0}))
       ->excludes(check);
   command->add_flag("--binary", options->is_binary, "Write the 64-byte records instead of CSV")->excludes(check);
-  command->callback([options] { options->is_check ? check_records(*options) : print_records(*options); });
+  command->callback([options] {
+    const std::vector<std::filesystem::path> directories(options->directories.begin(), options->directories.end());
+    replay::RecordReader reader(directories);
+    options->is_check ? check_records(reader) : print_records(*options, reader);
+  });
 }
 
 }  // namespace rankscan::cli

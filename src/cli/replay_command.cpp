@@ -129,6 +129,9 @@ void add_replay_command(CLI::App& app, int& exit_status) {
   command->add_flag("--resume", config.is_resumed, "Continue the run in the output directory")->needs(output);
   add_duration_option(*command, "--checkpoint-interval", config.checkpoint_interval_ns, "The time between checkpoints")
       ->needs(output);
+  add_duration_option(*command, "--io-timeout", config.io_timeout_ns,
+                      "Stop if an operation on the output blocks this long")
+      ->needs(output);
   command->add_flag("--verify", options->is_verified, "Compare the result with a sequential replay");
   command->add_option("--commit", options->commit, "When a step's outcome is agreed")
       ->check(CLI::IsMember({"deferred", "blocking"}))

@@ -169,6 +169,7 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--output", config.output_directory);
   visit("--resume", config.is_resumed);
   visit("--checkpoint-interval-ns", config.checkpoint_interval_ns);
+  visit("--io-timeout-ns", config.io_timeout_ns);
   visit("--monitor", options.monitor_path);
   visit("--report-on-each-host", options.reports_on_each_host);
 }

@@ -1,8 +1,9 @@
-"""Runs `rankscan replay` under faults, and compares its result and its files with those of a fault-free run."""
+"""Runs `rankscan replay` under faults, and compares its result and its records with those of a fault-free run."""
 
 import hashlib
 import json
 import shutil
+import subprocess
 import time
 from pathlib import Path
 from typing import Any, Optional
@@ -20,13 +21,16 @@ MAX_BURST_COUNT = 12  # Of one replay; later ones are left out, so that it must 
 JOB_KILL_PROBABILITY = 0.15
 
 
-def describe_result(job: Job, output_directory: Path) -> Optional[dict[str, Any]]:
-    """Waits for `job`. Returns its digest, its books and a hash of each of its files, or None if it failed."""
+def describe_result(job: Job, program: str, output_directory: Path) -> Optional[dict[str, Any]]:
+    """Waits for `job`. Returns its digest, its books and a hash of its stored records, or None if it failed."""
     if job.wait_for_exit(EXIT_TIMEOUT_S) != 0:
         return None
     result = json.loads(job.output_path.read_text())
-    hashes = {path.name: hashlib.sha1(path.read_bytes()).hexdigest() for path in sorted(output_directory.iterdir())}
-    return {key: result[key] for key in ("digest", "record_count", "books")} | hashes
+    description = {key: result[key] for key in ("digest", "record_count", "books")}
+    for option in ("--check", "--binary"):
+        records = subprocess.run([program, "records", option, output_directory], capture_output=True, check=False)
+        description[f"records {option}"] = (records.returncode, hashlib.sha1(records.stdout).hexdigest())
+    return description
 
 
 def replay_with_faults(command: list[str], scenario: Scenario, injector: FaultInjector, directory: Path) -> Job:
@@ -56,14 +60,14 @@ def run_replays(scenario: Scenario, injector: FaultInjector, fault_count: int, b
               "--steps", str(scenario.replay_step_count),
               "--generate", str(STEP_EVENT_COUNT * scenario.replay_step_count)]
     with Job([*replay, "-n", str(scenario.rank_count), "--verify"], directory) as job:
-        expected = describe_result(job, output_directory)
-    if expected is None:
+        expected = describe_result(job, replay[0], output_directory)
+    if expected is None or expected["records --check"][0] != 0:
         return Report([Violation("progress", f"the fault-free replay failed; see {job.error_path}")])
     report = Report()
     while not report.violations and injector.counts.total() < fault_count:
         shutil.rmtree(output_directory)
         with replay_with_faults([*replay, *scenario.get_launch_options()], scenario, injector, directory) as job:
-            actual = describe_result(job, output_directory)
+            actual = describe_result(job, replay[0], output_directory)
             exit_status = job.wait_for_exit(0)
         report.status_counts["replays"] += 1
         if actual is None:

@@ -1,16 +1,18 @@
 // The step loop's output options for a replay.
 #pragma once
 
+#include <optional>
+
 #include "rankscan/output.hpp"
 #include "replay/config.hpp"
 #include "replay/event_source.hpp"
 
 namespace rankscan::replay {
 
-inline OutputOptions make_output_options(const ReplayConfig& config, const EventSource& /*source*/) {
-  return {.directory = config.output_directory,
-          .resume = config.is_resumed,
-          .checkpoint_interval = std::chrono::nanoseconds(config.checkpoint_interval_ns)};
-}
+[[nodiscard]] OutputOptions make_output_options(const ReplayConfig& config, const EventSource& source);
+
+// The step count of the run that `config` resumes. Returns nullopt if there is none, or if the output directory is
+// unreadable or blocks, which the ranks report.
+[[nodiscard]] std::optional<std::uint64_t> read_resumed_step_count(const ReplayConfig& config);
 
 }  // namespace rankscan::replay

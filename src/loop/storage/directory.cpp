@@ -187,6 +187,12 @@ void Directory::sync() const {
                 [&](FileSystem& file_system) { return file_system.sync_file(descriptor); });
 }
 
+std::vector<Directory> make_directories(std::span<const std::filesystem::path> paths) {
+  std::vector<Directory> directories;
+  for (const std::filesystem::path& path : paths) directories.emplace_back(get_kernel_file_system(), path);
+  return directories;
+}
+
 std::uint64_t generate_unique_id() {
   std::uint64_t id = 0;
   if (::getentropy(&id, sizeof(id)) != 0) throw std::system_error(errno, std::generic_category(), "getentropy");

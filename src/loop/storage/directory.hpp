@@ -76,6 +76,9 @@ class Directory {
   std::shared_ptr<IoWatchdog> watchdog_;
 };
 
+// On the kernel's file system, without a watchdog.
+[[nodiscard]] std::vector<Directory> make_directories(std::span<const std::filesystem::path> paths);
+
 // For names that no other process chooses.
 [[nodiscard]] std::uint64_t generate_unique_id();
 

@@ -52,7 +52,6 @@ std::optional<Checkpoint> plan_migration(const Directory& directory, const Versi
 struct DirectorySurvey::LeaderReport {
   std::uint32_t rank = 0;
   std::int32_t host_index = 0;
-  std::uint64_t run_id = 0;
   std::uint64_t launch_id = 0;
   std::uint64_t directory_key = 0;  // Equal for leaders that share the directory. 0 if it has no manifest.
   std::uint64_t checkpoint_step = 0;
@@ -82,8 +81,7 @@ DirectorySurvey::DirectorySurvey(const CollectiveIo& io, std::shared_ptr<const D
       may_have_created_directory_(launch.is_restarted) {}
 
 SurveyResult DirectorySurvey::open_directories() {
-  const std::string location =
-      fmt::format("{} {} {}", io_.group.get_host_index(), manifest_->run_id, directory_->get_path());
+  const std::string location = fmt::format("{} {}", io_.group.get_host_index(), directory_->get_path());
   const std::uint64_t location_key = compute_checksum(std::as_bytes(std::span(location))) | 1U;
   const bool is_leader = io_.group.scan_last(location_key) != location_key;
   std::vector<LeaderReport> reports = inspect_directories(is_leader);
@@ -147,15 +145,11 @@ std::vector<DirectorySurvey::LeaderReport> DirectorySurvey::inspect_directories(
   LeaderReport& report = inspection.report;
   report.rank = io_.group.get_rank();
   report.host_index = io_.group.get_host_index();
-  report.run_id = manifest_->run_id;
   report.launch_id = launch_id_;
   report.may_continue_run =
       may_continue_run_ || (may_have_created_directory_ && inspection.is_from_this_launch) ? 1 : 0;
   std::vector<LeaderReport> reports = io_.group.all_gather<LeaderReport>({&report, is_leader ? 1U : 0U});
 
-  if (std::ranges::count(reports, reports.front().run_id, &LeaderReport::run_id) != std::ssize(reports)) {
-    check_same_run_on_all_ranks();
-  }
   const auto is_set_anywhere = [&](auto flag) { return std::ranges::any_of(reports, std::identity(), flag); };
   if (is_set_anywhere(&LeaderReport::has_run) && !is_set_anywhere(&LeaderReport::may_continue_run)) {
     if (report.has_run == 0) wait_for_failure(io_.group);
@@ -166,14 +160,6 @@ std::vector<DirectorySurvey::LeaderReport> DirectorySurvey::inspect_directories(
   if (report.is_refused != 0) throw std::runtime_error(inspection.refusal);
   if (is_set_anywhere(&LeaderReport::is_refused)) wait_for_failure(io_.group);
   return reports;
-}
-
-void DirectorySurvey::check_same_run_on_all_ranks() {
-  const Manifest identity{.run_id = manifest_->run_id, .identity = manifest_->identity};
-  const auto content =
-      io_.group.all_gather_bytes(io_.group.get_rank() == 0 ? encode_manifest(identity) : std::vector<std::byte>());
-  check_same_run(decode_manifest(content, "rank 0"), identity, "rank 0");
-  wait_for_failure(io_.group);
 }
 
 void DirectorySurvey::create_directories(const std::vector<LeaderReport>& reports) {

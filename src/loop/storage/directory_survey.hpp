@@ -45,7 +45,6 @@ class DirectorySurvey {
   static Inspection inspect_directory(const Directory& directory, const Manifest& expected, std::uint64_t launch_id,
                                       const Version1Converter* converter);
   std::vector<LeaderReport> inspect_directories(bool is_leader);
-  void check_same_run_on_all_ranks();
   void create_directories(const std::vector<LeaderReport>& reports);
   [[nodiscard]] SurveyResult summarize_reports(const std::vector<LeaderReport>& reports) const;
 

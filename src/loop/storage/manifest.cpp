@@ -61,18 +61,22 @@ Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, i
   return manifest;
 }
 
-void check_same_run(const Manifest& found, const Manifest& expected, std::string_view origin) {
-  if (found.run_id == expected.run_id) return;
-  for (const RunIdentity* identity : {&expected.identity, &found.identity}) {
+void check_same_identity(const RunIdentity& found, const RunIdentity& expected, std::string_view origin) {
+  for (const RunIdentity* identity : {&expected, &found}) {
     for (const auto& parameter : *identity) {
-      const std::string found_value = find_value(found.identity, parameter.first);
-      const std::string expected_value = find_value(expected.identity, parameter.first);
+      const std::string found_value = find_value(found, parameter.first);
+      const std::string expected_value = find_value(expected, parameter.first);
       if (found_value != expected_value) {
         throw std::runtime_error(fmt::format("{} belongs to another run: its {} is {}, not {}", origin, parameter.first,
                                              found_value, expected_value));
       }
     }
   }
+}
+
+void check_same_run(const Manifest& found, const Manifest& expected, std::string_view origin) {
+  if (found.run_id == expected.run_id) return;
+  check_same_identity(found.identity, expected.identity, origin);
   throw std::runtime_error(fmt::format("{} belongs to another run", origin));
 }
 

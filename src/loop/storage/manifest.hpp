@@ -36,7 +36,8 @@ struct Manifest {
 // Adds the step count to the identity, and the rank count unless the options allow another.
 [[nodiscard]] Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int rank_count);
 
-// Throws an error that names `origin`, the first parameter that differs, and both of its values.
+// Both throw an error that names `origin`, the first parameter that differs, and both of its values.
+void check_same_identity(const RunIdentity& found, const RunIdentity& expected, std::string_view origin);
 void check_same_run(const Manifest& found, const Manifest& expected, std::string_view origin);
 
 [[nodiscard]] std::vector<std::byte> encode_manifest(const Manifest& manifest);

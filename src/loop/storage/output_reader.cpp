@@ -24,12 +24,8 @@ struct OutputReader::State {
 OutputReader::OutputReader(const std::filesystem::path& directory) : OutputReader(std::span(&directory, 1)) {}
 
 OutputReader::OutputReader(std::span<const std::filesystem::path> directories) : state_(std::make_unique<State>()) {
-  state_->output = state_->run_operation([&] {
-    std::vector<storage::Directory> opened_directories;
-    for (const std::filesystem::path& path : directories)
-      opened_directories.emplace_back(storage::get_kernel_file_system(), path);
-    return std::make_unique<storage::MergedOutput>(opened_directories);
-  });
+  state_->output = state_->run_operation(
+      [&] { return std::make_unique<storage::MergedOutput>(storage::make_directories(directories)); });
 }
 
 OutputReader::OutputReader(OutputReader&&) noexcept = default;

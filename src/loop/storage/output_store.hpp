@@ -47,7 +47,7 @@ struct SignalActions {
 
 class OutputStore {
  public:
-  // Does no I/O. The store outlives recoveries.
+  // Does no I/O. The store outlives recoveries. The identity and the step count are equal on all ranks.
   OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count);
   OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count);
 

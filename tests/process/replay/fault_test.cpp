@@ -1,4 +1,4 @@
-// Faults during a replay change neither its digest nor a byte of its output.
+// Faults during a replay change neither its digest nor a byte of its records.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
@@ -15,14 +15,8 @@ constexpr std::uint64_t kStepCount = 1500;
 
 // The link delay makes a job last some seconds on any machine, so that each fault arrives while it runs.
 std::string get_job_options(bool has_link_delay) {
-  return fmt::format("-n {} --virtual-nodes 3 --generate 300000 --steps {} --timeout 1s{}", kRankCount, kStepCount,
-                     has_link_delay ? " --link-delay 1ms" : "");
-}
-
-void signal_rank(const Subprocess& launcher, int rank, int signal_number) {
-  pid_t process = 0;
-  ASSERT_TRUE(wait_until([&] { return (process = find_rank_process(launcher, rank)) != 0; }));
-  ASSERT_EQ(kill(process, signal_number), 0);
+  return fmt::format("-n {} --virtual-nodes 3 --generate 300000 --steps {} --timeout 1s --window 1{}", kRankCount,
+                     kStepCount, has_link_delay ? " --link-delay 1ms" : "");
 }
 
 class ReplayFaults : public testing::Test {
@@ -36,16 +30,11 @@ class ReplayFaults : public testing::Test {
                                  {"--output", output_directory});
   }
 
-  void wait_for_next_checkpoint() const {
-    const std::uint64_t saved_step = read_saved_step(output_directory);
-    ASSERT_TRUE(wait_until([&] { return read_saved_step(output_directory) > saved_step; }));
-  }
-
   nlohmann::json expect_fault_free_result(Subprocess& launcher) const {
     nlohmann::json result = parse_replay_result(launcher.wait());
     EXPECT_EQ(result["digest"], expected["digest"]);
     EXPECT_EQ(result["books"], expected["books"]);
-    EXPECT_EQ(hash_files(output_directory), hash_files(directory.get_path() / "expected"));
+    EXPECT_EQ(describe_records(output_directory), describe_records(directory.get_path() / "expected"));
     return result;
   }
 
@@ -57,7 +46,7 @@ class ReplayFaults : public testing::Test {
 TEST_F(ReplayFaults, SurvivesKilledRanks) {
   Subprocess launcher(make_command());
   for (const int rank : {3, 0, 5, 3}) {
-    wait_for_next_checkpoint();
+    wait_for_next_checkpoint(output_directory);
     signal_rank(launcher, rank, SIGKILL);
   }
   const nlohmann::json result = expect_fault_free_result(launcher);
@@ -67,7 +56,7 @@ TEST_F(ReplayFaults, SurvivesKilledRanks) {
 
 TEST_F(ReplayFaults, SurvivesTheLossOfAllRanksAtOnce) {
   Subprocess launcher(make_command());
-  wait_for_next_checkpoint();
+  wait_for_next_checkpoint(output_directory);
   std::vector<pid_t> processes;
   for (int rank = 0; rank < kRankCount; ++rank) {
     processes.push_back(find_rank_process(launcher, rank));
@@ -81,7 +70,7 @@ TEST_F(ReplayFaults, SurvivesTheLossOfAllRanksAtOnce) {
 
 TEST_F(ReplayFaults, RecomputesTheOutputThatARestartedRankLost) {
   Subprocess launcher(make_command());
-  wait_for_next_checkpoint();
+  wait_for_next_checkpoint(output_directory);
   std::filesystem::remove(output_directory / "part-00002");
   signal_rank(launcher, 2, SIGKILL);
   EXPECT_GE(expect_fault_free_result(launcher)["recovery_count"], 1);
@@ -90,7 +79,7 @@ TEST_F(ReplayFaults, RecomputesTheOutputThatARestartedRankLost) {
 TEST_F(ReplayFaults, SurvivesPausesShorterAndLongerThanTheTimeout) {
   Subprocess launcher(make_command());
   for (const int pause_ms : {200, 1500}) {
-    wait_for_next_checkpoint();
+    wait_for_next_checkpoint(output_directory);
     signal_rank(launcher, 4, SIGSTOP);
     std::this_thread::sleep_for(std::chrono::milliseconds(pause_ms));
     signal_rank(launcher, 4, SIGCONT);
@@ -100,7 +89,7 @@ TEST_F(ReplayFaults, SurvivesPausesShorterAndLongerThanTheTimeout) {
 
 TEST_F(ReplayFaults, SurvivesAPauseOfTheWholeJob) {
   Subprocess launcher(make_command());
-  wait_for_next_checkpoint();
+  wait_for_next_checkpoint(output_directory);
   const std::vector<pid_t> processes = find_descendants(launcher.get_pid());
   for (const pid_t process : processes) {
     kill(process, SIGSTOP);
@@ -114,15 +103,10 @@ TEST_F(ReplayFaults, SurvivesAPauseOfTheWholeJob) {
 
 TEST_F(ReplayFaults, ResumesAfterTheWholeJobWasKilledAndUnsavedBytesWereLost) {
   Subprocess killed(make_command());
-  wait_for_next_checkpoint();
-  wait_for_next_checkpoint();
-  std::vector<pid_t> processes = find_descendants(killed.get_pid());
-  processes.insert(processes.begin(), killed.get_pid());
-  for (const int signal_number : {SIGSTOP, SIGKILL}) {
-    for (const pid_t process : processes) {
-      kill(process, signal_number);
-    }
-  }
+  wait_for_next_checkpoint(output_directory);
+  wait_for_next_checkpoint(output_directory);
+  signal_process_tree(killed, SIGSTOP);
+  signal_process_tree(killed, SIGKILL);
   ASSERT_EQ(killed.wait().exit_status, 128 + SIGKILL);
   // After a power loss, a file can end in zeros.
   const std::filesystem::path part_path = output_directory / "part-00001";

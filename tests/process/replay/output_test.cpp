@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
-#include <fstream>
-
 #include "replay/replay_job.hpp"
 
 namespace rankscan::test {
@@ -18,7 +16,7 @@ class ReplayOutput : public testing::Test {
  protected:
   void SetUp() override {
     result = run_replay(kJob, {"--output", output_directory});
-    expected_hashes = hash_files(output_directory);
+    expected_records = describe_records(output_directory);
   }
 
   void expect_refusal(const std::string& command, const std::string& message) const {
@@ -30,21 +28,17 @@ class ReplayOutput : public testing::Test {
   }
 
   // Returns the step at which the replay resumed.
-  int expect_resume_to_restore_files() {
+  int expect_resume_to_restore_records() {
     const nlohmann::json resumed = run_replay(kJob, {"--resume", "--output", output_directory});
     EXPECT_EQ(resumed["digest"], result["digest"]);
-    EXPECT_EQ(hash_files(output_directory), expected_hashes);
+    EXPECT_EQ(describe_records(output_directory), expected_records);
     return resumed["first_step"];
-  }
-
-  void overwrite_bytes(const char* name, std::streamoff offset) const {
-    std::fstream(output_directory / name, std::ios::in | std::ios::out).seekp(offset) << "corrupt";
   }
 
   TemporaryDirectory directory;
   std::filesystem::path output_directory = directory.get_path() / "nested/output";
   nlohmann::json result;
-  std::map<std::string, std::size_t> expected_hashes;
+  std::string expected_records;
 };
 
 TEST_F(ReplayOutput, RecordsMatchTheDigestAndDoNotDependOnTheLayout) {
@@ -67,32 +61,38 @@ TEST_F(ReplayOutput, RefusesADirectoryThatHoldsARun) {
 
 TEST_F(ReplayOutput, RefusesToResumeAnotherRun) {
   expect_refusal(fmt::format("replay {} --seed 2 --resume --output", kJob), "input fingerprint");
-  expect_refusal("replay -n 6 --generate 40000 --steps 100 --resume --output", "rank count is 5, not 6");
-  std::filesystem::remove(output_directory / "checkpoint");
+  for (const std::string& name : list_checkpoint_names(output_directory))
+    std::filesystem::remove(output_directory / name);
   expect_refusal("replay -n 5 --generate 40000 --steps 99 --resume --output", "--steps is 100, not 99");
 }
 
-TEST_F(ReplayOutput, ResumingACompleteRunComputesNothing) { EXPECT_EQ(expect_resume_to_restore_files(), 100); }
+TEST_F(ReplayOutput, ResumingACompleteRunComputesNothing) {
+  const auto hashes = hash_files(output_directory);
+  EXPECT_EQ(expect_resume_to_restore_records(), 100);
+  // The default of --steps depends on -n, so a resume takes the stored value.
+  EXPECT_EQ(run_replay("-n 3 --generate 40000 --resume", {"--output", output_directory})["first_step"], 100);
+  EXPECT_EQ(hash_files(output_directory), hashes);
+}
 
-TEST_F(ReplayOutput, ReportsATornCheckpointAndRecomputesADeletedOne) {
-  std::filesystem::resize_file(output_directory / "checkpoint", 200);
-  expect_refusal(fmt::format("replay {} --resume --output", kJob), "not a valid checkpoint");
-  std::filesystem::remove(output_directory / "checkpoint");
-  EXPECT_EQ(expect_resume_to_restore_files(), 0);
+TEST_F(ReplayOutput, ReportsAndRecomputesATornCheckpoint) {
+  for (const std::string& name : list_checkpoint_names(output_directory))
+    std::filesystem::resize_file(output_directory / name, 200);
+  expect_refusal("records --check", "not a valid checkpoint");
+  EXPECT_EQ(expect_resume_to_restore_records(), 0);
 }
 
 TEST_F(ReplayOutput, RecomputesTheFilesOfALostDisk) {
   std::filesystem::remove(output_directory / "part-00003");
   std::filesystem::resize_file(output_directory / "part-00004", 0);
   expect_refusal("records --check", "part-00003 is missing");
-  expect_resume_to_restore_files();
+  expect_resume_to_restore_records();
 }
 
 TEST_F(ReplayOutput, DetectsAndRecomputesCorruptRecords) {
-  overwrite_bytes("part-00001", 100'000);
+  corrupt_file(output_directory / "part-00001", 100'000);
   std::filesystem::resize_file(output_directory / "part-00002", 300'001);
   expect_refusal("records --check", "part-00001 is truncated or corrupt");
-  expect_resume_to_restore_files();
+  expect_resume_to_restore_records();
 }
 
 // A file size limit on one rank fails its writes as a full disk does. The link delay keeps the job running until then.
@@ -100,7 +100,7 @@ TEST(ReplayFullDisk, StopsTheJobAndLetsItResume) {
   const TemporaryDirectory directory;
   const std::string job = "-n 4 --virtual-nodes 2 --generate 100000 --steps 5000 --checkpoint-interval 10ms --output " +
                           directory.get_path().string();
-  Subprocess launcher(make_rankscan_command("replay --link-delay 1ms " + job));
+  Subprocess launcher(make_rankscan_command("replay --window 1 --link-delay 1ms " + job));
   ASSERT_TRUE(wait_until([&] { return read_saved_step(directory.get_path()) > 0; }));
   const rlim_t max_bytes = std::filesystem::file_size(directory.get_path() / "part-00003") + 1000;
   const rlimit limit{max_bytes, max_bytes};

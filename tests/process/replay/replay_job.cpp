@@ -3,9 +3,10 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <fstream>
 
-#include "replay/output/checkpoint.hpp"
+#include "loop/storage/checkpoint_file.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -59,9 +60,45 @@ pid_t find_rank_process(const Subprocess& launcher, int rank) {
   return 0;
 }
 
+void signal_rank(const Subprocess& launcher, int rank, int signal_number) {
+  pid_t process = 0;
+  ASSERT_TRUE(wait_until([&] { return (process = find_rank_process(launcher, rank)) != 0; }));
+  ASSERT_EQ(kill(process, signal_number), 0);
+}
+
+void signal_process_tree(const Subprocess& launcher, int signal_number) {
+  const std::vector<pid_t> descendants = find_descendants(launcher.get_pid());
+  kill(launcher.get_pid(), signal_number);
+  for (const pid_t process : descendants) kill(process, signal_number);
+}
+
+std::set<std::string> list_checkpoint_names(const std::filesystem::path& directory) {
+  std::set<std::string> names;
+  for (const std::string& name : storage::Directory(storage::get_kernel_file_system(), directory).list_files()) {
+    if (storage::parse_checkpoint_name(name)) names.insert(name);
+  }
+  return names;
+}
+
 std::uint64_t read_saved_step(const std::filesystem::path& directory) {
-  const std::optional<replay::Checkpoint> checkpoint = replay::read_checkpoint(directory);
-  return checkpoint ? checkpoint->snapshot.step : 0;
+  const std::set<std::string> names = list_checkpoint_names(directory);
+  return names.empty() ? 0 : storage::parse_checkpoint_name(*names.rbegin()).value_or(0);
+}
+
+void wait_for_next_checkpoint(const std::filesystem::path& directory) {
+  const std::uint64_t saved_step = read_saved_step(directory);
+  ASSERT_TRUE(wait_until([&] { return read_saved_step(directory) > saved_step; }));
+}
+
+std::string describe_records(const std::filesystem::path& directory) {
+  const ProcessResult check = run_rankscan("records --check", {directory});
+  EXPECT_EQ(check.exit_status, 0) << check;
+  const std::string records = run_rankscan("records --binary", {directory}).standard_output;
+  return check.standard_output + std::to_string(std::hash<std::string>()(records));
+}
+
+void corrupt_file(const std::filesystem::path& path, std::streamoff offset) {
+  ASSERT_TRUE(std::fstream(path, std::ios::in | std::ios::out).seekp(offset) << "corrupt") << path;
 }
 
 std::map<std::string, std::size_t> hash_files(const std::filesystem::path& directory) {

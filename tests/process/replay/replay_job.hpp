@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,8 +24,18 @@ std::vector<pid_t> find_descendants(pid_t process);
 // The process of `rank` among the launcher's descendants, or 0.
 pid_t find_rank_process(const Subprocess& launcher, int rank);
 
-// The step of the directory's checkpoint, or 0.
+void signal_rank(const Subprocess& launcher, int rank, int signal_number);
+// Signals the launcher and its descendants.
+void signal_process_tree(const Subprocess& launcher, int signal_number);
+
+std::set<std::string> list_checkpoint_names(const std::filesystem::path& directory);
+// The step of the directory's latest checkpoint, or 0.
 std::uint64_t read_saved_step(const std::filesystem::path& directory);
+void wait_for_next_checkpoint(const std::filesystem::path& directory);
+// The summary that `rankscan records --check` prints, and a hash of all records.
+std::string describe_records(const std::filesystem::path& directory);
+// Overwrites a few bytes at `offset`.
+void corrupt_file(const std::filesystem::path& path, std::streamoff offset);
 // The hash of each file, by name.
 std::map<std::string, std::size_t> hash_files(const std::filesystem::path& directory);
 

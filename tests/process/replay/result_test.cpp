@@ -62,7 +62,7 @@ TEST(ReplayResult, HandlesNoEventsAndThousandsOfBooks) {
 }
 
 TEST(ReplayResult, DeferredStepsNeedNoBarrier) {
-  const nlohmann::json result = run_replay("-n 8 --flat --max-ports 1 --generate 10000 --steps 100");
+  const nlohmann::json result = run_replay("-n 8 --flat --max-ports 1 --generate 10000 --steps 100 --window 1");
   EXPECT_EQ(result["rounds"], 3);
   EXPECT_EQ(result["barrier_count"], 0);
   for (const char* key : {"algorithm", "ports", "max_applications", "total_applications", "element_bytes", "mean_us",

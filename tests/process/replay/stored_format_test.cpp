@@ -14,19 +14,24 @@ std::filesystem::path get_stored_path(const char* name) {
   return std::filesystem::path(RANKSCAN_SOURCE_DIRECTORY) / "tests/process/replay/stored/0.1.0" / name;
 }
 
-// Resumes a copy of a stored run. Its files must end up equal to those of an uninterrupted run.
+// Resumes a copy of a stored run. Its records must end up equal to those of an uninterrupted run, and its old files
+// unchanged.
 nlohmann::json resume_stored_run(const char* name, const std::string& options, std::vector<std::string> arguments) {
   const TemporaryDirectory resumed_directory;
   const TemporaryDirectory new_directory;
   std::filesystem::copy(get_stored_path(name), resumed_directory.get_path());
-  const std::string job = "-n 2 --steps 70 --verify " + options;
+  const std::string job = "--steps 70 --verify " + options;
   arguments.insert(arguments.end(), {"--output", new_directory.get_path()});
   run_replay(job, arguments);
   arguments.back() = resumed_directory.get_path();
   nlohmann::json result = run_replay(job + " --resume", arguments);
   EXPECT_EQ(result["first_step"], kSavedStep);
   EXPECT_EQ(result["verified"], true);
-  EXPECT_EQ(hash_files(resumed_directory.get_path()), hash_files(new_directory.get_path()));
+  EXPECT_EQ(describe_records(resumed_directory.get_path()), describe_records(new_directory.get_path()));
+  EXPECT_THAT(hash_files(resumed_directory.get_path()), testing::IsSupersetOf(hash_files(get_stored_path(name))));
+  // The old records were used, and not computed again.
+  std::filesystem::remove(resumed_directory.get_path() / "part-00001");
+  EXPECT_EQ(run_rankscan("records --check", {resumed_directory.get_path()}).exit_status, 1);
   return result;
 }
 
@@ -45,14 +50,33 @@ TEST(StoredFormats, ARunResumesFromTheBinaryTradeFileAndFromItsCsvFile) {
       {{"symbol", "Bäcker AG"}, {"position", "14.02"}, {"cash", "5145.798810815"}, {"fees", "0"}},
       {{"symbol", "XYZ"}, {"position", "63.96"}, {"cash", "-6400.39244"}, {"fees", "2.15209392"}}};
   for (const char* name : {"trades.bin", "trades.csv"}) {
-    const nlohmann::json result = resume_stored_run("file-run", "--fee-bps 1.5", {"--trades", get_stored_path(name)});
+    const nlohmann::json result =
+        resume_stored_run("file-run", "-n 2 --fee-bps 1.5", {"--trades", get_stored_path(name)});
     EXPECT_EQ(result["digest"], "7db38848d3dbd5a1") << name;
     EXPECT_EQ(result["books"], expected_books) << name;
   }
 }
 
 TEST(StoredFormats, ARunOfGeneratedEventsResumes) {
-  EXPECT_EQ(resume_stored_run("generated-run", "--generate 70 --seed 7 --books 3", {})["digest"], "112023801debde03");
+  for (const std::string rank_count : {"2", "1", "3"}) {
+    EXPECT_EQ(resume_stored_run("generated-run", "--generate 70 --seed 7 --books 3 -n " + rank_count, {})["digest"],
+              "112023801debde03");
+  }
+}
+
+TEST(StoredFormats, AnotherRunIsRefusedAndDamageIsRepaired) {
+  const TemporaryDirectory directory;
+  std::filesystem::copy(get_stored_path("generated-run"), directory.get_path());
+  const std::string job = "-n 2 --generate 70 --books 3 --output " + directory.get_path().string();
+  EXPECT_THAT(run_rankscan("replay --seed 7 " + job).standard_error, testing::HasSubstr("already holds a run"));
+  EXPECT_THAT(run_rankscan("replay --seed 8 --resume " + job).standard_error, testing::HasSubstr("input fingerprint"));
+  EXPECT_EQ(hash_files(directory.get_path()), hash_files(get_stored_path("generated-run")));
+
+  corrupt_file(directory.get_path() / "part-00001", 1000);
+  EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).exit_status, 1);
+  run_replay("--seed 7 --resume " + job);
+  EXPECT_THAT(describe_records(directory.get_path()),
+              testing::HasSubstr("70 of 70 steps are intact, digest 112023801debde03"));
 }
 
 }  // namespace

@@ -1,0 +1,85 @@
+#include "replay/output/record_reader.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "loop/storage/merged_output.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/output/version_1.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+constexpr std::size_t kBufferRecordCount = 1024;
+
+// Describes directories of format version 1 as their migration would, without writing to them.
+std::optional<storage::SavedRun> read_version_1_directories(std::span<const storage::Directory> directories) {
+  std::optional<storage::Version1Run> latest;
+  for (const storage::Directory& directory : directories) {
+    std::optional<storage::Version1Run> run = storage::read_version_1_run(directory);
+    if (!run) continue;
+    if (latest && run->identity != latest->identity) {
+      throw InputError(fmt::format("{} belongs to another run than the directories before it", directory.get_path()));
+    }
+    if (!latest || run->get_parts().durable_step_count > latest->get_parts().durable_step_count)
+      latest = std::move(run);
+  }
+  if (!latest) return std::nullopt;
+  storage::SavedRun run{
+      {.step_count = decode_version_1_identity(latest->identity).step_count, .version_1_parts = latest->get_parts()},
+      latest->checkpoint};
+  if (run.checkpoint) run.checkpoint->state = encode_checkpoint_state(decode_version_1_checkpoint(*run.checkpoint));
+  return run;
+}
+
+}  // namespace
+
+RecordReader::RecordReader(std::span<const std::filesystem::path> paths) : buffer_(kBufferRecordCount) {
+  std::vector<storage::Directory> directories = storage::make_directories(paths);
+  std::optional<storage::SavedRun> run = storage::read_saved_run(directories);
+  if (run) {
+    labels_ = decode_metadata(run->manifest.metadata);
+  } else {
+    run = read_version_1_directories(directories);
+  }
+  output_ = std::make_unique<storage::MergedOutput>(std::move(directories), std::move(run));
+  snapshot_ = decode_checkpoint_state(output_->get_checkpoint().step, output_->get_checkpoint().state);
+}
+
+RecordReader::~RecordReader() = default;
+
+std::uint64_t RecordReader::get_step_count() const noexcept { return output_->get_manifest().step_count; }
+
+void RecordReader::skip_records(std::uint64_t count) {
+  count = std::min({count, snapshot_.record_count - offset_, UINT64_MAX / sizeof(Record)});
+  check_record_count(count, output_->skip(count * sizeof(Record)));
+}
+
+std::span<const Record> RecordReader::read_records(std::uint64_t max_count) {
+  const std::span<Record> records =
+      std::span(buffer_).first(std::min({max_count, snapshot_.record_count - offset_, buffer_.size()}));
+  check_record_count(records.size(), output_->read(std::as_writable_bytes(records)));
+  return records;
+}
+
+void RecordReader::check_record_count(std::uint64_t requested_count, std::uint64_t byte_count) {
+  offset_ += byte_count / sizeof(Record);
+  if (byte_count != requested_count * sizeof(Record)) {
+    throw InputError(
+        fmt::format("the output has {} records, but its checkpoint has {}", offset_, snapshot_.record_count));
+  }
+}
+
+void RecordReader::verify_records() {
+  std::uint64_t digest = 0;
+  for (auto records = read_records(UINT64_MAX); !records.empty(); records = read_records(UINT64_MAX)) {
+    digest += hash_records(records, offset_ - records.size());
+  }
+  if (digest != snapshot_.digest || output_->skip(1) != 0) {
+    throw InputError(fmt::format("the output does not match its checkpoint, which has {} records with digest {:016x}",
+                                 snapshot_.record_count, snapshot_.digest));
+  }
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,208 @@
+// Faults of disks, and processes that share an output directory. Exit status 0 implies that all records are stored.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <csignal>
+#include <thread>
+
+#include "launcher/job_output.hpp"
+#include "replay/replay_job.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::ContainsRegex;
+using testing::HasSubstr;
+
+// Lockstep, and a link delay or many steps, make a job last long enough for a fault to arrive while it runs.
+constexpr const char* kSlowOptions = "--window 1 --checkpoint-interval 1ms";
+
+class ReplayOutputFaults : public testing::Test {
+ protected:
+  explicit ReplayOutputFaults(std::uint64_t total_step_count = 400) : step_count(total_step_count) {}
+
+  [[nodiscard]] std::vector<std::string> make_command(const std::string& options) const {
+    return make_rankscan_command(fmt::format("replay --json -n 4 --virtual-nodes 2 {} {}", workload, options),
+                                 {"--output", output_directory});
+  }
+  [[nodiscard]] std::vector<std::string> make_slow_command() const {
+    return make_command(fmt::format("{} --link-delay 1ms --resume", kSlowOptions));
+  }
+
+  static bool can_fail_fsync() {
+    return Subprocess({get_program_path("fail_fsync"), "0", "/", "true"}).wait().exit_status == 0;
+  }
+  [[nodiscard]] ProcessResult run_with_failing_fsync(int error, const std::filesystem::path& path,
+                                                     const std::string& options) const {
+    std::vector<std::string> command = make_command(options);
+    command.insert(command.begin(), {get_program_path("fail_fsync"), std::to_string(error), path});
+    return Subprocess(command).wait();
+  }
+
+  void expect_all_records(const ProcessResult& result, std::vector<std::string> paths = {}) const {
+    EXPECT_EQ(parse_replay_result(result)["digest"], expected["digest"]);
+    if (paths.empty()) paths.push_back(output_directory);
+    const ProcessResult check = run_rankscan("records --check", paths);
+    EXPECT_EQ(check.standard_output,
+              fmt::format("{} records of {} of {} steps are intact, digest {}\n", expected["record_count"].get<int>(),
+                          step_count, step_count, expected["digest"].get<std::string>()))
+        << check;
+  }
+
+  TemporaryDirectory directory;
+  std::filesystem::path output_directory = directory.get_path() / "output";
+  std::uint64_t step_count;
+  std::string workload = fmt::format("--generate 60000 --steps {}", step_count);
+  nlohmann::json expected = run_replay(fmt::format("-n 1 --verify {}", workload));
+};
+
+class ReplayOutputOnHosts : public ReplayOutputFaults {
+ protected:
+  ReplayOutputOnHosts() : ReplayOutputFaults(10'000) {}
+
+  [[nodiscard]] std::unique_ptr<Subprocess> start_host(int host, const std::string& options,
+                                                       const std::filesystem::path& path) const {
+    return std::make_unique<Subprocess>(make_rankscan_command(
+        fmt::format("replay --json {} {} --node-rank {} --rendezvous {}", workload, options, host, make_rendezvous()),
+        {"--key-file", key_file, "--output", path}));
+  }
+
+  std::string key_file = create_key_file(directory);
+};
+
+TEST_F(ReplayOutputOnHosts, AReplacedHostThatContinuesChangesNoRecord) {
+  const std::string options = fmt::format("-n 3 --nodes 3 --timeout 1s {}", kSlowOptions);
+  std::vector<std::unique_ptr<Subprocess>> hosts;
+  for (const int host : {0, 1, 2}) hosts.push_back(start_host(host, options, output_directory));
+  wait_for_next_checkpoint(output_directory);
+  signal_process_tree(*hosts[2], SIGSTOP);
+  const std::unique_ptr<Subprocess> replaced = std::exchange(hosts[2], start_host(2, options, output_directory));
+  const ProcessResult result = hosts[0]->wait();
+  signal_process_tree(*replaced, SIGCONT);
+  replaced->wait(std::chrono::seconds(1));
+  expect_all_records(result);
+}
+
+TEST_F(ReplayOutputFaults, AStaleCheckpointDoesNotReplaceTheFinalOne) {
+  Subprocess stale(make_slow_command());
+  wait_for_next_checkpoint(output_directory);
+  signal_process_tree(stale, SIGSTOP);
+  const ProcessResult result = Subprocess(make_command("--resume")).wait();
+  const std::set<std::string> names = list_checkpoint_names(output_directory);
+  signal_process_tree(stale, SIGCONT);
+  ASSERT_TRUE(wait_until([&] { return list_checkpoint_names(output_directory) != names; }));
+  expect_all_records(result);
+  expect_all_records(stale.wait());
+}
+
+TEST_F(ReplayOutputFaults, ARestartedRankVerifiesTheRecordsBeforeTheCheckpoint) {
+  Subprocess launcher(make_slow_command());
+  ASSERT_TRUE(wait_until([&] { return read_saved_step(output_directory) > 10; }));
+  corrupt_file(output_directory / "part-00000", 100);
+  signal_rank(launcher, 0, SIGKILL);
+  const ProcessResult result = launcher.wait();
+  expect_all_records(result);
+  EXPECT_GE(parse_replay_result(result)["recovery_count"], 1);
+}
+
+TEST_F(ReplayOutputFaults, AResumeRewritesTheRecordsOfAFailedFsync) {
+  if (!can_fail_fsync()) GTEST_SKIP() << "cannot intercept system calls";
+  const std::filesystem::path part_path = output_directory / "part-00001";
+  const ProcessResult failure = run_with_failing_fsync(EIO, part_path, "--verify");
+  EXPECT_EQ(failure.exit_status, 1) << failure;
+  EXPECT_THAT(failure.standard_error, HasSubstr("part-00001: Input/output error"));
+  const ProcessResult result = Subprocess(make_command("--resume")).wait();
+  std::filesystem::resize_file(part_path, 0);  // As if the page cache were dropped.
+  expect_all_records(result);
+}
+
+TEST_F(ReplayOutputFaults, ADirectoryWithoutFsyncWorks) {
+  if (!can_fail_fsync()) GTEST_SKIP() << "cannot intercept system calls";
+  EXPECT_EQ(run_with_failing_fsync(EIO, output_directory, "--resume").exit_status, 1);
+  std::filesystem::remove_all(output_directory);
+  expect_all_records(run_with_failing_fsync(EINVAL, output_directory, "--resume"));
+}
+
+TEST_F(ReplayOutputFaults, ABlockedFsyncIsReportedAndStopsTheJob) {
+  if (!can_fail_fsync()) GTEST_SKIP() << "cannot intercept system calls";
+  const ProcessResult failure = run_with_failing_fsync(0, output_directory / "part-00002", "--io-timeout 6s");
+  EXPECT_EQ(failure.exit_status, 1) << failure;
+  EXPECT_THAT(failure.standard_error,
+              ContainsRegex("host .+ has waited [0-9.]+ s to synchronise /[^\n]*/part-00002\n"));
+  EXPECT_THAT(failure.standard_error, HasSubstr("part-00002, which exceeds the I/O timeout"));
+}
+
+// A FIFO stands for a mount that hangs.
+TEST_F(ReplayOutputFaults, ABlockedOpenStopsTheJob) {
+  std::filesystem::create_directory(output_directory);
+  ASSERT_EQ(::mkfifo((output_directory / "checkpoint").c_str(), 0600), 0);
+  const ProcessResult failure = Subprocess(make_command("--resume --io-timeout 2s")).wait();
+  EXPECT_EQ(failure.exit_status, 1) << failure;
+  EXPECT_THAT(failure.standard_error, ContainsRegex("host .+ to open /.*/checkpoint, which exceeds the I/O timeout"));
+}
+
+TEST_F(ReplayOutputFaults, OfTwoDifferentJobsInOneDirectoryExactlyOneSucceeds) {
+  for (int trial = 0; trial < 5; ++trial) {
+    std::filesystem::remove_all(output_directory);
+    Subprocess first(make_command("--resume --seed 2"));
+    Subprocess second(make_command("--resume --seed 3"));
+    std::array results{first.wait(), second.wait()};
+    std::ranges::sort(results, {}, &ProcessResult::exit_status);
+    EXPECT_EQ(results[1].exit_status, 1) << results[1];
+    EXPECT_THAT(results[1].standard_error, HasSubstr("belongs to another run"));
+    EXPECT_THAT(run_rankscan("records --check", {output_directory}).standard_output,
+                HasSubstr(parse_replay_result(results[0])["digest"].get<std::string>()));
+  }
+}
+
+TEST_F(ReplayOutputFaults, APartThatIsRemovedWhileTheJobRunsIsWrittenAgain) {
+  Subprocess launcher(make_slow_command());
+  wait_for_next_checkpoint(output_directory);
+  ASSERT_TRUE(std::filesystem::remove(output_directory / "part-00001"));
+  expect_all_records(launcher.wait());
+}
+
+TEST_F(ReplayOutputFaults, AJobWhoseOnlyAgentWasKilledContinuesInItsOwnDirectory) {
+  Subprocess launcher(make_rankscan_command(
+      "replay --json --verify -n 2 --generate 400000 --steps 200000 --window 1 --checkpoint-interval 1ms",
+      {"--output", output_directory}));
+  wait_for_next_checkpoint(output_directory);
+  ASSERT_EQ(::kill(find_descendants(launcher.get_pid()).at(0), SIGKILL), 0);
+  const nlohmann::json result = parse_replay_result(launcher.wait());
+  EXPECT_TRUE(std::filesystem::exists(output_directory / "part-00001.1"));
+  EXPECT_THAT(run_rankscan("records --check", {output_directory}).standard_output,
+              HasSubstr(result["digest"].get<std::string>()));
+}
+
+TEST_F(ReplayOutputOnHosts, ARunOnLocalDisksResumesOnFewerHostsAndWithAnotherRankCount) {
+  const std::vector<std::string> paths{directory.get_path() / "0", directory.get_path() / "1",
+                                       directory.get_path() / "2"};
+  std::vector<std::unique_ptr<Subprocess>> hosts;
+  for (const int host : {0, 1, 2})
+    hosts.push_back(start_host(host, fmt::format("-n 6 --nodes 3 {}", kSlowOptions), paths[host]));
+  wait_for_next_checkpoint(paths[0]);
+  for (const auto& host : hosts) ::kill(host->get_pid(), SIGTERM);
+  for (const auto& host : hosts) ASSERT_EQ(host->wait().exit_status, 128 + SIGTERM);
+  const std::uint64_t saved_step = read_saved_step(paths[0]);
+  ASSERT_LT(saved_step, step_count);
+  EXPECT_EQ(run_rankscan("records --check", paths).exit_status, 0);
+  EXPECT_THAT(run_rankscan("records --check", {paths[0], paths[2]}).standard_error, HasSubstr("part-00002 is missing"));
+
+  for (const char* rank_count : {"6", "5"}) {
+    const std::vector<std::string> copies{paths[2] + rank_count, paths[0] + rank_count};
+    std::filesystem::copy(paths[2], copies[0]);
+    std::filesystem::copy(paths[0], copies[1]);
+    for (const int host : {0, 1})
+      hosts[host] = start_host(host, fmt::format("-n {} --nodes 2 --resume", rank_count), copies[host]);
+    EXPECT_EQ(parse_replay_result(hosts[1]->wait())["first_step"], saved_step);
+    const ProcessResult result = hosts[0]->wait();
+    expect_all_records(result, copies);
+    // A truncated copy of a part on the disk that was left out does not hide the intact one.
+    std::filesystem::resize_file(paths[1] + "/part-00002", 1000);
+    expect_all_records(result, {paths[1], copies[0], copies[1]});
+  }
+}
+
+}  // namespace
+}  // namespace rankscan::test
