@@ -29,7 +29,8 @@ AgentOptions receive_options() {
   if (packet->descriptors.size() > 1) {
     options.network = {.socket = std::move(packet->descriptors[1]), .spans_machines = true};
   } else if (request->local_rank_count < request->rank_count) {
-    options.network = bind_cluster_network(request->rendezvous, request->rank == 0);
+    const protocol::Address contact = resolve_rendezvous(request->rendezvous, get_recover_timeout(options.job, true));
+    options.network = bind_cluster_network(request->rendezvous, contact, request->rank == 0);
   } else {
     options.network = bind_loopback_network();
   }

@@ -64,14 +64,26 @@ CLI::Option* add_real_node_options(CLI::App& command, LaunchOptions& options) {
   auto* const nodes = command.add_option("--nodes", options.node_count, "Number of machines; run the command on each");
   nodes->transform(make_integer_range(1, kMaxHostCount));
   for (CLI::Option* const option :
-       {command.add_option("--node-rank", options.node_rank, "Index of this machine, from 0")
-            ->transform(make_integer_range(0)),
-        command.add_option("--rendezvous", options.rendezvous,
-                           "HOST:PORT of node 0; on a replacement machine, of any surviving node"),
+       {command.add_option("--rendezvous", options.rendezvous,
+                           "HOST:PORT of node 0; on a spare or a replacement, of any running node"),
         command.add_option("--key-file", options.key_file, "The job key, from `rankscan keygen`")}) {
     option->needs(nodes);
     nodes->needs(option);
   }
+  auto* const node_rank = command.add_option("--node-rank", options.node_rank, "Index of this machine, from 0");
+  node_rank->transform(make_integer_range(0))->needs(nodes);
+  auto* const spare = command.add_flag("--spare", options.is_spare,
+                                       "Instead of --node-rank: wait, and take over the ranks of a lost machine");
+  spare->needs(nodes)->excludes(node_rank);
+  nodes->each([node_rank, spare](const std::string&) {
+    if (node_rank->empty() && spare->empty()) throw CLI::RequiresError("--nodes", "--node-rank or --spare");
+  });
+  command
+      .add_option("--local-ranks", options.local_rank_count,
+                  "Number of ranks on this machine (default: an equal share)")
+      ->transform(make_integer_range(1, kMaxRankCount))
+      ->needs(nodes)
+      ->excludes(spare);
   return nodes;
 }
 
@@ -131,6 +143,11 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
                                  options.kill_after_ns == 0 ? "shortly before --recover-timeout"
                                                             : runtime::format_duration(options.kill_after_ns)));
   if (options.max_restarts == 0) command.get_option("--kill-after")->needs("--max-restarts");
+  add_duration_option(
+      command, "--takeover-after", options.takeover_after_ns,
+      fmt::format("Time that a recovery waits for a lost host or a spare before the surviving hosts take its ranks, or "
+                  "never (default: {})",
+                  options.takeover_after_ns == kNever ? "never" : format_duration(options.takeover_after_ns)));
   add_duration_option(command, "--grace-period", options.grace_period_ns,
                       "Time from a forwarded SIGTERM to SIGKILL (default: 25s)");
   command.add_option("--cores", options.core_count, "Cores that each host uses (default: its affinity mask)")

@@ -20,10 +20,13 @@ namespace rankscan::cli {
 namespace {
 
 constexpr protocol::Nanoseconds kDefaultKillAfterNs = 10'000'000'000;
+constexpr protocol::Nanoseconds kDefaultTakeoverAfterNs = 2'000'000'000;
 constexpr int kDefaultMaxRestarts = 100;
 
 struct ReplayOptions {
-  LaunchOptions launch{.max_restarts = kDefaultMaxRestarts, .kill_after_ns = kDefaultKillAfterNs};
+  LaunchOptions launch{.max_restarts = kDefaultMaxRestarts,
+                       .kill_after_ns = kDefaultKillAfterNs,
+                       .takeover_after_ns = kDefaultTakeoverAfterNs};
   replay::ReplayConfig config{.step_count = 0};  // A step count of 0 is chosen from the event count.
   ReplayInputOptions input;
   std::string commit = "deferred";
@@ -79,6 +82,10 @@ int run_replay(ReplayOptions options) {
                monitor.get_progress().step_count.load(), config.step_count,
                config.output_directory.empty() ? "" : ", which are saved; continue it with --resume");
     return 128 + SIGTERM;
+  }
+  if (result.empty() && job_status == EXIT_SUCCESS && options.launch.node_count > 0) {
+    fmt::print(stderr, "rankscan: the job ended while this host was a spare; the hosts with ranks have its result\n");
+    return EXIT_SUCCESS;
   }
   if (result.empty()) {
     fmt::print(stderr, "rankscan: error: the replay stopped after {} of {} steps\n",

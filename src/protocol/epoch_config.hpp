@@ -63,6 +63,8 @@ struct EpochConfig {
   std::vector<plan::EndpointLayout> endpoints;
   std::vector<Address> endpoint_addresses;  // One for each endpoint.
   std::vector<Address> agent_addresses;     // One for each host. Retransmission requests go there.
+  // The number by which messages name each host: its node rank, even after a takeover. If empty, its index.
+  std::vector<int> host_ids;
 };
 
 }  // namespace rankscan::protocol

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/duration.hpp"
 #include "plan/planner.hpp"
 #include "protocol/epoch_config.hpp"
 
@@ -27,12 +28,18 @@ struct LaunchOptions {
   int max_restarts = 0;        // Of each rank, and of each virtual node's agent.
   protocol::Nanoseconds kill_after_ns = 0;  // 0 waits for a hung process until the recovery would otherwise fail.
   protocol::Nanoseconds grace_period_ns = 25'000'000'000;  // From a forwarded SIGTERM to SIGKILL.
+  protocol::Nanoseconds takeover_after_ns =
+      kNever;  // From the start of a recovery until a silent host loses its ranks.
 
   int virtual_node_count = 0;  // 0 unless --virtual-nodes is given.
   protocol::LinkEmulation link;
 
   int node_count = 0;  // 0 unless --nodes is given.
   int node_rank = 0;
+  bool is_spare = false;     // The host has no node rank, and waits to take over the ranks of a lost host.
+  int local_rank_count = 0;  // 0 for an equal share.
+  // The host has the input only of the ranks whose home or backup it is, so as a spare it takes no others.
+  bool has_partial_input = false;
   std::string rendezvous;  // HOST:PORT
   std::string key_file;
 
@@ -52,9 +59,8 @@ inline constexpr protocol::Nanoseconds kDefaultTimeoutNs = 2'000'000'000;
 
 protocol::Nanoseconds get_recover_timeout(const LaunchOptions& options, bool spans_machines);
 
-// Parses a number and a unit (ns, us, ms, s, min, h), "0", or "none" or "never" for kNever.
-std::optional<protocol::Nanoseconds> parse_duration(std::string_view text);
-std::string format_duration(protocol::Nanoseconds duration_ns);
+using rankscan::format_duration;
+using rankscan::parse_duration;
 
 std::optional<Agreement> parse_agreement(std::string_view name);
 std::string_view get_agreement_name(Agreement agreement);

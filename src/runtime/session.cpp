@@ -64,6 +64,7 @@ class AgentSession final : public Session {
   pid_t process_ = ::getpid();
   std::atomic<std::uint64_t> request_count_ = 0;
   std::atomic<bool> has_attached_ = false;
+  std::atomic<int> bound_core_ = kNoCore;
 
   std::mutex mutex_;
   std::condition_variable reader_finished_;
@@ -113,7 +114,10 @@ Attachment AgentSession::attach(const CommunicatorSpec& spec) {
     cancel_attachment(spec.id, reason);
     throw Error(StatusCode::kResourceExhausted, reason);
   }
-  if (!has_attached_.exchange(true) && reply.message.core != kNoCore) set_allowed_cores({reply.message.core});
+  has_attached_ = true;
+  // A takeover can change the rank's lane, and with it its core.
+  const int core = reply.message.core;
+  if (spec.id == 0 && core != kNoCore && bound_core_.exchange(core) != core) set_allowed_cores({core});
   reply.descriptors.resize(2);
   return {reply.message.rank, std::move(reply.descriptors[0]), std::move(reply.descriptors[1])};
 }

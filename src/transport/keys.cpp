@@ -93,8 +93,12 @@ protocol::Key read_key_file(const std::filesystem::path& path) {
 }
 
 // The contexts have crypto_kdf_CONTEXTBYTES characters.
-protocol::Key derive_epoch_key(const protocol::Key& job_key, std::uint64_t epoch_id) {
-  return derive_key(job_key, "rs-epoch", epoch_id);
+protocol::Key derive_salted_key(const protocol::Key& job_key, const std::array<std::uint64_t, 2>& salt) {
+  return derive_key(derive_key(job_key, "rs-salt0", salt[0]), "rs-salt1", salt[1]);
+}
+
+protocol::Key derive_epoch_key(const protocol::Key& salted_key, std::uint64_t epoch_id) {
+  return derive_key(salted_key, "rs-epoch", epoch_id);
 }
 
 protocol::Key derive_datagram_key(const protocol::Key& epoch_key, std::uint64_t key_index) {

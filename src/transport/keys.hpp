@@ -24,8 +24,10 @@ void write_key_file(const std::filesystem::path& path, const protocol::Key& key)
 // Throws Error(kInvalidArgument), also if the file's group or other users have access to it.
 protocol::Key read_key_file(const std::filesystem::path& path);
 
-// Nonces restart in each epoch, so a job key must never be used with the same `epoch_id` twice.
-protocol::Key derive_epoch_key(const protocol::Key& job_key, std::uint64_t epoch_id);
+// Nonces restart in each epoch, so an epoch key must never repeat. A random salt ensures that for as long as a key file
+// is in use, which the 64 bits of `epoch_id` alone would not.
+protocol::Key derive_salted_key(const protocol::Key& job_key, const std::array<std::uint64_t, 2>& salt);
+protocol::Key derive_epoch_key(const protocol::Key& salted_key, std::uint64_t epoch_id);
 protocol::Key derive_datagram_key(const protocol::Key& epoch_key, std::uint64_t key_index);
 protocol::Key derive_control_key(const protocol::Key& job_key);
 

@@ -5,7 +5,7 @@
 #include "base/field_codec.hpp"
 #include "base/fragments.hpp"
 #include "fuzz/fuzz_input.hpp"
-#include "protocol/formation/formation.hpp"
+#include "protocol/membership/formation.hpp"
 
 namespace rankscan::fuzz {
 namespace {
@@ -13,7 +13,7 @@ namespace {
 using namespace protocol;
 
 constexpr int kHostCount = 3;
-constexpr std::size_t kMaxDatagramBytes = 160;  // A roster has two fragments.
+constexpr std::size_t kMaxDatagramBytes = 160;  // A membership has two fragments.
 constexpr Nanoseconds kStepNs = 5'000'000;
 constexpr int kRendezvousStepCount = 100;
 
@@ -25,7 +25,12 @@ HostState make_ready_state(int host) {
 }
 
 bool is_in_generation(const Formation& formation, std::uint64_t generation) {
-  return formation.is_member() && formation.get_roster().value().generation == generation;
+  return formation.is_member() && formation.get_version().generation == generation;
+}
+
+bool has_packed_table(const FormationBody& body) {
+  return std::holds_alternative<Membership>(body) || std::holds_alternative<MembershipUpdate>(body) ||
+         std::holds_alternative<Poll>(body) || std::holds_alternative<StatusBatch>(body);
 }
 
 class Cluster {
@@ -35,7 +40,8 @@ class Cluster {
       FormationOptions options{.rank_count = 2 * kHostCount,
                                .host_count = kHostCount,
                                .self = {host, 100U + host, get_host_address(host)},
-                               .generate_epoch_id = [epoch_id = std::uint64_t{7}]() mutable { return epoch_id++; },
+                               .is_rendezvous_host = host == 0,
+                               .generate_random_id = [epoch_id = std::uint64_t{7}]() mutable { return epoch_id++; },
                                .get_max_payload_bytes = [](const Address&) { return 1472; }};
       if (!should_calibrate) options.costs.emplace();
       if (host != 0) options.contacts = {get_host_address(0)};
@@ -47,9 +53,9 @@ class Cluster {
     const std::optional<ByteVector> bytes = reassemblers_[host].add_fragment(datagram);
     const auto message = bytes ? decode_fields<FormationMessage>(*bytes) : std::nullopt;
     if (!message) return;
-    // A packed table has several encodings, so a roster is compared after one round trip.
+    // A packed table has several encodings, so such a message is compared after one round trip.
     const ByteVector encoded = encode_fields(*message);
-    check_property(find_roster(message->body) != nullptr || encoded.size() == bytes->size(),
+    check_property(has_packed_table(message->body) || encoded.size() == bytes->size(),
                    "the decoder consumes what the encoder writes");
     check_property(encode_fields(decode_fields<FormationMessage>(encoded).value()) == encoded,
                    "the decoder restores what the encoder writes");
@@ -62,10 +68,10 @@ class Cluster {
     std::vector<ByteVector> datagrams;
     for (int host = 0; host < kHostCount; ++host) {
       Formation& formation = formations_[host];
-      if (is_in_generation(formation, 1) && formation.get_tree().is_started())
-        formation.set_state(now_, make_ready_state(host));
+      if (is_in_generation(formation, 1) && formation.is_started()) formation.set_state(now_, make_ready_state(host));
       formation.on_tick(now_);
-      check_property(!formation.get_roster() || formation.get_roster()->is_well_formed(), "a roster is well-formed");
+      check_property(!formation.get_membership() || formation.get_membership()->is_well_formed(),
+                     "a membership is well-formed");
       for (const auto& [destination, message] : formation.take_messages()) {
         if (destination.port >= kHostCount) continue;
         for (ByteVector& datagram : split_into_fragments(encode_fields(message), kMaxDatagramBytes)) {

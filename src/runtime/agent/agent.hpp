@@ -1,12 +1,15 @@
 // The agent of one host: an event loop that forms epochs, votes in view changes and answers retransmission requests.
-// It receives no event while calls succeed without loss.
+// It connects protocol::AgentCore to the clock, the sockets and the rank processes.
 #pragma once
 
-#include "runtime/agent/hosted_communicator.hpp"
+#include "protocol/membership/agent_core.hpp"
+#include "runtime/agent/agent_socket.hpp"
+#include "runtime/agent/epoch_resources.hpp"
+#include "runtime/agent/rendezvous_resolver.hpp"
 
 namespace rankscan::runtime {
 
-class Agent {
+class Agent final : private protocol::AgentPlatform {
  public:
   explicit Agent(AgentOptions options);
   Agent(const Agent&) = delete;
@@ -23,12 +26,21 @@ class Agent {
   // `description` says how the process ended, such as "was killed by signal 9".
   RankState on_rank_exit(int job_rank, const std::string& description, bool is_failure);
   // A rank will not return, so no further epoch can form.
-  void record_departure(const protocol::Departure& departure);
+  void record_termination(const protocol::TerminationReason& termination);
   // All ranks of this host have ended.
   void finish();
+  // The ranks that this host must run, if they have changed. The caller kills the others, and calls forget_rank.
+  std::optional<std::vector<int>> take_rank_change();
+  void forget_rank(int job_rank);
+  // The host has no ranks, but may get some.
+  [[nodiscard]] bool is_awaiting_ranks() const { return core_.get_job().is_awaiting_ranks(); }
+  // The job's latest. Null before the first.
+  [[nodiscard]] const protocol::Membership* get_membership() const {
+    return core_.get_job().get_formation().get_membership().get();
+  }
 
-  // The first departure on any host, or the first that is a failure.
-  [[nodiscard]] std::optional<protocol::Departure> get_departure() const;
+  // The first termination on any host, or the first that is a failure.
+  [[nodiscard]] std::optional<protocol::TerminationReason> get_termination() const;
   [[nodiscard]] bool is_view_change_pending() const;
   // The job has an epoch that has not failed, and no rank has left.
   [[nodiscard]] bool is_job_running() const;
@@ -53,25 +65,24 @@ class Agent {
   void on_message(int job_rank, const FailureNotice& notice);
   void on_message(int job_rank, const CloseNotice& notice);
   void on_disconnect(int job_rank, pid_t process);
-  void on_formation_message(const protocol::Address& source, const protocol::FormationMessage& message);
-  void fail_member(int job_rank, const std::string& description);
   void on_tick();
-  void update_sub_communicator(protocol::Nanoseconds now, HostedCommunicator& communicator) const;
-
   void add_foreign_rank(int job_rank);
-  HostedCommunicator* create_sub_communicator(const AttachRequest& request);
-  [[nodiscard]] protocol::FormationOptions make_formation_options() const;
-  [[nodiscard]] HostedCommunicator* find_communicator(std::uint64_t communicator_id) const;
+  [[nodiscard]] bool needs_rendezvous_address() const;
   [[nodiscard]] HostEpoch* find_epoch(std::uint64_t epoch_id) const;
-  [[nodiscard]] HostedCommunicator& get_job_communicator() const { return *communicators_.at(0); }
-  [[nodiscard]] bool is_foreign() const { return options_.local_ranks.empty(); }
+  [[nodiscard]] bool is_foreign() const { return options_.host_count == 0; }
+
+  std::unique_ptr<protocol::EpochDriver> create_epoch_driver(std::uint64_t communicator_id, int rank_count) override;
+  void send_message(const protocol::AddressedMessage& message) override { socket_.send(message); }
+  void refuse_attachment(int job_rank, std::uint64_t request_id, StatusCode code, const std::string& message) override;
+  void report_event(std::uint64_t identifier, const std::string& message) override;
+  [[nodiscard]] std::optional<protocol::NetworkProblem> find_network_problem() const override;
 
   AgentOptions options_;
-  std::uint64_t incarnation_;
   RankServer server_;
   AgentSocket socket_;
-  HostContext context_;
-  std::map<std::uint64_t, std::unique_ptr<HostedCommunicator>> communicators_;
+  HostResources resources_;
+  RendezvousResolver resolver_{options_.job.rendezvous};
+  protocol::AgentCore core_;
   // Ranks whose connection has ended, with the time until which their exit status may still arrive.
   std::map<int, DisconnectedRank> disconnected_ranks_;
   std::map<int, std::vector<int>> foreign_rank_cores_;

@@ -1,7 +1,5 @@
 #include "runtime/agent/agent_options.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
 namespace rankscan::runtime {
@@ -18,23 +16,13 @@ std::uint16_t add_to_port(std::uint16_t port, int offset) {
   return static_cast<std::uint16_t>(std::min(port + offset, int{UINT16_MAX}));
 }
 
-protocol::Address resolve_rendezvous(const std::string& rendezvous) {
-  try {
-    return transport::resolve_host_and_port(rendezvous);
-  } catch (const Error& error) {
-    throw Error(error.status().code(),
-                fmt::format("{}; set --rendezvous (RANKSCAN_RENDEZVOUS) to the address of node 0", error.what()));
-  }
-}
-
 }  // namespace
 
 HostNetwork bind_loopback_network() {
   return {.socket = transport::bind_udp_socket(transport::get_loopback_address())};
 }
 
-HostNetwork bind_cluster_network(const std::string& rendezvous, bool is_first_host) {
-  const protocol::Address contact = resolve_rendezvous(rendezvous);
+HostNetwork bind_cluster_network(const std::string& rendezvous, const protocol::Address& contact, bool is_first_host) {
   const protocol::Address local = names_loopback(rendezvous) ? contact : transport::get_wildcard_address(contact);
   const transport::PortRange other_ports{add_to_port(contact.port, 1), add_to_port(contact.port, kPortRangeSize - 1)};
   // Another host on the first host's machine leaves the rendezvous port to it.
@@ -43,7 +31,8 @@ HostNetwork bind_cluster_network(const std::string& rendezvous, bool is_first_ho
   return {.socket = transport::bind_udp_socket(local, {first_port, other_ports.last}),
           .contacts = {contact},
           .endpoint_ports = other_ports,
-          .spans_machines = true};
+          .spans_machines = true,
+          .is_rendezvous_host = is_first_host};
 }
 
 }  // namespace rankscan::runtime

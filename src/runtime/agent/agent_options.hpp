@@ -15,18 +15,20 @@ struct HostNetwork {
   std::vector<protocol::Address> contacts;  // Other agents, through which this one finds the job.
   transport::PortRange endpoint_ports;
   bool spans_machines = false;
+  bool is_rendezvous_host = true;  // It forms the first epoch. Exactly one host of a job does.
 };
 
 // Binds a loopback socket at any port.
 HostNetwork bind_loopback_network();
-// Binds the rendezvous port if possible, so that a replacement can name any host. `rendezvous` is HOST:PORT.
-HostNetwork bind_cluster_network(const std::string& rendezvous, bool is_first_host);
+// Binds the rendezvous port if possible, so that a replacement can name any host. `rendezvous` is HOST:PORT, and
+// resolves to `contact`.
+HostNetwork bind_cluster_network(const std::string& rendezvous, const protocol::Address& contact, bool is_first_host);
 
 struct AgentOptions {
   LaunchOptions job;
   int host_id = 0;
-  int host_count = 0;  // 0 under a foreign launcher.
-  int local_rank_count = 1;
+  int host_count = 0;            // 0 under a foreign launcher.
+  int local_rank_count = 1;      // At the start. 0 if the host waits to be given ranks.
   std::vector<int> local_ranks;  // Ascending. Empty under a foreign launcher, whose ranks are known once they connect.
   protocol::Key key{};
   HostNetwork network;

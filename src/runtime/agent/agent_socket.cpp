@@ -7,7 +7,7 @@ namespace rankscan::runtime {
 namespace {
 
 constexpr int kMaxBatchSize = 256;
-// Fits the least MTU of IPv6. Used while the path MTU is unknown.
+// Fits the least MTU of IPv6. Recovery then works even where the routing table overstates the path MTU.
 constexpr std::uint32_t kSafePayloadBytes = 1232;
 
 }  // namespace
@@ -66,8 +66,7 @@ void AgentSocket::deliver(std::optional<std::uint64_t> epoch_id, const protocol:
 }
 
 void AgentSocket::send(const protocol::AddressedMessage& message) {
-  const protocol::Roster* const roster = protocol::find_roster(message.message.body);
-  std::uint32_t payload_bytes = roster != nullptr ? roster->max_payload_bytes : kSafePayloadBytes;
+  std::uint32_t payload_bytes = kSafePayloadBytes;
   // A large ping measures the datagrams that calls will use.
   if (const auto* ping = std::get_if<protocol::Ping>(&message.message.body);
       ping != nullptr && !ping->padding.empty()) {

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/fragments.hpp"
-#include "protocol/formation/formation.hpp"
+#include "protocol/membership/formation_messages.hpp"
 #include "runtime/agent/agent_options.hpp"
 #include "transport/control_channel.hpp"
 

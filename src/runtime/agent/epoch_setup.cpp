@@ -1,6 +1,7 @@
 #include "runtime/agent/epoch_setup.hpp"
 
 #include "protocol/view_change_schedule.hpp"
+#include "runtime/agent/agent_socket.hpp"
 #include "transport/epoch_link.hpp"
 #include "transport/keys.hpp"
 
@@ -41,33 +42,38 @@ protocol::HostOffer describe_host(const std::vector<int>& ranks, const AgentOpti
       .receive_buffer_bytes = transport::get_receive_buffer_bytes(network.socket.get())};
   offer.lanes_per_core = compute_lanes_per_core(cores, offer.endpoints);
   for (const protocol::Address& contact : network.contacts) {
-    offer.max_payload_bytes = std::min(offer.max_payload_bytes, transport::find_route(contact).max_payload_bytes);
+    offer.max_payload_bytes = std::min(offer.max_payload_bytes, get_max_payload_bytes(contact));
   }
   return offer;
 }
 
-protocol::EpochConfig make_epoch_config(const protocol::Roster& roster, int host, const protocol::Key& job_key,
+protocol::EpochConfig make_epoch_config(const protocol::Membership& membership, int host, const protocol::Key& job_key,
                                         const protocol::LinkEmulation& link) {
-  protocol::EpochConfig config{.endpoints = roster.endpoints};
-  if (!roster.settings.is_flat) plan::assign_gateways(config.endpoints);
+  protocol::EpochConfig config{.endpoints = membership.endpoints};
+  if (!membership.settings.is_flat) plan::assign_gateways(config.endpoints);
   protocol::EpochSettings& settings = config.settings;
-  settings.epoch_id = roster.epoch_id;
-  settings.recovery_count = roster.generation - 1;
-  settings.key = transport::derive_epoch_key(job_key, roster.epoch_id);
-  settings.cipher = roster.cipher;
+  settings.epoch_id = membership.version.id;
+  settings.recovery_count = membership.epoch_count - 1;
+  settings.key =
+      transport::derive_epoch_key(transport::derive_salted_key(job_key, membership.key_salt), settings.epoch_id);
+  settings.cipher = membership.cipher;
   settings.host = host;
-  settings.host_count = static_cast<int>(roster.hosts.size());
-  settings.sender_count = plan::Topology{roster.endpoints}.get_rank_count() + settings.host_count;
-  settings.timeout_ns = roster.settings.timeout_ns;
+  settings.host_count = static_cast<int>(membership.hosts.size());
+  settings.sender_count = plan::Topology{membership.endpoints}.get_rank_count() + settings.host_count;
+  settings.timeout_ns = membership.settings.timeout_ns;
   settings.view_change_timeout_ns = protocol::compute_view_change_timeout(
-      settings.timeout_ns, settings.host_count, static_cast<protocol::Nanoseconds>(roster.costs.latency_ns));
-  settings.max_datagram_bytes = roster.max_payload_bytes - transport::kEpochOverheadBytes;
-  settings.plan = roster.settings.plan;
-  settings.costs = roster.costs;
+      settings.timeout_ns, settings.host_count, static_cast<protocol::Nanoseconds>(membership.costs.latency_ns));
+  settings.max_datagram_bytes = membership.max_payload_bytes - transport::kEpochOverheadBytes;
+  settings.plan = membership.settings.plan;
+  settings.costs = membership.costs;
   settings.link = link;
-  for (const protocol::Peer& peer : roster.hosts) config.agent_addresses.push_back(peer.address);
-  for (std::size_t index = 0; index < roster.endpoints.size(); ++index) {
-    config.endpoint_addresses.push_back({roster.hosts[roster.endpoints[index].host].address.ip, roster.ports[index]});
+  for (const protocol::Peer& peer : membership.hosts) {
+    config.agent_addresses.push_back(peer.address);
+    if (membership.settings.host_count > 0) config.host_ids.push_back(peer.host_id);
+  }
+  for (std::size_t index = 0; index < membership.endpoints.size(); ++index) {
+    config.endpoint_addresses.push_back(
+        {membership.hosts[membership.endpoints[index].host].address.ip, membership.ports[index]});
   }
   return config;
 }

@@ -17,11 +17,11 @@ void JobStatus::report_once(std::uint64_t identifier, std::string_view message) 
   if (filter_.record_report(identifier) && !is_terminating_) print_diagnostic(message);
 }
 
-void JobStatus::record_departure(const protocol::Departure& departure) {
+void JobStatus::record_termination(const protocol::TerminationReason& termination) {
   int expected_status = 0;
-  if (departure.exit_status != 0 && exit_status_.compare_exchange_strong(expected_status, departure.exit_status) &&
+  if (termination.exit_status != 0 && exit_status_.compare_exchange_strong(expected_status, termination.exit_status) &&
       !is_terminating_) {
-    print_diagnostic("the job failed: " + departure.message);
+    print_diagnostic("the job failed: " + termination.message);
   }
 }
 

@@ -9,6 +9,7 @@
 #include <new>
 #include <numeric>
 
+#include "base/rank_placement.hpp"
 #include "runtime/agent/process_info.hpp"
 #include "runtime/launcher/supervisor.hpp"
 #include "runtime/trace_writer.hpp"
@@ -31,6 +32,11 @@ void validate_options(const LaunchOptions& options) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("--node-rank is {}, expected 0 to {}", options.node_rank, options.node_count - 1));
   }
+  if (options.local_rank_count > options.rank_count - options.get_host_count() + 1) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("--local-ranks is {}, but -n is {} and each of the {} hosts needs a rank",
+                            options.local_rank_count, options.rank_count, options.get_host_count()));
+  }
   if (options.link.delay_ns == kNever || options.link.jitter_ns == kNever) {
     throw Error(StatusCode::kInvalidArgument, "--link-delay and --link-jitter must be finite");
   }
@@ -38,7 +44,8 @@ void validate_options(const LaunchOptions& options) {
 
 std::size_t count_required_descriptors(const LaunchOptions& options) {
   constexpr std::size_t kFixedCount = 32;
-  const std::size_t local_rank_count = (options.rank_count - 1) / options.get_host_count() + 1;
+  const std::size_t local_rank_count =
+      std::max(options.local_rank_count, (options.rank_count - 1) / options.get_host_count() + 1);
   // A connection; two pipes; and the sockets of the current and the next epoch.
   const std::size_t count_per_rank = 1 + (options.is_output_labelled ? 2 : 0) + (options.plan.is_flat ? 2 : 0);
   const std::size_t spawn_count = options.is_output_labelled ? std::min(local_rank_count, kMaxSpawnBatchSize) : 0;
@@ -57,6 +64,20 @@ std::vector<std::string> copy_environment() {
     if (std::ranges::none_of(kReplacedPrefixes, is_prefix)) variables.emplace_back(*entry);
   }
   return variables;
+}
+
+// A spare has none, and a host with --local-ranks learns its ranks at the rendezvous.
+std::vector<int> list_initial_ranks(const LaunchOptions& options, int host_id) {
+  if (options.is_spare || options.local_rank_count > 0) return {};
+  const int first_rank = get_block_start(options.rank_count, options.get_host_count(), host_id);
+  std::vector<int> ranks(get_block_start(options.rank_count, options.get_host_count(), host_id + 1) - first_rank);
+  std::iota(ranks.begin(), ranks.end(), first_rank);
+  return ranks;
+}
+
+int generate_spare_host_id() {
+  constexpr std::uint64_t kIdentifierCount = 999'000'000;
+  return protocol::kFirstSpareHostId + static_cast<int>(transport::generate_random_id() % kIdentifierCount);
 }
 
 // Unwinding would allocate again, and so would abort the agent, as would an exception in its output thread.
@@ -80,7 +101,7 @@ class Launcher {
     HostNetwork network;  // The launcher keeps the socket, so that a restarted agent has the same address.
     int restart_count = 0;
     int hung_sample_count = 0;
-    std::optional<protocol::Departure> departure;  // Set once no restart remains.
+    std::optional<protocol::TerminationReason> termination;  // Set once no restart remains.
   };
 
   void bind_networks();
@@ -96,6 +117,11 @@ class Launcher {
   HangPolicy hang_policy_{options_};
   RankCommand command_;
   protocol::Key key_;
+  // Resolved before signals_ blocks the signals, so that they end the wait for the name.
+  protocol::Address rendezvous_address_ = options_.node_count > 0
+                                              ? resolve_rendezvous(options_.rendezvous,
+                                                                   get_recover_timeout(options_, true))
+                                              : protocol::Address{};
   std::shared_ptr<JobStatus> job_status_ = JobStatus::create();
   std::optional<TraceFile> trace_;
   SignalSource signals_;
@@ -110,7 +136,7 @@ Launcher::Launcher(LaunchOptions options, RankCommand command)
       command_(std::move(command)),
       key_(options_.node_count > 0 ? transport::read_key_file(options_.key_file) : transport::generate_key()) {
   command_.on_output_error = [this](int error_number) {
-    job_status_->record_departure(
+    job_status_->record_termination(
         {"cannot write the ranks' output: " + std::generic_category().message(error_number), EXIT_FAILURE});
   };
   ::getrlimit(RLIMIT_NOFILE, &command_.descriptor_limit);
@@ -130,13 +156,16 @@ Launcher::Launcher(LaunchOptions options, RankCommand command)
 
 void Launcher::bind_networks() {
   if (options_.node_count > 0) {
-    hosts_.push_back({options_.node_rank, bind_cluster_network(options_.rendezvous, options_.node_rank == 0)});
+    if (options_.is_spare) options_.node_rank = generate_spare_host_id();
+    hosts_.push_back(
+        {options_.node_rank, bind_cluster_network(options_.rendezvous, rendezvous_address_, options_.node_rank == 0)});
     return;
   }
   for (int host_id = 0; host_id < options_.get_host_count(); ++host_id) {
     hosts_.push_back({host_id, bind_loopback_network()});
     const protocol::Address first_address = transport::get_bound_address(hosts_.front().network.socket.get());
     if (host_id > 0) hosts_.back().network.contacts = {first_address};
+    hosts_.back().network.is_rendezvous_host = host_id == 0;
   }
 }
 
@@ -167,7 +196,7 @@ void Launcher::start_agent(std::size_t index) {
   try {
     run_agent(index, launcher);
   } catch (const std::exception& error) {
-    job_status_->record_departure({fmt::format("host {}: {}", hosts_[index].host_id, error.what()), EXIT_FAILURE});
+    job_status_->record_termination({fmt::format("host {}: {}", hosts_[index].host_id, error.what()), EXIT_FAILURE});
     ::_exit(EXIT_FAILURE);
   }
   ::_exit(EXIT_SUCCESS);
@@ -189,14 +218,12 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
   }
   for (Host& other : hosts_) other.network = {};
 
-  const plan::EndpointLayout blocks{.rank_count = options_.rank_count, .lane_count = options_.get_host_count()};
-  std::vector<int> ranks(blocks.get_rank_count(host.host_id));
-  std::iota(ranks.begin(), ranks.end(), blocks.get_first_rank(host.host_id));
+  const std::vector<int> ranks = list_initial_ranks(options_, host.host_id);
   const std::string socket_name = fmt::format("rankscan-{:016x}", transport::generate_random_id());
   command_.environment.insert(
       command_.environment.end(),
-      {fmt::format("RANKSCAN_SIZE={}", options_.rank_count), fmt::format("RANKSCAN_LOCAL_SIZE={}", ranks.size()),
-       fmt::format("RANKSCAN_HOST={}", host.host_id), "RANKSCAN_AGENT=" + socket_name,
+      {fmt::format("RANKSCAN_SIZE={}", options_.rank_count), fmt::format("RANKSCAN_HOST={}", host.host_id),
+       "RANKSCAN_AGENT=" + socket_name,
        "RANKSCAN_RECOVER_TIMEOUT=" + format_duration(get_recover_timeout(options_, host.network.spans_machines))});
 
   Supervisor supervisor({.job = options_,
@@ -208,7 +235,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
                          .network = std::move(host.network),
                          .listener = listen_on_unix_socket(socket_name)},
                         std::move(command_), *job_status_, signals_, launcher, host.restart_count);
-  if (host.departure) supervisor.abandon_host(*host.departure);
+  if (host.termination) supervisor.abandon_host(*host.termination);
   supervisor.run();
 }
 
@@ -256,7 +283,8 @@ void Launcher::kill_hung_agents() {
                          ((activity == AgentActivity::kNone && can_print) || is_process_stopped(process));
     int& sample_count = hosts_[index].hung_sample_count;
     sample_count = is_hung ? sample_count + 1 : 0;
-    if (hang_policy_.should_kill(sample_count)) ::kill(-process, SIGKILL);
+    const bool is_unneeded = job_status_->is_agent_dismissed(index) && activity != AgentActivity::kFlushingOutput;
+    if (is_unneeded || hang_policy_.should_kill(sample_count)) ::kill(-process, SIGKILL);
   }
 }
 
@@ -264,12 +292,13 @@ void Launcher::on_agent_exit(std::size_t index, ProcessExit exit) {
   Host& host = hosts_[index];
   const bool was_hung = hang_policy_.should_kill(std::exchange(host.hung_sample_count, 0));
   if (was_hung) exit.description = hang_policy_.describe_kill();
-  if (exit.exit_status == 0 || termination_signal_ != 0 || host.departure) return;
+  if (exit.exit_status == 0 || termination_signal_ != 0 || host.termination || job_status_->is_agent_dismissed(index))
+    return;
   const std::string message = fmt::format("the agent of host {} {}", host.host_id, exit.description);
   const bool is_restartable = was_hung ? hang_policy_.should_restart() : exit.is_signal;
   if (!is_restartable || host.restart_count >= options_.max_restarts || job_status_->get_exit_status() != 0) {
-    host.departure = {message, exit.exit_status};
-    job_status_->record_departure(*host.departure);
+    host.termination = {message, exit.exit_status};
+    job_status_->record_termination(*host.termination);
   } else if (was_hung) {
     print_diagnostic(message);
   }

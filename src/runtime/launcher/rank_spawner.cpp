@@ -77,6 +77,7 @@ std::vector<pid_t> RankSpawner::spawn(std::span<const RankLaunch> launches) {
 void RankSpawner::prepare_child(const RankLaunch& launch, ChildSetup& setup) {
   setup.rank_variables = {fmt::format("RANKSCAN_RANK={}", launch.rank),
                           fmt::format("RANKSCAN_LOCAL_RANK={}", launch.local_rank),
+                          fmt::format("RANKSCAN_LOCAL_SIZE={}", launch.local_rank_count),
                           fmt::format("RANKSCAN_RESTART_COUNT={}", launch.restart_count)};
   append_pointers(setup.rank_variables, setup.environment);
   append_pointers(command_.environment, setup.environment);

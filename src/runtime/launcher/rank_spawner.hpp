@@ -26,6 +26,7 @@ struct RankCommand {
 struct RankLaunch {
   int rank = 0;
   int local_rank = 0;
+  int local_rank_count = 0;
   int restart_count = 0;
 };
 

@@ -24,7 +24,7 @@ Supervisor::Supervisor(AgentOptions options, RankCommand command, JobStatus& job
       agent_index_(job_.virtual_node_count > 0 ? options.host_id : 0),
       host_restart_count_(host_restart_count),
       pending_ranks_(options.local_ranks.begin(), options.local_ranks.end()),
-      first_rank_(options.local_ranks.front()),
+      assigned_ranks_(options.local_ranks),
       spawner_(std::move(command)),
       agent_(add_callbacks(std::move(options))) {}
 
@@ -39,9 +39,10 @@ AgentOptions Supervisor::add_callbacks(AgentOptions options) {
   return options;
 }
 
-void Supervisor::abandon_host(const protocol::Departure& departure) {
+void Supervisor::abandon_host(const protocol::TerminationReason& termination) {
+  is_abandoned_ = true;
   pending_ranks_.clear();
-  record_departure(departure);
+  record_termination(termination);
 }
 
 void Supervisor::run() {
@@ -52,8 +53,9 @@ void Supervisor::run() {
       job_status_.record_agent_activity(agent_index_, AgentActivity::kRunning);
       kill_hung_ranks();
     }
+    if (const auto ranks = agent_.take_rank_change()) assign_ranks(*ranks);
     spawn_pending_ranks();
-    if (!has_ranks()) {
+    if (!has_ranks() && (is_terminating_ || !agent_.is_awaiting_ranks())) {
       if (!is_terminating_) agent_.finish();
       if (is_terminating_ ? !agent_.is_view_change_pending() : agent_.is_done()) break;
     }
@@ -61,6 +63,30 @@ void Supervisor::run() {
     agent_.run_once(pending_ranks_.empty() ? deadline : 0, signals_.get_descriptor());
   }
   job_status_.record_agent_activity(agent_index_, AgentActivity::kFlushingOutput);
+  if (job_.virtual_node_count == 0 || assigned_ranks_.empty() || agent_.get_membership() == nullptr) return;
+  for (const protocol::Peer& host : agent_.get_membership()->former_hosts) job_status_.dismiss_agent(host.host_id);
+}
+
+// A rank that has moved to another host is killed at once: it belongs to an epoch that has ended.
+void Supervisor::assign_ranks(const std::vector<int>& ranks) {
+  const auto has_moved = [&ranks](int rank) { return !std::ranges::binary_search(ranks, rank); };
+  for (const auto& [process, rank] : ranks_by_process_) {
+    if (!has_moved(rank)) continue;
+    ::kill(agent_.get_process(rank).value_or(process), SIGKILL);
+    ::kill(process, SIGKILL);
+    agent_.forget_rank(rank);
+    ranks_.erase(rank);
+  }
+  std::erase_if(ranks_by_process_, [&](const auto& entry) { return has_moved(entry.second); });
+  std::erase_if(pending_ranks_, has_moved);
+  const bool is_takeover = agent_.get_membership()->version.generation > 1;
+  const bool may_start = !is_terminating_ && !is_abandoned_;
+  for (const int rank : ranks) {
+    if (!may_start || std::ranges::binary_search(assigned_ranks_, rank)) continue;
+    ranks_[rank] = {.is_taken_over = is_takeover};
+    pending_ranks_.push_back(rank);
+  }
+  assigned_ranks_ = ranks;
 }
 
 // While the job runs, the call timeout finds a hung rank. Before connect() and after its last call a rank may compute
@@ -86,7 +112,12 @@ void Supervisor::spawn_pending_ranks() {
   std::vector<RankLaunch> launches;
   for (; !pending_ranks_.empty() && launches.size() < kMaxSpawnBatchSize; pending_ranks_.pop_front()) {
     const int rank = pending_ranks_.front();
-    launches.push_back({rank, rank - first_rank_, ranks_[rank].restart_count + host_restart_count_});
+    const Rank& state = ranks_[rank];
+    launches.push_back(
+        {.rank = rank,
+         .local_rank = static_cast<int>(std::ranges::lower_bound(assigned_ranks_, rank) - assigned_ranks_.begin()),
+         .local_rank_count = static_cast<int>(assigned_ranks_.size()),
+         .restart_count = state.restart_count + host_restart_count_ + (state.is_taken_over ? 1 : 0)});
   }
   const std::vector<pid_t> processes = spawner_.spawn(launches);
   for (std::size_t index = 0; index < launches.size(); ++index) {
@@ -136,13 +167,14 @@ void Supervisor::on_rank_exit(int rank, const ProcessExit& exit) {
   if (exit.exit_status != 0) {
     const std::string reason = explain_no_restart(rank, exit, state);
     if (reason.empty()) {
-      ranks_.at(rank) = {.restart_count = ranks_.at(rank).restart_count + 1};
+      Rank& entry = ranks_.at(rank);
+      entry = {.restart_count = entry.restart_count + 1, .is_taken_over = entry.is_taken_over};
       pending_ranks_.push_back(rank);
       return;
     }
     message += ", and is not restarted because " + reason;
   }
-  record_departure({message, exit.exit_status});
+  record_termination({message, exit.exit_status});
 }
 
 std::string Supervisor::explain_no_restart(int rank, const ProcessExit& exit, const Agent::RankState& state) const {
@@ -151,20 +183,20 @@ std::string Supervisor::explain_no_restart(int rank, const ProcessExit& exit, co
   if (!exit.is_signal && !state.is_open) return "it was not connected";
   if (hang_policy_.should_kill(ranks_.at(rank).hung_sample_count) && !hang_policy_.should_restart())
     return "--kill-after is never";
-  const std::optional<protocol::Departure> departure = agent_.get_departure();
-  return departure ? fmt::format("the job cannot recover after {}", departure->message) : "";
+  const std::optional<protocol::TerminationReason> termination = agent_.get_termination();
+  return termination ? fmt::format("the job cannot recover after {}", termination->message) : "";
 }
 
-void Supervisor::record_departure(const protocol::Departure& departure) {
-  agent_.record_departure(departure);
-  job_status_.record_departure(agent_.get_departure().value_or(departure));
+void Supervisor::record_termination(const protocol::TerminationReason& termination) {
+  agent_.record_termination(termination);
+  job_status_.record_termination(agent_.get_termination().value_or(termination));
 }
 
 void Supervisor::check_job_failure() {
   const Nanoseconds now = get_monotonic_time();
-  const std::optional<protocol::Departure> departure = agent_.get_departure();
-  if (departure && departure->exit_status != 0 && !std::exchange(has_job_failed_, true)) {
-    job_status_.record_departure(*departure);
+  const std::optional<protocol::TerminationReason> termination = agent_.get_termination();
+  if (termination && termination->exit_status != 0 && !std::exchange(has_job_failed_, true)) {
+    job_status_.record_termination(*termination);
     terminate_time_ = now + kFailureGraceNs + (job_.timeout_ns == kNever ? 0 : job_.timeout_ns);
   }
   if (now >= terminate_time_) {

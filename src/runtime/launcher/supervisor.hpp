@@ -29,7 +29,7 @@ class Supervisor {
              pid_t launcher, int host_restart_count);
 
   // Starts no rank, and only tells the other hosts that this one has failed permanently.
-  void abandon_host(const protocol::Departure& departure);
+  void abandon_host(const protocol::TerminationReason& termination);
   // Returns once all ranks have ended and no other host needs the agent.
   void run();
 
@@ -38,9 +38,11 @@ class Supervisor {
     pid_t process = 0;
     int restart_count = 0;
     int hung_sample_count = 0;
+    bool is_taken_over = false;  // From a lost host. That counts as a restart, but not against --max-restarts.
   };
 
   AgentOptions add_callbacks(AgentOptions options);
+  void assign_ranks(const std::vector<int>& ranks);
   void spawn_pending_ranks();
   void reap_ranks();
   void on_rank_exit(int rank, const ProcessExit& exit);
@@ -49,7 +51,7 @@ class Supervisor {
   void kill_hung_ranks();
   // Returns the empty string if the rank may be restarted.
   [[nodiscard]] std::string explain_no_restart(int rank, const ProcessExit& exit, const Agent::RankState& state) const;
-  void record_departure(const protocol::Departure& departure);
+  void record_termination(const protocol::TerminationReason& termination);
   [[nodiscard]] bool has_ranks() const { return !ranks_by_process_.empty() || !pending_ranks_.empty(); }
 
   JobStatus& job_status_;
@@ -60,12 +62,13 @@ class Supervisor {
   int agent_index_;  // Among the agents of the launcher.
   int host_restart_count_;
   std::deque<int> pending_ranks_;
-  int first_rank_;
+  std::vector<int> assigned_ranks_;  // Ascending.
   std::map<int, Rank> ranks_;
   std::map<pid_t, int> ranks_by_process_;
   RankSpawner spawner_;
   Agent agent_;
   bool is_terminating_ = false;  // By a signal to the launcher. The other hosts then wait for a replacement.
+  bool is_abandoned_ = false;
   bool has_job_failed_ = false;
   bool was_job_running_ = true;  // At the previous sample.
   protocol::Nanoseconds terminate_time_ = protocol::kNever;

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "protocol/formation/messages.hpp"
+#include "protocol/membership/formation_messages.hpp"
 
 namespace rankscan::protocol {
 namespace {
@@ -23,8 +23,8 @@ std::vector<std::byte> encode_default_value(std::byte padding) {
 
 // Found by formation_fuzzer.
 TEST(FormationMessage, EncodingHasNoUninitializedBytes) {
-  EXPECT_EQ(encode_default_value<Roster>(std::byte{0}), encode_default_value<Roster>(std::byte{0xff}));
-  EXPECT_THAT(encode_fields(Solicit{}), testing::IsEmpty());
+  EXPECT_EQ(encode_default_value<Membership>(std::byte{0}), encode_default_value<Membership>(std::byte{0xff}));
+  EXPECT_THAT(encode_fields(MembershipRequest{}), testing::IsEmpty());
 }
 
 }  // namespace

@@ -1,0 +1,197 @@
+#include "protocol/membership/agent_core.hpp"
+
+#include <fmt/format.h>
+
+#include "protocol/membership/rank_assignment.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr Nanoseconds kLeastPauseNs = 1'000'000'000;
+
+}  // namespace
+
+AgentCore::AgentCore(AgentCoreOptions options, AgentPlatform& platform)
+    : job_options_(std::move(options.formation)), context_{platform, options.recover_timeout_ns} {
+  job_options_.start_timeout_ns = std::min(job_options_.start_timeout_ns, options.recover_timeout_ns / 2);
+  communicators_[0] = std::make_unique<HostedCommunicator>(context_, job_options_, options.local_rank_count);
+}
+
+void AgentCore::add_rank(int job_rank) {
+  if (get_job().has_member(job_rank)) return;
+  get_job().add_member(job_rank, job_rank);
+  local_ranks_.insert(std::ranges::upper_bound(local_ranks_, job_rank), job_rank);
+}
+
+void AgentCore::on_rank_connected(int job_rank, const JobSettings& settings) {
+  if (!context_.settings) context_.settings = settings;
+  if (const auto difference =
+          describe_difference(*context_.settings, "an earlier rank", settings, fmt::format("rank {}", job_rank))) {
+    get_job().record_termination({*difference, EXIT_FAILURE});
+  }
+}
+
+void AgentCore::on_attach(Nanoseconds now, int job_rank, std::uint64_t request_id, std::uint64_t communicator_id,
+                          const std::vector<int>& job_ranks) {
+  if (!get_job().has_member(job_rank)) return;  // The rank has moved to another host, and is about to be killed.
+  HostedCommunicator* communicator = find_communicator(communicator_id);
+  if (communicator == nullptr && std::ranges::count(job_ranks, job_rank) > 0) {
+    communicator = create_sub_communicator(now, communicator_id, job_ranks);
+  }
+  if (communicator == nullptr || !communicator->has_member(job_rank)) {
+    context_.platform.refuse_attachment(job_rank, request_id, StatusCode::kInvalidArgument,
+                                        fmt::format("rank {} is not a member of the communicator", job_rank));
+    return;
+  }
+  communicator->on_attach(now, job_rank, request_id);
+}
+
+HostedCommunicator* AgentCore::create_sub_communicator(Nanoseconds now, std::uint64_t communicator_id,
+                                                       const std::vector<int>& job_ranks) {
+  const std::shared_ptr<const Membership>& job = get_job().get_formation().get_membership();
+  const auto [least_rank, greatest_rank] = std::ranges::minmax(job_ranks);
+  if (!job || least_rank < 0 || greatest_rank >= job_options_.rank_count) return nullptr;
+  FormationOptions options = job_options_;
+  options.communicator_id = communicator_id;
+  options.rank_count = static_cast<int>(job_ranks.size());
+  options.host_count = 0;
+  options.estimated_host_count = static_cast<int>(std::min(job_ranks.size(), job->hosts.size()));
+  options.is_rendezvous_host = false;
+  options.contacts.clear();
+  auto& communicator = communicators_[communicator_id];
+  communicator = std::make_unique<HostedCommunicator>(context_, std::move(options), 0, job_ranks);
+  communicator->follow_job(now, *job);
+  return communicator.get();
+}
+
+void AgentCore::on_cancel(Nanoseconds now, int job_rank, std::uint64_t communicator_id, StatusCode code,
+                          const std::string& description) {
+  if (HostedCommunicator* const communicator = find_communicator(communicator_id)) {
+    communicator->on_member_lost(now, job_rank, code, description);
+  }
+}
+
+// A rank may connect again, so closing the job's communicator does not terminate it; only the exit does.
+void AgentCore::on_close(Nanoseconds now, int job_rank, std::uint64_t communicator_id) {
+  HostedCommunicator* const communicator = find_communicator(communicator_id);
+  if (communicator == nullptr || !communicator->has_member(job_rank)) return;
+  communicator->on_close(now, job_rank);
+  if (communicator_id == 0) return;
+  communicator->record_termination({fmt::format("rank {} of the job has closed the communicator", job_rank)});
+}
+
+void AgentCore::on_rank_lost(Nanoseconds now, int job_rank, const std::string& description) {
+  for (const auto& [id, communicator] : communicators_) {
+    communicator->on_member_lost(now, job_rank, StatusCode::kRankFailed, description);
+  }
+}
+
+void AgentCore::on_message(Nanoseconds now, const Address& source, const FormationMessage& message) {
+  HostedCommunicator* const receiver = find_communicator(message.communicator_id);
+  if (receiver == nullptr) return;
+  Formation& formation = receiver->get_formation();
+  const MembershipVersion previous_version = formation.get_version();
+  formation.on_message(now, source, message);
+  // The epoch must exist before the next datagram, which may belong to it.
+  if (formation.get_version() != previous_version) receiver->on_tick(now);
+  for (const int host_id : formation.take_replaced_hosts()) {
+    for (const auto& [id, communicator] : communicators_) {
+      if (message.communicator_id != 0 && communicator.get() != receiver) continue;
+      communicator->on_hosts_lost(now, [host_id](const Peer& peer) { return peer.host_id == host_id; });
+    }
+  }
+}
+
+void AgentCore::on_tick(Nanoseconds now) {
+  if (now >= add_duration(expected_tick_time_, kLeastPauseNs)) get_job().on_agent_resumed(now);
+  if (now >= split_check_time_) detect_loss_during_split(now);
+  bool is_split_pending = false;
+  for (const auto& [id, communicator] : communicators_) {
+    if (id != 0) update_sub_communicator(now, *communicator);
+    communicator->on_tick(now);
+    is_split_pending |= id != 0 && communicator->is_waiting();
+  }
+  if (!is_split_pending || context_.settings.value().timeout_ns == kNever) {
+    split_check_time_ = kNever;
+    suspected_hosts_.clear();
+  } else if (split_check_time_ == kNever) {
+    split_check_time_ = now + context_.settings->timeout_ns / 2;
+  }
+  std::erase_if(communicators_,
+                [now](const auto& entry) { return entry.first != 0 && entry.second->is_disposable(now); });
+  observe_job_membership();
+  expected_tick_time_ = std::max(now, get_job().get_next_deadline());
+}
+
+void AgentCore::update_sub_communicator(Nanoseconds now, HostedCommunicator& communicator) const {
+  const HostedCommunicator& job = get_job();
+  communicator.follow_job(now, *job.get_formation().get_membership());
+  // A restarted member knows nothing of a split in progress; it waits in connect() for the others to recover the job.
+  if (const EpochDriver* const epoch = job.get_epoch()) {
+    const std::optional<Decision>& decision = epoch->get_decision();
+    if (decision && Status(decision->code, "").is_transient()) {
+      communicator.abort_first_formation(now, decision->code, decision->message);
+    } else if (!epoch->is_frozen() && job.get_formation().is_any_host_waiting()) {
+      // This host missed the view change, and its ranks may all be in split(), where no call times out.
+      communicator.abort_first_formation(now, StatusCode::kRankFailed, "a rank of the job called recover()");
+    }
+  }
+  const std::optional<TerminationReason> reason = job.get_termination();
+  if (reason && reason->exit_status != 0) communicator.record_termination(*reason);
+  if (communicator.get_termination() && !communicator.has_open_members()) communicator.finish(now);
+}
+
+// No call times out while all ranks wait in split(), so a lost host would not be taken over.
+void AgentCore::detect_loss_during_split(Nanoseconds now) {
+  split_check_time_ = kNever;
+  HostedCommunicator& job = get_job();
+  if (job.get_epoch() == nullptr) return;
+  const std::vector<int> earlier_hosts = std::exchange(suspected_hosts_, job.get_epoch()->list_suspected_hosts());
+  job.on_hosts_lost(now, [&](const Peer& peer) {
+    const int host = job.get_epoch_membership()->find_host(peer.host_id).value();
+    return std::ranges::count(earlier_hosts, host) > 0 && std::ranges::count(suspected_hosts_, host) > 0;
+  });
+}
+
+void AgentCore::observe_job_membership() {
+  const Formation& formation = get_job().get_formation();
+  if (observed_membership_ == formation.get_membership()) return;
+  const auto previous = std::exchange(observed_membership_, formation.get_membership());
+  if (const auto description = previous ? describe_takeover(*previous, *observed_membership_) : std::nullopt) {
+    context_.platform.report_event(observed_membership_->version.id, *description);
+  }
+  std::vector<int> ranks = get_job().list_job_ranks();
+  if (ranks == local_ranks_) return;
+  local_ranks_ = std::move(ranks);
+  has_rank_change_ = true;
+  if (!local_ranks_.empty()) return;
+  context_.platform.report_event(observed_membership_->version.id + job_options_.self.incarnation,
+                                 fmt::format("other hosts have taken over the ranks of host {}, which waits as a spare",
+                                             job_options_.self.host_id));
+}
+
+std::optional<std::vector<int>> AgentCore::take_rank_change() {
+  return std::exchange(has_rank_change_, false) ? std::optional(local_ranks_) : std::nullopt;
+}
+
+Nanoseconds AgentCore::get_next_deadline() const {
+  Nanoseconds deadline = split_check_time_;
+  for (const auto& [id, communicator] : communicators_)
+    deadline = std::min(deadline, communicator->get_next_deadline());
+  return deadline;
+}
+
+HostedCommunicator* AgentCore::find_communicator(std::uint64_t communicator_id) const {
+  const auto entry = communicators_.find(communicator_id);
+  return entry == communicators_.end() ? nullptr : entry->second.get();
+}
+
+EpochDriver* AgentCore::find_epoch(std::uint64_t epoch_id) const {
+  for (const auto& [id, communicator] : communicators_) {
+    const Membership* const membership = communicator->get_epoch_membership();
+    if (membership != nullptr && membership->version.id == epoch_id) return communicator->get_epoch();
+  }
+  return nullptr;
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,65 @@
+// The membership logic of one host's agent, for all its communicators: which ranks the host runs, when they get an
+// epoch, and when an epoch fails. A state machine without I/O or clocks.
+//
+// After any number of inputs the caller calls on_tick, and then starts and kills ranks as take_rank_change() says. It
+// calls on_tick again no later than get_next_deadline().
+#pragma once
+
+#include "protocol/membership/hosted_communicator.hpp"
+
+namespace rankscan::protocol {
+
+struct AgentCoreOptions {
+  FormationOptions formation;  // Of the job's communicator.
+  int local_rank_count = 0;    // At the start. 0 if the host waits to be given ranks.
+  Nanoseconds recover_timeout_ns = kNever;
+};
+
+class AgentCore {
+ public:
+  // `platform` outlives this object.
+  AgentCore(AgentCoreOptions options, AgentPlatform& platform);
+  AgentCore(const AgentCore&) = delete;
+  AgentCore& operator=(const AgentCore&) = delete;
+
+  // Names one of the host's initial ranks.
+  void add_rank(int job_rank);
+  void on_rank_connected(int job_rank, const JobSettings& settings);
+  // `job_ranks` are the members of a sub-communicator, in order.
+  void on_attach(Nanoseconds now, int job_rank, std::uint64_t request_id, std::uint64_t communicator_id,
+                 const std::vector<int>& job_ranks);
+  // The rank will not use the epoch that it has requested. `description` follows "rank N ".
+  void on_cancel(Nanoseconds now, int job_rank, std::uint64_t communicator_id, StatusCode code,
+                 const std::string& description);
+  void on_close(Nanoseconds now, int job_rank, std::uint64_t communicator_id);
+  void on_rank_lost(Nanoseconds now, int job_rank, const std::string& description);
+  void on_message(Nanoseconds now, const Address& source, const FormationMessage& message);
+  void on_tick(Nanoseconds now);
+
+  // The ranks that this host must run, if they have changed since the last call.
+  std::optional<std::vector<int>> take_rank_change();
+  [[nodiscard]] Nanoseconds get_next_deadline() const;
+  [[nodiscard]] HostedCommunicator& get_job() const { return *communicators_.at(0); }
+  // Null if no communicator's current epoch has this identifier.
+  [[nodiscard]] EpochDriver* find_epoch(std::uint64_t epoch_id) const;
+
+ private:
+  HostedCommunicator* create_sub_communicator(Nanoseconds now, std::uint64_t communicator_id,
+                                              const std::vector<int>& job_ranks);
+  void update_sub_communicator(Nanoseconds now, HostedCommunicator& communicator) const;
+  void detect_loss_during_split(Nanoseconds now);
+  void observe_job_membership();
+  [[nodiscard]] HostedCommunicator* find_communicator(std::uint64_t communicator_id) const;
+
+  FormationOptions job_options_;
+  HostContext context_;
+  std::map<std::uint64_t, std::unique_ptr<HostedCommunicator>> communicators_;
+  std::shared_ptr<const Membership> observed_membership_;
+  std::vector<int> local_ranks_;
+  bool has_rank_change_ = false;
+  Nanoseconds split_check_time_ = kNever;
+  std::vector<int> suspected_hosts_;  // At the previous check.
+  Nanoseconds expected_tick_time_ = kNever;
+};
+
+}  // namespace rankscan::protocol

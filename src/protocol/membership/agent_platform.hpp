@@ -1,0 +1,56 @@
+// Everything that an agent's membership logic needs from its machine. The runtime and the simulator implement it.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "protocol/membership/formation_messages.hpp"
+
+namespace rankscan::protocol {
+
+// The sockets, the shared memory and the view change of one communicator's epochs on this host.
+class EpochDriver {
+ public:
+  virtual ~EpochDriver() = default;
+
+  // Binds ports, which stay bound until begin_epoch uses them. `ranks` ascend. Throws Error.
+  virtual HostOffer make_offer(const std::vector<int>& ranks) = 0;
+  // Replaces the current epoch. `job_ranks` maps this host's ranks in the communicator to their ranks in the job.
+  // Returns the indexes of the hosts to which paths should be warm. Throws Error, and then has no epoch.
+  virtual std::set<int> begin_epoch(Nanoseconds now, const Membership& membership, std::map<int, int> job_ranks) = 0;
+  virtual void end_epoch() = 0;
+  // No rank will use the communicator again.
+  virtual void on_finish() = 0;
+
+  // The remaining functions require an epoch.
+  virtual void attach_rank(int rank, std::uint64_t request_id) = 0;
+  virtual void on_rank_closed(Nanoseconds now, int rank) = 0;
+  virtual void start_view_change(Nanoseconds now, const Cause& cause) = 0;
+  virtual void on_tick(Nanoseconds now) = 0;
+  [[nodiscard]] virtual Nanoseconds get_next_deadline() const = 0;
+  [[nodiscard]] virtual bool is_frozen() const = 0;
+  [[nodiscard]] virtual const std::optional<Decision>& get_decision() const = 0;
+  // The indexes of the overlay neighbors whose heartbeats are overdue.
+  [[nodiscard]] virtual std::vector<int> list_suspected_hosts() const { return {}; }
+};
+
+struct NetworkProblem {
+  std::string description;
+  bool is_rejection = false;  // A receiver has rejected this host's datagrams, for example for their key.
+};
+
+class AgentPlatform {
+ public:
+  virtual ~AgentPlatform() = default;
+
+  virtual std::unique_ptr<EpochDriver> create_epoch_driver(std::uint64_t communicator_id, int rank_count) = 0;
+  virtual void send_message(const AddressedMessage& message) = 0;
+  virtual void refuse_attachment(int job_rank, std::uint64_t request_id, StatusCode code,
+                                 const std::string& message) = 0;
+  // For the user. All hosts give the same `identifier` for the same event.
+  virtual void report_event(std::uint64_t identifier, const std::string& message) = 0;
+  [[nodiscard]] virtual std::optional<NetworkProblem> find_network_problem() const = 0;
+};
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,103 @@
+// One host's part in the sequence of memberships of one communicator: at start-up, in split and in recover.
+// A state machine without I/O or clocks.
+//
+// The rendezvous host builds a job's first membership, and the hosts of each membership choose the next. Relative to
+// its latest membership, an agent is a member if that lists its incarnation, a replacement if that lists another
+// incarnation of its host, and otherwise a spare. Only a member takes part in the epoch. A vote counts only if it names
+// the receiver's membership, so an agent that is behind must first fetch that from any other.
+//
+// After any number of inputs the caller calls on_tick and sends take_messages(). It calls on_tick again no later than
+// get_next_deadline().
+#pragma once
+
+#include "protocol/membership/join_client.hpp"
+#include "protocol/membership/reconfiguration.hpp"
+#include "protocol/membership/rendezvous.hpp"
+#include "protocol/membership/start_tree.hpp"
+
+namespace rankscan::protocol {
+
+class Formation {
+ public:
+  explicit Formation(FormationOptions options);
+  Formation(const Formation&) = delete;
+  Formation& operator=(const Formation&) = delete;
+
+  // For a sub-communicator, whose rank r is `job_ranks[r]`: its hosts follow from each membership of the job.
+  void follow_job(Nanoseconds now, const Membership& job, const std::vector<int>& job_ranks);
+  void set_contacts(Nanoseconds now, std::vector<Address> contacts);
+  // An offer's ports stay bound until an epoch is adopted, even if the offer is withdrawn. Adoption withdraws it.
+  void set_state(Nanoseconds now, HostState state);
+  void on_message(Nanoseconds now, const Address& source, const FormationMessage& message);
+  void on_tick(Nanoseconds now);
+  std::vector<AddressedMessage> take_messages();
+  [[nodiscard]] Nanoseconds get_next_deadline() const;
+
+  // Null before the first.
+  [[nodiscard]] const std::shared_ptr<const Membership>& get_membership() const { return membership_; }
+  [[nodiscard]] MembershipVersion get_version() const {
+    return membership_ ? membership_->version : MembershipVersion{};
+  }
+  [[nodiscard]] bool is_member() const { return membership_ && membership_->find_member(options_.self); }
+  [[nodiscard]] bool is_spare() const { return membership_ && !membership_->find_host(options_.self.host_id); }
+  // This host was replaced, or has other settings than the job. It stays silent.
+  [[nodiscard]] bool is_excluded() const { return is_excluded_; }
+
+  // For the epoch of the latest membership; see StartTree.
+  void warm_paths(Nanoseconds now, std::set<int> hosts) { tree_.value().warm_paths(now, std::move(hosts)); }
+  void start_epoch(Nanoseconds now);
+  [[nodiscard]] bool is_started() const { return !tree_ || tree_->is_started(); }
+
+  // The identifiers of listed hosts of which another incarnation has appeared since the last call.
+  std::vector<int> take_replaced_hosts() { return std::exchange(replaced_hosts_, {}); }
+  [[nodiscard]] const std::optional<TerminationReason>& get_termination() const { return summary_.termination; }
+  [[nodiscard]] bool is_any_host_waiting() const { return state_.is_waiting || summary_.is_waiting; }
+  [[nodiscard]] std::string describe_missing_hosts() const;
+  // When the latest message for this agent arrived.
+  [[nodiscard]] const std::optional<Nanoseconds>& get_contact_time() const { return contact_time_; }
+  // No host needs anything from this one any more.
+  [[nodiscard]] bool is_released() const { return is_excluded_ || summary_.is_released || is_spare(); }
+
+ private:
+  void on_misaddressed_message(const Peer& sender, const FormationBody& body);
+  bool handle_unversioned_message(Nanoseconds now, const Peer& sender, const FormationMessage& message);
+  void on_older_message(Nanoseconds now, const Peer& sender, const FormationMessage& message);
+  void on_newer_message(Nanoseconds now, const Peer& sender, const FormationBody& body);
+  void on_current_message(Nanoseconds now, const Peer& sender, const FormationMessage& message);
+  [[nodiscard]] bool may_join(const Peer& sender, const Membership& membership) const;
+  void apply_update(Nanoseconds now, const Peer& sender, const MembershipUpdate& update);
+  void adopt_membership(Nanoseconds now, const Peer& sender, Membership membership, const MembershipUpdate* update);
+  void set_membership(Nanoseconds now, Membership membership);
+  void run_rendezvous(Nanoseconds now);
+  void merge_summary(const StatusSummary& summary);
+  void check_settings();
+  void exclude_host(std::string reason);
+  HostStatus make_status();
+  void seal_messages();
+
+  FormationOptions options_;
+  Outbox outbox_;
+  std::vector<AddressedMessage> messages_;
+  HostState state_;
+  std::uint64_t sequence_ = 0;
+  std::uint64_t epoch_count_ = 0;
+  StatusSummary summary_;
+
+  JoinClient join_client_;
+  std::optional<Rendezvous> rendezvous_;
+
+  std::shared_ptr<const Membership> membership_;
+  std::optional<Reconfiguration> reconfiguration_;
+  WarmPaths warm_paths_;
+  std::optional<StartTree> tree_;
+
+  Peer newer_peer_;  // It has a newer membership, which this host requests at request_time_.
+  Nanoseconds request_time_ = kNever;
+  Nanoseconds earliest_request_time_ = 0;
+  std::vector<int> replaced_hosts_;
+  std::optional<Nanoseconds> contact_time_;
+  bool was_member_ = false;
+  bool is_excluded_ = false;
+};
+
+}  // namespace rankscan::protocol

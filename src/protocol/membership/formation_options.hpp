@@ -1,0 +1,63 @@
+// The parameters and timers of one host's part in the formation of one communicator.
+#pragma once
+
+#include <bit>
+#include <functional>
+#include <memory>
+
+#include "base/backoff_timer.hpp"
+#include "protocol/membership/formation_messages.hpp"
+
+namespace rankscan::protocol {
+
+struct FormationOptions {
+  std::uint64_t communicator_id = 0;
+  int rank_count = 1;            // Of the communicator.
+  int host_count = 0;            // If nonzero, the first hosts are 0 to host_count - 1, and ranks can move.
+  int estimated_host_count = 1;  // Scales the timers if host_count is 0.
+  Peer self;
+  HostCapacity capacity;
+  bool is_rendezvous_host = false;            // It forms the job's first membership.
+  std::uint64_t rendezvous_hash = 0;          // Distinguishes jobs that share a key.
+  std::vector<Address> contacts;              // Agents through which the host finds the job.
+  std::optional<plan::CostParameters> costs;  // If absent, the rendezvous host measures them.
+  Nanoseconds retransmission_interval_ns = 20'000'000;
+  // A host passes an adopted epoch to its ranks after this time even if other hosts are not ready.
+  Nanoseconds start_timeout_ns = 2'000'000'000;
+  std::function<std::uint64_t()> generate_random_id;
+  std::function<std::uint32_t(const Address&)> get_max_payload_bytes;  // Of the path from this host.
+  // The simulator keeps one copy of a membership for all hosts.
+  std::function<std::shared_ptr<const Membership>(Membership)> store_membership = [](Membership membership) {
+    return std::make_shared<const Membership>(std::move(membership));
+  };
+
+  [[nodiscard]] int get_scale() const { return std::max(host_count, estimated_host_count); }
+
+  // For messages between two hosts.
+  [[nodiscard]] BackoffTimer make_retransmission_timer() const {
+    return {retransmission_interval_ns, get_max_poll_interval()};
+  }
+
+  // Both intervals grow with the host count. The first lets the rendezvous host answer every host once, since an
+  // earlier retransmission only lengthens its queue. At the greatest, it receives at most 500 messages a second.
+  [[nodiscard]] BackoffTimer make_join_timer() const {
+    constexpr Nanoseconds kAnswerCostNs = 300'000;  // A receive and a send on a cloud virtual machine.
+    constexpr Nanoseconds kLeastMaxIntervalNs = 250'000'000;
+    constexpr Nanoseconds kIntervalPerHostNs = 2'000'000;
+    return {std::max(retransmission_interval_ns, get_scale() * kAnswerCostNs),
+            std::max(kLeastMaxIntervalNs, get_scale() * kIntervalPerHostNs)};
+  }
+
+  // Longer than a poll and its answers take without loss.
+  [[nodiscard]] Nanoseconds get_poll_interval() const {
+    const auto depth = static_cast<int>(std::bit_width(static_cast<unsigned>(get_scale())));
+    return retransmission_interval_ns * std::max(1, depth / 2);
+  }
+  [[nodiscard]] Nanoseconds get_max_poll_interval() const {
+    return std::max<Nanoseconds>(200'000'000, 2 * get_poll_interval());
+  }
+  // A host or a coordinator from which nothing has arrived for this long counts as silent.
+  [[nodiscard]] Nanoseconds get_silence_timeout() const { return 3 * get_max_poll_interval(); }
+};
+
+}  // namespace rankscan::protocol

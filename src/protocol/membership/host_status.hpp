@@ -1,0 +1,82 @@
+// What each host reports for the next epoch, and the summary of all reports that it gets back.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "protocol/membership/membership.hpp"
+#include "protocol/membership/termination_reason.hpp"
+
+namespace rankscan::protocol {
+
+// A host's contribution to the next epoch. It exists once all the host's ranks wait for that epoch.
+struct HostOffer {
+  std::vector<plan::EndpointLayout> endpoints;  // Their `host` is unset.
+  std::vector<std::uint16_t> ports;             // One for each endpoint.
+  double lanes_per_core = 1;
+  Cipher cipher = Cipher::kChaCha20Poly1305;
+  std::uint32_t max_payload_bytes = 0;  // Of a UDP datagram.
+  std::uint64_t receive_buffer_bytes = 0;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.endpoints, self.ports, self.lanes_per_core, self.cipher, self.max_payload_bytes,
+                    self.receive_buffer_bytes);
+  }
+};
+
+struct HostState {
+  std::optional<JobSettings> settings;  // Known once a rank has connected.
+  bool is_waiting = false;              // A rank waits for the next epoch, or the host for its first ranks.
+  std::string missing_ranks;            // The ranks that do not wait.
+  std::optional<HostOffer> offer;
+  std::optional<TerminationReason> termination;
+  bool is_finished = false;  // No rank needs anything from another host again.
+  // The epoch failed across a pause of this agent, so the other hosts may have replaced it and ended the job.
+  bool was_paused = false;
+
+  [[nodiscard]] bool needs_coordinator() const { return is_waiting || termination || is_finished; }
+  static auto get_fields(auto& self) {
+    return std::tie(self.settings, self.is_waiting, self.missing_ranks, self.offer, self.termination, self.is_finished,
+                    self.was_paused);
+  }
+};
+
+// Constant for an agent.
+struct HostCapacity {
+  int requested_rank_count = 0;    // --local-ranks, or 0.
+  bool has_partial_input = false;  // The host has the input only of the ranks whose home or backup it is.
+
+  static auto get_fields(auto& self) { return std::tie(self.requested_rank_count, self.has_partial_input); }
+};
+
+struct HostStatus {
+  Peer peer;
+  std::uint64_t sequence = 0;     // Orders the statuses of one incarnation.
+  std::uint64_t epoch_count = 0;  // The greatest that the host has seen.
+  bool has_accepted = false;      // The proposal of the message's ballot.
+  HostCapacity capacity;
+  HostState state;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.peer, self.sequence, self.epoch_count, self.has_accepted, self.capacity, self.state);
+  }
+};
+
+// By ascending host identifier, one for each.
+using StatusList = std::vector<const HostStatus*>;
+
+struct StatusSummary {
+  bool is_waiting = false;  // On any host.
+  std::string missing_hosts;
+  std::optional<TerminationReason> termination;
+  bool is_released = false;  // Every host is finished.
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.is_waiting, self.missing_hosts, self.termination, self.is_released);
+  }
+};
+
+// Unequal settings terminate the communicator. Returns true if `termination` or `is_released` changed.
+bool update_summary(StatusSummary& summary, const StatusList& statuses, const std::vector<int>& silent_host_ids);
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,317 @@
+#include "protocol/membership/hosted_communicator.hpp"
+
+#include <fmt/format.h>
+
+#include "base/duration.hpp"
+#include "protocol/index_ranges.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr Nanoseconds kLeastLingerNs = 5'000'000'000;
+constexpr Nanoseconds kMaxLingerNs = 60'000'000'000;
+// A host whose contact only ever rejects its datagrams waits this long, instead of the recover timeout.
+constexpr Nanoseconds kRejectionTimeoutNs = 5'000'000'000;
+
+}  // namespace
+
+HostedCommunicator::HostedCommunicator(HostContext& context, FormationOptions options, int member_count,
+                                       std::vector<int> job_ranks)
+    : context_(context),
+      host_id_(options.self.host_id),
+      is_rendezvous_host_(options.is_rendezvous_host),
+      member_count_(member_count),
+      job_ranks_(std::move(job_ranks)),
+      driver_(context.platform.create_epoch_driver(options.communicator_id, options.rank_count)),
+      formation_(std::move(options)) {}
+
+void HostedCommunicator::follow_job(Nanoseconds now, const Membership& job) {
+  if (std::exchange(followed_job_version_, job.version) == job.version) return;
+  on_hosts_lost(now, [&job](const Peer& peer) { return !job.find_member(peer); });
+  formation_.follow_job(now, job, job_ranks_);
+  adopt_membership(now);
+}
+
+void HostedCommunicator::add_member(int job_rank, int rank) {
+  members_.try_emplace(job_rank, Member{.rank = rank});
+  has_changed_ = true;
+}
+
+void HostedCommunicator::on_attach(Nanoseconds now, int job_rank, std::uint64_t request_id) {
+  Member& member = members_.at(job_rank);
+  if (member.state == MemberState::kAttached && epoch_membership_ && !driver_->is_frozen()) {
+    start_view_change(now,
+                      {StatusCode::kRankFailed, fmt::format("rank {} called recover()", member.rank), {member.rank}});
+  }
+  member.state = MemberState::kWaiting;
+  member.request_id = request_id;
+  if (std::exchange(is_finished_, false)) linger_start_time_ = kNever;
+  has_changed_ = true;
+}
+
+void HostedCommunicator::on_close(Nanoseconds now, int job_rank) {
+  if (is_attached(job_rank) && epoch_membership_) driver_->on_rank_closed(now, members_.at(job_rank).rank);
+  members_.at(job_rank).state = MemberState::kClosed;
+  has_changed_ = true;
+}
+
+void HostedCommunicator::on_member_lost(Nanoseconds now, int job_rank, StatusCode code,
+                                        const std::string& description) {
+  if (!has_member(job_rank) || has_closed(job_rank)) return;
+  Member& member = members_.at(job_rank);
+  member.state = MemberState::kAbsent;
+  has_changed_ = true;
+  start_view_change(now, {code, fmt::format("rank {} {}", member.rank, description), {member.rank}});
+}
+
+void HostedCommunicator::record_termination(const TerminationReason& reason) {
+  const std::string cause = wait_error_.empty() ? "" : fmt::format(" ({})", wait_error_);
+  has_changed_ |= merge_termination(termination_, TerminationReason{reason.message + cause, reason.exit_status});
+}
+
+// The waiting ranks report it. An exception would end the agent, and with it the host's other communicators.
+void HostedCommunicator::record_local_error(const Error& error) {
+  record_termination({fmt::format("host {}: {}", host_id_, error.what()), EXIT_FAILURE});
+}
+
+void HostedCommunicator::start_view_change(Nanoseconds now, const Cause& cause) {
+  if (epoch_membership_) driver_->start_view_change(now, cause);
+}
+
+void HostedCommunicator::on_hosts_lost(Nanoseconds now, const std::function<bool(const Peer&)>& is_lost) {
+  if (!epoch_membership_ || driver_->is_frozen()) return;
+  Cause cause{.code = StatusCode::kRankFailed};
+  std::set<int> host_ids;
+  for (const plan::EndpointLayout& endpoint : epoch_membership_->endpoints) {
+    const Peer& peer = epoch_membership_->hosts[endpoint.host];
+    if (!is_lost(peer)) continue;
+    host_ids.insert(peer.host_id);
+    append_range(cause.ranks, {endpoint.first_rank, endpoint.rank_count});
+  }
+  if (host_ids.empty()) return;
+  cause.message = fmt::format("{} {} lost, with {}", format_index_list("host", {host_ids.begin(), host_ids.end()}),
+                              host_ids.size() == 1 ? "was" : "were", format_index_list("rank", cause.ranks));
+  start_view_change(now, cause);
+}
+
+void HostedCommunicator::abort_first_formation(Nanoseconds now, StatusCode code, const std::string& message) {
+  if (epoch_membership_ || !has_open_members()) return;
+  fail_waiting_members(message, code);
+  finish(now);
+}
+
+void HostedCommunicator::on_agent_resumed(Nanoseconds now) {
+  resume_time_ = now;
+  has_changed_ = true;
+}
+
+void HostedCommunicator::finish(Nanoseconds now) {
+  has_changed_ |= !std::exchange(is_finished_, true);
+  driver_->on_finish();
+  linger_start_time_ = std::min(linger_start_time_, now);
+}
+
+void HostedCommunicator::on_tick(Nanoseconds now) {
+  adopt_membership(now);
+  if (now >= add_duration(resume_time_, get_linger_time()) && epoch_membership_ && !driver_->is_frozen()) {
+    resume_time_ = kNever;
+  }
+  update_host_state(now);
+  formation_.on_tick(now);
+  adopt_membership(now);
+  if (epoch_membership_) {
+    driver_->on_tick(now);
+    if (driver_->is_frozen()) formation_.start_epoch(now);
+  }
+  for (const AddressedMessage& message : formation_.take_messages()) context_.platform.send_message(message);
+  if (formation_.is_started()) attach_assigned_members();
+  // Whoever left first had completed or failed the last call, so the other hosts need answers for a bounded time only.
+  if (formation_.get_termination()) linger_start_time_ = std::min(linger_start_time_, now);
+  check_wait(now);
+}
+
+void HostedCommunicator::update_host_state(Nanoseconds now) {
+  if (!std::exchange(has_changed_, false)) return;
+  std::vector<int> missing_ranks = list_job_ranks();
+  std::erase_if(missing_ranks, [this](int job_rank) { return has_state(job_rank, MemberState::kWaiting); });
+  const auto unknown_count = member_count_ - std::ssize(members_);
+  HostState state{.settings = context_.settings,
+                  .is_waiting = missing_ranks.size() < members_.size() || is_awaiting_ranks(),
+                  .termination = termination_,
+                  .is_finished = is_finished_,
+                  .was_paused = resume_time_ != kNever};
+  if (unknown_count > 0) {
+    state.missing_ranks = fmt::format("{} of {} ranks", unknown_count + std::ssize(missing_ranks), member_count_);
+  } else if (!missing_ranks.empty()) {
+    state.missing_ranks = format_index_list("rank", missing_ranks);
+  } else if (!termination_ && !members_.empty()) {
+    try {
+      state.offer = make_offer();
+    } catch (const Error& error) {
+      record_local_error(error);
+    }
+  }
+  wait_start_time_ = state.is_waiting ? std::min(wait_start_time_, now) : kNever;
+  formation_.set_state(now, std::move(state));
+}
+
+HostOffer HostedCommunicator::make_offer() {
+  std::vector<int> ranks;
+  for (const auto& [job_rank, member] : members_) ranks.push_back(member.rank);
+  std::ranges::sort(ranks);
+  return driver_->make_offer(ranks);
+}
+
+void HostedCommunicator::adopt_membership(Nanoseconds now) {
+  if (formation_.is_excluded() ||
+      std::exchange(adopted_version_, formation_.get_version()) == formation_.get_version()) {
+    return;
+  }
+  const Membership& membership = *formation_.get_membership();
+  attach_assigned_members();
+  update_members(membership);
+  has_changed_ = true;
+  if (formation_.is_spare()) {
+    epoch_membership_.reset();
+    driver_->end_epoch();
+    if (!is_job_communicator()) finish(now);
+  } else if (formation_.is_member() && membership.has_epoch()) {
+    begin_epoch(now);
+  } else {
+    on_hosts_lost(now, [&membership](const Peer& peer) { return !membership.find_member(peer); });
+  }
+}
+
+void HostedCommunicator::update_members(const Membership& membership) {
+  std::map<int, Member> members;
+  for (const int rank : membership.list_ranks(host_id_)) {
+    const int job_rank = is_job_communicator() ? rank : job_ranks_.at(rank);
+    members[job_rank] = has_member(job_rank) ? members_[job_rank] : Member{.rank = rank};
+  }
+  members_ = std::move(members);
+  member_count_ = static_cast<int>(members_.size());
+}
+
+// A new epoch proves that every rank has left the previous one, so no host needs its memory or its decision.
+void HostedCommunicator::begin_epoch(Nanoseconds now) {
+  std::map<int, int> job_ranks;
+  for (const auto& [job_rank, member] : members_) job_ranks[member.rank] = job_rank;
+  epoch_membership_.reset();
+  try {
+    formation_.warm_paths(now, driver_->begin_epoch(now, *formation_.get_membership(), std::move(job_ranks)));
+  } catch (const Error& error) {
+    record_local_error(error);
+    return;
+  }
+  epoch_membership_ = formation_.get_membership();
+  for (auto& [job_rank, member] : members_) {
+    if (member.state == MemberState::kWaiting) {
+      member.state = MemberState::kAssigned;
+    } else {
+      start_view_change(now, {StatusCode::kRankFailed,
+                              fmt::format("rank {} left while the communicator was being formed", member.rank),
+                              {member.rank}});
+    }
+  }
+  has_assigned_members_ = true;
+  wait_error_.clear();
+  wait_start_time_ = kNever;
+  resume_time_ = kNever;
+  if (!is_finished_) linger_start_time_ = kNever;
+}
+
+void HostedCommunicator::attach_assigned_members() {
+  if (!std::exchange(has_assigned_members_, false)) return;
+  for (auto& [job_rank, member] : members_) {
+    if (member.state != MemberState::kAssigned) continue;
+    member.state = MemberState::kAttached;
+    driver_->attach_rank(member.rank, member.request_id);
+  }
+}
+
+// A spare waits for as long as the job answers.
+Nanoseconds HostedCommunicator::get_wait_deadline() const {
+  const Nanoseconds contact_time = formation_.is_spare() ? formation_.get_contact_time().value_or(0) : 0;
+  return add_duration(std::max(wait_start_time_, contact_time), context_.recover_timeout_ns);
+}
+
+void HostedCommunicator::check_wait(Nanoseconds now) {
+  if (wait_start_time_ == kNever) return;
+  const std::optional<NetworkProblem> problem = context_.platform.find_network_problem();
+  const bool is_rejected = problem && problem->is_rejection && !is_rendezvous_host_ && is_job_communicator() &&
+                           !formation_.get_contact_time();
+  if (const std::optional<TerminationReason>& reason = formation_.get_termination()) {
+    fail_waiting_members(reason->message);
+  } else if (is_rejected && now - wait_start_time_ >= kRejectionTimeoutNs) {
+    linger_start_time_ = std::min(linger_start_time_, wait_start_time_);
+    fail_wait(problem->description);
+  } else if (now >= get_wait_deadline()) {
+    fail_wait(fmt::format("waited {} (--recover-timeout) for {}{}",
+                          rankscan::format_duration(context_.recover_timeout_ns), formation_.describe_missing_hosts(),
+                          problem ? "; " + problem->description : ""));
+  }
+}
+
+void HostedCommunicator::fail_wait(const std::string& message) {
+  if (members_.empty()) record_termination({message, EXIT_FAILURE});
+  wait_error_ = message;
+  fail_waiting_members(message);
+}
+
+void HostedCommunicator::fail_waiting_members(const std::string& message, StatusCode code) {
+  for (auto& [job_rank, member] : members_) {
+    if (member.state != MemberState::kWaiting) continue;
+    member.state = MemberState::kAbsent;
+    context_.platform.refuse_attachment(job_rank, member.request_id, code, "cannot assemble all ranks: " + message);
+  }
+  has_changed_ = true;
+}
+
+std::vector<int> HostedCommunicator::list_job_ranks() const {
+  std::vector<int> job_ranks;
+  for (const auto& [job_rank, member] : members_) job_ranks.push_back(job_rank);
+  return job_ranks;
+}
+
+bool HostedCommunicator::has_state(int job_rank, MemberState state) const {
+  return has_member(job_rank) && members_.at(job_rank).state == state;
+}
+
+bool HostedCommunicator::is_open(int job_rank) const {
+  return has_member(job_rank) && !has_state(job_rank, MemberState::kAbsent) && !has_closed(job_rank);
+}
+
+bool HostedCommunicator::has_open_members() const {
+  return std::ranges::any_of(members_, [this](const auto& entry) { return is_open(entry.first); });
+}
+
+bool HostedCommunicator::is_awaiting_ranks() const {
+  return is_job_communicator() && member_count_ == 0 && !get_termination();
+}
+
+std::optional<TerminationReason> HostedCommunicator::get_termination() const {
+  std::optional<TerminationReason> reason = formation_.get_termination();
+  merge_termination(reason, termination_);
+  return reason;
+}
+
+Nanoseconds HostedCommunicator::get_linger_time() const {
+  const Nanoseconds timeout_ns = context_.settings ? context_.settings->timeout_ns : 0;
+  return std::max(kLeastLingerNs, 2 * std::min(timeout_ns, kMaxLingerNs / 2));
+}
+
+Nanoseconds HostedCommunicator::get_linger_deadline() const {
+  return is_finished_ ? add_duration(linger_start_time_, get_linger_time()) : kNever;
+}
+
+bool HostedCommunicator::is_disposable(Nanoseconds now) const {
+  return is_finished_ && !has_changed_ && (formation_.is_released() || now >= get_linger_deadline());
+}
+
+Nanoseconds HostedCommunicator::get_next_deadline() const {
+  return std::min({has_changed_ ? 0 : kNever, formation_.get_next_deadline(),
+                   epoch_membership_ ? driver_->get_next_deadline() : kNever, get_wait_deadline(),
+                   get_linger_deadline()});
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,112 @@
+// The agent's state for one communicator: its local members, the formation of its next epoch, and its current epoch.
+#pragma once
+
+#include "protocol/membership/agent_platform.hpp"
+#include "protocol/membership/formation.hpp"
+
+namespace rankscan::protocol {
+
+// What the communicators of an agent share.
+struct HostContext {
+  AgentPlatform& platform;
+  Nanoseconds recover_timeout_ns = kNever;
+  std::optional<JobSettings> settings;  // Known once a rank has connected.
+};
+
+class HostedCommunicator {
+ public:
+  // `member_count` counts this host's members until a membership lists them. `job_ranks` has the job rank of each rank
+  // of a sub-communicator, and is empty for the job's communicator.
+  HostedCommunicator(HostContext& context, FormationOptions options, int member_count, std::vector<int> job_ranks = {});
+
+  void add_member(int job_rank, int rank);
+  void on_attach(Nanoseconds now, int job_rank, std::uint64_t request_id);
+  void on_close(Nanoseconds now, int job_rank);
+  // Withdraws a member's pending request and, unless it has closed the communicator, fails the epoch.
+  void on_member_lost(Nanoseconds now, int job_rank, StatusCode code, const std::string& description);
+  // No further epoch can form. Waiting members, here and on other hosts, get an error.
+  void record_termination(const TerminationReason& reason);
+  void start_view_change(Nanoseconds now, const Cause& cause);
+  // Fails the epoch if `is_lost` is true for any of its hosts.
+  void on_hosts_lost(Nanoseconds now, const std::function<bool(const Peer&)>& is_lost);
+  // For a sub-communicator, whose hosts follow from those of the job.
+  void follow_job(Nanoseconds now, const Membership& job);
+  // Fails the members that wait for the first epoch. It has no effect once there has been one.
+  void abort_first_formation(Nanoseconds now, StatusCode code, const std::string& message);
+  void on_agent_resumed(Nanoseconds now);
+  // No member will use the communicator again.
+  void finish(Nanoseconds now);
+  void on_tick(Nanoseconds now);
+
+  [[nodiscard]] Nanoseconds get_next_deadline() const;
+  [[nodiscard]] std::vector<int> list_job_ranks() const;
+  [[nodiscard]] bool has_member(int job_rank) const { return members_.contains(job_rank); }
+  [[nodiscard]] bool is_open(int job_rank) const;
+  [[nodiscard]] bool has_closed(int job_rank) const { return has_state(job_rank, MemberState::kClosed); }
+  // The member has not called recover() since it got the current epoch.
+  [[nodiscard]] bool is_attached(int job_rank) const { return has_state(job_rank, MemberState::kAttached); }
+  [[nodiscard]] bool has_open_members() const;
+  [[nodiscard]] bool is_waiting() const { return wait_start_time_ != kNever; }
+  // The host has no ranks, but may get some.
+  [[nodiscard]] bool is_awaiting_ranks() const;
+  [[nodiscard]] std::optional<TerminationReason> get_termination() const;
+  // Finished, and either no host needs this one or the linger time has passed.
+  [[nodiscard]] bool is_disposable(Nanoseconds now) const;
+  // Null without an epoch.
+  [[nodiscard]] EpochDriver* get_epoch() const { return epoch_membership_ ? driver_.get() : nullptr; }
+  [[nodiscard]] const Membership* get_epoch_membership() const { return epoch_membership_.get(); }
+  [[nodiscard]] Formation& get_formation() { return formation_; }
+  [[nodiscard]] const Formation& get_formation() const { return formation_; }
+
+ private:
+  enum class MemberState : std::uint8_t {
+    kAbsent,
+    kWaiting,   // For the next epoch.
+    kAssigned,  // To the current epoch, which has not started.
+    kAttached,
+    kClosed,
+  };
+  struct Member {
+    int rank = 0;
+    MemberState state = MemberState::kAbsent;
+    std::uint64_t request_id = 0;
+  };
+
+  void update_host_state(Nanoseconds now);
+  HostOffer make_offer();
+  void adopt_membership(Nanoseconds now);
+  void update_members(const Membership& membership);
+  void begin_epoch(Nanoseconds now);
+  void attach_assigned_members();
+  void check_wait(Nanoseconds now);
+  void fail_wait(const std::string& message);
+  void fail_waiting_members(const std::string& message, StatusCode code = StatusCode::kUnavailable);
+  void record_local_error(const Error& error);
+  [[nodiscard]] bool has_state(int job_rank, MemberState state) const;
+  [[nodiscard]] bool is_job_communicator() const { return job_ranks_.empty(); }
+  [[nodiscard]] Nanoseconds get_wait_deadline() const;
+  [[nodiscard]] Nanoseconds get_linger_time() const;
+  [[nodiscard]] Nanoseconds get_linger_deadline() const;
+
+  HostContext& context_;
+  int host_id_;
+  bool is_rendezvous_host_;
+  int member_count_;
+  std::vector<int> job_ranks_;
+  std::unique_ptr<EpochDriver> driver_;
+  Formation formation_;
+  MembershipVersion adopted_version_;
+  MembershipVersion followed_job_version_;
+  std::shared_ptr<const Membership> epoch_membership_;
+  std::map<int, Member> members_;  // By job rank.
+  bool has_changed_ = true;        // Since the last update_host_state.
+  bool has_assigned_members_ = false;
+  bool is_finished_ = false;
+  std::optional<TerminationReason> termination_;
+  std::string wait_error_;  // Why the latest wait for an epoch timed out. Other hosts get it with the termination.
+  Nanoseconds wait_start_time_ = kNever;
+  Nanoseconds linger_start_time_ = kNever;
+  Nanoseconds resume_time_ = kNever;  // Of a pause that the epoch has not been seen to survive.
+};
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,33 @@
+// The settings that must be equal on all hosts of a job.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <tuple>
+
+#include "protocol/epoch_config.hpp"
+
+namespace rankscan::protocol {
+
+struct JobSettings {
+  int rank_count = 1;
+  int host_count = 0;  // At the start of the job. 0 under a foreign launcher.
+  plan::PlanSettings plan;
+  bool is_flat = false;
+  Nanoseconds timeout_ns = 0;
+  Nanoseconds takeover_after_ns = kNever;  // A host that joins a running job inherits it.
+
+  bool operator==(const JobSettings&) const = default;
+  static auto get_fields(auto& self) {
+    // A copy of the whole PlanSettings would include its uninitialized padding.
+    auto& [algorithm, agreement, max_ports, radix, lane_shape, lane_radix, segment_bytes, parenthesisation] = self.plan;
+    return std::tie(self.rank_count, self.host_count, algorithm, agreement, max_ports, radix, lane_shape, lane_radix,
+                    segment_bytes, parenthesisation, self.is_flat, self.timeout_ns, self.takeover_after_ns);
+  }
+};
+
+// Names the first setting that differs and both values, or returns nullopt.
+std::optional<std::string> describe_difference(const JobSettings& first, const std::string& first_owner,
+                                               const JobSettings& second, const std::string& second_owner);
+
+}  // namespace rankscan::protocol

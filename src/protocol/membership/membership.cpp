@@ -1,0 +1,95 @@
+#include "protocol/membership/membership.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "protocol/index_ranges.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr std::uint32_t kMinPayloadBytes = 512;
+constexpr std::int64_t kMaxDecodedRankCount = 1 << 24;
+
+}  // namespace
+
+std::optional<int> Membership::find_host(int host_id) const {
+  const auto match = std::ranges::lower_bound(hosts, host_id, {}, &Peer::host_id);
+  if (match == hosts.end() || match->host_id != host_id) return std::nullopt;
+  return static_cast<int>(match - hosts.begin());
+}
+
+std::optional<int> Membership::find_member(const Peer& peer) const {
+  const std::optional<int> host = find_host(peer.host_id);
+  return host && hosts[*host].incarnation == peer.incarnation ? host : std::nullopt;
+}
+
+std::vector<int> Membership::list_ranks(int host_id) const {
+  std::vector<int> ranks;
+  for (const plan::EndpointLayout& endpoint : endpoints) {
+    if (hosts[endpoint.host].host_id == host_id) append_range(ranks, {endpoint.first_rank, endpoint.rank_count});
+  }
+  return ranks;
+}
+
+std::vector<int> Membership::list_rank_hosts() const {
+  std::vector<int> host_ids;
+  for (const plan::EndpointLayout& endpoint : endpoints) {
+    host_ids.insert(host_ids.end(), endpoint.rank_count, hosts[endpoint.host].host_id);
+  }
+  return host_ids;
+}
+
+bool Membership::is_well_formed() const {
+  std::int64_t rank_count = 0;
+  for (const plan::EndpointLayout& endpoint : endpoints) {
+    if (endpoint.first_rank != rank_count || endpoint.rank_count < 1 || endpoint.lane_count < (has_epoch() ? 1 : 0) ||
+        endpoint.lane_count > endpoint.rank_count || endpoint.host < 0 || endpoint.host >= std::ssize(hosts)) {
+      return false;
+    }
+    rank_count += endpoint.rank_count;
+  }
+  std::int64_t initial_rank_count = 0;
+  for (const int count : initial_rank_counts) {
+    if (count < 1) return false;
+    initial_rank_count += count;
+  }
+  return rank_count > 0 && rank_count <= kMaxDecodedRankCount &&
+         (initial_rank_counts.empty() || initial_rank_count == rank_count) &&
+         (!has_epoch() || ports.size() == endpoints.size()) && max_payload_bytes >= kMinPayloadBytes && proposer >= 0 &&
+         proposer < std::ssize(hosts) && settings.takeover_after_ns >= 0 &&
+         std::ranges::adjacent_find(hosts, std::greater_equal(), &Peer::host_id) == hosts.end();
+}
+
+MembershipUpdate make_membership_update(const Membership& base, const Membership& membership) {
+  MembershipUpdate update{.base_version = base.version, .changes = membership};
+  update.changes.initial_rank_counts = std::vector<int>();
+  update.changes.hosts = std::vector<Peer>();
+  if (encode_fields(base.endpoints) == encode_fields(membership.endpoints)) update.changes.endpoints.clear();
+  for (const Peer& peer : membership.hosts) {
+    const std::optional<int> host = base.find_host(peer.host_id);
+    if (!host || base.hosts[*host] != peer) update.changes.hosts.push_back(peer);
+  }
+  for (const Peer& peer : base.hosts) {
+    if (!membership.find_host(peer.host_id)) update.removed_host_ids.push_back(peer.host_id);
+  }
+  return update;
+}
+
+std::optional<Membership> apply_membership_update(const Membership& base, const MembershipUpdate& update) {
+  if (update.base_version != base.version || update.changes.version <= base.version) return std::nullopt;
+  Membership membership = update.changes;
+  membership.initial_rank_counts = base.initial_rank_counts;
+  if (membership.endpoints.empty()) membership.endpoints = base.endpoints;
+  membership.hosts.clear();
+  // Of two entries with one identifier, the union takes that of its first range.
+  std::set_union(update.changes.hosts.begin(), update.changes.hosts.end(), base.hosts.begin(), base.hosts.end(),
+                 std::back_inserter(membership.hosts),
+                 [](const Peer& first, const Peer& second) { return first.host_id < second.host_id; });
+  const std::set<int> removed_ids(update.removed_host_ids.begin(), update.removed_host_ids.end());
+  std::erase_if(membership.hosts, [&](const Peer& peer) { return removed_ids.contains(peer.host_id); });
+  if (!membership.is_well_formed()) return std::nullopt;
+  return membership;
+}
+
+}  // namespace rankscan::protocol

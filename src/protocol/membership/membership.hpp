@@ -1,0 +1,95 @@
+// The hosts of a communicator and the placement of its ranks, on which those hosts agree.
+//
+// A host identifier is the node rank; under a foreign launcher the host's lowest rank; and on a spare a random number.
+// An incarnation is a random, nonzero value that an agent draws when it starts.
+#pragma once
+
+#include <compare>
+#include <optional>
+#include <vector>
+
+#include "base/field_codec.hpp"
+#include "protocol/membership/job_settings.hpp"
+
+namespace rankscan::protocol {
+
+inline constexpr int kFirstSpareHostId = 1'000'000;
+
+struct Peer {
+  int host_id = -1;
+  std::uint64_t incarnation = 0;  // 0 if unknown.
+  Address address;
+
+  bool operator==(const Peer&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.host_id, self.incarnation, self.address); }
+};
+
+// The address at which other machines reach an agent whose datagram came from `source` to the agent at `receiver`.
+inline Address make_routable(Address source, const Address& receiver) {
+  if (is_loopback(source) && !is_loopback(receiver)) source.ip = receiver.ip;
+  return source;
+}
+
+struct MembershipVersion {
+  std::uint64_t generation = 0;  // Increases with each membership. 0 before the first.
+  std::uint64_t id = 0;          // Random. It is the identifier of the membership's epoch too.
+
+  auto operator<=>(const MembershipVersion&) const = default;  // NOLINT(modernize-use-nullptr): a false positive.
+};
+
+using KeySalt = std::array<std::uint64_t, 2>;
+
+// A membership either begins an epoch, or only moves ranks. In that case the hosts start those ranks, and the next
+// membership begins the epoch.
+struct Membership {
+  std::uint64_t job_id = 0;  // Random, and equal in all memberships of a job.
+  std::uint64_t rendezvous_hash = 0;
+  MembershipVersion version;
+  std::uint64_t epoch_count = 0;  // Including this membership's.
+  KeySalt key_salt{};             // Random.
+  JobSettings settings;           // Provisional while epoch_count is 0.
+  plan::CostParameters costs;
+  Cipher cipher = Cipher::kChaCha20Poly1305;
+  std::uint32_t max_payload_bytes = 0;
+  int proposer = 0;         // An index into `hosts`.
+  std::vector<Peer> hosts;  // By ascending identifier.
+  // In rank order. `host` is an index into `hosts`. Without an epoch, `lane_count` is 0 where it is not chosen yet.
+  std::vector<plan::EndpointLayout> endpoints;
+  std::vector<std::uint16_t> ports;      // One for each endpoint, or none without an epoch.
+  std::vector<int> initial_rank_counts;  // By node rank. Empty if ranks cannot move.
+  std::vector<Peer> former_hosts;        // Lost hosts, which may return at these addresses.
+
+  [[nodiscard]] bool has_epoch() const { return !ports.empty(); }
+  // Returns the index into `hosts`, or nullopt.
+  [[nodiscard]] std::optional<int> find_host(int host_id) const;
+  // The same, but the incarnation must match too.
+  [[nodiscard]] std::optional<int> find_member(const Peer& peer) const;
+  // Ascending. Empty if `host_id` is not listed.
+  [[nodiscard]] std::vector<int> list_ranks(int host_id) const;
+  // The host identifier of each rank.
+  [[nodiscard]] std::vector<int> list_rank_hosts() const;
+  [[nodiscard]] bool is_well_formed() const;
+  static auto get_fields(auto& self) {
+    return std::tuple_cat(std::tie(self.job_id, self.rendezvous_hash, self.version, self.epoch_count, self.key_salt,
+                                   self.settings, self.costs, self.cipher, self.max_payload_bytes, self.proposer),
+                          std::tuple(Packed(self.hosts), Packed(self.endpoints), Packed(self.ports),
+                                     Packed(self.initial_rank_counts), Packed(self.former_hosts)));
+  }
+};
+
+// A membership for a host that has the previous one.
+struct MembershipUpdate {
+  MembershipVersion base_version;
+  // Without the hosts whose entries equal those of the base, and without endpoints if all do.
+  Membership changes;
+  std::vector<int> removed_host_ids;
+
+  static auto get_fields(auto& self) { return std::tie(self.base_version, self.changes, self.removed_host_ids); }
+};
+
+MembershipUpdate make_membership_update(const Membership& base, const Membership& membership);
+
+// Returns nullopt if `update` has another base, or if the result is malformed or not newer.
+std::optional<Membership> apply_membership_update(const Membership& base, const MembershipUpdate& update);
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,36 @@
+// Decides which host runs which ranks. Pure functions.
+#pragma once
+
+#include <set>
+#include <variant>
+
+#include "protocol/membership/host_status.hpp"
+
+namespace rankscan::protocol {
+
+// The rank count of each host at the start. Hosts whose `requested_counts` entry is 0 share the remainder equally.
+std::variant<std::vector<int>, TerminationReason> divide_ranks(int rank_count, std::vector<int> requested_counts);
+
+// Makes `membership` one without an epoch, in which rank r runs on the listed host `rank_hosts[r]`. An endpoint whose
+// ranks stay together keeps its lanes.
+void set_placement(Membership& membership, const std::vector<int>& rank_hosts);
+
+// Gives each of `endpoints` the lane count of the `previous` endpoint with the same ranks, so that plans stay the same.
+void inherit_lanes(const std::vector<plan::EndpointLayout>& previous, std::vector<plan::EndpointLayout>& endpoints);
+
+// The hosts whose ranks may move.
+struct LostHosts {
+  std::set<int> for_spares;     // Identifiers of the hosts that a spare may replace.
+  std::set<int> for_survivors;  // The subset whose ranks survivors may take too.
+};
+
+// Returns the placement without the hosts whose ranks have moved, or nullopt if none has. Its version is unchanged.
+// A spare takes all ranks of one host. Other ranks go to their initial host if that has returned, otherwise to their
+// backup host, and otherwise to the host with the least load.
+std::optional<Membership> reassign_ranks(const Membership& current, const LostHosts& lost_hosts,
+                                         const StatusList& spares);
+
+// For example "takeover: moving ranks 2-3 from lost host 1 to hosts 0, 2". Returns nullopt if no rank moves.
+std::optional<std::string> describe_takeover(const Membership& previous, const Membership& current);
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,200 @@
+#include "protocol/membership/reconfiguration.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr int kMaxDirectPollCount = 32;  // In each interval.
+// Each further round lengthens the time that a coordinator has, so that elections end on a slow network too.
+constexpr std::uint32_t kMaxTimeoutFactor = 6;
+
+}  // namespace
+
+Reconfiguration::Reconfiguration(Nanoseconds now, const FormationOptions& options, const Membership& membership,
+                                 Outbox& outbox, std::function<HostStatus()> make_status)
+    : options_(options),
+      membership_(membership),
+      outbox_(outbox),
+      make_status_(std::move(make_status)),
+      host_index_(membership.find_host(options.self.host_id)),
+      is_member_(membership.find_member(options.self).has_value()),
+      is_participating_(is_member_ || !host_index_),
+      neighbors_(now, options, membership, outbox),
+      relay_(options, outbox),
+      query_timer_(options.retransmission_interval_ns, get_election_timeout() / 3) {
+  if (is_member_) own_address_ = membership.hosts[*host_index_].address;
+  postpone_election(now);
+}
+
+Nanoseconds Reconfiguration::get_election_timeout() const {
+  return 6 * options_.retransmission_interval_ns + options_.get_poll_interval();
+}
+
+void Reconfiguration::on_state_changed(Nanoseconds now, const HostState& state) {
+  should_report_ = true;
+  if (!state.needs_coordinator()) return;
+  is_participating_ = true;
+  demand_time_ = std::min(demand_time_, now);
+}
+
+void Reconfiguration::promise_ballot(const FormationBallot& ballot) {
+  if (poll_ && poll_->proposal) earlier_proposal_ = {ballot_, std::move(*poll_->proposal)};
+  ballot_ = ballot;
+  poll_.reset();
+  coordinator_.reset();
+  relay_.reset();
+}
+
+void Reconfiguration::on_message(Nanoseconds now, const Peer& sender, const FormationBallot& ballot,
+                                 const FormationBody& body) {
+  neighbors_.record_message(now, sender);
+  if (!is_participating_) return;
+  if (ballot_ < ballot) {
+    promise_ballot(ballot);
+    postpone_election(now + options_.get_poll_interval());
+  }
+  if (const auto* const query = std::get_if<Query>(&body)) on_query(now, sender, *query);
+  if (const auto* const ack = std::get_if<QueryAck>(&body)) on_query_ack(now, sender, *ack);
+  if (ballot != ballot_) {
+    if (std::holds_alternative<Poll>(body)) on_query(now, sender, {.needs_coordinator = true});
+    return;
+  }
+  if (const auto* const poll = std::get_if<Poll>(&body); poll != nullptr && !coordinator_) on_poll(now, sender, *poll);
+  if (const auto* const batch = std::get_if<StatusBatch>(&body)) on_status_batch(now, sender, *batch);
+  if (const auto* const ack = std::get_if<StatusAck>(&body)) relay_.on_ack(ack->batch_id);
+}
+
+void Reconfiguration::on_query(Nanoseconds now, const Peer& sender, const Query& query) {
+  outbox_.emplace_back(sender, QueryAck{make_routable(sender.address, own_address_.value_or(sender.address))});
+  if (query.needs_coordinator) demand_time_ = std::min(demand_time_, now);
+  if (poll_) outbox_.emplace_back(sender, *poll_);
+}
+
+void Reconfiguration::on_query_ack(Nanoseconds now, const Peer& sender, const QueryAck& ack) {
+  if (!own_address_ || (!is_member_ && is_loopback(*own_address_))) own_address_ = ack.observed_address;
+  const bool is_preferred =
+      membership_.find_host(sender.host_id) &&
+      std::pair(!membership_.find_member(sender), sender.host_id) < std::pair(!is_member_, options_.self.host_id);
+  if (!is_preferred || candidacy_time_ == kNever) return;
+  candidacy_time_ = now + (is_member_ ? get_election_timeout() : options_.get_silence_timeout());
+}
+
+void Reconfiguration::on_poll(Nanoseconds now, const Peer& sender, const Poll& poll) {
+  if (poll_ && poll.number == poll_->number) poll_senders_.insert(sender.incarnation);
+  if (poll_ && poll.number <= poll_->number) return;
+  // A coordinator that sends but does not receive must not keep the others from electing another.
+  const bool is_heard = host_index_ && poll.has_answered(*host_index_);
+  if (!poll_ || is_heard) {
+    postpone_election(now + options_.get_silence_timeout() * std::min(1 + ballot_.round / 3, kMaxTimeoutFactor));
+  }
+  has_followed_coordinator_ |= is_heard;
+  poll_ = poll;
+  poll_senders_ = {sender.incarnation};
+  should_forward_poll_ = true;
+  should_report_ = true;
+  relay_.set_route(sender, {ballot_.host_id, ballot_.incarnation, poll.coordinator_address});
+}
+
+void Reconfiguration::on_status_batch(Nanoseconds now, const Peer& sender, const StatusBatch& batch) {
+  if (batch.accepted && (!earlier_proposal_ || earlier_proposal_->ballot < batch.accepted->ballot)) {
+    earlier_proposal_ = batch.accepted;
+  }
+  for (const HostStatus& status : batch.statuses) forward_status(now, status);
+  outbox_.emplace_back(sender, StatusAck{batch.batch_id});
+}
+
+void Reconfiguration::forward_status(Nanoseconds now, const HostStatus& status) {
+  if (coordinator_) {
+    coordinator_->on_status(now, status);
+  } else {
+    relay_.add_status(status);
+  }
+}
+
+void Reconfiguration::report_status(Nanoseconds now) {
+  if (!own_address_ || (!poll_ && !coordinator_) || !std::exchange(should_report_, false)) return;
+  HostStatus status = make_status_();
+  status.peer.address = *own_address_;
+  status.has_accepted = poll_ && poll_->proposal;
+  // The coordinator has no further use for these.
+  if (status.has_accepted) status.state.offer.reset();
+  if (membership_.epoch_count > 0) status.state.settings.reset();
+  forward_status(now, status);
+}
+
+void Reconfiguration::postpone_election(Nanoseconds time) {
+  query_timer_.restart(time);
+  is_first_query_ = true;
+  candidacy_time_ = kNever;
+}
+
+// A host that acknowledges a query needs a coordinator itself, so the demand reaches a host without a predecessor.
+void Reconfiguration::run_election(Nanoseconds now) {
+  if (query_timer_.consume_expiry(now)) {
+    if (is_first_query_) candidacy_time_ = now + (is_member_ && host_index_ == 0 ? 0 : get_election_timeout());
+    for (const Peer& peer : neighbors_.get_overlay_neighbors()) {
+      if (peer.host_id < options_.self.host_id) outbox_.emplace_back(peer, Query{.needs_coordinator = true});
+      if (is_first_query_) break;
+    }
+    is_first_query_ = false;
+  }
+  if (now < candidacy_time_) return;
+  postpone_election(now + get_election_timeout());
+  if (!own_address_) return;
+  promise_ballot({ballot_.round + 1, options_.self.host_id, options_.self.incarnation});
+  // An earlier coordinator may have heard from any host until now.
+  coordinator_.emplace(now, has_followed_coordinator_ ? now : demand_time_, options_, membership_);
+  direct_poll_time_ = now + options_.get_max_poll_interval();
+  should_report_ = true;
+}
+
+std::optional<MembershipUpdate> Reconfiguration::on_tick(Nanoseconds now) {
+  if (!is_participating_) return std::nullopt;
+  neighbors_.on_tick(now, host_index_.has_value());
+  if (is_electing()) run_election(now);
+  report_status(now);
+  while (coordinator_) {
+    std::optional<Poll> poll = coordinator_->on_tick(now, earlier_proposal_);
+    if (const MembershipUpdate* const update = coordinator_->get_chosen_update()) return *update;
+    if (!poll) break;
+    poll->coordinator_address = own_address_.value();
+    on_poll(now, options_.self, *poll);
+    report_status(now);
+  }
+  if (poll_ && std::exchange(should_forward_poll_, false)) forward_poll(now);
+  relay_.on_tick(now, earlier_proposal_);
+  return std::nullopt;
+}
+
+void Reconfiguration::forward_poll(Nanoseconds now) {
+  const std::vector<Peer> receivers =
+      neighbors_.list_receivers(now, poll_->is_flooded ? std::nullopt : membership_.find_host(ballot_.host_id));
+  // A released host exits before it could retransmit, so it sends two copies.
+  for (int copy = poll_->summary.is_released ? 2 : 1; copy > 0; --copy) {
+    for (const Peer& peer : receivers) {
+      if (!poll_senders_.contains(peer.incarnation)) outbox_.emplace_back(peer, *poll_);
+    }
+  }
+  if (coordinator_ && now >= direct_poll_time_) poll_silent_hosts(now);
+}
+
+// The fallback for a host that has lost all its overlay neighbors.
+void Reconfiguration::poll_silent_hosts(Nanoseconds now) {
+  direct_poll_time_ = now + options_.get_max_poll_interval();
+  int poll_count = 0;
+  for (std::size_t count = 0; count < membership_.hosts.size() && poll_count < kMaxDirectPollCount; ++count) {
+    const std::size_t host = next_direct_host_++ % membership_.hosts.size();
+    if (poll_->has_answered(static_cast<int>(host))) continue;
+    outbox_.emplace_back(membership_.hosts[host], *poll_);
+    ++poll_count;
+  }
+  if (poll_count > 0) neighbors_.query_unlisted_contacts();
+}
+
+Nanoseconds Reconfiguration::get_next_deadline() const {
+  if (!is_participating_) return kNever;
+  return std::min({neighbors_.get_next_deadline(), relay_.get_next_deadline(),
+                   is_electing() ? std::min(query_timer_.get_deadline(), candidacy_time_) : kNever,
+                   coordinator_ ? coordinator_->get_next_deadline() : kNever});
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,164 @@
+#include "protocol/membership/rendezvous.hpp"
+
+#include <fmt/format.h>
+
+#include "protocol/membership/membership_builder.hpp"
+#include "protocol/membership/rank_assignment.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+// An agent that still sends this long after another has taken its identifier is no dead predecessor.
+constexpr Nanoseconds kDuplicateTimeoutNs = 3'000'000'000;
+constexpr std::uint32_t kProvisionalPayloadBytes = 1232;
+
+bool has_requested_ranks(const StatusList& statuses) {
+  return std::ranges::any_of(statuses, [](const auto* status) { return status->capacity.requested_rank_count != 0; });
+}
+
+}  // namespace
+
+void Rendezvous::on_join(Nanoseconds now, const Join& join) {
+  const Peer& sender = join.status.peer;
+  if (options_.host_count > 0 && sender.host_id >= kFirstSpareHostId) {
+    spares_[sender.host_id] = sender;
+    outbox_.emplace_back(sender, Progress{join.status.sequence, summary_});
+    return;
+  }
+  JoinedHost& host = hosts_[sender.host_id];
+  const HostStatus& known = host.join.status;
+  if (known.peer.incarnation == sender.incarnation && join.status.sequence < known.sequence) return;
+  if (known.peer.incarnation != sender.incarnation && known.peer.incarnation != 0) detect_duplicate(now, host, sender);
+  has_new_status_ = true;
+  const bool is_self = sender.incarnation == options_.self.incarnation;
+  if (known.peer.incarnation == options_.self.incarnation && !is_self) return;
+  host.join = join;
+  unanswered_host_ids_.push_back(sender.host_id);
+}
+
+void Rendezvous::detect_duplicate(Nanoseconds now, JoinedHost& host, const Peer& sender) {
+  const Peer& known = host.join.status.peer;
+  const bool has_returned = sender == host.displaced_peer && now - host.displacement_time >= kDuplicateTimeoutNs;
+  if (has_returned || sender.host_id == options_.self.host_id) {
+    terminate({fmt::format("two hosts have --node-rank {}", sender.host_id), EXIT_FAILURE});
+    for (const Peer& peer : {known, sender}) outbox_.emplace_back(peer, Progress{.summary = summary_});
+  } else if (host.displacement_time == kNever && sender.address != known.address) {
+    host.displaced_peer = known;
+    host.displacement_time = now;
+  }
+}
+
+void Rendezvous::on_pong(Nanoseconds now, std::uint32_t round) {
+  if (calibrator_) calibrator_->on_pong(now, round);
+}
+
+void Rendezvous::terminate(const TerminationReason& reason) {
+  should_notify_all_ |= merge_termination(summary_.termination, reason);
+}
+
+std::optional<Membership> Rendezvous::on_tick(Nanoseconds now) {
+  if (calibrator_) calibrator_->on_tick(now);
+  // Answers would delay the pongs, and the job would keep that delay as its latency.
+  if (calibrator_ ? !calibrator_->is_complete() : !has_new_status_) return std::nullopt;
+  has_new_status_ = false;
+  StatusList statuses;
+  for (const auto& [host_id, host] : hosts_) statuses.push_back(&host.join.status);
+  update_progress(statuses);
+  if (!summary_.termination && is_complete(statuses)) {
+    if (!options_.costs && !calibrator_ && hosts_.size() > 1) {
+      std::vector<Peer> peers;
+      for (const HostStatus* status : statuses) {
+        if (status->peer.host_id != options_.self.host_id) peers.push_back(status->peer);
+      }
+      calibrator_.emplace(now, std::move(peers), outbox_);
+      return std::nullopt;
+    }
+    if (std::optional<Membership> membership = build_membership(statuses)) return membership;
+  }
+  // This host may exit before it could retransmit a release, so it sends two copies.
+  for (int copy = std::exchange(should_notify_all_, false) ? 2 : 0; copy > 0; --copy) {
+    for (const auto& [host_id, host] : hosts_) send_progress(host_id);
+    for (const auto& [host_id, spare] : spares_) outbox_.emplace_back(spare, Progress{.summary = summary_});
+  }
+  for (const int host_id : std::exchange(unanswered_host_ids_, {})) send_progress(host_id);
+  return std::nullopt;
+}
+
+void Rendezvous::send_progress(int host_id) {
+  const HostStatus& status = hosts_.at(host_id).join.status;
+  if (host_id != options_.self.host_id) outbox_.emplace_back(status.peer, Progress{status.sequence, summary_});
+}
+
+void Rendezvous::update_progress(const StatusList& statuses) {
+  std::vector<int> silent_host_ids;
+  for (int host_id = 0; host_id < options_.host_count; ++host_id) {
+    if (!hosts_.contains(host_id)) silent_host_ids.push_back(host_id);
+  }
+  const StatusSummary previous = summary_;
+  update_summary(summary_, statuses, silent_host_ids);
+  // Under a foreign launcher on several machines, further hosts may still arrive and need the reason.
+  summary_.is_released &= options_.host_count > 0 || options_.costs;
+  should_notify_all_ |= summary_.termination != previous.termination || summary_.is_released != previous.is_released;
+}
+
+bool Rendezvous::is_complete(const StatusList& statuses) const {
+  if (!hosts_.contains(options_.self.host_id)) return false;
+  if (has_requested_ranks(statuses)) return std::ssize(statuses) >= options_.host_count;
+  std::int64_t rank_count = 0;
+  for (const HostStatus* status : statuses) {
+    if (!status->state.offer) return false;
+    for (const plan::EndpointLayout& endpoint : status->state.offer->endpoints) rank_count += endpoint.rank_count;
+  }
+  return rank_count >= options_.rank_count;
+}
+
+// A host's address is the source of its Join, and this host's is their destination, so neither depends on what a host
+// name resolves to locally. Hosts on this machine take this host's address if the job has other machines.
+std::vector<Peer> Rendezvous::list_peers() const {
+  Address own_address = options_.self.address;
+  for (const auto& [host_id, host] : hosts_) {
+    if (host_id == options_.self.host_id) continue;
+    own_address = host.join.destination;
+    if (!is_loopback(own_address)) break;
+  }
+  std::vector<Peer> peers;
+  for (const auto& [host_id, host] : hosts_) {
+    Peer& peer = peers.emplace_back(host.join.status.peer);
+    peer.address = host_id == options_.self.host_id ? own_address : make_routable(peer.address, own_address);
+  }
+  return peers;
+}
+
+std::optional<Membership> Rendezvous::build_membership(const StatusList& statuses) {
+  Membership membership{
+      .job_id = options_.generate_random_id() | 1U,
+      .rendezvous_hash = options_.rendezvous_hash,
+      .settings = {.rank_count = options_.rank_count, .host_count = options_.host_count},
+      .costs = calibrator_ ? calibrator_->get_costs() : options_.costs.value_or(plan::CostParameters{}),
+      .max_payload_bytes = kProvisionalPayloadBytes,
+      .hosts = list_peers()};
+  advance_version(options_, membership);
+  if (options_.host_count > 0) {
+    std::vector<int> requested_counts;
+    for (const HostStatus* status : statuses) requested_counts.push_back(status->capacity.requested_rank_count);
+    auto counts = divide_ranks(options_.rank_count, std::move(requested_counts));
+    if (const auto* const reason = std::get_if<TerminationReason>(&counts)) {
+      terminate(*reason);
+      return std::nullopt;
+    }
+    membership.initial_rank_counts = std::get<std::vector<int>>(std::move(counts));
+  }
+  if (options_.host_count > 0 && has_requested_ranks(statuses)) {
+    std::vector<int> rank_hosts;
+    for (std::size_t host = 0; host < statuses.size(); ++host) {
+      rank_hosts.insert(rank_hosts.end(), membership.initial_rank_counts[host], statuses[host]->peer.host_id);
+    }
+    set_placement(membership, rank_hosts);
+  } else if (!add_epoch(options_, statuses, membership)) {
+    terminate({"the hosts do not provide each rank of the communicator exactly once", EXIT_FAILURE});
+    return std::nullopt;
+  }
+  return membership;
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,53 @@
+// The start of a job, when hosts know only the rendezvous address: the host at that address collects the statuses of
+// all others, measures the network and builds the first membership. It has no special part afterwards.
+#pragma once
+
+#include "protocol/membership/calibrator.hpp"
+#include "protocol/membership/formation_options.hpp"
+
+namespace rankscan::protocol {
+
+class Rendezvous {
+ public:
+  // Both arguments outlive this object.
+  Rendezvous(const FormationOptions& options, Outbox& outbox) : options_(options), outbox_(outbox) {}
+
+  // join.status.peer has the sender's address. This host's own status comes this way too.
+  void on_join(Nanoseconds now, const Join& join);
+  void on_pong(Nanoseconds now, std::uint32_t round);
+  // Returns the first membership once all hosts are present.
+  std::optional<Membership> on_tick(Nanoseconds now);
+
+  [[nodiscard]] Nanoseconds get_next_deadline() const {
+    return calibrator_ ? calibrator_->get_next_deadline() : kNever;
+  }
+  [[nodiscard]] const StatusSummary& get_summary() const { return summary_; }
+  [[nodiscard]] const std::map<int, Peer>& get_spares() const { return spares_; }
+
+ private:
+  struct JoinedHost {
+    Join join;
+    Peer displaced_peer;  // The first other agent with this identifier, at another address.
+    Nanoseconds displacement_time = kNever;
+  };
+
+  void detect_duplicate(Nanoseconds now, JoinedHost& host, const Peer& sender);
+  void update_progress(const StatusList& statuses);
+  void send_progress(int host_id);
+  [[nodiscard]] bool is_complete(const StatusList& statuses) const;
+  [[nodiscard]] std::vector<Peer> list_peers() const;
+  std::optional<Membership> build_membership(const StatusList& statuses);
+  void terminate(const TerminationReason& reason);
+
+  const FormationOptions& options_;
+  Outbox& outbox_;
+  std::map<int, JoinedHost> hosts_;
+  std::map<int, Peer> spares_;
+  std::vector<int> unanswered_host_ids_;
+  std::optional<Calibrator> calibrator_;
+  StatusSummary summary_;
+  bool has_new_status_ = false;
+  bool should_notify_all_ = false;
+};
+
+}  // namespace rankscan::protocol

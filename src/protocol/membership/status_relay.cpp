@@ -1,0 +1,46 @@
+#include "protocol/membership/status_relay.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr std::size_t kMaxBatchSize = 32;
+// The last one goes to the coordinator. Statuses that are still lost are repeated for the next poll.
+constexpr int kMaxTransmissionCount = 3;
+
+}  // namespace
+
+void StatusRelay::reset() {
+  route_.reset();
+  pending_statuses_.clear();
+  unacknowledged_batches_.clear();
+}
+
+void StatusRelay::add_status(const HostStatus& status) {
+  HostStatus& pending = pending_statuses_[status.peer.incarnation];
+  if (status.sequence >= pending.sequence) pending = status;
+}
+
+void StatusRelay::on_tick(Nanoseconds now, const std::optional<AcceptedMembership>& accepted) {
+  if (!route_) return;
+  if (!unacknowledged_batches_.empty()) {
+    if (!timer_.consume_expiry(now)) return;
+    const bool is_last = ++transmission_count_ == kMaxTransmissionCount;
+    for (const auto& [batch_id, batch] : unacknowledged_batches_) {
+      outbox_.emplace_back(is_last ? route_->coordinator : route_->parent, batch);
+    }
+    if (!is_last) return;
+    unacknowledged_batches_.clear();
+  }
+  while (!pending_statuses_.empty()) {
+    StatusBatch batch{.batch_id = ++batch_count_, .accepted = accepted};
+    while (!pending_statuses_.empty() && batch.statuses.size() < kMaxBatchSize) {
+      batch.statuses.push_back(std::move(pending_statuses_.extract(pending_statuses_.begin()).mapped()));
+    }
+    outbox_.emplace_back(route_->parent, batch);
+    unacknowledged_batches_.emplace(batch_count_, std::move(batch));
+  }
+  transmission_count_ = 1;
+  timer_.restart_after_interval(now);
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,26 @@
+// Why no further epoch of a communicator can form.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <tuple>
+
+namespace rankscan::protocol {
+
+struct TerminationReason {
+  std::string message;
+  int exit_status = 0;  // 0 if a member left without failing.
+
+  bool operator==(const TerminationReason&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.message, self.exit_status); }
+};
+
+// Keeps the first reason, unless only the later one is a failure. Returns true if `current` changed.
+inline bool merge_termination(std::optional<TerminationReason>& current,
+                              const std::optional<TerminationReason>& candidate) {
+  if (!candidate || (current && (current->exit_status != 0 || candidate->exit_status == 0))) return false;
+  current = candidate;
+  return true;
+}
+
+}  // namespace rankscan::protocol

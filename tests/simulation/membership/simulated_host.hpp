@@ -1,0 +1,66 @@
+// One agent process: the production AgentCore, with models of its supervisor and its rank processes.
+#pragma once
+
+#include "control_network.hpp"
+#include "protocol/membership/agent_core.hpp"
+
+namespace rankscan::protocol {
+
+class SimulatedJob;
+
+struct HostCommand {
+  int host_id = 0;
+  std::uint16_t port = 0;
+  std::uint16_t contact_port = 1;
+  HostCapacity capacity;
+};
+
+class SimulatedHost final : public NetworkAgent, private AgentPlatform {
+ public:
+  SimulatedHost(SimulatedJob& job, const HostCommand& command);
+
+  void on_message(const Address& source, Bytes message) override;
+  Nanoseconds on_tick() override;
+  void kill_rank();
+  // Another host's view change for this epoch has arrived.
+  void on_epoch_failed(std::uint64_t epoch_id);
+  // All ranks of the job have completed a call. After the last one they exit.
+  void on_step(bool is_last);
+
+  // The epoch in which all ranks of this host wait for their call to complete, or null.
+  [[nodiscard]] const Membership* find_stepping_epoch() const;
+  [[nodiscard]] HostedCommunicator& get_job_communicator() const { return core_.get_job(); }
+  [[nodiscard]] const HostCommand& get_command() const { return command_; }
+  [[nodiscard]] const Peer& get_peer() const { return self_; }
+  [[nodiscard]] int get_rank_count() const { return static_cast<int>(ranks_.size()); }
+
+ private:
+  class Driver;
+  // Each rank connects, forms a subgroup if the job has one, and makes calls. After any failure it recovers.
+  enum class RankPhase : std::uint8_t { kStarting, kAttaching, kSplitting, kStepping, kRecovering, kExiting };
+  struct Rank {
+    RankPhase phase = RankPhase::kStarting;
+    Nanoseconds wake_time = kNever;
+    std::uint64_t subgroup_id = 0;
+  };
+
+  [[nodiscard]] AgentCoreOptions make_core_options() const;
+  void set_phase(int rank, RankPhase phase);
+  void run_rank(int rank);
+  void assign_ranks(const std::vector<int>& ranks);
+
+  std::unique_ptr<EpochDriver> create_epoch_driver(std::uint64_t communicator_id, int rank_count) override;
+  void send_message(const AddressedMessage& message) override;
+  void refuse_attachment(int job_rank, std::uint64_t request_id, StatusCode code, const std::string& message) override;
+  void report_event(std::uint64_t identifier, const std::string& message) override;
+  [[nodiscard]] std::optional<NetworkProblem> find_network_problem() const override { return std::nullopt; }
+
+  SimulatedJob& job_;
+  HostCommand command_;
+  Peer self_;
+  std::vector<int> initial_ranks_;
+  std::map<int, Rank> ranks_;
+  AgentCore core_;
+};
+
+}  // namespace rankscan::protocol

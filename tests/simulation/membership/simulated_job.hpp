@@ -1,0 +1,82 @@
+// The hosts of one job on a ControlNetwork, and the checks of what they agree on. A violation throws.
+#pragma once
+
+#include <stdexcept>
+
+#include "simulated_host.hpp"
+
+namespace rankscan::protocol {
+
+inline constexpr Nanoseconds kRecoverTimeoutNs = 300 * kSecondNs;
+
+inline void check_property(bool is_satisfied, const char* property) {
+  if (!is_satisfied) throw std::logic_error(std::string("violated: ") + property);
+}
+
+// Those of a replay with 4 ranks on each host.
+inline JobSettings make_replay_settings(int host_count) {
+  return {.rank_count = 4 * host_count,
+          .host_count = host_count,
+          .timeout_ns = 2 * kSecondNs,
+          .takeover_after_ns = 2 * kSecondNs};
+}
+
+class SimulatedJob : public ControlNetwork {
+ public:
+  // The job ranks in `subgroup` form a sub-communicator in each epoch.
+  SimulatedJob(const JobSettings& settings, const NetworkModel& model, std::vector<int> subgroup = {});
+
+  // Host i has port i + 1 unless a command says otherwise.
+  static std::uint16_t get_port(int host_id) { return static_cast<std::uint16_t>(host_id + 1); }
+  // Each replaces any agent at the port.
+  void start_host(const HostCommand& command);
+  void start_host(int host_id) { start_host({host_id, get_port(host_id)}); }
+  void start_all_hosts();
+  void kill_host(std::uint16_t port);
+  // Returns true once all ranks have completed a call.
+  bool run_until_step(Nanoseconds duration_ns = 60 * kSecondNs);
+  // Makes the next call the last. Returns true once all agents have exited.
+  bool run_to_end(Nanoseconds duration_ns = 60 * kSecondNs);
+  // After a majority has lost its memory, a generation that no remaining agent has learned may be chosen again.
+  void allow_repeated_generations() { may_repeat_generations_ = true; }
+  void enable_trace() { is_traced_ = true; }
+
+  [[nodiscard]] const JobSettings& get_settings() const { return settings_; }
+  [[nodiscard]] const std::vector<int>& get_subgroup() const { return subgroup_; }
+  [[nodiscard]] const std::map<std::uint16_t, std::shared_ptr<SimulatedHost>>& get_hosts() const { return hosts_; }
+  // Null unless the agent runs.
+  [[nodiscard]] SimulatedHost* find_host(const Peer& peer) const;
+  // The newest that any agent has adopted, or null.
+  [[nodiscard]] const Membership* get_latest_membership() const { return latest_membership_; }
+  // By port.
+  [[nodiscard]] const std::map<std::uint16_t, TerminationReason>& get_exits() const { return exits_; }
+  [[nodiscard]] const std::map<std::uint64_t, std::string>& get_events() const { return events_; }
+
+  // For SimulatedHost.
+  std::shared_ptr<const Membership> record_membership(Membership membership);
+  void record_event(std::uint64_t identifier, const std::string& message) { events_[identifier] = message; }
+  void send_failure(std::uint16_t source, std::uint16_t destination, std::uint64_t epoch_id);
+  void on_host_exit(std::uint16_t port, const TerminationReason& reason);
+  void trace_message(std::uint16_t source, const AddressedMessage& message) const;
+  void trace_event(std::string_view description) const;
+
+ private:
+  void complete_calls();
+  [[nodiscard]] bool is_connected(const Membership& epoch) const;
+
+  JobSettings settings_;
+  std::vector<int> subgroup_;
+  std::map<std::uint16_t, std::shared_ptr<SimulatedHost>> hosts_;
+  std::map<MembershipVersion, std::shared_ptr<const Membership>> memberships_;
+  std::set<std::pair<std::uint64_t, std::uint64_t>> job_generations_;
+  const Membership* latest_membership_ = nullptr;
+  const Membership* stepped_epoch_ = nullptr;
+  std::uint64_t step_count_ = 0;
+  bool is_last_step_ = false;
+  bool may_repeat_generations_ = false;
+  bool is_traced_ = false;
+  std::map<std::uint16_t, TerminationReason> exits_;
+  std::map<std::uint64_t, std::string> events_;
+};
+
+}  // namespace rankscan::protocol
