@@ -98,14 +98,16 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, pro
 }
 
 void add_plan_options(CLI::App& command, PlanOptions& options) {
-  begin_help_section(command, "Plan options");
+  begin_help_section(command, "Options");
   plan::PlanSettings& settings = options.settings;
+  add_parsed_option(command, "--agreement", "uniform, survivors or none", "uniform (default), survivors or none",
+                    runtime::parse_agreement, [&settings](Agreement value) { settings.agreement = value; });
+  const auto ordinary_count = std::ssize(command.get_options());
+  begin_help_section(command, "");  // CLI11 hides the options of a section without a title.
   const std::string algorithm_names = fmt::format("{}", fmt::join(plan::list_algorithm_names(), ", "));
   add_parsed_option(command, "--algorithm", "one of " + algorithm_names,
                     "Message pattern between endpoints: " + algorithm_names, plan::parse_algorithm,
                     [&settings](plan::Algorithm value) { settings.algorithm = value; });
-  add_parsed_option(command, "--agreement", "uniform, survivors or none", "uniform (default), survivors or none",
-                    runtime::parse_agreement, [&settings](Agreement value) { settings.agreement = value; });
   command.add_option("--max-ports", settings.max_ports, "Most messages that an endpoint sends in a round")
       ->transform(make_integer_range(1, kMaxRankCount));
   command.add_flag("--flat", options.is_flat, "Make each rank an endpoint");
@@ -119,10 +121,17 @@ void add_plan_options(CLI::App& command, PlanOptions& options) {
   command.add_option("--segment-bytes", settings.segment_bytes, "Pipeline longer vectors in segments of this size")
       ->transform(make_integer_range(std::uint64_t{1}, kMaxSegmentBytes));
   add_parsed_option(command, "--parenthesisation", "auto, canonical or layout",
-                    "auto, canonical (a rounding operator's bits do not depend on the hosts) or layout",
+                    "canonical (the default, auto), or layout: a rounding operator's bits then depend on the hosts",
                     plan::parse_parenthesisation,
                     [&settings](Parenthesisation value) { settings.parenthesisation = value; });
   begin_help_section(command, "Options");  // The default section, for the command's own options.
+  std::vector<CLI::Option*> expert_options = command.get_options();
+  expert_options.erase(expert_options.begin(), expert_options.begin() + ordinary_count);
+  const auto print_full_help = [expert_options] {
+    for (CLI::Option* const option : expert_options) option->group("Expert options of the planner");
+    throw CLI::CallForHelp();
+  };
+  command.add_flag_callback("--help-all", print_full_help, "Print this help message with the planner's expert options");
 }
 
 void add_launch_options(CLI::App& command, LaunchOptions& options) {

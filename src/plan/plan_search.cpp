@@ -238,10 +238,8 @@ class PlanSearch {
 
   [[nodiscard]] double estimate_call(const Plan& plan, const PatternCounts& counts, Duration segment,
                                      int window) const {
-    if (!plan.is_pipelined) {
-      return shape_.concurrency == 1 ? segment.latency_ns
-                                     : std::max(segment.busy_ns, segment.latency_ns / shape_.concurrency);
-    }
+    // Calls in flight hide part of each other's waits.
+    if (!plan.is_pipelined) return segment.busy_ns + (segment.latency_ns - segment.busy_ns) / shape_.concurrency;
     const double interval_ns = std::max(segment.busy_ns, segment.latency_ns / window);
     const auto interval_count = static_cast<double>(plan.segment_count - 1);
     // Each endpoint of a two-tree is a leaf in half of the segments, so it works while the pipeline fills.

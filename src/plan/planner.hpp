@@ -168,6 +168,10 @@ struct PlanningContext {
   CostParameters costs;
 };
 
+// Short vectors of similar lengths share one plan, which is chosen for the greatest of them. Returns that length: at
+// most a quarter above shape.count.
+std::uint64_t round_up_count(const PlanSettings& settings, const CallShape& shape);
+
 // Throws Error(kInvalidArgument) if the settings cannot serve the call, or the call exceeds a limit of program.hpp.
 Plan choose_plan(const PlanningContext& context, const CallShape& shape);
 
@@ -187,6 +191,10 @@ struct Candidate {
 
 // The best candidate of each algorithm, unpipelined and pipelined, in order of preference. choose_plan takes the first.
 std::vector<Candidate> rank_candidates(const PlanningContext& context, const CallShape& shape);
+
+// The plans that are worth timing against each other: that of choose_plan, then up to three that give the same bits and
+// meet the same bounds. There are no others unless the costs were measured and the settings force no pattern.
+std::vector<Plan> list_trial_plans(const PlanningContext& context, const CallShape& shape);
 
 // kPrepare, then a confirm barrier. It commits deferred and pipelined calls, and provides flow control.
 Plan choose_commit_plan(const PlanningContext& context);

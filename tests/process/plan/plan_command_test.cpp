@@ -45,6 +45,19 @@ TEST(PlanCommand, DrawsAnArrowForEachMessage) {
   EXPECT_EQ(arrow_count, 3 + 2);
 }
 
+TEST(PlanCommand, OnlyTheFullHelpShowsExpertOptions) {
+  for (const std::string command : {"run", "replay", "bench", "plan"}) {
+    const std::string ordinary = run_rankscan(command + " --help").standard_output;
+    const ProcessResult full = run_rankscan(command + " --help-all");
+    EXPECT_EQ(full.exit_status, 0) << full;
+    EXPECT_THAT(ordinary, ::testing::AllOf(HasSubstr("--agreement"), HasSubstr("--help-all")));
+    for (const char* option : {"--algorithm", "--radix", "--lane-shape", "--segment-bytes", "--parenthesisation"}) {
+      EXPECT_THAT(ordinary, ::testing::Not(HasSubstr(option)));
+      EXPECT_THAT(full.standard_output, HasSubstr(option));
+    }
+  }
+}
+
 TEST(PlanCommand, RefusesInvalidOptionsAndNamesTheCause) {
   for (const auto& [words, cause] : {std::pair{"plan -n 4 --nodes 5", "--nodes"},
                                      {"plan -n 4 --algorithm fastest", "two-phase"},
