@@ -110,7 +110,7 @@ class OutcomeChecker {
 
   void check_liveness(int call, int rank, const Status& status) const {
     const bool must_know_outcome =
-        is_live(rank) && (status.code() == StatusCode::kNoQuorum || can_reach_commit_index(rank));
+        is_live(rank) && (status.code() == StatusCode::kNoQuorum || can_reach_commit_index());
     require(!is_unknown_outcome(status.code()) || !must_know_outcome, R"(liveness: call {} is "{}" on live rank {})",
             call, status.message(), rank);
     require(status.ok() || has_program_error() || !are_faults_transient(),
@@ -224,8 +224,7 @@ class OutcomeChecker {
 
   // Under kSurvivors the commit index can exceed what a member has prepared, and only the loss of the repair host
   // may prevent the repair.
-  [[nodiscard]] bool can_reach_commit_index(int rank) const {
-    if (history_.ranks[rank].is_interrupted) return false;
+  [[nodiscard]] bool can_reach_commit_index() const {
     if (is_only_fault_a_host_pause()) return true;
     return settings_.plan.agreement != Agreement::kNone && !affected_hosts_.contains(history_.repair_host);
   }

@@ -31,7 +31,6 @@ struct RankHistory {
   Statistics statistics;
   bool is_dead = false;
   bool is_finished = false;
-  bool is_interrupted = false;
 };
 
 struct FaultRecord {

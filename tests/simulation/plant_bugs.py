@@ -11,6 +11,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
+FIRST_BATCH_SEED = 1_000_000_000
+SEEDS_PER_RUN = 500
 
 
 class Bug(NamedTuple):
@@ -22,25 +24,32 @@ class Bug(NamedTuple):
 
 BUGS = [
     Bug("prepare-after-freeze", "lane_executor.cpp", "(expected & LaneControl::kFrozen) != 0", "false"),
-    Bug("initial-value-is-appended", "rank_engine.cpp", "context, lower, upper,", "context, upper, lower,"),
+    Bug("initial-value-is-appended", "pending_call.cpp", "operands, operands + stride,",
+        "operands + stride, operands,"),
     Bug("duplicate-counts-as-fragment", "mailbox.cpp", "if ((bits & bit) != std::byte{0}) {",
         "if ((bits & bit) != std::byte{0} && message->missing_fragment_count == 0) {"),
-    Bug("entry-reused-early", "rank_engine.cpp", "record_finished_everywhere(run.step - 1)",
-        "record_finished_everywhere(run.step)"),
-    Bug("deferred-call-commits-at-once", "rank_engine.cpp", "pending.call.commit == Commit::kBlocking ||", "true ||"),
-    Bug("failed-call-writes-outputs", "rank_engine.cpp", "if (!is_committed(pending)) return get_failure(pending);",
-        "if (!is_committed(pending)) return pending.write_outputs(), get_failure(pending);"),
+    Bug("entry-reused-early", "engine/step_sequencer.hpp", "get_released_step(plan, position)", "position.step"),
+    Bug("deferred-call-commits-at-once", "engine/commit_rule.hpp", "plan.has_confirm ? position.step",
+        "true ? position.step"),
+    Bug("batch-commits-the-previous-step", "engine/commit_rule.hpp", ": get_released_step(plan, position)",
+        ": position.step - 1"),
+    Bug("batches-are-prepared-out-of-order", "lane_executor.cpp", "run.depth > 1 &&", "false &&"),
+    Bug("batch-area-reused-early", "engine/value_transfer.cpp", "step <= run.get_predecessor()",
+        "step <= run.get_predecessor() + 1"),
+    Bug("failed-step-drops-earlier-steps", "rank_engine.cpp", "is_halted_ && window_.get_size() == 0", "is_halted_"),
+    Bug("view-is-overwritten", "rank_engine.cpp", "&& calls_.get_first_unentered() != nullptr", "&& false"),
+    Bug("failed-call-writes-outputs", "rank_engine.cpp", "failure_.record_returned_failure(call_count_);",
+        "pending.write_outputs();"),
     Bug("committed-wait-skips-barrier", "rank_engine.cpp", "&& !pending.is_commit_requested)",
         "&& !pending.is_commit_requested && !has_reached_goal())"),
     Bug("step-beyond-commit-index-reuses-entry", "rank_engine.cpp",
-        "if (is_decided_ && last_step_ >= commit_index_) return false;", ""),
-    Bug("deadline-ignores-view-change", "rank_engine.cpp", "settings.timeout_ns - settings.view_change_timeout_ns -",
-        "settings.timeout_ns -"),
+        "sequencer_.get_last_step() >= failure_.get_commit_index()", "false"),
+    Bug("deadline-ignores-view-change-timeout", "engine/failure_tracker.cpp",
+        "settings.timeout_ns - settings.view_change_timeout_ns -", "settings.timeout_ns -"),
     Bug("commit-index-commits-unprepared-step", "step_window.cpp", "kStepMask) >= run.step",
         "kStepMask) + 1 >= run.step"),
     Bug("publish-wakes-only-if-armed", "host_control.cpp", "notify_unconditionally(", "notify("),
-    Bug("waiting-leader-is-not-reported", "host_control.cpp", "lane.entered_steps[0].load() > get_prepared_step(lane)",
-        "false"),
+    Bug("waiting-leader-is-not-reported", "host_control.cpp", "lane.entered_steps[0].load() >", "0 >"),
     Bug("stopped-ranks-are-ignored", "proposal.cpp", "return report.stopped_ranks;", "return std::vector<int>();"),
     Bug("no-retransmission", "host_control.cpp", "if (sent_count == 0) return;", "return;"),
     Bug("rounding-operator-is-exact", "plan_cache.cpp", ".is_exact = signature.is_exact != 0", ".is_exact = true"),
@@ -52,7 +61,8 @@ BUGS = [
     Bug("commit-index-is-not-recomputed", "rank_engine.cpp", "is_decided_ && recompute_committed_step()", "false"),
     Bug("any-half-is-a-quorum", "view_change_coordinator.cpp", "(has_answered_[0] ? 1 : 0)", "1"),
     Bug("peer-commit-is-not-requested", "view_change.cpp", "kMaxQueriedHostCount = 32", "kMaxQueriedHostCount = 0"),
-    Bug("prepared-counts-as-confirmed", "host_control.cpp", "has_finished || prepared == 0", "true"),
+    Bug("prepared-counts-as-confirmed", "host_control.cpp", "std::max(confirmed, get_confirmed_step(",
+        "std::max(get_prepared_step(lane), get_confirmed_step("),
     Bug("accepted-proposal-ignored", "view_change.cpp", ".accepted_ballot = accepted_ballot_", ".accepted_ballot = 0"),
 ]
 
@@ -73,16 +83,21 @@ def find_violation(bug: Bug, source_directory: Path, seed_count: int, job_count:
     path.write_text(text.replace(bug.original, bug.replacement))
     simulator = build_simulator(source_directory, job_count)
     path.write_text(text)
-    command = [str(simulator), "--seeds", str(seed_count)]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
-    match = re.match(r"violation of (\w+):.*\nseed (\d+)", result.stdout)
-    return f"{match[1]}, seed {match[2]}" if match else None
+    for offset in range(0, seed_count, SEEDS_PER_RUN):
+        for first_seed in (offset, FIRST_BATCH_SEED + offset):
+            command = [str(simulator), "--first-seed", str(first_seed), "--seeds", str(SEEDS_PER_RUN)]
+            result = subprocess.run(command, capture_output=True, text=True, check=False)
+            if match := re.match(r"violation of (\w+):.*\nseed (\d+)", result.stdout):
+                return f"{match[1]}, seed {match[2]}"
+            if "assertion" in result.stderr:
+                return f"assertion, seeds from {first_seed}"
+    return None
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the bugs to plant; default: all")
-    parser.add_argument("--seeds", type=int, default=50_000, help="the most seeds to try for each bug")
+    parser.add_argument("--seeds", type=int, default=50_000, help="the most seeds of each kind to try for each bug")
     parser.add_argument("--jobs", type=int, default=4, help="parallel compiler processes")
     arguments = parser.parse_args()
     if unknown_names := set(arguments.names) - {bug.name for bug in BUGS}:

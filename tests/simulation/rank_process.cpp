@@ -127,10 +127,7 @@ bool RankProcess::poll_or_sleep(protocol::PendingCall& pending, protocol::Goal g
   Epoch& epoch = get_epoch();
   if (engine_.poll(pending, goal)) return true;
   const protocol::Blocker blocker = engine_.get_blocker();
-  if (std::exchange(is_interrupt_requested_, false)) {
-    history_.is_interrupted = true;
-    engine_.interrupt(pending, get_time());
-  }
+  if (std::exchange(is_interrupt_requested_, false)) engine_.interrupt(pending, get_time());
   // Each turn takes some time, so that a busy wait ends in a timeout and not in a hung simulator.
   const Nanoseconds retry_time = get_time() + kMicrosecond;
   Nanoseconds wake_time = std::max(engine_.run_timers(pending, get_time()), retry_time);

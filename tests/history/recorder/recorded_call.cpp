@@ -80,8 +80,11 @@ auto RecordedCall::measure_wait(Wait wait) {
 Status RecordedCall::wait_for_value() {
   const Provisional value = measure_wait([&] { return request_.wait_provisional(); });
   if (shape_.commit == Commit::kDeferred && value.status.ok()) {
-    record_["provisional"] = {describe_output(value.get_prefix<std::uint64_t>()),
-                              describe_output(value.get_total<std::uint64_t>())};
+    const auto describe_view = [](std::span<const std::byte> view) {
+      return describe_output(
+          {reinterpret_cast<const std::uint64_t*>(view.data()), view.size() / sizeof(std::uint64_t)});
+    };
+    record_["provisional"] = {describe_view(value.prefix), describe_view(value.total)};
   }
   return value.status;
 }
