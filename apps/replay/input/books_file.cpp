@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <random>
 
 #include "replay/input/chunk_reader.hpp"
@@ -66,18 +67,36 @@ class BookRowParser {
     }
     for (std::size_t index = 0; index < kStateSize; ++index) {
       if (value_fields_[index] != kNoField) {
-        books_.back().state[index] = numbers_.read_number<Int128>(row.fields[value_fields_[index]],
-                                                                  kStateDecimals[index], kStateNames[index], row.line);
+        const auto read = index == kPosition ? &NumberReader::read_number<Int128> : &NumberReader::read_money<Int128>;
+        books_.back().state[index] =
+            (numbers_.*read)(row.fields[value_fields_[index]], kStateDecimals[index], kStateNames[index], row.line);
       }
     }
   }
 
   std::vector<NamedBook> finish() && {
     numbers_.finish();
+    if (ends_with_totals()) {
+      throw InputError("the last row holds the totals of the others; remove it, or move it up if it is a book");
+    }
     return std::move(books_);
   }
 
  private:
+  [[nodiscard]] bool ends_with_totals() const {
+    if (books_.size() < 2 || !is_total_label(split_book_name(books_.back().name).symbol)) {
+      return false;
+    }
+    // A spreadsheet rounds its sums.
+    double sum = 0;
+    double value = 0;
+    for (const NamedBook& book : books_) {
+      value = static_cast<double>(book.state[kPosition]) * kPriceScale + static_cast<double>(book.state[kCash]);
+      sum += &book == &books_.back() ? -value : value;
+    }
+    return std::abs(sum) < 1e-4 * std::abs(value);
+  }
+
   void add_book(std::span<const std::string_view> fields) {
     if (fields.size() != names_.size() || (names_.back().empty() && !fields.back().empty())) {
       throw InputError(

@@ -8,9 +8,9 @@
 namespace rankscan::replay {
 
 enum class SymbolCase : std::uint8_t {
-  kConsistent,  // Two symbols that differ only in letter case are an error.
-  kUpper,       // They are one book, named in upper case.
-  kDistinct,    // They are two books.
+  kConsistent,  // Two symbols that look alike, as "bp" and "BP" do, are an error.
+  kUpper,       // ASCII letters are changed to upper case first.
+  kDistinct,    // Symbols are compared byte by byte.
 };
 
 enum class RowOrder : std::uint8_t {

@@ -49,22 +49,39 @@ ParsedDecimal<Integer> parse_grouped_decimal(std::string_view text, int decimals
   return parsed;
 }
 
+constexpr std::string_view kMinusSign = "\u2212";
+
+// Returns the magnitude if `text` is negative as in "-5", "−5", "(5)" or "5-". "5.-" means 5.00, and is not among
+// these.
+std::optional<std::string_view> remove_negation(std::string_view text) {
+  if (text.starts_with('-') || text.starts_with(kMinusSign)) {
+    return text.substr(text.starts_with('-') ? 1 : kMinusSign.size());
+  }
+  if (text.starts_with('(') && text.ends_with(')')) {
+    return text.substr(1, text.size() - 2);
+  }
+  if (text.size() > 1 && text.ends_with('-') && is_digit(text[text.size() - 2])) {
+    return text.substr(0, text.size() - 1);
+  }
+  return std::nullopt;
+}
+
 struct MoneyText {
   std::string_view currency_sign;
   std::string number;
 };
 
-// Accepts "$5", "-$5", "$-5" and "5 $".
+// Accepts "$5", "-$5", "$-5", "($5)" and "5 $".
 std::optional<MoneyText> split_currency_sign(std::string_view text) {
+  const std::optional<std::string_view> magnitude = remove_negation(text);
+  text = magnitude.value_or(text);
   if (text.empty() || (is_digit(text.front()) && is_digit(text.back()))) {
     return std::nullopt;
   }
-  const std::string_view minus = text.substr(0, text.starts_with('-') ? 1 : 0);
-  text.remove_prefix(minus.size());
   for (const std::string_view sign : kCurrencySigns) {
     if (text.starts_with(sign) || text.ends_with(sign)) {
       const std::string_view number = text.substr(text.starts_with(sign) ? sign.size() : 0, text.size() - sign.size());
-      return MoneyText{sign, std::string(minus).append(trim_field(number))};
+      return MoneyText{sign, fmt::format("{}{}", magnitude ? "-" : "", trim_field(number))};
     }
   }
   return std::nullopt;
@@ -78,22 +95,25 @@ NumberReader::NumberReader(char delimiter, std::optional<char> decimal_separator
       is_confirmed_(decimal_separator.has_value()),
       currency_sign_(currency_sign) {}
 
-std::int64_t NumberReader::read_price(std::string_view text, int decimals, std::uint64_t line) {
+template <typename Integer>
+Integer NumberReader::read_money(std::string_view text, int decimals, std::string_view name, std::uint64_t line) {
   const auto amount = split_currency_sign(text);
   if (!amount) {
-    return read_number(text, decimals, "price", line);
+    return read_number<Integer>(text, decimals, name, line);
   }
   if (!currency_sign_.empty() && currency_sign_ != amount->currency_sign) {
-    throw InputError(
-        fmt::format("line {}: price {} is not in {}, as earlier prices are; replay each currency separately", line,
-                    quote_value(text), currency_sign_));
+    throw InputError(fmt::format("line {}: {} {} is not in {}, as earlier values are; replay each currency separately",
+                                 line, name, quote_value(text), currency_sign_));
   }
   currency_sign_ = amount->currency_sign;
-  return read_number(amount->number, decimals, "price", line);
+  return read_number<Integer>(amount->number, decimals, name, line);
 }
 
 template <typename Integer>
 Integer NumberReader::read_number(std::string_view text, int decimals, std::string_view name, std::uint64_t line) {
+  if (const std::optional<std::string_view> magnitude = remove_negation(text); magnitude && !text.starts_with('-')) {
+    return read_number<Integer>(fmt::format("-{}", *magnitude), decimals, name, line);
+  }
   ParsedDecimal<Integer> parsed = parse_decimal<Integer>(text, decimals, separator_);
   if (!is_confirmed_ && text.find_first_not_of(kDigits) != std::string_view::npos) {
     parsed = parse_and_infer<Integer>(text, decimals, name, line);
@@ -141,6 +161,10 @@ template std::int64_t NumberReader::read_number(std::string_view text, int decim
                                                 std::uint64_t line);
 template Int128 NumberReader::read_number(std::string_view text, int decimals, std::string_view name,
                                           std::uint64_t line);
+template std::int64_t NumberReader::read_money(std::string_view text, int decimals, std::string_view name,
+                                               std::uint64_t line);
+template Int128 NumberReader::read_money(std::string_view text, int decimals, std::string_view name,
+                                         std::uint64_t line);
 
 void NumberReader::finish() const {
   if (!is_confirmed_ && !ambiguity_message_.empty()) {

@@ -21,7 +21,8 @@ class NumberReader {
   template <typename Integer = std::int64_t>
   [[nodiscard]] Integer read_number(std::string_view text, int decimals, std::string_view name, std::uint64_t line);
   // The same for an amount of money, which may have a currency sign before or after it.
-  [[nodiscard]] std::int64_t read_price(std::string_view text, int decimals, std::uint64_t line);
+  template <typename Integer = std::int64_t>
+  [[nodiscard]] Integer read_money(std::string_view text, int decimals, std::string_view name, std::uint64_t line);
 
   // Throws InputError if an ambiguous value was read and nothing has confirmed the assumption.
   void finish() const;

@@ -135,7 +135,7 @@ void RowParser::check_is_execution(const CsvRow& row) const {
 
 std::int64_t RowParser::read_value(const CsvRow& row, Column column) {
   const std::string_view text = get_value(row, column);
-  return column == kPriceColumn ? numbers_.read_price(text, kPriceDecimals, row.line)
+  return column == kPriceColumn ? numbers_.read_money(text, kPriceDecimals, "price", row.line)
                                 : numbers_.read_number(text, kQuantityDecimals, "quantity", row.line);
 }
 
@@ -148,6 +148,12 @@ void RowParser::check_is_unused(const CsvRow& row, Column column, std::string_vi
 
 Event RowParser::read_event(const CsvRow& row) {
   if (columns_.fields[kSideColumn] == kNoField) {
+    // Nothing else tells a row of totals from a trade.
+    if (const std::string_view symbol = get_value(row, kSymbolColumn); is_total_label(symbol)) {
+      throw_row_error(
+          row, "symbol {} looks like a row of totals; pass --where-not {}, or add a side column if it is a trade",
+          quote_value(symbol), quote_filter(row, columns_.fields[kSymbolColumn]));
+    }
     return read_trade(row, std::nullopt);
   }
   const Side* const side = find_side(get_value(row, kSideColumn));

@@ -1,14 +1,42 @@
 #include "replay/input/symbol_table.hpp"
 
 #include <fmt/format.h>
+#include <utf8proc.h>
 
 #include <algorithm>
+#include <cstdlib>
+#include <memory>
+#include <new>
 
 #include "replay/input/event.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 
 namespace rankscan::replay {
+namespace {
+
+// Removes what varies when a name is typed again or passes through a spreadsheet: letter case, the Unicode form,
+// leading zeros and a final period.
+std::string fold_spelling(std::string_view text) {
+  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> folded(
+      utf8proc_NFKC_Casefold(reinterpret_cast<const utf8proc_uint8_t*>(std::string(text).c_str())), &std::free);
+  if (!folded) {
+    throw std::bad_alloc();
+  }
+  std::string spelling(reinterpret_cast<const char*>(folded.get()));
+  spelling.erase(spelling.find_last_not_of('.') + 1);
+  return spelling.erase(0, spelling.find_first_not_of('0'));
+}
+
+[[noreturn]] void throw_similar_names(std::string_view name, std::string_view earlier_name) {
+  throw InputError(fmt::format("{} differs from {} only in {} for one book, or pass --symbol-case distinct for two",
+                               describe_book(split_book_name(name)), describe_book(split_book_name(earlier_name)),
+                               equals_ignoring_case(name, earlier_name)
+                                   ? "letter case; read the CSV files with --symbol-case upper"
+                                   : "its Unicode form or case, leading zeros or a final period; spell both alike"));
+}
+
+}  // namespace
 
 std::uint32_t SymbolTable::find_or_add_book(const BookName& name, std::size_t first_exempt_book) {
   join_book_name(name, key_);
@@ -27,15 +55,11 @@ std::uint32_t SymbolTable::find_or_add_book(const BookName& name, std::size_t fi
         fmt::format("{} exceeds the limit of {} books; split the file by symbol", describe_book(name), kMaxBookCount));
   }
   const auto book = static_cast<std::uint32_t>(names_.size());
-  if (symbol_case_ == SymbolCase::kConsistent) {
-    std::string upper_case_key = key_;
-    std::ranges::transform(key_, upper_case_key.begin(), to_upper);
-    const std::uint32_t similar_book = upper_case_books_.emplace(std::move(upper_case_key), book).first->second;
+  if (symbol_case_ != SymbolCase::kDistinct) {
+    std::string spelling = fold_spelling(name.account) + kAccountSeparator + fold_spelling(name.symbol);
+    const std::uint32_t similar_book = books_by_spelling_.emplace(std::move(spelling), book).first->second;
     if (similar_book < first_exempt_book) {
-      throw InputError(
-          fmt::format("{} differs from {} only in letter case; read the CSV files with --symbol-case upper for one "
-                      "book, or with --symbol-case distinct for two",
-                      describe_book(name), describe_book(split_book_name(names_[similar_book]))));
+      throw_similar_names(key_, names_[similar_book]);
     }
   }
   names_.push_back(key_);

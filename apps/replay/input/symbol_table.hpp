@@ -23,7 +23,7 @@ class SymbolTable {
 
   // Returns the book index.
   [[nodiscard]] std::uint32_t find_or_add_book(const BookName& name) { return find_or_add_book(name, names_.size()); }
-  // Returns the index of each of `names`. They are distinct books even if they differ only in letter case, because an
+  // Returns the index of each of `names`. They are distinct books even if they look alike, because an
   // option has settled that when they were stored.
   [[nodiscard]] std::vector<std::uint32_t> add_stored_books(const std::vector<std::string>& names);
   // Records the first value of `column` for `book`, and fails if a later one differs.
@@ -42,13 +42,13 @@ class SymbolTable {
     std::vector<std::string> values;  // Of each book. Empty until a row has had one.
   };
 
-  // A name may differ only in letter case from those of the books from `first_exempt_book` on.
+  // A name may look like those of the books from `first_exempt_book` on.
   std::uint32_t find_or_add_book(const BookName& name, std::size_t first_exempt_book);
 
   SymbolCase symbol_case_;
   std::vector<std::string> names_;
   std::unordered_map<std::string, std::uint32_t> books_;
-  std::unordered_map<std::string, std::uint32_t> upper_case_books_;  // Used only under kConsistent.
+  std::unordered_map<std::string, std::uint32_t> books_by_spelling_;  // Finds names that look alike.
   std::vector<PropertyColumn> property_columns_;
   std::string key_;  // Reused, so that a lookup does not allocate.
 };

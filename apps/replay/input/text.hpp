@@ -28,6 +28,12 @@ inline bool equals_ignoring_case(std::string_view left, std::string_view right) 
   return std::ranges::equal(left, right, {}, to_upper, to_upper);
 }
 
+// "SUM" is a ticker.
+inline bool is_total_label(std::string_view text) noexcept {
+  return equals_ignoring_case(text, "total") || equals_ignoring_case(text, "totals") ||
+         equals_ignoring_case(text, "grand total") || text == "Sum" || text == "Summe";
+}
+
 inline constexpr std::string_view kNoBreakSpace = "\xC2\xA0";
 inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 

@@ -140,6 +140,16 @@ TEST(AmbiguityTest, RefusesTwoCurrenciesInABookAndAContractMultiplier) {
   expect_error("Multiplier," + kHeader + "1,A,buy,3,20\n100,B,buy,3,2\n", R"(line 3: column "Multiplier" is "100")");
 }
 
+TEST(AmbiguityTest, SymbolsThatLookAlikeAreTwoBooksOnlyOnRequest) {
+  for (const auto& [first, second] : std::vector<std::pair<std::string, std::string>>{
+           {"Bäcker", "Ba\u0308cker"}, {"BÄCKER", "BäCKER"}, {"BP", "ＢＰ"}, {"BP", "BP."}, {"0700", "700"}}) {
+    const std::string text = fmt::format("{}{},buy,1,1\n{},buy,1,1\n", kHeader, first, second);
+    expect_error(text, "spell both alike for one book, or pass --symbol-case distinct");
+    expect_error(text, "spell both alike", {.symbol_case = SymbolCase::kUpper});
+    EXPECT_THAT(convert_texts({text}, {.symbol_case = SymbolCase::kDistinct}).book_names, ElementsAre(first, second));
+  }
+}
+
 TEST(AmbiguityTest, NoMessageAdvisesToDropAValue) {
   expect_error(kHeader + "A,close-out,4,20\n", "write a given quantity as a buy or sell");
   expect_error(kHeader + "A,financing,1,5\n", "it charges the price for each unit of the whole position");

@@ -19,7 +19,8 @@ TEST(BooksFileTest, ReadsBackEveryNameAndValue) {
   constexpr Int128 kMaxValue = std::numeric_limits<Int128>::max();
   for (const std::string account : {"", "=7\x1F"}) {
     std::vector<NamedBook> books;
-    for (const char* symbol : {"A", "a", "=1+1", "'=1+1", "'", "-", "@x", "\"B\", Inc", "C;D", "Bäcker AG", "symbol"}) {
+    for (const char* symbol :
+         {"A", "a", "=1+1", "'=1+1", "'", "-", "@x", "\"B\", Inc", "C;D", "Bäcker AG", "symbol", "TOTAL"}) {
       books.push_back({account + symbol, {123'400'000, kMaxValue - Int128(books.size()), -kMaxValue}});
     }
     EXPECT_TRUE(parse_books(format_books_file(books)) == books);
@@ -34,7 +35,7 @@ TEST(BooksFileTest, TextStaysTextInASpreadsheet) {
 
 TEST(BooksFileTest, ReadsFilesThatUsersWrite) {
   for (const char* text : {"\uFEFFBooks\r\n\r\nCash;Symbol;Note;Position;Fees\r\n-1.200,50;A;x;7;0\r\n",
-                           "symbol,position,cash\nA,7,\"-1,200.5\""}) {
+                           "symbol,position,cash\nA,7,\"($1,200.5)\""}) {
     EXPECT_THAT(parse_books(text), ElementsAre(NamedBook{"A", {7 * kQuantityScale, -2401 * kMoneyScale / 2, 0}}));
   }
 }
@@ -48,6 +49,7 @@ TEST(BooksFileTest, NamesTheCauseOfAnInvalidFile) {
            {"symbol,position,cash,fee\n", R"(0 columns named "fees")"},
            {"A,1,2,3\n" + header, "precedes the header"},
            {header + "A,1,2,3\nA,1,2,3\n", R"(line 3: symbol "A" is in an earlier row too)"},
+           {header + "A,1,2,3\nB,1,5,0\nTotal,2,7,3\n", "the last row holds the totals"},
            {header + "A,1,200,2,3\n", "line 2: the row has 5 fields"},
            {header + "A,1,,3\n", R"(line 2: cash "" is not a decimal number)"},
            {header + "A,0.123456789,2,3\n", "has more than 8 decimals"},

@@ -22,6 +22,7 @@ TEST(BrokerFileTest, TheSignIsTheSideOnlyIfTheFileShowsIt) {
   expect_error(unsigned_text, "no quantity is negative; select the side with --side-column");
   EXPECT_THAT(convert_text(unsigned_text, {.has_signed_quantities = true}), ElementsAre(make_trade(7, 30)));
   expect_error("Symbol,Activity,Quantity,Price\nA,Split,2,0\nA,Sell,-2,1200\n", R"(pass --side-column "Activity")");
+  expect_error("Symbol,Quantity,Price\nA,-2,1200\nTotal,-2,1200\n", "looks like a row of totals");
   expect_error("A,-2,1200\nSymbol,Quantity,Price\nZ,-1,1\n", "precedes the header");
 }
 
@@ -29,9 +30,18 @@ TEST(BrokerFileTest, PricesMayHaveOneCurrencySign) {
   EXPECT_EQ(convert_text(kHeader + "A,buy,7,$30.00\nA,sell,2,\"$1,200.00\"\n"), kExpectedTrades);
   EXPECT_EQ(convert_text("symbol;side;qty;price\nA;buy;7;30,00 €\nA;sell;2;1.200,00\u00A0€\n"), kExpectedTrades);
   EXPECT_THAT(convert_text(kHeader + "A,buy,1,-$3\nA,buy,1,$-3\n"), ElementsAre(make_trade(1, -3), make_trade(1, -3)));
-  expect_error(kHeader + "A,buy,7,$30\nA,sell,2,£30\n", "is not in $, as earlier prices are");
+  expect_error(kHeader + "A,buy,7,$30\nA,sell,2,£30\n", "is not in $, as earlier values are");
   expect_error(kHeader + "A,buy,$210,30\n", R"(quantity "$210" is not a decimal number)");
   expect_error(kHeader + "A,buy,1,-$-3\n", "is not a decimal number");
+}
+
+TEST(BrokerFileTest, ReadsEverySpellingOfANegativeNumber) {
+  for (const char* row : {"A,−2,−1200.0", "A,(2),\"($1,200.00)\"", "A,2-,$(1200)", "A,2.0-,1200-"}) {
+    EXPECT_THAT(convert_text(std::string("symbol,qty,price\n") + row), ElementsAre(make_trade(-2, -1200))) << row;
+  }
+  for (const char* price : {"30.-", "(-30)", "-30-", "()", "(30"}) {
+    expect_error(kHeader + "A,buy,1," + price, "is not a decimal number");
+  }
 }
 
 TEST(BrokerFileTest, ASideMayNameTheOrderType) {

@@ -18,7 +18,8 @@ TEST(FeeTest, RoundsTheExactFeeHalfUp) {
     const FeeRate rate{index % 2 == 0 ? random() % kFeeRateScale : kFeeRateScale >> random() % 3};
     const BigInteger expected =
         (abs(BigInteger(quantity) * price) * rate.numerator + kFeeRateScale / 2) / kFeeRateScale;
-    ASSERT_EQ(to_big_integer(compute_fee(quantity, price, rate)), expected);
+    ASSERT_TRUE(to_big_integer(compute_fee(quantity, price, rate)) == expected)
+        << quantity << " " << price << " " << rate.numerator;
   }
 }
 
