@@ -15,8 +15,8 @@ namespace {
 constexpr std::uint64_t kMaxBufferEventCount = 4096;
 constexpr std::uint64_t kMaxBufferedEventCount = 2 << 20;  // Over all shards.
 constexpr std::uint64_t kPrefetchBufferCount = 8;          // The length of one read-ahead request.
-// The step loop reads at two positions, where it folds and where it applies. A part can span two buffers.
-constexpr std::size_t kRankBufferCount = 3;
+// The step loop reads each event twice, to fold it and to apply it. Buffers are added until they span that distance.
+constexpr std::size_t kMaxRankBufferCount = 16;
 constexpr std::size_t kMaxOpenShardCount = 32;
 // With other steps than the shards were written for, every rank opens every shard.
 constexpr std::uint64_t kMaxRankShardPairCount = 1 << 16;
@@ -28,11 +28,12 @@ ShardReader::ShardReader(std::filesystem::path directory)
   set_active_shard_count(manifest_.layout.shard_count, 1);
 }
 
-void ShardReader::set_active_shard_count(std::uint64_t shard_count, std::size_t buffer_count) {
+void ShardReader::set_active_shard_count(std::uint64_t shard_count, std::size_t max_buffer_count) {
   shards_.clear();
   open_shard_count_ = 0;
-  buffer_count_ = buffer_count;
-  buffer_event_count_ = std::min(kMaxBufferEventCount, kMaxBufferedEventCount / (shard_count * buffer_count + 1) + 1);
+  const std::uint64_t shard_event_count = kMaxBufferedEventCount / (shard_count + 1) + 1;
+  buffer_event_count_ = std::min(kMaxBufferEventCount, shard_event_count);
+  max_buffer_count_ = std::min<std::uint64_t>(max_buffer_count, shard_event_count / buffer_event_count_);
 }
 
 ShardReader::OpenShard ShardReader::open_shard(std::uint32_t index) const {
@@ -82,7 +83,7 @@ void ShardReader::prepare_reads(const ReadPlan& plan) {
   for (const std::uint32_t index : indices) {
     std::ignore = open_shard(index);
   }
-  set_active_shard_count(indices.size(), is_sequential ? kRankBufferCount : 1);
+  set_active_shard_count(indices.size(), is_sequential ? kMaxRankBufferCount : 1);
   is_sequential_ = is_sequential;
 }
 
@@ -93,7 +94,12 @@ std::span<const Event> ShardReader::read_valid_range(EventRange range) {
   auto buffer = std::ranges::find_if(
       buffers, [&](const EventBuffer& candidate) { return candidate.contains_event(location.range.begin); });
   if (buffer == buffers.end()) {
-    buffers.resize(buffer_count_);
+    const std::uint64_t index = location.range.begin;
+    const bool was_evicted_early =
+        index < shard.loaded_end && shard.loaded_end - index <= max_buffer_count_ * buffer_event_count_;
+    if (buffers.empty() || (was_evicted_early && buffers.size() < max_buffer_count_)) {
+      buffers.emplace_back();
+    }
     buffer = buffers.end() - 1;
     load_events(location, shard, *buffer);
   }
@@ -119,6 +125,7 @@ void ShardReader::load_events(const ShardLocation& location, Shard& shard, Event
       array.file.prefetch_range(array.byte_offset + shard.prefetched_end * sizeof(StoredEvent),
                                 request_event_count * sizeof(StoredEvent));
     }
+    shard.loaded_end = std::max(shard.loaded_end, begin + buffer_event_count_);
     buffer.load_events(array, {begin, std::min(shard_end, begin + buffer_event_count_)});
   } else {
     const auto [begin, end] = location.range;

@@ -37,19 +37,20 @@ class ShardReader final : public EventReader {
   struct Shard {
     std::optional<OpenShard> open_shard;  // Kept for the first few shards only.
     std::vector<EventBuffer> buffers;     // The most recently used is first.
+    std::uint64_t loaded_end = 0;         // The greatest so far, like the next.
     std::uint64_t prefetched_end = 0;
   };
 
   [[nodiscard]] std::span<const Event> read_valid_range(EventRange range) override;
   [[nodiscard]] OpenShard open_shard(std::uint32_t index) const;
-  void set_active_shard_count(std::uint64_t shard_count, std::size_t buffer_count);
+  void set_active_shard_count(std::uint64_t shard_count, std::size_t max_buffer_count);
   void load_events(const ShardLocation& location, Shard& shard, EventBuffer& buffer);
 
   std::filesystem::path directory_;
   ShardManifest manifest_;
   std::unordered_map<std::uint32_t, Shard> shards_;
   std::size_t open_shard_count_ = 0;
-  std::size_t buffer_count_ = 1;  // Of each shard.
+  std::size_t max_buffer_count_ = 1;  // Of each shard.
   std::uint64_t buffer_event_count_ = 1;
   bool is_sequential_ = true;  // If false, the events that follow a request are probably not needed.
 };

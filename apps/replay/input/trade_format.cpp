@@ -8,8 +8,9 @@
 namespace rankscan::replay {
 namespace {
 
-std::uint32_t compute_event_checksum(const StoredEvent& event, std::uint64_t seed) {
-  return static_cast<std::uint32_t>(XXH3_64bits_withSeed(&event, offsetof(StoredEvent, checksum), seed));
+// The hash loads words that span two fields, so it stalls on an event whose stores have not retired.
+std::uint32_t compute_event_checksum(const void* stored_event, std::uint64_t seed) {
+  return static_cast<std::uint32_t>(XXH3_64bits_withSeed(stored_event, offsetof(StoredEvent, checksum), seed));
 }
 
 // The values that a field may have, as a range of unsigned integers that may wrap around.
@@ -58,7 +59,9 @@ void encode_events(std::span<const Event> events, std::uint64_t first_seed, std:
                      .price = event.price,
                      .book = static_cast<std::uint16_t>(event.book),
                      .kind = static_cast<std::uint16_t>(event.kind)};
-    stored[index].checksum = compute_event_checksum(stored[index], first_seed + index);
+  }
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    stored[index].checksum = compute_event_checksum(&stored[index], first_seed + index);
   }
 }
 
@@ -67,7 +70,7 @@ std::size_t decode_events_in_place(std::span<Event> events, std::uint64_t first_
     static_assert(sizeof(StoredEvent) == sizeof(Event));
     StoredEvent event;
     std::memcpy(static_cast<void*>(&event), &events[index], sizeof(event));
-    if (event.checksum != compute_event_checksum(event, first_seed + index) || !is_valid(event, book_count)) {
+    if (event.checksum != compute_event_checksum(&events[index], first_seed + index) || !is_valid(event, book_count)) {
       return index;
     }
     events[index] = {event.quantity, event.price, event.book, static_cast<EventKind>(event.kind)};
