@@ -52,10 +52,22 @@ std::vector<std::string> read_symbol_table(const File& file, std::uint64_t offse
 
 void EventBuffer::load_events(const EventArray& array, EventRange range) {
   const std::size_t count = range.end - range.begin;
-  events_.resize(std::max(events_.size(), count));
+  const std::size_t byte_count = count * sizeof(StoredEvent);
+  const auto round_up = [&](std::size_t alignment) { return (byte_count + alignment - 1) / alignment * alignment; };
   range_ = {};
-  const std::span<Event> events = std::span(events_).first(count);
-  read_exactly(array.file, array.byte_offset + range.begin * sizeof(StoredEvent), std::as_writable_bytes(events));
+  if (!events_ || capacity_bytes_ < byte_count) {
+    capacity_bytes_ = round_up(kDirectIoAlignment);
+    events_.reset(static_cast<Event*>(std::aligned_alloc(kDirectIoAlignment, capacity_bytes_)));
+    if (!events_) {
+      throw std::bad_alloc();
+    }
+  }
+  const std::span<Event> events(events_.get(), count);
+  const std::uint64_t offset = array.byte_offset + range.begin * sizeof(StoredEvent);
+  const std::span request(std::as_writable_bytes(events).data(), round_up(array.file.get_read_alignment()));
+  if (array.file.read_at(offset, request) < byte_count) {
+    throw_truncated(array.file, offset + byte_count);
+  }
   const std::size_t valid_count = decode_events_in_place(events, array.checksum_seed + range.begin, array.book_count);
   if (valid_count < count) {
     throw_corrupt(array.file,

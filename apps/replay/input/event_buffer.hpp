@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <cstdlib>
+#include <memory>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -44,7 +46,12 @@ class EventBuffer {
   }
 
  private:
-  std::vector<Event> events_;  // Those of range_, then stale ones.
+  struct FreeMemory {
+    void operator()(Event* events) const noexcept { std::free(events); }
+  };
+
+  std::unique_ptr<Event[], FreeMemory> events_;  // Aligned for direct reads.
+  std::size_t capacity_bytes_ = 0;
   EventRange range_;
 };
 

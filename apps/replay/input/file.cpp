@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstdlib>
 #include <system_error>
@@ -51,11 +53,15 @@ void write_all(std::size_t size, const std::string& name, const Transfer& transf
 
 File::File(int descriptor, std::string name) : descriptor_(descriptor), name_(std::move(name)) {}
 
-File::File(File&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)), name_(std::move(other.name_)) {}
+File::File(File&& other) noexcept
+    : descriptor_(std::exchange(other.descriptor_, -1)),
+      name_(std::move(other.name_)),
+      read_alignment_(other.read_alignment_) {}
 
 File& File::operator=(File&& other) noexcept {
   std::swap(descriptor_, other.descriptor_);
   std::swap(name_, other.name_);
+  std::swap(read_alignment_, other.read_alignment_);
   return *this;
 }
 
@@ -111,9 +117,33 @@ std::size_t File::read_next(std::span<std::byte> buffer) {
 }
 
 std::size_t File::read_at(std::uint64_t offset, std::span<std::byte> buffer) const {
-  return transfer_all(buffer.size(), "read", name_, [&](std::size_t done) {
+  return transfer_all(buffer.size(), "read", name_, [&](std::size_t done) -> ssize_t {
+    if (done % read_alignment_ != 0) {
+      return 0;  // A direct read ends unaligned only at the end of the file.
+    }
     return ::pread(descriptor_, &buffer[done], buffer.size() - done, static_cast<off_t>(offset + done));
   });
+}
+
+bool File::is_cached(std::uint64_t offset) const noexcept {
+  std::byte byte{};
+  const iovec vector{&byte, 1};
+  ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_RANDOM);  // A miss must not start read-ahead.
+  const bool is_read = ::preadv2(descriptor_, &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT) == 1;
+  ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_NORMAL);
+  return is_read;
+}
+
+void File::try_direct_reads() noexcept {
+  const int flags = ::fcntl(descriptor_, F_GETFL);
+  // A file system may accept the flag and need a larger alignment.
+  alignas(kDirectIoAlignment) std::array<std::byte, kDirectIoAlignment> block;
+  if (::fcntl(descriptor_, F_SETFL, flags | O_DIRECT) == 0 &&
+      ::pread(descriptor_, block.data(), block.size(), kDirectIoAlignment) >= 0) {
+    read_alignment_ = kDirectIoAlignment;
+  } else {
+    ::fcntl(descriptor_, F_SETFL, flags);
+  }
 }
 
 void File::write_at(std::uint64_t offset, std::span<const std::byte> bytes) {

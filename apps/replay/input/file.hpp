@@ -9,6 +9,9 @@
 
 namespace rankscan::replay {
 
+// Of the address, the offset and the size of a direct read.
+inline constexpr std::size_t kDirectIoAlignment = 4096;
+
 class File {
  public:
   [[nodiscard]] static File open_for_reading(const std::filesystem::path& path);
@@ -35,6 +38,12 @@ class File {
   // Both return the byte count, which is less than buffer.size() only at the end of the file.
   [[nodiscard]] std::size_t read_next(std::span<std::byte> buffer);
   [[nodiscard]] std::size_t read_at(std::uint64_t offset, std::span<std::byte> buffer) const;
+  // Whether the byte at `offset` is known to be in the page cache.
+  [[nodiscard]] bool is_cached(std::uint64_t offset) const noexcept;
+  // Makes later reads bypass the page cache, if the file system can. They must then be aligned.
+  void try_direct_reads() noexcept;
+  // The multiple to which the size of a read must be rounded up.
+  [[nodiscard]] std::size_t get_read_alignment() const noexcept { return read_alignment_; }
   void write_at(std::uint64_t offset, std::span<const std::byte> bytes);
   void write_next(std::span<const std::byte> bytes);
   // Allocates the first `size` bytes, if the file system can do so without writing them.
@@ -52,6 +61,7 @@ class File {
 
   int descriptor_ = -1;
   std::string name_;
+  std::size_t read_alignment_ = 1;
 };
 
 // Makes the creation or renaming of `path` durable.

@@ -141,7 +141,7 @@ ShardHeader read_shard_header(const File& file, const ShardManifest& manifest, s
                                  describe_shard(header.shard, header.layout, header.input_id),
                                  describe_shard(shard, manifest.layout, get_input_id(manifest.summary))));
   }
-  check_file_size(file, sizeof(header) + manifest.layout.count_events(shard) * sizeof(StoredEvent));
+  check_file_size(file, kShardHeaderBytes + manifest.layout.count_events(shard) * sizeof(StoredEvent));
   return header;
 }
 

@@ -59,7 +59,10 @@ struct ShardManifest {
   EventSummary summary;
 };
 
-// The events of the shard follow it, as StoredEvent.
+// Zeros follow the header up to this offset, and then the events of the shard, as StoredEvent.
+inline constexpr std::uint64_t kShardHeaderBytes = 4096;
+static_assert(kShardHeaderBytes % kDirectIoAlignment == 0);
+
 struct ShardHeader {
   std::array<char, 8> magic = kShardMagic;
   std::uint32_t version = kShardFormatVersion;

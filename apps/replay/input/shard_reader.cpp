@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <random>
 #include <system_error>
 
 #include "replay/input/input_error.hpp"
@@ -12,29 +13,38 @@ namespace rankscan::replay {
 namespace {
 
 // journal/shards.md has the measurements behind these sizes.
-constexpr std::uint64_t kMaxBufferEventCount = 4096;
-constexpr std::uint64_t kMaxBufferedEventCount = 2 << 20;  // Over all shards.
-constexpr std::uint64_t kPrefetchBufferCount = 8;          // The length of one read-ahead request.
-// The step loop reads each event twice, to fold it and to apply it. Buffers are added until they span that distance.
-constexpr std::size_t kMaxRankBufferCount = 16;
+constexpr std::uint64_t kCachedChunkEventCount = 4096;
+constexpr std::uint64_t kDirectChunkEventCount = 12'288;
+static_assert(kDirectChunkEventCount * sizeof(StoredEvent) % kDirectIoAlignment == 0);
+constexpr std::size_t kDirectAheadChunkCount = 2;
+constexpr std::uint64_t kScatteredChunkEventCount = 256;
+constexpr std::uint64_t kMaxReaderEventCount = 2 << 20;  // In the buffers of a reader of all events.
+constexpr std::uint64_t kMaxHostEventCount = 16 << 20;   // In the buffers of all ranks of a host,
+constexpr std::uint64_t kMinRankEventCount = 128 << 10;  // but each may have this many.
+constexpr std::uint64_t kMaxWindowStepCount = 1024;      // Of the step loop.
 constexpr std::size_t kMaxOpenShardCount = 32;
 // With other steps than the shards were written for, every rank opens every shard.
 constexpr std::uint64_t kMaxRankShardPairCount = 1 << 16;
 
+// Samples a few pages. They are random, because a failed attempt may bring its page into the cache.
+bool is_mostly_cached(const File& file) {
+  constexpr int kSampleCount = 3;
+  std::minstd_rand random(std::random_device{}());
+  std::uniform_int_distribution<std::uint64_t> offsets(0, file.get_size() - 1);
+  for (int sample = 0; sample < kSampleCount; ++sample) {
+    if (!file.is_cached(offsets(random))) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 ShardReader::ShardReader(std::filesystem::path directory)
-    : directory_(std::move(directory)), manifest_(read_manifest(directory_)) {
-  set_active_shard_count(manifest_.layout.shard_count, 1);
-}
-
-void ShardReader::set_active_shard_count(std::uint64_t shard_count, std::size_t max_buffer_count) {
-  shards_.clear();
-  open_shard_count_ = 0;
-  const std::uint64_t shard_event_count = kMaxBufferedEventCount / (shard_count + 1) + 1;
-  buffer_event_count_ = std::min(kMaxBufferEventCount, shard_event_count);
-  max_buffer_count_ = std::min<std::uint64_t>(max_buffer_count, shard_event_count / buffer_event_count_);
-}
+    : directory_(std::move(directory)),
+      manifest_(read_manifest(directory_)),
+      pattern_{manifest_.layout.shard_count, kMaxReaderEventCount / manifest_.layout.shard_count} {}
 
 ShardReader::OpenShard ShardReader::open_shard(std::uint32_t index) const {
   const std::filesystem::path path = get_shard_path(directory_, index);
@@ -83,58 +93,57 @@ void ShardReader::prepare_reads(const ReadPlan& plan) {
   for (const std::uint32_t index : indices) {
     std::ignore = open_shard(index);
   }
-  set_active_shard_count(indices.size(), is_sequential ? kMaxRankBufferCount : 1);
-  is_sequential_ = is_sequential;
+  const std::uint64_t shard_count = std::max<std::uint64_t>(indices.size(), 1);
+  const std::uint64_t rank_event_count =
+      std::max(kMinRankEventCount, kMaxHostEventCount * plan.host_count / plan.partition.rank_count);
+  const std::uint64_t window_event_count = layout.event_count / plan.partition.rank_count *
+                                           std::min(kMaxWindowStepCount, plan.partition.step_count) /
+                                           plan.partition.step_count;
+  const std::uint64_t margin_event_count = shard_count * (kDirectAheadChunkCount + 3) * kDirectChunkEventCount;
+  buffers_.clear();
+  pattern_ = {shard_count, rank_event_count / shard_count + 1, is_sequential,
+              is_sequential && window_event_count + margin_event_count <= rank_event_count};
 }
 
 std::span<const Event> ShardReader::read_valid_range(EventRange range) {
   const ShardLocation location = manifest_.layout.locate_events(range);
-  Shard& shard = shards_[location.shard];
-  std::vector<EventBuffer>& buffers = shard.buffers;
-  auto buffer = std::ranges::find_if(
-      buffers, [&](const EventBuffer& candidate) { return candidate.contains_event(location.range.begin); });
-  if (buffer == buffers.end()) {
-    const std::uint64_t index = location.range.begin;
-    const bool was_evicted_early =
-        index < shard.loaded_end && shard.loaded_end - index <= max_buffer_count_ * buffer_event_count_;
-    if (buffers.empty() || (was_evicted_early && buffers.size() < max_buffer_count_)) {
-      buffers.emplace_back();
-    }
-    buffer = buffers.end() - 1;
-    load_events(location, shard, *buffer);
+  std::unique_ptr<ShardBuffer>& buffer = buffers_[location.shard];
+  if (!buffer) {
+    buffer = make_buffer(location.shard);
   }
-  std::rotate(buffers.begin(), buffer, buffer + 1);
-  return buffers.front().get_events(location.range);
+  return buffer->read_events(location.range);
 }
 
-void ShardReader::load_events(const ShardLocation& location, Shard& shard, EventBuffer& buffer) {
-  if (!shard.open_shard) {
-    shard.open_shard = open_shard(location.shard);
-    ++open_shard_count_;
+void ShardReader::load_events(const OpenShard& shard, EventRange range, EventBuffer& buffer) const {
+  buffer.load_events({shard.file, kShardHeaderBytes, shard.checksum_seed, manifest_.summary.book_names.size()}, range);
+}
+
+std::unique_ptr<ShardBuffer> ShardReader::make_buffer(std::uint32_t index) const {
+  const std::uint64_t event_count = manifest_.layout.count_events(index);
+  ShardBufferSizes sizes{std::min(pattern_.max_buffered_event_count,
+                                  pattern_.is_sequential ? kCachedChunkEventCount : kScatteredChunkEventCount)};
+  if (pattern_.shard_count > kMaxOpenShardCount) {
+    // The kernel's read-ahead does not outlive a descriptor.
+    return std::make_unique<ShardBuffer>(event_count, sizes, [this, index](EventRange range, EventBuffer& buffer) {
+      const OpenShard shard = open_shard(index);
+      constexpr std::uint64_t kHintChunkCount = 16;
+      const std::uint64_t hint_event_count = kHintChunkCount * (range.end - range.begin);
+      if (range.begin % hint_event_count == 0) {
+        shard.file.prefetch_range(kShardHeaderBytes + range.begin * sizeof(StoredEvent),
+                                  2 * hint_event_count * sizeof(StoredEvent));
+      }
+      load_events(shard, range, buffer);
+    });
   }
-  const EventArray array{shard.open_shard->file, sizeof(ShardHeader), shard.open_shard->checksum_seed,
-                         manifest_.summary.book_names.size()};
-  if (is_sequential_) {
-    const std::uint64_t shard_end = manifest_.layout.count_events(location.shard);
-    const std::uint64_t begin = location.range.begin - location.range.begin % buffer_event_count_;
-    // One request is in flight while the events of the previous one are used.
-    const std::uint64_t request_event_count = kPrefetchBufferCount * buffer_event_count_;
-    shard.prefetched_end = std::max(shard.prefetched_end, begin);
-    for (; shard.prefetched_end < std::min(shard_end, begin + request_event_count + 1);
-         shard.prefetched_end += request_event_count) {
-      array.file.prefetch_range(array.byte_offset + shard.prefetched_end * sizeof(StoredEvent),
-                                request_event_count * sizeof(StoredEvent));
-    }
-    shard.loaded_end = std::max(shard.loaded_end, begin + buffer_event_count_);
-    buffer.load_events(array, {begin, std::min(shard_end, begin + buffer_event_count_)});
-  } else {
-    const auto [begin, end] = location.range;
-    buffer.load_events(array, {begin, std::min(end, begin + buffer_event_count_)});
+  const auto shard = std::make_shared<OpenShard>(open_shard(index));
+  // Filling the page cache with data that is read once can take longer than the disk does.
+  if (pattern_.is_read_once && event_count > kDirectChunkEventCount && !is_mostly_cached(shard->file)) {
+    shard->file.try_direct_reads();
+    sizes = {.chunk_event_count = kDirectChunkEventCount, .ahead_chunk_count = kDirectAheadChunkCount};
   }
-  if (open_shard_count_ > kMaxOpenShardCount) {
-    shard.open_shard.reset();
-    --open_shard_count_;
-  }
+  sizes.max_chunk_count = pattern_.is_read_once ? pattern_.max_buffered_event_count / sizes.chunk_event_count : 2;
+  return std::make_unique<ShardBuffer>(
+      event_count, sizes, [this, shard](EventRange range, EventBuffer& buffer) { load_events(*shard, range, buffer); });
 }
 
 }  // namespace rankscan::replay

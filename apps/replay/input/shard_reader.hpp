@@ -3,14 +3,15 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
-#include "replay/input/event_buffer.hpp"
 #include "replay/input/event_stream.hpp"
+#include "replay/input/shard_buffer.hpp"
 #include "replay/input/shard_format.hpp"
 
 namespace rankscan::replay {
@@ -34,25 +35,22 @@ class ShardReader final : public EventReader {
     File file;
     std::uint64_t checksum_seed = 0;
   };
-  struct Shard {
-    std::optional<OpenShard> open_shard;  // Kept for the first few shards only.
-    std::vector<EventBuffer> buffers;     // The most recently used is first.
-    std::uint64_t loaded_end = 0;         // The greatest so far, like the next.
-    std::uint64_t prefetched_end = 0;
+  struct ReadPattern {
+    std::uint64_t shard_count = 1;               // That are read in turns.
+    std::uint64_t max_buffered_event_count = 0;  // Of each of them.
+    bool is_sequential = true;                   // If false, the events that follow a request are probably not needed.
+    bool is_read_once = false;  // The buffers can hold all events between their fold and their application.
   };
 
   [[nodiscard]] std::span<const Event> read_valid_range(EventRange range) override;
   [[nodiscard]] OpenShard open_shard(std::uint32_t index) const;
-  void set_active_shard_count(std::uint64_t shard_count, std::size_t max_buffer_count);
-  void load_events(const ShardLocation& location, Shard& shard, EventBuffer& buffer);
+  [[nodiscard]] std::unique_ptr<ShardBuffer> make_buffer(std::uint32_t index) const;
+  void load_events(const OpenShard& shard, EventRange range, EventBuffer& buffer) const;
 
   std::filesystem::path directory_;
   ShardManifest manifest_;
-  std::unordered_map<std::uint32_t, Shard> shards_;
-  std::size_t open_shard_count_ = 0;
-  std::size_t max_buffer_count_ = 1;  // Of each shard.
-  std::uint64_t buffer_event_count_ = 1;
-  bool is_sequential_ = true;  // If false, the events that follow a request are probably not needed.
+  ReadPattern pattern_;
+  std::unordered_map<std::uint32_t, std::unique_ptr<ShardBuffer>> buffers_;
 };
 
 }  // namespace rankscan::replay

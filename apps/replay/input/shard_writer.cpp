@@ -26,7 +26,7 @@ class ShardFileWriter {
       : path_(get_shard_path(directory, header.shard)), header_(header) {
     const std::uint64_t event_count = header.layout.count_events(header.shard);
     // The files grow in turns, and would otherwise be interleaved on the disk.
-    File::create_new(path_).reserve_space(sizeof(ShardHeader) + event_count * sizeof(StoredEvent));
+    File::create_new(path_).reserve_space(kShardHeaderBytes + event_count * sizeof(StoredEvent));
     buffer_.resize(std::min<std::uint64_t>(buffer_event_count, event_count));
   }
 
@@ -57,7 +57,7 @@ class ShardFileWriter {
  private:
   void flush_buffer() {
     File file = File::open_for_writing(path_);
-    const std::uint64_t offset = sizeof(ShardHeader) + written_count_ * sizeof(StoredEvent);
+    const std::uint64_t offset = kShardHeaderBytes + written_count_ * sizeof(StoredEvent);
     const std::span<const std::byte> bytes = std::as_bytes(std::span(buffer_).first(buffered_count_));
     file.write_at(offset, bytes);
     file.start_writeback(offset, bytes.size());

@@ -1,6 +1,8 @@
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
-#include <numeric>
+#include <atomic>
 #include <random>
 #include <set>
 
@@ -8,6 +10,7 @@
 #include "harness/subprocess.hpp"
 #include "replay/input/conversion.hpp"
 #include "replay/input/shard_reader.hpp"
+#include "replay/input/trade_format.hpp"
 #include "unit/trade_input/csv_conversion.hpp"
 
 namespace rankscan::replay {
@@ -104,6 +107,57 @@ TEST_F(ShardTest, ARankOfAnyJobReadsItsStepsInAnyOrder) {
   }
 }
 
+// Such a shard is read directly, by other threads.
+TEST_F(ShardTest, ReadsAShardThatIsNotInThePageCacheAndReportsItsDamageWhenItIsReached) {
+  const Partition partition{100'003, 2000, 1};
+  const std::filesystem::path directory = write_directory(make_csv_text(partition.event_count), {1, 2000});
+  const std::filesystem::path path = get_shard_path(directory, 0);
+  ShardReader reader(directory);
+  const auto prepare_cold_reads = [&] {
+    const int descriptor = open(path.c_str(), O_RDONLY);
+    EXPECT_EQ(fsync(descriptor), 0);
+    EXPECT_EQ(posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED), 0);
+    close(descriptor);
+    reader.prepare_reads({partition, 0});
+  };
+  prepare_cold_reads();
+  expect_events(reader, {0, partition.event_count});
+  prepare_cold_reads();
+  std::mt19937 random(2);
+  for (int read = 0; read < 100; ++read) {
+    expect_events(reader, partition.get_range(random() % partition.step_count, 0));
+  }
+  File::open_for_writing(path).write_at(std::filesystem::file_size(path) - 8, std::array{std::byte{9}});
+  prepare_cold_reads();
+  expect_events(reader, {0, 90'000});
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_THAT(
+        [&] {
+          expect_events(reader, {90'000, partition.event_count});
+        },
+        throws_input_error("event 100002 is invalid"));
+  }
+}
+
+TEST_F(ShardTest, TheBufferGrowsUntilEachChunkIsLoadedOnceAndStaysCorrectAtItsLimit) {
+  constexpr std::uint64_t kEventCount = 3000;
+  const PreparedTradeFile prepared({{make_temporary_file(make_csv_text(kEventCount)).get_descriptor_path()}, {}});
+  const File file = File::open_for_reading(prepared.get_path());
+  for (const std::uint64_t distance : {0, 45, 200}) {
+    std::atomic<int> load_count = 0;
+    ShardBuffer buffer(kEventCount, {10, 9, 2}, [&](EventRange range, EventBuffer& chunk) {
+      ++load_count;
+      chunk.load_events({file, sizeof(TradeFileHeader), 0, 3}, range);
+    });
+    for (std::uint64_t folded = distance; folded < kEventCount; folded += 7) {
+      for (const std::uint64_t index : {folded, folded - distance}) {
+        ASSERT_EQ(buffer.read_events({index, kEventCount}).front().quantity, index * kQuantityScale);
+      }
+    }
+    EXPECT_EQ(load_count <= 305, distance <= 45) << load_count;
+  }
+}
+
 TEST_F(ShardTest, AHostHasItsRanksShardsAndThoseThatItBacksUp) {
   constexpr int kRankCount = 14;
   constexpr int kHostCount = 4;
@@ -160,6 +214,8 @@ TEST_F(ShardTest, DetectsEveryChangedByte) {
   for (const auto& path : {get_manifest_path(directory), get_shard_path(directory, 1)}) {
     File file = File::open_for_writing(path);
     for (std::uint64_t offset = 0; offset < file.get_size(); ++offset) {
+      if (path.filename() != "manifest" && offset == sizeof(ShardHeader))
+        offset = kShardHeaderBytes;  // Skips the padding.
       std::array<std::byte, 1> original{};
       read_exactly(file, offset, original);
       file.write_at(offset, std::array{original[0] ^ std::byte{1}});
@@ -173,7 +229,7 @@ TEST_F(ShardTest, DetectsTheEventsOfAnotherInputBehindTheRightHeader) {
   const std::filesystem::path directory = write_directory(make_csv_text(6), {1, 1});
   const std::string other = test::read_file(get_shard_path(write_directory(make_csv_text(6, 2), {1, 1}), 0));
   File::open_for_writing(get_shard_path(directory, 0))
-      .write_at(sizeof(ShardHeader), std::as_bytes(std::span(other)).subspan(sizeof(ShardHeader)));
+      .write_at(kShardHeaderBytes, std::as_bytes(std::span(other)).subspan(kShardHeaderBytes));
   EXPECT_THAT([&] { ShardReader(directory).copy_events({0, 6}, [](auto) {}); }, throws_input_error("is corrupt"));
 }
 
