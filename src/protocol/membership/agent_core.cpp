@@ -161,13 +161,13 @@ void AgentCore::observe_job_membership() {
     context_.platform.report_event(observed_membership_->version.id, *description);
   }
   std::vector<int> ranks = get_job().list_job_ranks();
-  if (ranks == local_ranks_) return;
+  const int host_id = job_options_.self.host_id;
+  if (formation.is_spare() && !formation.is_excluded() && (!previous || previous->find_host(host_id))) {
+    context_.platform.report_event(observed_membership_->version.id + job_options_.self.incarnation,
+                                   fmt::format("the job runs without host {}, which waits as a spare", host_id));
+  }
+  has_rank_change_ |= ranks != local_ranks_;
   local_ranks_ = std::move(ranks);
-  has_rank_change_ = true;
-  if (!local_ranks_.empty()) return;
-  context_.platform.report_event(observed_membership_->version.id + job_options_.self.incarnation,
-                                 fmt::format("other hosts have taken over the ranks of host {}, which waits as a spare",
-                                             job_options_.self.host_id));
 }
 
 std::optional<std::vector<int>> AgentCore::take_rank_change() {

@@ -70,7 +70,7 @@ HostStatus Formation::make_status() {
 void Formation::check_settings() {
   if (is_excluded_ || !membership_) return;
   JobSettings settings = membership_->settings;
-  if (state_.settings && membership_->epoch_count > 0) settings = *state_.settings;
+  if (membership_->epoch_count > 0) settings = state_.settings.value_or(options_.apply_local_settings(settings));
   settings.takeover_after_ns = membership_->settings.takeover_after_ns;
   if (options_.communicator_id == 0) settings.rank_count = options_.rank_count;
   if (auto difference = describe_difference(membership_->settings, "the running job", settings, "this host")) {
@@ -97,7 +97,11 @@ void Formation::on_message(Nanoseconds now, const Address& source, const Formati
   if (message.receiver_incarnation != options_.self.incarnation) {
     on_misaddressed_message(sender, message.body);
   } else {
-    if (!membership_ || membership_->find_host(sender.host_id)) contact_time_ = now;
+    if (!membership_ || membership_->find_host(sender.host_id)) {
+      contact_time_ = now;
+    } else {
+      spares_[sender.host_id] = sender;
+    }
     const bool is_handled = handle_unversioned_message(now, sender, message);
     if (message.get_version() > get_version()) {
       on_newer_message(now, sender, message.body);
@@ -258,9 +262,9 @@ void Formation::run_rendezvous(Nanoseconds now) {
   std::optional<Membership> membership = rendezvous_->on_tick(now);
   merge_summary(rendezvous_->get_summary());
   if (!membership) return;
-  const std::map<int, Peer> spares = rendezvous_->get_spares();
+  spares_ = rendezvous_->get_spares();
   adopt_membership(now, options_.self, std::move(*membership), nullptr);
-  for (const auto& [host_id, spare] : spares) outbox_.emplace_back(spare, *membership_);
+  for (const auto& [host_id, spare] : spares_) outbox_.emplace_back(spare, *membership_);
 }
 
 // A new tree gets its first tick in the next call, after the caller has named the paths to warm.
@@ -279,7 +283,19 @@ void Formation::on_tick(Nanoseconds now) {
     if (const std::optional<Poll>& poll = reconfiguration_->get_poll()) merge_summary(poll->summary);
     if (update) apply_update(now, options_.self, *update);
   }
+  if (summary_.termination && is_member() && !std::exchange(has_notified_spares_, true)) notify_spares();
   seal_messages();
+}
+
+// The job may end before their next query. A lost host that was only paused finds these messages when it continues.
+void Formation::notify_spares() {
+  for (const Peer& peer : reconfiguration_->get_neighbors().list_former_hosts())
+    spares_.try_emplace(peer.host_id, peer);
+  for (const auto& [host_id, spare] : spares_) {
+    if (membership_->find_host(host_id)) continue;
+    outbox_.emplace_back(spare, *membership_);
+    outbox_.emplace_back(spare, Progress{.summary = summary_});
+  }
 }
 
 // A message must carry the membership and the ballot under which it was produced.

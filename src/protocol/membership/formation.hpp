@@ -69,6 +69,7 @@ class Formation {
   void adopt_membership(Nanoseconds now, const Peer& sender, Membership membership, const MembershipUpdate* update);
   void set_membership(Nanoseconds now, Membership membership);
   void run_rendezvous(Nanoseconds now);
+  void notify_spares();
   void merge_summary(const StatusSummary& summary);
   void check_settings();
   void exclude_host(std::string reason);
@@ -96,6 +97,8 @@ class Formation {
   Nanoseconds earliest_request_time_ = 0;
   std::vector<int> replaced_hosts_;
   std::optional<Nanoseconds> contact_time_;
+  std::map<int, Peer> spares_;  // That have sent to this host, by identifier.
+  bool has_notified_spares_ = false;
   bool was_member_ = false;
   bool is_excluded_ = false;
 };

@@ -28,7 +28,7 @@ void FormationCoordinator::on_status(Nanoseconds now, const HostStatus& status) 
   if (const std::optional<int> host = membership_.find_host(status.peer.host_id)) {
     std::optional<Entry>& slot =
         membership_.find_member(status.peer) ? hosts_[*host].member : hosts_[*host].replacement;
-    entry = slot ? &*slot : &slot.emplace();
+    entry = slot ? &*slot : &slot.emplace(Entry{});
   } else {
     entry = &spares_[status.peer.host_id];
   }

@@ -17,6 +17,8 @@ struct FormationOptions {
   int estimated_host_count = 1;  // Scales the timers if host_count is 0.
   Peer self;
   HostCapacity capacity;
+  // What this host's command line makes of a running job's settings, so that a spare is checked before it has ranks.
+  std::function<JobSettings(const JobSettings&)> apply_local_settings = std::identity();
   bool is_rendezvous_host = false;            // It forms the job's first membership.
   std::uint64_t rendezvous_hash = 0;          // Distinguishes jobs that share a key.
   std::vector<Address> contacts;              // Agents through which the host finds the job.

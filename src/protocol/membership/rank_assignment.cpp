@@ -125,11 +125,7 @@ std::optional<Membership> reassign_ranks(const Membership& current, const LostHo
   next.former_hosts.clear();
   const std::set<int> used_ids(rank_hosts.begin(), rank_hosts.end());
   for (const auto& [host_id, peer] : peers) {
-    if (used_ids.contains(host_id)) {
-      next.hosts.push_back(peer);
-    } else {
-      next.former_hosts.push_back({.host_id = host_id, .address = peer.address});
-    }
+    (used_ids.contains(host_id) ? next.hosts : next.former_hosts).push_back(peer);
   }
   set_placement(next, rank_hosts);
   return next;

@@ -43,6 +43,12 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
       .self = {options.host_id, transport::generate_random_id() | 1U,
                transport::get_bound_address(network.socket.get())},
       .capacity = {job.local_rank_count, job.has_partial_input},
+      .apply_local_settings =
+          [&options](const protocol::JobSettings& running) {
+            return resolve_settings(options, {.timeout_ns = running.timeout_ns,
+                                              .agreement = running.plan.agreement,
+                                              .parenthesisation = running.plan.parenthesisation});
+          },
       .is_rendezvous_host = network.is_rendezvous_host,
       .rendezvous_hash = XXH3_64bits(job.rendezvous.data(), job.rendezvous.size()),
       .contacts = network.contacts,

@@ -32,6 +32,19 @@ class HostNames : public testing::Test {
     return Subprocess(make_isolated_command(setup_ + " && " + setup, command)).wait();
   }
 
+  // In `script`, `start_node N` starts the launcher of node N of 3 in the background. Its output goes to $log.
+  [[nodiscard]] ProcessResult run_script(const std::string& setup, const std::string& arguments,
+                                         const std::string& script) const {
+    const std::string prologue = fmt::format(
+        R"(log={}; start_node() {{ "$0" run -n 3 --nodes 3 --node-rank $1 --key-file {} --timeout 1s --rendezvous beta:9000 -- {} {} >>$log 2>&1 & }}
+           wait_for() {{ until [ $(grep -c "$1" $log) -ge $2 ]; do sleep 0.05; done; }}
+           trap 'cat $log' EXIT; touch $log; )",
+        (directory_.get_path() / "log").string(), key_file_, get_program_path("recovering_rank"), arguments);
+    return Subprocess(make_isolated_command(setup_ + " && " + setup,
+                                            {"sh", "-c", prologue + script, get_program_path("rankscan")}))
+        .wait();
+  }
+
  private:
   TemporaryDirectory directory_;
   std::string key_file_ = create_key_file(directory_);
@@ -55,6 +68,31 @@ TEST_F(HostNames, ARendezvousThatDoesNotResolveNamesTheOption) {
   const ProcessResult result = run_nodes("true", "1", "--rendezvous empty..label:9000");
   EXPECT_NE(result.exit_status, 0);
   EXPECT_THAT(result.standard_error, AllOf(HasSubstr("cannot resolve host 'empty..label'"), HasSubstr("--rendezvous")));
+}
+
+TEST_F(HostNames, ARendezvousIsResolvedAgainUntilItsNameExists) {
+  expect_finished(run_script("true", "", R"(
+    for node in 0 1 2; do start_node $node; done; wait_for retrying 3
+    echo 127.0.2.1 beta >>/etc/hosts; wait)"),
+                  3);
+}
+
+TEST_F(HostNames, ARendezvousThatNeverResolvesFailsAtTheRecoverTimeout) {
+  const ProcessResult result = run_nodes("true", "1", "--rendezvous beta:9000 --recover-timeout 300ms");
+  EXPECT_NE(result.exit_status, 0);
+  EXPECT_THAT(result.standard_error, AllOf(HasSubstr("error: cannot resolve host 'beta'"), HasSubstr("--rendezvous")));
+}
+
+// The first address stays usable for the other hosts, but no longer reaches the rendezvous port.
+TEST_F(HostNames, NodeZeroMayReturnAtAnotherAddress) {
+  const std::string setup = "ip rule add pref 10 table local && ip rule del pref 0";
+  const std::string block = "ip rule add pref 5 to 127.0.2.1 dport 9000 blackhole";
+  if (!can_isolate(setup + " && " + block)) GTEST_SKIP() << "cannot add routing rules in a user namespace";
+  expect_finished(run_script(setup, "recoveries=1", R"(
+    echo 127.0.2.1 beta >/etc/hosts; start_node 1; start_node 2; start_node 0; wait_for connected 3
+    kill -TERM $!; wait $!; )" + block + R"(
+    echo 127.0.2.2 beta >/etc/hosts; start_node 0; wait)"),
+                  3, 1);
 }
 
 TEST_F(HostNames, ARendezvousThatResolvesToLoopbackOnAnotherHostNamesTheOption) {

@@ -40,7 +40,9 @@ void ControlNetwork::run_agent(std::uint16_t port) {
 }
 
 void ControlNetwork::send_message(std::uint16_t source, std::uint16_t destination, Bytes message) {
-  const auto is_faulty = [this] { return static_cast<double>(draw_below(10'000)) < model_.loss_probability * 10'000; };
+  const auto draw_event = [this](double probability) {
+    return static_cast<double>(draw_below(10'000)) < probability * 10'000;
+  };
   Nanoseconds ready_time = 0;
   if (model_.path_setup_ns > 0) {
     ready_time = path_ready_times_.try_emplace({source, destination}, now_ + model_.path_setup_ns).first->second;
@@ -55,8 +57,8 @@ void ControlNetwork::send_message(std::uint16_t source, std::uint16_t destinatio
     slot.idle_time = std::max(slot.idle_time, now_) + model_.send_cost_ns;
     if (is_blocked(source, destination)) continue;
     const Nanoseconds delay_ns = std::max(slot.idle_time, ready_time) - now_ + model_.latency_ns;
-    const int duplicate_count = is_faulty() && is_faulty() ? 1 : 0;
-    for (int copy = duplicate_count + (is_faulty() ? 0 : 1); copy > 0; --copy) {
+    const int duplicate_count = draw_event(model_.loss_probability * model_.loss_probability) ? 1 : 0;
+    for (int copy = duplicate_count + (draw_event(model_.loss_probability) ? 0 : 1); copy > 0; --copy) {
       schedule_event(delay_ns + draw_below(model_.jitter_ns + 1),
                      [this, destination, fragment = Fragment{source, bytes}]() mutable {
                        deliver_fragment(destination, std::move(fragment));

@@ -143,6 +143,14 @@ TEST(Takeover, SpareReplacesTheRendezvousHostAlthoughSurvivorsMayNot) {
   EXPECT_THAT(job.get_exits().at(3).message, HasSubstr("(--recover-timeout) for host 1"));
 }
 
+TEST(Takeover, PausedHostLearnsThatTheJobHasEndedWithoutIt) {
+  SimulatedJob job(make_replay_settings(3), {});
+  start_job(job);
+  job.pause_agent(1, 30 * kSecondNs);
+  ASSERT_TRUE(job.run_to_end(31 * kSecondNs));
+  expect_success(job);
+}
+
 TEST(Takeover, HostThatReturnsBeforeTheDeadlineKeepsItsRanks) {
   JobSettings settings = make_replay_settings(5);
   settings.takeover_after_ns = 20 * kSecondNs;
