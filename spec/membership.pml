@@ -45,7 +45,7 @@ byte proposal[BALLOTS + 1];
 byte voters[BALLOTS + 1]; /* In the current phase. */
 byte member_voters[BALLOTS + 1];
 byte restarted_voters[BALLOTS + 1];
-byte coordinator[BALLOTS + 1]; /* Its host plus 1, or 0 once that agent has died. */
+byte coordinator[BALLOTS + 1]; /* Its host plus 1, or 0 once it has ended. */
 byte greatest_accepted[BALLOTS + 1];
 
 #ifdef BUG_MAJORITY_OF_THE_FIRST_MEMBERSHIP_SUFFICES
@@ -97,16 +97,22 @@ byte greatest_accepted[BALLOTS + 1];
 /* For the check only: the agents that restarted after a membership was created, and so have none of its state. */
 byte younger_agents[BALLOTS + 1];
 
+/* An agent stops coordinating when it promises a greater ballot, adopts a membership or dies. */
+inline end_ballots_below(limit) {
+  for (i : 1 .. limit - 1) { coordinator[i] = (coordinator[i] == h + 1 -> 0 : coordinator[i]) }
+}
+
 inline adopt_membership() {
   if
   :: known[h] != chosen[b] -> known[h] = chosen[b];
-     promised[h] = 0; accepted[h] = 0
+     promised[h] = 0; accepted[h] = 0; end_ballots_below(BALLOTS + 1)
   :: else
   fi;
   assert(!(RUNS_EPOCH(known[h], h) && HAS(younger_agents[known[h]], h)))
 }
 
 inline answer_poll() {
+  end_ballots_below(b);
   promised[h] = (promised[h] > b -> promised[h] : b);
   voters[b] = voters[b] | BIT(h);
   member_voters[b] = member_voters[b] | (IS_MEMBER(base[b], h) -> BIT(h) : 0);
@@ -126,7 +132,11 @@ inline propose_membership() {
   if
   :: MUST_REPEAT(b) -> proposal[b] = proposal[greatest_accepted[b]]
   :: else ->
-     select (i : 1 .. ALL_HOSTS);
+     /* The hosts of a membership matter only if a ballot remains for its successor. */
+     if
+     :: ballot_count < BALLOTS -> select (i : 1 .. ALL_HOSTS)
+     :: else -> i = ALL_HOSTS
+     fi;
      proposal[b] = b; hosts[b] = i; members[b] = i; generation[b] = generation[base[b]] + 1
   fi;
   voters[b] = 0; member_voters[b] = 0; greatest_accepted[b] = 0
@@ -152,14 +162,9 @@ inline restart_agent() {
     :: i == 0 || proposal[i] == i -> members[i] = members[i] & ~BIT(h); younger_agents[i] = younger_agents[i] | BIT(h)
     :: else
     fi;
-    /* A ballot ends with the agent that coordinates it. */
-    if
-    :: i > 0 && coordinator[i] == h + 1 -> coordinator[i] = 0
-    :: else
-    fi;
     restarted_voters[i] = restarted_voters[i] | (proposal[i] != 0 -> (voters[i] & BIT(h)) : 0)
   }
-  promised[h] = 0; accepted[h] = 0;
+  promised[h] = 0; accepted[h] = 0; end_ballots_below(BALLOTS + 1);
   if
   :: b = 0
   :: chosen[b] != 0
