@@ -34,11 +34,16 @@ bool StepApplier::run_phase(std::uint64_t step, StepPhase phase, Function&& func
 [[gnu::hot]] bool StepApplier::accept_step(const StepProgram::Parameters& parameters, const std::byte* prefix,
                                            const std::byte* total) {
   apply_pending_step();
+  const bool has_new_parameters = parameters_ != parameters;
   parameters_ = parameters;
   if (rank_ == 0) {
     std::copy_n(carry_.get(), operation_.get_vector_bytes(), state_.get());
   } else {
     run_phase(next_step_, StepPhase::kPrefix, [&] { operation_.combine_vectors(carry_.get(), prefix, state_.get()); });
+  }
+  if (store_ != nullptr && store_->has_state_log()) {
+    store_->log_state({state_.get(), operation_.get_vector_bytes()}, {carry_.get(), operation_.get_vector_bytes()},
+                      has_new_parameters);
   }
   if (!run_phase(next_step_, StepPhase::kCarry,
                  [&] { operation_.combine_vectors(carry_.get(), total, previous_carry_.get()); })) {

@@ -7,6 +7,7 @@
 
 #include "loop/batch_pipeline.hpp"
 #include "loop/configuration_check.hpp"
+#include "loop/output_repair.hpp"
 #include "rankscan/recovery.hpp"
 #include "rankscan/step_program.hpp"
 
@@ -52,6 +53,7 @@ class LoopRunner {
   std::uint64_t failed_step_ = 0;  // The greatest first step of an attempt that timed out.
   std::uint64_t first_step_ = 0;
   int timeout_count_ = 0;
+  std::uint64_t failed_repair_count_ = 0;
 };
 
 void LoopRunner::run_attempt() {
@@ -59,7 +61,8 @@ void LoopRunner::run_attempt() {
   pipeline_.reset();
   check_same_configuration(context_.communicator, initial_.size(), options);
   if (!options.output.directory.empty() && !context_.store) {
-    context_.store = std::make_unique<storage::OutputStore>(context_.communicator, options.output, options.step_count);
+    context_.store = std::make_unique<storage::OutputStore>(context_.communicator, options.output, options.step_count,
+                                                            context_.operation.get_vector_operator().is_exact);
   }
   Snapshot start = restore_state(context_.store ? context_.store->open().begin : options.step_count);
   context_.progress.step_count = first_step_ = start.step;
@@ -131,15 +134,17 @@ Snapshot LoopRunner::run_steps(Snapshot start, std::uint64_t end_step) {
 
 // Runs the steps again whose output was lost with a disk. Returns false after a stop request.
 bool LoopRunner::complete_output() {
-  storage::StepRange steps = context_.store->finish({result_.step, encode_checkpoint_state(result_)});
-  while (!steps.is_empty()) {
-    const Snapshot end = run_steps(restore_state(steps.begin), steps.end);
-    if (end.step < steps.end) {
+  while (true) {
+    const storage::StepRange steps = context_.store->finish({result_.step, encode_checkpoint_state(result_)});
+    if (steps.is_empty()) {
+      return true;
+    }
+    const RepairOutcome outcome = run_repair_groups(context_, failed_repair_count_);
+    if (outcome == RepairOutcome::kStopped ||
+        (outcome == RepairOutcome::kFailed && run_steps(restore_state(steps.begin), steps.end).step < steps.end)) {
       return false;
     }
-    steps = context_.store->finish({end.step, encode_checkpoint_state(end)});
   }
-  return true;
 }
 
 bool LoopRunner::handle_failure(const Status& failure) {

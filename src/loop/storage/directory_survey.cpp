@@ -191,7 +191,9 @@ SurveyResult DirectorySurvey::summarize_reports(const std::vector<LeaderReport>&
     result.part_rank_count = std::max(result.part_rank_count, report.part_rank_count);
     if (report.directory_key != own_leader.directory_key) continue;
     const std::uint32_t end_rank = index + 1 < reports.size() ? reports[index + 1].rank : io_.group.get_rank_count();
-    result.rank_ranges.emplace_back(report.rank, end_rank);
+    if (result.rank_ranges.empty() || result.rank_ranges.back().second != report.rank)
+      result.rank_ranges.emplace_back(report.rank, 0);
+    result.rank_ranges.back().second = end_rank;
     if (report.host_index == own_leader.host_index) result.host_rank_count += end_rank - report.rank;
   }
   return result;

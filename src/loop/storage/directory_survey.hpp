@@ -24,7 +24,7 @@ struct SurveyResult {
 
   // Of this rank's directory.
   Version1Parts version_1_parts;
-  std::vector<std::pair<std::uint32_t, std::uint32_t>> rank_ranges;  // The ranks that use it: ascending, half-open.
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> rank_ranges;  // The ranks that use it, as maximal ranges.
   std::uint32_t host_rank_count = 0;                                 // Those among them on this rank's host.
 };
 

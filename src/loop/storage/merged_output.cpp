@@ -68,7 +68,8 @@ void MergedOutput::open_parts() {
   std::vector<std::pair<std::string, const Directory*>> files;
   for (const Directory& directory : directories_) {
     for (std::string& name : directory.list_files()) {
-      if (parse_part_name(name)) files.emplace_back(std::move(name), &directory);
+      const std::optional<PartName> part = parse_part_name(name);
+      if (part && part->kind == PartKind::kOutput) files.emplace_back(std::move(name), &directory);
     }
   }
   std::ranges::sort(files);
@@ -77,40 +78,17 @@ void MergedOutput::open_parts() {
                  PartReader::kMaxBufferBytes);
   const std::size_t max_open_file_count = get_max_open_file_count();
   for (std::size_t index = 0; index < files.size(); ++index) {
-    PartReader reader(*files[index].second, files[index].first, buffer_bytes, index < max_open_file_count);
-    const std::optional<StoredBlock> block = reader.read_next_block();
-    if (block && block->belongs_to(manifest_)) {
-      layouts_[block->header.rank_count][block->header.rank].push_back({std::move(reader), block});
+    PartCursor cursor(PartReader(*files[index].second, files[index].first, buffer_bytes, index < max_open_file_count));
+    if (const std::optional<StoredBlock> block = cursor.block; block && block->belongs_to(manifest_)) {
+      layouts_[block->header.rank_count][block->header.rank].push_back(std::move(cursor));
     }
   }
-}
-
-const Extent* MergedOutput::find_extent(PartCursor& part) {
-  while (part.block && (part.block->get_steps().end <= step_ || !part.block->belongs_to(manifest_))) {
-    part.block = part.reader.read_next_block();
-    part.has_read_index = false;
-  }
-  if (!part.block || part.block->header.first_step > step_) return nullptr;
-  const StoredBlock& block = *part.block;
-  if (!std::exchange(part.has_read_index, true)) part.extents = part.reader.read_index(block);
-  return part.extents.empty() ? nullptr : &part.extents[step_ - block.header.first_step];
-}
-
-MergedOutput::PartCursor* MergedOutput::select_part(RankParts& parts, bool verifies_extent) {
-  for (PartCursor& part : parts) {
-    const Extent* const extent = find_extent(part);
-    if (extent != nullptr && part.block && (!verifies_extent || part.reader.verify_extent(*part.block, *extent))) {
-      extent_ = *extent;
-      return &part;
-    }
-  }
-  return nullptr;
 }
 
 std::uint32_t MergedOutput::count_present_ranks(Layout& layout, bool verifies_extents) {
   std::uint32_t count = 0;
   for (auto& [rank, parts] : layout) {
-    if (rank != count || select_part(parts, verifies_extents) == nullptr) break;
+    if (rank != count || find_extent(parts, manifest_, step_, verifies_extents).reader == nullptr) break;
     ++count;
   }
   return count;
@@ -135,7 +113,7 @@ void MergedOutput::select_layout() {
 }
 
 bool MergedOutput::advance_to_unread_bytes() {
-  while (extent_.byte_count == 0) {
+  while (unread_.extent.byte_count == 0) {
     std::uint32_t rank = 0;
     if (rank_count_ != 0 && rank_->first + 1 < rank_count_) {
       rank = (rank_++)->first + 1;
@@ -145,19 +123,20 @@ bool MergedOutput::advance_to_unread_bytes() {
       select_layout();
     }
     const bool has_parts = rank_ != layouts_[rank_count_].end() && rank_->first == rank;
-    part_ = has_parts ? select_part(rank_->second, false) : nullptr;
-    if (part_ == nullptr) throw_missing_extent(rank_count_, rank);
+    unread_ = has_parts ? find_extent(rank_->second, manifest_, step_, false) : FoundExtent();
+    if (unread_.reader == nullptr) throw_missing_extent(rank_count_, rank);
     is_extent_verified_ = false;
   }
   return true;
 }
 
 void MergedOutput::verify_extent() {
-  const std::uint64_t unread_bytes = extent_.byte_count;
-  part_ = select_part(rank_->second, true);
-  if (part_ == nullptr || extent_.byte_count < unread_bytes) throw_missing_extent(rank_count_, rank_->first);
-  extent_.file_offset += extent_.byte_count - unread_bytes;
-  extent_.byte_count = unread_bytes;
+  const std::uint64_t unread_bytes = unread_.extent.byte_count;
+  unread_ = find_extent(rank_->second, manifest_, step_, true);
+  if (unread_.reader == nullptr || unread_.extent.byte_count < unread_bytes)
+    throw_missing_extent(rank_count_, rank_->first);
+  unread_.extent.file_offset += unread_.extent.byte_count - unread_bytes;
+  unread_.extent.byte_count = unread_bytes;
   is_extent_verified_ = true;
 }
 
@@ -165,12 +144,13 @@ std::size_t MergedOutput::read(std::span<std::byte> buffer) {
   std::size_t read_bytes = 0;
   while (read_bytes < buffer.size() && advance_to_unread_bytes()) {
     if (!is_extent_verified_) verify_extent();
-    Extent request{extent_.file_offset, std::min<std::uint64_t>(extent_.byte_count, buffer.size() - read_bytes)};
-    const std::span<const std::byte> chunk = part_->reader.read_chunk(request);
+    Extent request{unread_.extent.file_offset,
+                   std::min<std::uint64_t>(unread_.extent.byte_count, buffer.size() - read_bytes)};
+    const std::span<const std::byte> chunk = unread_.reader->read_chunk(request);
     if (chunk.empty()) throw_missing_extent(rank_count_, rank_->first);
     std::ranges::copy(chunk, buffer.subspan(read_bytes).begin());
-    extent_.file_offset += chunk.size();
-    extent_.byte_count -= chunk.size();
+    unread_.extent.file_offset += chunk.size();
+    unread_.extent.byte_count -= chunk.size();
     read_bytes += chunk.size();
   }
   return read_bytes;
@@ -179,9 +159,9 @@ std::size_t MergedOutput::read(std::span<std::byte> buffer) {
 std::uint64_t MergedOutput::skip(std::uint64_t byte_count) {
   std::uint64_t skipped_bytes = 0;
   while (skipped_bytes < byte_count && advance_to_unread_bytes()) {
-    const std::uint64_t chunk_bytes = std::min(extent_.byte_count, byte_count - skipped_bytes);
-    extent_.file_offset += chunk_bytes;
-    extent_.byte_count -= chunk_bytes;
+    const std::uint64_t chunk_bytes = std::min(unread_.extent.byte_count, byte_count - skipped_bytes);
+    unread_.extent.file_offset += chunk_bytes;
+    unread_.extent.byte_count -= chunk_bytes;
     skipped_bytes += chunk_bytes;
   }
   return skipped_bytes;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "loop/storage/checkpoint_file.hpp"
-#include "loop/storage/part_reader.hpp"
+#include "loop/storage/part_cursor.hpp"
 
 namespace rankscan::storage {
 
@@ -37,20 +37,10 @@ class MergedOutput {
   std::uint64_t skip(std::uint64_t byte_count);
 
  private:
-  struct PartCursor {
-    PartReader reader;
-    std::optional<StoredBlock> block;  // The first that ends after the current step.
-    std::vector<Extent> extents;       // Of `block`.
-    bool has_read_index = false;
-  };
-  using RankParts = std::vector<PartCursor>;
   // The files that jobs of one rank count have written, by rank.
-  using Layout = std::map<std::uint32_t, RankParts>;
+  using Layout = std::map<std::uint32_t, std::vector<PartCursor>>;
 
   void open_parts();
-  const Extent* find_extent(PartCursor& part);
-  // Returns the first part that has an extent of the current step, and sets extent_ to that.
-  PartCursor* select_part(RankParts& parts, bool verifies_extent);
   // The number of leading ranks whose extents of the current step exist.
   std::uint32_t count_present_ranks(Layout& layout, bool verifies_extents);
   void select_layout();
@@ -68,8 +58,7 @@ class MergedOutput {
   std::uint64_t step_ = 0;
   std::uint32_t rank_count_ = 0;  // Of the current step's layout. 0 before that is selected.
   Layout::iterator rank_;
-  PartCursor* part_ = nullptr;
-  Extent extent_;  // The unread bytes of the current extent.
+  FoundExtent unread_;  // The rest of the current extent.
   bool is_extent_verified_ = false;
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "loop/storage/state_log.hpp"
+
 namespace rankscan::storage {
 namespace {
 
@@ -32,6 +34,57 @@ StepSet find_complete_steps(std::vector<StoredSteps>& entries, std::uint64_t ste
   return complete_steps;
 }
 
+// Returns, for each rank, the smallest range that contains all of its missing steps.
+std::vector<StepRange> find_gaps(const std::vector<StoredSteps>& sorted_entries, const StepSet& complete_steps,
+                                 std::uint64_t step_count, std::uint32_t rank_count) {
+  std::vector<StepRange> gaps(rank_count);
+  auto entry = std::ranges::lower_bound(sorted_entries, rank_count, {}, &StoredSteps::rank_count);
+  StepSet steps;
+  for (std::uint32_t rank = 0; rank < rank_count; ++rank) {
+    steps = complete_steps;
+    for (; entry != sorted_entries.end() && entry->rank_count == rank_count && entry->rank == rank; ++entry)
+      steps.insert(entry->steps);
+    gaps[rank] = steps.get_complement(step_count).get_hull();
+  }
+  return gaps;
+}
+
+// Each group extends from a rank with a gap down to the nearest log that covers the gaps of all its members.
+std::vector<RepairGroup> find_repair_groups(const std::vector<StepRange>& gaps, const std::vector<StoredSteps>& logs) {
+  const auto rank_count = static_cast<std::uint32_t>(gaps.size());
+  std::multimap<std::uint32_t, const StoredSteps*> logs_by_first_rank;
+  for (const StoredSteps& log : logs) {
+    if (log.rank_count == rank_count) logs_by_first_rank.emplace(log.rank + 1 == rank_count ? 0 : log.rank, &log);
+  }
+  std::vector<RepairGroup> groups;
+  StepSet steps;
+  std::uint32_t last_rank = 0;
+  for (std::uint32_t rank = rank_count; rank-- > 0;) {
+    if (steps.get_ranges().empty()) last_rank = rank;
+    if (!gaps[rank].is_empty()) steps.insert({get_key_step(gaps[rank].begin), gaps[rank].end});
+    const StepRange hull = steps.get_hull();
+    for (auto [position, end] = logs_by_first_rank.equal_range(rank); position != end && !hull.is_empty(); ++position) {
+      const StoredSteps& log = *position->second;
+      if (log.steps.begin > hull.begin || log.steps.end < hull.end) continue;
+      groups.push_back({rank, last_rank, hull, log.rank, static_cast<std::uint32_t>(log.reader_rank)});
+      steps = {};
+      break;
+    }
+  }
+  return steps.get_ranges().empty() ? groups : std::vector<RepairGroup>();
+}
+
+// A group that needs a rank of an earlier one waits for the next pass.
+void remove_overlapping_groups(std::vector<RepairGroup>& groups) {
+  for (auto group = groups.begin(); group != groups.end();) {
+    const bool overlaps = std::any_of(groups.begin(), group, [&](const RepairGroup& earlier) {
+      return earlier.reader_rank == group->reader_rank || earlier.has_member(group->reader_rank) ||
+             group->has_member(earlier.reader_rank);
+    });
+    group = overlaps ? groups.erase(group) : std::next(group);
+  }
+}
+
 }  // namespace
 
 std::vector<std::uint32_t> assign_orphaned_ranks(const SurveyResult& survey, std::uint32_t rank) {
@@ -51,8 +104,8 @@ std::vector<std::uint32_t> assign_orphaned_ranks(const SurveyResult& survey, std
   return orphaned_ranks;
 }
 
-MissingOutput find_missing_output(std::vector<StoredSteps> entries, std::uint64_t step_count, std::uint32_t rank_count,
-                                  std::uint32_t rank) {
+MissingOutput find_missing_output(std::vector<StoredSteps> entries, const std::vector<StoredSteps>& logs,
+                                  std::uint64_t step_count, std::uint32_t rank_count, std::uint32_t rank) {
   MissingOutput missing{.stored_steps = find_complete_steps(entries, step_count)};
   const StepSet incomplete_steps = missing.stored_steps.get_complement(step_count);
   for (const StepRange range : incomplete_steps.get_ranges()) {
@@ -62,6 +115,8 @@ MissingOutput find_missing_output(std::vector<StoredSteps> entries, std::uint64_
       missing.next_steps.end = range.end;
     }
   }
+  missing.groups = find_repair_groups(find_gaps(entries, missing.stored_steps, step_count, rank_count), logs);
+  remove_overlapping_groups(missing.groups);
   for (const StoredSteps& entry : entries) {
     if (entry.rank_count == rank_count && entry.rank == rank) missing.stored_steps.insert(entry.steps);
   }

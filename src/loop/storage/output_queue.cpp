@@ -35,6 +35,7 @@ void OutputQueue::begin_steps(std::uint64_t first_step) {
   if (!current_block_->has_capacity_for(byte_count)) [[unlikely]] {
     seal_block();
   }
+  appended_bytes_ += byte_count;
   return current_block_->extend_extent(byte_count);
 }
 

@@ -27,6 +27,9 @@ class OutputQueue {
   void end_step();
   void commit_steps(std::uint64_t end_step);
 
+  [[nodiscard]] std::uint64_t get_next_step() const noexcept { return current_block_->get_steps().end; }
+  [[nodiscard]] std::uint64_t get_appended_bytes() const noexcept { return appended_bytes_; }
+
   // Submits all committed steps.
   void flush_committed_steps();
   // Submits all committed steps, and discards the others.
@@ -59,6 +62,7 @@ class OutputQueue {
   bool is_congested_ = false;
   StepSet stored_steps_;
   std::uint64_t committed_step_count_ = 0;
+  std::uint64_t appended_bytes_ = 0;
 
   // A block moves through these in order. The current block ends at the step that end_step() will end.
   std::vector<Block> free_blocks_;

@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <cstdlib>
 #include <stdexcept>
+#include <tuple>
 #include <utility>
-
-#include "loop/storage/missing_output.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -20,6 +19,17 @@ constexpr std::uint64_t kCheckpointRequest = kCongestedRank << kCountBits;
 
 // Each rank has one write in progress, so fewer ranks need the page cache to keep a disk busy.
 constexpr std::uint32_t kMinDirectIoRankCount = 16;
+
+// A rank waits for its disk for this fraction of the timeout, between two calls.
+constexpr int kBlockingTimeDivisor = 8;
+constexpr std::chrono::nanoseconds kMaxBlockingTime = std::chrono::milliseconds(250);
+
+struct OpenedFiles {
+  std::uint64_t max_first_step = 0;
+  StepSet output_steps;
+  bool has_log = false;
+  StepSet log_steps;
+};
 
 std::uint64_t extract_count(std::uint64_t total, std::uint64_t unit) {
   return total / unit % (std::uint64_t{1} << kCountBits);
@@ -51,18 +61,50 @@ struct OutputStore::Files {
       : watchdog(std::make_shared<IoWatchdog>(options.io_timeout)),
         directory(*environment.file_system, options.directory, watchdog),
         manifest{.run_id = run.run_id, .identity = run.identity, .step_count = run.step_count},
-        parts(directory, group.get_rank(), group.get_rank_count()),
+        parts(directory, PartKind::kOutput, group.get_rank(), group.get_rank_count()),
+        logs(directory, PartKind::kStateLog, group.get_rank(), group.get_rank_count()),
         checkpoint_writer(directory, run.run_id, run.step_count) {}
+
+  OpenedFiles open_files(const SurveyResult& survey, bool needs_log) {
+    manifest.version_1_parts = survey.version_1_parts;
+    const bool uses_direct_io = survey.host_rank_count >= kMinDirectIoRankCount;
+    parts.open(manifest, survey.generation_count, uses_direct_io);
+    const bool is_new_process = logs.open(manifest, survey.generation_count, uses_direct_io);
+    // A log continues after its rank has ceased to be the last on the disk, so that it covers all steps.
+    OpenedFiles opened{get_max_first_step(parts, survey.checkpoint_step, manifest.step_count), parts.get_own_steps(),
+                       needs_log || logs.has_files(), logs.get_own_steps()};
+    if (is_new_process) {
+      opened.max_first_step =
+          std::min(opened.max_first_step, get_max_first_step(logs, survey.checkpoint_step, manifest.step_count));
+    }
+    // Even an empty file tells this rank's successor that the disk was not lost.
+    if (survey.checkpoint_step < manifest.step_count) {
+      parts.create_file();
+      if (opened.has_log) logs.create_file();
+    }
+    return opened;
+  }
+
+  void sync_files() {
+    logs.sync_files();
+    parts.sync_files();
+  }
 
   std::shared_ptr<IoWatchdog> watchdog;
   Directory directory;
   Manifest manifest;
   PartSet parts;
+  PartSet logs;
   CheckpointWriter checkpoint_writer;
 };
 
-OutputStore::OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count)
-    : OutputStore({.group = make_rank_group(communicator), .launch = read_launch(communicator)}, options, step_count) {}
+OutputStore::OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
+                         bool is_operator_exact)
+    : OutputStore({.group = make_rank_group(communicator),
+                   .launch = read_launch(communicator),
+                   .max_blocking_time = std::min(communicator.get_timeout() / kBlockingTimeDivisor, kMaxBlockingTime),
+                   .is_operator_exact = is_operator_exact},
+                  options, step_count) {}
 
 OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count)
     : OutputStore(environment, options,
@@ -73,6 +115,7 @@ OutputStore::OutputStore(StoreEnvironment& environment, const OutputOptions& opt
       files_(std::make_shared<Files>(environment, *group_, options, manifest)),
       io_thread_(files_->watchdog),
       queue_(io_thread_, {files_, &files_->parts}, environment.max_blocking_time),
+      is_operator_exact_(environment.is_operator_exact),
       collective_io_{*group_, io_thread_, environment.max_blocking_time},
       step_count_(manifest.step_count),
       survey_(collective_io_, {files_, &files_->directory}, std::move(manifest), options, environment.launch),
@@ -80,24 +123,46 @@ OutputStore::OutputStore(StoreEnvironment& environment, const OutputOptions& opt
   if (options.io_timeout < std::chrono::milliseconds(1)) throw std::invalid_argument("io_timeout is less than 1 ms");
 }
 
+template <typename Visitor>
+void OutputStore::visit_queues(Visitor&& visit) {
+  visit(queue_);
+  if (state_log_) visit(state_log_->get_queue());
+}
+
 StepRange OutputStore::open() {
-  queue_.end_steps();
+  visit_queues([](OutputQueue& queue) { queue.end_steps(); });
   phase_ = Phase::kIdle;
   final_checkpoint_.reset();
   survey_result_ = survey_.open_directories();
   writes_checkpoints_ = survey_result_.rank_ranges.front().first == group_->get_rank();
+  const auto [first_rank, end_rank] = *std::ranges::upper_bound(survey_result_.rank_ranges, group_->get_rank(), {},
+                                                                [](const auto& range) { return range.second; });
+  const bool is_last_on_disk = end_rank == group_->get_rank() + 1 && end_rank - first_rank < group_->get_rank_count();
 
-  auto [max_first_step, stored_steps] = collective_io_.run_task([files = files_, survey = survey_result_] {
-    const std::uint64_t step_count = files->manifest.step_count;
-    files->manifest.version_1_parts = survey.version_1_parts;
-    files->parts.open(files->manifest, survey.generation_count, survey.host_rank_count >= kMinDirectIoRankCount);
-    const std::uint64_t max_step = get_max_first_step(files->parts, survey.checkpoint_step, step_count);
-    // Even an empty file tells this rank's successor that the disk was not lost.
-    if (survey.checkpoint_step < step_count) files->parts.create_file();
-    return std::pair(max_step, files->parts.get_own_steps());
-  });
-  queue_.set_stored_steps(std::move(stored_steps));
-  return {step_count_ - group_->reduce_max(step_count_ - max_first_step), step_count_};
+  OpenedFiles opened = collective_io_.run_task(
+      [files = files_, survey = survey_result_, needs_log = is_operator_exact_ && is_last_on_disk] {
+        return files->open_files(survey, needs_log);
+      });
+  queue_.set_stored_steps(std::move(opened.output_steps));
+  if (opened.has_log && is_operator_exact_ && !state_log_) {
+    state_log_ = std::make_unique<StateLog>(io_thread_, std::shared_ptr<PartSet>(files_, &files_->logs),
+                                            end_rank - first_rank, group_->get_rank() + 1 == group_->get_rank_count());
+  }
+  if (state_log_) state_log_->get_queue().set_stored_steps(std::move(opened.log_steps));
+  return {step_count_ - group_->reduce_max(step_count_ - opened.max_first_step), step_count_};
+}
+
+void OutputStore::begin_steps(std::uint64_t first_step) {
+  visit_queues([&](OutputQueue& queue) { queue.begin_steps(first_step); });
+}
+
+[[gnu::hot]] void OutputStore::commit_steps(std::uint64_t end_step) {
+  visit_queues([&](OutputQueue& queue) { queue.commit_steps(end_step); });
+}
+
+void OutputStore::flush_steps(std::uint64_t end_step) {
+  commit_steps(end_step);
+  visit_queues([](OutputQueue& queue) { queue.flush_committed_steps(); });
 }
 
 std::optional<Checkpoint> OutputStore::load_checkpoint(std::uint64_t max_step) {
@@ -112,7 +177,8 @@ std::optional<Checkpoint> OutputStore::load_checkpoint(std::uint64_t max_step) {
 }
 
 [[gnu::hot]] std::uint64_t OutputStore::get_signals() {
-  const std::uint64_t congestion = queue_.poll_congestion() ? kCongestedRank : 0;
+  std::uint64_t congestion = 0;
+  visit_queues([&](OutputQueue& queue) { congestion |= queue.poll_congestion() ? kCongestedRank : 0; });
   if (phase_ == Phase::kIdle) {
     const bool is_due = writes_checkpoints_ && group_->get_rank() == 0 && !final_checkpoint_ &&
                         std::chrono::steady_clock::now() - checkpoint_time_ >= checkpoint_interval_;
@@ -140,11 +206,10 @@ std::optional<Checkpoint> OutputStore::load_checkpoint(std::uint64_t max_step) {
 }
 
 void OutputStore::start_checkpoint(Checkpoint checkpoint) {
-  queue_.commit_steps(checkpoint.step);
-  queue_.flush_committed_steps();
+  flush_steps(checkpoint.step);
   pending_checkpoint_ = writes_checkpoints_ ? std::move(checkpoint) : Checkpoint{.step = checkpoint.step};
   phase_ = Phase::kSyncingOutput;
-  phase_ticket_ = io_thread_.submit_task([files = files_] { files->parts.sync_files(); });
+  phase_ticket_ = io_thread_.submit_task([files = files_] { files->sync_files(); });
 }
 
 std::function<void()> OutputStore::make_checkpoint_task(Checkpoint checkpoint, bool may_exist) const {
@@ -160,15 +225,19 @@ std::function<void()> OutputStore::make_checkpoint_task(Checkpoint checkpoint, b
 }
 
 void OutputStore::wait_for_disks() {
-  while (group_->reduce_max(queue_.wait_for_capacity(collective_io_.max_blocking_time) ? 0 : 1) != 0) {
-  }
+  std::uint64_t full_queue_count = 0;
+  do {
+    visit_queues([&](OutputQueue& queue) {
+      full_queue_count += queue.wait_for_capacity(collective_io_.max_blocking_time) ? 0 : 1;
+      std::ignore = queue.poll_congestion();
+    });
+  } while (group_->reduce_max(std::exchange(full_queue_count, 0)) != 0);
 }
 
 void OutputStore::save(Checkpoint checkpoint) {
-  queue_.commit_steps(checkpoint.step);
-  queue_.flush_committed_steps();
+  flush_steps(checkpoint.step);
   phase_ = Phase::kIdle;
-  collective_io_.run_task([files = files_] { files->parts.sync_files(); });
+  collective_io_.run_task([files = files_] { files->sync_files(); });
   collective_io_.run_task(make_checkpoint_task(std::move(checkpoint), true));
 }
 
@@ -187,15 +256,34 @@ StepRange OutputStore::finish(Checkpoint checkpoint) {
 }
 
 StepRange OutputStore::find_missing_steps() {
-  const std::vector<StoredSteps> entries =
+  const auto [own_parts, own_logs] =
       collective_io_.run_task([files = files_, ranks = assign_orphaned_ranks(survey_result_, group_->get_rank())] {
-        for (const std::uint32_t rank : ranks) files->parts.inherit_orphaned_files(rank);
-        return files->parts.list_stored_steps();
+        for (const std::uint32_t rank : ranks) {
+          files->parts.inherit_orphaned_files(rank);
+          files->logs.inherit_orphaned_files(rank);
+        }
+        files->logs.verify_files();
+        return std::pair(files->parts.list_stored_steps(), files->logs.list_stored_steps());
       });
-  MissingOutput missing = find_missing_output(group_->all_gather<StoredSteps>(entries), step_count_,
+  std::vector<StoredSteps> parts = group_->all_gather<StoredSteps>(own_parts);
+  MissingOutput missing = find_missing_output(std::move(parts), group_->all_gather<StoredSteps>(own_logs), step_count_,
                                               group_->get_rank_count(), group_->get_rank());
   queue_.set_stored_steps(std::move(missing.stored_steps));
+  repair_groups_ = std::move(missing.groups);
+  log_entries_.reset();
+  state_log_.reset();
   return missing.next_steps;
+}
+
+std::optional<LogEntries> OutputStore::read_state_log(std::uint32_t log_rank, StepRange steps) {
+  if (!log_entries_) {
+    log_entries_ = std::make_shared<LogEntries>();
+    log_ticket_ = io_thread_.submit_task([files = files_, entries = log_entries_, log_rank, steps] {
+      *entries = files->logs.read_extents(log_rank, steps);
+    });
+  }
+  if (!io_thread_.wait_for_task(log_ticket_, collective_io_.max_blocking_time)) return std::nullopt;
+  return std::move(*std::exchange(log_entries_, nullptr));
 }
 
 }  // namespace rankscan::storage

@@ -24,7 +24,9 @@
 
 #include "loop/storage/checkpoint_file.hpp"
 #include "loop/storage/directory_survey.hpp"
+#include "loop/storage/missing_output.hpp"
 #include "loop/storage/output_queue.hpp"
+#include "loop/storage/state_log.hpp"
 #include "rankscan/communicator.hpp"
 #include "rankscan/output.hpp"
 
@@ -35,7 +37,9 @@ struct StoreEnvironment {
   FileSystem* file_system = &get_kernel_file_system();
   Launch launch;
   // How long a rank may wait for its disk between two calls.
-  std::chrono::nanoseconds max_blocking_time = std::chrono::milliseconds(100);
+  std::chrono::nanoseconds max_blocking_time{};
+  // A state log is of no use to an operator that rounds, whose bits depend on all lower ranks' partial results.
+  bool is_operator_exact = false;
 };
 
 // Equal on all ranks.
@@ -45,10 +49,13 @@ struct SignalActions {
   std::optional<std::uint64_t> saved_step;  // A checkpoint that has just become durable in every directory.
 };
 
+using LogEntries = std::vector<std::vector<std::byte>>;
+
 class OutputStore {
  public:
   // Does no I/O. The store outlives recoveries. The identity and the step count are equal on all ranks.
-  OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count);
+  OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
+              bool is_operator_exact);
   OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count);
 
   // Collective. Discards uncommitted output. The job may start at any step up to `begin`; `end` is the step count.
@@ -56,7 +63,7 @@ class OutputStore {
   // Collective. The latest stored checkpoint at or before max_step.
   std::optional<Checkpoint> load_checkpoint(std::uint64_t max_step);
   // The next end_step() is that of first_step.
-  void begin_steps(std::uint64_t first_step) { queue_.begin_steps(first_step); }
+  void begin_steps(std::uint64_t first_step);
 
   // False if this rank's output of `step` is stored already. What is appended in such a step is discarded.
   [[nodiscard]] bool needs_output(std::uint64_t step) const noexcept { return queue_.needs_output(step); }
@@ -65,7 +72,13 @@ class OutputStore {
   // Once for every step, in order, with or without output.
   void end_step() { queue_.end_step(); }
   // The steps before end_step are committed, so their output may go to the disk. They need not have ended yet.
-  void commit_steps(std::uint64_t end_step) { queue_.commit_steps(end_step); }
+  void commit_steps(std::uint64_t end_step);
+
+  // If true, the caller passes every step to log_state() before it commits that step.
+  [[nodiscard]] bool has_state_log() const noexcept { return state_log_ != nullptr; }
+  void log_state(std::span<const std::byte> state, std::span<const std::byte> carry, bool has_new_parameters) {
+    state_log_->log_step(state, carry, has_new_parameters, queue_.get_appended_bytes());
+  }
 
   // This rank's term of a sum over all ranks. Any number of sums may be in flight, if they arrive in order.
   [[nodiscard]] std::uint64_t get_signals();
@@ -86,6 +99,11 @@ class OutputStore {
   // Collective: saves the checkpoint of the last step, then returns steps whose output is missing on some rank. If
   // there are none, the run is complete. After such steps, `checkpoint` is ignored.
   StepRange finish(Checkpoint checkpoint);
+  // If there are any, they can run their steps instead of all ranks running those that finish() has returned.
+  [[nodiscard]] const std::vector<RepairGroup>& get_repair_groups() const noexcept { return repair_groups_; }
+  // For a group's reader. Returns nullopt if the disk is slow; the caller then repeats the request. Returns no entries
+  // if one is corrupt.
+  std::optional<LogEntries> read_state_log(std::uint32_t log_rank, StepRange steps);
 
  private:
   // Each phase of a checkpoint ends when all ranks have signalled that their part of it is complete.
@@ -94,12 +112,17 @@ class OutputStore {
 
   OutputStore(StoreEnvironment& environment, const OutputOptions& options, Manifest manifest);
   [[nodiscard]] std::function<void()> make_checkpoint_task(Checkpoint checkpoint, bool may_exist) const;
+  template <typename Visitor>
+  void visit_queues(Visitor&& visit);
+  void flush_steps(std::uint64_t end_step);
   StepRange find_missing_steps();
 
   std::unique_ptr<RankGroup> group_;
   std::shared_ptr<Files> files_;
   IoThread io_thread_;
   OutputQueue queue_;
+  bool is_operator_exact_;
+  std::unique_ptr<StateLog> state_log_;
   CollectiveIo collective_io_;
   std::uint64_t step_count_;
   DirectorySurvey survey_;
@@ -112,6 +135,9 @@ class OutputStore {
   IoThread::Ticket phase_ticket_ = 0;
   Checkpoint pending_checkpoint_;
   std::optional<Checkpoint> final_checkpoint_;  // Set from the first finish() to the next open().
+  std::vector<RepairGroup> repair_groups_;
+  std::shared_ptr<LogEntries> log_entries_;  // The result of a pending read.
+  IoThread::Ticket log_ticket_ = 0;
 };
 
 }  // namespace rankscan::storage

@@ -9,10 +9,11 @@
 namespace rankscan::storage {
 namespace {
 
-constexpr std::string_view kNamePrefix = "part-";
 // Ranks look up every generation of a name, so a backup such as part-00001.20270108 must not count as one.
 constexpr std::uint32_t kMaxGeneration = 99'999;
 constexpr std::uint32_t kMaxRank = 1U << 20U;
+
+std::string_view get_name_prefix(PartKind kind) { return kind == PartKind::kOutput ? "part-" : "states-"; }
 
 }  // namespace
 
@@ -21,15 +22,16 @@ std::uint64_t BlockHeader::compute_header_checksum(std::uint64_t file_offset) co
 }
 
 std::string format_part_name(PartName part) {
-  const std::string name = fmt::format("{}{:05}", kNamePrefix, part.rank);
+  const std::string name = fmt::format("{}{:05}", get_name_prefix(part.kind), part.rank);
   return part.generation == 0 ? name : fmt::format("{}.{}", name, part.generation);
 }
 
 std::optional<PartName> parse_part_name(std::string_view name) {
-  if (!name.starts_with(kNamePrefix)) return std::nullopt;
+  PartName part{.kind = name.starts_with(get_name_prefix(PartKind::kOutput)) ? PartKind::kOutput : PartKind::kStateLog};
+  const std::string_view prefix = get_name_prefix(part.kind);
+  if (!name.starts_with(prefix)) return std::nullopt;
   const char* const name_end = name.data() + name.size();
-  PartName part;
-  const char* const rank_end = std::from_chars(name.data() + kNamePrefix.size(), name_end, part.rank).ptr;
+  const char* const rank_end = std::from_chars(name.data() + prefix.size(), name_end, part.rank).ptr;
   if (rank_end != name_end) std::from_chars(rank_end + 1, name_end, part.generation);
   if (part.rank > kMaxRank || part.generation > kMaxGeneration || format_part_name(part) != name) return std::nullopt;
   return part;

@@ -50,11 +50,14 @@ static_assert(sizeof(BlockHeader) == 64);
   return (used_bytes + kBlockAlignment - 1) / kBlockAlignment * kBlockAlignment;
 }
 
-// part-RANK in generation 0, and part-RANK.GENERATION later. The files that a job creates after a recovery or a resume
-// have a higher generation than any that it found, on any of its disks.
+enum class PartKind : std::uint32_t { kOutput, kStateLog };
+
+// part-RANK in generation 0, and part-RANK.GENERATION later; a state log has "states" in place of "part". The files
+// that a job creates after a recovery or a resume have a higher generation than any that it found, on any of its disks.
 struct PartName {
   std::uint32_t rank = 0;
   std::uint32_t generation = 0;
+  PartKind kind = PartKind::kOutput;
 };
 
 [[nodiscard]] std::string format_part_name(PartName part);

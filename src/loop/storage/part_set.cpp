@@ -14,21 +14,22 @@ constexpr std::uint64_t kMaxUnsyncedBytes = std::uint64_t{64} << 20U;
 
 }  // namespace
 
-PartSet::PartSet(const Directory& directory, std::uint32_t rank, std::uint32_t rank_count)
-    : directory_(directory), rank_(rank), rank_count_(rank_count) {}
+PartSet::PartSet(const Directory& directory, PartKind kind, std::uint32_t rank, std::uint32_t rank_count)
+    : directory_(directory), kind_(kind), rank_(rank), rank_count_(rank_count) {}
 
-void PartSet::open(const Manifest& manifest, std::uint32_t generation_count, bool uses_direct_io) {
+bool PartSet::open(const Manifest& manifest, std::uint32_t generation_count, bool uses_direct_io) {
   generation_count_ = generation_count;
-  if (std::exchange(is_open_, true)) return;
+  if (std::exchange(is_open_, true)) return false;
   manifest_ = manifest;
   uses_direct_io_ = uses_direct_io;
   inherit_own_files();
+  return true;
 }
 
 void PartSet::inherit_own_files() {
   std::vector<std::pair<std::string, std::vector<StoredBlock>>> unsynced_files;
   for (std::uint32_t generation = 0; generation < generation_count_; ++generation) {
-    const std::string name = format_part_name({rank_, generation});
+    const std::string name = format_part_name({rank_, generation, kind_});
     PartReader reader(directory_, name);
     if (!reader.get_status()) continue;
     Part& part = parts_[name] = {.rank = rank_};
@@ -92,7 +93,7 @@ void PartSet::copy_blocks(PartReader& reader, const std::vector<StoredBlock>& bl
 
 void PartSet::create_file() {
   for (std::uint32_t generation = generation_count_; !file_; ++generation) {
-    const std::string name = format_part_name({rank_, generation});
+    const std::string name = format_part_name({rank_, generation, kind_});
     if (!parse_part_name(name)) throw std::runtime_error(directory_.get_path(name) + " exceeds the highest generation");
     std::optional<File> file = directory_.create_file(name);
     if (!file) continue;
@@ -145,7 +146,7 @@ void PartSet::sync_files() {
 
 void PartSet::inherit_orphaned_files(std::uint32_t rank) {
   for (std::uint32_t generation = 0; generation < generation_count_; ++generation) {
-    const std::string name = format_part_name({rank, generation});
+    const std::string name = format_part_name({rank, generation, kind_});
     if (parts_.contains(name)) continue;
     PartReader reader(directory_, name);
     if (reader.get_status()) scan_file(reader, parts_[name] = {.rank = rank}, true);
@@ -173,9 +174,30 @@ std::vector<StoredSteps> PartSet::list_stored_steps() const {
   for (const auto& [name, part] : parts_) steps_by_writer[{part.rank_count, part.rank}].insert(part.steps);
   std::vector<StoredSteps> entries;
   for (const auto& [writer, steps] : steps_by_writer) {
-    for (const StepRange range : steps.get_ranges()) entries.push_back({writer.first, writer.second, range});
+    for (const StepRange range : steps.get_ranges()) entries.push_back({writer.first, writer.second, range, rank_});
   }
   return entries;
+}
+
+std::vector<std::vector<std::byte>> PartSet::read_extents(std::uint32_t rank, StepRange steps) {
+  if (std::exchange(cursor_position_, {rank, steps.end}) != std::pair(rank, steps.begin)) {
+    cursors_.clear();
+    for (const auto& [name, part] : parts_) {
+      if (part.rank == rank && part.rank_count == rank_count_) cursors_.emplace_back(PartReader(directory_, name));
+    }
+  }
+  std::vector<std::vector<std::byte>> extents;
+  for (std::uint64_t step = steps.begin; step < steps.end; ++step) {
+    FoundExtent found = find_extent(cursors_, manifest_, step, true);
+    std::vector<std::byte>& bytes = extents.emplace_back();
+    while (found.reader == nullptr || found.extent.byte_count > 0) {
+      const auto chunk =
+          found.reader != nullptr ? found.reader->read_chunk(found.extent) : std::span<const std::byte>();
+      if (chunk.empty()) return {};
+      bytes.insert(bytes.end(), chunk.begin(), chunk.end());
+    }
+  }
+  return extents;
 }
 
 }  // namespace rankscan::storage

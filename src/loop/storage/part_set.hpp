@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "loop/storage/block_buffer.hpp"
-#include "loop/storage/part_reader.hpp"
+#include "loop/storage/part_cursor.hpp"
 
 namespace rankscan::storage {
 
@@ -16,17 +16,18 @@ struct StoredSteps {
   std::uint32_t rank_count = 0;
   std::uint32_t rank = 0;
   StepRange steps;
+  std::uint64_t reader_rank = 0;  // The rank that is responsible for the files.
 };
 
 // An inherited block counts only if a sync marker follows it. The page cache can serve any other block although the
 // disk has refused it, so such a block is copied to a new file.
 class PartSet {
  public:
-  PartSet(const Directory& directory, std::uint32_t rank, std::uint32_t rank_count);
+  PartSet(const Directory& directory, PartKind kind, std::uint32_t rank, std::uint32_t rank_count);
 
   // Inherits this rank's files of the generations below generation_count, without reading their synchronised extents.
-  // Calls after the first only update the generation of new files.
-  void open(const Manifest& manifest, std::uint32_t generation_count, bool uses_direct_io);
+  // Calls after the first only update the generation of new files, and return false.
+  bool open(const Manifest& manifest, std::uint32_t generation_count, bool uses_direct_io);
   // False if the directory holds no trace of this rank.
   [[nodiscard]] bool has_files() const noexcept { return !parts_.empty(); }
   // Creates the file to append to, unless one is open.
@@ -45,6 +46,9 @@ class PartSet {
   [[nodiscard]] StepSet get_own_steps() const;
   [[nodiscard]] std::vector<StoredSteps> list_stored_steps() const;
 
+  // Returns the extents of a rank in `steps`, or none unless all are intact.
+  [[nodiscard]] std::vector<std::vector<std::byte>> read_extents(std::uint32_t rank, StepRange steps);
+
  private:
   struct Part {
     std::uint32_t rank = 0;
@@ -61,6 +65,7 @@ class PartSet {
   void write_block(BlockBuffer& block);
 
   const Directory& directory_;
+  PartKind kind_;
   std::uint32_t rank_;
   std::uint32_t rank_count_;
   bool is_open_ = false;
@@ -73,6 +78,10 @@ class PartSet {
   Part* current_part_ = nullptr;  // That of file_.
   std::uint64_t unsynced_bytes_ = 0;
   BlockBuffer sync_marker_;
+
+  // They continue at the rank and step where the latest read_extents() ended.
+  std::vector<PartCursor> cursors_;
+  std::pair<std::uint32_t, std::uint64_t> cursor_position_{0, UINT64_MAX};
 };
 
 }  // namespace rankscan::storage

@@ -22,6 +22,10 @@ class StepSet {
 
   // Ascending, and neither empty nor adjacent.
   [[nodiscard]] std::span<const StepRange> get_ranges() const noexcept { return ranges_; }
+  // The smallest range that contains the set.
+  [[nodiscard]] StepRange get_hull() const noexcept {
+    return ranges_.empty() ? StepRange() : StepRange{ranges_.front().begin, ranges_.back().end};
+  }
   [[nodiscard]] bool contains(StepRange range) const noexcept;
   // The steps below step_count that are not in the set.
   [[nodiscard]] StepSet get_complement(std::uint64_t step_count) const;

@@ -123,7 +123,8 @@ LoopRun run_on_loop(Communicator& communicator, const ModelProgram& program, Ste
   };
   const auto apply = [&](std::uint64_t step, std::uint64_t parameters, std::span<LoadedMap> state, StepOutput& output) {
     on_call(Callback::kApply);
-    EXPECT_TRUE(step == next_step++ || communicator.get_recovery_count() > 0) << "step " << step;
+    EXPECT_TRUE(step == next_step++ || communicator.get_recovery_count() > 0 || program.repairs_output)
+        << "step " << step;
     EXPECT_TRUE(step >= expected.parameters.size() || parameters == expected.parameters[step]) << "step " << step;
     for (const std::uint64_t record : apply_step(program, step, rank, parameters, state)) {
       output.append_record(record);

@@ -34,6 +34,8 @@ struct ModelProgram {
   bool has_feedback = true;
   // If set, get_parameters, fold or the operator throws for some arguments that the sequential loop never passes.
   bool fails_when_mispredicted = false;
+  // If set, `apply` also sees earlier steps, whose output was lost.
+  bool repairs_output = false;
   // The step, the function and the rank of each failure that the sequential loop would raise.
   std::set<std::tuple<std::uint64_t, Callback, int>> failures{};
 };

@@ -175,6 +175,22 @@ TEST_F(ReplayOutputFaults, AJobWhoseOnlyAgentWasKilledContinuesInItsOwnDirectory
               HasSubstr(result["digest"].get<std::string>()));
 }
 
+TEST_F(ReplayOutputOnHosts, TheSurvivorsOfALostHostHaveAllRecords) {
+  for (const int lost_host : {0, 1}) {
+    std::vector<std::string> paths;
+    std::vector<std::unique_ptr<Subprocess>> hosts;
+    for (const int host : {0, 1, 2}) {
+      paths.push_back(directory.get_path() / fmt::format("{}-{}", lost_host, host));
+      hosts.push_back(start_host(
+          host, fmt::format("-n 6 --nodes 3 --timeout 1s --takeover-after 100ms {}", kSlowOptions), paths.back()));
+    }
+    ASSERT_TRUE(wait_until([&] { return read_saved_step(paths[lost_host]) > 100; }));
+    signal_process_tree(*hosts[lost_host], SIGKILL);
+    paths.erase(paths.begin() + lost_host);
+    expect_all_records(hosts[2]->wait(), paths);
+  }
+}
+
 TEST_F(ReplayOutputOnHosts, ARunOnLocalDisksResumesOnFewerHostsAndWithAnotherRankCount) {
   const std::vector<std::string> paths{directory.get_path() / "0", directory.get_path() / "1",
                                        directory.get_path() / "2"};

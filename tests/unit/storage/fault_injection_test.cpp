@@ -1,6 +1,7 @@
 // Injects each kind of fault at every file operation of every rank, on a shared file system and on local disks.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sched.h>
 
 #include "unit/storage/model_job.hpp"
 
@@ -34,6 +35,13 @@ void expect_resume_from_saved_step(ModelJobConfig config, std::uint64_t saved_st
 
 class StorageFaults : public testing::TestWithParam<bool> {
  protected:
+  // The threads mostly wake each other, which takes less than half the processor time on one core.
+  static void SetUpTestSuite() {
+    cpu_set_t cores{};
+    CPU_SET(::sched_getcpu(), &cores);
+    ::sched_setaffinity(0, sizeof(cores), &cores);
+  }
+
   static ModelJobConfig make_config() {
     const auto disk = std::make_shared<ModelDisk>();
     return {.disks = {disk, GetParam() ? disk : std::make_shared<ModelDisk>()}};
@@ -120,6 +128,7 @@ TEST_P(StorageFaults, OnlyTheOutputOfALostDiskIsWrittenAgain) {
     // A survivor appends the steps again that were uncommitted, which are at most two batches.
     EXPECT_LE(job.written_step_counts[rank == 0 ? 1 : 0], kModelStepCount + 4);
     EXPECT_LE(job.repair_count, GetParam() ? 0 : 1);
+    EXPECT_FALSE(job.has_needed_all_ranks);
   });
 }
 

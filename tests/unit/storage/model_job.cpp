@@ -23,6 +23,24 @@ std::vector<std::byte> make_step_output(const ModelJobConfig& config, std::uint6
   return bytes;
 }
 
+std::vector<std::byte> make_state(std::uint64_t step, std::uint32_t rank) {
+  return std::vector(40, static_cast<std::byte>(step * 16 + rank));
+}
+
+// The job repairs its output on all ranks, so this only checks that the groups could do it.
+void check_state_logs(storage::OutputStore& store, std::uint32_t rank, const std::atomic<bool>& is_stopped) {
+  for (const storage::RepairGroup& group : store.get_repair_groups()) {
+    if (group.reader_rank != rank) continue;
+    storage::LogEntries expected;
+    for (std::uint64_t step = group.steps.begin; step < group.steps.end; ++step)
+      expected.push_back(make_state(step, group.first_rank));
+    std::ranges::copy(make_state(0, 0), std::back_inserter(expected.at(0)));
+    std::optional<storage::LogEntries> entries;
+    while (!entries && !is_stopped) entries = store.read_state_log(group.log_rank, group.steps);
+    EXPECT_TRUE(entries == expected || is_stopped);
+  }
+}
+
 storage::Checkpoint make_checkpoint(const ModelJobConfig& config, std::uint64_t step) {
   return {step, std::vector(1500, static_cast<std::byte>(config.seed * 16 + step))};
 }
@@ -114,7 +132,8 @@ void ModelJob::start_process(std::uint32_t rank) {
       std::make_unique<storage::OutputStore>(storage::StoreEnvironment{std::move(group),
                                                                        &process->file_system,
                                                                        {launch_id_, processes_[rank] != nullptr},
-                                                                       std::chrono::milliseconds(1)},
+                                                                       std::chrono::milliseconds(1),
+                                                                       true},
                                              options, kModelStepCount);
   if (processes_[rank]) replaced_processes_.push_back(std::move(processes_[rank]));
   processes_[rank] = std::move(process);
@@ -163,6 +182,8 @@ void ModelJob::run_attempt(Process& process) {
     steps = store.finish(make_checkpoint(config, steps.end));
     if (steps.is_empty()) return;
     if (process.group->get_rank() == 0) ++repair_count;
+    if (store.get_repair_groups().empty()) has_needed_all_ranks = true;
+    check_state_logs(store, process.group->get_rank(), process.is_stopped);
   }
 }
 
@@ -184,6 +205,7 @@ std::uint64_t ModelJob::run_steps(Process& process, storage::StepRange steps) {
         std::ranges::copy(std::span(output).subspan(begin, end - begin), store.append(end - begin).begin());
       }
       if (store.needs_output(step)) ++written_step_counts[rank];
+      if (store.has_state_log()) store.log_state(make_state(step, rank), make_state(step, 0), false);
       store.end_step();
     }
     storage::SignalActions actions = exchange_signals(process, delayed_signals);

@@ -62,6 +62,7 @@ class ModelJob {
   std::atomic<std::uint64_t> saved_step = 0;  // The latest that any rank reported.
   std::atomic<std::uint64_t> first_step = 0;  // Of the latest epoch.
   std::atomic<std::size_t> repair_count = 0;  // Passes that finish() requested.
+  std::atomic<bool> has_needed_all_ranks = false;  // A pass had no state logs.
   std::atomic<std::size_t> pause_count = 0;
   std::vector<std::size_t> written_step_counts;  // By rank.
 

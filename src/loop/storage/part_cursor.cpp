@@ -1,0 +1,24 @@
+#include "loop/storage/part_cursor.hpp"
+
+#include <utility>
+
+namespace rankscan::storage {
+
+FoundExtent find_extent(std::span<PartCursor> cursors, const Manifest& manifest, std::uint64_t step,
+                        bool must_be_intact) {
+  for (PartCursor& cursor : cursors) {
+    while (cursor.block && (cursor.block->get_steps().end <= step || !cursor.block->belongs_to(manifest))) {
+      cursor.block = cursor.reader.read_next_block();
+      cursor.has_read_index = false;
+    }
+    if (!cursor.block || cursor.block->header.first_step > step) continue;
+    const StoredBlock& block = *cursor.block;
+    if (!std::exchange(cursor.has_read_index, true)) cursor.extents = cursor.reader.read_index(block);
+    if (cursor.extents.empty()) continue;
+    const Extent& extent = cursor.extents[step - block.header.first_step];
+    if (!must_be_intact || cursor.reader.verify_extent(block, extent)) return {&cursor.reader, extent};
+  }
+  return {};
+}
+
+}  // namespace rankscan::storage

@@ -1,0 +1,28 @@
+#include "loop/storage/state_log.hpp"
+
+#include <algorithm>
+
+namespace rankscan::storage {
+namespace {
+
+// The log may have this many bytes, plus this fraction of the output that it serves.
+constexpr std::uint64_t kBaseLogBytes = std::uint64_t{16} << 20U;
+constexpr std::uint64_t kOutputDivisor = 4;
+
+}  // namespace
+
+void StateLog::log_step(std::span<const std::byte> state, std::span<const std::byte> carry, bool has_new_parameters,
+                        std::uint64_t output_bytes) {
+  const std::uint64_t step = queue_.get_next_step();
+  if (queue_.needs_output(step) &&
+      queue_.get_appended_bytes() > kBaseLogBytes + output_bytes * rank_count_ / kOutputDivisor) {
+    queue_.set_stored_steps(StepSet().get_complement(UINT64_MAX));
+  }
+  if (queue_.needs_output(step)) {
+    std::ranges::copy(is_last_rank_ ? carry : state, queue_.append(state.size()).begin());
+    if (has_new_parameters || step == get_key_step(step)) std::ranges::copy(carry, queue_.append(carry.size()).begin());
+  }
+  queue_.end_step();
+}
+
+}  // namespace rankscan::storage

@@ -1,0 +1,124 @@
+// Each host has its own output directory. The output of a lost one is recomputed by the ranks that had it.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <cstdlib>
+#include <optional>
+
+#include "collectives/rank_job.hpp"
+#include "harness/subprocess.hpp"
+#include "loop/model_program.hpp"
+
+namespace rankscan::test {
+namespace {
+
+constexpr const char* kDirectoryVariable = "RANKSCAN_TEST_DISKS";
+constexpr int kRankCount = 12;
+constexpr int kRanksPerDisk = 3;
+
+class LostDisk : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!is_rank_process()) setenv(kDirectoryVariable, directory.emplace().get_path().c_str(), 1);
+    root = std::getenv(kDirectoryVariable);
+  }
+
+  // Completes the run unless a rank has been restarted, calls `damage` on rank 0, and then resumes the run.
+  void resume_after(const std::function<void()>& damage, const std::function<void(Communicator&, Callback)>& on_call) {
+    const Records records = run_on_ranks(
+        fmt::format("-n {} --virtual-nodes 4 --max-restarts 20 --timeout 30s", kRankCount),
+        [&](Communicator& communicator) {
+          StepLoopOptions options{
+              .output = {.directory = root / std::to_string(communicator.rank() / kRanksPerDisk), .resume = true}};
+          if (communicator.get_recovery_count() == 0) {
+            EXPECT_EQ(run_on_loop(communicator, program, options).result, expected.result);
+            if (communicator.rank() == 0) damage();
+            communicator.barrier().throw_if_failed();
+          }
+          if (!resumed_disks.empty())
+            options.output.directory = root / std::to_string(resumed_disks[communicator.rank()]);
+          bool has_folded = false;
+          program.repairs_output = true;
+          const auto observe_call = [&](Callback callback) {
+            if (callback == Callback::kFold && !std::exchange(has_folded, true)) print_record("fold");
+            on_call(communicator, callback);
+          };
+          EXPECT_EQ(run_on_loop(communicator, program, options, observe_call).result, expected.result);
+        });
+    for (const auto& entry : records) {
+      if (!entry.second.empty()) folding_ranks.push_back(entry.first);
+    }
+    const std::vector<std::filesystem::path> directories(std::filesystem::directory_iterator(root), {});
+    std::vector<std::uint64_t> output(expected.output.size() + 1);
+    output.resize(OutputReader(directories).read(std::as_writable_bytes(std::span(output))) / sizeof(std::uint64_t));
+    EXPECT_TRUE(output == expected.output);
+  }
+
+  void resume_without(
+      const std::vector<const char*>& paths,
+      const std::function<void(Communicator&, Callback)>& on_call = [](Communicator&, Callback) {}) {
+    resume_after(
+        [&] {
+          for (const char* path : paths) EXPECT_GT(std::filesystem::remove_all(root / path), 0) << path;
+        },
+        on_call);
+  }
+
+  std::optional<TemporaryDirectory> directory;
+  std::filesystem::path root;
+  ModelProgram program{.step_count = 1000, .change_percent = 5};
+  SequentialRun expected = run_sequentially(program, kRankCount);
+  std::vector<int> resumed_disks;  // By rank, if the ranks move.
+  std::vector<int> folding_ranks;  // In the resumed run.
+};
+
+TEST_F(LostDisk, OnlyItsRanksAndTheirPredecessorFoldAgain) {
+  resume_without({"2"});
+  EXPECT_THAT(folding_ranks, testing::ElementsAre(5, 6, 7, 8));
+}
+
+TEST_F(LostDisk, TheFirstAndAnotherDiskAreRepairedSeparately) {
+  resume_without({"0", "2"});
+  EXPECT_THAT(folding_ranks, testing::ElementsAre(0, 1, 2, 5, 6, 7, 8));
+}
+
+TEST_F(LostDisk, TheRanksOfAResumedJobUseTheFilesOfOtherRanks) {
+  resumed_disks = {3, 3, 3, 3, 2, 2, 2, 2, 0, 0, 0, 0};
+  resume_without({"1"});
+  EXPECT_THAT(folding_ranks, testing::ElementsAre(2, 3, 4, 5));
+}
+
+TEST_F(LostDisk, WithoutItsStateLogAnEarlierOneIsUsed) {
+  resume_without({"2", "1/states-00005"});
+  EXPECT_THAT(folding_ranks, testing::ElementsAre(2, 3, 4, 5, 6, 7, 8));
+}
+
+TEST_F(LostDisk, WithoutAnyStateLogAllRanksFoldAgain) {
+  resume_without({"0", "3"});
+  EXPECT_THAT(folding_ranks, testing::SizeIs(kRankCount));
+}
+
+TEST_F(LostDisk, AnExceptionInTheRepairMakesAllRanksFoldAgain) {
+  int apply_count = 0;
+  resume_without({"2"}, [&](Communicator& communicator, Callback callback) {
+    if (communicator.rank() == 7 && callback == Callback::kApply && ++apply_count == 100)
+      throw std::runtime_error("once");
+  });
+  EXPECT_THAT(folding_ranks, testing::SizeIs(kRankCount));
+}
+
+TEST_F(LostDisk, ARepairSurvivesKilledMembersAndAKilledReader) {
+  constexpr std::array kKilledRanks{7, 5, 8, 6};
+  std::map<std::uint64_t, int> fold_counts;  // By epoch.
+  resume_without({"2"}, [&](Communicator& communicator, Callback callback) {
+    const std::uint64_t epoch = communicator.get_recovery_count();
+    if (epoch < kKilledRanks.size() && communicator.rank() == kKilledRanks.at(epoch) && callback == Callback::kFold &&
+        ++fold_counts[epoch] == 200) {
+      std::raise(SIGKILL);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace rankscan::test
