@@ -179,6 +179,8 @@ Duration CostModel::estimate_whole_vectors(LaneOption option, const PatternNeeds
     case LaneShape::kFenwick:
       signal_count = depth + 1;
       duration.latency_ns = duration.busy_ns = depth * fold_ns + read_ns;
+      // The network lane is the busiest, and the nodes between lanes are computed by the others.
+      if (has_network && option.shape == LaneShape::kFenwick) duration.busy_ns = read_ns;
       break;
     case LaneShape::kChain:
       signal_count = lane_count;

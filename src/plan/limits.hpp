@@ -31,10 +31,11 @@ inline int compute_round_bound(Collective collective, int rank_count) {
 }
 
 // The applications that the leader of a lane may make in a fault-free call, beyond two for each rank of the lane. A
-// gateway may make as many for each endpoint of its host.
-inline int compute_application_bound(int rank_count) {
+// gateway may make as many for each endpoint of its host. The canonical tree computes nodes and prefixes
+// separately, which takes twice as many.
+inline int compute_application_bound(int rank_count, Payload payload) {
   const int depth = compute_ceil_log(2, rank_count) + 1;
-  return depth * depth;
+  return (payload == Payload::kCanonical ? 2 : 1) * depth * depth;
 }
 
 }  // namespace rankscan::plan

@@ -126,7 +126,7 @@ class PlanSearch {
         barrier_model_(context, size_, shape, 0),
         confirms_(list_confirm_options(context, barrier_model_, prototype.uses_gateways)),
         round_bound_(compute_round_bound(shape.collective, context.topology.get_rank_count())),
-        application_bound_(compute_application_bound(geometry_.get_rank_count()) *
+        application_bound_(compute_application_bound(geometry_.get_rank_count(), prototype.payload) *
                            geometry_.get_max_endpoints_per_member()) {}
 
   void add_unpipelined_plans(Plan plan) {

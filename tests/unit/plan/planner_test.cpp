@@ -112,7 +112,7 @@ TEST(Planner, DefaultMeetsTheApplicationBoundForEveryCall) {
     const Plan plan = choose_plan(context, shape);
     const int endpoint_count = PatternGeometry(context.topology, plan).get_max_endpoints_per_member();
     RC_ASSERT(verify_plan(context.topology, plan, shape).counts.max_extra_applications <=
-              endpoint_count * compute_application_bound(context.topology.get_rank_count()));
+              endpoint_count * compute_application_bound(context.topology.get_rank_count(), plan.payload));
   });
 }
 
@@ -123,7 +123,9 @@ TEST(Planner, SlowLinkDoesNotTradeApplicationsBeyondTheBoundForRounds) {
     for (const bool is_exact : {true, false}) {
       shape.is_exact = is_exact;
       const PlanCounts counts = verify_choice({{layouts}, {}, {.latency_ns = 2e7}}, shape).counts;
-      EXPECT_LE(counts.max_extra_applications, compute_application_bound(rank_count)) << rank_count;
+      EXPECT_LE(counts.max_extra_applications,
+                compute_application_bound(rank_count, is_exact ? Payload::kCombined : Payload::kCanonical))
+          << rank_count;
     }
   }
 }
