@@ -37,6 +37,7 @@ class FormationTraffic : public testing::Test {
 
   // Checks the traffic that has not been taken yet, until all hosts have started `generation`.
   void check_traffic(std::uint64_t generation, const Bounds& bounds) {
+    const Nanoseconds start_time = generation == 1 ? 0 : network.get_time();
     ASSERT_TRUE(network.run_until_started(generation));
     std::size_t total_bytes = 0;
     std::size_t max_sent_bytes = 0;
@@ -46,6 +47,9 @@ class FormationTraffic : public testing::Test {
       max_sent_bytes = std::max(max_sent_bytes, traffic.sent_bytes);
       max_received_bytes = std::max(max_received_bytes, traffic.received_bytes);
     }
+    RecordProperty("milliseconds", static_cast<int>((network.get_time() - start_time) / kMillisecondNs));
+    RecordProperty("total_bytes", static_cast<int>(total_bytes));
+    RecordProperty("max_sent_bytes", static_cast<int>(max_sent_bytes));
     EXPECT_LE(max_sent_bytes, bounds.host_sent_bytes);
     EXPECT_LE(max_received_bytes, bounds.host_received_bytes);
     EXPECT_LE(total_bytes, bounds.total_bytes);
