@@ -86,9 +86,11 @@ void SimulatedJob::complete_calls() {
   for (const auto& [version, hosts] : stepping_hosts) {
     const Membership* const epoch = memberships_.at(version).get();
     if (hosts.size() < epoch->hosts.size() || !is_connected(*epoch)) continue;
-    check_property(
-        stepped_epoch_ == nullptr || stepped_epoch_ == epoch || stepped_epoch_->epoch_count < epoch->epoch_count,
-        "two sets of hosts never both continue");
+    // If the commands of all initial hosts run again at once, they start a new job. The old one must then stay stopped.
+    const bool is_same_job = stepped_epoch_ != nullptr && stepped_epoch_->job_id == epoch->job_id;
+    check_property(is_same_job ? stepped_epoch_ == epoch || stepped_epoch_->epoch_count < epoch->epoch_count
+                               : stepped_job_ids_.insert(epoch->job_id).second,
+                   "two sets of hosts never both continue");
     stepped_epoch_ = epoch;
     ++step_count_;
     int rank_count = 0;

@@ -71,6 +71,7 @@ class SimulatedJob : public ControlNetwork {
   std::set<std::pair<std::uint64_t, std::uint64_t>> job_generations_;
   const Membership* latest_membership_ = nullptr;
   const Membership* stepped_epoch_ = nullptr;
+  std::set<std::uint64_t> stepped_job_ids_;
   std::uint64_t step_count_ = 0;
   bool is_last_step_ = false;
   bool may_repeat_generations_ = false;
