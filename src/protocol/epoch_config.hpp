@@ -43,6 +43,9 @@ struct TuningSchedule {
   std::uint32_t stage_step_count = 144;  // Each stage removes one candidate.
 };
 
+// The plaintext that fits the least MTU of IPv6, 1,280 bytes. Every path must carry it.
+inline constexpr std::uint32_t kBaseDatagramBytes = 1184;
+
 // Trivially copyable; the ranks read it from shared memory.
 struct EpochSettings {
   std::uint64_t epoch_id = 0;  // Random. It identifies the job and the communicator too.
@@ -56,7 +59,7 @@ struct EpochSettings {
   // The end of the timeout that is reserved for the view change. A call's deadline is timeout_ns -
   // view_change_timeout_ns. A rank returns kNoQuorum by itself if its agent publishes nothing within the allowance.
   Nanoseconds view_change_timeout_ns = 500'000'000;
-  std::uint32_t max_datagram_bytes = 1400;  // Plaintext bytes that fit the least path MTU.
+  std::uint32_t max_datagram_bytes = 1400;  // Plaintext bytes that fit the MTU of every host.
   bool has_exclusive_cores = false;         // Each lane of this host has a core of its own.
   plan::PlanSettings plan;
   plan::CostParameters costs;

@@ -4,9 +4,6 @@
 #include <map>
 #include <utility>
 
-#include "plan/all_gather.hpp"
-#include "protocol/endpoint_port.hpp"
-
 namespace rankscan::protocol {
 namespace {
 
@@ -65,7 +62,7 @@ HostControl::HostControl(std::byte* memory, const EpochConfig& config, Platform&
       local_lanes_(region_.list_local_lanes()),
       platform_(platform),
       network_(network),
-      writer_(network, config.settings) {}
+      source_(region_, network) {}
 
 HostReport HostControl::freeze() {
   HostReport report{.prepared = kNoStep, .least_entered = kNoStep};
@@ -85,13 +82,12 @@ HostReport HostControl::freeze() {
         compare_calls(step, report.prepared_call, {lane.first_rank, descriptor.hash, descriptor.signature},
                       report.cause);
       }
-      if (descriptor.plan.agreement == Agreement::kSurvivors && step > committed_step_) {
-        committed_step_ = step;
-        committed_endpoint_ = region_.get_topology().find_endpoint(lane.first_rank);
+      if (descriptor.plan.agreement == Agreement::kSurvivors && step > source_.get_committed_step()) {
+        source_.set_committed_step(step, region_.get_topology().find_endpoint(lane.first_rank));
       }
     }
   }
-  report.committed = committed_step_;
+  report.committed = source_.get_committed_step();
   return report;
 }
 
@@ -119,12 +115,18 @@ void HostControl::publish(const Decision& decision) {
   const bool has_lagging_lane = std::ranges::any_of(
       local_lanes_, [&](const LaneView& lane) { return get_prepared_step(lane) < decision.commit_index; });
   if (decision.repair_host < 0 || !has_lagging_lane || region_.get_topology().get_endpoint_count() == 1) return;
-  const int repair_host = committed_step_ == decision.commit_index ? region_.get_settings().host : decision.repair_host;
+  const int repair_host =
+      source_.get_committed_step() == decision.commit_index ? region_.get_settings().host : decision.repair_host;
   fetcher_.emplace(region_, network_, decision.commit_index, repair_host);
 }
 
 void HostControl::on_tick(Nanoseconds now) {
   if (fetcher_) fetcher_->request_missing_fragments(now);
+  source_.on_tick(now);
+}
+
+Nanoseconds HostControl::get_next_deadline() const {
+  return std::min(source_.get_next_deadline(), fetcher_ ? fetcher_->get_request_time() : kNever);
 }
 
 void HostControl::wake_ranks() {
@@ -143,7 +145,7 @@ void HostControl::wake_ranks() {
 ProgressSample HostControl::sample_progress() const {
   HostReport report{.least_entered = kNoStep};
   for (const LaneView& lane : local_lanes_) add_rank_progress(lane, report);
-  const Step step = std::max(report.greatest_entered, requested_step_);
+  const Step step = std::max(report.greatest_entered, source_.get_requested_step());
   if (report.least_entered == step) return {.step = step};
   return {.step = step, .late_ranks = std::move(report.least_entered_ranks)};
 }
@@ -153,84 +155,12 @@ void HostControl::set_migrated_ranks(bool has_migrated_ranks) const {
 }
 
 std::optional<Cause> HostControl::on_datagram(Bytes datagram) {
-  if (fetcher_ && fetcher_->store_fragment(datagram)) {
+  const Nanoseconds now = platform_.get_time();
+  if (fetcher_ && fetcher_->store_fragment(now, datagram)) {
     fetcher_.reset();
     wake_ranks();
   }
-  const auto request = read_header<RequestHeader>(datagram);
-  if (!request) return std::nullopt;
-  const Bytes bitmap = datagram.subspan(sizeof(RequestHeader));
-  if (request->kind == DatagramKind::kRepairRequest) answer_repair_request(*request, bitmap);
-  if (request->kind != DatagramKind::kRequest) return std::nullopt;
-  const MessageKey& key = request->key;
-  const plan::Topology topology = region_.get_topology();
-  const auto endpoint_count = static_cast<std::uint32_t>(topology.get_endpoint_count());
-  if (key.sender >= endpoint_count || key.receiver >= endpoint_count || key.entry >= kEntryCount) return std::nullopt;
-  const auto sender = static_cast<int>(key.sender);
-  requested_step_ = std::max(requested_step_, key.step);
-  if (!region_.is_local(sender)) return std::nullopt;
-
-  const LaneView lane = region_.get_lane(sender, plan::kNetworkLane);
-  const auto descriptor = lane.read_descriptor(static_cast<int>(key.entry), key.step);
-  if (!descriptor) return std::nullopt;
-  if (descriptor->hash != key.hash) {
-    return describe_mismatch(key.step, lane.first_rank, descriptor->signature,
-                             topology.endpoints[key.receiver].first_rank, request->signature);
-  }
-  retransmit(*request, bitmap, *descriptor);
-  return std::nullopt;
-}
-
-// If the lane reuses the entry meanwhile, the payload is garbage; but then the receiver has finished the step, and
-// never reads the message.
-void HostControl::retransmit(const RequestHeader& request, Bytes bitmap, const StepDescriptor& descriptor) {
-  const MessageKey& key = request.key;
-  const auto sender = static_cast<int>(key.sender);
-  const plan::Topology topology = region_.get_topology();
-  const EntryControl& entry = region_.get_lane(sender, plan::kNetworkLane).entries[key.entry];
-  const std::size_t sent_count = entry.sent_instruction_count.load();
-  if (sent_count == 0) return;
-
-  const plan::LaneProgram program =
-      plan::build_lane_program(topology, descriptor.plan, descriptor.variant, sender, plan::kNetworkLane);
-  const auto sent = std::span(program.instructions).first(std::min(sent_count, program.instructions.size()));
-  const auto instruction = std::ranges::find_if(sent, [&](const plan::Instruction& candidate) {
-    return candidate.opcode == plan::Opcode::kSend && std::cmp_equal(candidate.peer, key.receiver) &&
-           std::cmp_equal(candidate.round, key.round);
-  });
-  if (instruction == sent.end()) return;
-
-  write_message(region_.get_endpoint_address(static_cast<int>(key.receiver)), request, bitmap, sender,
-                static_cast<int>(key.entry), descriptor, get_message_values(program, *instruction),
-                descriptor.get_extent(*instruction));
-}
-
-void HostControl::answer_repair_request(const RequestHeader& request, Bytes bitmap) {
-  const MessageKey& key = request.key;
-  if (key.step != committed_step_ || std::cmp_greater_equal(key.receiver, region_.get_settings().host_count)) return;
-  const plan::Topology topology = region_.get_topology();
-  if (committed_step_ == 0 || topology.get_endpoint_count() == 1) return;
-  const LaneView lane = region_.get_lane(committed_endpoint_, plan::kNetworkLane);
-  for (int entry = 0; entry < kEntryCount; ++entry) {
-    const auto descriptor = lane.read_descriptor(entry, key.step);
-    if (!descriptor) continue;
-    write_message(region_.get_agent_address(static_cast<int>(key.receiver)), request, bitmap, committed_endpoint_,
-                  entry, *descriptor, plan::locate_gathered_values(topology, descriptor->plan, committed_endpoint_),
-                  descriptor->get_extent({}));
-  }
-}
-
-void HostControl::write_message(const Address& destination, const RequestHeader& request, Bytes bitmap, int endpoint,
-                                int entry, const StepDescriptor& descriptor, std::span<const plan::ValueRef> values,
-                                plan::Extent extent) {
-  const std::vector<LaneView> lanes = region_.list_lanes(endpoint);
-  std::vector<Bytes> parts;
-  collect_values(values, lanes, entry, descriptor.stride, extent, parts);
-  const std::uint32_t application_ns = lanes[plan::kNetworkLane].entries[entry].application_ns.load();
-  writer_.write(destination,
-                {.kind = DatagramKind::kRetransmission, .key = request.key, .application_ns = application_ns}, parts,
-                {request.first_fragment, bitmap});
-  network_.flush();
+  return source_.on_datagram(now, datagram);
 }
 
 }  // namespace rankscan::protocol

@@ -5,11 +5,11 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/call_datagram.hpp"
+#include "protocol/engine/message_source.hpp"
 #include "protocol/epoch_config.hpp"
 #include "protocol/host_report.hpp"
+#include "protocol/messaging/repair_fetcher.hpp"
 #include "protocol/platform.hpp"
-#include "protocol/repair_fetcher.hpp"
 #include "protocol/shared_region.hpp"
 
 namespace rankscan::protocol {
@@ -35,12 +35,12 @@ class HostControl {
   // Makes `decision` visible to the ranks and wakes them, those in a socket wait too. Only the first call has effect.
   void publish(const Decision& decision);
 
-  // While a lane lacks a commit index that the repair host has committed, requests that step's endpoint inputs. Call it
-  // after publish(), and again at get_next_deadline().
+  // Sends granted bytes. While a lane lacks a commit index that the repair host has committed, requests that step's
+  // endpoint inputs. Call it after publish() and on_datagram(), and again at get_next_deadline().
   void on_tick(Nanoseconds now);
-  [[nodiscard]] Nanoseconds get_next_deadline() const { return fetcher_ ? fetcher_->get_request_time() : kNever; }
+  [[nodiscard]] Nanoseconds get_next_deadline() const;
 
-  // Answers a retransmission or repair request that arrived at the agent's address; also after a freeze or a decision.
+  // Queues the answer to a request that arrived at the agent's address; also after a freeze or a decision.
   // Stores the answers to its own repair requests.
   // Returns a cause if the request shows mismatched calls; the agent then starts a view change with it.
   std::optional<Cause> on_datagram(Bytes datagram);
@@ -53,20 +53,13 @@ class HostControl {
 
  private:
   void wake_ranks();
-  void answer_repair_request(const RequestHeader& request, Bytes bitmap);
-  void write_message(const Address& destination, const RequestHeader& request, Bytes bitmap, int endpoint, int entry,
-                     const StepDescriptor& descriptor, std::span<const plan::ValueRef> values, plan::Extent extent);
-  void retransmit(const RequestHeader& request, Bytes bitmap, const StepDescriptor& descriptor);
 
   SharedRegion region_;
   std::vector<LaneView> local_lanes_;
   Platform& platform_;
   Network& network_;
-  MessageWriter writer_;
+  MessageSource source_;
   bool is_published_ = false;
-  Step requested_step_ = 0;
-  Step committed_step_ = 0;
-  int committed_endpoint_ = 0;  // It has finished committed_step_, so it holds every endpoint's input.
   std::optional<RepairFetcher> fetcher_;
 };
 

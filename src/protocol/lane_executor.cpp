@@ -31,7 +31,7 @@ LaneExecutor::LaneExecutor(const SharedRegion& region, int rank, Platform& platf
       statistics_(statistics),
       lanes_(region.list_lanes(region.get_topology().find_endpoint(rank))),
       lane_(lanes_[find_lane(region.get_topology(), rank)]),
-      port_(region, region.get_topology().find_endpoint(rank), lanes_, platform, network, statistics) {}
+      messenger_(region, region.get_topology().find_endpoint(rank), lanes_, platform, network, statistics) {}
 
 void LaneExecutor::advance(StepRun& run, Step commit_index) {
   if (!run.is_started) start(run);
@@ -63,6 +63,7 @@ void LaneExecutor::start(StepRun& run) {
     entry.descriptor_key = descriptor_key;
   }
   entry.sent_instruction_count.store(0, std::memory_order_relaxed);
+  entry.ready_instruction_count.store(0, std::memory_order_relaxed);
   entry.started_step.store(run.step, std::memory_order_release);
   // Fixed before the first signal, so that the minimum over all lanes is the same wherever the step ends.
   run.application_ns = cached.get_proposal();
@@ -93,10 +94,10 @@ WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruct
       break;
     case plan::Opcode::kSend:
       if (is_confirmed) break;
-      port_.send_batch(run);
+      messenger_.send_round(run);
       return reason;
     case plan::Opcode::kReceive:
-      if (!is_confirmed) reason = port_.receive(run, instruction);
+      if (!is_confirmed) reason = messenger_.receive(run, instruction);
       break;
     case plan::Opcode::kPrepare:
       reason = prepare(run, commit_index);

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/endpoint_port.hpp"
 #include "protocol/engine/exactness_check.hpp"
+#include "protocol/engine/messenger.hpp"
 #include "protocol/shared_region.hpp"
 #include "protocol/step_run.hpp"
 #include "rankscan/statistics.hpp"
@@ -30,7 +30,7 @@ class LaneExecutor {
   // Returns a cause if the lane that the run awaits is executing another call in the same step.
   [[nodiscard]] std::optional<Cause> find_mismatch(const StepRun& run) const;
 
-  [[nodiscard]] EndpointPort& get_port() { return port_; }
+  [[nodiscard]] Messenger& get_messenger() { return messenger_; }
 
  private:
   [[nodiscard]] std::byte* get_value(const StepRun& run, const plan::ValueRef& value) const {
@@ -60,7 +60,7 @@ class LaneExecutor {
   Statistics& statistics_;
   std::vector<LaneView> lanes_;
   const LaneView& lane_;
-  EndpointPort port_;
+  Messenger messenger_;
   ExactnessCheck exactness_check_;
 };
 

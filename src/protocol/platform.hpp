@@ -29,6 +29,8 @@ std::optional<Header> read_header(Bytes bytes) {
 struct Datagram {
   Bytes bytes;
   Nanoseconds delivery_time = 0;  // With an emulated link delay, the receiver acts on it no earlier. Otherwise 0.
+  // From the sender's system call to the receiver's socket, plus the unknown offset between their clocks. 0 if unknown.
+  Nanoseconds transit_ns = 0;
 };
 
 // Datagrams may be lost, duplicated, delayed and reordered.
@@ -38,6 +40,8 @@ class Network {
   // Copies and queues one datagram: the concatenation of `parts`, at most max_datagram_bytes.
   virtual void send(const Address& destination, std::span<const Bytes> parts) = 0;
   virtual void flush() = 0;
+  // The bytes of flushed datagrams that still wait in this host, with the kernel's bookkeeping.
+  virtual std::uint32_t get_queued_bytes() { return 0; }
   // Does not block.
   virtual std::optional<Datagram> receive() = 0;
 };

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "plan/all_gather.hpp"
-#include "protocol/endpoint_port.hpp"
+#include "protocol/engine/messenger.hpp"
 
 namespace rankscan::protocol {
 namespace {

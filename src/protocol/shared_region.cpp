@@ -4,8 +4,6 @@
 #include <iterator>
 #include <utility>
 
-#include "protocol/mailbox.hpp"
-
 namespace rankscan::protocol {
 namespace {
 
@@ -24,7 +22,8 @@ class OffsetCounter {
 };
 
 struct TableOffsets {
-  std::uint64_t endpoints, endpoint_addresses, agent_addresses, endpoint_bases, failed_ranks, repair_mailbox, end;
+  std::uint64_t endpoints, endpoint_addresses, agent_addresses, path_limits, endpoint_bases, failed_ranks,
+      repair_mailbox, end;
 };
 
 // Offsets inside a lane's control block, then inside the endpoint's part.
@@ -49,7 +48,7 @@ struct EndpointOffsets {
     OffsetCounter counter;
     counter.reserve(endpoint.lane_count * block_bytes);
     records = counter.reserve(endpoint.rank_count * sizeof(RankRecord));
-    mailbox = counter.reserve(Mailbox::get_memory_bytes(settings), kPageBytes);
+    mailbox = counter.reserve(get_mailbox_bytes(settings), kPageBytes);
     slots = counter.reserve(entry_bytes * kEntryCount * endpoint.lane_count, kPageBytes);
     // The additional page spreads the slots over the sets of the TLB.
     batch_slot_bytes = max_lane_ranks == 1 ? 0 : round_up(settings.max_segment_bytes, kPageBytes) + kPageBytes;
@@ -67,6 +66,7 @@ struct SharedRegion::Header {
   EpochSettings settings;
   int endpoint_count;
   TableOffsets offsets;
+  std::atomic<std::uint32_t> send_limit;
   std::atomic<int> cause_rank_end;  // One more than the rank whose record has the cause, or 0.
   std::atomic<bool> has_timeout;
   Step commit_index;
@@ -89,9 +89,10 @@ TableOffsets compute_table_offsets(const EpochConfig& config) {
   return {.endpoints = counter.reserve(endpoint_count * sizeof(plan::EndpointLayout)),
           .endpoint_addresses = counter.reserve(config.endpoint_addresses.size() * sizeof(Address)),
           .agent_addresses = counter.reserve(config.agent_addresses.size() * sizeof(Address)),
+          .path_limits = counter.reserve(endpoint_count * sizeof(PathLimits)),
           .endpoint_bases = counter.reserve(endpoint_count * sizeof(std::uint64_t)),
           .failed_ranks = counter.reserve(plan::Topology{config.endpoints}.get_rank_count() * sizeof(int)),
-          .repair_mailbox = counter.reserve(has_survivors ? Mailbox::get_memory_bytes(config.settings) : 0),
+          .repair_mailbox = counter.reserve(has_survivors ? get_mailbox_bytes(config.settings) : 0),
           .end = counter.get_page_aligned_end()};
 }
 
@@ -117,6 +118,11 @@ std::optional<StepDescriptor> LaneView::read_descriptor(int entry, Step step) co
 }
 
 std::size_t get_shared_region_bytes(const EpochConfig& config) { return compute_endpoint_bases(config).back(); }
+
+std::uint64_t get_mailbox_bytes(const EpochSettings& settings) {
+  const std::uint64_t payload_bytes = plan::kSpareLaneBytes / kMaxSegmentBytes * settings.max_segment_bytes;
+  return kEntryCount * round_up(payload_bytes + kCacheLineBytes * plan::kMaxReceiveCount, kCacheLineBytes);
+}
 
 std::vector<ByteRange> list_control_ranges(const EpochConfig& config) {
   std::vector<ByteRange> ranges{{0, compute_table_offsets(config).repair_mailbox}};
@@ -144,6 +150,10 @@ SharedRegion SharedRegion::create(std::byte* memory, const EpochConfig& config) 
   std::ranges::copy(config.agent_addresses, region.get_address<Address>(offsets.agent_addresses));
   std::copy_n(compute_endpoint_bases(config).begin(), config.endpoints.size(),
               region.get_address<std::uint64_t>(offsets.endpoint_bases));
+  region.get_send_limit() = UINT32_MAX;
+  for (int endpoint = 0; endpoint < region.header_->endpoint_count; ++endpoint) {
+    region.get_path_limits(endpoint) = PathLimits{UINT32_MAX, config.settings.max_datagram_bytes};
+  }
   return region;
 }
 
@@ -165,6 +175,12 @@ const Address& SharedRegion::get_agent_address(int host) const {
 bool SharedRegion::is_local(int endpoint) const {
   return get_topology().endpoints[endpoint].host == get_settings().host;
 }
+
+std::atomic<PathLimits>& SharedRegion::get_path_limits(int receiver_endpoint) const {
+  return get_address<std::atomic<PathLimits>>(header_->offsets.path_limits)[receiver_endpoint];
+}
+
+std::atomic<std::uint32_t>& SharedRegion::get_send_limit() const { return header_->send_limit; }
 
 LaneView SharedRegion::get_lane(int endpoint, int lane) const {
   const plan::EndpointLayout& layout = get_topology().endpoints[endpoint];

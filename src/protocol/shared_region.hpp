@@ -77,6 +77,9 @@ class SharedRegion {
   [[nodiscard]] const Address& get_endpoint_address(int endpoint) const;
   [[nodiscard]] const Address& get_agent_address(int host) const;
   [[nodiscard]] bool is_local(int endpoint) const;
+  // The agent writes both. The send limit bounds the bytes in flight from this host to all others.
+  [[nodiscard]] std::atomic<PathLimits>& get_path_limits(int receiver_endpoint) const;
+  [[nodiscard]] std::atomic<std::uint32_t>& get_send_limit() const;
   // `endpoint` is local.
   [[nodiscard]] LaneView get_lane(int endpoint, int lane) const;
   [[nodiscard]] LaneView find_lane(int rank) const;
@@ -112,6 +115,8 @@ class SharedRegion {
 };
 
 std::size_t get_shared_region_bytes(const EpochConfig& config);
+// Of the payloads of one mailbox: an equal part for each entry.
+std::uint64_t get_mailbox_bytes(const EpochSettings& settings);
 
 struct ByteRange {
   std::uint64_t offset = 0;

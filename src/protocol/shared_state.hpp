@@ -69,7 +69,8 @@ struct EntryControl {
   std::atomic<Step> gathered_step;                               // All inputs are present.
   std::atomic<Step> started_step;                                // 0 while the descriptor is being rewritten.
   std::atomic<FinishedStep> finished_step;
-  std::atomic<std::uint32_t> sent_instruction_count;  // Every kSend below this index has been executed.
+  std::atomic<std::uint32_t> sent_instruction_count;   // Every kSend below this index has been executed.
+  std::atomic<std::uint32_t> ready_instruction_count;  // Every kSend below this index has its values in their slots.
   std::uint64_t descriptor_key;
   std::uint32_t final_application_ns;  // For the lane's other ranks; published by finished_step.
   std::uint32_t final_round_count;
@@ -78,6 +79,13 @@ struct EntryControl {
   std::atomic<std::uint32_t> application_ns;                     // The least operator cost that has reached this lane.
   std::atomic<std::uint32_t> round_count;  // The most rounds that it knows the endpoint to have executed.
 };
+
+// What the receiver of a path has told the sender's agent. Leaders read it before each message.
+struct alignas(8) PathLimits {
+  std::uint32_t credit_bytes;
+  std::uint32_t datagram_bytes;
+};
+static_assert(std::atomic<PathLimits>::is_always_lock_free);
 
 // What the agent needs to rebuild a step's messages, and what lanes compare to explain a mismatch.
 struct StepDescriptor {

@@ -12,7 +12,6 @@ constexpr unsigned kArrivalCountBits = 20;
 constexpr std::uint64_t kArrivalCountMask = (std::uint64_t{1} << kArrivalCountBits) - 1;
 // A leader sleeps on its oldest step's blocker only, so it looks at its other steps this often.
 constexpr Nanoseconds kPipelinePollInterval = 200'000;
-constexpr Nanoseconds kMismatchCheckDelay = 20'000'000;
 
 }  // namespace
 
@@ -76,7 +75,7 @@ void StepWindow::remove_steps_from(Step step) {
 [[gnu::hot]] Completion StepWindow::advance(Step commit_index) {
   StepRun& oldest = get_oldest();
   if (is_leader()) {
-    while (advance_led_steps(commit_index) && executor_.get_port().drain_socket()) {
+    while (advance_led_steps(commit_index) && executor_.get_messenger().drain_socket()) {
       stall_time_ = 0;
     }
   }
@@ -141,49 +140,28 @@ bool StepWindow::advance_led_steps(Step commit_index) {
   working_set.add_vector(run.get_slot(lane_, rank_index_), run.value_bytes);
 }
 
-Nanoseconds StepWindow::run_gap_timer(Nanoseconds now) {
-  EndpointPort& port = executor_.get_port();
-  const bool is_due = gap_retry_time_ != 0 && now >= gap_retry_time_;
-  bool has_gap = false;
-  for (int index = 0; index < size_; ++index) {
-    const StepRun& run = get_run(index);
-    if (run.wait_reason != WaitReason::kMessage || !port.has_gap(run)) continue;
-    has_gap = true;
-    if (is_due) port.request_missing_messages(run, true);
-  }
-  if (!has_gap) return kNever;
-  if (gap_retry_time_ == 0) gap_retry_time_ = now + port.get_gap_request_delay();
-  if (is_due) gap_retry_time_ = now + std::max(2 * port.get_gap_request_delay(), now - stall_time_);
-  return gap_retry_time_;
-}
-
 [[gnu::hot]] StepWindow::TimerResult StepWindow::run_timers(Nanoseconds now) {
   TimerResult result;
   if (size_ == 0 || !is_leader()) return result;
-  const bool awaits_message = get_oldest().wait_reason == WaitReason::kMessage;
-  if (stall_time_ == 0 || awaits_message != is_stalled_on_message_) {
+  Messenger& messenger = executor_.get_messenger();
+  if (stall_time_ == 0) {
     stall_time_ = now;
-    is_stalled_on_message_ = awaits_message;
-    retry_interval_ =
-        awaits_message ? executor_.get_port().get_request_delay(size_ * get_oldest().value_bytes) : kMismatchCheckDelay;
-    retry_time_ = now + retry_interval_;
-    gap_retry_time_ = 0;
+    mismatch_timer_.restart_after_interval(now);
+    messenger.reset_backoff();
   }
-  const bool is_retry_due = now >= retry_time_;
-  if (is_retry_due) {
-    const bool is_first_retry = retry_time_ - retry_interval_ == stall_time_;
-    if (awaits_message && is_first_retry) executor_.get_port().record_request();
-    retry_interval_ = std::max(retry_interval_, std::min(2 * retry_interval_, LossEstimator::kMaxRequestInterval));
-    retry_time_ = now + retry_interval_;
-  }
-  result.next_time = std::min(retry_time_, run_gap_timer(now));
+  const bool is_mismatch_check_due = mismatch_timer_.consume_expiry(now);
+  std::array<const StepRun*, plan::kMaxWindow> waiting_runs{};
+  std::size_t waiting_count = 0;
   for (int index = 0; index < size_; ++index) {
     const StepRun& run = get_run(index);
     if (run.wait_reason == WaitReason::kDelivery) result.next_time = std::min(result.next_time, run.delivery_time);
-    if (!is_retry_due) continue;
-    if (run.wait_reason == WaitReason::kMessage) executor_.get_port().request_missing_messages(run, false);
-    if (run.wait_reason == WaitReason::kSignal && !result.cause) result.cause = executor_.find_mismatch(run);
+    if (run.wait_reason == WaitReason::kMessage) waiting_runs[waiting_count++] = &run;
+    if (run.wait_reason == WaitReason::kSignal && is_mismatch_check_due && !result.cause) {
+      result.cause = executor_.find_mismatch(run);
+    }
   }
+  result.next_time = std::min({result.next_time, mismatch_timer_.get_deadline(),
+                               messenger.run_timers(now, std::span(waiting_runs).first(waiting_count))});
   if (size_ > 1) {
     // The interval grows with the stall, so that a long wait is not a busy one.
     result.next_time = std::min(result.next_time, now + std::max(kPipelinePollInterval, (now - stall_time_) / 4));

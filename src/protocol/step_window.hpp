@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 
+#include "base/backoff_timer.hpp"
 #include "protocol/lane_executor.hpp"
 #include "protocol/shared_region.hpp"
 #include "protocol/step_run.hpp"
@@ -60,8 +61,6 @@ class StepWindow {
   [[nodiscard]] std::optional<Cause> count_arrival(StepRun& run);
   [[nodiscard]] Cause describe_lane_mismatch(const StepRun& run) const;
   bool advance_led_steps(Step commit_index);
-  // Requests the gaps in long messages. Returns when it is next due, or kNever.
-  Nanoseconds run_gap_timer(Nanoseconds now);
   Completion read_completion(StepRun& run, Step commit_index) const;
 
   // The members that a rank reads in every step come first, to touch few cache lines.
@@ -72,10 +71,7 @@ class StepWindow {
   std::uint64_t progress_count_ = 0;
   std::array<std::uint64_t, kMaxBatchConcurrency> published_hashes_{};  // Of RankRecord::signatures.
   Nanoseconds stall_time_ = 0;  // When run_timers first saw the current stall, or 0.
-  Nanoseconds retry_time_ = 0;
-  Nanoseconds retry_interval_ = 0;
-  Nanoseconds gap_retry_time_ = 0;
-  bool is_stalled_on_message_ = false;
+  BackoffTimer mismatch_timer_{20'000'000, 50'000'000};
   Platform& platform_;
   std::array<StepRun, plan::kMaxWindow> runs_;
   LaneExecutor executor_;

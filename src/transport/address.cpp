@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <charconv>
 #include <cstring>
 #include <memory>
@@ -16,6 +17,8 @@ namespace rankscan::transport {
 namespace {
 
 constexpr std::array<std::uint8_t, 12> kIpv4Prefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+
+std::atomic<std::uint32_t> link_local_interface = 0;
 
 protocol::Address make_ipv4_address(in_addr_t network_order_ip, std::uint16_t port) {
   protocol::Address address{.port = port};
@@ -41,6 +44,8 @@ bool is_ipv4(const protocol::Address& address) {
   return std::equal(kIpv4Prefix.begin(), kIpv4Prefix.end(), address.ip.begin());
 }
 
+std::uint32_t get_link_local_interface() { return link_local_interface; }
+
 protocol::Address resolve_address(const std::string& host, std::uint16_t port) {
   const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
   addrinfo* first = nullptr;
@@ -54,6 +59,16 @@ protocol::Address resolve_address(const std::string& host, std::uint16_t port) {
   while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
   if (chosen == nullptr) chosen = first;
 
+  if (const auto* ipv6 = reinterpret_cast<const sockaddr_in6*>(chosen->ai_addr);
+      chosen->ai_family == AF_INET6 && IN6_IS_ADDR_LINKLOCAL(&ipv6->sin6_addr)) {
+    if (ipv6->sin6_scope_id == 0) {
+      throw Error(
+          StatusCode::kInvalidArgument,
+          fmt::format("host '{}' has a link-local address, which needs this host's interface, as in fe80::1%eth0",
+                      host));
+    }
+    link_local_interface = ipv6->sin6_scope_id;
+  }
   SocketAddress socket_address;
   std::memcpy(socket_address.get_pointer(), chosen->ai_addr, chosen->ai_addrlen);
   return {socket_address.to_address().ip, port};
@@ -97,6 +112,7 @@ SocketAddress::SocketAddress(const protocol::Address& address) {
     storage_.sin6_family = AF_INET6;
     storage_.sin6_port = htons(address.port);
     std::memcpy(&storage_.sin6_addr, address.ip.data(), address.ip.size());
+    if (IN6_IS_ADDR_LINKLOCAL(&storage_.sin6_addr)) storage_.sin6_scope_id = link_local_interface;
   }
 }
 

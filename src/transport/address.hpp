@@ -18,6 +18,10 @@ protocol::Address get_loopback_address(std::uint16_t port = 0);
 protocol::Address get_wildcard_address(const protocol::Address& peer, std::uint16_t port = 0);
 bool is_ipv4(const protocol::Address& address);
 
+// The interface of the link-local IPv6 address that this process has resolved last, such as fe80::1%eth0, or 0. An
+// interface index has no meaning on another host, so protocol::Address omits it, and a job uses one link.
+std::uint32_t get_link_local_interface();
+
 // Resolves a host name or a numeric address, and prefers IPv4. Throws Error(kUnavailable).
 protocol::Address resolve_address(const std::string& host, std::uint16_t port);
 // Resolves "HOST:PORT" or "[IPV6]:PORT". Throws Error(kInvalidArgument) for other text, or Error(kUnavailable).

@@ -78,7 +78,10 @@ SharedMapping::SharedMapping(const FileDescriptor& memory) {
   ::madvise(address, byte_count_, MADV_DONTFORK);
 }
 
-SharedMapping::~SharedMapping() { ::munmap(address_, byte_count_); }
+SharedMapping::~SharedMapping() {
+  // A forked child lacks the mapping, and may have mapped something else at its address.
+  if (::getpid() == owner_process_) ::munmap(address_, byte_count_);
+}
 
 [[gnu::hot]] protocol::Nanoseconds get_monotonic_time() {
   timespec time{};

@@ -30,6 +30,7 @@ class SharedMapping {
  private:
   std::byte* address_ = nullptr;
   std::size_t byte_count_ = 0;
+  pid_t owner_process_ = ::getpid();
 };
 
 protocol::Nanoseconds get_monotonic_time();

@@ -1,12 +1,18 @@
 #include "transport/udp_socket.hpp"
 
 #include <fmt/core.h>
+#include <linux/pkt_sched.h>
+#include <linux/sockios.h>
 #include <netinet/ip.h>
 #include <netinet/ip6.h>
 #include <netinet/udp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstring>
 #include <utility>
 
 #include "transport/shared_memory.hpp"
@@ -15,9 +21,6 @@
 
 namespace rankscan::transport {
 namespace {
-
-// Long enough for a busy interface to drain, and short against any call's timeout.
-constexpr protocol::Nanoseconds kSendTimeoutNs = 20'000'000;
 
 FileDescriptor open_udp_socket(const protocol::Address& address) {
   const int family = SocketAddress(address).get_family();
@@ -55,6 +58,20 @@ bool wait_for_event(int descriptor, short event, protocol::Nanoseconds deadline)
   return ::ppoll(&entry, 1, &timeout, nullptr) > 0;
 }
 
+// The error may be temporary, so it fails nothing. But if it persists, the timeout that follows cannot name it.
+void report_send_error(int error_number, const msghdr& message) {
+  constexpr std::array kReportedErrors = {EPERM,    EACCES,        ENETUNREACH, EHOSTUNREACH,
+                                          ENETDOWN, EADDRNOTAVAIL, EAFNOSUPPORT};
+  static std::array<std::atomic<bool>, kReportedErrors.size()> is_reported{};
+  const auto* const error = std::ranges::find(kReportedErrors, error_number);
+  if (error == kReportedErrors.end() || is_reported[error - kReportedErrors.begin()].exchange(true)) return;
+  SocketAddress destination;
+  std::memcpy(destination.get_pointer(), message.msg_name, message.msg_namelen);
+  std::fprintf(stderr,
+               "rankscan: warning: cannot send a UDP datagram to %s: %s; check this host's firewall and routes\n",
+               format_address(destination.to_address()).c_str(), std::generic_category().message(error_number).c_str());
+}
+
 }  // namespace
 
 FileDescriptor bind_udp_socket(const protocol::Address& local) {
@@ -67,7 +84,12 @@ FileDescriptor bind_udp_socket(const protocol::Address& local, PortRange ports) 
   }
   FileDescriptor socket = open_udp_socket(local);
   enlarge_buffers(socket.get());
-  if (!is_ipv4(local)) set_option(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, 1);
+  if (!is_ipv4(local)) {
+    set_option(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, 1);
+    // The ranks, which get the socket from their agent, do not know the interface.
+    const in6_pktinfo packet_info{.ipi6_ifindex = get_link_local_interface()};
+    ::setsockopt(socket.get(), IPPROTO_IPV6, IPV6_PKTINFO, &packet_info, sizeof packet_info);
+  }
 
   int error_number = EADDRINUSE;
   for (int port = ports.first; port <= ports.last && error_number == EADDRINUSE; ++port) {
@@ -78,6 +100,13 @@ FileDescriptor bind_udp_socket(const protocol::Address& local, PortRange ports) 
   std::string context = "cannot bind a UDP socket to " + format_address({local.ip, ports.first});
   if (ports.last != ports.first) context += fmt::format("-{}", ports.last);
   throw_system_error(StatusCode::kUnavailable, error_number, context);
+}
+
+void prioritize_socket(int socket) {
+  // AF21 is the class for low-latency data. Setting it resets the priority, so it comes first.
+  set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_DSCP_AF21);
+  set_option(socket, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_DSCP_AF21);
+  set_option(socket, SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
 }
 
 protocol::Address get_bound_address(int socket) {
@@ -91,6 +120,12 @@ protocol::Address get_bound_address(int socket) {
 }
 
 std::size_t get_receive_buffer_bytes(int socket) { return get_option(socket, SOL_SOCKET, SO_RCVBUF); }
+
+std::uint32_t get_send_queue_bytes(int socket) {
+  int byte_count = 0;
+  ::ioctl(socket, SIOCOUTQ, &byte_count);
+  return static_cast<std::uint32_t>(byte_count);
+}
 
 Route find_route(const protocol::Address& peer) {
   const FileDescriptor socket = open_udp_socket(peer);
@@ -131,7 +166,7 @@ void send_datagram(int socket, const protocol::Address& destination, protocol::B
   send_datagrams(socket, {&message, 1});
 }
 
-std::size_t send_datagrams(int socket, std::span<mmsghdr> messages) {
+std::size_t send_datagrams(int socket, std::span<mmsghdr> messages, protocol::Nanoseconds timeout_ns) {
   const std::size_t message_count = messages.size();
   std::optional<protocol::Nanoseconds> deadline;
   while (!messages.empty()) {
@@ -139,10 +174,11 @@ std::size_t send_datagrams(int socket, std::span<mmsghdr> messages) {
     if (sent_count > 0) {
       messages = messages.subspan(sent_count);
     } else if (errno != EAGAIN) {
+      report_send_error(errno, messages.front().msg_hdr);
       messages = messages.subspan(1);  // The error concerns one destination, so the others are still served.
     } else {
       const protocol::Nanoseconds now = get_monotonic_time();
-      if (!deadline) deadline = now + kSendTimeoutNs;
+      if (!deadline) deadline = now + timeout_ns;
       if (now >= *deadline) break;
       wait_for_event(socket, POLLOUT, *deadline);
     }

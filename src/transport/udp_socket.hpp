@@ -16,6 +16,9 @@ namespace rankscan::transport {
 inline constexpr std::uint32_t kMaxUdpPayloadBytes = 65507;
 inline constexpr std::size_t kDefaultSocketBufferBytes = std::size_t{16} << 20;
 
+// Long enough for a busy interface to drain, and short against any call's timeout.
+inline constexpr protocol::Nanoseconds kSendTimeoutNs = 20'000'000;
+
 // Inclusive. The default lets the kernel choose.
 struct PortRange {
   std::uint16_t first = 0;
@@ -29,9 +32,14 @@ FileDescriptor bind_udp_socket(const protocol::Address& local);
 // Binds to the first free port of `ports`; local.port is ignored.
 FileDescriptor bind_udp_socket(const protocol::Address& local, PortRange ports);
 
+// Asks the host's queueing discipline and the switches to forward the socket's datagrams before bulk data.
+void prioritize_socket(int socket);
+
 protocol::Address get_bound_address(int socket);
 // The kernel's limit, against which it counts each datagram with its bookkeeping: up to twice the payload plus 1 KiB.
 std::size_t get_receive_buffer_bytes(int socket);
+// What the socket has in the queues of this host's interfaces, counted in the same way.
+std::uint32_t get_send_queue_bytes(int socket);
 
 struct Route {
   protocol::Address local;              // The source address towards the peer, with port 0.
@@ -51,10 +59,11 @@ struct RawDatagram {
 
 // Does not block. Skips datagrams that are larger than `buffer`.
 std::optional<RawDatagram> receive_datagram(int socket, std::span<std::byte> buffer);
-// Waits briefly while the send buffer is full. Any other failure is a lost datagram.
+// Waits briefly while the send buffer is full. Any other failure is a lost datagram. A process prints a warning
+// the first time that it gets each error that shows a wrong firewall rule or route.
 void send_datagram(int socket, const protocol::Address& destination, protocol::Bytes bytes);
 // The same for several datagrams, in as few system calls as possible. Returns how many the kernel sent or refused
 // before the timeout; it sets msg_len of those that it sent.
-std::size_t send_datagrams(int socket, std::span<mmsghdr> messages);
+std::size_t send_datagrams(int socket, std::span<mmsghdr> messages, protocol::Nanoseconds timeout_ns = kSendTimeoutNs);
 
 }  // namespace rankscan::transport

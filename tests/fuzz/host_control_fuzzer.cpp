@@ -53,14 +53,20 @@ struct Host final : Platform {
   std::vector<int> total = input;
 };
 
-bool has_same_content(const ByteVector& first, const ByteVector& second) {
-  const auto get_identity = [](const ByteVector& datagram) {
-    const FragmentHeader header = read_header<FragmentHeader>(datagram).value();
-    return std::tuple(header.key, header.message_bytes, header.fragment);
-  };
-  return get_identity(first) == get_identity(second) &&
-         std::ranges::equal(Bytes(first).subspan(sizeof(FragmentHeader)),
-                            Bytes(second).subspan(sizeof(FragmentHeader)));
+// True if `reply` is a size probe, or has bytes of a message that `originals` make up.
+bool repeats_originals(const std::vector<ByteVector>& originals, const ByteVector& reply) {
+  const FragmentHeader header = read_header<FragmentHeader>(reply).value();
+  const Bytes fragment = Bytes(reply).subspan(sizeof header);
+  if (header.key.step == 0) return std::ranges::equal(fragment, ByteVector(fragment.size()));
+  std::optional<ByteVector> message;
+  for (const ByteVector& original : originals) {
+    if (read_header<FragmentHeader>(original)->key != header.key) continue;
+    if (!message) message.emplace();
+    message->insert(message->end(), original.begin() + sizeof header, original.end());
+  }
+  return message && header.position.message_bytes == message->size() &&
+         header.position.offset + fragment.size() <= message->size() &&
+         std::ranges::equal(fragment, Bytes(*message).subspan(header.position.offset, fragment.size()));
 }
 
 class Harness {
@@ -89,13 +95,13 @@ class Harness {
     RecordingNetwork& network = host_.network;
     network = {};
     host_.control.on_datagram(request);
+    while (host_.control.get_next_deadline() != kNever) host_.control.on_tick(host_.control.get_next_deadline());
     for (std::size_t index = 0; index < network.datagrams.size(); ++index) {
       const ByteVector& reply = network.datagrams[index];
-      check_property(
-          std::ranges::any_of(originals_, [&](const auto& original) { return has_same_content(original, reply); }),
-          "a retransmission repeats what the rank has sent");
+      check_property(repeats_originals(originals_, reply), "a retransmission repeats what the rank has sent");
       const std::uint32_t receiver = read_header<FragmentHeader>(reply)->key.receiver;
-      check_property(network.destinations[index] == host_.config.endpoint_addresses[receiver],
+      const auto& addresses = is_request(request) ? host_.config.endpoint_addresses : host_.config.agent_addresses;
+      check_property(network.destinations[index] == addresses[receiver],
                      "a retransmission goes to the original receiver");
     }
     return network.datagrams.size();

@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "fuzz/fuzz_input.hpp"
-#include "protocol/mailbox.hpp"
+#include "protocol/messaging/mailbox.hpp"
 #include "protocol/shared_region.hpp"
 
 namespace rankscan::fuzz {
@@ -16,23 +16,30 @@ const EpochSettings kSettings{.max_datagram_bytes = sizeof(FragmentHeader) + 16,
 
 std::vector<ByteVector> make_fragments() {
   RecordingNetwork network;
-  MessageWriter writer(network, kSettings);
+  MessageWriter writer(network);
   std::uint32_t sender = 0;
-  for (const std::size_t byte_count : {0, 5, 16, 40, 150}) {
+  for (const std::uint32_t byte_count : {0, 5, 16, 40, 150}) {
     const ByteVector value(byte_count, static_cast<std::byte>(byte_count));
     for (const std::uint32_t entry : {0, kEntryCount - 1}) {
       const MessageKey key{.step = 1 + sender % 2, .sender = sender++ / 2, .receiver = kEndpoint, .entry = entry};
-      writer.write({}, {.key = key}, std::array{Bytes(value)});
+      writer.write_range({{}, {.burst_end = byte_count, .key = key}, {value}}, {0, byte_count},
+                         kSettings.max_datagram_bytes);
     }
   }
   return network.datagrams;
 }
 
+std::uint32_t store_datagram(Mailbox& mailbox, Bytes datagram) {
+  const auto header = read_header<FragmentHeader>(datagram);
+  return header ? mailbox.store_fragment(*header, datagram.subspan(sizeof *header), 0).added_bytes : 0;
+}
+
 void check_stored_fragment(const Mailbox& mailbox, const ByteVector& datagram) {
   const FragmentHeader header = read_header<FragmentHeader>(datagram).value();
-  check_property(header.key.receiver == kEndpoint, "a misdirected fragment is not stored");
+  const std::uint32_t offset = header.position.offset;
+  const OffsetRange range{offset, static_cast<std::uint32_t>(offset + datagram.size() - sizeof header)};
   const ReceivedMessage* message = mailbox.find(header.key);
-  check_property(message != nullptr && mailbox.get_received_fragments(*message, SIZE_MAX).contains(header.fragment),
+  check_property(message != nullptr && message->content.find_missing_range(range).is_empty(),
                  "a stored fragment is not requested again");
 }
 
@@ -43,28 +50,29 @@ void check_payloads(const Mailbox& mailbox, const std::vector<ByteVector>& accep
     const ReceivedMessage* message = mailbox.find(header.key);
     if (message == nullptr) continue;
     const Bytes expected = Bytes(datagram).subspan(sizeof header);
-    const std::size_t offset = std::size_t{header.fragment} * get_fragment_capacity(kSettings);
-    check_property(std::ranges::equal(mailbox.get_payload(*message).subspan(offset, expected.size()), expected),
+    const std::size_t offset = header.position.offset;
+    check_property(std::ranges::equal(message->content.get_bytes().subspan(offset, expected.size()), expected),
                    "no later datagram overwrites a stored fragment");
   }
 }
 
 void run_harness(FuzzInput input) {
   static const std::vector<ByteVector> fragments = make_fragments();
-  struct alignas(kCacheLineBytes) CacheLine {
-    std::array<std::byte, kCacheLineBytes> bytes;
-  };
-  std::vector<CacheLine> memory(Mailbox::get_memory_bytes(kSettings) / kCacheLineBytes);
-  Mailbox mailbox(std::as_writable_bytes(std::span(memory)).data(), kSettings, kEndpoint);
+  ByteVector memory(get_mailbox_bytes(kSettings));
+  LossEstimator loss_estimator(kSettings.costs);
+  Mailbox mailbox(memory.data(), kSettings, loss_estimator);
 
   std::vector<ByteVector> accepted;
   while (!input.is_empty()) {
     ByteVector datagram = input.take_datagram(fragments);
-    if (!mailbox.store({datagram})) continue;
+    const std::uint32_t added_bytes = store_datagram(mailbox, datagram);
+    if (added_bytes == 0) continue;
     check_stored_fragment(mailbox, datagram);
-    accepted.push_back(std::move(datagram));
+    if (added_bytes == datagram.size() - sizeof(FragmentHeader)) accepted.push_back(std::move(datagram));
   }
-  for (const ByteVector& datagram : accepted) check_property(!mailbox.store({datagram}), "a replay is not stored");
+  for (const ByteVector& datagram : accepted) {
+    check_property(store_datagram(mailbox, datagram) == 0, "a replay is not stored");
+  }
   check_payloads(mailbox, accepted);
 }
 

@@ -24,7 +24,9 @@ AgentSocket::AgentSocket(const AgentOptions& options, Handlers handlers)
     : socket_(options.network.socket.get()),
       handlers_(std::move(handlers)),
       channel_(socket_, options.key, options.job.link),
-      buffer_(transport::kMaxUdpPayloadBytes) {}
+      buffer_(transport::kMaxUdpPayloadBytes) {
+  transport::prioritize_socket(socket_);
+}
 
 void AgentSocket::receive() {
   for (int count = 0; count < kMaxBatchSize; ++count) {

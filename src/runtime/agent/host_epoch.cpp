@@ -25,7 +25,9 @@ HostEpoch::HostEpoch(protocol::EpochConfig config, int agent_socket,
       memory_(create_region_memory(config_)),
       mapping_(memory_),
       link_(agent_socket, config_.settings, transport::get_agent_sender_id(config_.settings.host)),
-      control_(mapping_.get_address(), config_, *this, link_),
+      data_link_(endpoint_sockets_.empty() ? agent_socket : endpoint_sockets_.front().get(), config_.settings,
+                 transport::get_agent_data_sender_id(config_.settings.host), 0),
+      control_(mapping_.get_address(), config_, *this, data_link_),
       view_change_(config_, {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_step(); }},
                    std::move(host_names)) {}
 
@@ -50,9 +52,9 @@ std::optional<protocol::Decision> HostEpoch::on_tick(protocol::Nanoseconds now) 
     const std::array<protocol::Bytes, 1> parts = {message.bytes};
     link_.send(config_.agent_addresses[message.host], parts);
   }
-  control_.on_tick(now);
   // Before publishing, because the woken ranks compete with the agent for cores.
   link_.flush();
+  control_.on_tick(now);
   const std::optional<protocol::Decision>& decision = view_change_.get_decision();
   if (!decision || std::exchange(is_published_, true)) return std::nullopt;
   control_.publish(*decision);

@@ -47,6 +47,8 @@ class HostEpoch final : private protocol::Platform {
   transport::FileDescriptor memory_;
   transport::SharedMapping mapping_;
   transport::EpochLink link_;
+  // Call data leaves through an endpoint's socket and never blocks, so that votes and heartbeats do not wait for it.
+  transport::EpochLink data_link_;
   protocol::HostControl control_;
   protocol::ViewChange view_change_;
   bool is_published_ = false;

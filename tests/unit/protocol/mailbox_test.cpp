@@ -1,4 +1,4 @@
-#include "protocol/mailbox.hpp"
+#include "protocol/messaging/mailbox.hpp"
 
 #include <gtest/gtest.h>
 
@@ -14,27 +14,20 @@ constexpr std::uint32_t kFragmentBytes = 32'768;
 
 class MailboxTest : public ::testing::Test {
  protected:
-  struct alignas(kCacheLineBytes) CacheLine {
-    std::array<std::byte, kCacheLineBytes> bytes;
-  };
-
-  // Stores a message that has one fragment.
-  bool store_message(const MessageKey& key, std::uint32_t byte_count, DatagramKind kind = DatagramKind::kOriginal) {
-    const FragmentHeader header{.kind = kind, .key = key, .message_bytes = byte_count};
-    std::vector<std::byte> datagram(sizeof header + byte_count);
-    std::ranges::copy(get_header_bytes(header), datagram.begin());
-    return mailbox_.store({datagram});
+  // Stores a message that has one fragment, and returns true if it is new.
+  bool store_message(const MessageKey& key, std::uint32_t byte_count, DatagramKind kind = DatagramKind::kEager) {
+    const FragmentHeader header{.kind = kind, .burst_end = byte_count, .key = key, .position = {byte_count, 0}};
+    return mailbox_.store_fragment(header, std::vector<std::byte>(byte_count), 0).added_bytes != 0;
   }
 
-  [[nodiscard]] Nanoseconds get_gap_delay() const {
-    return mailbox_.get_loss_estimator().get_gap_request_delay(settings_);
-  }
+  [[nodiscard]] Nanoseconds get_gap_delay() const { return loss_estimator_.get_reordering_delay(); }
   [[nodiscard]] const Mailbox& get_mailbox() const { return mailbox_; }
 
  private:
-  EpochSettings settings_{.max_datagram_bytes = sizeof(FragmentHeader) + kFragmentBytes, .max_segment_bytes = 2048};
-  std::vector<CacheLine> memory_{Mailbox::get_memory_bytes(settings_) / kCacheLineBytes};
-  Mailbox mailbox_{memory_.front().bytes.data(), settings_, 0};
+  EpochSettings settings_{.max_segment_bytes = 2048};
+  std::vector<std::byte> memory_{get_mailbox_bytes(settings_)};
+  LossEstimator loss_estimator_{settings_.costs};
+  Mailbox mailbox_{memory_.data(), settings_, loss_estimator_};
 };
 
 TEST_F(MailboxTest, OnlyALaterStepOfTheSameSenderAndRoundOvertakesAMessage) {
@@ -50,7 +43,7 @@ TEST_F(MailboxTest, OnlyALaterStepOfTheSameSenderAndRoundOvertakesAMessage) {
 TEST_F(MailboxTest, NeedlessRetransmissionOfALongMessageDelaysGapRequestsUntilStepsPass) {
   const Nanoseconds base_delay = get_gap_delay();
   ASSERT_TRUE(store_message({.step = 1}, kFragmentBytes));
-  EXPECT_FALSE(store_message({.step = 1}, kFragmentBytes, DatagramKind::kRetransmission));
+  EXPECT_FALSE(store_message({.step = 1}, kFragmentBytes, DatagramKind::kGranted));
   EXPECT_GT(get_gap_delay(), base_delay);
   for (Step step = 2; step < 10; ++step) ASSERT_TRUE(store_message({.step = step}, 8));
   EXPECT_EQ(get_gap_delay(), base_delay);
@@ -58,9 +51,9 @@ TEST_F(MailboxTest, NeedlessRetransmissionOfALongMessageDelaysGapRequestsUntilSt
 
 TEST_F(MailboxTest, RepairsAndShortDuplicatesLeaveTheGapDelayUnchanged) {
   const Nanoseconds base_delay = get_gap_delay();
-  ASSERT_TRUE(store_message({.step = 1}, kFragmentBytes, DatagramKind::kRetransmission));
+  ASSERT_TRUE(store_message({.step = 1}, kFragmentBytes, DatagramKind::kGranted));
   ASSERT_TRUE(store_message({.step = 1, .round = 1}, 8192));
-  EXPECT_FALSE(store_message({.step = 1, .round = 1}, 8192, DatagramKind::kRetransmission));
+  EXPECT_FALSE(store_message({.step = 1, .round = 1}, 8192, DatagramKind::kGranted));
   EXPECT_EQ(get_gap_delay(), base_delay);
 }
 

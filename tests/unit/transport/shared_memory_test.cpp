@@ -1,8 +1,10 @@
 #include "transport/shared_memory.hpp"
 
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
+#include <optional>
 #include <thread>
 
 #include "unit/transport/test_support.hpp"
@@ -32,6 +34,18 @@ TEST(SharedMemory, ReportsTheFileSizeLimit) {
   EXPECT_THAT([&] { create_shared_memory(lowered.rlim_cur + 1); },
               throws_error(StatusCode::kResourceExhausted, "ulimit -f"));
   ::setrlimit(RLIMIT_FSIZE, &original);
+}
+
+TEST(SharedMemory, AForkedChildThatDestroysAMappingKeepsItsOwnMemoryAtThatAddress) {
+  constexpr std::size_t kByteCount = 4096;
+  std::optional<SharedMapping> mapping(create_shared_memory(kByteCount));
+  const auto run_child = [&] {
+    void* const page =
+        ::mmap(mapping->get_address(), kByteCount, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+    mapping.reset();
+    ::_exit(*static_cast<volatile int*>(page));
+  };
+  EXPECT_EXIT(run_child(), testing::ExitedWithCode(0), "");
 }
 
 TEST(Futex, WakesAWaiterOfAnotherMapping) {

@@ -3,7 +3,8 @@
 // The agent is the only writer of the repair mailbox, so a dead or stopped rank cannot block the transfer.
 #pragma once
 
-#include "protocol/mailbox.hpp"
+#include "base/backoff_timer.hpp"
+#include "protocol/messaging/message_receiver.hpp"
 #include "protocol/shared_region.hpp"
 
 namespace rankscan::protocol {
@@ -13,20 +14,18 @@ class RepairFetcher {
   RepairFetcher(const SharedRegion& region, Network& network, Step step, int repair_host);
 
   // Returns true if `datagram` completed the message. SharedRegion::get_endpoint_inputs() then returns it.
-  bool store_fragment(Bytes datagram);
+  bool store_fragment(Nanoseconds now, Bytes datagram);
 
-  // Requests the missing fragments, with exponential backoff, if `now` has reached get_request_time().
+  // Sends the requests that are due. Call it after store_fragment(), and at get_request_time().
   void request_missing_fragments(Nanoseconds now);
   [[nodiscard]] Nanoseconds get_request_time() const { return request_time_; }
 
  private:
   SharedRegion region_;
-  Network& network_;
-  Mailbox mailbox_;
+  MessageReceiver receiver_;
   MessageKey key_;
-  int repair_host_;
+  BackoffTimer probe_timer_;
   Nanoseconds request_time_ = 0;
-  Nanoseconds request_interval_ = 0;
 };
 
 }  // namespace rankscan::protocol

@@ -1,0 +1,106 @@
+#include "protocol/engine/message_source.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/field_codec.hpp"
+#include "plan/all_gather.hpp"
+#include "protocol/engine/messenger.hpp"
+
+namespace rankscan::protocol {
+
+bool MessageSource::is_well_formed(const TransferRequest& request) const {
+  const int endpoint_count = region_.get_topology().get_endpoint_count();
+  const bool is_repair = request.kind == DatagramKind::kRepairRequest;
+  return (is_repair || request.kind == DatagramKind::kRequest) && endpoint_count > 1 &&
+         std::cmp_less(request.sender, endpoint_count) && region_.is_local(static_cast<int>(request.sender)) &&
+         std::cmp_less(request.receiver, is_repair ? region_.get_settings().host_count : endpoint_count) &&
+         std::ranges::all_of(request.grants, [&](const Grant& grant) {
+           const MessageKey& key = grant.key;
+           return key.sender == request.sender && key.receiver == request.receiver && key.entry < kEntryCount;
+         });
+}
+
+std::optional<Cause> MessageSource::on_datagram(Nanoseconds now, Bytes datagram) {
+  const std::optional<TransferRequest> request = decode_fields<TransferRequest>(datagram);
+  if (!request || !is_well_formed(*request)) return std::nullopt;
+  const bool is_repair = request->kind == DatagramKind::kRepairRequest;
+  const auto receiver = static_cast<int>(request->receiver);
+  const Address& destination = is_repair ? region_.get_agent_address(receiver) : region_.get_endpoint_address(receiver);
+  server_.apply_feedback(now, *request, destination);
+
+  std::optional<Cause> cause;
+  const LaneView lane = region_.get_lane(static_cast<int>(request->sender), plan::kNetworkLane);
+  for (const Grant& grant : request->grants) {
+    const MessageKey& key = grant.key;
+    if (!is_repair) requested_step_ = std::max(requested_step_, key.step);
+    const auto descriptor = lane.read_descriptor(static_cast<int>(key.entry), key.step);
+    std::optional<OutboundMessage> message;
+    if (is_repair) {
+      message = find_endpoint_inputs(key.step);
+    } else if (descriptor && descriptor->hash == key.hash) {
+      message = find_sent_message(grant, *descriptor);
+    } else if (descriptor && grant.signature && !cause) {
+      cause = describe_mismatch(key.step, lane.first_rank, descriptor->signature,
+                                region_.get_topology().endpoints[receiver].first_rank, *grant.signature);
+    }
+    if (!message) continue;
+    message->destination = destination;
+    server_.queue_answer(*request, grant, std::move(*message));
+  }
+  return cause;
+}
+
+const plan::LaneProgram& MessageSource::find_program(int endpoint, const StepDescriptor& descriptor) {
+  constexpr std::size_t kMaxProgramCount = 256;
+  const std::tuple key(endpoint, descriptor.hash, descriptor.variant);
+  if (const auto found = programs_.find(key); found != programs_.end()) return found->second;
+  if (programs_.size() == kMaxProgramCount) programs_.clear();
+  return programs_[key] = plan::build_lane_program(region_.get_topology(), descriptor.plan, descriptor.variant,
+                                                   endpoint, plan::kNetworkLane);
+}
+
+// If the lane reuses the entry before the bytes are sent, they are garbage; but then the receiver has finished the
+// step, and never reads them.
+std::optional<OutboundMessage> MessageSource::find_sent_message(const Grant& grant, const StepDescriptor& descriptor) {
+  const MessageKey& key = grant.key;
+  const auto sender = static_cast<int>(key.sender);
+  const EntryControl& entry = region_.get_lane(sender, plan::kNetworkLane).entries[key.entry];
+  // The answer to a probe must not overtake the leader's datagrams.
+  const std::size_t sent_count =
+      (grant.range.is_empty() ? entry.sent_instruction_count : entry.ready_instruction_count).load();
+  if (sent_count == 0) return std::nullopt;
+
+  const plan::LaneProgram& program = find_program(sender, descriptor);
+  const auto sent = std::span(program.instructions).first(std::min(sent_count, program.instructions.size()));
+  const auto instruction = std::ranges::find_if(sent, [&](const plan::Instruction& candidate) {
+    return candidate.opcode == plan::Opcode::kSend && std::cmp_equal(candidate.peer, key.receiver) &&
+           std::cmp_equal(candidate.round, key.round);
+  });
+  if (instruction == sent.end()) return std::nullopt;
+  return make_message(sender, static_cast<int>(key.entry), descriptor.stride, get_message_values(program, *instruction),
+                      descriptor.get_extent(*instruction));
+}
+
+std::optional<OutboundMessage> MessageSource::find_endpoint_inputs(Step step) const {
+  if (step != committed_step_ || step == 0) return std::nullopt;
+  const LaneView lane = region_.get_lane(committed_endpoint_, plan::kNetworkLane);
+  for (int entry = 0; entry < kEntryCount; ++entry) {
+    if (const auto descriptor = lane.read_descriptor(entry, step)) {
+      return make_message(committed_endpoint_, entry, descriptor->stride,
+                          plan::locate_gathered_values(region_.get_topology(), descriptor->plan, committed_endpoint_),
+                          descriptor->get_extent({}));
+    }
+  }
+  return std::nullopt;
+}
+
+OutboundMessage MessageSource::make_message(int endpoint, int entry, std::uint64_t stride,
+                                            std::span<const plan::ValueRef> values, plan::Extent extent) const {
+  const std::vector<LaneView> lanes = region_.list_lanes(endpoint);
+  OutboundMessage message{.header = {.application_ns = lanes[plan::kNetworkLane].entries[entry].application_ns.load()}};
+  collect_values(values, lanes, entry, stride, extent, message.values);
+  return message;
+}
+
+}  // namespace rankscan::protocol

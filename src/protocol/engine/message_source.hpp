@@ -1,0 +1,48 @@
+// Answers receivers' requests in the agent, with the messages that the host's leaders have left in shared memory.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <tuple>
+
+#include "protocol/messaging/grant_server.hpp"
+#include "protocol/shared_region.hpp"
+
+namespace rankscan::protocol {
+
+// It needs no log of the messages: it rebuilds a lane's program from the plan, and reads how far the lane has sent.
+class MessageSource {
+ public:
+  MessageSource(const SharedRegion& region, Network& network) : region_(region), server_(region, network) {}
+
+  // `endpoint` has finished `step` under Agreement::kSurvivors, so it holds every endpoint's input.
+  void set_committed_step(Step step, int endpoint) {
+    committed_step_ = step;
+    committed_endpoint_ = endpoint;
+  }
+  [[nodiscard]] Step get_committed_step() const { return committed_step_; }
+  // The greatest step that a receiver has asked for.
+  [[nodiscard]] Step get_requested_step() const { return requested_step_; }
+
+  // Ignores a datagram that is not a request. Returns a cause if the request shows mismatched calls.
+  std::optional<Cause> on_datagram(Nanoseconds now, Bytes datagram);
+  void on_tick(Nanoseconds now) { server_.send_bursts(now); }
+  [[nodiscard]] Nanoseconds get_next_deadline() const { return server_.get_next_deadline(); }
+
+ private:
+  [[nodiscard]] bool is_well_formed(const TransferRequest& request) const;
+  const plan::LaneProgram& find_program(int endpoint, const StepDescriptor& descriptor);
+  std::optional<OutboundMessage> find_sent_message(const Grant& grant, const StepDescriptor& descriptor);
+  [[nodiscard]] std::optional<OutboundMessage> find_endpoint_inputs(Step step) const;
+  [[nodiscard]] OutboundMessage make_message(int endpoint, int entry, std::uint64_t stride,
+                                             std::span<const plan::ValueRef> values, plan::Extent extent) const;
+
+  SharedRegion region_;
+  GrantServer server_;
+  Step requested_step_ = 0;
+  Step committed_step_ = 0;
+  int committed_endpoint_ = 0;
+  std::map<std::tuple<int, std::uint64_t, int>, plan::LaneProgram> programs_;  // By endpoint, hash and variant.
+};
+
+}  // namespace rankscan::protocol

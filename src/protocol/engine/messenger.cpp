@@ -1,0 +1,211 @@
+#include "protocol/engine/messenger.hpp"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace rankscan::protocol {
+namespace {
+
+// The instructions from the run's position on that have the same opcode and round.
+std::span<const plan::Instruction> get_round_instructions(const StepRun& run) {
+  const auto rest = std::span(run.get_program().instructions).subspan(run.instruction_index);
+  return {rest.begin(), std::ranges::find_if(rest, [&](const plan::Instruction& instruction) {
+            return instruction.opcode != rest.front().opcode || instruction.round != rest.front().round;
+          })};
+}
+
+}  // namespace
+
+void collect_values(std::span<const plan::ValueRef> values, std::span<const LaneView> lanes, int entry,
+                    std::uint64_t stride, plan::Extent extent, std::vector<Bytes>& parts) {
+  parts.clear();
+  for (const auto& value : values)
+    parts.emplace_back(lanes[value.lane].get_slot(entry, value.slot, stride) + extent.offset, extent.byte_count);
+}
+
+Messenger::Messenger(const SharedRegion& region, int endpoint, std::span<const LaneView> lanes, Platform& platform,
+                     Network& network, Statistics& statistics)
+    : region_(region),
+      endpoint_(endpoint),
+      lanes_(lanes),
+      platform_(platform),
+      observer_(platform.get_observer()),
+      network_(network),
+      statistics_(statistics),
+      writer_(network),
+      receiver_(region, network, DatagramKind::kRequest, endpoint, region.get_mailbox_memory(endpoint)) {}
+
+MessageKey Messenger::make_key(const StepRun& run, const plan::Instruction& instruction) const {
+  const bool is_send = instruction.opcode == plan::Opcode::kSend;
+  return {.step = run.step,
+          .hash = run.cached->hash,
+          .sender = static_cast<std::uint32_t>(is_send ? endpoint_ : instruction.peer),
+          .receiver = static_cast<std::uint32_t>(is_send ? instruction.peer : endpoint_),
+          .round = static_cast<std::uint32_t>(instruction.round),
+          .entry = static_cast<std::uint32_t>(run.entry)};
+}
+
+void Messenger::count_message(StepRun& run, const plan::Instruction& instruction) {
+  if (observer_ != nullptr) observer_->on_message(run.step, instruction.round);
+  if (const auto round_count = static_cast<std::uint32_t>(instruction.round + 1); round_count > run.round_count) {
+    run.round_count = round_count;
+    run.round_send_count = 0;
+    run.round_receive_count = 0;
+  }
+  std::uint32_t& message_count =
+      instruction.opcode == plan::Opcode::kSend ? run.round_send_count : run.round_receive_count;
+  statistics_.max_ports = std::max<std::uint64_t>(statistics_.max_ports, ++message_count);
+}
+
+Messenger::EagerBurst Messenger::load_message(const StepRun& run, const plan::Instruction& instruction,
+                                              std::size_t round_send_count, std::uint32_t send_limit) {
+  // A grant for fewer bytes would add more traffic than it withholds.
+  constexpr std::uint64_t kMinEagerBytes = 4096;
+  message_.destination = region_.get_endpoint_address(instruction.peer);
+  message_.header.key = make_key(run, instruction);
+  collect_values(get_message_values(run.get_program(), instruction), lanes_, run.entry, run.cached->stride,
+                 run.get_extent(instruction), message_.values);
+  const std::uint32_t message_bytes = message_.get_byte_count();
+
+  // The messages that can be in flight together share the limits of both links.
+  constexpr int kOverlappingRoundCount = 4;
+  const int step_count = std::max<int>(run.cached->plan.window, run.cached->signature.batch_concurrency);
+  const std::size_t message_count = round_send_count * (step_count > 1 ? step_count * kOverlappingRoundCount : 1);
+  const PathLimits path = region_.get_path_limits(instruction.peer).load(std::memory_order_relaxed);
+  const std::uint64_t limit_bytes = std::min(path.credit_bytes, send_limit);
+  const auto share_bytes = static_cast<std::uint32_t>(std::max(limit_bytes / message_count, kMinEagerBytes));
+  const std::uint32_t capacity = get_fragment_capacity(path.datagram_bytes);
+  return {.byte_count = message_bytes <= share_bytes ? message_bytes : share_bytes / capacity * capacity,
+          .datagram_bytes = path.datagram_bytes,
+          // Overlapping steps are limited by bandwidth, and hide the round trip of a repair.
+          .can_repeat = message_bytes <= std::min(kMaxShortMessageBytes, share_bytes / 2) && step_count <= 1};
+}
+
+void Messenger::send_round(StepRun& run) {
+  const std::span<const plan::Instruction> instructions = get_round_instructions(run);
+  run.instruction_index += static_cast<std::uint32_t>(instructions.size());
+  EntryControl& entry = lanes_[plan::kNetworkLane].entries[run.entry];
+  entry.application_ns.store(run.application_ns, std::memory_order_relaxed);
+  entry.ready_instruction_count.store(run.instruction_index, std::memory_order_release);
+
+  // Behind a long queue in this host, eager bytes would arrive no earlier. The agent sends them as the queue drains.
+  constexpr std::uint32_t kLongHostQueueBytes = 1U << 18U;
+  const bool is_host_queue_long =
+      run.value_bytes > kMaxShortMessageBytes && network_.get_queued_bytes() > kLongHostQueueBytes;
+  const std::uint32_t send_limit = is_host_queue_long ? 0 : region_.get_send_limit().load(std::memory_order_relaxed);
+  FragmentHeader& header = message_.header;
+  header = {.redundancy_duration = receiver_.get_loss_estimator().get_redundancy_duration(run.step),
+            .hop_count = static_cast<std::uint16_t>(std::min<std::uint32_t>(run.hop_count + 1, UINT16_MAX)),
+            .application_ns = run.application_ns,
+            .sequence = sent_message_count_};
+  for (const plan::Instruction& instruction : instructions) {
+    const EagerBurst burst = load_message(run, instruction, instructions.size(), send_limit);
+    ++header.sequence;
+    header.burst_end = burst.byte_count;
+    writer_.write_range(message_, {0, burst.byte_count}, burst.datagram_bytes);
+    count_message(run, instruction);
+    ++statistics_.messages;
+    statistics_.bytes += message_.get_byte_count();
+  }
+  if (header.redundancy_duration != 0) {
+    network_.flush();  // Within one batch of segmentation offload, a datagram and its copy are lost together.
+    header.sequence = sent_message_count_;
+    for (const plan::Instruction& instruction : instructions) {
+      const EagerBurst burst = load_message(run, instruction, instructions.size(), send_limit);
+      ++header.sequence;
+      header.burst_end = burst.byte_count;
+      writer_.write_range(message_, {burst.can_repeat ? 0 : burst.byte_count, burst.byte_count}, burst.datagram_bytes);
+    }
+  }
+  sent_message_count_ = header.sequence;
+  network_.flush();
+  entry.sent_instruction_count.store(run.instruction_index, std::memory_order_release);
+}
+
+WaitReason Messenger::receive(StepRun& run, const plan::Instruction& instruction) {
+  const ReceivedMessage* message = receiver_.get_mailbox().find(make_key(run, instruction));
+  const plan::Extent extent = run.get_extent(instruction);
+  if (message == nullptr || !message->content.is_complete() ||
+      message->content.get_bytes().size() != instruction.value_count * extent.byte_count) {
+    return WaitReason::kMessage;
+  }
+  run.delivery_time = message->delivery_time;
+  if (run.delivery_time != 0 && platform_.get_time() < run.delivery_time) return WaitReason::kDelivery;
+
+  const std::byte* payload = message->content.get_bytes().data();
+  for (int index = 0; index < instruction.value_count; ++index) {
+    const plan::ValueRef& value = run.get_program().message_values[instruction.first_value + index];
+    std::memcpy(lanes_[value.lane].get_slot(run.entry, value.slot, run.cached->stride) + extent.offset,
+                payload + index * extent.byte_count, extent.byte_count);
+  }
+  run.hop_count = std::max(run.hop_count, message->hop_count);
+  run.application_ns = std::min(run.application_ns, message->application_ns);
+  count_message(run, instruction);
+  return WaitReason::kNone;
+}
+
+bool Messenger::drain_socket() {
+  std::optional<Datagram> datagram = network_.receive();
+  if (!datagram) return false;
+  const Nanoseconds now = platform_.get_time();
+  bool has_new_fragment = false;
+  for (; datagram; datagram = network_.receive()) has_new_fragment |= receiver_.store_datagram(now, *datagram);
+  // The rank may now return to the application, and senders wait for the acknowledgements.
+  send_requests(now);
+  return has_new_fragment;
+}
+
+Nanoseconds Messenger::send_requests(Nanoseconds now) {
+  const Nanoseconds next_time = receiver_.run_timers(now);
+  statistics_.retransmission_requests += receiver_.take_retransmission_count();
+  return next_time;
+}
+
+void Messenger::probe_after_silence(Nanoseconds now, std::span<const StepRun* const> waiting_runs) {
+  LossEstimator& estimator = receiver_.get_loss_estimator();
+  if (silence_timer_.get_deadline() == kNever) {
+    const StepRun& oldest = *waiting_runs.front();
+    silence_timer_ = {estimator.get_request_delay(oldest.step, waiting_runs.size() * oldest.value_bytes),
+                      LossEstimator::kMaxRequestInterval};
+    silence_timer_.restart_after_interval(now);
+    has_probed_ = false;
+  }
+  if (!silence_timer_.consume_expiry(now)) return;
+  if (!std::exchange(has_probed_, true)) estimator.record_request();
+  for (const StepRun* run : waiting_runs) {
+    for (const plan::Instruction& instruction : get_round_instructions(*run)) {
+      const MessageKey key = make_key(*run, instruction);
+      const ReceivedMessage* message = receiver_.get_mailbox().find(key);
+      if (message == nullptr || !message->content.is_complete()) receiver_.queue_probe(key, run->cached->signature);
+    }
+  }
+}
+
+// The sender of a message that a later step has overtaken is probably not late.
+void Messenger::probe_overtaken_messages(std::span<const StepRun* const> waiting_runs) {
+  const Mailbox& mailbox = receiver_.get_mailbox();
+  std::erase_if(overtaken_keys_, [&](const MessageKey& key) { return key.step < waiting_runs.front()->step; });
+  for (const StepRun* run : waiting_runs) {
+    for (const plan::Instruction& instruction : get_round_instructions(*run)) {
+      const MessageKey key = make_key(*run, instruction);
+      if (mailbox.find(key) != nullptr || !mailbox.has_later_message(key) ||
+          std::ranges::count(overtaken_keys_, key) != 0)
+        continue;
+      overtaken_keys_.push_back(key);
+      receiver_.queue_probe(key, run->cached->signature);
+    }
+  }
+}
+
+Nanoseconds Messenger::run_timers(Nanoseconds now, std::span<const StepRun* const> waiting_runs) {
+  if (waiting_runs.empty()) {
+    silence_timer_.stop();
+    return kNever;
+  }
+  probe_after_silence(now, waiting_runs);
+  if (waiting_runs.back()->depth > 1) probe_overtaken_messages(waiting_runs);
+  return std::min(silence_timer_.get_deadline(), send_requests(now));
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,73 @@
+// The kSend and kReceive instructions of an endpoint's network lane.
+#pragma once
+
+#include <vector>
+
+#include "base/backoff_timer.hpp"
+#include "protocol/messaging/message_receiver.hpp"
+#include "protocol/shared_region.hpp"
+#include "protocol/step_run.hpp"
+#include "rankscan/statistics.hpp"
+
+namespace rankscan::protocol {
+
+inline std::span<const plan::ValueRef> get_message_values(const plan::LaneProgram& program,
+                                                          const plan::Instruction& instruction) {
+  return std::span(program.message_values).subspan(instruction.first_value, instruction.value_count);
+}
+
+// Replaces `parts` with the memory of `values`, which are slots of `lanes`.
+void collect_values(std::span<const plan::ValueRef> values, std::span<const LaneView> lanes, int entry,
+                    std::uint64_t stride, plan::Extent extent, std::vector<Bytes>& parts);
+
+class Messenger {
+ public:
+  Messenger(const SharedRegion& region, int endpoint, std::span<const LaneView> lanes, Platform& platform,
+            Network& network, Statistics& statistics);
+
+  // Executes the consecutive kSend instructions of one round at the run's position, and moves past them.
+  void send_round(StepRun& run);
+  // Returns kNone once it has stored the message in the instruction's slots.
+  WaitReason receive(StepRun& run, const plan::Instruction& instruction);
+  // Moves datagrams from the socket to the mailbox. Returns true if one was new.
+  bool drain_socket();
+
+  // Requests what `waiting_runs` lack. They wait for messages, and the oldest comes first. Returns when to call it
+  // next.
+  Nanoseconds run_timers(Nanoseconds now, std::span<const StepRun* const> waiting_runs);
+  // The steps have progressed, so the next probe for a missing message has no backoff.
+  void reset_backoff() { silence_timer_.stop(); }
+
+ private:
+  struct EagerBurst {
+    std::uint32_t byte_count = 0;
+    std::uint32_t datagram_bytes = 0;
+    bool can_repeat = false;
+  };
+
+  [[nodiscard]] MessageKey make_key(const StepRun& run, const plan::Instruction& instruction) const;
+  // Loads the instruction's message into message_, and returns how much of it needs no grant.
+  EagerBurst load_message(const StepRun& run, const plan::Instruction& instruction, std::size_t round_send_count,
+                          std::uint32_t send_limit);
+  void count_message(StepRun& run, const plan::Instruction& instruction);
+  void probe_after_silence(Nanoseconds now, std::span<const StepRun* const> waiting_runs);
+  void probe_overtaken_messages(std::span<const StepRun* const> waiting_runs);
+  Nanoseconds send_requests(Nanoseconds now);
+
+  BackoffTimer silence_timer_{0, 0};
+  bool has_probed_ = false;  // Since silence_timer_ was started.
+  SharedRegion region_;
+  int endpoint_;
+  std::span<const LaneView> lanes_;
+  Platform& platform_;
+  Observer* observer_;
+  Network& network_;
+  Statistics& statistics_;
+  std::uint32_t sent_message_count_ = 0;
+  MessageWriter writer_;
+  OutboundMessage message_;
+  std::vector<MessageKey> overtaken_keys_;  // Missing messages that have had their early probe.
+  MessageReceiver receiver_;
+};
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,22 @@
+#include "protocol/messaging/call_datagram.hpp"
+
+#include <algorithm>
+
+namespace rankscan::protocol {
+
+void MessageWriter::write_range(const OutboundMessage& message, OffsetRange range, std::uint32_t datagram_bytes) {
+  FragmentHeader header = message.header;
+  do {
+    const OffsetRange fragment = range.take_prefix(get_fragment_capacity(datagram_bytes));
+    header.position = {message.get_byte_count(), fragment.begin};
+    parts_.assign(1, std::as_bytes(std::span(&header, 1)));
+    for (std::size_t offset = fragment.begin; offset < fragment.end; offset += parts_.back().size()) {
+      const std::size_t value_bytes = message.values.front().size();
+      const Bytes rest = message.values[offset / value_bytes].subspan(offset % value_bytes);
+      parts_.push_back(rest.first(std::min(rest.size(), fragment.end - offset)));
+    }
+    network_.send(message.destination, parts_);
+  } while (!range.is_empty());
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,93 @@
+#include "protocol/messaging/mailbox.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/shared_region.hpp"
+
+namespace rankscan::protocol {
+
+Mailbox::Mailbox(std::byte* memory, const EpochSettings& settings, LossEstimator& loss_estimator)
+    : memory_(memory), inbox_bytes_(get_mailbox_bytes(settings) / kEntryCount), loss_estimator_(loss_estimator) {}
+
+const ReceivedMessage* Mailbox::find(const MessageKey& key) const {
+  const std::span<const ReceivedMessage> messages = inboxes_[key.entry].get_messages();
+  const auto found = std::ranges::find(messages, key, &ReceivedMessage::key);
+  return found == messages.end() ? nullptr : &*found;
+}
+
+bool Mailbox::has_later_message(const MessageKey& key) const {
+  const auto is_counterpart = [&](const ReceivedMessage& message) {
+    return message.key.sender == key.sender && message.key.round == key.round;
+  };
+  return std::ranges::any_of(inboxes_, [&](const Inbox& inbox) {
+    return inbox.step > key.step && std::ranges::any_of(inbox.get_messages(), is_counterpart);
+  });
+}
+
+void Mailbox::reset_inbox(Inbox& inbox, Step step) {
+  if (std::ranges::any_of(inbox.get_messages(), [](const auto& message) { return message.repaired_bytes > 0; })) {
+    loss_estimator_.record_loss(inbox.step);
+  }
+  loss_estimator_.record_step();
+  inbox.step = step;
+  inbox.used_bytes = 0;
+  inbox.message_count = 0;
+}
+
+bool Mailbox::add_message(const FragmentHeader& header) {
+  Inbox& inbox = inboxes_[header.key.entry];
+  const std::uint32_t message_bytes = header.position.message_bytes;
+  const std::uint64_t slot_bytes = round_up(message_bytes, kCacheLineBytes);
+  if (inbox.message_count == plan::kMaxReceiveCount || slot_bytes > inbox_bytes_ - inbox.used_bytes) return false;
+  if (inbox.message_count == inbox.slots.size()) inbox.slots.emplace_back();
+  ReceivedMessage& message = inbox.slots[inbox.message_count++];
+  message = {.key = header.key, .eager_bytes = message_bytes, .content = std::move(message.content)};
+  message.content.reset({memory_ + header.key.entry * inbox_bytes_ + inbox.used_bytes, message_bytes});
+  inbox.used_bytes += slot_bytes;
+  return true;
+}
+
+void Mailbox::update_loss_estimator(ReceivedMessage& message, const FragmentHeader& header, std::size_t fragment_bytes,
+                                    bool is_duplicate) {
+  loss_estimator_.extend_redundancy(header.key.step, header.redundancy_duration);
+  const std::uint32_t message_bytes = header.position.message_bytes;
+  if (fragment_bytes == 0 && message_bytes != 0) return;
+  const auto weight = std::max<std::int64_t>(static_cast<std::int64_t>(fragment_bytes), 1);
+  if (is_duplicate && message_bytes > kMaxShortMessageBytes) loss_estimator_.record_needless_copy(fragment_bytes);
+  if (is_duplicate && header.kind == DatagramKind::kEager) {
+    if (message.repaired_bytes > 0) loss_estimator_.record_late_original();
+    message.repaired_bytes -= weight;
+  } else if (!is_duplicate && header.kind == DatagramKind::kGranted &&
+             header.position.offset + fragment_bytes <= message.eager_bytes) {
+    message.repaired_bytes += weight;
+    loss_estimator_.record_repair();
+  }
+}
+
+Mailbox::StoreResult Mailbox::store_fragment(const FragmentHeader& header, Bytes fragment, Nanoseconds delivery_time) {
+  if (header.key.entry >= kEntryCount || header.burst_end > header.position.message_bytes ||
+      header.position.offset + fragment.size() > header.burst_end) {
+    return {};
+  }
+  Inbox& inbox = inboxes_[header.key.entry];
+  if (header.key.step < inbox.step) return {};
+  if (header.key.step > inbox.step) reset_inbox(inbox, header.key.step);
+  const ReceivedMessage* existing = find(header.key);
+  const bool is_new = existing == nullptr;
+  if (is_new && !add_message(header)) return {};
+  ReceivedMessage& message = inbox.slots[is_new ? inbox.message_count - 1 : existing - inbox.slots.data()];
+
+  const std::uint32_t added_bytes = message.content.add_fragment(header.position, fragment);
+  const bool is_duplicate = !is_new && added_bytes == 0;
+  if (header.kind == DatagramKind::kEager) message.eager_bytes = header.burst_end;
+  update_loss_estimator(message, header, fragment.size(), is_duplicate);
+  if (!is_duplicate) {
+    message.delivery_time = std::max(message.delivery_time, delivery_time);
+    message.hop_count = std::max<std::uint32_t>(message.hop_count, header.hop_count);
+    message.application_ns = std::min(message.application_ns, header.application_ns);
+  }
+  return {&message, is_new, added_bytes};
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,66 @@
+// The received messages of the steps in flight. Each key has one slot, so a duplicate is never combined twice.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "protocol/messaging/call_datagram.hpp"
+#include "protocol/messaging/loss_estimator.hpp"
+#include "protocol/shared_state.hpp"
+
+namespace rankscan::protocol {
+
+struct ReceivedMessage {
+  MessageKey key;
+  Nanoseconds delivery_time = 0;
+  std::uint32_t hop_count = 0;
+  std::uint32_t application_ns = kUnknownCost;
+  std::uint32_t eager_bytes = 0;    // What the sender's leader has sent; the whole message if that is unknown.
+  std::int64_t repaired_bytes = 0;  // Eager bytes that the agent supplied, less those that arrived after all.
+  PartialMessage content;
+};
+
+class Mailbox {
+ public:
+  // `memory` has get_mailbox_bytes(settings) bytes.
+  Mailbox(std::byte* memory, const EpochSettings& settings, LossEstimator& loss_estimator);
+
+  struct StoreResult {
+    const ReceivedMessage* message = nullptr;  // Null if the fragment is malformed or obsolete.
+    bool is_new = false;                       // This is the message's first datagram.
+    std::uint32_t added_bytes = 0;
+  };
+  // Invalidates the pointers to messages.
+  StoreResult store_fragment(const FragmentHeader& header, Bytes fragment, Nanoseconds delivery_time);
+
+  // Returns null if nothing of the message has arrived.
+  [[nodiscard]] const ReceivedMessage* find(const MessageKey& key) const;
+  // True if part of a message with the same sender and round has arrived for a later step.
+  [[nodiscard]] bool has_later_message(const MessageKey& key) const;
+
+ private:
+  // The messages of the step that uses one entry. A message of a later step proves that all endpoints have finished
+  // this one, since a sender reuses an entry only when it knows that.
+  struct Inbox {
+    Step step = 0;
+    std::uint64_t used_bytes = 0;
+    std::size_t message_count = 0;
+    std::vector<ReceivedMessage> slots;  // Those from message_count on keep their allocations for later steps.
+
+    [[nodiscard]] std::span<const ReceivedMessage> get_messages() const { return {slots.data(), message_count}; }
+  };
+
+  void reset_inbox(Inbox& inbox, Step step);
+  bool add_message(const FragmentHeader& header);
+  void update_loss_estimator(ReceivedMessage& message, const FragmentHeader& header, std::size_t fragment_bytes,
+                             bool is_duplicate);
+
+  std::byte* memory_;
+  std::uint64_t inbox_bytes_;
+  LossEstimator& loss_estimator_;
+  std::array<Inbox, kEntryCount> inboxes_;
+};
+
+}  // namespace rankscan::protocol
