@@ -22,3 +22,5 @@ target_link_libraries(fusion_benchmark PRIVATE rankscan_core CLI11::CLI11)
 
 add_executable(input_probe input_probe.cpp)
 target_link_libraries(input_probe PRIVATE rankscan_replay rankscan_core CLI11::CLI11)
+add_executable(feedback_loop feedback_loop.cpp)
+target_link_libraries(feedback_loop PRIVATE rankscan_apps_common rankscan_core CLI11::CLI11)
