@@ -17,7 +17,7 @@ EVENTS_PER_STEP = 150_000
 BOOK_COUNT = 8
 NIGHT_DIGEST = "d61f836dbc6e0fa3"
 # The limits at which the set of surcharged books changes in about this percentage of the night's steps.
-POSITION_LIMITS = {1: 22_000, 10: 8_000, 100: 600}
+POSITION_LIMITS = {1: 12_500, 10: 5_800, 100: 500}
 COMMAND_TIMEOUT_S = 900
 
 
