@@ -24,7 +24,7 @@ WindowLimits get_window_limits(const LoopContext& context, const BatchScanner& s
   return {.initial_window = is_automatic || context.communicator.get_recovery_count() > 0 ? 1 : max_window,
           .max_window = max_window,
           .adapts_to_mispredictions = is_automatic,
-          .timeout = std::chrono::seconds(2)};
+          .timeout = context.communicator.get_timeout()};
 }
 
 struct RankResult {

@@ -7,7 +7,8 @@ namespace rankscan::loop {
 BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& operation)
     : communicator_(communicator),
       operation_(operation),
-      max_batch_length_((600U << 10U) / operation.get_block_bytes()) {
+      batch_{.operation = operation.get_view(), .concurrency = 2},
+      max_batch_length_(communicator.find_max_batch_count(batch_)) {
   if (!is_fused()) {
     long_blocks_ = operation.allocate_blocks(2);
   }
@@ -19,17 +20,9 @@ BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& oper
     scan_long_block(write_input);
     return {};
   }
-  AlignedBuffer& buffer = buffers_[batch_count_++ % buffers_.size()];
-  if (!buffer) buffer = operation_.allocate_blocks(2 * max_batch_length_);
-  const std::size_t byte_count = block_count * operation_.get_block_bytes();
-  write_input({buffer.get(), byte_count});
-  return communicator_.start({.collective = Collective::kExclusiveScanWithTotal,
-                              .commit = concurrency == 1 ? Commit::kDeferred : Commit::kBlocking,
-                              .count = block_count,
-                              .input = buffer.get(),
-                              .prefix = buffer.get(),
-                              .total = buffer.get() + byte_count,
-                              .operation = operation_.get_view()});
+  batch_.count = block_count;
+  batch_.concurrency = concurrency;
+  return communicator_.start_batch(batch_, write_input);
 }
 
 [[gnu::hot]] BatchResult BatchScanner::wait_for_result(Request& request) const {

@@ -1,7 +1,6 @@
 // Runs the scan of a batch of blocks on the communicator.
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -9,8 +8,6 @@
 #include "rankscan/communicator.hpp"
 
 namespace rankscan::loop {
-
-using InputWriter = std::function<void(std::span<std::byte> input)>;
 
 // Valid until the next batch starts, or this batch's request completes.
 struct BatchResult {
@@ -36,8 +33,7 @@ class BatchScanner {
 
   Communicator& communicator_;
   const BlockOperator& operation_;
-  std::array<AlignedBuffer, 4> buffers_;
-  std::uint64_t batch_count_ = 0;
+  Batch batch_;
   std::uint64_t max_batch_length_ = 0;
   AlignedBuffer long_blocks_;  // The prefix and the total, unless is_fused().
 };
