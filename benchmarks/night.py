@@ -76,8 +76,8 @@ def compute_night_seconds(record: Record) -> float:
 
 
 def measure_case(case: Case, digests: dict[str, str]) -> None:
-    records = [{**record, "night_seconds": compute_night_seconds(record)}
-               for record in run_for_records(case.command, {}, COMMAND_TIMEOUT_S)]
+    records: list[Record] = [{**record, "night_seconds": compute_night_seconds(record)}
+                             for record in run_for_records(case.command, {}, COMMAND_TIMEOUT_S)]
     if not records:
         return  # Some programs print only on the host of rank 0.
     record = min(records, key=compute_night_seconds)
