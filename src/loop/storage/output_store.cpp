@@ -1,5 +1,7 @@
 #include "loop/storage/output_store.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <stdexcept>
@@ -16,9 +18,6 @@ constexpr std::uint64_t kSyncedRank = 1;
 constexpr std::uint64_t kCheckpointedRank = kSyncedRank << kCountBits;
 constexpr std::uint64_t kCongestedRank = kCheckpointedRank << kCountBits;
 constexpr std::uint64_t kCheckpointRequest = kCongestedRank << kCountBits;
-
-// Each rank has one write in progress, so fewer ranks need the page cache to keep a disk busy.
-constexpr std::uint32_t kMinDirectIoRankCount = 16;
 
 // A rank waits for its disk for this fraction of the timeout, between two calls.
 constexpr int kBlockingTimeDivisor = 8;
@@ -67,7 +66,8 @@ struct OutputStore::Files {
 
   OpenedFiles open_files(const SurveyResult& survey, bool needs_log) {
     manifest.version_1_parts = survey.version_1_parts;
-    const bool uses_direct_io = survey.host_rank_count >= kMinDirectIoRankCount;
+    // The page cache lets a few ranks keep a disk busy, but takes up to ten times the processor time of direct I/O.
+    const bool uses_direct_io = survey.host_rank_count > ::sysconf(_SC_NPROCESSORS_ONLN);
     parts.open(manifest, survey.generation_count, uses_direct_io);
     const bool is_new_process = logs.open(manifest, survey.generation_count, uses_direct_io);
     // A log continues after its rank has ceased to be the last on the disk, so that it covers all steps.

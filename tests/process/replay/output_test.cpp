@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include "replay/replay_job.hpp"
 
@@ -48,6 +49,21 @@ TEST_F(ReplayOutput, RecordsMatchTheDigestAndDoNotDependOnTheLayout) {
   const std::string records = run_rankscan("records --binary", {output_directory}).standard_output;
   EXPECT_EQ(records.size(), 64 * result["record_count"].get<std::size_t>());
   EXPECT_TRUE(records == run_rankscan("records --binary", {directory.get_path() / "other"}).standard_output);
+}
+
+TEST_F(ReplayOutput, RanksThatOutnumberTheCoresWriteTheSameRecordsWithDirectIo) {
+  run_replay(fmt::format("-n {} --generate 40000 --steps 100", sysconf(_SC_NPROCESSORS_ONLN) + 1),
+             {"--output", directory.get_path() / "direct"});
+  EXPECT_EQ(describe_records(directory.get_path() / "direct"), expected_records);
+}
+
+TEST_F(ReplayOutput, NumPyMapsThePartFiles) {
+  const ProcessResult mapped =
+      Subprocess({"/usr/bin/python3", RANKSCAN_SOURCE_DIRECTORY "/examples/map_records.py", output_directory}).wait();
+  std::string expected;
+  for (const nlohmann::json& book : result["books"])
+    expected += fmt::format("{} {}\n", book.value("symbol", ""), book.value("position", ""));
+  EXPECT_EQ(mapped.standard_output, expected) << mapped;
 }
 
 TEST_F(ReplayOutput, PrintsARangeOfRecords) {
