@@ -6,6 +6,9 @@
 namespace rankscan::storage {
 
 [[gnu::hot]] std::uint64_t compute_checksum(std::span<const std::byte> bytes, std::uint64_t seed) noexcept {
+#if defined(__x86_64__)
+  if (__builtin_cpu_supports("avx2")) return compute_checksum_avx2(bytes.data(), bytes.size(), seed);
+#endif
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
