@@ -85,9 +85,10 @@ std::vector<AffineState> EventSource::get_opening_books() const {
   return books;
 }
 
-std::uint64_t EventSource::choose_step_count(std::uint64_t rank_count) const {
+std::uint64_t EventSource::choose_step_count(std::optional<std::uint64_t> rank_count) const {
   return reader_->get_stored_step_count().value_or(
-      replay::choose_step_count(event_count_, rank_count, book_names_.size()));
+      rank_count ? replay::choose_step_count(event_count_, *rank_count, book_names_.size())
+                 : get_standard_step_count(event_count_));
 }
 
 Partition EventSource::select_rank(std::uint64_t step_count, std::uint64_t rank_count, std::uint64_t rank) {

@@ -35,8 +35,8 @@ class EventSource {
   [[nodiscard]] std::string get_account(std::size_t book) const;
   // The state of every book before event 0.
   [[nodiscard]] std::vector<AffineState> get_opening_books() const;
-  // The default of --steps.
-  [[nodiscard]] std::uint64_t choose_step_count(std::uint64_t rank_count) const;
+  // The default of --steps: that of the shards, or else one that suits `rank_count`, or else the standard one.
+  [[nodiscard]] std::uint64_t choose_step_count(std::optional<std::uint64_t> rank_count) const;
 
   // Returns the job's partition, and reads ahead of the events of `rank` from now on. Throws InputError if a shard that
   // holds them is missing, foreign or truncated.

@@ -25,6 +25,12 @@ std::uint64_t scale_count(std::uint64_t count, std::uint64_t numerator, std::uin
   return static_cast<std::uint64_t>(static_cast<__uint128_t>(count) * numerator / denominator);
 }
 
+constexpr std::uint64_t kStandardStepLength = 150'000;
+
+std::uint64_t count_steps(std::uint64_t event_count, std::uint64_t step_length) noexcept {
+  return std::clamp<std::uint64_t>((event_count + step_length - 1) / step_length, 1, kMaxStepCount);
+}
+
 }  // namespace
 
 [[gnu::hot]] EventRange Partition::get_range(std::uint64_t step, std::uint64_t rank) const noexcept {
@@ -49,11 +55,15 @@ std::uint64_t Partition::find_step(std::uint64_t event_index) const noexcept {
   return static_cast<std::uint64_t>((static_cast<__uint128_t>(event_index + 1) * step_count - 1) / event_count);
 }
 
+std::uint64_t get_standard_step_count(std::uint64_t event_count) noexcept {
+  return count_steps(event_count, kStandardStepLength);
+}
+
 std::uint64_t choose_step_count(std::uint64_t event_count, std::uint64_t rank_count,
                                 std::uint64_t book_count) noexcept {
-  const std::uint64_t step_length =
-      std::max(std::min<std::uint64_t>(150'000, 4096 * rank_count), book_count > 256 ? book_count * rank_count : 0);
-  return std::clamp<std::uint64_t>((event_count + step_length - 1) / step_length, 1, kMaxStepCount);
+  const std::uint64_t step_length = std::max(std::min<std::uint64_t>(kStandardStepLength, 4096 * rank_count),
+                                             book_count > 256 ? book_count * rank_count : 0);
+  return count_steps(event_count, step_length);
 }
 
 }  // namespace rankscan::replay

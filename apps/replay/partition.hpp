@@ -29,7 +29,10 @@ struct Partition {
   [[nodiscard]] std::uint64_t find_step(std::uint64_t event_index) const noexcept;
 };
 
-// Steps of about 150,000 events, more of them if a rank would otherwise get over 4,096 events in a step.
+// Steps of about 150,000 events, for results that depend on the steps and must not depend on the job.
+[[nodiscard]] std::uint64_t get_standard_step_count(std::uint64_t event_count) noexcept;
+
+// The standard steps, or more of them if a rank would otherwise get over 4,096 events in a step.
 // With more than 256 books a rank gets at least one event for each book, since it scans a map for each in every step.
 [[nodiscard]] std::uint64_t choose_step_count(std::uint64_t event_count, std::uint64_t rank_count,
                                               std::uint64_t book_count = 0) noexcept;

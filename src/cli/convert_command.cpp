@@ -65,7 +65,8 @@ void add_shard_options(CLI::App& command, replay::ShardOptions& shards) {
   CLI::Option* const ranks =
       command.add_option("-n,--ranks", shards.rank_count, "Write a directory with a shard for each of this many ranks")
           ->transform(make_integer_range(1U, replay::kMaxShardCount));
-  command.add_option("--steps", shards.step_count, "The number of steps of the replay; by default the replay's own")
+  command
+      .add_option("--steps", shards.step_count, "The number of steps of the replay; by default one for 150,000 events")
       ->transform(make_integer_range(std::uint64_t{1}, replay::kMaxStepCount))
       ->needs(ranks);
   CLI::Option* const nodes =

@@ -11,6 +11,7 @@
 #include "replay/input/number_reader.hpp"
 #include "replay/input/shard_reader.hpp"
 #include "replay/input/symbol_table.hpp"
+#include "replay/job_size.hpp"
 #include "replay/output/output_options.hpp"
 
 namespace rankscan::cli {
@@ -41,12 +42,27 @@ void check_output_paths(const ReplayInputOptions& options, const LaunchOptions& 
 }
 
 // The job does not need second copies until a host is lost, so it starts without them.
-void report_second_copies(const std::string& directory) {
-  const std::vector<std::string> messages = replay::ShardReader(directory).check_second_copies();
+void report_second_copies(const replay::ShardReader& shards) {
+  const std::vector<std::string> messages = shards.check_second_copies();
   if (!messages.empty()) {
     fmt::print(stderr, "rankscan: warning: this host cannot take over {} of the ranks that it backs up: {}\n",
                messages.size(), messages.front());
   }
+}
+
+// All hosts must choose the same timeout, so it depends on the mean share of the ranks, and not on this host's own.
+void fit_launch_to_books(std::uint64_t book_count, LaunchOptions& launch) {
+  const std::uint64_t machine_count = std::max(1, launch.node_count);
+  replay::JobSize size{book_count, (launch.rank_count + machine_count - 1) / machine_count,
+                       static_cast<std::uint64_t>(launch.get_host_count())};
+  const std::chrono::nanoseconds timeout = replay::estimate_step_timeout(size);
+  if (launch.timeout_ns == 0 && timeout.count() > runtime::kDefaultTimeoutNs) {
+    launch.timeout_ns = timeout.count();
+  }
+  if (launch.local_rank_count != 0) {
+    size.machine_rank_count = launch.local_rank_count;
+  }
+  replay::check_job_memory(size, replay::read_available_memory());
 }
 
 void check_same_naming(const std::vector<std::string>& opening_names, const std::vector<std::string>& traded_names,
@@ -85,7 +101,7 @@ void add_replay_input_options(CLI::App& command, ReplayInputOptions& options, re
       ->type_name("FILE");
 }
 
-PreparedInput::PreparedInput(const ReplayInputOptions& options, const LaunchOptions& launch, bool is_verified,
+PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& launch, bool is_verified,
                              replay::ReplayConfig& config) {
   check_output_paths(options, launch);
   replay::InputConfig& input = config.input;
@@ -105,10 +121,11 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, const LaunchOpti
     prepare_opening_books(options, input);
   }
   replay::EventSource source(input);
+  fit_launch_to_books(source.get_book_count(), launch);
   if (config.step_count == 0) {
     // With a surcharge the result depends on the step count, so its default must not depend on the rank count.
     config.step_count = replay::read_resumed_step_count(config).value_or(
-        source.choose_step_count(config.surcharge.is_enabled() ? 4096 : launch.rank_count));
+        source.choose_step_count(config.surcharge.is_enabled() ? std::nullopt : std::optional(launch.rank_count)));
   }
   if (is_verified) {
     try {
@@ -118,7 +135,9 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, const LaunchOpti
     }
   }
   if (std::filesystem::is_directory(input.trade_file)) {
-    report_second_copies(input.trade_file);
+    const replay::ShardReader shards(input.trade_file);
+    report_second_copies(shards);
+    launch.has_partial_input = shards.is_host_share();
   }
 }
 

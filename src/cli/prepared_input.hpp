@@ -28,7 +28,8 @@ class PreparedInput {
  public:
   // Checks and converts the input, and completes config.input and a config.step_count of 0. The paths that it stores
   // there are valid while this object exists. If `is_verified`, this host must have all events.
-  PreparedInput(const ReplayInputOptions& options, const LaunchOptions& launch, bool is_verified,
+  // It adapts `launch` to the input, and refuses a job that exceeds this machine's memory.
+  PreparedInput(const ReplayInputOptions& options, LaunchOptions& launch, bool is_verified,
                 replay::ReplayConfig& config);
 
  private:

@@ -27,6 +27,8 @@ class ShardReader final : public EventReader {
   }
   void prepare_reads(const ReadPlan& plan) override;
 
+  // Whether the directory was written for one of several hosts.
+  [[nodiscard]] bool is_host_share() const noexcept { return manifest_.selection.host_count > 1; }
   // One message for each second copy in the directory that is missing, foreign or of the wrong size.
   [[nodiscard]] std::vector<std::string> check_second_copies() const;
 

@@ -200,8 +200,8 @@ EventSummary write_shards(const std::function<std::unique_ptr<EventReader>()>& o
                           const std::filesystem::path& directory) {
   const std::unique_ptr<EventReader> reader = open_reader();
   const EventSummary& summary = reader->get_summary();
-  const std::uint64_t default_step_count = reader->get_stored_step_count().value_or(
-      choose_step_count(summary.event_count, options.rank_count, summary.book_names.size()));
+  const std::uint64_t default_step_count =
+      reader->get_stored_step_count().value_or(get_standard_step_count(summary.event_count));
   const ShardLayout layout{summary.event_count, options.step_count != 0 ? options.step_count : default_step_count,
                            options.rank_count};
   return fill_directory(directory, layout, options, [&](const std::vector<std::uint32_t>& shards) {
@@ -226,10 +226,9 @@ EventSummary write_shards(const std::function<std::unique_ptr<EventReader>()>& o
 
 EventSummary write_shards_in_order(const EventProducer& produce_events, std::uint64_t event_count,
                                    const ShardOptions& options, const std::filesystem::path& directory) {
-  // The books are not known yet.
-  const ShardLayout layout{
-      event_count, options.step_count != 0 ? options.step_count : choose_step_count(event_count, options.rank_count),
-      options.rank_count};
+  const ShardLayout layout{event_count,
+                           options.step_count != 0 ? options.step_count : get_standard_step_count(event_count),
+                           options.rank_count};
   return fill_directory(directory, layout, options, [&](const std::vector<std::uint32_t>& shards) {
     ShardGroupWriter writer(directory, layout, shards, shards.size());
     TradeFileWriter fingerprinter(nullptr);

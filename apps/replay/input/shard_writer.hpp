@@ -17,7 +17,7 @@ namespace rankscan::replay {
 // The job that is going to read the shards.
 struct ShardOptions {
   std::uint32_t rank_count = 1;
-  std::uint64_t step_count = 0;  // 0 for the replay's default.
+  std::uint64_t step_count = 0;  // 0 for that of shards that are converted again, or else the standard one.
   std::uint32_t host_count = 1;  // At most rank_count.
   // If set, only this host's shards and second copies are written. Otherwise all are, and each of several hosts gets a
   // subdirectory with hard links to its own.

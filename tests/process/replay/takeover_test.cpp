@@ -33,5 +33,36 @@ TEST(ReplayTakeover, KeepsTheDigestAndTheRecordsWhenHostZeroIsLost) {
   EXPECT_EQ(describe_records(output_directory), describe_records(directory.get_path() / "expected"));
 }
 
+TEST(ReplayTakeover, SurvivorsReadTheirSecondCopiesWhenAHostAndItsShardsAreLost) {
+  constexpr int kHostCount = 4;
+  const TemporaryDirectory directory;
+  const std::string events = "-n 9 --generate 300000 --steps 20000";
+  const nlohmann::json expected = run_replay(events);
+  const std::filesystem::path output_directory = directory.get_path() / "output";
+  const std::string key_file = create_key_file(directory);
+  std::vector<std::unique_ptr<Subprocess>> hosts;
+  for (int host = 0; host < kHostCount; ++host) {
+    const std::string node = fmt::format("--nodes {} --node-rank {}", kHostCount, host);
+    const std::filesystem::path shards = directory.get_path() / std::to_string(host);
+    ASSERT_EQ(run_rankscan(fmt::format("convert {} {}", events, node), {shards}).exit_status, 0);
+    hosts.push_back(std::make_unique<Subprocess>(make_rankscan_command(
+        fmt::format("replay -n 9 --fee-bps 2.5 --json --window 1 --checkpoint-interval 20ms {} --rendezvous {}", node,
+                    make_rendezvous()),
+        {"--trades", shards, "--closing", directory.get_path() / "closing.csv", "--key-file", key_file, "--output",
+         output_directory})));
+  }
+  wait_for_next_checkpoint(output_directory);
+  signal_process_tree(*hosts.back(), SIGKILL);
+  std::filesystem::remove_all(directory.get_path() / std::to_string(kHostCount - 1));
+  hosts.pop_back();
+  for (const auto& host : hosts) {
+    const nlohmann::json result = parse_replay_result(host->wait());
+    EXPECT_EQ(result["digest"], expected["digest"]);
+    EXPECT_GE(result["recovery_count"], 1);
+  }
+  EXPECT_THAT(read_file(directory.get_path() / "closing.csv"),
+              testing::HasSubstr(expected["books"][0]["cash"].get<std::string>()));
+}
+
 }  // namespace
 }  // namespace rankscan::test
