@@ -88,8 +88,10 @@ void run_replay(const char* directory, std::uint64_t step_count) {
     });
   };
 
+  const rankscan::OutputOptions output_options{
+      .directory = directory, .resume = true, .checkpoint_interval = std::chrono::milliseconds(200)};
   rankscan::StepLoop loop(communicator, rankscan::make_operator("change", Change{}, &combine_changes),
-                          {.step_count = step_count, .output = {.directory = directory, .resume = true}});
+                          {.step_count = step_count, .output = output_options});
   const auto result =
       loop.run(std::vector(kAccountCount, Change{.growth = 0, .cash = 10'000}), get_parameters, fold, apply);
   if (rank == 0) std::cout << "cash of account 0: " << std::to_string(result.carry[0].cash) << '\n';

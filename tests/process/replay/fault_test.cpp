@@ -11,16 +11,24 @@ namespace rankscan::test {
 namespace {
 
 constexpr int kRankCount = 6;
-constexpr std::uint64_t kStepCount = 1500;
 
 // The link delay makes a job last some seconds on any machine, so that each fault arrives while it runs.
-std::string get_job_options(bool has_link_delay) {
-  return fmt::format("-n {} --virtual-nodes 3 --generate 300000 --steps {} --timeout 1s --window 1{}", kRankCount,
-                     kStepCount, has_link_delay ? " --link-delay 1ms" : "");
-}
+struct Workload {
+  std::string window;
+  std::uint64_t step_count;
+  std::string link_delay;
+};
 
-class ReplayFaults : public testing::Test {
+void PrintTo(const Workload& workload, std::ostream* stream) { *stream << "window_" << workload.window; }
+
+class ReplayFaults : public testing::TestWithParam<Workload> {
  protected:
+  static std::string get_job_options(bool has_link_delay) {
+    return fmt::format("-n {} --virtual-nodes 3 --generate 300000 --steps {} --timeout 1s --window {}{}", kRankCount,
+                       GetParam().step_count, GetParam().window,
+                       has_link_delay ? " --link-delay " + GetParam().link_delay : "");
+  }
+
   void SetUp() override {
     expected = run_replay(get_job_options(false) + " --verify", {"--output", directory.get_path() / "expected"});
   }
@@ -43,7 +51,7 @@ class ReplayFaults : public testing::Test {
   nlohmann::json expected;
 };
 
-TEST_F(ReplayFaults, SurvivesKilledRanks) {
+TEST_P(ReplayFaults, SurvivesKilledRanks) {
   Subprocess launcher(make_command());
   for (const int rank : {3, 0, 5, 3}) {
     wait_for_next_checkpoint(output_directory);
@@ -54,7 +62,7 @@ TEST_F(ReplayFaults, SurvivesKilledRanks) {
   EXPECT_GT(result["recovery_seconds"], 0);
 }
 
-TEST_F(ReplayFaults, SurvivesTheLossOfAllRanksAtOnce) {
+TEST_P(ReplayFaults, SurvivesTheLossOfAllRanksAtOnce) {
   Subprocess launcher(make_command());
   wait_for_next_checkpoint(output_directory);
   std::vector<pid_t> processes;
@@ -68,7 +76,7 @@ TEST_F(ReplayFaults, SurvivesTheLossOfAllRanksAtOnce) {
   EXPECT_GE(expect_fault_free_result(launcher)["recovery_count"], 1);
 }
 
-TEST_F(ReplayFaults, RecomputesTheOutputThatARestartedRankLost) {
+TEST_P(ReplayFaults, RecomputesTheOutputThatARestartedRankLost) {
   Subprocess launcher(make_command());
   wait_for_next_checkpoint(output_directory);
   std::filesystem::remove(output_directory / "part-00002");
@@ -76,7 +84,7 @@ TEST_F(ReplayFaults, RecomputesTheOutputThatARestartedRankLost) {
   EXPECT_GE(expect_fault_free_result(launcher)["recovery_count"], 1);
 }
 
-TEST_F(ReplayFaults, SurvivesPausesShorterAndLongerThanTheTimeout) {
+TEST_P(ReplayFaults, SurvivesPausesShorterAndLongerThanTheTimeout) {
   Subprocess launcher(make_command());
   for (const int pause_ms : {200, 1500}) {
     wait_for_next_checkpoint(output_directory);
@@ -87,7 +95,7 @@ TEST_F(ReplayFaults, SurvivesPausesShorterAndLongerThanTheTimeout) {
   EXPECT_GE(expect_fault_free_result(launcher)["recovery_count"], 1);
 }
 
-TEST_F(ReplayFaults, SurvivesAPauseOfTheWholeJob) {
+TEST_P(ReplayFaults, SurvivesAPauseOfTheWholeJob) {
   Subprocess launcher(make_command());
   wait_for_next_checkpoint(output_directory);
   const std::vector<pid_t> processes = find_descendants(launcher.get_pid());
@@ -101,7 +109,7 @@ TEST_F(ReplayFaults, SurvivesAPauseOfTheWholeJob) {
   expect_fault_free_result(launcher);
 }
 
-TEST_F(ReplayFaults, ResumesAfterTheWholeJobWasKilledAndUnsavedBytesWereLost) {
+TEST_P(ReplayFaults, ResumesAfterTheWholeJobWasKilledAndUnsavedBytesWereLost) {
   Subprocess killed(make_command());
   wait_for_next_checkpoint(output_directory);
   wait_for_next_checkpoint(output_directory);
@@ -112,14 +120,14 @@ TEST_F(ReplayFaults, ResumesAfterTheWholeJobWasKilledAndUnsavedBytesWereLost) {
   const std::filesystem::path part_path = output_directory / "part-00001";
   std::filesystem::resize_file(part_path, std::filesystem::file_size(part_path) + 10'000'000);
   const std::uint64_t saved_step = read_saved_step(output_directory);
-  ASSERT_LT(saved_step, kStepCount);
+  ASSERT_LT(saved_step, GetParam().step_count);
   EXPECT_EQ(run_rankscan("records --check", {output_directory}).exit_status, 0);
 
   Subprocess resumed(make_command(" --resume"));
   EXPECT_GE(expect_fault_free_result(resumed)["first_step"], saved_step);
 }
 
-TEST_F(ReplayFaults, SurvivesKilledRanksWithoutOutput) {
+TEST_P(ReplayFaults, SurvivesKilledRanksWithoutOutput) {
   Subprocess launcher(make_rankscan_command("replay --json " + get_job_options(true)));
   for (const int rank : {1, 0, 4}) {
     std::this_thread::sleep_for(std::chrono::milliseconds(300));
@@ -130,6 +138,25 @@ TEST_F(ReplayFaults, SurvivesKilledRanksWithoutOutput) {
   EXPECT_EQ(result["digest"], expected["digest"]);
   EXPECT_EQ(result["books"], expected["books"]);
 }
+
+TEST_P(ReplayFaults, SavesACheckpointOnSigtermAndResumesFromIt) {
+  Subprocess stopped(make_rankscan_command("replay --checkpoint-interval 1000s " + get_job_options(true),
+                                           {"--output", output_directory}));
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(output_directory / "part-00000"); }));
+  ASSERT_EQ(kill(stopped.get_pid(), SIGTERM), 0);
+  const ProcessResult result = stopped.wait();
+  const std::uint64_t saved_step = read_saved_step(output_directory);
+  EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
+  EXPECT_GT(saved_step, 0U);
+  EXPECT_THAT(result.standard_error, testing::HasSubstr(fmt::format("after {} of {} steps, which are saved", saved_step,
+                                                                    GetParam().step_count)));
+
+  Subprocess resumed(make_command(" --resume"));
+  EXPECT_EQ(expect_fault_free_result(resumed)["first_step"], saved_step);
+}
+
+INSTANTIATE_TEST_SUITE_P(Windows, ReplayFaults,
+                         testing::Values(Workload{"1", 1500, "1ms"}, Workload{"auto", 40'000, "25ms"}));
 
 }  // namespace
 }  // namespace rankscan::test
