@@ -48,7 +48,7 @@ Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepAppli
       steps.push_back(step);
     }
   }
-  const std::byte* carry = estimated_carry_ != nullptr ? estimated_carry_ : applier_.get_carry();
+  const std::byte* carry = get_estimated_carry();
   while (steps.size() < count) {
     const std::uint64_t step = next_new_step_++;
     Entry& entry = get_entry(step);
@@ -102,7 +102,11 @@ Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepAppli
   const std::uint64_t previous_discard_count = statistics_.discarded_step_count;
   while (applier_.get_next_step() < next_new_step_ && validate_next_step()) {
   }
-  estimated_carry_ = nullptr;
+  // The estimate stands unless this batch has replaced one of its totals.
+  if (steps.front() < estimated_step_ || estimated_step_ <= applier_.get_next_step()) {
+    estimated_carry_ = nullptr;
+    estimated_step_ = applier_.get_next_step();
+  }
   if (has_failed_) {
     return;
   }
@@ -210,8 +214,9 @@ void Speculator::retain_blocks(Entry& entry) {
 
 // Chains the latest totals from the true carry, stale ones included. An exception only ends the estimate.
 [[gnu::hot]] void Speculator::update_predictions() {
-  const std::byte* carry = applier_.get_carry();
-  for (std::uint64_t step = applier_.get_next_step(); step < next_new_step_; ++step) {
+  for (; estimated_step_ < next_new_step_; ++estimated_step_) {
+    const std::uint64_t step = estimated_step_;
+    const std::byte* const carry = get_estimated_carry();
     Entry& entry = get_entry(step);
     if (entry.state != StepState::kScanning && !entry.has_true_parameters) {
       StepProgram::Parameters parameters = predict_parameters(step, carry, entry.parameters);
@@ -233,7 +238,7 @@ void Speculator::retain_blocks(Entry& entry) {
       std::ignore = convert_current_exception(StatusCode::kOperatorFailed);
       return;
     }
-    estimated_carry_ = carry = buffer.get();
+    estimated_carry_ = buffer.get();
   }
 }
 

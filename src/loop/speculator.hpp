@@ -50,6 +50,9 @@ class Speculator {
   };
 
   Entry& get_entry(std::uint64_t step) noexcept { return entries_[step & (entries_.size() - 1)]; }
+  [[nodiscard]] const std::byte* get_estimated_carry() const noexcept {
+    return estimated_carry_ != nullptr ? estimated_carry_ : applier_.get_carry();
+  }
   StepProgram::Parameters predict_parameters(std::uint64_t step, const std::byte* carry,
                                              const StepProgram::Parameters& candidate, Status* error = nullptr);
   bool are_equal(const StepProgram::Parameters& first, const StepProgram::Parameters& second);
@@ -73,6 +76,7 @@ class Speculator {
   bool is_confirming_failure_ = false;
   std::vector<Entry> entries_;                  // A ring whose size is a power of two.
   const std::byte* estimated_carry_ = nullptr;  // After the last step that has a total. Null for the true carry.
+  std::uint64_t estimated_step_ = 0;            // The step that follows estimated_carry_.
   std::array<AlignedBuffer, 2> estimate_buffers_;
   std::vector<AlignedBuffer> free_blocks_;
 };

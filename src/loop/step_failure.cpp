@@ -19,8 +19,11 @@ StepFailure make_step_failure(std::uint64_t step, StepPhase phase, int rank, con
 }
 
 const StepFailure& select_earlier_failure(const StepFailure& first, const StepFailure& second) noexcept {
-  return std::tie(second.step, second.phase, second.rank) < std::tie(first.step, first.phase, first.rank) ? second
-                                                                                                          : first;
+  const auto get_key = [](const StepFailure& failure) {
+    return std::tuple(failure.step, failure.phase == StepPhase::kPrefix ? StepPhase::kApply : failure.phase,
+                      failure.rank);
+  };
+  return get_key(second) < get_key(first) ? second : first;
 }
 
 Status convert_to_status(const StepFailure& failure) {

@@ -24,7 +24,8 @@ struct StepFailure {
 };
 
 [[nodiscard]] StepFailure make_step_failure(std::uint64_t step, StepPhase phase, int rank, const Status& cause);
-// Orders by step, then by phase, then by rank.
+// Orders by step, then by phase, then by rank. kPrefix and kApply count as one phase, so a rank whose `apply` overflows
+// precedes the higher ranks, which inherit that overflow.
 [[nodiscard]] const StepFailure& select_earlier_failure(const StepFailure& first, const StepFailure& second) noexcept;
 Status convert_to_status(const StepFailure& failure);
 

@@ -72,6 +72,7 @@ WindowPolicy::WindowPolicy(const WindowLimits& limits) : limits_(limits) {
   } else if (interval_batch_count_ >= kIntervalBatchCount) {
     const bool can_grow = max_level > level_ && step_count / round_trip_count >= kMinValidatedFraction * window;
     const int fastest_level = select_fastest_level(seconds / step_count, can_grow);
+    is_accurate_ = is_accurate;
     set_level(is_accurate ? std::min(level_ + 1, max_level) : fastest_level);
   }
 }

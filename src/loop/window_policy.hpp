@@ -33,8 +33,8 @@ class WindowPolicy {
   explicit WindowPolicy(const WindowLimits& limits);
 
   [[nodiscard]] std::uint64_t get_window() const noexcept { return window_; }
-  // The number of batches that share the window.
-  [[nodiscard]] int get_concurrency() const noexcept { return window_ >= kMinOverlappedWindow ? 2 : 1; }
+  // The number of batches that share the window. If most steps are scanned twice, one long batch is faster.
+  [[nodiscard]] int get_concurrency() const noexcept { return is_accurate_ && window_ >= kMinOverlappedWindow ? 2 : 1; }
 
   // Takes one sample for each batch, in order.
   void add_sample(const WindowSample& sample);
@@ -56,6 +56,7 @@ class WindowPolicy {
   std::uint64_t window_ = 1;
   int level_ = 0;  // ceil(log2(window_)).
   bool is_slow_start_ = true;
+  bool is_accurate_ = true;  // The previous interval discarded few steps.
   // An interval is a run of batches with one window.
   std::optional<WindowSample> interval_start_;
   int interval_batch_count_ = 0;

@@ -103,7 +103,7 @@ TEST(ReplaySpeculation, MemoryDoesNotGrowWithTheStepCount) {
   GTEST_SKIP() << "a sanitizer delays the reuse of freed memory";
 #endif
   const auto measure_memory_bytes = [](const char* options) {
-    const std::string input = "-n 1 --generate 1000000 --position-limit 3000 --surcharge-bps 1 ";
+    const std::string input = "-n 1 --window 256 --generate 1000000 --position-limit 3000 --surcharge-bps 1 ";
     return run_replay(input + options)["private_memory_bytes"].get<std::int64_t>();
   };
   EXPECT_LT(measure_memory_bytes("--steps 1000000") - measure_memory_bytes("--steps 40000"), 512 << 10);
