@@ -7,12 +7,15 @@ function(add_model_test model)
   set_tests_properties(${name} PROPERTIES LABELS "spec;no-sanitizer")
 endfunction()
 
-add_model_test(view_change HOSTS=3 BALLOTS=2 STEPS=2)
-add_model_test(view_change HOSTS=2 BALLOTS=3 STEPS=2)
+add_model_test(view_change HOSTS=3 DELAYED=0)
+add_model_test(view_change HOSTS=3 GROUP=6)
+add_model_test(view_change HOSTS=2 ROUNDS=2 STEPS=2)
 add_model_test(view_change HOSTS=2 BUG_ANY_HALF_IS_A_QUORUM)
-foreach(bug PREPARE_AFTER_FREEZE CUT_IS_THE_GREATEST IGNORE_ACCEPTED_PROPOSAL ACCEPT_BELOW_PROMISE
-            RESTARTED_AGENT_VOTES)
-  add_model_test(view_change BUG_${bug})
+add_model_test(view_change HOSTS=4 GROUP=14 STEPS=0 DELAYED=0 BUG_MAJORITY_OF_SUBGROUP_IS_A_QUORUM)
+add_model_test(view_change HOSTS=4 GROUP=12 STEPS=0 DELAYED=0 BUG_VOTES_OUTLIVE_THEIR_PHASE)
+foreach(bug PREPARE_AFTER_FREEZE COMMIT_INDEX_IS_THE_GREATEST IGNORE_ACCEPTED_PROPOSAL ACCEPT_BELOW_PROMISE
+            RESTARTED_AGENT_VOTES QUORUM_NEEDS_NO_COORDINATOR)
+  add_model_test(view_change DELAYED=0 BUG_${bug})
 endforeach()
 
 add_model_test(lane_freeze)

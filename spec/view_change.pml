@@ -1,26 +1,37 @@
-/* The view change of src/protocol/view_change.cpp, with one lane on each host.
+/* The view change of src/protocol/view_change.cpp and view_change/consensus_state.cpp, with one lane on each host.
  *
- * A message that has been sent stays in the state, and any host may act on it at any time or never. That covers loss,
- * duplication, reordering, partitions, pauses and crashes. Any ballot may begin at any time, which covers all timers.
+ * The communicator is on the hosts in the bitmap GROUP; the job's other hosts only vote and relay. A host may merge any
+ * host's current state at any time or never, and one earlier state of any host is in flight, for any host to merge any
+ * number of times. That covers loss, duplication, delay, partitions, pauses and crashes. Any host of the group may begin
+ * a ballot or a round at any time, which covers all timers and suspicions.
  *
  * Properties: all hosts learn the same decision; no host commits a step above the commit index; every member has
  * prepared it, and so needs no other host to finish. Each BUG_ macro removes one rule and must fail an assertion. */
 #ifndef HOSTS
 #define HOSTS 3
 #endif
-#ifndef BALLOTS
-#define BALLOTS 2
+#ifndef GROUP
+#define GROUP ((1 << HOSTS) - 1)
+#endif
+#ifndef ROUNDS
+#define ROUNDS 1
 #endif
 #ifndef STEPS
 #define STEPS 1
 #endif
+#ifndef DELAYED
+#define DELAYED 1 /* 0 omits the state in flight. */
+#endif
 
 #define has_host(set, host) ((((set) >> (host)) & 1) != 0)
 #define count_hosts(set) (((set) & 1) + (((set) >> 1) & 1) + (((set) >> 2) & 1) + (((set) >> 3) & 1))
-#ifdef BUG_ANY_HALF_IS_A_QUORUM
+#define is_majority(set) (2 * count_hosts(set) + ((set) & 1) > HOSTS)
+#if defined(BUG_ANY_HALF_IS_A_QUORUM)
 #define is_quorum(set) (2 * count_hosts(set) >= HOSTS)
+#elif defined(BUG_MAJORITY_OF_SUBGROUP_IS_A_QUORUM)
+#define is_quorum(set) (is_majority(set) || 2 * count_hosts((set) & GROUP) > count_hosts(GROUP))
 #else
-#define is_quorum(set) (2 * count_hosts(set) + ((set) & 1) > HOSTS)
+#define is_quorum(set) (is_majority(set) || ((set) & GROUP) == GROUP)
 #endif
 
 /* A proposal is its members and its commit index. It is never 0. */
@@ -28,144 +39,167 @@
 #define get_members(proposal) ((proposal) % 16)
 #define get_commit_index(proposal) ((proposal) / 16)
 
-typedef Host {
-  bool is_frozen;
-  byte prepared;
-  byte reported; /* `prepared` at the freeze. */
-  byte promised_ballot;
-  byte accepted_ballot
+/* A ballot is 8 * round, plus 0 without a coordinator, 1 for any coordinator, or 2 + the coordinator. */
+#define ANY_COORDINATOR 1
+#define get_own_ballot(ballot) ((ballot) / 8 * 8 + 2 + host)
+#define is_accepting(state) (state.proposal != 0 && state.proposal_ballot == state.ballot)
+#define get_phase(state) (2 * state.ballot + is_accepting(state))
+
+typedef ConsensusState {
+  byte ballot;
+  byte voters;
+  byte proposal_ballot;
+  byte proposal;
+  byte reports /* The hosts whose reports have been merged. They determine the summary. */
 }
 
-typedef Ballot {
-  byte promises;                /* The hosts that have sent kPromise, */
-  byte accepted_ballots[HOSTS]; /* and what each had accepted then. */
-  byte proposal;                /* Of kAccept, or 0. */
-  byte votes                    /* The hosts that have sent kAccepted. */
-}
-
-Host hosts[HOSTS];
-Ballot ballots[BALLOTS + 1];
+ConsensusState states[HOSTS + 1]; /* The last is in flight. */
+byte prepared[HOSTS];
+byte reported[HOSTS]; /* `prepared` at the freeze. */
+byte frozen_hosts;
 byte committed; /* The greatest step that any host has committed on the fault-free path. */
 byte decision;
 
 /* Scratch variables; 0 between transitions. */
-byte host, ballot, members, index, commit_index, highest;
+byte host, sender, index, commit_index;
 
-inline freeze() {
-  if
-  :: !hosts[host].is_frozen -> hosts[host].is_frozen = true; hosts[host].reported = hosts[host].prepared
-  :: else
-  fi
-}
+#define own states[host]
+#define other states[sender]
 
 inline prepare_step() {
   if
 #ifdef BUG_PREPARE_AFTER_FREEZE
-  :: hosts[host].prepared < STEPS -> hosts[host].prepared++
+  :: prepared[host] < STEPS -> prepared[host]++
 #else
-  :: hosts[host].prepared < (hosts[host].is_frozen -> get_commit_index(decision) : STEPS) -> hosts[host].prepared++
+  :: prepared[host] < (has_host(frozen_hosts, host) -> get_commit_index(decision) : STEPS) -> prepared[host]++
 #endif
   :: else
-  fi
-}
-
-/* A confirm chain completes only if every host has prepared the step. */
-inline commit_step() {
+  fi;
+  /* A confirm chain completes only if every host has prepared the step. */
   committed = STEPS;
   for (index : 0 .. HOSTS - 1) {
-    committed = (hosts[index].prepared < committed -> hosts[index].prepared : committed)
+    committed = (has_host(GROUP, index) && prepared[index] < committed -> prepared[index] : committed)
   }
 }
 
-inline on_prepare() {
-  freeze();
+inline vote() {
+  own.voters = own.voters | (1 << host);
+  own.reports = (own.proposal == 0 -> own.reports : 0)
+}
+
+inline freeze() {
+  frozen_hosts = frozen_hosts | (1 << host);
+  reported[host] = prepared[host];
+  own.reports = own.reports | (1 << host);
+  vote()
+}
+
+inline merge_and_vote() {
   if
-  :: ballot > hosts[host].promised_ballot ->
-    hosts[host].promised_ballot = ballot;
-    ballots[ballot].promises = ballots[ballot].promises | (1 << host);
-    ballots[ballot].accepted_ballots[host] = hosts[host].accepted_ballot
-  :: else
-  fi
-}
-
-inline merge_promise() {
-  highest = (ballots[ballot].accepted_ballots[index] > highest -> ballots[ballot].accepted_ballots[index] : highest);
-#ifdef BUG_CUT_IS_THE_GREATEST
-  commit_index = (commit_index == 255 || hosts[index].reported > commit_index -> hosts[index].reported : commit_index)
+  :: get_phase(other) > get_phase(own) ->
+    own.ballot = other.ballot;
+#ifdef BUG_VOTES_OUTLIVE_THEIR_PHASE
+    own.voters = own.voters | other.voters
 #else
-  commit_index = (hosts[index].reported < commit_index -> hosts[index].reported : commit_index)
+    own.voters = other.voters
 #endif
+  :: get_phase(other) == get_phase(own) -> own.voters = own.voters | other.voters
+#ifdef BUG_ACCEPT_BELOW_PROMISE
+  :: get_phase(other) < get_phase(own) && is_accepting(other) -> own.ballot = other.ballot; own.voters = other.voters
+#endif
+  :: else
+  fi;
+  if
+  :: other.proposal_ballot > own.proposal_ballot ->
+    own.proposal_ballot = other.proposal_ballot;
+    own.proposal = other.proposal
+  :: else
+  fi;
+  own.reports = own.reports | other.reports;
+  vote()
 }
 
-/* `members` are the hosts whose promises have arrived. */
+inline delay_state() {
+  states[HOSTS].ballot = own.ballot;
+  states[HOSTS].voters = own.voters;
+  states[HOSTS].proposal_ballot = own.proposal_ballot;
+  states[HOSTS].proposal = own.proposal;
+  states[HOSTS].reports = own.reports
+}
+
+inline begin_ballot(new_ballot) {
+  own.ballot = new_ballot;
+  own.voters = 1 << host
+}
+
+inline compose_proposal(members) {
+  commit_index = reported[host];
+  for (index : 0 .. HOSTS - 1) {
+#ifdef BUG_COMMIT_INDEX_IS_THE_GREATEST
+    commit_index = (has_host(members, index) && reported[index] > commit_index -> reported[index] : commit_index)
+#else
+    commit_index = (has_host(members, index) && reported[index] < commit_index -> reported[index] : commit_index)
+#endif
+  }
+  own.proposal = make_proposal(members, commit_index)
+}
+
 inline propose() {
   if
-  :: ballots[ballot].proposal == 0 && (members & ballots[ballot].promises) == members && is_quorum(members) ->
-    commit_index = 255;
-    for (index : 0 .. HOSTS - 1) {
-      if
-      :: has_host(members, index) -> merge_promise()
-      :: else
-      fi
-    }
+  :: own.proposal == 0 -> compose_proposal(own.reports)
 #ifdef BUG_IGNORE_ACCEPTED_PROPOSAL
-    highest = 0;
-#endif
-    ballots[ballot].proposal = (highest != 0 -> ballots[highest].proposal : make_proposal(members, commit_index))
-  :: else
-  fi
-}
-
-inline on_accept() {
-  freeze();
-  if
-#ifdef BUG_ACCEPT_BELOW_PROMISE
-  :: ballots[ballot].proposal != 0 ->
+  :: else -> compose_proposal((own.voters & frozen_hosts))
 #else
-  :: ballots[ballot].proposal != 0 && ballot >= hosts[host].promised_ballot ->
+  :: else
 #endif
-    hosts[host].promised_ballot = ballot;
-    hosts[host].accepted_ballot = ballot;
-    ballots[ballot].votes = ballots[ballot].votes | (1 << host)
-  :: else
-  fi
-}
-
-inline decide() {
-  if
-  :: is_quorum(ballots[ballot].votes) ->
-    assert(decision == 0 || decision == ballots[ballot].proposal);
-    decision = ballots[ballot].proposal
-  :: else
-  fi
+  fi;
+  own.proposal_ballot = own.ballot;
+  own.voters = 0;
+  vote()
 }
 
 inline check_decision() {
   assert(decision == 0 || committed <= get_commit_index(decision));
   for (index : 0 .. HOSTS - 1) {
-    assert(!has_host(get_members(decision), index) || hosts[index].reported >= get_commit_index(decision))
+    assert(!has_host(get_members(decision), index) || reported[index] >= get_commit_index(decision))
   }
+  host = 0; sender = 0; index = 0; commit_index = 0
 }
+
+#define is_frozen has_host(frozen_hosts, host)
+#ifdef BUG_QUORUM_NEEDS_NO_COORDINATOR
+#define has_all_reports is_quorum(own.reports)
+#else
+#define has_all_reports (own.reports == GROUP)
+#endif
 
 active proctype cluster() {
   do
   :: atomic {
       select (host : 0 .. HOSTS - 1);
-      select (ballot : 1 .. BALLOTS);
-      /* `skip` keeps the `else` of each inline out of this selection. */
       if
-      :: skip -> prepare_step()
-      :: commit_step()
-      :: skip -> on_prepare()
-      :: select (members : 1 .. (1 << HOSTS) - 1); propose()
-      :: skip -> on_accept()
-      :: skip -> decide()
+      :: d_step { has_host(GROUP, host) -> prepare_step(); skip }
+      :: d_step { has_host(GROUP, host) && !is_frozen -> freeze() }
+      :: select (sender : 0 .. HOSTS); d_step { merge_and_vote() }
+      :: d_step { DELAYED -> delay_state() }
+      :: d_step { is_frozen && own.ballot == 0 && has_all_reports -> own.ballot = ANY_COORDINATOR; propose() }
+      :: d_step { is_frozen && own.ballot % 8 == 0 -> begin_ballot(get_own_ballot(own.ballot)) }
+      :: d_step { is_frozen && own.ballot / 8 + 1 < ROUNDS -> begin_ballot(own.ballot / 8 * 8 + 8) }
+      :: d_step {
+          is_frozen && own.ballot == get_own_ballot(own.ballot) && !is_accepting(own) && is_quorum(own.voters) ->
+          propose()
+        }
+      :: d_step {
+          is_frozen && is_accepting(own) && is_quorum(own.voters) ->
+          assert(decision == 0 || decision == own.proposal);
+          decision = own.proposal
+        }
 #ifdef BUG_RESTARTED_AGENT_VOTES
-      :: hosts[host].promised_ballot = 0; hosts[host].accepted_ballot = 0
+      :: d_step { own.ballot = 0; own.voters = 0; own.proposal_ballot = 0; own.proposal = 0; own.reports = frozen_hosts & (1 << host) }
 #endif
+      :: skip
       fi;
-      check_decision();
-      host = 0; ballot = 0; members = 0; index = 0; commit_index = 0; highest = 0
+      d_step { check_decision() }
     }
   od
 }

@@ -14,6 +14,7 @@ struct FragmentHeader {
   std::uint64_t message_hash = 0;
   FragmentPosition position;
 };
+static_assert(sizeof(FragmentHeader) == kFragmentHeaderBytes);
 
 }  // namespace
 

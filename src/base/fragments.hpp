@@ -54,6 +54,8 @@ class PartialMessage {
   std::vector<OffsetRange> missing_ranges_;  // Disjoint and ascending.
 };
 
+inline constexpr std::size_t kFragmentHeaderBytes = 16;
+
 // Each datagram has at most `max_datagram_bytes`, its header included.
 std::vector<std::vector<std::byte>> split_into_fragments(Bytes message, std::size_t max_datagram_bytes);
 

@@ -56,8 +56,8 @@ struct EpochSettings {
   int host_count = 1;
   int sender_count = 1;                    // Ranks and agents. They share the limit on the bytes that one key encrypts.
   Nanoseconds timeout_ns = 2'000'000'000;  // Or kNever.
-  // The end of the timeout that is reserved for the view change. A call's deadline is timeout_ns -
-  // view_change_timeout_ns. A rank returns kNoQuorum by itself if its agent publishes nothing within the allowance.
+  // The end of the timeout that is reserved for the view change. A rank returns kNoQuorum by itself if its agent
+  // publishes nothing within it.
   Nanoseconds view_change_timeout_ns = 500'000'000;
   std::uint32_t max_datagram_bytes = 1400;  // Plaintext bytes that fit the MTU of every host.
   bool has_exclusive_cores = false;         // Each lane of this host has a core of its own.

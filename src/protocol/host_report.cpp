@@ -28,9 +28,13 @@ void compare_calls(Step step, std::optional<LaneCall>& first_call, const LaneCal
   }
 }
 
+bool precedes(StatusCode code, StatusCode other) {
+  return std::pair(get_precedence(code), code) > std::pair(get_precedence(other), other);
+}
+
 void merge_cause(Cause& cause, const Cause& other) {
   const Step invalid_step = std::min(cause.invalid_step, other.invalid_step);
-  if (get_precedence(other.code) > get_precedence(cause.code)) {
+  if (precedes(other.code, cause.code)) {
     cause = other;
   } else if (other.code == cause.code) {
     append_indices(cause.ranks, other.ranks);

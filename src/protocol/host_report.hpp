@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "protocol/decision.hpp"
@@ -15,6 +16,9 @@ struct LaneCall {
   int rank = 0;
   std::uint64_t hash = 0;  // Of the signature and the plan.
   Signature signature;
+
+  bool operator==(const LaneCall&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.rank, self.hash, self.signature); }
 };
 
 // A host's state at the instant at which it froze.
@@ -36,6 +40,9 @@ struct HostReport {
 
 // Stores `call` in `first_call` if that is empty. Otherwise merges a mismatch at `step` into `cause` if the two differ.
 void compare_calls(Step step, std::optional<LaneCall>& first_call, const LaneCall& call, Cause& cause);
+
+// True if `code` is more likely than `other` to be the root of both. It is a strict total order.
+bool precedes(StatusCode code, StatusCode other);
 
 // Keeps the cause that is more likely to be the root of the other, and the lower invalid step. Causes with the same
 // code unite their ranks.

@@ -20,8 +20,6 @@ inline constexpr std::uint32_t kEpochOverheadBytes = 48;
 // The sender identifier of a host's agent. A rank's is its rank. It is part of the nonce, so each is used by one
 // EpochLink in an epoch; a restarted process begins a new epoch, with a new key.
 constexpr std::uint32_t get_agent_sender_id(int host) { return 0x8000'0000U | static_cast<std::uint32_t>(host); }
-// That of the link on which the agent sends call data.
-constexpr std::uint32_t get_agent_data_sender_id(int host) { return 0x4000'0000U | get_agent_sender_id(host); }
 
 // The unauthenticated epoch identifier of a sealed datagram, by which an agent selects the link that opens it.
 std::optional<std::uint64_t> peek_epoch_id(protocol::Bytes sealed);

@@ -9,6 +9,9 @@
 namespace rankscan::simulation {
 namespace {
 
+// Stands for the overlay's identifier in a sealed datagram. No datagram of a call begins with it.
+constexpr std::array kOverlayTag = {std::byte{0x80}};
+
 protocol::EpochConfig make_host_config(protocol::EpochConfig config, int host) {
   config.settings.host = host;
   return config;
@@ -30,7 +33,9 @@ AgentProcess::AgentProcess(Epoch& epoch, int host)
       config_(make_host_config(epoch.job.config, host)),
       memory_(protocol::get_shared_region_bytes(config_)),
       control_(memory_.get_address(), config_, *this, *this),
-      view_change_(config_, {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_step(); }}) {
+      overlay_(epoch.scheduler.get_time(), config_.settings),
+      view_change_({config_.settings, config_.endpoints}, overlay_,
+                   {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_step(); }}) {
   wait_until_readable();
 }
 
@@ -42,21 +47,13 @@ void AgentProcess::post_cause(const protocol::Cause& cause) {
 }
 
 void AgentProcess::run_turn() {
-  while (!causes_.empty()) {
-    for (const protocol::Cause& cause : std::exchange(causes_, {})) view_change_.start(get_time(), cause);
-    send_output();
-  }
-  while (const auto datagram = receive()) {
-    if (!view_change_.on_message(get_time(), datagram->bytes)) {
-      if (const auto cause = control_.on_datagram(datagram->bytes)) view_change_.start(get_time(), *cause);
-    }
-    send_output();
-  }
-  view_change_.on_tick(get_time());
-  send_output();
+  for (const protocol::Cause& cause : std::exchange(causes_, {})) view_change_.start(get_time(), cause);
+  while (const auto datagram = receive()) deliver_datagram(datagram->bytes);
+  run_view_change();
   control_.on_tick(get_time());
   wait_until_readable();
-  const Nanoseconds deadline = std::min(view_change_.get_next_deadline(), control_.get_next_deadline());
+  const Nanoseconds deadline =
+      std::min({view_change_.get_next_deadline(), overlay_.get_next_deadline(), control_.get_next_deadline()});
   get_epoch().scheduler.schedule_turn(*this, causes_.empty() ? deadline : 0);
 }
 
@@ -68,15 +65,22 @@ protocol::HostReport AgentProcess::freeze_host() {
   return report;
 }
 
-void AgentProcess::send_output() {
+void AgentProcess::deliver_datagram(protocol::Bytes datagram) {
+  if (!datagram.empty() && datagram.front() == kOverlayTag.front()) {
+    overlay_.on_datagram(get_time(), datagram.subspan(1));
+  } else if (const auto cause = control_.on_datagram(datagram)) {
+    view_change_.start(get_time(), *cause);
+  }
+}
+
+void AgentProcess::run_view_change() {
   Epoch& epoch = get_epoch();
-  for (const protocol::OutgoingMessage& message : view_change_.take_messages()) {
-    if (message.bytes.front() == static_cast<std::byte>(protocol::MessageType::kDecide)) {
-      const auto decoded =
-          protocol::decode_message(message.bytes, config_.settings.host_count, epoch.job.get_rank_count());
-      if (decoded) epoch.history.silent_hosts = decoded->proposal.silent_hosts;
-    }
-    send(config_.agent_addresses[message.host], std::array{protocol::Bytes(message.bytes)});
+  view_change_.on_tick(get_time());
+  if (const protocol::ConsensusState& state = view_change_.get_state(); state.is_decided) {
+    epoch.history.silent_hosts = state.proposal.value().silent_hosts.list_below(config_.settings.host_count);
+  }
+  for (const protocol::OutgoingDatagram& datagram : overlay_.on_tick(get_time())) {
+    send(config_.agent_addresses[datagram.host], std::array<protocol::Bytes, 2>{kOverlayTag, datagram.bytes});
   }
   if (const auto& decision = view_change_.get_decision()) {
     epoch.history.repair_host = std::max(epoch.history.repair_host, decision->repair_host);

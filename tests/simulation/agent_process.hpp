@@ -1,4 +1,4 @@
-// A host's agent: the production HostControl and ViewChange, connected as in the runtime.
+// A host's agent: the production HostControl, OverlayNode and ViewChange, connected as in the runtime.
 #pragma once
 
 #include <vector>
@@ -38,11 +38,13 @@ class AgentProcess final : public SimulatedProcess {
 
  private:
   protocol::HostReport freeze_host();
-  void send_output();
+  void deliver_datagram(protocol::Bytes datagram);
+  void run_view_change();
 
   protocol::EpochConfig config_;
   SparseMemory memory_;
   protocol::HostControl control_;
+  protocol::OverlayNode overlay_;
   protocol::ViewChange view_change_;
   std::vector<protocol::Cause> causes_;
 };

@@ -3,22 +3,45 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/view_change/overlay.hpp"
+
 namespace rankscan::simulation {
+namespace {
+
+constexpr int kMaxWarmHostCount = 256;  // Up to this size, the measured network never drops a path.
+
+}  // namespace
 
 SimulatedNetwork::SimulatedNetwork(const Job& job, const EpochScript& script, Scheduler& scheduler, Random& random)
     : script_(script),
       scheduler_(scheduler),
       random_(random),
-      latency_ns_(static_cast<Nanoseconds>(job.config.settings.costs.latency_ns)) {
+      latency_ns_(static_cast<Nanoseconds>(job.config.settings.costs.latency_ns)),
+      has_idle_paths_(job.config.settings.host_count > kMaxWarmHostCount),
+      endpoint_count_(job.config.endpoints.size()),
+      paths_(job.config.settings.host_count) {
   for (const plan::EndpointLayout& endpoint : job.config.endpoints) sockets_.push_back({.host = endpoint.host});
-  for (int host = 0; host < job.config.settings.host_count; ++host) sockets_.push_back({.host = host});
+  for (int host = 0; host < job.config.settings.host_count; ++host) {
+    sockets_.push_back({.host = host});
+    for (const int neighbor : protocol::list_neighbors(host, job.config.settings.host_count))
+      paths_.mark_warm(0, host, neighbor);
+  }
+}
+
+// Heartbeats keep the overlay's paths warm, and earlier calls those between endpoints.
+Nanoseconds SimulatedNetwork::find_departure_time(int source_host, std::size_t socket) {
+  const Nanoseconds now = scheduler_.get_time();
+  if (!has_idle_paths_) return now;
+  if (socket < endpoint_count_) paths_.mark_warm(now, source_host, sockets_[socket].host);
+  return paths_.use_path(now, source_host, sockets_[socket].host);
 }
 
 void SimulatedNetwork::send_datagram(int source_host, const protocol::Address& destination, const Payload& payload) {
   Socket& socket = sockets_.at(destination.port);
+  const Nanoseconds departure_time = find_departure_time(source_host, destination.port);
   if (is_lost(source_host, socket.host)) return;
   const auto deliver_after = [&](Nanoseconds delay_ns) {
-    scheduler_.schedule_action(scheduler_.get_time() + delay_ns, [this, &socket, copy = payload]() mutable {
+    scheduler_.schedule_action(departure_time + delay_ns, [this, &socket, copy = payload]() mutable {
       socket.queue.push_back(std::move(copy));
       wake_waiters(socket);
     });

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/platform.hpp"
+#include "simulation/idle_path_model.hpp"
 #include "simulation/scenario.hpp"
 
 namespace rankscan::simulation {
@@ -39,6 +40,7 @@ class SimulatedNetwork {
     Nanoseconds end_time;
   };
 
+  Nanoseconds find_departure_time(int source_host, std::size_t socket);
   bool is_lost(int source_host, int destination_host);
   void wake_waiters(Socket& socket);
 
@@ -46,7 +48,10 @@ class SimulatedNetwork {
   Scheduler& scheduler_;
   Random& random_;
   Nanoseconds latency_ns_;
+  bool has_idle_paths_;
   Nanoseconds loss_burst_end_time_ = 0;
+  std::size_t endpoint_count_;
+  IdlePathModel paths_;
   std::vector<Socket> sockets_;
   std::vector<Partition> partitions_;
 };

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "protocol/shared_region.hpp"
-#include "protocol/view_change_schedule.hpp"
+#include "protocol/view_change/timing.hpp"
 #include "simulation/network.hpp"
 #include "simulation/workload.hpp"
 
@@ -46,8 +46,8 @@ void draw_layout(Random& random, int endpoint_count, protocol::EpochConfig& conf
 
 void set_timeout(protocol::EpochSettings& settings, Nanoseconds timeout_ns) {
   settings.timeout_ns = timeout_ns;
-  settings.view_change_timeout_ns = protocol::compute_view_change_timeout(
-      timeout_ns, settings.host_count, static_cast<Nanoseconds>(settings.costs.latency_ns));
+  settings.view_change_timeout_ns =
+      protocol::compute_view_change_timeout(timeout_ns, static_cast<Nanoseconds>(settings.costs.latency_ns));
 }
 
 void draw_settings(Random& random, protocol::EpochSettings& settings) {

@@ -32,7 +32,7 @@ class EpochDriver {
   [[nodiscard]] virtual bool is_frozen() const = 0;
   [[nodiscard]] virtual const std::optional<Decision>& get_decision() const = 0;
   // The indexes of the overlay neighbors whose heartbeats are overdue.
-  [[nodiscard]] virtual std::vector<int> list_suspected_hosts() const { return {}; }
+  [[nodiscard]] virtual std::vector<int> list_suspected_hosts() const = 0;
 };
 
 struct NetworkProblem {

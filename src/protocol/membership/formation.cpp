@@ -31,6 +31,7 @@ void Formation::follow_job(Nanoseconds now, const Membership& job, const std::ve
   if (version <= get_version()) return;
   Membership membership{.job_id = job.job_id,
                         .version = version,
+                        .job_epoch_id = job.get_job_epoch_id(),
                         .settings = job.settings,
                         .costs = job.costs,
                         .max_payload_bytes = job.max_payload_bytes};

@@ -45,9 +45,10 @@ struct Membership {
   std::uint64_t job_id = 0;  // Random, and equal in all memberships of a job.
   std::uint64_t rendezvous_hash = 0;
   MembershipVersion version;
-  std::uint64_t epoch_count = 0;  // Including this membership's.
-  KeySalt key_salt{};             // Random.
-  JobSettings settings;           // Provisional while epoch_count is 0.
+  std::optional<std::uint64_t> job_epoch_id;  // Absent if this membership begins an epoch of the job.
+  std::uint64_t epoch_count = 0;              // Including this membership's.
+  KeySalt key_salt{};                         // Random.
+  JobSettings settings;                       // Provisional while epoch_count is 0.
   plan::CostParameters costs;
   Cipher cipher = Cipher::kChaCha20Poly1305;
   std::uint32_t max_payload_bytes = 0;
@@ -60,6 +61,8 @@ struct Membership {
   std::vector<Peer> former_hosts;        // Lost hosts, which may return at these addresses.
 
   [[nodiscard]] bool has_epoch() const { return !ports.empty(); }
+  // The job's latest epoch. Its hosts vote in the view change of this membership's epoch.
+  [[nodiscard]] std::uint64_t get_job_epoch_id() const { return job_epoch_id.value_or(version.id); }
   // Returns the index into `hosts`, or nullopt.
   [[nodiscard]] std::optional<int> find_host(int host_id) const;
   // The same, but the incarnation must match too.
@@ -70,10 +73,11 @@ struct Membership {
   [[nodiscard]] std::vector<int> list_rank_hosts() const;
   [[nodiscard]] bool is_well_formed() const;
   static auto get_fields(auto& self) {
-    return std::tuple_cat(std::tie(self.job_id, self.rendezvous_hash, self.version, self.epoch_count, self.key_salt,
-                                   self.settings, self.costs, self.cipher, self.max_payload_bytes, self.proposer),
-                          std::tuple(Packed(self.hosts), Packed(self.endpoints), Packed(self.ports),
-                                     Packed(self.initial_rank_counts), Packed(self.former_hosts)));
+    return std::tuple_cat(
+        std::tie(self.job_id, self.rendezvous_hash, self.version, self.job_epoch_id, self.epoch_count, self.key_salt,
+                 self.settings, self.costs, self.cipher, self.max_payload_bytes, self.proposer),
+        std::tuple(Packed(self.hosts), Packed(self.endpoints), Packed(self.ports), Packed(self.initial_rank_counts),
+                   Packed(self.former_hosts)));
   }
 };
 

@@ -40,6 +40,7 @@ bool add_epoch(const FormationOptions& options, const StatusList& statuses, Memb
   const Membership previous = membership;
   add_offers(statuses, membership);
   ++membership.epoch_count;
+  if (options.communicator_id == 0) membership.job_epoch_id.reset();
   if (previous.epoch_count == 0) {
     membership.settings = statuses.front()->state.settings.value_or(previous.settings);
   } else {
@@ -56,6 +57,7 @@ bool add_epoch(const FormationOptions& options, const StatusList& statuses, Memb
 }
 
 void advance_version(const FormationOptions& options, Membership& membership) {
+  if (!membership.has_epoch()) membership.job_epoch_id = membership.get_job_epoch_id();
   membership.version = {membership.version.generation + 1, options.generate_random_id()};
   std::ranges::generate(membership.key_salt, std::cref(options.generate_random_id));
   membership.proposer = membership.find_host(options.self.host_id).value_or(0);

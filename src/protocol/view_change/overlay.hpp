@@ -1,7 +1,7 @@
 // The overlay: the graph on which agents exchange heartbeats, votes and membership messages.
 //
 // It is the circulant graph in which host i is adjacent to i ± 2^k, modulo the host count h. Its degree is below
-// 2 log2(h) + 1 and its diameter is about log2(h) / 2. Up to 6 hosts it is complete.
+// 2 log2(h) + 1 and its diameter is about log2(h) / 2. Up to 5 hosts it is complete.
 #pragma once
 
 #include <algorithm>

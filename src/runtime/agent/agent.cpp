@@ -83,7 +83,7 @@ Agent::Agent(AgentOptions options)
                  std::visit([&](const auto& body) { on_message(job_rank, body); }, message);
                },
                [this](int job_rank, pid_t process) { on_disconnect(job_rank, process); }}),
-      socket_(options_, {[this](std::uint64_t epoch_id) { return find_epoch(epoch_id); },
+      socket_(options_, {[this](std::uint64_t epoch_id) { return find_receiver(epoch_id); },
                          [this](const auto& source, const auto& message) {
                            core_.on_message(get_monotonic_time(), source, message);
                          }}),
@@ -93,8 +93,8 @@ Agent::Agent(AgentOptions options)
 }
 
 void Agent::run_once(Nanoseconds deadline, int wake_descriptor) {
-  deadline =
-      std::min({deadline, socket_.get_next_deadline(), core_.get_next_deadline(), resolver_.get_next_deadline()});
+  deadline = std::min({deadline, socket_.get_next_deadline(), core_.get_next_deadline(), resolver_.get_next_deadline(),
+                       resources_.overlays.get_next_deadline()});
   for (const auto& [job_rank, rank] : disconnected_ranks_) deadline = std::min(deadline, rank.report_time);
   const timespec timeout = transport::to_timespec(deadline - get_monotonic_time());
   std::array<pollfd, 3> sources = {
@@ -120,6 +120,7 @@ void Agent::on_tick() {
     core_.get_job().get_formation().set_contacts(now, {*contact});
   }
   core_.on_tick(now);
+  resources_.overlays.on_tick(now);
 
   const std::optional<std::string> mismatch = socket_.describe_mismatch();
   if (mismatch && !core_.get_job().get_epoch() && !std::exchange(has_reported_mismatch_, true)) {
@@ -240,6 +241,11 @@ bool Agent::is_blocking_recovery(int job_rank) const {
 }
 
 bool Agent::is_done() const { return core_.get_job().is_disposable(get_monotonic_time()); }
+
+EpochReceiver* Agent::find_receiver(std::uint64_t epoch_id) const {
+  EpochReceiver* const epoch = find_epoch(epoch_id);
+  return epoch != nullptr ? epoch : resources_.overlays.find_receiver(epoch_id);
+}
 
 HostEpoch* Agent::find_epoch(std::uint64_t epoch_id) const {
   const auto* const resources = static_cast<const EpochResources*>(core_.find_epoch(epoch_id));

@@ -68,6 +68,7 @@ class Agent final : private protocol::AgentPlatform {
   void on_tick();
   void add_foreign_rank(int job_rank);
   [[nodiscard]] bool needs_rendezvous_address() const;
+  [[nodiscard]] EpochReceiver* find_receiver(std::uint64_t epoch_id) const;
   [[nodiscard]] HostEpoch* find_epoch(std::uint64_t epoch_id) const;
   [[nodiscard]] bool is_foreign() const { return options_.host_count == 0; }
 

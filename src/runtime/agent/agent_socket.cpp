@@ -1,7 +1,8 @@
 #include "runtime/agent/agent_socket.hpp"
 
 #include "base/field_codec.hpp"
-#include "runtime/agent/host_epoch.hpp"
+#include "runtime/agent/job_overlay.hpp"
+#include "transport/shared_memory.hpp"
 
 namespace rankscan::runtime {
 namespace {
@@ -51,14 +52,14 @@ void AgentSocket::receive() {
 std::optional<protocol::Datagram> AgentSocket::open(std::optional<std::uint64_t> epoch_id,
                                                     const transport::RawDatagram& sealed) {
   if (!epoch_id) return channel_.open(sealed);
-  HostEpoch* const epoch = handlers_.find_epoch(*epoch_id);
+  EpochReceiver* const epoch = handlers_.find_receiver(*epoch_id);
   return epoch == nullptr ? std::nullopt : epoch->open(sealed.bytes);
 }
 
 void AgentSocket::deliver(std::optional<std::uint64_t> epoch_id, const protocol::Address& source,
                           protocol::Bytes plaintext) {
   if (epoch_id) {
-    HostEpoch* const epoch = handlers_.find_epoch(*epoch_id);
+    EpochReceiver* const epoch = handlers_.find_receiver(*epoch_id);
     if (epoch != nullptr) epoch->on_datagram(transport::get_monotonic_time(), plaintext);
   } else if (const auto bytes = reassembler_.add_fragment(plaintext)) {
     if (const auto message = decode_fields<protocol::FormationMessage>(*bytes)) {

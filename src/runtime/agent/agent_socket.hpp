@@ -11,7 +11,7 @@
 
 namespace rankscan::runtime {
 
-class HostEpoch;
+class EpochReceiver;
 
 // Of the path to `peer`, or UINT32_MAX if this host has no route to it.
 std::uint32_t get_max_payload_bytes(const protocol::Address& peer);
@@ -19,7 +19,7 @@ std::uint32_t get_max_payload_bytes(const protocol::Address& peer);
 class AgentSocket {
  public:
   struct Handlers {
-    std::function<HostEpoch*(std::uint64_t epoch_id)> find_epoch;  // May return null.
+    std::function<EpochReceiver*(std::uint64_t epoch_id)> find_receiver;  // May return null.
     std::function<void(const protocol::Address& source, const protocol::FormationMessage& message)> on_message;
   };
 

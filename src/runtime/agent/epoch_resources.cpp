@@ -34,7 +34,7 @@ protocol::EpochConfig EpochResources::make_config(const protocol::Membership& me
   return config;
 }
 
-std::set<int> EpochResources::begin_epoch(Nanoseconds /*now*/, const protocol::Membership& membership,
+std::set<int> EpochResources::begin_epoch(Nanoseconds now, const protocol::Membership& membership,
                                           std::map<int, int> job_ranks) {
   const AgentOptions& options = host_.options;
   end_epoch();
@@ -56,7 +56,12 @@ std::set<int> EpochResources::begin_epoch(Nanoseconds /*now*/, const protocol::M
     const auto process = job_ranks_.contains(rank) ? host_.server.get_process(job_ranks_.at(rank)) : std::nullopt;
     return process && is_process_stopped(*process);
   };
-  epoch_ = std::make_unique<HostEpoch>(make_config(membership), options.network.socket.get(),
+  protocol::EpochConfig config = make_config(membership);
+  const int socket = options.network.socket.get();
+  std::shared_ptr<JobOverlay> overlay = is_job_communicator_
+                                            ? host_.overlays.add_overlay(now, config, socket)
+                                            : host_.overlays.get_overlay(membership.get_job_epoch_id());
+  epoch_ = std::make_unique<HostEpoch>(std::move(config), std::move(overlay), socket,
                                        std::exchange(offered_sockets_, {}), std::move(host_names), is_rank_stopped);
   if (is_job_communicator_ && !monitor_) {
     monitor_.emplace(epoch_->get_config(), static_cast<int>(job_ranks_.size()), host_.cores, host_.server);

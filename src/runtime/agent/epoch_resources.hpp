@@ -14,11 +14,12 @@ struct HostResources {
   const AgentOptions& options;
   RankServer& server;
   HostCores cores;  // Known before a communicator has all its members.
+  JobOverlays overlays;
 };
 
 class EpochResources final : public protocol::EpochDriver {
  public:
-  EpochResources(const HostResources& host, bool is_job_communicator, int rank_count)
+  EpochResources(HostResources& host, bool is_job_communicator, int rank_count)
       : host_(host), is_job_communicator_(is_job_communicator), rank_count_(rank_count) {}
 
   protocol::HostOffer make_offer(const std::vector<int>& ranks) override;
@@ -38,6 +39,7 @@ class EpochResources final : public protocol::EpochDriver {
   [[nodiscard]] const std::optional<protocol::Decision>& get_decision() const override {
     return epoch_->get_decision();
   }
+  [[nodiscard]] std::vector<int> list_suspected_hosts() const override { return epoch_->list_silent_hosts(); }
 
   // Null without an epoch.
   [[nodiscard]] HostEpoch* get_epoch() const { return epoch_.get(); }
@@ -47,7 +49,7 @@ class EpochResources final : public protocol::EpochDriver {
   void bind_endpoint_sockets(std::size_t count);
   [[nodiscard]] bool is_monitored() const { return monitor_ && !epoch_->is_frozen(); }
 
-  const HostResources& host_;
+  HostResources& host_;
   bool is_job_communicator_;
   int rank_count_;
   std::vector<transport::FileDescriptor> offered_sockets_;

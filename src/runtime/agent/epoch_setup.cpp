@@ -1,6 +1,7 @@
 #include "runtime/agent/epoch_setup.hpp"
 
-#include "protocol/view_change_schedule.hpp"
+#include "protocol/view_change/overlay.hpp"
+#include "protocol/view_change/timing.hpp"
 #include "runtime/agent/agent_socket.hpp"
 #include "transport/epoch_link.hpp"
 #include "transport/keys.hpp"
@@ -9,8 +10,6 @@ namespace rankscan::runtime {
 namespace {
 
 constexpr std::uint32_t kMaxPayloadBytes = 60'000;
-// The first coordinators of a view change. They exchange messages with every host.
-constexpr int kWarmCoordinatorCount = 2;
 
 std::vector<plan::Plan> list_small_call_plans(const plan::PlanningContext& context) {
   constexpr std::uint64_t kElementBytes = 256;
@@ -59,10 +58,10 @@ protocol::EpochConfig make_epoch_config(const protocol::Membership& membership, 
   settings.cipher = membership.cipher;
   settings.host = host;
   settings.host_count = static_cast<int>(membership.hosts.size());
-  settings.sender_count = plan::Topology{membership.endpoints}.get_rank_count() + 2 * settings.host_count;
+  settings.sender_count = plan::Topology{membership.endpoints}.get_rank_count() + settings.host_count;
   settings.timeout_ns = membership.settings.timeout_ns;
   settings.view_change_timeout_ns = protocol::compute_view_change_timeout(
-      settings.timeout_ns, settings.host_count, static_cast<protocol::Nanoseconds>(membership.costs.latency_ns));
+      settings.timeout_ns, static_cast<protocol::Nanoseconds>(membership.costs.latency_ns));
   settings.max_datagram_bytes = membership.max_payload_bytes - transport::kEpochOverheadBytes;
   settings.plan = membership.settings.plan;
   settings.costs = membership.costs;
@@ -79,9 +78,8 @@ protocol::EpochConfig make_epoch_config(const protocol::Membership& membership, 
 }
 
 std::set<int> list_peer_hosts(const protocol::EpochConfig& config) {
-  std::set<int> hosts;
-  const protocol::ViewChangeSchedule schedule(config.settings);
-  for (int position = 0; position < kWarmCoordinatorCount; ++position) hosts.insert(schedule.get_host(position));
+  const std::vector<int> neighbors = protocol::list_neighbors(config.settings.host, config.settings.host_count);
+  std::set<int> hosts(neighbors.begin(), neighbors.end());
   const plan::PlanningContext context{{config.endpoints}, config.settings.plan, config.settings.costs};
   for (const plan::Plan& plan : list_small_call_plans(context)) {
     for (int endpoint = 0; endpoint < context.topology.get_endpoint_count(); ++endpoint) {

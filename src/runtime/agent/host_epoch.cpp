@@ -16,20 +16,23 @@ transport::FileDescriptor create_region_memory(const protocol::EpochConfig& conf
 
 }  // namespace
 
-HostEpoch::HostEpoch(protocol::EpochConfig config, int agent_socket,
+HostEpoch::HostEpoch(protocol::EpochConfig config, std::shared_ptr<JobOverlay> overlay, int agent_socket,
                      std::vector<transport::FileDescriptor> endpoint_sockets, std::vector<std::string> host_names,
                      std::function<bool(int)> is_rank_stopped)
     : config_(std::move(config)),
+      overlay_(std::move(overlay)),
+      job_hosts_(overlay_->find_job_hosts(config_)),
+      host_names_(std::move(host_names)),
       endpoint_sockets_(std::move(endpoint_sockets)),
       is_rank_stopped_(std::move(is_rank_stopped)),
       memory_(create_region_memory(config_)),
       mapping_(memory_),
-      link_(agent_socket, config_.settings, transport::get_agent_sender_id(config_.settings.host)),
-      data_link_(endpoint_sockets_.empty() ? agent_socket : endpoint_sockets_.front().get(), config_.settings,
-                 transport::get_agent_data_sender_id(config_.settings.host), 0),
-      control_(mapping_.get_address(), config_, *this, data_link_),
-      view_change_(config_, {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_step(); }},
-                   std::move(host_names)) {}
+      link_(endpoint_sockets_.empty() ? agent_socket : endpoint_sockets_.front().get(), config_.settings,
+            transport::get_agent_sender_id(config_.settings.host), 0),
+      control_(mapping_.get_address(), config_, *this, link_),
+      view_change_({config_.settings, config_.endpoints, config_.host_ids, host_names_, job_hosts_},
+                   overlay_->get_node(),
+                   {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_step(); }}) {}
 
 protocol::HostReport HostEpoch::freeze_host() {
   protocol::HostReport report = control_.freeze();
@@ -42,25 +45,27 @@ void HostEpoch::start_view_change(protocol::Nanoseconds now, const protocol::Cau
 }
 
 void HostEpoch::on_datagram(protocol::Nanoseconds now, protocol::Bytes plaintext) {
-  if (view_change_.on_message(now, plaintext)) return;
   if (const std::optional<protocol::Cause> cause = control_.on_datagram(plaintext)) view_change_.start(now, *cause);
 }
 
 std::optional<protocol::Decision> HostEpoch::on_tick(protocol::Nanoseconds now) {
   if (now >= view_change_.get_next_deadline()) view_change_.on_tick(now);
-  for (const protocol::OutgoingMessage& message : view_change_.take_messages()) {
-    const std::array<protocol::Bytes, 1> parts = {message.bytes};
-    link_.send(config_.agent_addresses[message.host], parts);
-  }
-  // Before publishing, because the woken ranks compete with the agent for cores.
-  link_.flush();
   control_.on_tick(now);
   const std::optional<protocol::Decision>& decision = view_change_.get_decision();
   if (!decision || std::exchange(is_published_, true)) return std::nullopt;
+  // Before publishing, because the woken ranks compete with the agent for cores.
+  overlay_->on_tick(now);
   control_.publish(*decision);
   control_.on_tick(now);
-  link_.flush();
   return decision;
+}
+
+std::vector<int> HostEpoch::list_silent_hosts() const {
+  const protocol::OverlayNode& node = overlay_->get_node();
+  const Nanoseconds now = transport::get_monotonic_time();
+  std::vector<int> hosts = node.get_neighbors();
+  std::erase_if(hosts, [&](int host) { return !node.get_detector().is_silent(now, host); });
+  return hosts;
 }
 
 std::vector<int> HostEpoch::get_descriptors(std::size_t local_endpoint) const {

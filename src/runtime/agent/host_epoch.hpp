@@ -7,22 +7,24 @@
 
 #include "protocol/host_control.hpp"
 #include "protocol/view_change.hpp"
+#include "runtime/agent/job_overlay.hpp"
 #include "transport/epoch_link.hpp"
 #include "transport/shared_memory.hpp"
 
 namespace rankscan::runtime {
 
-class HostEpoch final : private protocol::Platform {
+class HostEpoch final : public EpochReceiver, private protocol::Platform {
  public:
   // `endpoint_sockets` has one socket for each endpoint of this host, or none if the epoch has one endpoint.
-  // `is_rank_stopped` takes a rank of the communicator. Throws Error(kResourceExhausted).
-  HostEpoch(protocol::EpochConfig config, int agent_socket, std::vector<transport::FileDescriptor> endpoint_sockets,
-            std::vector<std::string> host_names, std::function<bool(int)> is_rank_stopped);
+  // `is_rank_stopped` takes a rank of the communicator. Throws Error.
+  HostEpoch(protocol::EpochConfig config, std::shared_ptr<JobOverlay> overlay, int agent_socket,
+            std::vector<transport::FileDescriptor> endpoint_sockets, std::vector<std::string> host_names,
+            std::function<bool(int)> is_rank_stopped);
 
   void start_view_change(protocol::Nanoseconds now, const protocol::Cause& cause);
-  std::optional<protocol::Datagram> open(protocol::Bytes sealed) { return link_.open(sealed); }
-  void on_datagram(protocol::Nanoseconds now, protocol::Bytes plaintext);
-  // Runs timers, publishes the decision and sends. Returns the decision the first time that there is one.
+  std::optional<protocol::Datagram> open(protocol::Bytes sealed) override { return link_.open(sealed); }
+  void on_datagram(protocol::Nanoseconds now, protocol::Bytes plaintext) override;
+  // Runs timers and publishes the decision. Returns the decision the first time that there is one.
   std::optional<protocol::Decision> on_tick(protocol::Nanoseconds now);
 
   [[nodiscard]] protocol::Nanoseconds get_next_deadline() const {
@@ -32,6 +34,8 @@ class HostEpoch final : private protocol::Platform {
   [[nodiscard]] const std::optional<protocol::Decision>& get_decision() const { return view_change_.get_decision(); }
   [[nodiscard]] const protocol::EpochConfig& get_config() const { return config_; }
   [[nodiscard]] const protocol::HostControl& get_control() const { return control_; }
+  // The overlay neighbors whose heartbeats are overdue, as hosts of the job.
+  [[nodiscard]] std::vector<int> list_silent_hosts() const;
   // The shared memory, then the socket if there is one. `local_endpoint` counts this host's endpoints.
   [[nodiscard]] std::vector<int> get_descriptors(std::size_t local_endpoint) const;
 
@@ -42,13 +46,15 @@ class HostEpoch final : private protocol::Platform {
   protocol::HostReport freeze_host();
 
   protocol::EpochConfig config_;
+  std::shared_ptr<JobOverlay> overlay_;
+  std::vector<int> job_hosts_;
+  std::vector<std::string> host_names_;
   std::vector<transport::FileDescriptor> endpoint_sockets_;
   std::function<bool(int)> is_rank_stopped_;
   transport::FileDescriptor memory_;
   transport::SharedMapping mapping_;
-  transport::EpochLink link_;
   // Call data leaves through an endpoint's socket and never blocks, so that votes and heartbeats do not wait for it.
-  transport::EpochLink data_link_;
+  transport::EpochLink link_;
   protocol::HostControl control_;
   protocol::ViewChange view_change_;
   bool is_published_ = false;

@@ -20,12 +20,17 @@ class ComposeProposal : public testing::Test {
   }
 
   [[nodiscard]] Decision compose_decision() const {
-    return expand_proposal(config_, compose_proposal(config_, names_, reports_));
+    const EpochHosts epoch{
+        .settings = {.host_count = 4}, .endpoints = endpoints_, .host_ids = host_ids_, .host_names = names_};
+    ReportSummary summary = summarize_report(0, reports_.at(0));
+    for (const auto& [host, report] : reports_) merge_summary(summary, summarize_report(host, report));
+    return expand_proposal(epoch, compose_proposal(epoch, summary));
   }
 
-  EpochConfig config_ = make_cluster_config(4, 2);
+  std::vector<plan::EndpointLayout> endpoints_ = make_endpoints(4, 2);
+  std::vector<int> host_ids_;
   std::vector<std::string> names_ = {"alpha", "beta", "gamma", "delta"};
-  ReportsByHost reports_;
+  std::map<int, HostReport> reports_;
 };
 
 TEST_F(ComposeProposal, CommitIndexIsTheLeastPreparedStep) {
@@ -73,21 +78,27 @@ TEST_F(ComposeProposal, EqualCausesUniteTheirRanks) {
 TEST_F(ComposeProposal, NamesSilentHostsAndTheirRanks) {
   reports_.erase(1);
   EXPECT_EQ(compose_decision().message,
-            "timeout of 2 s: host 1 (beta) with ranks 2-3 did not answer (down, paused or unreachable)");
+            "timeout of 2s: host 1 (beta) with ranks 2-3 did not answer (down, paused or unreachable)");
   EXPECT_THAT(compose_decision().failed_ranks, ElementsAre(2, 3));
+}
+
+TEST_F(ComposeProposal, NamesHostsByTheirIdentifiers) {
+  host_ids_ = {0, 5, 6, 9};
+  reports_.erase(1);
+  EXPECT_THAT(compose_decision().message, testing::HasSubstr("host 5 (beta) with ranks 2-3"));
 }
 
 TEST_F(ComposeProposal, NamesLateRanks) {
   reports_[3].least_entered = 5;
   reports_[3].least_entered_ranks = {7};
-  EXPECT_EQ(compose_decision().message, "timeout of 2 s: rank 7 on host 3 (delta) did not enter the call");
+  EXPECT_EQ(compose_decision().message, "timeout of 2s: rank 7 on host 3 (delta) did not enter the call");
   EXPECT_THAT(compose_decision().failed_ranks, ElementsAre(7));
 }
 
 TEST_F(ComposeProposal, StoppedLeaderWinsOverTheRanksThatWaitForIt) {
   reports_[3].least_entered = 5;
   reports_[1].stopped_ranks = {2};
-  EXPECT_EQ(compose_decision().message, "timeout of 2 s: rank 2 on host 1 (beta) stopped inside the call");
+  EXPECT_EQ(compose_decision().message, "timeout of 2s: rank 2 on host 1 (beta) stopped inside the call");
 }
 
 TEST_F(ComposeProposal, NamesTheSlowestLeadersIfNoRankIsLate) {

@@ -3,18 +3,16 @@
 #include <gmock/gmock.h>
 
 #include "protocol/membership/membership_builder.hpp"
+#include "protocol/view_change/overlay.hpp"
 #include "unit/protocol/view_change_cluster.hpp"
 
 namespace rankscan::runtime {
 namespace {
 
-// The successor of host 0 is not host 1: see ViewChangeSchedule.
-TEST(ListPeerHosts, IncludesTheFirstTwoCoordinatorsAndFewOtherHosts) {
-  protocol::EpochConfig config = protocol::make_cluster_config(1000, 4);
-  config.settings.host = 123;
-  const protocol::ViewChangeSchedule schedule(config.settings);
+TEST(ListPeerHosts, IncludesTheOverlayNeighborsAndFewOtherHosts) {
+  protocol::EpochConfig config{{.host = 123, .host_count = 1000}, protocol::make_endpoints(1000, 4)};
   const std::set<int> hosts = list_peer_hosts(config);
-  EXPECT_THAT(hosts, testing::IsSupersetOf({schedule.get_host(0), schedule.get_host(1)}));
+  EXPECT_THAT(hosts, testing::IsSupersetOf(protocol::list_neighbors(123, 1000)));
   EXPECT_LT(hosts.size(), 200);
 }
 

@@ -15,8 +15,9 @@ blkcnt_t count_allocated_blocks(int descriptor) {
 // Otherwise the shortage that killed a rank would kill the agent too.
 TEST(HostEpoch, ViewChangeAllocatesNoSharedPage) {
   constexpr int kRankCount = 4096;
-  HostEpoch epoch({.endpoints = {{0, kRankCount, 8, 0}}, .endpoint_addresses = {{}}, .agent_addresses = {{}}}, -1, {},
-                  {}, [](int) { return false; });
+  const protocol::EpochConfig config{
+      .endpoints = {{0, kRankCount, 8, 0}}, .endpoint_addresses = {{}}, .agent_addresses = {{}}};
+  HostEpoch epoch(config, std::make_shared<JobOverlay>(0, config, -1), -1, {}, {}, [](int) { return false; });
   const int memory = epoch.get_descriptors(0).front();
   const blkcnt_t block_count = count_allocated_blocks(memory);
   epoch.start_view_change(0, {StatusCode::kRankFailed, "rank 7 was killed", {7}});

@@ -1,0 +1,23 @@
+// The hosts of one communicator's epoch, as its view change needs them. The spans outlive the view change.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "protocol/epoch_config.hpp"
+
+namespace rankscan::protocol {
+
+struct EpochHosts {
+  EpochSettings settings;
+  std::span<const plan::EndpointLayout> endpoints;
+  // Each of these is empty, or has one entry for each host.
+  std::span<const int> host_ids;            // The number by which messages name the host; by default its index.
+  std::span<const std::string> host_names;  // Shown in messages.
+  std::span<const int> job_hosts;           // For a subgroup: the host's index in the job's epoch.
+
+  [[nodiscard]] int get_rank_count() const { return plan::Topology{endpoints}.get_rank_count(); }
+  [[nodiscard]] int get_job_host(int host) const { return job_hosts.empty() ? host : job_hosts[host]; }
+};
+
+}  // namespace rankscan::protocol

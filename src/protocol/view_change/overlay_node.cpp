@@ -1,0 +1,123 @@
+#include "protocol/view_change/overlay_node.hpp"
+
+#include "protocol/view_change/overlay.hpp"
+#include "protocol/view_change/overlay_message.hpp"
+#include "protocol/view_change/timing.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr std::size_t kSendBatchSize = 3;  // Datagrams for each wake-up of the agent.
+// A subgroup's peers need not be neighbors. Its view change does not wait for them by these heartbeats.
+constexpr Nanoseconds kKeepalivePeriodNs = 10'000'000'000;
+
+}  // namespace
+
+OverlayNode::OverlayNode(Nanoseconds now, const EpochSettings& settings)
+    : settings_(settings),
+      neighbors_(list_neighbors(settings.host, settings.host_count)),
+      send_spacing_ns_(compute_send_spacing(settings, static_cast<int>(neighbors_.size()))),
+      detector_(now, settings) {}
+
+Voter& OverlayNode::find_or_add_voter(std::uint64_t epoch_id, const std::vector<int>& peers) {
+  return voters_.try_emplace(epoch_id, settings_.host, compute_timer_interval(settings_), peers).first->second;
+}
+
+Voter& OverlayNode::attach_voter(std::uint64_t epoch_id, const std::vector<int>& peers) {
+  for (const int host : peers) {
+    if (std::ranges::count(neighbors_, host) == 0) extra_peers_[epoch_id].push_back(host);
+  }
+  Voter& voter = find_or_add_voter(epoch_id, {});
+  voter.add_peers(peers);
+  return voter;
+}
+
+void OverlayNode::detach_voter(std::uint64_t epoch_id) {
+  extra_peers_.erase(epoch_id);
+  const auto entry = voters_.find(epoch_id);
+  if (entry != voters_.end() && entry->second.get_version() == 0) voters_.erase(entry);
+}
+
+bool OverlayNode::is_job_decided() const {
+  const auto entry = voters_.find(settings_.epoch_id);
+  return entry != voters_.end() && entry->second.get_state().is_decided;
+}
+
+bool OverlayNode::on_datagram(Nanoseconds now, Bytes datagram) {
+  const std::optional<std::vector<std::byte>> bytes = reassembler_.add_fragment(datagram);
+  const std::optional<OverlayMessage> message = bytes ? decode_overlay_message(*bytes) : std::nullopt;
+  if (!message) return false;
+  const OverlayHeader& header = message->header;
+  if (header.sender < 0 || header.sender >= settings_.host_count || header.sender == settings_.host) return false;
+  detector_.record_message(now, header.sender, header.is_receiver_silent);
+  for (const auto& [epoch_id, state] : message->states) {
+    find_or_add_voter(epoch_id, neighbors_).on_state(now, header.sender, state);
+  }
+  // A host that was cut off throughout the view change learns the decision before its next call times out.
+  if (message->states.empty() && !header.is_decided && is_job_decided()) {
+    voters_.at(settings_.epoch_id).on_state(now, header.sender, {});
+  }
+  return true;
+}
+
+std::vector<OutgoingDatagram> OverlayNode::on_tick(Nanoseconds now) {
+  std::vector<OutgoingDatagram> datagrams;
+  for (auto& [epoch_id, voter] : voters_) voter.on_tick(now);
+  if (now >= send_time_) send_queued_states(now, datagrams);
+  for (const int host : take_heartbeat_receivers(now)) send_message(now, host, true, datagrams);
+  return datagrams;
+}
+
+std::vector<int> OverlayNode::take_heartbeat_receivers(Nanoseconds now) {
+  std::vector<int> hosts = detector_.take_due_neighbors(now);
+  if (extra_peers_.empty() || now < keepalive_time_) return hosts;
+  keepalive_time_ = now + kKeepalivePeriodNs;
+  IndexSet receivers(hosts);
+  for (const auto& [epoch_id, peers] : extra_peers_) receivers.merge(IndexSet(peers));
+  return receivers.list_below(settings_.host_count);
+}
+
+// First in, first out: a state that changes continuously reaches all peers in turn.
+void OverlayNode::send_queued_states(Nanoseconds now, std::vector<OutgoingDatagram>& datagrams) {
+  for (const auto& [epoch_id, voter] : voters_) {
+    for (const int host : voter.list_receivers()) {
+      if (std::ranges::count(send_queue_, host) == 0) send_queue_.push_back(host);
+    }
+  }
+  for (; !send_queue_.empty() && datagrams.size() < kSendBatchSize; send_queue_.pop_front()) {
+    send_message(now, send_queue_.front(), false, datagrams);
+  }
+  send_time_ = now + std::ssize(datagrams) * send_spacing_ns_;
+}
+
+// Several states share a datagram if they fit, so the loss of a datagram loses no state that it does not hold.
+void OverlayNode::send_message(Nanoseconds now, int host, bool is_heartbeat, std::vector<OutgoingDatagram>& datagrams) {
+  const bool is_silent = detector_.is_silent(now, host);
+  const std::vector<std::byte> header = encode_fields(OverlayHeader{settings_.host, is_silent, is_job_decided()});
+  std::vector<std::vector<std::byte>> messages;
+  for (auto& [epoch_id, voter] : voters_) {
+    const ConsensusState* const state = voter.take_state(now, host, is_silent);
+    if (state == nullptr) continue;
+    const std::vector<std::byte> entry = encode_fields(EpochState{epoch_id, *state});
+    if (messages.empty() || messages.back().size() + entry.size() + kFragmentHeaderBytes > kMaxOverlayDatagramBytes) {
+      messages.push_back(header);
+    }
+    messages.back().insert(messages.back().end(), entry.begin(), entry.end());
+  }
+  if (messages.empty() && is_heartbeat) messages.push_back(header);
+  for (const std::vector<std::byte>& message : messages) {
+    for (std::vector<std::byte>& fragment : split_into_fragments(message, kMaxOverlayDatagramBytes)) {
+      datagrams.push_back({host, std::move(fragment)});
+    }
+  }
+}
+
+Nanoseconds OverlayNode::get_next_deadline() const {
+  Nanoseconds deadline = std::min(detector_.get_next_deadline(), extra_peers_.empty() ? kNever : keepalive_time_);
+  for (const auto& [epoch_id, voter] : voters_) {
+    deadline = std::min({deadline, voter.get_next_deadline(), voter.has_receivers() ? send_time_ : kNever});
+  }
+  return deadline;
+}
+
+}  // namespace rankscan::protocol

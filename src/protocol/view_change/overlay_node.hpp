@@ -1,0 +1,67 @@
+// One host's part in the overlay of one epoch of the job. It sends the heartbeats, and carries the view changes of the
+// job's communicator and of all subgroups that were formed in that epoch. A state machine without I/O or clocks.
+//
+// After datagrams have arrived, and no later than get_next_deadline(), the caller ticks the host's ViewChange objects,
+// then calls on_tick, and sends the result.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/fragments.hpp"
+#include "protocol/view_change/failure_detector.hpp"
+#include "protocol/view_change/voter.hpp"
+
+namespace rankscan::protocol {
+
+// Sealed, it fits the least MTU of IPv6, so votes arrive even on a path whose MTU is below what its hosts assume.
+inline constexpr std::size_t kMaxOverlayDatagramBytes = 1184;
+
+struct OutgoingDatagram {
+  int host = 0;  // The destination; never this host.
+  std::vector<std::byte> bytes;
+};
+
+class OverlayNode {
+ public:
+  // `settings` are those of the job's epoch.
+  OverlayNode(Nanoseconds now, const EpochSettings& settings);
+  OverlayNode(const OverlayNode&) = delete;
+  OverlayNode& operator=(const OverlayNode&) = delete;
+
+  // For a communicator with ranks on this host. The paths to `peers` are kept warm until detach_voter.
+  Voter& attach_voter(std::uint64_t epoch_id, const std::vector<int>& peers);
+  // A voter that has voted remains, because it must not forget its promises.
+  void detach_voter(std::uint64_t epoch_id);
+  // For when the job has a newer epoch. The node still votes.
+  void stop_heartbeats() { detector_.stop(); }
+
+  // `datagram` is authenticated. Returns false if it completes no well-formed message.
+  bool on_datagram(Nanoseconds now, Bytes datagram);
+  std::vector<OutgoingDatagram> on_tick(Nanoseconds now);
+
+  [[nodiscard]] Nanoseconds get_next_deadline() const;
+  [[nodiscard]] const EpochSettings& get_settings() const { return settings_; }
+  [[nodiscard]] const std::vector<int>& get_neighbors() const { return neighbors_; }
+  [[nodiscard]] const FailureDetector& get_detector() const { return detector_; }
+
+ private:
+  Voter& find_or_add_voter(std::uint64_t epoch_id, const std::vector<int>& peers);
+  [[nodiscard]] bool is_job_decided() const;
+  std::vector<int> take_heartbeat_receivers(Nanoseconds now);
+  void send_queued_states(Nanoseconds now, std::vector<OutgoingDatagram>& datagrams);
+  void send_message(Nanoseconds now, int host, bool is_heartbeat, std::vector<OutgoingDatagram>& datagrams);
+
+  EpochSettings settings_;
+  std::vector<int> neighbors_;
+  Nanoseconds send_spacing_ns_;
+  FailureDetector detector_;
+  std::map<std::uint64_t, Voter> voters_;                  // By epoch identifier.
+  std::map<std::uint64_t, std::vector<int>> extra_peers_;  // Of attached voters: the peers that are not neighbors.
+  Nanoseconds keepalive_time_ = 0;
+  std::deque<int> send_queue_;  // Hosts, each at most once.
+  Nanoseconds send_time_ = 0;   // The queue is not served earlier.
+  Reassembler reassembler_;
+};
+
+}  // namespace rankscan::protocol

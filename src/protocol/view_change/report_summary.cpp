@@ -1,0 +1,105 @@
+#include "protocol/view_change/report_summary.hpp"
+
+#include <string_view>
+#include <utility>
+
+namespace rankscan::protocol {
+namespace {
+
+void add_call(ReportSummary& summary, std::optional<LaneCall> call) {
+  if (!call) return;
+  if (!summary.first_call || call->rank < summary.first_call->rank) std::swap(call, summary.first_call);
+  if (!call || call->hash == summary.first_call->hash) return;
+  if (!summary.deviating_call || call->rank < summary.deviating_call->rank) summary.deviating_call = call;
+}
+
+void merge_prepared_steps(ReportSummary& summary, const ReportSummary& other) {
+  if (other.least_prepared > summary.least_prepared) return;
+  if (std::exchange(summary.least_prepared, other.least_prepared) != other.least_prepared) {
+    summary.first_call.reset();
+    summary.deviating_call.reset();
+    summary.leader_ranks = {};
+  }
+  add_call(summary, other.first_call);
+  add_call(summary, other.deviating_call);
+  summary.leader_ranks.merge(other.leader_ranks);
+}
+
+void merge_causes(ReportSummary& summary, const ReportSummary& other) {
+  if (precedes(summary.code, other.code)) return;
+  const bool is_replaced = std::exchange(summary.code, other.code) != other.code;
+  if (is_replaced || other.message_host < summary.message_host) {
+    summary.message_host = other.message_host;
+    summary.message = other.message;
+  }
+  if (is_replaced) summary.cause_ranks = summary.cause_hosts = {};
+  summary.cause_ranks.merge(other.cause_ranks);
+  summary.cause_hosts.merge(other.cause_hosts);
+}
+
+void merge_entered_steps(ReportSummary& summary, const ReportSummary& other) {
+  summary.greatest_entered = std::max(summary.greatest_entered, other.greatest_entered);
+  if (other.least_entered < summary.least_entered) summary.least_entered_ranks = {};
+  summary.least_entered = std::min(summary.least_entered, other.least_entered);
+  if (other.least_entered == summary.least_entered) summary.least_entered_ranks.merge(other.least_entered_ranks);
+}
+
+void limit_size(ReportSummary& summary) {
+  summary.cause_ranks.truncate(kMaxRankBlockCount);
+  // These explain only a timeout.
+  const std::size_t block_count = precedes(summary.code, StatusCode::kTimeout) ? 0 : kMaxRankBlockCount;
+  for (IndexSet* ranks : {&summary.leader_ranks, &summary.least_entered_ranks, &summary.stopped_ranks}) {
+    ranks->truncate(block_count);
+  }
+}
+
+}  // namespace
+
+ReportSummary summarize_report(int host, const HostReport& report) {
+  const IndexSet hosts(std::span(&host, 1));
+  ReportSummary summary{.hosts = hosts,
+                        .least_prepared = report.prepared,
+                        .first_call = report.prepared_call,
+                        .leader_ranks = IndexSet(report.leader_ranks),
+                        .greatest_committed = report.committed,
+                        .repair_host = host,
+                        .invalid_step = report.cause.invalid_step,
+                        .code = report.cause.code,
+                        .message_host = host,
+                        .message = truncate_text(report.cause.message, kMaxCauseBytes),
+                        .cause_ranks = IndexSet(report.cause.ranks),
+                        .cause_hosts = report.cause.ranks.empty() ? IndexSet() : hosts,
+                        .least_entered = report.least_entered,
+                        .greatest_entered = report.greatest_entered,
+                        .least_entered_ranks = IndexSet(report.least_entered_ranks),
+                        .stopped_ranks = IndexSet(report.stopped_ranks)};
+  limit_size(summary);
+  return summary;
+}
+
+void merge_summary(ReportSummary& summary, const ReportSummary& other) {
+  summary.hosts.merge(other.hosts);
+  merge_prepared_steps(summary, other);
+  if (std::pair(other.greatest_committed, summary.repair_host) >
+      std::pair(summary.greatest_committed, other.repair_host)) {
+    summary.greatest_committed = other.greatest_committed;
+    summary.repair_host = other.repair_host;
+  }
+  summary.invalid_step = std::min(summary.invalid_step, other.invalid_step);
+  merge_causes(summary, other);
+  merge_entered_steps(summary, other);
+  summary.stopped_ranks.merge(other.stopped_ranks);
+  limit_size(summary);
+}
+
+std::string truncate_text(std::string text, std::size_t max_bytes) {
+  static constexpr std::string_view kEllipsis = "...";
+  if (text.size() <= max_bytes) return text;
+  std::size_t size = max_bytes - kEllipsis.size();
+  while (size > 0 && (static_cast<unsigned char>(text[size]) & 0xC0U) == 0x80U) --size;
+  text.resize(size);
+  text.append(kEllipsis);
+  return text;
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,45 @@
+#include "protocol/view_change/timing.hpp"
+
+#include <algorithm>
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr Nanoseconds kHopsPerInterval = 4;
+// Silent hosts delay a decision in proportion to the view change timeout, so a long call timeout does not extend it.
+constexpr Nanoseconds kMaxPreferredTimeoutNs = 2'000'000'000;
+// A datagram costs its two hosts up to 0.15 ms, so heartbeats take at most 0.75% of a core.
+constexpr Nanoseconds kMinHeartbeatSpacingNs = 20'000'000;
+// Far below the 30 s after which tunnels, firewalls and neighbor caches typically drop an idle path.
+constexpr Nanoseconds kMaxHeartbeatPeriodNs = 2'000'000'000;
+
+Nanoseconds get_latency(const EpochSettings& settings) {
+  return std::max({Nanoseconds{1}, static_cast<Nanoseconds>(settings.costs.latency_ns),
+                   settings.link.delay_ns + settings.link.jitter_ns});
+}
+
+}  // namespace
+
+Nanoseconds compute_view_change_timeout(Nanoseconds timeout_ns, Nanoseconds latency_ns) {
+  const Nanoseconds required_ns = kIntervalsPerViewChange * kHopsPerInterval * latency_ns;
+  const Nanoseconds preferred_ns = std::min(timeout_ns / 4, kMaxPreferredTimeoutNs);
+  return std::min(std::max(required_ns, preferred_ns), timeout_ns / 2);
+}
+
+Nanoseconds compute_timer_interval(const EpochSettings& settings) {
+  return std::max(settings.view_change_timeout_ns / kIntervalsPerViewChange, kHopsPerInterval * get_latency(settings));
+}
+
+// A neighbor gets at most one message for each round trip, and the messages leave a part of the core idle.
+Nanoseconds compute_send_spacing(const EpochSettings& settings, int neighbor_count) {
+  const Nanoseconds degree = std::max(neighbor_count, 1);
+  const auto overhead_ns = static_cast<Nanoseconds>(settings.costs.message_overhead_ns * settings.costs.lanes_per_core);
+  return std::min(std::max(2 * get_latency(settings) / degree, 2 * overhead_ns),
+                  compute_timer_interval(settings) / 2 / degree);
+}
+
+Nanoseconds compute_heartbeat_period(const EpochSettings& settings, int neighbor_count) {
+  return std::min(std::max(settings.timeout_ns / 4, neighbor_count * kMinHeartbeatSpacingNs), kMaxHeartbeatPeriodNs);
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,89 @@
+#include "protocol/view_change/voter.hpp"
+
+#include "protocol/view_change/timing.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+// After this, silent peers get the whole state: a one-way link may be the only route to the majority.
+constexpr Nanoseconds kQueryOnlyIntervalCount = 8;
+// A stalled voter retransmits to so many peers at a time, in turn. With many peers, their redundancy covers losses.
+constexpr std::size_t kRetransmissionPeerCount = 6;
+
+}  // namespace
+
+Voter::Voter(int own_host, Nanoseconds interval_ns, std::span<const int> peers)
+    : own_host_(own_host), interval_ns_(interval_ns), retransmission_timer_(interval_ns / 2, interval_ns) {
+  add_peers(peers);
+}
+
+void Voter::add_peers(std::span<const int> hosts) {
+  for (const int host : hosts) find_or_add_peer(host);
+}
+
+Voter::Peer& Voter::find_or_add_peer(int host) {
+  const auto peer = std::ranges::find(peers_, host, &Peer::host);
+  return peer != peers_.end() ? *peer : peers_.emplace_back(Peer{.host = host});
+}
+
+void Voter::query_host(int host) {
+  if (host != own_host_ && std::ranges::count(peers_, host, &Peer::host) == 0) queried_hosts_.push_back(host);
+}
+
+void Voter::update_state(Nanoseconds now, const ConsensusState& change) {
+  if (state_.is_decided) return;
+  const ConsensusState previous = state_;
+  merge_and_vote(state_, change, own_host_);
+  if (state_ == previous) return;
+  if (version_++ == 0) start_time_ = now;
+  retransmission_count_ = 0;
+  retransmission_timer_.restart_after_interval(now);
+  // A peer that misses the decision retransmits, and gets it in reply.
+  if (state_.is_decided) retransmission_timer_.stop();
+}
+
+void Voter::on_state(Nanoseconds now, int sender, const ConsensusState& state) {
+  update_state(now, state);
+  Peer& peer = find_or_add_peer(sender);
+  if (state == state_) {
+    peer.version = version_;
+  } else if (now - peer.send_time > interval_ns_ / 2) {
+    peer.version = 0;  // The last message to it has been lost.
+  }
+}
+
+void Voter::on_tick(Nanoseconds now) {
+  if (!retransmission_timer_.consume_expiry(now)) return;
+  for (std::size_t count = std::min(peers_.size(), kRetransmissionPeerCount); count > 0; --count) {
+    peers_[retransmission_cursor_++ % peers_.size()].version = 0;
+  }
+  // By then the view change has timed out. The voter still answers.
+  if (++retransmission_count_ == kIntervalsPerViewChange) retransmission_timer_.stop();
+}
+
+bool Voter::has_receivers() const {
+  return !queried_hosts_.empty() ||
+         std::ranges::any_of(peers_, [this](const Peer& peer) { return peer.version != version_; });
+}
+
+std::vector<int> Voter::list_receivers() const {
+  std::vector<int> hosts;
+  for (const Peer& peer : peers_) {
+    if (peer.version != version_) hosts.push_back(peer.host);
+  }
+  hosts.insert(hosts.end(), queried_hosts_.begin(), queried_hosts_.end());
+  return hosts;
+}
+
+const ConsensusState* Voter::take_state(Nanoseconds now, int host, bool is_silent) {
+  static const ConsensusState kEmptyState;
+  const bool is_queried = std::erase(queried_hosts_, host) != 0;
+  const auto peer = std::ranges::find(peers_, host, &Peer::host);
+  if (peer == peers_.end()) return is_queried ? &kEmptyState : nullptr;
+  if (peer->version == version_) return nullptr;
+  *peer = {host, version_, now};
+  const bool is_query = is_silent && !state_.is_decided && now - start_time_ < kQueryOnlyIntervalCount * interval_ns_;
+  return is_query ? &kEmptyState : &state_;
+}
+
+}  // namespace rankscan::protocol
