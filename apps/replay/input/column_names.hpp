@@ -67,7 +67,8 @@ inline constexpr NamePattern kExecutionTimeNames{"", "TRADE EXEC FILL TRANSACT"}
 inline constexpr NamePattern kOwnerNames{"BOOK FUND CLIENT CLIENTID CUSTOMER CUSTOMERID KONTO DEPOT",
                                          "ACCOUNT ACCT PORTFOLIO",
                                          "TYPE CURRENCY BALANCE VALUE AMOUNT CONTRA COUNTERPARTY ACCOUNTING"};
-inline constexpr NamePattern kCurrencyNames{"CURRENCY CCY CURRENCYCODE CURRENCYPRIMARY PRICECURRENCY TRADECURRENCY"};
+inline constexpr NamePattern kCurrencyNames{"CURRENCY CCY CURRENCYCODE CURRENCYPRIMARY TRADECURRENCY",
+                                            "PRICECURRENCY CURRENCYPRICE"};
 inline constexpr NamePattern kStatusNames{
     "STATUS STATE ORDERSTATUS ORDERSTATE ORDSTATUS TRADESTATUS FILLSTATUS EXECTYPE UPDATETYPE"};
 inline constexpr NamePattern kMultiplierNames{"MULTIPLIER CONTRACTMULTIPLIER CONTRACTSIZE"};

@@ -9,7 +9,7 @@
 namespace rankscan::replay {
 namespace {
 
-constexpr std::array<Side, 16> kSides{{
+constexpr std::array<Side, 21> kSides{{
     {"BUY", EventKind::kTrade},
     {"SELL", EventKind::kTrade, true},
     {"B", EventKind::kTrade},
@@ -20,8 +20,13 @@ constexpr std::array<Side, 16> kSides{{
     {"SOLD", EventKind::kTrade, true},
     {"BUYTOCOVER", EventKind::kTrade},
     {"SELLSHORT", EventKind::kTrade, true},
+    {"BUYMARKET", EventKind::kTrade},  // "Buy limit" is absent, because it names a pending order.
+    {"SELLMARKET", EventKind::kTrade, true},
     {"FINANCING", EventKind::kFinancing},
     {"DIVIDEND", EventKind::kDividend},
+    {"CASHDIVIDEND", EventKind::kDividend},
+    {"DIVIDENDORDINARY", EventKind::kDividend},
+    {"DIVIDENDDIVIDEND", EventKind::kDividend},
     {"SPLIT", EventKind::kSplit},
     {"FEESETTLEMENT", EventKind::kFeeSettlement},
     {"SETTLEFEES", EventKind::kFeeSettlement},

@@ -137,6 +137,7 @@ TEST(AmbiguityTest, RefusesTwoCurrenciesInABookAndAContractMultiplier) {
   const std::string text = "Currency," + kHeader + "USD,A,buy,3,20\nEUR,B,buy,3,20\n";
   EXPECT_THAT(convert_text(text), SizeIs(2));
   expect_error(text + "EUR,A,sell,1,19\n", R"(a book has one currency, so select one with --where "Currency=USD")");
+  expect_error("Currency (Price)," + kHeader + "GBP,A,buy,1,2\nGBX,A,buy,1,200\n", "a book has one currency");
   expect_error("Multiplier," + kHeader + "1,A,buy,3,20\n100,B,buy,3,2\n", R"(line 3: column "Multiplier" is "100")");
 }
 

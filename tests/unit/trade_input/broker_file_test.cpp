@@ -46,6 +46,7 @@ TEST(BrokerFileTest, ReadsEverySpellingOfANegativeNumber) {
 
 TEST(BrokerFileTest, ASideMayNameTheOrderType) {
   EXPECT_EQ(convert_text(kHeader + "A,Stop limit buy,7,30\nA,MARKET_SELL,2,1200\n"), kExpectedTrades);
+  EXPECT_EQ(convert_text(kHeader + "A,BUY - MARKET,7,30\nA,SELL - MARKET,2,1200\n"), kExpectedTrades);
   expect_error(kHeader + "A,Cancel buy,7,30\n", R"(side "Cancel buy")");
   expect_error(kHeader + "A,Limits,7,30\n", R"(side "Limits")");
 }
@@ -79,7 +80,7 @@ TEST(BrokerFileTest, ColumnsSelectedByNumberNeedNoHeader) {
 }
 
 TEST(BrokerFileTest, ADividendKeepsItsQuantityAndADashIsEmpty) {
-  EXPECT_THAT(convert_text(kHeader + "A,Dividend,7,2\nA,Dividend,-,2\nA,split,2,-\n"),
+  EXPECT_THAT(convert_text(kHeader + "A,Dividend (Ordinary),7,2\nA,Cash dividend,-,2\nA,split,2,-\n"),
               ElementsAre(Event{7 * kQuantityScale, 2 * kPriceScale, 0, EventKind::kDividend},
                           Event{0, 2 * kPriceScale, 0, EventKind::kDividend}, Event{2, 0, 0, EventKind::kSplit}));
   expect_error(kHeader + "A,buy,7,-\n", R"(price "" is not a decimal number)");
