@@ -123,7 +123,8 @@ void apply_book_event(const Event& event, std::uint64_t event_index, AffineMap& 
 }  // namespace
 
 void load_initial_value(const Snapshot& snapshot, std::vector<AffineMap>& initial) {
-  initial.resize(snapshot.books.size(), {.linear = {}});
+  // An input without events has no books, but the record counter still needs a map.
+  initial.resize(std::max<std::size_t>(snapshot.books.size(), 1), {.linear = {}});
   for (std::size_t book = 0; book < snapshot.books.size(); ++book) {
     initial[book].translation = snapshot.books[book];
   }

@@ -52,7 +52,7 @@ std::string format_book_table(const nlohmann::ordered_json& books) {
 
 nlohmann::ordered_json describe_snapshot(const replay::Snapshot& snapshot, const replay::EventSource& source) {
   auto books = nlohmann::ordered_json::array();
-  for (std::size_t book = 0; book < snapshot.books.size(); ++book) {
+  for (std::size_t book = 0; book < source.get_book_count(); ++book) {
     const AffineState& state = snapshot.books[book];
     books.push_back({{"symbol", source.get_symbol(book)},
                      {"position", replay::format_decimal(state[kPosition], replay::kQuantityDecimals)},

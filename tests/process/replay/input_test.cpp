@@ -129,6 +129,18 @@ TEST_F(ReplayInput, TwoNightsGiveTheBooksOfOneLongNight) {
               testing::StartsWith("account,symbol,position,cash,fees\nx,IDLE,1,-3,0.00037035\n"));
 }
 
+TEST_F(ReplayInput, ANightWithoutEventsKeepsItsOpeningBooks) {
+  write_file("holiday.csv", kHeader);
+  expect_success("convert @/holiday.csv @/shards -n 2");
+  EXPECT_THAT(replay_input("-n 2 --verify --trades @/shards --output @/output --closing @/none.csv")["books"],
+              testing::IsEmpty());
+  expect_success("records --check @/output");
+  expect_success("replay -n 2 --trades @/holiday.csv --opening @/none.csv --output @/output --resume");
+  write_file("opening.csv", "symbol,position,cash,fees\nA,1,2,3\n");
+  expect_success("replay -n 2 --trades @/holiday.csv --opening @/opening.csv --closing @/closing.csv");
+  EXPECT_EQ(read_file(get_path("closing.csv")), read_file(get_path("opening.csv")));
+}
+
 TEST_F(ReplayInput, GeneratedEventsStartFromOpeningBooksInAnyOrder) {
   write_file("opening.csv", "symbol,position,cash\nBOOK-1,0,0\nOTHER,5,6\n");
   const nlohmann::json expected = replay_input("-n 2 --generate 5000 --books 2")["books"];
