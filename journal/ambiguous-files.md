@@ -57,11 +57,12 @@ The checks run on the parsing threads. The thread that orders the chunks now pas
 longer stalls in the checksum (`shards.md`), so the wall time is about what it was. Those two were not timed separately.
 
 ## Reformatted copies
-We ran 214 automatically reformatted copies of two trade files and an opening file. They found three kinds of fault:
+We ran 214 automatically reformatted copies of two trade files and an opening file. They found four kinds of fault:
 
 - One symbol in two Unicode forms, in full-width letters or with a final period silently became two books. The manual
   had listed the first as a caveat. Normalising the stored names would change the fingerprints of existing runs, so names
-  are stored as they are, and two whose folded forms (utf8proc) are equal are refused. Leading zeros are folded too,
-  because spreadsheets remove them.
+  are stored as they first appear. Canonically equivalent rows share a book, and other names whose folded forms
+  (utf8proc) are equal are refused. Leading zeros are folded too, because spreadsheets remove them.
+- A file with only a header crashed the replay, whose vector then had no element.
 - A row of totals became a book named `Total` in an opening file. A trade file without a side column has the same gap.
 - `(5)`, `5-` and a typographic minus were refused. They matter now that quantities may be signed.

@@ -15,15 +15,20 @@
 namespace rankscan::replay {
 namespace {
 
+// `text` is valid UTF-8.
+std::string map_unicode(decltype(&utf8proc_NFC) mapping, const std::string& text) {
+  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> result(
+      mapping(reinterpret_cast<const utf8proc_uint8_t*>(text.c_str())), &std::free);
+  if (!result) {
+    throw std::bad_alloc();
+  }
+  return reinterpret_cast<const char*>(result.get());
+}
+
 // Removes what varies when a name is typed again or passes through a spreadsheet: letter case, the Unicode form,
 // leading zeros and a final period.
 std::string fold_spelling(std::string_view text) {
-  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> folded(
-      utf8proc_NFKC_Casefold(reinterpret_cast<const utf8proc_uint8_t*>(std::string(text).c_str())), &std::free);
-  if (!folded) {
-    throw std::bad_alloc();
-  }
-  std::string spelling(reinterpret_cast<const char*>(folded.get()));
+  std::string spelling = map_unicode(utf8proc_NFKC_Casefold, std::string(text));
   spelling.erase(spelling.find_last_not_of('.') + 1);
   return spelling.erase(0, spelling.find_first_not_of('0'));
 }
@@ -38,7 +43,7 @@ std::string fold_spelling(std::string_view text) {
 
 }  // namespace
 
-std::uint32_t SymbolTable::find_or_add_book(const BookName& name, std::size_t first_exempt_book) {
+std::uint32_t SymbolTable::find_or_add_book(const BookName& name, std::optional<std::size_t> first_stored_book) {
   join_book_name(name, key_);
   if (symbol_case_ == SymbolCase::kUpper) {
     std::ranges::transform(key_, key_.begin(), to_upper);
@@ -58,7 +63,12 @@ std::uint32_t SymbolTable::find_or_add_book(const BookName& name, std::size_t fi
   if (symbol_case_ != SymbolCase::kDistinct) {
     std::string spelling = fold_spelling(name.account) + kAccountSeparator + fold_spelling(name.symbol);
     const std::uint32_t similar_book = books_by_spelling_.emplace(std::move(spelling), book).first->second;
-    if (similar_book < first_exempt_book) {
+    // An accent that is composed in one row and decomposed in another is the same text.
+    if (!first_stored_book && similar_book != book &&
+        map_unicode(utf8proc_NFC, key_) == map_unicode(utf8proc_NFC, names_[similar_book])) {
+      return books_[key_] = similar_book;
+    }
+    if (similar_book < first_stored_book.value_or(book)) {
       throw_similar_names(key_, names_[similar_book]);
     }
   }

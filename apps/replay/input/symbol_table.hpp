@@ -22,7 +22,7 @@ class SymbolTable {
   explicit SymbolTable(SymbolCase symbol_case) : symbol_case_(symbol_case) {}
 
   // Returns the book index.
-  [[nodiscard]] std::uint32_t find_or_add_book(const BookName& name) { return find_or_add_book(name, names_.size()); }
+  [[nodiscard]] std::uint32_t find_or_add_book(const BookName& name) { return find_or_add_book(name, std::nullopt); }
   // Returns the index of each of `names`. They are distinct books even if they look alike, because an
   // option has settled that when they were stored.
   [[nodiscard]] std::vector<std::uint32_t> add_stored_books(const std::vector<std::string>& names);
@@ -42,8 +42,8 @@ class SymbolTable {
     std::vector<std::string> values;  // Of each book. Empty until a row has had one.
   };
 
-  // A name may look like those of the books from `first_exempt_book` on.
-  std::uint32_t find_or_add_book(const BookName& name, std::size_t first_exempt_book);
+  // A stored name may look like those of the books from `first_stored_book` on.
+  std::uint32_t find_or_add_book(const BookName& name, std::optional<std::size_t> first_stored_book);
 
   SymbolCase symbol_case_;
   std::vector<std::string> names_;

@@ -143,12 +143,16 @@ TEST(AmbiguityTest, RefusesTwoCurrenciesInABookAndAContractMultiplier) {
 
 TEST(AmbiguityTest, SymbolsThatLookAlikeAreTwoBooksOnlyOnRequest) {
   for (const auto& [first, second] : std::vector<std::pair<std::string, std::string>>{
-           {"Bäcker", "Ba\u0308cker"}, {"BÄCKER", "BäCKER"}, {"BP", "ＢＰ"}, {"BP", "BP."}, {"0700", "700"}}) {
+           {"BÄCKER", "BäCKER"}, {"BP", "ＢＰ"}, {"BP", "BP."}, {"0700", "700"}}) {
     const std::string text = fmt::format("{}{},buy,1,1\n{},buy,1,1\n", kHeader, first, second);
     expect_error(text, "spell both alike for one book, or pass --symbol-case distinct");
     expect_error(text, "spell both alike", {.symbol_case = SymbolCase::kUpper});
     EXPECT_THAT(convert_texts({text}, {.symbol_case = SymbolCase::kDistinct}).book_names, ElementsAre(first, second));
   }
+}
+
+TEST(AmbiguityTest, ComposedAndDecomposedAccentsGiveOneBook) {
+  EXPECT_THAT(convert_texts({kHeader + "Bäcker,buy,1,1\nBa\u0308cker,buy,1,1\n"}).book_names, ElementsAre("Bäcker"));
 }
 
 TEST(AmbiguityTest, NoMessageAdvisesToDropAValue) {
