@@ -1,4 +1,4 @@
-// Files that release 0.1.0 wrote still open, and its unfinished runs resume. stored/README.md describes them.
+// Files that each release wrote still open, and its unfinished runs resume. stored/README.md describes them.
 #include <gmock/gmock.h>
 
 #include "replay/replay_job.hpp"
@@ -8,15 +8,14 @@ namespace {
 
 using testing::EndsWith;
 
-constexpr int kSavedStep = 32;
-
 std::filesystem::path get_stored_path(const char* name) {
-  return std::filesystem::path(RANKSCAN_SOURCE_DIRECTORY) / "tests/process/replay/stored/0.1.0" / name;
+  return std::filesystem::path(RANKSCAN_SOURCE_DIRECTORY) / "tests/process/replay/stored" / name;
 }
 
 // Resumes a copy of a stored run. Its records must end up equal to those of an uninterrupted run, and its old files
 // unchanged.
-nlohmann::json resume_stored_run(const char* name, const std::string& options, std::vector<std::string> arguments) {
+nlohmann::json resume_stored_run(const char* name, const std::string& options, std::vector<std::string> arguments,
+                                 int saved_step = 32) {
   const TemporaryDirectory resumed_directory;
   const TemporaryDirectory new_directory;
   std::filesystem::copy(get_stored_path(name), resumed_directory.get_path());
@@ -25,7 +24,7 @@ nlohmann::json resume_stored_run(const char* name, const std::string& options, s
   run_replay(job, arguments);
   arguments.back() = resumed_directory.get_path();
   nlohmann::json result = run_replay(job + " --resume", arguments);
-  EXPECT_EQ(result["first_step"], kSavedStep);
+  EXPECT_EQ(result["first_step"], saved_step);
   EXPECT_EQ(result["verified"], true);
   EXPECT_EQ(describe_records(resumed_directory.get_path()), describe_records(new_directory.get_path()));
   EXPECT_THAT(hash_files(resumed_directory.get_path()), testing::IsSupersetOf(hash_files(get_stored_path(name))));
@@ -36,11 +35,11 @@ nlohmann::json resume_stored_run(const char* name, const std::string& options, s
 }
 
 TEST(StoredFormats, SavedRecordsAreReadCompletely) {
-  EXPECT_EQ(run_rankscan("records --check", {get_stored_path("file-run")}).standard_output,
+  EXPECT_EQ(run_rankscan("records --check", {get_stored_path("0.1.0/file-run")}).standard_output,
             "32 records of 32 of 70 steps are intact, digest 386c5768431b1526\n");
-  EXPECT_EQ(run_rankscan("records --check", {get_stored_path("generated-run")}).standard_output,
+  EXPECT_EQ(run_rankscan("records --check", {get_stored_path("0.1.0/generated-run")}).standard_output,
             "33 records of 32 of 70 steps are intact, digest 5f5999db6fd53c5d\n");
-  EXPECT_THAT(run_rankscan("records", {get_stored_path("file-run")}).standard_output,
+  EXPECT_THAT(run_rankscan("records", {get_stored_path("0.1.0/file-run")}).standard_output,
               EndsWith("\n31,31,2,trade,0,61.55,-5984.29111,1.1491081065\n"));
 }
 
@@ -49,9 +48,9 @@ TEST(StoredFormats, ARunResumesFromTheBinaryTradeFileAndFromItsCsvFile) {
       {{"symbol", "ACME"}, {"position", "34.62"}, {"cash", "-1182.13702"}, {"fees", "0.898314384"}},
       {{"symbol", "Bäcker AG"}, {"position", "14.02"}, {"cash", "5145.798810815"}, {"fees", "0"}},
       {{"symbol", "XYZ"}, {"position", "63.96"}, {"cash", "-6400.39244"}, {"fees", "2.15209392"}}};
-  for (const char* name : {"trades.bin", "trades.csv"}) {
+  for (const char* name : {"0.1.0/trades.bin", "0.1.0/trades.csv"}) {
     const nlohmann::json result =
-        resume_stored_run("file-run", "-n 2 --fee-bps 1.5", {"--trades", get_stored_path(name)});
+        resume_stored_run("0.1.0/file-run", "-n 2 --fee-bps 1.5", {"--trades", get_stored_path(name)});
     EXPECT_EQ(result["digest"], "7db38848d3dbd5a1") << name;
     EXPECT_EQ(result["books"], expected_books) << name;
   }
@@ -59,18 +58,27 @@ TEST(StoredFormats, ARunResumesFromTheBinaryTradeFileAndFromItsCsvFile) {
 
 TEST(StoredFormats, ARunOfGeneratedEventsResumes) {
   for (const std::string rank_count : {"2", "1", "3"}) {
-    EXPECT_EQ(resume_stored_run("generated-run", "--generate 70 --seed 7 --books 3 -n " + rank_count, {})["digest"],
-              "112023801debde03");
+    EXPECT_EQ(
+        resume_stored_run("0.1.0/generated-run", "--generate 70 --seed 7 --books 3 -n " + rank_count, {})["digest"],
+        "112023801debde03");
   }
+}
+
+TEST(StoredFormats, ARunOfFormatVersion2IsReadAndResumes) {
+  EXPECT_THAT(run_rankscan("records", {get_stored_path("0.2.0/file-run")}).standard_output,
+              EndsWith("\n14,15,1,trade,0,17.17,-1743.59043,0.8233193835,Bäcker AG\n"));
+  EXPECT_EQ(resume_stored_run("0.2.0/file-run", "-n 2 --fee-bps 1.5", {"--trades", get_stored_path("0.1.0/trades.bin")},
+                              16)["digest"],
+            "7db38848d3dbd5a1");
 }
 
 TEST(StoredFormats, AnotherRunIsRefusedAndDamageIsRepaired) {
   const TemporaryDirectory directory;
-  std::filesystem::copy(get_stored_path("generated-run"), directory.get_path());
+  std::filesystem::copy(get_stored_path("0.1.0/generated-run"), directory.get_path());
   const std::string job = "-n 2 --generate 70 --books 3 --output " + directory.get_path().string();
   EXPECT_THAT(run_rankscan("replay --seed 7 " + job).standard_error, testing::HasSubstr("already holds a run"));
   EXPECT_THAT(run_rankscan("replay --seed 8 --resume " + job).standard_error, testing::HasSubstr("input fingerprint"));
-  EXPECT_EQ(hash_files(directory.get_path()), hash_files(get_stored_path("generated-run")));
+  EXPECT_EQ(hash_files(directory.get_path()), hash_files(get_stored_path("0.1.0/generated-run")));
 
   corrupt_file(directory.get_path() / "part-00001", 1000);
   EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).exit_status, 1);
