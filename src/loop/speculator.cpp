@@ -19,6 +19,16 @@ std::uint64_t round_batch_length(std::uint64_t step_count) {
   return step_count & (highest_bit | highest_bit >> 1U);
 }
 
+// With many ranks on a core, a batch's prefixes have left the caches by the time that their rank runs. The hardware
+// prefetcher does not run ahead across a call of `apply`.
+void prefetch_block(const std::byte* block, std::size_t block_bytes) {
+  constexpr std::size_t kCacheLineBytes = 64;
+  constexpr std::size_t kMaxPrefetchBytes = 2048;
+  for (std::size_t offset = 0; offset < std::min(block_bytes, kMaxPrefetchBytes); offset += kCacheLineBytes) {
+    __builtin_prefetch(block + offset);
+  }
+}
+
 }  // namespace
 
 Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepApplier& applier,
@@ -39,7 +49,9 @@ Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepAppli
   }
   const std::uint64_t first_step = applier_.get_next_step();
   const std::uint64_t new_count = std::max(std::min(first_step + window, end_step_), next_new_step_) - next_new_step_;
-  const std::uint64_t count = round_batch_length(std::min(discarded_count_ + new_count, max_count));
+  const std::uint64_t available_count = discarded_count_ + new_count;
+  const bool is_last = new_count > 0 && next_new_step_ + new_count == end_step_ && available_count <= max_count;
+  const std::uint64_t count = is_last ? available_count : round_batch_length(std::min(available_count, max_count));
   steps.clear();
   for (std::uint64_t step = first_step; discarded_count_ > 0 && steps.size() < count; ++step) {
     if (Entry& entry = get_entry(step); entry.state == StepState::kDiscarded) {
@@ -173,6 +185,9 @@ void Speculator::discard_scan(Entry& entry) {
     return false;
   }
   is_confirming_failure_ = false;
+  if (const Entry& next = get_entry(step + 1); step + 1 < next_new_step_ && next.state == StepState::kScanned) {
+    prefetch_block(next.prefix, operation_.get_block_bytes());
+  }
   const StepProgram::Parameters& previous_parameters = applier_.get_latest_parameters();
   if (previous_parameters != nullptr && !are_equal(previous_parameters, entry.parameters)) {
     ++statistics_.parameter_change_count;
