@@ -17,7 +17,8 @@ constexpr std::chrono::milliseconds kSnapshotInterval{50};
 
 WindowLimits get_window_limits(const LoopContext& context, const BatchScanner& scanner) {
   const std::uint64_t memory_limit = std::max<std::uint64_t>(kMaxWindowBytes / context.operation.get_block_bytes(), 1);
-  const std::uint64_t limit = std::bit_floor(std::min({memory_limit, kMaxWindow, scanner.get_max_batch_length()}));
+  const std::uint64_t limit =
+      std::bit_floor(std::min({memory_limit, kMaxWindow, scanner.is_fused() ? 2 * scanner.get_max_batch_length() : 1}));
   const bool is_automatic = context.options.window == kAutoWindow;
   const std::uint64_t max_window = is_automatic ? limit : std::min(context.options.window, limit);
   // After a recovery the window starts small, because its size may have caused a timeout.
@@ -70,7 +71,7 @@ BatchPipeline::BatchPipeline(LoopContext& context, const Snapshot& start, std::u
   RANKSCAN_ASSERT(started_count_ - committed_count_ < batches_.size());
   PendingBatch& batch = get_batch(started_count_);
   const std::uint64_t window = policy_.get_window();
-  speculator_.select_steps(window, window / concurrency, batch.steps);
+  speculator_.select_steps(window, std::min(window / concurrency, scanner_.get_max_batch_length()), batch.steps);
   if (batch.steps.empty()) {
     return false;
   }

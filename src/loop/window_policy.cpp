@@ -23,6 +23,8 @@ constexpr int kMaxLevelIncrease = 2;
 // leaves room for a network that becomes ten times slower.
 constexpr double kMaxRoundTripFraction = 1.0 / 4;
 constexpr double kMaxAddedTimeFraction = 1.0 / 12;
+// A window shrinks only beyond this multiple of those limits, because shrinking stalls the pipeline for a batch.
+constexpr double kTimeHysteresis = 1.5;
 // A longer timeout would only delay progress reports, checkpoints and stop requests.
 constexpr Seconds kMaxEffectiveTimeout{8};
 // Output stays in memory until its batch is committed.
@@ -80,11 +82,16 @@ WindowPolicy::WindowPolicy(const WindowLimits& limits) : limits_(limits) {
 // Extrapolates the time and the output of the current window in proportion to the window.
 int WindowPolicy::find_max_level(double round_trip_seconds, double output_bytes) const {
   const double timeout_seconds = std::min<Seconds>(limits_.timeout, kMaxEffectiveTimeout).count();
-  const double load = std::max({round_trip_seconds / (kMaxRoundTripFraction * timeout_seconds),
-                                (round_trip_seconds - latency_seconds_) / (kMaxAddedTimeFraction * timeout_seconds),
-                                output_bytes / kMaxOutputBytes});
+  const double time_load =
+      std::max(round_trip_seconds / (kMaxRoundTripFraction * timeout_seconds),
+               (round_trip_seconds - latency_seconds_) / (kMaxAddedTimeFraction * timeout_seconds));
+  const auto is_within_limits = [&](int level) {
+    const double load =
+        std::max(level > level_ ? time_load : time_load / kTimeHysteresis, output_bytes / kMaxOutputBytes);
+    return std::ldexp(load, level - level_) <= 1;
+  };
   int level = std::min(level_ + kMaxLevelIncrease, get_level(limits_.max_window));
-  while (level > 0 && std::ldexp(load, level - level_) > 1) {
+  while (level > 0 && !is_within_limits(level)) {
     --level;
   }
   return level;
