@@ -19,11 +19,6 @@ std::uint64_t hash_words(Words... words) {
   return XXH3_64bits(values.data(), sizeof(values));
 }
 
-LoadedMap combine_maps(const LoadedMap& lower, const LoadedMap& upper) {
-  if (lower.load + upper.load > kMaxLoad) throw std::overflow_error("overload");
-  return {upper.scale * lower.scale, upper.scale * lower.offset + upper.offset, lower.load + upper.load};
-}
-
 std::uint64_t get_parameters(const ModelProgram& program, std::uint64_t step, std::span<const LoadedMap> carry) {
   if (program.failures.contains({step, Callback::kGetParameters, 0})) throw std::runtime_error("injected");
   const std::uint64_t hash = hash_words(carry[0].offset);
@@ -75,6 +70,32 @@ void run_sequential_step(const ModelProgram& program, std::uint64_t step, int ra
 
 }  // namespace
 
+LoadedMap combine_maps(const LoadedMap& lower, const LoadedMap& upper) {
+  if (lower.load + upper.load > kMaxLoad) throw std::overflow_error("overload");
+  return {upper.scale * lower.scale, upper.scale * lower.offset + upper.offset, lower.load + upper.load};
+}
+
+ModelProgram generate_program(std::mt19937_64& random) {
+  constexpr std::array<std::uint64_t, 5> kChangePercents{0, 1, 10, 50, 100};
+  return {.seed = random(),
+          .step_count = random() % 3 == 0 ? 150 + random() % 100 : random() % 40,
+          .element_count = 1 + random() % 9,
+          .change_percent = kChangePercents.at(random() % kChangePercents.size()),
+          .has_feedback = random() % 2 == 0,
+          .fails_when_mispredicted = random() % 2 == 0};
+}
+
+void add_random_failures(std::mt19937_64& random, int rank_count, ModelProgram& program) {
+  program.step_count += 3;
+  const std::uint64_t first_step = random() % (program.step_count - 2);
+  for (std::uint64_t count = 1 + random() % 4; count > 0; --count) {
+    const auto callback = static_cast<Callback>(random() % 4);
+    const bool has_rank = callback == Callback::kFold || callback == Callback::kApply;
+    const int rank = has_rank ? static_cast<int>(random() % rank_count) : 0;
+    program.failures.emplace(first_step + random() % 3, callback, rank);
+  }
+}
+
 void PrintTo(const ModelResult& result, std::ostream* stream) {
   *stream << fmt::format("error '{}', digest {:x}, carry hash {:x}", result.error, result.digest,
                          XXH3_64bits(result.carry.data(), std::span(result.carry).size_bytes()));
@@ -94,10 +115,36 @@ SequentialRun run_sequentially(const ModelProgram& program, int rank_count) {
   return run;
 }
 
+std::uint64_t ModelRules::predict_parameters(std::uint64_t step, std::span<const LoadedMap> carry) const {
+  const bool is_true = step < expected.first_elements.size() && carry[0] == expected.first_elements[step];
+  if (program.fails_when_mispredicted && !is_true && step % 7 == 0) throw std::runtime_error("speculative");
+  return get_parameters(program, step, carry);
+}
+
+void ModelRules::fold_input(std::uint64_t step, std::uint64_t parameters, std::span<LoadedMap> input) const {
+  fold_step(program, step, rank, parameters, input);
+  const bool is_true = step < expected.parameters.size() && parameters == expected.parameters[step];
+  if (program.fails_when_mispredicted && !is_true) {
+    if (step % 3 == 0 && rank == 0) throw std::runtime_error("speculative");
+    // The first overflows in the scan, and the second in the estimate of a later carry.
+    if (step % 3 == 1 || rank == 0) input.back().load = kMaxLoad;
+  }
+}
+
+void ModelRules::apply_state(std::uint64_t step, std::uint64_t parameters, std::span<LoadedMap> state,
+                             StepOutput& output) const {
+  EXPECT_TRUE(step >= expected.parameters.size() || parameters == expected.parameters[step]) << "step " << step;
+  for (const std::uint64_t record : apply_step(program, step, rank, parameters, state)) {
+    output.append_record(record);
+    output.add_to_digest(record);
+  }
+  std::ranges::fill(state, LoadedMap{0, 0, kMaxLoad});
+}
+
 LoopRun run_on_loop(Communicator& communicator, const ModelProgram& program, StepLoopOptions options,
                     const std::function<void(Callback)>& on_call) {
   const SequentialRun expected = run_sequentially(program, communicator.size());
-  const int rank = communicator.rank();
+  const ModelRules rules{program, expected, communicator.rank()};
   std::uint64_t next_step = 0;
   options.step_count = program.step_count;
   options.on_start = [&](std::uint64_t first_step) { next_step = first_step; };
@@ -107,30 +154,17 @@ LoopRun run_on_loop(Communicator& communicator, const ModelProgram& program, Ste
   };
   const auto predict = [&](std::uint64_t step, std::span<const LoadedMap> carry) {
     on_call(Callback::kGetParameters);
-    const bool is_true = step < expected.first_elements.size() && carry[0] == expected.first_elements[step];
-    if (program.fails_when_mispredicted && !is_true && step % 7 == 0) throw std::runtime_error("speculative");
-    return get_parameters(program, step, carry);
+    return rules.predict_parameters(step, carry);
   };
   const auto fold = [&](std::uint64_t step, std::uint64_t parameters, std::span<LoadedMap> input) {
     on_call(Callback::kFold);
-    fold_step(program, step, rank, parameters, input);
-    const bool is_true = step < expected.parameters.size() && parameters == expected.parameters[step];
-    if (program.fails_when_mispredicted && !is_true) {
-      if (step % 3 == 0 && rank == 0) throw std::runtime_error("speculative");
-      // The first overflows in the scan, and the second in the estimate of a later carry.
-      if (step % 3 == 1 || rank == 0) input.back().load = kMaxLoad;
-    }
+    rules.fold_input(step, parameters, input);
   };
   const auto apply = [&](std::uint64_t step, std::uint64_t parameters, std::span<LoadedMap> state, StepOutput& output) {
     on_call(Callback::kApply);
     EXPECT_TRUE(step == next_step++ || communicator.get_recovery_count() > 0 || program.repairs_output)
         << "step " << step;
-    EXPECT_TRUE(step >= expected.parameters.size() || parameters == expected.parameters[step]) << "step " << step;
-    for (const std::uint64_t record : apply_step(program, step, rank, parameters, state)) {
-      output.append_record(record);
-      output.add_to_digest(record);
-    }
-    std::ranges::fill(state, LoadedMap{0, 0, kMaxLoad});
+    rules.apply_state(step, parameters, state, output);
   };
   try {
     StepLoop loop(communicator, make_operator("loaded", LoadedMap{}, combine, {.is_exact = true}), options);

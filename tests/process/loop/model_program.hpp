@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <random>
 #include <set>
 #include <span>
 #include <string>
@@ -22,6 +23,8 @@ struct LoadedMap {
   friend bool operator==(const LoadedMap&, const LoadedMap&) = default;
 };
 
+LoadedMap combine_maps(const LoadedMap& lower, const LoadedMap& upper);
+
 enum class Callback : std::uint8_t { kGetParameters, kFold, kOperator, kApply };
 
 struct ModelProgram {
@@ -39,6 +42,10 @@ struct ModelProgram {
   // The step, the function and the rank of each failure that the sequential loop would raise.
   std::set<std::tuple<std::uint64_t, Callback, int>> failures{};
 };
+
+ModelProgram generate_program(std::mt19937_64& random);
+// Adds one to four failures within three consecutive steps.
+void add_random_failures(std::mt19937_64& random, int rank_count, ModelProgram& program);
 
 struct ModelResult {
   std::string error;  // If it is not empty, the other fields are.
@@ -59,6 +66,17 @@ struct SequentialRun {
 
 // Executes all ranks in this process, without the library.
 SequentialRun run_sequentially(const ModelProgram& program, int rank_count);
+
+// The three functions of one rank. They compare their arguments with `expected` to recognize a misprediction.
+struct ModelRules {
+  const ModelProgram& program;
+  const SequentialRun& expected;
+  int rank;
+
+  [[nodiscard]] std::uint64_t predict_parameters(std::uint64_t step, std::span<const LoadedMap> carry) const;
+  void fold_input(std::uint64_t step, std::uint64_t parameters, std::span<LoadedMap> input) const;
+  void apply_state(std::uint64_t step, std::uint64_t parameters, std::span<LoadedMap> state, StepOutput& output) const;
+};
 
 struct LoopRun {
   ModelResult result;

@@ -18,16 +18,6 @@ using testing::HasSubstr;
 
 constexpr std::array<std::uint64_t, 6> kWindows{1, 2, 5, 16, 100, kAutoWindow};
 
-ModelProgram generate_program(std::mt19937_64& random) {
-  constexpr std::array<std::uint64_t, 5> kChangePercents{0, 1, 10, 50, 100};
-  return {.seed = random(),
-          .step_count = random() % 3 == 0 ? 150 + random() % 100 : random() % 40,
-          .element_count = 1 + random() % 9,
-          .change_percent = kChangePercents.at(random() % kChangePercents.size()),
-          .has_feedback = random() % 2 == 0,
-          .fails_when_mispredicted = random() % 2 == 0};
-}
-
 void expect_sequential_result(Communicator& communicator, const ModelProgram& program, Commit commit) {
   const ModelResult expected = run_sequentially(program, communicator.size()).result;
   EXPECT_EQ(expected.error.empty(), program.failures.empty());
@@ -55,14 +45,7 @@ TEST_P(LoopProperty, TheFirstExceptionInSequentialOrderIsRaised) {
     std::mt19937_64 random(GetParam().size());
     for (int index = 0; index < 16; ++index) {
       ModelProgram program = generate_program(random);
-      program.step_count += 3;
-      const std::uint64_t first_step = random() % (program.step_count - 2);
-      for (std::uint64_t count = 1 + random() % 4; count > 0; --count) {
-        const auto callback = static_cast<Callback>(random() % 4);
-        const bool has_rank = callback == Callback::kFold || callback == Callback::kApply;
-        const int rank = has_rank ? static_cast<int>(random() % 4) : 0;
-        program.failures.emplace(first_step + random() % 3, callback, rank);
-      }
+      add_random_failures(random, communicator.size(), program);
       expect_sequential_result(communicator, program, Commit::kDeferred);
     }
   });
