@@ -50,7 +50,7 @@ class LoopRunner {
   std::span<const std::byte> initial_;
   Snapshot result_;
   StepLoopSummary summary_;
-  std::uint64_t failed_step_ = 0;  // The greatest first step of an attempt that timed out.
+  std::uint64_t failed_step_ = 0;  // The first step of the previous failed attempt.
   std::uint64_t first_step_ = 0;
   int timeout_count_ = 0;
   std::uint64_t failed_repair_count_ = 0;
@@ -153,7 +153,7 @@ bool LoopRunner::handle_failure(const Status& failure) {
     return false;
   }
   timeout_count_ = failure.code() == StatusCode::kTimeout && first_step_ <= failed_step_ ? timeout_count_ + 1 : 0;
-  failed_step_ = std::max(failed_step_, first_step_);
+  failed_step_ = first_step_;
   if (timeout_count_ >= kMaxTimeoutsWithoutProgress) {
     throw std::runtime_error(
         fmt::format("{} consecutive attempts from step {} timed out; raise --timeout, or use more and shorter steps",
