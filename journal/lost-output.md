@@ -1,0 +1,40 @@
+# Recomputing the output of a lost disk
+
+## Problem
+A lost disk restarted the job from step 0, with only the affected ranks writing. That looked cheap while the disks were
+assumed to be the limit. They are not: on 64 machines the night took 10.1 s without output and 11.4 s with all 194 GB. So
+repeating the steps without writing costs nearly as much as the run so far.
+
+To apply a step, a rank needs the parameters and its starting state, which is the carry times the inputs of all lower ranks.
+
+## Options
+| Option | Cost without a fault | Cost of a lost disk |
+|---|---|---|
+| All ranks fold and scan again | None | The run so far |
+| A second copy of the output on another host | Twice the writes, and 3 GB of traffic a host | None |
+| Each rank's starting states on another host | 1 KiB for each 2.4 KiB of output, over the network | Only `apply` |
+| **Chosen: each disk logs the starting states of its last rank** | 1 KiB for each 151 KiB of output, and no traffic | The lost ranks and one more fold and scan |
+
+The first and the last were built. The state at the end of one disk is nearly the state at the start of the next, so the log
+is already on another host than the ranks that need it. The job's last rank logs the carry, for rank 0. Parameters are opaque
+to the library, so the log has the carry from which they follow, but only when they change and at every 64th step.
+
+Logging at every 64th rank would have made the logs independent of the placement. With 3,000 ranks a whole surviving host
+would then fold again, which takes as long as all hosts doing it. So the logs follow the disks, and a rank that has started
+one keeps it after a takeover has moved the boundary.
+
+A rounding operator cannot use the log: a rank's bits come from up to log p partial results of the canonical tree, not from
+its predecessor's state. It takes the first option, as does any repair that fails, for example because a partial product
+overflows that the scan of all ranks never forms.
+
+## When
+The repair runs after the last step. Steps wait for the slowest host, so a repair between them would slow the job by the
+same work. At the end, the job steps again at once, several lost disks are repaired together, and one check finds every kind
+of gap. Until then readers report the gap.
+
+The repair uses a subgroup, so that no other rank sends its vectors. The others wait in short calls of the whole job, and the
+group joins them after each eighth of the timeout.
+
+## Testing
+124 replays on five hosts with their own directories each lost two hosts (for good, or returning with or without their
+disks) and then had up to two ranks killed around the repair. All ended with the digest and records of a run without faults.
