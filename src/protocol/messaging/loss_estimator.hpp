@@ -25,7 +25,7 @@ class LossEstimator {
   [[nodiscard]] Nanoseconds get_request_delay(Step step, std::uint64_t bytes_in_flight) const {
     const bool has_loss = step < redundancy_end_step_;
     const double min_delay_ns = has_loss ? 2e5 : 1e6;
-    const double transfer_ns = 2 * static_cast<double>(bytes_in_flight) * byte_ns_;
+    const double transfer_ns = step == repaired_step_ ? 0 : 2 * static_cast<double>(bytes_in_flight) * byte_ns_;
     const double base_delay_ns = std::max(min_delay_ns, 8 * latency_ns_ + transfer_ns);
     // With loss, most long waits are for a repair elsewhere. A delay that grew with them would only lengthen them.
     const double factor = has_loss ? 1 : 1 + extra_delay_;
@@ -53,7 +53,10 @@ class LossEstimator {
   }
 
   // A retransmission filled a gap. More are likely to follow, as after a partition, so requests are prompt again.
-  void record_repair() { suspended_delay_ = std::max(suspended_delay_, std::exchange(extra_delay_, 0)); }
+  void record_repair(Step step) {
+    repaired_step_ = step;
+    suspended_delay_ = std::max(suspended_delay_, std::exchange(extra_delay_, 0));
+  }
   // The original of a repaired fragment arrived after all.
   void record_late_original() { extra_delay_ = std::max(extra_delay_, std::exchange(suspended_delay_, 0)); }
 
@@ -92,6 +95,7 @@ class LossEstimator {
   double extra_delay_ = 0;  // In multiples of the base delay.
   double extra_reordering_delay_ = 0;
   double suspended_delay_ = 0;
+  Step repaired_step_ = 0;
   Step last_loss_step_ = 0;
   Step redundancy_end_step_ = 0;
 };

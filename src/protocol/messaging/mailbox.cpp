@@ -61,7 +61,7 @@ void Mailbox::update_loss_estimator(ReceivedMessage& message, const FragmentHead
   } else if (!is_duplicate && header.kind == DatagramKind::kGranted &&
              header.position.offset + fragment_bytes <= message.eager_bytes) {
     message.repaired_bytes += weight;
-    loss_estimator_.record_repair();
+    loss_estimator_.record_repair(header.key.step);
   }
 }
 
