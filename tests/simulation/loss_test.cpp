@@ -1,7 +1,8 @@
-// What loss costs a long vector and a job on many hosts, in simulated time.
+// What loss and slow links cost long vectors and jobs on many hosts, in simulated time.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "protocol/messaging/path_mtu.hpp"
 #include "simulation/checker.hpp"
 #include "simulation/epoch.hpp"
 
@@ -24,13 +25,15 @@ Job make_job(int host_count, const CallSpec& call, int call_count) {
   return job;
 }
 
-void expect_success(const Job& job, const EpochScript& script) {
+// Returns the time at which the last call ended.
+Nanoseconds expect_success(const Job& job, const EpochScript& script) {
   const History history = run_epoch(job, script);
   ValueChecker(job).check_values(script, history);
   for (const RankHistory& rank : history.ranks) {
     const Status status = rank.calls.back().status.value_or(Status(StatusCode::kUnavailable, "no outcome"));
-    ASSERT_TRUE(status.ok()) << "seed " << script.seed << ": " << status.message();
+    EXPECT_TRUE(status.ok()) << "seed " << script.seed << ": " << status.message();
   }
+  return history.ranks.front().calls.back().end_time;
 }
 
 // A chain of hosts, with about 25 fragments in each message.
@@ -74,6 +77,72 @@ TEST(Simulation, ManyHostsKeepSucceedingWithFivePercentLoss) {
   settings.plan.algorithm = plan::Algorithm::kTree;
   settings.max_segment_bytes = 4096;
   expect_success(job, {.loss_percent = 5});
+}
+
+class SimulatedLink : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr int kHostCount = 5;
+  static constexpr int kCallCount = 16;
+  static constexpr std::uint64_t kVectorBytes = 262'144;
+  static constexpr double kLinkBytes = kVectorBytes * kCallCount * (kHostCount - 1);
+
+  // In each call, every host sends its vector to all others at once. Returns the simulated time.
+  static double run_all_to_all(const EpochScript& script) {
+    Job job = make_job(
+        kHostCount,
+        {.collective = Collective::kAllReduce, .count = kVectorBytes / sizeof(Element), .is_element_wise = false},
+        kCallCount);
+    protocol::EpochSettings& settings = job.config.settings;
+    settings.costs.latency_ns = 5e5;
+    settings.costs.receive_buffer_bytes = 1U << 24U;
+    settings.plan.algorithm = plan::Algorithm::kButterfly;
+    settings.plan.radix = kHostCount;
+    return static_cast<double>(expect_success(job, script));
+  }
+
+  Bottleneck link{.host = 1, .is_outbound = GetParam()};
+};
+
+INSTANTIATE_TEST_SUITE_P(Directions, SimulatedLink, testing::Bool(),
+                         [](const auto& test) { return test.param ? "Outbound" : "Inbound"; });
+
+TEST_P(SimulatedLink, CarriesFourFifthsOfItsRateAndDropsLittle) {
+  for (const Nanoseconds queue_ns : {2'000'000, 20'000'000}) {
+    Bottleneck slow_link = link;
+    slow_link.queue_ns = queue_ns;
+    EXPECT_GT(kLinkBytes * static_cast<double>(link.byte_ns) / run_all_to_all({.bottleneck = &slow_link}), 0.8)
+        << queue_ns;
+    EXPECT_LT(static_cast<double>(slow_link.dropped_bytes) / kLinkBytes, 0.25) << queue_ns;
+  }
+}
+
+TEST_P(SimulatedLink, IsSharedWithATcpFlow) {
+  link.has_tcp_flow = true;
+  run_all_to_all({.bottleneck = &link});
+  const double tcp_share = static_cast<double>(link.tcp_bytes) / static_cast<double>(link.forwarded_bytes);
+  EXPECT_GT(tcp_share, 1.0 / 3);
+  EXPECT_LT(tcp_share, 0.75);
+}
+
+TEST_P(SimulatedLink, KeepsAShortQueueEvenIfItNeverDrops) {
+  link.byte_ns = 640;
+  link.queue_ns = kNever;
+  const double duration_ns = run_all_to_all({.bottleneck = &link});
+  EXPECT_GT(kLinkBytes * static_cast<double>(link.byte_ns) / duration_ns, 0.8);
+  EXPECT_LT(static_cast<double>(link.long_queue_time) / duration_ns, 0.5);
+}
+
+TEST_P(SimulatedLink, KeepsItsRateWithOnePercentRandomLoss) {
+  link.byte_ns = 8;
+  Bottleneck lossy_link = link;
+  EXPECT_LT(run_all_to_all({.loss_percent = 1, .bottleneck = &lossy_link}) / run_all_to_all({.bottleneck = &link}),
+            1.5);
+}
+
+TEST_P(SimulatedLink, GetsTheGreatestDatagramsThatItsMtuPermits) {
+  link.max_datagram_bytes = 1450 - protocol::kPacketOverheadBytes;
+  EXPECT_GT(kLinkBytes * static_cast<double>(link.byte_ns) / run_all_to_all({.bottleneck = &link}), 0.8);
+  EXPECT_GT(static_cast<double>(link.full_datagram_bytes) / kLinkBytes, 0.9);
 }
 
 }  // namespace

@@ -26,6 +26,9 @@ SimulatedNetwork::SimulatedNetwork(const Job& job, const EpochScript& script, Sc
     for (const int neighbor : protocol::list_neighbors(host, job.config.settings.host_count))
       paths_.mark_warm(0, host, neighbor);
   }
+  if (script.bottleneck != nullptr && script.bottleneck->has_tcp_flow) {
+    tcp_flow_.emplace(*script.bottleneck, scheduler, 2 * latency_ns_).send_segments();
+  }
 }
 
 // Heartbeats keep the overlay's paths warm, and earlier calls those between endpoints.
@@ -36,11 +39,18 @@ Nanoseconds SimulatedNetwork::find_departure_time(int source_host, std::size_t s
   return paths_.use_path(now, source_host, sockets_[socket].host);
 }
 
-void SimulatedNetwork::send_datagram(int source_host, const protocol::Address& destination, const Payload& payload) {
+void SimulatedNetwork::send_datagram(int source_host, const protocol::Address& destination, Payload payload) {
   Socket& socket = sockets_.at(destination.port);
   const Nanoseconds departure_time = find_departure_time(source_host, destination.port);
   if (is_lost(source_host, socket.host)) return;
+  std::optional<Nanoseconds> queueing_ns = 0;
+  if (script_.bottleneck != nullptr && script_.bottleneck->is_on_path(source_host, socket.host)) {
+    queueing_ns = script_.bottleneck->enqueue(scheduler_.get_time(), payload.size());
+  }
+  if (!queueing_ns) return;
+  payload.queueing_delay_ns = *queueing_ns;
   const auto deliver_after = [&](Nanoseconds delay_ns) {
+    delay_ns += payload.queueing_delay_ns;
     scheduler_.schedule_action(departure_time + delay_ns, [this, &socket, copy = payload]() mutable {
       socket.queue.push_back(std::move(copy));
       wake_waiters(socket);

@@ -11,7 +11,9 @@
 
 namespace rankscan::simulation {
 
-using Payload = std::vector<std::byte>;
+struct Payload : std::vector<std::byte> {
+  Nanoseconds queueing_delay_ns = 0;
+};
 
 inline protocol::Address make_address(int socket) { return {.port = static_cast<std::uint16_t>(socket)}; }
 
@@ -19,7 +21,7 @@ class SimulatedNetwork {
  public:
   SimulatedNetwork(const Job& job, const EpochScript& script, Scheduler& scheduler, Random& random);
 
-  void send_datagram(int source_host, const protocol::Address& destination, const Payload& payload);
+  void send_datagram(int source_host, const protocol::Address& destination, Payload payload);
   std::optional<Payload> receive_datagram(int socket);
   // Gives `process` a turn as soon as the socket has a datagram.
   void wait_until_readable(int socket, Process& process);
@@ -54,6 +56,7 @@ class SimulatedNetwork {
   IdlePathModel paths_;
   std::vector<Socket> sockets_;
   std::vector<Partition> partitions_;
+  std::optional<RenoFlow> tcp_flow_;
 };
 
 }  // namespace rankscan::simulation

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/epoch_config.hpp"
+#include "simulation/bottleneck.hpp"
 #include "simulation/random.hpp"
 #include "simulation/scheduler.hpp"
 
@@ -88,6 +89,7 @@ struct EpochScript {
   int preemption_percent = 0;  // Of boundaries, for a few microseconds.
   Nanoseconds jitter_ns = 0;
   Nanoseconds application_ns = 0;
+  Bottleneck* bottleneck = nullptr;  // The run updates its counters.
 };
 
 // `endpoint_count` 0 draws a small layout.

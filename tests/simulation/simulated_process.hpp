@@ -30,7 +30,7 @@ class SimulatedProcess : public Process, public protocol::Platform, public proto
     for (const protocol::Bytes part : parts) payload.insert(payload.end(), part.begin(), part.end());
     if (payload.size() > epoch_.job.config.settings.max_datagram_bytes) throw std::length_error("oversized datagram");
     pass_boundary();
-    epoch_.network.send_datagram(host_, destination, payload);
+    epoch_.network.send_datagram(host_, destination, std::move(payload));
   }
 
   void flush() override { pass_boundary(); }
@@ -40,7 +40,7 @@ class SimulatedProcess : public Process, public protocol::Platform, public proto
     if (!payload) return std::nullopt;
     received_ = std::move(*payload);
     pass_boundary();
-    return protocol::Datagram{.bytes = received_};
+    return protocol::Datagram{.bytes = received_, .transit_ns = received_.queueing_delay_ns};
   }
 
  protected:

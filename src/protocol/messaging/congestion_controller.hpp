@@ -40,9 +40,9 @@ class CongestionController {
   }
 
  private:
-  // The pair with which CUBIC matches the throughput of Reno (RFC 9438).
-  static constexpr double kDecrease = 0.7;
-  static constexpr double kDatagramsPerRoundTrip = 0.53;
+  // Reno's, while the link has a queue.
+  static constexpr double kDecrease = 0.5;
+  static constexpr double kDatagramsPerRoundTrip = 1;
   static constexpr double kUndelayedGrowth = 0.125;
   static constexpr double kMinBytesWithoutLoss = 131'072;
 

@@ -60,7 +60,7 @@ class LossEstimator {
   // The original of a repaired fragment arrived after all.
   void record_late_original() { extra_delay_ = std::max(extra_delay_, std::exchange(suspended_delay_, 0)); }
 
-  // A retransmission completed a message whose original never arrived.
+  // A datagram of `step` never arrived.
   void record_loss(Step step) {
     constexpr Step kLossIntervalSteps = 64;
     constexpr std::uint8_t kRedundancyDuration = 1024 / kStepsPerDurationUnit;

@@ -26,9 +26,10 @@ bool Mailbox::has_later_message(const MessageKey& key) const {
 }
 
 void Mailbox::reset_inbox(Inbox& inbox, Step step) {
-  if (std::ranges::any_of(inbox.get_messages(), [](const auto& message) { return message.repaired_bytes > 0; })) {
-    loss_estimator_.record_loss(inbox.step);
-  }
+  const auto had_loss = [](const ReceivedMessage& message) {
+    return message.repaired_bytes > 0 || message.burst_end_count == 1;
+  };
+  if (std::ranges::any_of(inbox.get_messages(), had_loss)) loss_estimator_.record_loss(inbox.step);
   loss_estimator_.record_step();
   inbox.step = step;
   inbox.used_bytes = 0;
@@ -52,6 +53,9 @@ void Mailbox::update_loss_estimator(ReceivedMessage& message, const FragmentHead
                                     bool is_duplicate) {
   loss_estimator_.extend_redundancy(header.key.step, header.redundancy_duration);
   const std::uint32_t message_bytes = header.position.message_bytes;
+  if (header.redundancy_duration != 0 && header.position.offset + fragment_bytes == header.burst_end) {
+    ++message.burst_end_count;
+  }
   if (fragment_bytes == 0 && message_bytes != 0) return;
   const auto weight = std::max<std::int64_t>(static_cast<std::int64_t>(fragment_bytes), 1);
   if (is_duplicate && message_bytes > kMaxShortMessageBytes) loss_estimator_.record_needless_copy(fragment_bytes);

@@ -19,6 +19,7 @@ struct ReceivedMessage {
   std::uint32_t application_ns = kUnknownCost;
   std::uint32_t eager_bytes = 0;    // What the sender's leader has sent; the whole message if that is unknown.
   std::int64_t repaired_bytes = 0;  // Eager bytes that the agent supplied, less those that arrived after all.
+  int burst_end_count = 0;          // With redundancy, two datagrams end the eager burst.
   PartialMessage content;
 };
 
