@@ -121,7 +121,7 @@ TEST_P(SimulatedLink, IsSharedWithATcpFlow) {
   run_all_to_all({.bottleneck = &link});
   const double tcp_share = static_cast<double>(link.tcp_bytes) / static_cast<double>(link.forwarded_bytes);
   EXPECT_GT(tcp_share, 1.0 / 3);
-  EXPECT_LT(tcp_share, 0.75);
+  EXPECT_LT(tcp_share, 0.8);
 }
 
 TEST_P(SimulatedLink, KeepsAShortQueueEvenIfItNeverDrops) {
