@@ -72,8 +72,11 @@ WindowPolicy::WindowPolicy(const WindowLimits& limits) : limits_(limits) {
   if (is_slow_start_ || max_level < level_) {
     set_level(max_level);
   } else if (interval_batch_count_ >= kIntervalBatchCount) {
-    const bool can_grow = max_level > level_ && step_count / round_trip_count >= kMinValidatedFraction * window;
-    const int fastest_level = select_fastest_level(seconds / step_count, can_grow);
+    // If no speculated step was of use, a smaller window is faster, whatever a noisy clock says.
+    const bool is_useful = window_ == 1 || step_count > round_trip_count;
+    const bool can_grow =
+        is_useful && max_level > level_ && step_count / round_trip_count >= kMinValidatedFraction * window;
+    const int fastest_level = select_fastest_level(is_useful ? seconds / step_count : HUGE_VAL, can_grow);
     is_accurate_ = is_accurate;
     set_level(is_accurate ? std::min(level_ + 1, max_level) : fastest_level);
   }

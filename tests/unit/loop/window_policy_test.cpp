@@ -72,6 +72,10 @@ TEST(WindowPolicy, IsCloseToTheBestFixedWindowForEveryLatencyAndMispredictionRat
   }
 }
 
+TEST(WindowPolicy, OnlyProbesAWindowOfTwoIfEveryPredictionFails) {
+  EXPECT_EQ(simulate_run({.step_time = microseconds(1), .change_probability = 1}, kAutomatic).max_window, 2U);
+}
+
 TEST(WindowPolicy, KeepsTheWindowOfSlowStepsWellWithinTheTimeout) {
   EXPECT_LE(simulate_run({.step_time = milliseconds(20)}, kAutomatic).max_window, 16U);
   EXPECT_EQ(simulate_run({.step_time = milliseconds(400)}, kAutomatic).max_window, 1U);
