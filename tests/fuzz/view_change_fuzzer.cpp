@@ -26,7 +26,7 @@ ByteVector make_datagram(int sender, const ConsensusState& state) {
   FieldWriter writer;
   writer.write(OverlayHeader{.sender = sender});
   writer.write(EpochState{0, state});
-  return split_into_fragments(writer.take_bytes(), kMaxOverlayDatagramBytes).front();
+  return split_into_fragments(writer.take_bytes(), kBaseDatagramBytes).front();
 }
 
 std::vector<ByteVector> make_datagrams() {
@@ -50,7 +50,7 @@ void check_datagrams(const std::vector<OutgoingDatagram>& datagrams, int host) {
   for (const OutgoingDatagram& datagram : datagrams) {
     check_property(datagram.host >= 0 && datagram.host < kHostCount && datagram.host != host,
                    "the destination is a peer");
-    check_property(datagram.bytes.size() <= kMaxOverlayDatagramBytes, "a datagram is within the size limit");
+    check_property(datagram.bytes.size() <= kBaseDatagramBytes, "a datagram is within the size limit");
     const auto message = reassembler.add_fragment(datagram.bytes);
     check_property(!message || decode_overlay_message(*message), "a sent message is well-formed");
   }

@@ -99,14 +99,14 @@ void OverlayNode::send_message(Nanoseconds now, int host, bool is_heartbeat, std
     const ConsensusState* const state = voter.take_state(now, host, is_silent);
     if (state == nullptr) continue;
     const std::vector<std::byte> entry = encode_fields(EpochState{epoch_id, *state});
-    if (messages.empty() || messages.back().size() + entry.size() + kFragmentHeaderBytes > kMaxOverlayDatagramBytes) {
+    if (messages.empty() || messages.back().size() + entry.size() + kFragmentHeaderBytes > kBaseDatagramBytes) {
       messages.push_back(header);
     }
     messages.back().insert(messages.back().end(), entry.begin(), entry.end());
   }
   if (messages.empty() && is_heartbeat) messages.push_back(header);
   for (const std::vector<std::byte>& message : messages) {
-    for (std::vector<std::byte>& fragment : split_into_fragments(message, kMaxOverlayDatagramBytes)) {
+    for (std::vector<std::byte>& fragment : split_into_fragments(message, kBaseDatagramBytes)) {
       datagrams.push_back({host, std::move(fragment)});
     }
   }

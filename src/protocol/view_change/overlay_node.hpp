@@ -14,12 +14,9 @@
 
 namespace rankscan::protocol {
 
-// Sealed, it fits the least MTU of IPv6, so votes arrive even on a path whose MTU is below what its hosts assume.
-inline constexpr std::size_t kMaxOverlayDatagramBytes = 1184;
-
 struct OutgoingDatagram {
-  int host = 0;  // The destination; never this host.
-  std::vector<std::byte> bytes;
+  int host = 0;                  // The destination; never this host.
+  std::vector<std::byte> bytes;  // At most kBaseDatagramBytes.
 };
 
 class OverlayNode {

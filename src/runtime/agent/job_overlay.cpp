@@ -17,7 +17,7 @@ protocol::EpochSettings make_link_settings(protocol::EpochSettings settings) {
   constexpr std::uint64_t kOverlayKeyIndex = UINT64_MAX;  // No datagram counter reaches it.
   settings.epoch_id = get_datagram_epoch_id(settings.epoch_id);
   settings.key = transport::derive_datagram_key(settings.key, kOverlayKeyIndex);
-  settings.max_datagram_bytes = protocol::kMaxOverlayDatagramBytes;
+  settings.max_datagram_bytes = protocol::kBaseDatagramBytes;
   return settings;
 }
 

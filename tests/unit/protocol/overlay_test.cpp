@@ -86,7 +86,7 @@ TEST(OverlayMessage, StatesSurviveARoundTrip) {
 TEST(OverlayMessage, MalformedMessageHasNoEffect) {
   ViewChangeCluster cluster(10);
   const auto deliver = [&](Bytes message) {
-    return cluster.hosts[0].overlay->on_datagram(0, split_into_fragments(message, kMaxOverlayDatagramBytes).at(0));
+    return cluster.hosts[0].overlay->on_datagram(0, split_into_fragments(message, kBaseDatagramBytes).at(0));
   };
   std::vector<std::byte> bytes = encode_message(9, make_state());
   for (std::size_t size = encode_fields(OverlayHeader{}).size() + 1; size < bytes.size(); ++size) {
