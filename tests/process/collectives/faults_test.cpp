@@ -1,6 +1,7 @@
 // Paused and killed ranks: one outcome everywhere, unchanged buffers after a failure, and an exact rerun.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <ctime>
@@ -81,6 +82,25 @@ TEST(LeaderFaults, ATimeoutNamesALeaderThatStoppedBeforeItsLaneHadAllInputs) {
       EXPECT_THAT(status.failed_ranks(), ElementsAre(0)) << status.message();
     });
   }
+}
+
+// The paused host is the subgroup's first, so the other one alone is no quorum of the subgroup's hosts.
+TEST(SubgroupFaults, TwoHostsOfALargerJobGetOneOutcomeAlsoAfterTheJobHasRecovered) {
+  const Records records = run_on_ranks("-n 5 --virtual-nodes 5 --timeout 1s", [](Communicator& world) {
+    std::optional<Communicator> pair = world.split(world.rank() % 2 == 1 ? 0 : -1);
+    world.barrier().throw_if_failed();
+    world.recover().throw_if_failed();
+    const pid_t agent = getppid();
+    if (world.rank() == 1) kill(agent, SIGSTOP);
+    if (world.rank() != 3) pause_process(milliseconds(1800));
+    if (world.rank() == 1) kill(agent, SIGCONT);
+    if (!pair) return;
+    const Status status = pair->barrier();
+    print_record(describe_status(status));
+    EXPECT_EQ(status.code(), StatusCode::kTimeout);
+    EXPECT_THAT(status.message(), ::testing::HasSubstr("host 1 with rank 0 did not answer"));
+  });
+  expect_equal_records(records, 2);
 }
 
 TEST_P(Faults, ARankThatResumesNearTheDeadlineGetsTheSameOutcome) {

@@ -1,0 +1,125 @@
+#!/usr/bin/env python3
+"""Applies one mutation at a time to a copy of the sources, and checks that the simulator finds each."""
+
+import argparse
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from typing import NamedTuple
+
+PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
+FIRST_BATCH_SEED = 1_000_000_000
+SEEDS_PER_RUN = 500
+
+
+class Mutation(NamedTuple):
+    name: str
+    file_name: str  # Relative to src/protocol.
+    original: str
+    replacement: str
+
+
+MUTATIONS = [
+    Mutation("prepare-after-freeze", "lane_executor.cpp", "(expected & LaneControl::kFrozen) != 0", "false"),
+    Mutation("initial-value-is-appended", "pending_call.cpp", "operands, operands + stride,",
+             "operands + stride, operands,"),
+    Mutation("fragment-fills-earlier-gap", "../base/fragments.cpp", "!lower.is_empty())", "lower.is_empty() && false)"),
+    Mutation("entry-reused-early", "engine/step_sequencer.hpp", "get_released_step(plan, position)", "position.step"),
+    Mutation("deferred-call-commits-at-once", "engine/commit_rule.hpp", "plan.has_confirm ? position.step",
+             "true ? position.step"),
+    Mutation("batch-commits-the-previous-step", "engine/commit_rule.hpp", ": get_released_step(plan, position)",
+             ": position.step - 1"),
+    Mutation("batches-are-prepared-out-of-order", "lane_executor.cpp", "run.depth > 1 &&", "false &&"),
+    Mutation("batch-area-reused-early", "engine/value_transfer.cpp", "step <= run.get_predecessor()",
+             "step <= run.get_predecessor() + 1"),
+    Mutation("failed-step-drops-earlier-steps", "rank_engine.cpp", "is_halted_ && window_.get_size() == 0",
+             "is_halted_"),
+    Mutation("view-is-overwritten", "rank_engine.cpp", "&& calls_.get_first_unentered() != nullptr", "&& false"),
+    Mutation("failed-call-writes-outputs", "rank_engine.cpp", "failure_.record_returned_failure(call_count_);",
+             "pending.write_outputs();"),
+    Mutation("committed-wait-skips-barrier", "rank_engine.cpp", "&& !pending.is_commit_requested)",
+             "&& !pending.is_commit_requested && !has_reached_goal())"),
+    Mutation("step-beyond-commit-index-reuses-entry", "rank_engine.cpp",
+             "sequencer_.get_last_step() >= failure_.get_commit_index()", "false"),
+    Mutation("deadline-ignores-view-change-timeout", "engine/failure_tracker.cpp",
+             "settings.timeout_ns - settings.view_change_timeout_ns -", "settings.timeout_ns -"),
+    Mutation("commit-index-commits-unprepared-step", "step_window.cpp", "kStepMask) >= run.step",
+             "kStepMask) + 1 >= run.step"),
+    Mutation("publish-wakes-only-if-armed", "host_control.cpp", "notify_unconditionally(", "notify("),
+    Mutation("waiting-leader-is-not-reported", "host_control.cpp", "lane.entered_steps[0].load() >", "0 >"),
+    Mutation("stopped-ranks-are-ignored", "proposal.cpp", "reports_.stopped_ranks", "IndexSet()"),
+    Mutation("no-retransmission", "engine/message_source.cpp", "if (sent_count == 0)", "if (true)"),
+    Mutation("rounding-operator-is-exact", "plan_cache.cpp", ".is_exact = signature.is_exact != 0", ".is_exact = true"),
+    Mutation("round-bound-ignored", "../plan/planner.cpp", "is_pipelined ? 0 : candidate.excess_rounds", "0"),
+    Mutation("commit-index-is-the-greatest", "view_change/report_summary.cpp",
+             "other.least_prepared > summary.least_prepared", "other.least_prepared < summary.least_prepared"),
+    Mutation("commit-index-ignores-committed-step", "proposal.cpp", "std::max(least_prepared, greatest_committed)",
+             "least_prepared"),
+    Mutation("commit-index-is-not-recomputed", "rank_engine.cpp", "is_decided_ && recompute_committed_step()", "false"),
+    Mutation("prepared-counts-as-confirmed", "host_control.cpp", "std::max(confirmed, get_confirmed_step(",
+             "std::max(get_prepared_step(lane), get_confirmed_step("),
+    Mutation("any-half-is-a-quorum", "view_change.cpp", "(voters.contains(0) ? 1 : 0)", "1"),
+    Mutation("peer-commit-is-ignored", "view_change.cpp", "std::max(state.confirmed_step,", "std::max(Step{0},"),
+    Mutation("accepted-proposal-ignored", "view_change.cpp", "? *state.proposal",
+             "? compose_proposal(epoch_, summarize_report(epoch_.settings.host, freeze()))"),
+    Mutation("proposal-needs-no-votes", "view_change.cpp", "state.is_accepting() && is_quorum(state.voters)",
+             "state.is_accepting()"),
+    Mutation("quorum-needs-no-coordinator", "view_change.cpp",
+             "Ballot{} && report_count_ == epoch_.settings.host_count", "Ballot{} && is_quorum(state.voters)"),
+]
+
+
+def build_simulator(source_directory: Path, job_count: int) -> Path:
+    build_directory = source_directory / "build" / "release"
+    subprocess.run(["cmake", "--build", build_directory, "-j", str(job_count), "--target", "rankscan_simulator"],
+                   check=True, stdout=subprocess.DEVNULL)
+    return build_directory / "bin" / "rankscan_simulator"
+
+
+def find_violation(mutation: Mutation, source_directory: Path, seed_count: int, job_count: int) -> str | None:
+    """Returns the violated property and the first seed that shows it."""
+    path = source_directory / "src" / "protocol" / mutation.file_name
+    text = path.read_text()
+    if mutation.original not in text:
+        raise SystemExit(f"{mutation.name}: {mutation.file_name} no longer contains {mutation.original!r}")
+    path.write_text(text.replace(mutation.original, mutation.replacement))
+    simulator = build_simulator(source_directory, job_count)
+    path.write_text(text)
+    for offset in range(0, seed_count, SEEDS_PER_RUN):
+        for first_seed in (offset, FIRST_BATCH_SEED + offset):
+            command = [str(simulator), "--first-seed", str(first_seed), "--seeds", str(SEEDS_PER_RUN)]
+            result = subprocess.run(command, capture_output=True, text=True, check=False)
+            if match := re.match(r"violation of (\w+):.*\nseed (\d+)", result.stdout):
+                return f"{match[1]}, seed {match[2]}"
+            if "assertion" in result.stderr:
+                return f"assertion, seeds from {first_seed}"
+    return None
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="the mutations to apply; default: all")
+    parser.add_argument("--seeds", type=int, default=50_000, help="the most seeds of each kind to try for each mutation")
+    parser.add_argument("--jobs", type=int, default=4, help="parallel compiler processes")
+    arguments = parser.parse_args()
+    if unknown_names := set(arguments.names) - {mutation.name for mutation in MUTATIONS}:
+        parser.error(f"unknown mutations: {', '.join(sorted(unknown_names))}")
+    missed_count = 0
+    with tempfile.TemporaryDirectory() as directory:
+        source_directory = Path(directory) / "source"
+        shutil.copytree(PROJECT_DIRECTORY, source_directory, ignore=shutil.ignore_patterns("build", ".git"))
+        subprocess.run(["cmake", "--preset", "release"], cwd=source_directory, check=True, stdout=subprocess.DEVNULL)
+        for mutation in MUTATIONS:
+            if arguments.names and mutation.name not in arguments.names:
+                continue
+            violation = find_violation(mutation, source_directory, arguments.seeds, arguments.jobs)
+            print(f"{mutation.name}: {violation or 'NOT FOUND'}", flush=True)
+            missed_count += violation is None
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
