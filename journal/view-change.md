@@ -1,5 +1,8 @@
 # The view change: choosing a coordinator at 1,000 hosts
 
+This design failed on 1,000 real machines, and [overlay-agreement.md](overlay-agreement.md) replaced it. Commit `c10fa27`
+still has its code.
+
 ## Problem
 
 Safety is single-decree Paxos and was never in doubt. The difficulty is time. On the cluster a datagram costs its

@@ -58,7 +58,8 @@ MUTATIONS = [
              "other.least_prepared > summary.least_prepared", "other.least_prepared < summary.least_prepared"),
     Mutation("commit-index-ignores-committed-step", "proposal.cpp", "std::max(least_prepared, greatest_committed)",
              "least_prepared"),
-    Mutation("commit-index-is-not-recomputed", "rank_engine.cpp", "is_decided_ && recompute_committed_step()", "false"),
+    Mutation("commit-index-is-not-recomputed", "rank_engine.cpp", "failure_.is_catching_up()) completion",
+             "false) completion"),
     Mutation("prepared-counts-as-confirmed", "host_control.cpp", "std::max(confirmed, get_confirmed_step(",
              "std::max(get_prepared_step(lane), get_confirmed_step("),
     Mutation("any-half-is-a-quorum", "view_change.cpp", "(voters.contains(0) ? 1 : 0)", "1"),
@@ -102,7 +103,7 @@ def find_violation(mutation: Mutation, source_directory: Path, seed_count: int, 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the mutations to apply; default: all")
-    parser.add_argument("--seeds", type=int, default=50_000, help="the most seeds of each kind to try for each mutation")
+    parser.add_argument("--seeds", type=int, default=50_000, help="the most seeds of each kind for each mutation")
     parser.add_argument("--jobs", type=int, default=4, help="parallel compiler processes")
     arguments = parser.parse_args()
     if unknown_names := set(arguments.names) - {mutation.name for mutation in MUTATIONS}:
