@@ -13,7 +13,6 @@ namespace rankscan::protocol {
 namespace {
 
 using testing::ElementsAre;
-using testing::HasSubstr;
 
 Cause make_exit_cause(int rank) { return {StatusCode::kRankFailed, "a rank was killed", {rank}}; }
 
