@@ -34,17 +34,22 @@ StepSet find_complete_steps(std::vector<StoredSteps>& entries, std::uint64_t ste
   return complete_steps;
 }
 
-// Returns, for each rank, the smallest range that contains all of its missing steps.
-std::vector<StepRange> find_gaps(const std::vector<StoredSteps>& sorted_entries, const StepSet& complete_steps,
-                                 std::uint64_t step_count, std::uint32_t rank_count) {
+// Fills in the counts of `missing`, whose stored steps are the complete ones. Returns, for each rank, the smallest
+// range that contains all of its missing steps.
+std::vector<StepRange> find_gaps(const std::vector<StoredSteps>& sorted_entries, std::uint64_t step_count,
+                                 std::uint32_t rank_count, MissingOutput& missing) {
   std::vector<StepRange> gaps(rank_count);
   auto entry = std::ranges::lower_bound(sorted_entries, rank_count, {}, &StoredSteps::rank_count);
   StepSet steps;
   for (std::uint32_t rank = 0; rank < rank_count; ++rank) {
-    steps = complete_steps;
-    for (; entry != sorted_entries.end() && entry->rank_count == rank_count && entry->rank == rank; ++entry)
+    steps = missing.stored_steps;
+    for (; entry != sorted_entries.end() && entry->rank_count == rank_count && entry->rank == rank; ++entry) {
       steps.insert(entry->steps);
-    gaps[rank] = steps.get_complement(step_count).get_hull();
+    }
+    steps = steps.get_complement(step_count);
+    for (const StepRange range : steps.get_ranges()) missing.missing_extent_count += range.end - range.begin;
+    gaps[rank] = steps.get_hull();
+    if (!gaps[rank].is_empty()) missing.incomplete_ranks.push_back(rank);
   }
   return gaps;
 }
@@ -115,7 +120,7 @@ MissingOutput find_missing_output(std::vector<StoredSteps> entries, const std::v
       missing.next_steps.end = range.end;
     }
   }
-  missing.groups = find_repair_groups(find_gaps(entries, missing.stored_steps, step_count, rank_count), logs);
+  missing.groups = find_repair_groups(find_gaps(entries, step_count, rank_count, missing), logs);
   remove_overlapping_groups(missing.groups);
   for (const StoredSteps& entry : entries) {
     if (entry.rank_count == rank_count && entry.rank == rank) missing.stored_steps.insert(entry.steps);

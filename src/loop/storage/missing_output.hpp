@@ -26,6 +26,8 @@ struct RepairGroup {
 
 struct MissingOutput {
   StepSet stored_steps;  // The steps whose output `rank` need not write.
+  std::vector<std::uint32_t> incomplete_ranks;
+  std::uint64_t missing_extent_count = 0;
   // Two ways to restore some or all of the output, equal on all ranks. Either all ranks run next_steps, which is empty
   // only if nothing is missing, or the groups run theirs. They are disjoint, and exist only if logs cover every gap.
   StepRange next_steps;

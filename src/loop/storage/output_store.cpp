@@ -1,8 +1,10 @@
 #include "loop/storage/output_store.hpp"
 
+#include <fmt/core.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <cstdlib>
 #include <stdexcept>
 #include <tuple>
@@ -22,6 +24,9 @@ constexpr std::uint64_t kCheckpointRequest = kCongestedRank << kCountBits;
 // A rank waits for its disk for this fraction of the timeout, between two calls.
 constexpr int kBlockingTimeDivisor = 8;
 constexpr std::chrono::nanoseconds kMaxBlockingTime = std::chrono::milliseconds(250);
+
+// Ends a job whose files are removed as fast as it writes them.
+constexpr int kMaxStalledRepairCount = 5;
 
 struct OpenedFiles {
   std::uint64_t max_first_step = 0;
@@ -133,6 +138,8 @@ StepRange OutputStore::open() {
   visit_queues([](OutputQueue& queue) { queue.end_steps(); });
   phase_ = Phase::kIdle;
   final_checkpoint_.reset();
+  min_missing_extent_count_ = UINT64_MAX;
+  stalled_repair_count_ = 0;
   survey_result_ = survey_.open_directories();
   writes_checkpoints_ = survey_result_.rank_ranges.front().first == group_->get_rank();
   const auto [first_rank, end_rank] = *std::ranges::upper_bound(survey_result_.rank_ranges, group_->get_rank(), {},
@@ -268,11 +275,27 @@ StepRange OutputStore::find_missing_steps() {
   std::vector<StoredSteps> parts = group_->all_gather<StoredSteps>(own_parts);
   MissingOutput missing = find_missing_output(std::move(parts), group_->all_gather<StoredSteps>(own_logs), step_count_,
                                               group_->get_rank_count(), group_->get_rank());
+  report_missing_output(missing);
   queue_.set_stored_steps(std::move(missing.stored_steps));
   repair_groups_ = std::move(missing.groups);
   log_entries_.reset();
   state_log_.reset();
   return missing.next_steps;
+}
+
+void OutputStore::report_missing_output(const MissingOutput& missing) {
+  stalled_repair_count_ = missing.missing_extent_count < min_missing_extent_count_ ? 0 : stalled_repair_count_ + 1;
+  min_missing_extent_count_ = std::min(min_missing_extent_count_, missing.missing_extent_count);
+  if (missing.incomplete_ranks.empty() || missing.incomplete_ranks.front() != group_->get_rank()) return;
+  const std::string description =
+      fmt::format("output of {} of {} ranks is missing or corrupt from step {} on; the lowest is rank {}, in {}",
+                  missing.incomplete_ranks.size(), group_->get_rank_count(), missing.next_steps.begin,
+                  group_->get_rank(), files_->directory.get_path());
+  if (stalled_repair_count_ >= kMaxStalledRepairCount) {
+    throw std::runtime_error(
+        fmt::format("{}, although it was recomputed {} times", description, stalled_repair_count_));
+  }
+  std::fprintf(stderr, "rankscan: %s; recomputing it\n", description.c_str());
 }
 
 std::optional<LogEntries> OutputStore::read_state_log(std::uint32_t log_rank, StepRange steps) {

@@ -116,6 +116,7 @@ class OutputStore {
   void visit_queues(Visitor&& visit);
   void flush_steps(std::uint64_t end_step);
   StepRange find_missing_steps();
+  void report_missing_output(const MissingOutput& missing);
 
   std::unique_ptr<RankGroup> group_;
   std::shared_ptr<Files> files_;
@@ -136,6 +137,8 @@ class OutputStore {
   Checkpoint pending_checkpoint_;
   std::optional<Checkpoint> final_checkpoint_;  // Set from the first finish() to the next open().
   std::vector<RepairGroup> repair_groups_;
+  std::uint64_t min_missing_extent_count_ = UINT64_MAX;  // Both since open().
+  int stalled_repair_count_ = 0;
   std::shared_ptr<LogEntries> log_entries_;  // The result of a pending read.
   IoThread::Ticket log_ticket_ = 0;
 };

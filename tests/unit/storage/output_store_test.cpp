@@ -89,6 +89,19 @@ TEST_F(OutputStoreTest, AJobThatHasLostADiskContinuesAtItsCheckpointAndRepairsAt
   EXPECT_EQ(check_saved_output(lose_power(resumed.config)), kModelStepCount);
 }
 
+TEST_F(OutputStoreTest, AJobWhosePartsKeepBeingRemovedStops) {
+  ModelJob job(config);
+  for (std::uint64_t index = 0; index < 10'000; ++index) {
+    job.inject_fault(1, index, [&] {
+      for (std::uint32_t generation = 0; generation < 10; ++generation)
+        disk->remove_file("/data/output/" + storage::format_part_name({1, generation}));
+      return 0;
+    });
+  }
+  EXPECT_THAT(job.run().message(),
+              HasSubstr("the lowest is rank 1, in /data/output, although it was recomputed 5 times"));
+}
+
 TEST_F(OutputStoreTest, ABlockedOperationIsReportedAndThenStopsTheJob) {
   config.io_timeout = std::chrono::seconds(1);
   std::promise<void> release;
