@@ -70,16 +70,8 @@ class FaultInjector {
   // Until a running agent has learned the latest membership, the previous one needs its majority too.
   [[nodiscard]] bool has_live_majority(const SimulatedHost* excluded_host = nullptr) const {
     const SimulatedHost* const host = find_best_informed_host(excluded_host);
-    return host != nullptr && has_live_majority(job_.get_latest_membership(), excluded_host) &&
-           has_live_majority(host->get_job_communicator().get_formation().get_membership().get(), excluded_host);
-  }
-  [[nodiscard]] bool has_live_majority(const Membership* membership, const SimulatedHost* excluded_host) const {
-    const auto is_live = [&](const Peer& peer) {
-      const SimulatedHost* const host = job_.find_host(peer);
-      return host != nullptr && host != excluded_host;
-    };
-    return 2 * std::ranges::count_if(membership->hosts, is_live) + (is_live(membership->hosts.front()) ? 1 : 0) >
-           std::ssize(membership->hosts);
+    return host != nullptr && job_.has_live_majority(*job_.get_latest_membership(), excluded_host) &&
+           job_.has_live_majority(*host->get_job_communicator().get_formation().get_membership(), excluded_host);
   }
 
   // Exactly half of the hosts do not take over if all of them were paused.

@@ -42,6 +42,12 @@ SimulatedHost* SimulatedJob::find_host(const Peer& peer) const {
   return entry != hosts_.end() && entry->second->get_peer() == peer ? entry->second.get() : nullptr;
 }
 
+bool SimulatedJob::has_live_majority(const Membership& membership, const SimulatedHost* excluded_host) const {
+  const auto is_live = [&](const Peer& peer) { return find_host(peer) != nullptr && find_host(peer) != excluded_host; };
+  return 2 * std::ranges::count_if(membership.hosts, is_live) + (is_live(membership.hosts.front()) ? 1 : 0) >
+         std::ssize(membership.hosts);
+}
+
 std::shared_ptr<const Membership> SimulatedJob::record_membership(Membership membership) {
   std::shared_ptr<const Membership>& stored = memberships_[membership.version];
   const bool is_subgroup = membership.version.generation >= kFirstSubgroupGeneration;
@@ -86,11 +92,13 @@ void SimulatedJob::complete_calls() {
   for (const auto& [version, hosts] : stepping_hosts) {
     const Membership* const epoch = memberships_.at(version).get();
     if (hosts.size() < epoch->hosts.size() || !is_connected(*epoch)) continue;
-    // If the commands of all initial hosts run again at once, they start a new job. The old one must then stay stopped.
-    const bool is_same_job = stepped_epoch_ != nullptr && stepped_epoch_->job_id == epoch->job_id;
-    check_property(is_same_job ? stepped_epoch_ == epoch || stepped_epoch_->epoch_count < epoch->epoch_count
-                               : stepped_job_ids_.insert(epoch->job_id).second,
-                   "two sets of hosts never both continue");
+    if (stepped_epoch_ != nullptr && stepped_epoch_ != epoch) {
+      const bool is_successor =
+          stepped_epoch_->job_id == epoch->job_id && stepped_epoch_->epoch_count < epoch->epoch_count;
+      // Replacements of a whole majority may know nothing of an epoch. Its remaining hosts then cannot continue.
+      const bool is_forgotten = may_repeat_generations_ && !has_live_majority(*stepped_epoch_, nullptr);
+      check_property(is_successor || is_forgotten, "two sets of hosts never both continue");
+    }
     stepped_epoch_ = epoch;
     ++step_count_;
     int rank_count = 0;

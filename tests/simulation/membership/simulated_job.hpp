@@ -46,6 +46,7 @@ class SimulatedJob : public ControlNetwork {
   [[nodiscard]] const std::map<std::uint16_t, std::shared_ptr<SimulatedHost>>& get_hosts() const { return hosts_; }
   // Null unless the agent runs.
   [[nodiscard]] SimulatedHost* find_host(const Peer& peer) const;
+  [[nodiscard]] bool has_live_majority(const Membership& membership, const SimulatedHost* excluded_host) const;
   // The newest that any agent has adopted, or null.
   [[nodiscard]] const Membership* get_latest_membership() const { return latest_membership_; }
   // By port.
@@ -71,7 +72,6 @@ class SimulatedJob : public ControlNetwork {
   std::set<std::pair<std::uint64_t, std::uint64_t>> job_generations_;
   const Membership* latest_membership_ = nullptr;
   const Membership* stepped_epoch_ = nullptr;
-  std::set<std::uint64_t> stepped_job_ids_;
   std::uint64_t step_count_ = 0;
   bool is_last_step_ = false;
   bool may_repeat_generations_ = false;

@@ -88,6 +88,18 @@ TEST(Takeover, OnlyTheHalfWithTheFirstHostContinuesAndTheOtherBecomesSpares) {
   expect_success(job);
 }
 
+TEST(Takeover, NextCoordinatorCompletesAMembershipThatOnlyItsLostProposerAdopted) {
+  SimulatedJob job(make_replay_settings(5), {});
+  start_job(job);
+  job.set_partition(
+      [&](std::uint16_t source, std::uint16_t) { return source == 1 && job.get_latest_membership()->epoch_count > 1; });
+  job.get_hosts().at(3)->kill_rank();
+  ASSERT_TRUE(job.run_until([&] { return get_formation(job, 2).get_version().generation == 2; }));
+  EXPECT_EQ(get_formation(job, 2).get_version(), get_formation(job, 1).get_version());
+  ASSERT_TRUE(job.run_until_step());
+  EXPECT_FALSE(job.get_latest_membership()->find_host(0));
+}
+
 TEST(Takeover, RestartedHostsGiveAMinorityNoQuorum) {
   SimulatedJob job(make_replay_settings(5), {});
   start_job(job);
