@@ -38,15 +38,18 @@ void FormationCoordinator::on_status(Nanoseconds now, const HostStatus& status) 
 }
 
 template <typename Predicate>
+bool FormationCoordinator::has_majority(Predicate has_voted) const {
+  const auto has_member_voted = [&](const HostEntries& host) { return host.member && has_voted(*host.member); };
+  return 2 * std::ranges::count_if(hosts_, has_member_voted) +
+             (has_member_voted(hosts_[membership_.tie_breaker]) ? 1 : 0) >
+         std::ssize(hosts_);
+}
+
+template <typename Predicate>
 bool FormationCoordinator::has_quorum(Predicate has_voted) const {
-  const auto is_voter = [&](const std::optional<Entry>& entry) { return entry && has_voted(*entry); };
-  std::size_t member_count = 0;
-  bool has_every_host = true;
-  for (const HostEntries& host : hosts_) {
-    member_count += is_voter(host.member) ? 1 : 0;
-    has_every_host &= is_voter(host.member) || is_voter(host.replacement);
-  }
-  return has_every_host || 2 * member_count + (is_voter(hosts_.front().member) ? 1 : 0) > hosts_.size();
+  return has_majority(has_voted) || std::ranges::all_of(hosts_, [&](const HostEntries& host) {
+           return (host.member && has_voted(*host.member)) || (host.replacement && has_voted(*host.replacement));
+         });
 }
 
 bool FormationCoordinator::is_recent(Nanoseconds now, const Entry& entry) const {
@@ -94,7 +97,13 @@ std::optional<Poll> FormationCoordinator::on_tick(Nanoseconds now, const std::op
 
 void FormationCoordinator::try_propose(Nanoseconds now, const RecentStatuses& statuses,
                                        const std::optional<AcceptedMembership>& accepted) {
-  if (!has_quorum([](const Entry&) { return true; })) return;
+  const auto has_promised = [](const Entry&) { return true; };
+  if (!has_quorum(has_promised)) return;
+  // If the replaced majority had time for a takeover, wait for a query from any host that remains of that membership.
+  const Nanoseconds silence_ns = options_.get_silence_timeout();
+  if (!has_majority(has_promised) && quorum_time_ - start_time_ >= silence_ns &&
+      now < add_duration(quorum_time_, silence_ns))
+    return;
   if (accepted) {
     proposal_ = accepted->update;
   } else {

@@ -1,7 +1,7 @@
 // The proposer of one Paxos ballot for the next membership. It polls all hosts until it can propose an epoch or, if
 // hosts stay silent, a placement without them. spec/membership.pml is its model.
 //
-// A quorum is a majority of the current membership's agents; exactly half suffices if it includes the first host. An
+// A quorum is a majority of the current membership's agents; exactly half suffices if it includes the tie breaker. An
 // agent that was restarted has forgotten its votes, so it counts only in a quorum that has every host.
 #pragma once
 
@@ -38,6 +38,8 @@ class FormationCoordinator {
     std::vector<int> silent_host_ids;
   };
 
+  template <typename Predicate>
+  [[nodiscard]] bool has_majority(Predicate has_voted) const;
   template <typename Predicate>
   [[nodiscard]] bool has_quorum(Predicate has_voted) const;
   [[nodiscard]] bool is_recent(Nanoseconds now, const Entry& entry) const;

@@ -57,7 +57,8 @@ bool Membership::is_well_formed() const {
   return rank_count > 0 && rank_count <= kMaxDecodedRankCount &&
          (initial_rank_counts.empty() || initial_rank_count == rank_count) &&
          (!has_epoch() || ports.size() == endpoints.size()) && max_payload_bytes >= kMinPayloadBytes && proposer >= 0 &&
-         proposer < std::ssize(hosts) && settings.takeover_after_ns >= 0 &&
+         proposer < std::ssize(hosts) && tie_breaker >= 0 && tie_breaker < std::ssize(hosts) &&
+         settings.takeover_after_ns >= 0 &&
          std::ranges::adjacent_find(hosts, std::greater_equal(), &Peer::host_id) == hosts.end();
 }
 

@@ -43,7 +43,7 @@ using KeySalt = std::array<std::uint64_t, 2>;
 // membership begins the epoch.
 struct Membership {
   std::uint64_t job_id = 0;  // Random, and equal in all memberships of a job.
-  std::uint64_t rendezvous_hash = 0;
+  std::uint32_t rendezvous_hash = 0;
   MembershipVersion version;
   std::optional<std::uint64_t> job_epoch_id;  // Absent if this membership begins an epoch of the job.
   std::uint64_t epoch_count = 0;              // Including this membership's.
@@ -53,6 +53,7 @@ struct Membership {
   Cipher cipher = Cipher::kChaCha20Poly1305;
   std::uint32_t max_payload_bytes = 0;
   int proposer = 0;         // An index into `hosts`.
+  int tie_breaker = 0;      // The index of the host with which exactly half of the hosts are a majority.
   std::vector<Peer> hosts;  // By ascending identifier.
   // In rank order. `host` is an index into `hosts`. Without an epoch, `lane_count` is 0 where it is not chosen yet.
   std::vector<plan::EndpointLayout> endpoints;
@@ -75,7 +76,7 @@ struct Membership {
   static auto get_fields(auto& self) {
     return std::tuple_cat(
         std::tie(self.job_id, self.rendezvous_hash, self.version, self.job_epoch_id, self.epoch_count, self.key_salt,
-                 self.settings, self.costs, self.cipher, self.max_payload_bytes, self.proposer),
+                 self.settings, self.costs, self.cipher, self.max_payload_bytes, self.proposer, self.tie_breaker),
         std::tuple(Packed(self.hosts), Packed(self.endpoints), Packed(self.ports), Packed(self.initial_rank_counts),
                    Packed(self.former_hosts)));
   }

@@ -50,7 +50,7 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
                                               .parenthesisation = running.plan.parenthesisation});
           },
       .is_rendezvous_host = network.is_rendezvous_host,
-      .rendezvous_hash = XXH3_64bits(job.rendezvous.data(), job.rendezvous.size()),
+      .rendezvous_hash = XXH32(job.rendezvous.data(), job.rendezvous.size(), 0),
       .contacts = network.contacts,
       .generate_random_id = transport::generate_random_id,
       .get_max_payload_bytes = get_max_payload_bytes};

@@ -44,7 +44,8 @@ SimulatedHost* SimulatedJob::find_host(const Peer& peer) const {
 
 bool SimulatedJob::has_live_majority(const Membership& membership, const SimulatedHost* excluded_host) const {
   const auto is_live = [&](const Peer& peer) { return find_host(peer) != nullptr && find_host(peer) != excluded_host; };
-  return 2 * std::ranges::count_if(membership.hosts, is_live) + (is_live(membership.hosts.front()) ? 1 : 0) >
+  return 2 * std::ranges::count_if(membership.hosts, is_live) +
+             (is_live(membership.hosts[membership.tie_breaker]) ? 1 : 0) >
          std::ssize(membership.hosts);
 }
 

@@ -111,6 +111,25 @@ TEST(Takeover, RestartedHostsGiveAMinorityNoQuorum) {
   EXPECT_TRUE(job.run_until_step(kSecondNs));
 }
 
+TEST(Takeover, FormerSpareDoesNotContinueAloneWhileItsPartnerRestartsInTheMinority) {
+  SimulatedJob job(make_replay_settings(3), {});
+  job.allow_repeated_generations();
+  start_job(job);
+  job.kill_host(1);
+  ASSERT_TRUE(job.run_until_step());
+  job.start_host(0);
+  job.run_for(kSecondNs);
+  job.set_partition([](std::uint16_t source, std::uint16_t destination) { return (source < 3) != (destination < 3); });
+  ASSERT_TRUE(job.run_until_step());
+  ASSERT_TRUE(get_formation(job, 1).is_member());
+  const MembershipVersion version = get_formation(job, 1).get_version();
+  job.kill_host(2);
+  job.start_host({1, kExtraPort, 3});
+  job.run_for(30 * kSecondNs);
+  EXPECT_TRUE(job.run_until_step());
+  EXPECT_EQ(get_formation(job, 1).get_version(), version);
+}
+
 TEST(Takeover, HostsThatReturnWithTheSameCommandBecomeSparesAlthoughTheRendezvousHostIsLost) {
   SimulatedJob job(make_replay_settings(5), {});
   start_job(job);
