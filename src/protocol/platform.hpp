@@ -42,10 +42,6 @@ class Network {
   virtual void flush() = 0;
   // The bytes of flushed datagrams that still wait in this host, with the kernel's bookkeeping.
   virtual std::uint32_t get_queued_bytes() { return 0; }
-  // If it returns true, sends go through a reliable stream to `destination` until end_stream().
-  virtual bool begin_stream(const Address& /*destination*/) { return false; }
-  virtual void end_stream() {}
-  [[nodiscard]] virtual bool has_streams() const { return false; }
   // Does not block.
   virtual std::optional<Datagram> receive() = 0;
 };

@@ -70,11 +70,6 @@ RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t comm
       spin_ns_(choose_spin_duration(region_)),
       max_yield_count_(choose_yield_count(region_)),
       engine_(region_, attachment_.rank, *this, link_, statistics) {
-  const plan::Topology topology = region_.get_topology();
-  if (std::getenv("RANKSCAN_TCP") != nullptr && attachment_.socket.is_open() &&
-      topology.endpoints[topology.find_endpoint(attachment_.rank)].first_rank == attachment_.rank) {
-    link_.enable_streams();
-  }
   if (!region_.get_settings().has_exclusive_cores) {
     contention_.emplace(get_system_scheduler(), estimate_core_step_time(region_));
   } else if (get_allowed_cores().size() > 1) {
@@ -147,7 +142,7 @@ bool RankEpoch::continue_spinning(Nanoseconds now, Nanoseconds stall_ns) {
 [[gnu::hot]] void RankEpoch::sleep(protocol::PendingCall& pending, protocol::Goal goal,
                                    const protocol::Blocker& blocker, Nanoseconds wake_time) {
   if (blocker.word == nullptr) {
-    transport::wait_until_readable(link_.get_wait_descriptor(), wake_time);
+    transport::wait_until_readable(attachment_.socket.get(), wake_time);
     return;
   }
   const std::uint64_t progress_count = engine_.get_progress_count();

@@ -48,7 +48,7 @@ EpochLink::EpochLink(int socket, const protocol::EpochSettings& settings, std::u
 void EpochLink::send(const protocol::Address& destination, std::span<const protocol::Bytes> parts) {
   std::size_t sealed_bytes = kEpochOverheadBytes;
   for (const protocol::Bytes part : parts) sealed_bytes += part.size();
-  if (sealed_bytes > max_sealed_bytes_ && !is_streaming_) {
+  if (sealed_bytes > max_sealed_bytes_) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("a datagram of {} bytes exceeds max_datagram_bytes of {}",
                             sealed_bytes - kEpochOverheadBytes, max_sealed_bytes_ - kEpochOverheadBytes));
@@ -57,8 +57,7 @@ void EpochLink::send(const protocol::Address& destination, std::span<const proto
   if (!delivery_time) return;
 
   if (!send_batch_) send_batch_ = std::make_unique<SendBatch>(socket_, max_sealed_bytes_, send_timeout_ns_);
-  const std::span<std::byte> datagram =
-      is_streaming_ ? streams_->append(sealed_bytes) : send_batch_->append(destination, sealed_bytes);
+  const std::span<std::byte> datagram = send_batch_->append(destination, sealed_bytes);
   const EpochHeader header{.sender_id = sender_id_,
                            .counter = keys_.allocate_counter(sealed_bytes),
                            .epoch_id = epoch_id_,
@@ -75,9 +74,6 @@ void EpochLink::flush() {
 }
 
 std::optional<protocol::Datagram> EpochLink::receive() {
-  while (const auto frame = streams_ ? streams_->receive() : std::nullopt) {
-    if (std::optional<protocol::Datagram> datagram = open_in_place(*frame, std::nullopt)) return datagram;
-  }
   if (!receive_batch_) receive_batch_ = std::make_unique<ReceiveBatch>(socket_, max_sealed_bytes_);
   while (const std::optional<std::span<std::byte>> sealed = receive_batch_->receive()) {
     if (std::optional<protocol::Datagram> datagram = open_in_place(*sealed, receive_batch_->get_arrival_time()))

@@ -10,7 +10,6 @@
 #include "transport/datagram_batch.hpp"
 #include "transport/key_schedule.hpp"
 #include "transport/link_emulator.hpp"
-#include "transport/stream_mesh.hpp"
 #include "transport/udp_socket.hpp"
 
 namespace rankscan::transport {
@@ -34,16 +33,6 @@ class EpochLink final : public protocol::Network {
 
   void send(const protocol::Address& destination, std::span<const protocol::Bytes> parts) override;
   void flush() override;
-  void enable_streams() { streams_ = std::make_unique<StreamMesh>(socket_); }
-  [[nodiscard]] int get_wait_descriptor() const { return streams_ ? streams_->get_descriptor() : socket_; }
-  bool begin_stream(const protocol::Address& destination) override {
-    return is_streaming_ = streams_ && streams_->connect(destination);
-  }
-  void end_stream() override {
-    is_streaming_ = false;
-    streams_->flush();
-  }
-  [[nodiscard]] bool has_streams() const override { return streams_ != nullptr; }
   std::uint32_t get_queued_bytes() override { return get_send_queue_bytes(socket_); }
   // Skips datagrams that do not authenticate. Returns nullopt only once it holds no received datagram. After a
   // batch that emptied the socket it does so without another system call, so wait for readability before giving up.
@@ -61,8 +50,6 @@ class EpochLink final : public protocol::Network {
   std::uint64_t epoch_id_;
   protocol::Nanoseconds send_timeout_ns_;
   bool has_emulated_delay_;
-  bool is_streaming_ = false;
-  std::unique_ptr<StreamMesh> streams_;
   KeySchedule keys_;
   LinkEmulator emulator_;
   std::unique_ptr<SendBatch> send_batch_;

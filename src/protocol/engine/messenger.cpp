@@ -103,16 +103,7 @@ void Messenger::send_round(StepRun& run) {
     const EagerBurst burst = load_message(run, instruction, instructions.size(), send_limit);
     ++header.sequence;
     header.burst_end = burst.byte_count;
-    if (message_.get_byte_count() > kMaxShortMessageBytes && network_.begin_stream(message_.destination)) {
-      constexpr std::uint32_t kFrameBytes = 65'536;
-      header.kind = DatagramKind::kStreamed;
-      header.burst_end = message_.get_byte_count();
-      writer_.write_range(message_, {0, header.burst_end}, kFrameBytes);
-      header.kind = DatagramKind::kEager;
-      network_.end_stream();
-    } else {
-      writer_.write_range(message_, {0, burst.byte_count}, burst.datagram_bytes);
-    }
+    writer_.write_range(message_, {0, burst.byte_count}, burst.datagram_bytes);
     count_message(run, instruction);
     ++statistics_.messages;
     statistics_.bytes += message_.get_byte_count();
@@ -123,7 +114,6 @@ void Messenger::send_round(StepRun& run) {
     for (const plan::Instruction& instruction : instructions) {
       const EagerBurst burst = load_message(run, instruction, instructions.size(), send_limit);
       ++header.sequence;
-      if (message_.get_byte_count() > kMaxShortMessageBytes && network_.has_streams()) continue;
       header.burst_end = burst.byte_count;
       writer_.write_range(message_, {burst.can_repeat ? 0 : burst.byte_count, burst.byte_count}, burst.datagram_bytes);
     }
@@ -178,8 +168,6 @@ void Messenger::probe_after_silence(Nanoseconds now, std::span<const StepRun* co
     const StepRun& oldest = *waiting_runs.front();
     silence_timer_ = {estimator.get_request_delay(oldest.step, waiting_runs.size() * oldest.value_bytes),
                       LossEstimator::kMaxRequestInterval};
-    // A probe would overtake a stream. It remains the fallback for a leader that has died or left the library.
-    if (network_.has_streams() && oldest.value_bytes > kMaxShortMessageBytes) silence_timer_ = {500'000'000, 0};
     silence_timer_.restart_after_interval(now);
     has_probed_ = false;
   }

@@ -22,7 +22,6 @@ enum class DatagramKind : std::uint8_t {
   // Asks for every endpoint's input of a committed kSurvivors step. `receiver` is the index of a host, whose agent gets
   // the answer.
   kRepairRequest = 4,
-  kStreamed = 5,  // A fragment from a reliable stream.
 };
 
 struct MessageKey {

@@ -27,9 +27,6 @@ InboundPath& MessageReceiver::activate_path(std::uint32_t sender) {
 
 bool MessageReceiver::store_datagram(Nanoseconds now, const Datagram& datagram) {
   const auto header = read_header<FragmentHeader>(datagram.bytes);
-  if (header && header->kind == DatagramKind::kStreamed && header->key.receiver == receiver_) {
-    return mailbox_.store_fragment(*header, datagram.bytes.subspan(sizeof *header), 0).added_bytes != 0;
-  }
   if (!header || (header->kind != DatagramKind::kEager && header->kind != DatagramKind::kGranted)) return false;
   const MessageKey& key = header->key;
   if (key.receiver != receiver_ || key.sender >= endpoint_count_) return false;
