@@ -60,8 +60,6 @@ void Messenger::count_message(StepRun& run, const plan::Instruction& instruction
 
 Messenger::EagerBurst Messenger::load_message(const StepRun& run, const plan::Instruction& instruction,
                                               std::size_t round_send_count, std::uint32_t send_limit) {
-  // A grant for fewer bytes would add more traffic than it withholds.
-  constexpr std::uint64_t kMinEagerBytes = 4096;
   message_.destination = region_.get_endpoint_address(instruction.peer);
   message_.header.key = make_key(run, instruction);
   collect_values(get_message_values(run.get_program(), instruction), lanes_, run.entry, run.cached->stride,

@@ -37,6 +37,8 @@ struct MessageKey {
 
 // Up to this size, a needless copy of a message costs less than the round trip that would avoid it.
 inline constexpr std::uint32_t kMaxShortMessageBytes = 16'384;
+// A grant for fewer bytes would add more traffic than it withholds.
+inline constexpr std::uint64_t kMinEagerBytes = 4096;
 
 // Followed by one fragment of the message. A burst is a range of one message that is sent in ascending order.
 // A marker is a datagram without a fragment; it shows that the bytes before its offset have been sent.

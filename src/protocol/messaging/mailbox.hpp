@@ -32,6 +32,8 @@ class Mailbox {
     const ReceivedMessage* message = nullptr;  // Null if the fragment is malformed or obsolete.
     bool is_new = false;                       // This is the message's first datagram.
     std::uint32_t added_bytes = 0;
+
+    [[nodiscard]] bool has_progressed() const { return is_new || added_bytes != 0; }
   };
   // Invalidates the pointers to messages.
   StoreResult store_fragment(const FragmentHeader& header, Bytes fragment, Nanoseconds delivery_time);

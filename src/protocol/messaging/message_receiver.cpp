@@ -30,22 +30,27 @@ bool MessageReceiver::store_datagram(Nanoseconds now, const Datagram& datagram) 
   if (!header || (header->kind != DatagramKind::kEager && header->kind != DatagramKind::kGranted)) return false;
   const MessageKey& key = header->key;
   if (key.receiver != receiver_ || key.sender >= endpoint_count_) return false;
+  const Bytes fragment = datagram.bytes.subspan(sizeof(FragmentHeader));
+  // The limits do not apply to such a message, so its path's state stays out of the cache.
+  if (header->kind == DatagramKind::kEager && fragment.size() == header->position.message_bytes &&
+      fragment.size() <= kMinEagerBytes && active_senders_.empty()) {
+    return mailbox_.store_fragment(*header, fragment, datagram.delivery_time).has_progressed();
+  }
   InboundPath& path = activate_path(key.sender);
   path.record_datagram_size(datagram.bytes.size());
   if (key.step == 0) return false;  // A size probe.
 
-  const auto [message, is_new, added_bytes] =
-      mailbox_.store_fragment(*header, datagram.bytes.subspan(sizeof(FragmentHeader)), datagram.delivery_time);
-  if (message != nullptr && message->content.is_complete()) {
+  const Mailbox::StoreResult stored = mailbox_.store_fragment(*header, fragment, datagram.delivery_time);
+  if (stored.message != nullptr && stored.message->content.is_complete()) {
     path.remove_message(key);
-  } else if (is_new) {
+  } else if (stored.is_new) {
     path.expect_first_burst(*header);
     const OffsetRange withheld{header->burst_end, header->position.message_bytes};
     if (!withheld.is_empty()) ungranted_ranges_.push_back({key, withheld});
   }
   const Nanoseconds loss_time = std::max(now, datagram.delivery_time) + loss_estimator_.get_reordering_delay();
   path.record_fragment(now, datagram, *header, loss_time);
-  return is_new || added_bytes != 0;
+  return stored.has_progressed();
 }
 
 void MessageReceiver::queue_probe(const MessageKey& key, const Signature& signature) {
