@@ -18,7 +18,7 @@
 
 #include "check_call.hpp"
 #include "common/step_timer.hpp"
-#include "runtime/agent/process_info.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::benchmarks {
 namespace {
@@ -120,7 +120,7 @@ std::uint32_t fork_processes(std::uint32_t process_count) {
 }
 
 void measure_barrier(const FloorOptions& options) {
-  const std::vector<int> cpus = runtime::get_allowed_cores();
+  const std::vector<int> cpus = get_allowed_cores();
   const std::uint32_t core_count = std::min(options.process_count, static_cast<std::uint32_t>(cpus.size()));
   CoreBarrier barrier(options.process_count, core_count, options.wait == "yield");
   const std::uint32_t index = fork_processes(options.process_count);

@@ -11,13 +11,13 @@
 #include <rankscan/rankscan.hpp>
 #include <system_error>
 
-#include "transport/shared_memory.hpp"
-#include "transport/timespec.hpp"
+#include "system/clock.hpp"
+#include "system/timespec.hpp"
 
 namespace {
 
 using rankscan::Communicator;
-using rankscan::transport::get_monotonic_time;
+using rankscan::get_monotonic_time;
 
 constexpr std::int64_t kPauseNs = 200'000'000;
 // The time for which the loop runs before a fault, and after a pause.
@@ -31,7 +31,7 @@ void schedule_signal(int signal, std::int64_t time_ns) {
   event.sigev_notify = SIGEV_SIGNAL;
   event.sigev_signo = signal;
   timer_t timer{};
-  const itimerspec expiry{.it_value = rankscan::transport::to_timespec(time_ns)};
+  const itimerspec expiry{.it_value = rankscan::to_timespec(time_ns)};
   if (::timer_create(CLOCK_MONOTONIC, &event, &timer) != 0 ||
       ::timer_settime(timer, TIMER_ABSTIME, &expiry, nullptr) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot schedule a signal");

@@ -1,7 +1,7 @@
 // The replay's arithmetic for one rank of the generated night, without the scan. The argument is the book count.
 #include <benchmark/benchmark.h>
 
-#include "replay/step_kernel.hpp"
+#include "replay/kernel/step_kernel.hpp"
 
 namespace rankscan::replay {
 namespace {

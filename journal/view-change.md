@@ -10,7 +10,7 @@ sender about 0.15 ms and a hop 1.5 ms, so one broadcast to 1,000 hosts takes 150
 of a 2 s timeout. All hosts time out in the same millisecond. If each reports to all, as in the first executable model,
 that is a million messages a round.
 
-All figures are simulated time from `tests/unit/protocol/view_change_cluster.hpp`: those costs, 10 µs to receive, and a
+All figures are simulated time from `tests/unit/protocol/view_change/view_change_cluster.hpp`: those costs, 10 µs to receive, and a
 socket of 256 datagrams. They are deterministic. None is from real machines.
 
 ## Design

@@ -1,4 +1,4 @@
-/* The view change of src/protocol/view_change.cpp and view_change/consensus_state.cpp, with one lane on each host.
+/* The view change of src/protocol/view_change/view_change.cpp and view_change/consensus_state.cpp, with one lane on each host.
  *
  * The communicator is on the hosts in the bitmap GROUP; the job's other hosts only vote and relay. A host may merge any
  * host's current state at any time or never, and one earlier state of any host is in flight, for any host to merge any

@@ -1,4 +1,4 @@
-/* WakeWord of src/protocol/shared_state.hpp, with a leader that may die between any two memory accesses.
+/* WakeWord of src/protocol/shared_region/shared_state.hpp, with a leader that may die between any two memory accesses.
  *
  * Property: no rank sleeps forever, even without a timeout. Each BUG_ macro must give an invalid end state. */
 #define SLEEPERS 2

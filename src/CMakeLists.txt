@@ -1,34 +1,46 @@
-# rankscan_core holds every layer with internal symbols visible; the command and the tests link it.
-# The shared library that users link exports the public API only.
-file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS
-     base/*.cpp system/*.cpp operators/*.cpp plan/*.cpp protocol/*.cpp transport/*.cpp job/*.cpp runtime/*.cpp loop/*.cpp)
-add_library(rankscan_objects OBJECT ${core_sources})
-target_include_directories(rankscan_objects PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(rankscan_objects PUBLIC fmt::fmt nlohmann_json::nlohmann_json PkgConfig::sodium
-                                              PkgConfig::xxhash Threads::Threads)
+include(${PROJECT_SOURCE_DIR}/cmake/layers.cmake)
+
+add_layer(base fmt::fmt PkgConfig::xxhash)
+add_layer(system rankscan_base Threads::Threads)
+add_layer(operators rankscan_base)
+add_layer(plan rankscan_base)
+add_layer(protocol rankscan_plan rankscan_operators)
+add_layer(transport rankscan_protocol rankscan_system PkgConfig::sodium)
+add_layer(job rankscan_transport nlohmann_json::nlohmann_json)
+add_layer(rank rankscan_job)
+# These two see only the public headers of the layers that implement them.
+add_layer(loop rankscan_system nlohmann_json::nlohmann_json)
+target_link_libraries(rankscan_loop INTERFACE $<LINK_ONLY:rankscan_rank>)
+add_layer(c_api)
+add_layer(agent rankscan_job)
+add_layer(launcher rankscan_agent)
+
 if(RANKSCAN_IPSEC_MB_LIBRARY)
   set_source_files_properties(transport/vaes_aead.cpp PROPERTIES COMPILE_DEFINITIONS RANKSCAN_HAS_IPSEC_MB)
-  target_link_libraries(rankscan_objects PUBLIC ${RANKSCAN_IPSEC_MB_LIBRARY})
+  target_link_libraries(rankscan_transport PUBLIC ${RANKSCAN_IPSEC_MB_LIBRARY})
 endif()
 
-add_library(rankscan_core STATIC)
-target_link_libraries(rankscan_core PUBLIC rankscan_objects)
+# All C++ layers with their internal symbols, for the command and the tests.
+add_library(rankscan_core INTERFACE)
+target_link_libraries(rankscan_core INTERFACE rankscan_launcher rankscan_loop rankscan_rank)
 
+# What users link. It exports the public API only, and contains neither the agent nor the launcher.
 add_library(rankscan SHARED)
 add_library(rankscan::rankscan ALIAS rankscan)
-target_link_libraries(rankscan PRIVATE $<BUILD_INTERFACE:rankscan_objects>)
+foreach(layer IN ITEMS base operators rank loop c_api)
+  target_sources(rankscan PRIVATE $<TARGET_OBJECTS:rankscan_${layer}>)
+endforeach()
+target_link_libraries(rankscan PRIVATE $<BUILD_INTERFACE:rankscan_loop>)
 target_include_directories(rankscan PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                            $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
-target_link_options(rankscan PRIVATE LINKER:--exclude-libs,ALL)
+target_link_options(rankscan PRIVATE LINKER:--exclude-libs,ALL,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set_property(TARGET rankscan APPEND PROPERTY LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_compile_features(rankscan PUBLIC cxx_std_20)
 set_target_properties(rankscan PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
 
 # The library spawns it under a foreign launcher, and finds it in its own directory.
 add_executable(rankscan_agent_program agent/main.cpp)
-target_link_libraries(rankscan_agent_program PRIVATE rankscan_objects)
+target_link_libraries(rankscan_agent_program PRIVATE rankscan_agent)
 set_target_properties(rankscan_agent_program PROPERTIES OUTPUT_NAME rankscan-agent
                                                         RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
 add_dependencies(rankscan rankscan_agent_program)
-
-add_subdirectory(c_api)
-add_subdirectory(cli)

@@ -13,7 +13,7 @@
 #include "replay/generator.hpp"
 #include "replay/input/book_renumbering.hpp"
 #include "replay/input/event_stream.hpp"
-#include "replay/partition.hpp"
+#include "replay/input/partition.hpp"
 
 namespace rankscan::replay {
 

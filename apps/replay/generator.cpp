@@ -5,7 +5,7 @@
 #include <numeric>
 
 #include "replay/input/input_error.hpp"
-#include "replay/word_vector.hpp"
+#include "replay/kernel/word_vector.hpp"
 
 namespace rankscan::replay {
 namespace {

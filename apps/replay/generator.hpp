@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "replay/event_block.hpp"
+#include "replay/kernel/event_block.hpp"
 
 namespace rankscan::replay {
 

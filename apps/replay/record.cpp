@@ -1,6 +1,6 @@
 #include "replay/record.hpp"
 
-#include "replay/word_vector.hpp"
+#include "replay/kernel/word_vector.hpp"
 
 namespace rankscan::replay {
 namespace {

@@ -8,7 +8,7 @@
 #include "rankscan/affine.hpp"
 #include "rankscan/step_loop.hpp"
 #include "replay/config.hpp"
-#include "replay/step_kernel.hpp"
+#include "replay/kernel/step_kernel.hpp"
 
 namespace rankscan::replay {
 

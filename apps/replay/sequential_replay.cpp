@@ -1,7 +1,7 @@
 #include "replay/sequential_replay.hpp"
 
-#include "replay/checked_arithmetic.hpp"
 #include "replay/event_source.hpp"
+#include "replay/kernel/checked_arithmetic.hpp"
 #include "replay/record.hpp"
 
 namespace rankscan::replay {

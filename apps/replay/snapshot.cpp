@@ -6,7 +6,7 @@
 
 #include "loop/snapshot.hpp"
 #include "replay/input/input_error.hpp"
-#include "replay/step_kernel.hpp"
+#include "replay/kernel/step_kernel.hpp"
 
 namespace rankscan::replay {
 

@@ -8,12 +8,11 @@
 #include <string>
 
 #include "check_call.hpp"
-#include "transport/file_descriptor.hpp"
+#include "system/file_descriptor.hpp"
 
 namespace rankscan::benchmarks {
 
 using Clock = std::chrono::steady_clock;
-using transport::FileDescriptor;
 
 void check_deadline(Clock::time_point deadline, const char* activity);
 

@@ -1,11 +1,13 @@
 // Options of Communicator::connect.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace rankscan {
@@ -25,6 +27,21 @@ enum class Parenthesisation : std::uint8_t {
   // results need not be reproduced elsewhere. See journal/canonical-tree.md.
   kLayout,
 };
+
+inline constexpr std::array<std::string_view, 3> kAgreementNames = {"uniform", "survivors", "none"};
+
+// The name as `--agreement` spells it.
+constexpr std::string_view get_agreement_name(Agreement agreement) {
+  const auto index = static_cast<std::size_t>(agreement);
+  return index < kAgreementNames.size() ? kAgreementNames[index] : "unknown";
+}
+
+constexpr std::optional<Agreement> parse_agreement(std::string_view name) {
+  for (std::size_t index = 0; index < kAgreementNames.size(); ++index) {
+    if (kAgreementNames[index] == name) return static_cast<Agreement>(index);
+  }
+  return std::nullopt;
+}
 
 inline constexpr std::chrono::nanoseconds kNoTimeout = std::chrono::nanoseconds::max();
 

@@ -3,11 +3,11 @@
 
 #include <csignal>
 
+#include "agent/agent.hpp"
 #include "base/field_codec.hpp"
 #include "job/agent_start.hpp"
-#include "runtime/agent/agent.hpp"
-#include "runtime/agent/process_info.hpp"
-#include "runtime/environment.hpp"
+#include "job/environment.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::runtime {
 namespace {
@@ -49,7 +49,7 @@ int run_agent() {
     raise_descriptor_limit(0, "the ranks");
     Agent agent(receive_options());
     send_reply({});
-    while (!agent.is_done()) agent.run_once(protocol::kNever);
+    while (!agent.is_done()) agent.run_once(kNever);
     return EXIT_SUCCESS;
   } catch (const Error& error) {
     send_reply({error.status().code(), error.status().message()});

@@ -17,7 +17,7 @@ struct AgentStartRequest {
   int rank = 0;
   int rank_count = 1;
   int local_rank_count = 1;
-  protocol::Nanoseconds recover_timeout_ns = 0;
+  Nanoseconds recover_timeout_ns = 0;
   std::string rendezvous;
   protocol::Key key{};
 

@@ -14,9 +14,6 @@
 namespace rankscan::protocol {
 
 using Step = std::uint64_t;
-using rankscan::add_duration;
-using rankscan::kNever;
-using rankscan::Nanoseconds;
 
 inline constexpr Step kNoStep = UINT64_MAX;
 inline constexpr std::size_t kMaxMessageBytes = 1000;  // Longer error messages are truncated.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "protocol/index_ranges.hpp"
+#include "base/index_ranges.hpp"
 
 namespace rankscan::protocol {
 namespace {

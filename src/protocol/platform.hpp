@@ -14,8 +14,6 @@
 
 namespace rankscan::protocol {
 
-using rankscan::Bytes;
-
 // Returns nullopt if `bytes` is too short.
 template <typename Header>
 std::optional<Header> read_header(Bytes bytes) {

@@ -10,7 +10,7 @@
 namespace rankscan::transport {
 namespace {
 
-constexpr std::size_t kTimeBytes = sizeof(protocol::Nanoseconds);
+constexpr std::size_t kTimeBytes = sizeof(Nanoseconds);
 constexpr std::size_t kNonceOffset = offsetof(ControlHeader, cookie);
 
 static_assert(kControlOverheadBytes == sizeof(ControlHeader) + kTimeBytes + kTagBytes);
@@ -23,12 +23,12 @@ ControlChannel::ControlChannel(int socket, const protocol::Key& job_key, const p
   ::randombytes_buf(cookie_.data(), cookie_.size());
 }
 
-void ControlChannel::send(const protocol::Address& destination, protocol::Bytes plaintext) {
+void ControlChannel::send(const protocol::Address& destination, Bytes plaintext) {
   if (plaintext.size() > kMaxControlBytes) {
     throw Error(StatusCode::kInvalidArgument, fmt::format("a control message of {} bytes exceeds the limit of {} bytes",
                                                           plaintext.size(), kMaxControlBytes));
   }
-  const std::optional<protocol::Nanoseconds> delivery_time = emulator_.draw_delivery_time();
+  const std::optional<Nanoseconds> delivery_time = emulator_.draw_delivery_time();
   if (!delivery_time) return;
 
   ControlHeader header{.cookie = cookie_};
@@ -68,9 +68,9 @@ std::optional<std::string> ControlChannel::describe_mismatch() const {
                      kProtocolVersion);
 }
 
-std::optional<protocol::Datagram> ControlChannel::decrypt(protocol::Bytes sealed) {
+std::optional<protocol::Datagram> ControlChannel::decrypt(Bytes sealed) {
   const unsigned char* const header = as_unsigned_chars(sealed.data());
-  const protocol::Bytes body = sealed.subspan(sizeof(ControlHeader));
+  const Bytes body = sealed.subspan(sizeof(ControlHeader));
   std::byte* const plaintext = buffers_->plaintext.data();
   if (::crypto_aead_xchacha20poly1305_ietf_decrypt(as_unsigned_chars(plaintext), nullptr, nullptr,
                                                    as_unsigned_chars(body.data()), body.size(), header,

@@ -29,7 +29,7 @@ class ControlChannel {
   ControlChannel(int socket, const protocol::Key& job_key, const protocol::LinkEmulation& link = {});
 
   // Sends at once. Throws Error(kInvalidArgument) if `plaintext` exceeds kMaxControlBytes.
-  void send(const protocol::Address& destination, protocol::Bytes plaintext);
+  void send(const protocol::Address& destination, Bytes plaintext);
 
   // Returns the plaintext, valid until the next call, or nullopt if `sealed` does not authenticate. A datagram with
   // another key or protocol version is answered with a shorter, unauthenticated rejection notice.
@@ -52,7 +52,7 @@ class ControlChannel {
     std::array<std::byte, kMaxUdpPayloadBytes> plaintext;
   };
 
-  std::optional<protocol::Datagram> decrypt(protocol::Bytes sealed);
+  std::optional<protocol::Datagram> decrypt(Bytes sealed);
   void send_rejection(const protocol::Address& peer, const ControlHeader& header);
   void on_rejection(const RawDatagram& datagram);
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "transport/shared_memory.hpp"
-#include "transport/timespec.hpp"
+#include "system/clock.hpp"
+#include "system/timespec.hpp"
 #include "transport/udp_socket.hpp"
 
 namespace rankscan::transport {
@@ -22,7 +22,7 @@ static_assert(kSendBufferBytes >= kMaxUdpPayloadBytes);
 
 }  // namespace
 
-SendBatch::SendBatch(int socket, std::size_t max_datagram_bytes, protocol::Nanoseconds timeout_ns)
+SendBatch::SendBatch(int socket, std::size_t max_datagram_bytes, Nanoseconds timeout_ns)
     : socket_(socket),
       min_offload_bytes_(std::min<std::size_t>(max_datagram_bytes, protocol::kBaseDatagramBytes)),
       timeout_ns_(timeout_ns),
@@ -83,9 +83,9 @@ void SendBatch::flush() {
 // The kernel refuses the offload if the route's MTU is smaller than a datagram, or its device computes no checksums.
 void SendBatch::send_unsegmented(std::size_t index) const {
   const protocol::Address destination = destinations_[index].to_address();
-  protocol::Bytes rest(static_cast<const std::byte*>(vectors_[index].iov_base), vectors_[index].iov_len);
+  Bytes rest(static_cast<const std::byte*>(vectors_[index].iov_base), vectors_[index].iov_len);
   while (!rest.empty()) {
-    const protocol::Bytes datagram = rest.first(std::min<std::size_t>(rest.size(), offloads_[index].datagram_bytes));
+    const Bytes datagram = rest.first(std::min<std::size_t>(rest.size(), offloads_[index].datagram_bytes));
     send_datagram(socket_, destination, datagram);
     rest = rest.subspan(datagram.size());
   }
@@ -148,11 +148,11 @@ bool ReceiveBatch::refill() {
   if (count <= 0) return false;
   message_count_ = static_cast<std::size_t>(count);
 
-  constexpr protocol::Nanoseconds kMinClockStepNs = 200'000;
+  constexpr Nanoseconds kMinClockStepNs = 200'000;
   timespec real_time{};
   ::clock_gettime(CLOCK_REALTIME, &real_time);
   refill_time_ = get_monotonic_time();
-  const protocol::Nanoseconds offset_ns = to_nanoseconds(real_time) - refill_time_;
+  const Nanoseconds offset_ns = to_nanoseconds(real_time) - refill_time_;
   has_clock_stepped_ = std::abs(offset_ns - clock_offset_ns_) >= kMinClockStepNs || (has_clock_stepped_ && was_full);
   clock_offset_ns_ = offset_ns;
   return true;

@@ -21,14 +21,14 @@ inline constexpr std::size_t kMaxBatchDatagrams = 32;
 class SendBatch {
  public:
   // `timeout_ns` limits the wait of each flush for room in the socket's send buffer.
-  SendBatch(int socket, std::size_t max_datagram_bytes, protocol::Nanoseconds timeout_ns);
+  SendBatch(int socket, std::size_t max_datagram_bytes, Nanoseconds timeout_ns);
 
   // Queues a datagram of at most max_datagram_bytes, which the caller writes before the next call.
   std::span<std::byte> append(const protocol::Address& destination, std::size_t byte_count);
   void flush();
 
   // When the first of the queued datagrams was appended.
-  [[nodiscard]] protocol::Nanoseconds get_start_time() const { return start_time_; }
+  [[nodiscard]] Nanoseconds get_start_time() const { return start_time_; }
 
  private:
   // The control message UDP_SEGMENT.
@@ -42,8 +42,8 @@ class SendBatch {
 
   int socket_;
   std::size_t min_offload_bytes_;
-  protocol::Nanoseconds timeout_ns_;
-  protocol::Nanoseconds start_time_ = 0;
+  Nanoseconds timeout_ns_;
+  Nanoseconds start_time_ = 0;
   bool is_offload_enabled_;
   std::size_t message_count_ = 0;
   std::size_t used_bytes_ = 0;
@@ -62,7 +62,7 @@ class ReceiveBatch {
   // Returns the next datagram, valid until the next call. Skips those above max_datagram_bytes. Does not block.
   std::optional<std::span<std::byte>> receive();
   // The monotonic time at which the latest returned datagram reached this host.
-  [[nodiscard]] protocol::Nanoseconds get_arrival_time() const { return arrival_time_; }
+  [[nodiscard]] Nanoseconds get_arrival_time() const { return arrival_time_; }
 
  private:
   static constexpr std::size_t kSlotCount = 8;
@@ -80,11 +80,10 @@ class ReceiveBatch {
   std::size_t next_index_ = 0;
   std::span<std::byte> unread_bytes_;  // Of the current message.
   std::size_t datagram_bytes_ = 0;
-  protocol::Nanoseconds refill_time_ = 0;
-  protocol::Nanoseconds clock_offset_ns_ =
-      0;                            // CLOCK_REALTIME, which the kernel's timestamps use, less CLOCK_MONOTONIC.
-  bool has_clock_stepped_ = false;  // The socket may hold timestamps from before the offset changed.
-  protocol::Nanoseconds arrival_time_ = 0;
+  Nanoseconds refill_time_ = 0;
+  Nanoseconds clock_offset_ns_ = 0;  // CLOCK_REALTIME, which the kernel's timestamps use, less CLOCK_MONOTONIC.
+  bool has_clock_stepped_ = false;   // The socket may hold timestamps from before the offset changed.
+  Nanoseconds arrival_time_ = 0;
   std::unique_ptr<std::byte[]> buffer_;
   std::array<iovec, kSlotCount> vectors_{};
   std::array<mmsghdr, kSlotCount> messages_{};

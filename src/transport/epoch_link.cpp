@@ -27,7 +27,7 @@ AeadMessage split_datagram(std::span<std::byte> datagram) {
 
 }  // namespace
 
-std::optional<std::uint64_t> peek_epoch_id(protocol::Bytes sealed) {
+std::optional<std::uint64_t> peek_epoch_id(Bytes sealed) {
   if (sealed.size() < kEpochOverheadBytes) return std::nullopt;
   const EpochHeader header = *protocol::read_header<EpochHeader>(sealed);
   if (header.preamble != EpochHeader().preamble) return std::nullopt;
@@ -35,7 +35,7 @@ std::optional<std::uint64_t> peek_epoch_id(protocol::Bytes sealed) {
 }
 
 EpochLink::EpochLink(int socket, const protocol::EpochSettings& settings, std::uint32_t sender_id,
-                     protocol::Nanoseconds send_timeout_ns)
+                     Nanoseconds send_timeout_ns)
     : socket_(socket),
       sender_id_(sender_id),
       max_sealed_bytes_(std::min(settings.max_datagram_bytes + kEpochOverheadBytes, kMaxUdpPayloadBytes)),
@@ -45,15 +45,15 @@ EpochLink::EpochLink(int socket, const protocol::EpochSettings& settings, std::u
       keys_(settings),
       emulator_(settings.link) {}
 
-void EpochLink::send(const protocol::Address& destination, std::span<const protocol::Bytes> parts) {
+void EpochLink::send(const protocol::Address& destination, std::span<const Bytes> parts) {
   std::size_t sealed_bytes = kEpochOverheadBytes;
-  for (const protocol::Bytes part : parts) sealed_bytes += part.size();
+  for (const Bytes part : parts) sealed_bytes += part.size();
   if (sealed_bytes > max_sealed_bytes_) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("a datagram of {} bytes exceeds max_datagram_bytes of {}",
                             sealed_bytes - kEpochOverheadBytes, max_sealed_bytes_ - kEpochOverheadBytes));
   }
-  const std::optional<protocol::Nanoseconds> delivery_time = emulator_.draw_delivery_time();
+  const std::optional<Nanoseconds> delivery_time = emulator_.draw_delivery_time();
   if (!delivery_time) return;
 
   if (!send_batch_) send_batch_ = std::make_unique<SendBatch>(socket_, max_sealed_bytes_, send_timeout_ns_);
@@ -65,7 +65,7 @@ void EpochLink::send(const protocol::Address& destination, std::span<const proto
   std::memcpy(datagram.data(), &header, sizeof header);
   // The parts may be in shared memory that changes concurrently, so the cipher reads only this private copy.
   std::byte* position = datagram.data() + sizeof header;
-  for (const protocol::Bytes part : parts) position = std::copy(part.begin(), part.end(), position);
+  for (const Bytes part : parts) position = std::copy(part.begin(), part.end(), position);
   keys_.seal(split_datagram(datagram));
 }
 
@@ -82,7 +82,7 @@ std::optional<protocol::Datagram> EpochLink::receive() {
   return std::nullopt;
 }
 
-std::optional<protocol::Datagram> EpochLink::open(protocol::Bytes sealed) {
+std::optional<protocol::Datagram> EpochLink::open(Bytes sealed) {
   if (sealed.size() > max_sealed_bytes_) return std::nullopt;
   if (!open_buffer_) open_buffer_ = std::make_unique_for_overwrite<std::byte[]>(max_sealed_bytes_);
   std::copy(sealed.begin(), sealed.end(), open_buffer_.get());
@@ -90,11 +90,11 @@ std::optional<protocol::Datagram> EpochLink::open(protocol::Bytes sealed) {
 }
 
 std::optional<protocol::Datagram> EpochLink::open_in_place(std::span<std::byte> sealed,
-                                                           std::optional<protocol::Nanoseconds> arrival_time) {
+                                                           std::optional<Nanoseconds> arrival_time) {
   if (peek_epoch_id(sealed) != epoch_id_) return std::nullopt;
   const EpochHeader header = *protocol::read_header<EpochHeader>(sealed);
   if (!keys_.open(header.counter, split_datagram(sealed))) return std::nullopt;
-  const protocol::Bytes plaintext = sealed.subspan(sizeof(EpochHeader), sealed.size() - kEpochOverheadBytes);
+  const Bytes plaintext = sealed.subspan(sizeof(EpochHeader), sealed.size() - kEpochOverheadBytes);
   if (has_emulated_delay_) return protocol::Datagram{.bytes = plaintext, .delivery_time = header.timestamp};
   return protocol::Datagram{.bytes = plaintext, .transit_ns = arrival_time ? *arrival_time - header.timestamp : 0};
 }

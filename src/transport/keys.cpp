@@ -6,9 +6,9 @@
 
 #include <array>
 
-#include "transport/file_descriptor.hpp"
+#include "system/file_descriptor.hpp"
+#include "system/system_error.hpp"
 #include "transport/sodium_support.hpp"
-#include "transport/system_error.hpp"
 
 namespace rankscan::transport {
 namespace {

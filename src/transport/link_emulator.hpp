@@ -13,7 +13,7 @@ class LinkEmulator {
   explicit LinkEmulator(const protocol::LinkEmulation& link);
 
   // Returns nullopt if the next datagram is lost. Otherwise its delivery time, or 0 if the link has no delay.
-  std::optional<protocol::Nanoseconds> draw_delivery_time();
+  std::optional<Nanoseconds> draw_delivery_time();
 
  private:
   protocol::LinkEmulation link_;

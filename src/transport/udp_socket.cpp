@@ -15,9 +15,10 @@
 #include <cstring>
 #include <utility>
 
-#include "transport/shared_memory.hpp"
-#include "transport/system_error.hpp"
-#include "transport/timespec.hpp"
+#include "system/clock.hpp"
+#include "system/polling.hpp"
+#include "system/system_error.hpp"
+#include "system/timespec.hpp"
 
 namespace rankscan::transport {
 namespace {
@@ -49,13 +50,6 @@ int get_option(int socket, int level, int name) {
 void enlarge_buffers(int socket) {
   set_option(socket, SOL_SOCKET, SO_RCVBUF, kDefaultSocketBufferBytes);
   set_option(socket, SOL_SOCKET, SO_SNDBUF, kDefaultSocketBufferBytes);
-}
-
-bool wait_for_event(int descriptor, short event, protocol::Nanoseconds deadline) {
-  pollfd entry{.fd = descriptor, .events = event};
-  if (deadline == protocol::kNever) return ::ppoll(&entry, 1, nullptr, nullptr) > 0;
-  const timespec timeout = to_timespec(deadline - get_monotonic_time());
-  return ::ppoll(&entry, 1, &timeout, nullptr) > 0;
 }
 
 // The error may be temporary, so it fails nothing. But if it persists, the timeout that follows cannot name it.
@@ -141,10 +135,6 @@ Route find_route(const protocol::Address& peer) {
   return {{get_bound_address(socket.get()).ip, 0}, std::min(payload_bytes, kMaxUdpPayloadBytes)};
 }
 
-bool wait_until_readable(int descriptor, protocol::Nanoseconds deadline) {
-  return wait_for_event(descriptor, POLLIN, deadline);
-}
-
 std::optional<RawDatagram> receive_datagram(int socket, std::span<std::byte> buffer) {
   while (true) {
     SocketAddress source;
@@ -158,7 +148,7 @@ std::optional<RawDatagram> receive_datagram(int socket, std::span<std::byte> buf
   }
 }
 
-void send_datagram(int socket, const protocol::Address& destination, protocol::Bytes bytes) {
+void send_datagram(int socket, const protocol::Address& destination, Bytes bytes) {
   SocketAddress address(destination);
   iovec vector{const_cast<std::byte*>(bytes.data()), bytes.size()};
   mmsghdr message{
@@ -166,9 +156,9 @@ void send_datagram(int socket, const protocol::Address& destination, protocol::B
   send_datagrams(socket, {&message, 1});
 }
 
-std::size_t send_datagrams(int socket, std::span<mmsghdr> messages, protocol::Nanoseconds timeout_ns) {
+std::size_t send_datagrams(int socket, std::span<mmsghdr> messages, Nanoseconds timeout_ns) {
   const std::size_t message_count = messages.size();
-  std::optional<protocol::Nanoseconds> deadline;
+  std::optional<Nanoseconds> deadline;
   while (!messages.empty()) {
     const int sent_count = ::sendmmsg(socket, messages.data(), static_cast<unsigned>(messages.size()), MSG_DONTWAIT);
     if (sent_count > 0) {
@@ -177,7 +167,7 @@ std::size_t send_datagrams(int socket, std::span<mmsghdr> messages, protocol::Na
       report_send_error(errno, messages.front().msg_hdr);
       messages = messages.subspan(1);  // The error concerns one destination, so the others are still served.
     } else {
-      const protocol::Nanoseconds now = get_monotonic_time();
+      const Nanoseconds now = get_monotonic_time();
       if (!deadline) deadline = now + timeout_ns;
       if (now >= *deadline) break;
       wait_for_event(socket, POLLOUT, *deadline);

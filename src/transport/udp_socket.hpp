@@ -7,8 +7,8 @@
 #include <span>
 
 #include "protocol/platform.hpp"
+#include "system/file_descriptor.hpp"
 #include "transport/address.hpp"
-#include "transport/file_descriptor.hpp"
 
 namespace rankscan::transport {
 
@@ -17,7 +17,7 @@ inline constexpr std::uint32_t kMaxUdpPayloadBytes = 65507;
 inline constexpr std::size_t kDefaultSocketBufferBytes = std::size_t{16} << 20;
 
 // Long enough for a busy interface to drain, and short against any call's timeout.
-inline constexpr protocol::Nanoseconds kSendTimeoutNs = 20'000'000;
+inline constexpr Nanoseconds kSendTimeoutNs = 20'000'000;
 
 // Inclusive. The default lets the kernel choose.
 struct PortRange {
@@ -49,11 +49,8 @@ struct Route {
 // Asks the kernel's routing table; nothing is sent. Throws Error(kUnavailable) if there is no route.
 Route find_route(const protocol::Address& peer);
 
-// Returns true once `descriptor` is readable, or false at `deadline` (monotonic, or kNever) or after a signal.
-bool wait_until_readable(int descriptor, protocol::Nanoseconds deadline);
-
 struct RawDatagram {
-  protocol::Bytes bytes;  // A prefix of the caller's buffer.
+  Bytes bytes;  // A prefix of the caller's buffer.
   protocol::Address source;
 };
 
@@ -61,9 +58,9 @@ struct RawDatagram {
 std::optional<RawDatagram> receive_datagram(int socket, std::span<std::byte> buffer);
 // Waits briefly while the send buffer is full. Any other failure is a lost datagram. A process prints a warning
 // the first time that it gets each error that shows a wrong firewall rule or route.
-void send_datagram(int socket, const protocol::Address& destination, protocol::Bytes bytes);
+void send_datagram(int socket, const protocol::Address& destination, Bytes bytes);
 // The same for several datagrams, in as few system calls as possible. Returns how many the kernel sent or refused
 // before the timeout; it sets msg_len of those that it sent.
-std::size_t send_datagrams(int socket, std::span<mmsghdr> messages, protocol::Nanoseconds timeout_ns = kSendTimeoutNs);
+std::size_t send_datagrams(int socket, std::span<mmsghdr> messages, Nanoseconds timeout_ns = kSendTimeoutNs);
 
 }  // namespace rankscan::transport

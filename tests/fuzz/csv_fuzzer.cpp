@@ -9,7 +9,7 @@
 #include "replay/input/input_error.hpp"
 #include "replay/input/trade_file.hpp"
 #include "replay/input/trade_file_writer.hpp"
-#include "unit/trade_input/temporary_file.hpp"
+#include "unit/replay/input/temporary_file.hpp"
 
 namespace rankscan::replay {
 namespace {

@@ -15,8 +15,8 @@ constexpr std::size_t kMaxResizeBytes = 2048;
 
 }  // namespace
 
-protocol::Bytes FuzzInput::take_bytes(std::size_t max_count) {
-  const protocol::Bytes bytes = rest_.first(std::min(max_count, rest_.size()));
+Bytes FuzzInput::take_bytes(std::size_t max_count) {
+  const Bytes bytes = rest_.first(std::min(max_count, rest_.size()));
   rest_ = rest_.subspan(bytes.size());
   return bytes;
 }
@@ -38,7 +38,7 @@ void FuzzInput::apply_edit(ByteVector& datagram) {
   } else if (edit == Edit::kOverwrite) {
     std::ranges::copy(take_bytes(existing_count), position);
   } else if (edit == Edit::kInsert) {
-    const protocol::Bytes bytes = take_bytes(byte_count);
+    const Bytes bytes = take_bytes(byte_count);
     datagram.insert(position, bytes.begin(), bytes.end());
   } else if (edit == Edit::kErase) {
     datagram.erase(position, position + existing_count);
@@ -53,10 +53,10 @@ ByteVector FuzzInput::take_datagram(const std::vector<ByteVector>& originals) {
   return {datagram.begin(), datagram.end()};
 }
 
-void RecordingNetwork::send(const protocol::Address& destination, std::span<const protocol::Bytes> parts) {
+void RecordingNetwork::send(const protocol::Address& destination, std::span<const Bytes> parts) {
   destinations.push_back(destination);
   ByteVector& datagram = datagrams.emplace_back();
-  for (const protocol::Bytes part : parts) datagram.insert(datagram.end(), part.begin(), part.end());
+  for (const Bytes part : parts) datagram.insert(datagram.end(), part.begin(), part.end());
 }
 
 void check_property(bool holds, const char* property) {

@@ -24,10 +24,10 @@ class FuzzInput {
   ByteVector take_datagram(const std::vector<ByteVector>& originals);
 
  private:
-  protocol::Bytes take_bytes(std::size_t max_count);
+  Bytes take_bytes(std::size_t max_count);
   void apply_edit(ByteVector& datagram);
 
-  protocol::Bytes rest_;
+  Bytes rest_;
 };
 
 // Passes the input, a datagram at a time, to a harness that is constructed once for all inputs.
@@ -40,7 +40,7 @@ int run_persistent_harness(const std::uint8_t* data, std::size_t size) {
 
 // Keeps what is sent, and receives nothing.
 struct RecordingNetwork final : protocol::Network {
-  void send(const protocol::Address& destination, std::span<const protocol::Bytes> parts) override;
+  void send(const protocol::Address& destination, std::span<const Bytes> parts) override;
   void flush() override {}
   std::optional<protocol::Datagram> receive() override { return std::nullopt; }
 

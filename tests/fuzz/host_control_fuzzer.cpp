@@ -2,10 +2,10 @@
 #include <algorithm>
 
 #include "fuzz/fuzz_input.hpp"
-#include "protocol/host_control.hpp"
-#include "protocol/rank_engine.hpp"
+#include "protocol/engine/host_control.hpp"
+#include "protocol/engine/rank_engine.hpp"
 #include "rankscan/typed_call.hpp"
-#include "transport/shared_memory.hpp"
+#include "system/shared_memory.hpp"
 
 namespace rankscan::fuzz {
 namespace {
@@ -42,7 +42,7 @@ struct Host final : Platform {
   void notify_agent() override { check_property(false, "no rank raises a cause"); }
 
   EpochConfig config;
-  transport::SharedMapping mapping{transport::create_shared_memory(get_shared_region_bytes(config))};
+  SharedMapping mapping{create_shared_memory(get_shared_region_bytes(config))};
   RecordingNetwork network;
   HostControl control{mapping.get_address(), config, *this, network};
   Statistics statistics;

@@ -3,7 +3,7 @@
 
 #include "fuzz/fuzz_input.hpp"
 #include "protocol/messaging/mailbox.hpp"
-#include "protocol/shared_region.hpp"
+#include "protocol/shared_region/shared_region.hpp"
 
 namespace rankscan::fuzz {
 namespace {

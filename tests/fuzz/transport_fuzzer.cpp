@@ -28,7 +28,7 @@ class Harness {
       EpochLink epoch_sender(socket.get(), settings, 1);
       for (const std::size_t byte_count : {0U, 33U, settings.max_datagram_bytes}) {
         const ByteVector plaintext(byte_count, std::byte{'x'});
-        epoch_sender.send(socket.address, std::array{protocol::Bytes(plaintext)});
+        epoch_sender.send(socket.address, std::array{Bytes(plaintext)});
         epoch_sender.flush();
         record_datagram(socket, plaintext);
         control_sender.send(socket.address, plaintext);
@@ -55,7 +55,7 @@ class Harness {
 
  private:
   void record_datagram(LoopbackSocket& socket, const ByteVector& plaintext) {
-    const protocol::Bytes sealed = socket.receive().bytes;
+    const Bytes sealed = socket.receive().bytes;
     originals_.emplace_back(sealed.begin(), sealed.end());
     plaintexts_.push_back(plaintext);
   }

@@ -1,7 +1,7 @@
 // Authenticated but arbitrary messages at one host's view change.
 #include "fuzz/fuzz_input.hpp"
-#include "protocol/view_change.hpp"
 #include "protocol/view_change/overlay_message.hpp"
+#include "protocol/view_change/view_change.hpp"
 
 namespace rankscan::fuzz {
 namespace {

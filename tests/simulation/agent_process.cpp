@@ -6,6 +6,8 @@
 #include <array>
 #include <new>
 
+#include "system/polling.hpp"
+
 namespace rankscan::simulation {
 namespace {
 
@@ -65,7 +67,7 @@ protocol::HostReport AgentProcess::freeze_host() {
   return report;
 }
 
-void AgentProcess::deliver_datagram(protocol::Bytes datagram) {
+void AgentProcess::deliver_datagram(Bytes datagram) {
   if (!datagram.empty() && datagram.front() == kOverlayTag.front()) {
     overlay_.on_datagram(get_time(), datagram.subspan(1));
   } else if (const auto cause = control_.on_datagram(datagram)) {
@@ -80,7 +82,7 @@ void AgentProcess::run_view_change() {
     epoch.history.silent_hosts = state.proposal.value().silent_hosts.list_below(config_.settings.host_count);
   }
   for (const protocol::OutgoingDatagram& datagram : overlay_.on_tick(get_time())) {
-    send(config_.agent_addresses[datagram.host], std::array<protocol::Bytes, 2>{kOverlayTag, datagram.bytes});
+    send(config_.agent_addresses[datagram.host], std::array<Bytes, 2>{kOverlayTag, datagram.bytes});
   }
   if (const auto& decision = view_change_.get_decision()) {
     epoch.history.repair_host = std::max(epoch.history.repair_host, decision->repair_host);

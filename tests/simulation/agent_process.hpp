@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "protocol/host_control.hpp"
-#include "protocol/view_change.hpp"
+#include "protocol/engine/host_control.hpp"
+#include "protocol/view_change/view_change.hpp"
 #include "simulation/simulated_process.hpp"
 
 namespace rankscan::simulation {
@@ -38,7 +38,7 @@ class AgentProcess final : public SimulatedProcess {
 
  private:
   protocol::HostReport freeze_host();
-  void deliver_datagram(protocol::Bytes datagram);
+  void deliver_datagram(Bytes datagram);
   void run_view_change();
 
   protocol::EpochConfig config_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/view_change/overlay.hpp"
+#include "system/polling.hpp"
 
 namespace rankscan::simulation {
 namespace {

@@ -8,6 +8,7 @@
 #include "protocol/platform.hpp"
 #include "simulation/idle_path_model.hpp"
 #include "simulation/scenario.hpp"
+#include "system/polling.hpp"
 
 namespace rankscan::simulation {
 

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "simulation/agent_process.hpp"
+#include "system/polling.hpp"
 
 namespace rankscan::simulation {
 namespace {
@@ -18,7 +19,7 @@ CallSpec apply_defect(CallSpec spec, DefectKind kind, int rank_count) {
   return spec;
 }
 
-Vector copy_elements(protocol::Bytes bytes) {
+Vector copy_elements(Bytes bytes) {
   Vector elements(bytes.size() / sizeof(Element));
   std::ranges::copy(bytes, std::as_writable_bytes(std::span(elements)).begin());
   return elements;

@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "protocol/rank_engine.hpp"
+#include "protocol/engine/rank_engine.hpp"
 #include "simulation/simulated_process.hpp"
 
 namespace rankscan::simulation {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "protocol/shared_region.hpp"
+#include "protocol/shared_region/shared_region.hpp"
 #include "protocol/view_change/timing.hpp"
 #include "simulation/network.hpp"
 #include "simulation/workload.hpp"

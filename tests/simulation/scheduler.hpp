@@ -14,9 +14,6 @@
 
 namespace rankscan::simulation {
 
-using protocol::kNever;
-using protocol::Nanoseconds;
-
 inline constexpr Nanoseconds kMicrosecond = 1'000;
 inline constexpr Nanoseconds kMillisecond = 1'000'000;
 

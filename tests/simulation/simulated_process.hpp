@@ -6,6 +6,7 @@
 
 #include "protocol/platform.hpp"
 #include "simulation/epoch.hpp"
+#include "system/polling.hpp"
 
 namespace rankscan::simulation {
 
@@ -25,9 +26,9 @@ class SimulatedProcess : public Process, public protocol::Platform, public proto
     epoch_.wake_word(word);
   }
 
-  void send(const protocol::Address& destination, std::span<const protocol::Bytes> parts) override {
+  void send(const protocol::Address& destination, std::span<const Bytes> parts) override {
     Payload payload;
-    for (const protocol::Bytes part : parts) payload.insert(payload.end(), part.begin(), part.end());
+    for (const Bytes part : parts) payload.insert(payload.end(), part.begin(), part.end());
     if (payload.size() > epoch_.job.config.settings.max_datagram_bytes) throw std::length_error("oversized datagram");
     pass_boundary();
     epoch_.network.send_datagram(host_, destination, std::move(payload));

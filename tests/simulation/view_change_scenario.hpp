@@ -4,7 +4,7 @@
 #include <array>
 #include <string_view>
 
-#include "unit/protocol/view_change_cluster.hpp"
+#include "unit/protocol/view_change/view_change_cluster.hpp"
 
 namespace rankscan::protocol {
 

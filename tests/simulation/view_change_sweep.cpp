@@ -26,7 +26,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   for (ViewChangeScenario scenario : kViewChangeScenarios) {
     if (scenario.name.find(name) == std::string_view::npos) continue;
     scenario.loss_probability = loss_probability.value_or(scenario.loss_probability);
-    std::vector<Nanoseconds> durations_ms;
+    std::vector<rankscan::Nanoseconds> durations_ms;
     int failed_count = 0;
     int excluded_count = 0;
     int datagram_count = 0;

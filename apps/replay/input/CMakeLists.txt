@@ -4,9 +4,8 @@ find_library(RANKSCAN_UTF8PROC_LIBRARY NAMES libutf8proc.a utf8proc REQUIRED)
 find_library(RANKSCAN_ZLIB_LIBRARY NAMES libz.a z REQUIRED)
 find_library(RANKSCAN_ZSTD_LIBRARY NAMES libzstd.a zstd REQUIRED)
 file(GLOB input_sources CONFIGURE_DEPENDS *.cpp)
-add_library(rankscan_replay_input STATIC ${input_sources} ../partition.cpp)
-target_include_directories(rankscan_replay_input PUBLIC ${PROJECT_SOURCE_DIR}/apps ${PROJECT_SOURCE_DIR}/include
-                                                 PRIVATE ${PROJECT_SOURCE_DIR}/src)
+add_library(rankscan_replay_input STATIC ${input_sources})
+target_include_directories(rankscan_replay_input PUBLIC ${PROJECT_SOURCE_DIR}/apps ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(rankscan_replay_input
-                      PRIVATE fmt::fmt PkgConfig::xxhash Threads::Threads ${RANKSCAN_CSV_LIBRARY}
+                      PRIVATE rankscan_system PkgConfig::xxhash ${RANKSCAN_CSV_LIBRARY}
                               ${RANKSCAN_UTF8PROC_LIBRARY} ${RANKSCAN_ZLIB_LIBRARY} ${RANKSCAN_ZSTD_LIBRARY})

@@ -12,7 +12,7 @@
 #include "rankscan/affine.hpp"
 #include "replay/input/event.hpp"
 #include "replay/input/file.hpp"
-#include "replay/partition.hpp"
+#include "replay/input/partition.hpp"
 
 namespace rankscan::replay {
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "replay/input/event.hpp"
-#include "replay/partition.hpp"
+#include "replay/input/partition.hpp"
 
 namespace rankscan::replay {
 

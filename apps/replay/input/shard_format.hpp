@@ -10,7 +10,7 @@
 
 #include "replay/input/event_stream.hpp"
 #include "replay/input/file.hpp"
-#include "replay/partition.hpp"
+#include "replay/input/partition.hpp"
 
 namespace rankscan::replay {
 

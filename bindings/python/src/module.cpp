@@ -29,17 +29,15 @@ std::chrono::nanoseconds convert_timeout(double seconds) {
   return timeout >= kNoTimeout ? kNoTimeout : std::chrono::ceil<std::chrono::nanoseconds>(timeout);
 }
 
-Agreement parse_agreement(const std::string& name) {
-  if (name == "uniform") return Agreement::kUniform;
-  if (name == "survivors") return Agreement::kSurvivors;
-  if (name == "none") return Agreement::kNone;
+Agreement convert_agreement(const std::string& name) {
+  if (const std::optional<Agreement> agreement = parse_agreement(name)) return *agreement;
   throw py::value_error("agreement is '" + name + "'; expected 'uniform', 'survivors' or 'none'");
 }
 
 CommunicatorPointer connect_job(std::optional<double> timeout, const std::optional<std::string>& agreement) {
   ConnectOptions options{.on_idle = make_signal_check()};
   if (timeout) options.timeout = convert_timeout(*timeout);
-  if (agreement) options.agreement = parse_agreement(*agreement);
+  if (agreement) options.agreement = convert_agreement(*agreement);
   std::optional<Communicator> communicator;
   run_without_gil([&] {
     communicator = Communicator::connect(options);

@@ -8,7 +8,7 @@
 #include <functional>
 
 #include "plan/collective_traits.hpp"
-#include "protocol/shared_region.hpp"
+#include "protocol/shared_region/shared_region.hpp"
 #include "protocol/signature.hpp"
 
 namespace rankscan::protocol {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/pending_call.hpp"
+#include "protocol/engine/pending_call.hpp"
 
 namespace rankscan::protocol {
 

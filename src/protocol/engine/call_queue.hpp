@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/assert.hpp"
-#include "protocol/pending_call.hpp"
+#include "protocol/engine/pending_call.hpp"
 
 namespace rankscan::protocol {
 

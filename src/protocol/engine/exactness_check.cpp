@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "protocol/shared_region.hpp"
+#include "protocol/shared_region/shared_region.hpp"
 
 namespace rankscan::protocol {
 namespace {

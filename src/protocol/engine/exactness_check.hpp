@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "protocol/pending_call.hpp"
+#include "protocol/engine/pending_call.hpp"
 
 namespace rankscan::protocol {
 

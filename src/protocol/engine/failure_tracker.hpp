@@ -4,9 +4,9 @@
 
 #include <cstdint>
 
-#include "protocol/pending_call.hpp"
-#include "protocol/shared_region.hpp"
-#include "protocol/working_set.hpp"
+#include "protocol/engine/pending_call.hpp"
+#include "protocol/shared_region/shared_region.hpp"
+#include "protocol/shared_region/working_set.hpp"
 
 namespace rankscan::protocol {
 

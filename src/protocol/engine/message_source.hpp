@@ -6,7 +6,7 @@
 #include <tuple>
 
 #include "protocol/messaging/grant_server.hpp"
-#include "protocol/shared_region.hpp"
+#include "protocol/shared_region/shared_region.hpp"
 
 namespace rankscan::protocol {
 

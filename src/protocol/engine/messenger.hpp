@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "base/backoff_timer.hpp"
+#include "protocol/engine/step_run.hpp"
 #include "protocol/messaging/message_receiver.hpp"
-#include "protocol/shared_region.hpp"
-#include "protocol/step_run.hpp"
+#include "protocol/shared_region/shared_region.hpp"
 #include "rankscan/statistics.hpp"
 
 namespace rankscan::protocol {

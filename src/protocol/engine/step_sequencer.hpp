@@ -7,8 +7,8 @@
 
 #include "base/assert.hpp"
 #include "protocol/engine/commit_rule.hpp"
-#include "protocol/shared_state.hpp"
-#include "protocol/working_set.hpp"
+#include "protocol/shared_region/shared_state.hpp"
+#include "protocol/shared_region/working_set.hpp"
 
 namespace rankscan::protocol {
 

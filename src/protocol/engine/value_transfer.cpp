@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/assert.hpp"
-#include "protocol/streaming_copy.hpp"
-#include "protocol/vector_copy.hpp"
+#include "protocol/shared_region/streaming_copy.hpp"
+#include "protocol/shared_region/vector_copy.hpp"
 
 namespace rankscan::protocol {
 

@@ -3,9 +3,9 @@
 
 #include <array>
 
-#include "protocol/pending_call.hpp"
-#include "protocol/step_run.hpp"
-#include "protocol/working_set.hpp"
+#include "protocol/engine/pending_call.hpp"
+#include "protocol/engine/step_run.hpp"
+#include "protocol/shared_region/working_set.hpp"
 #include "rankscan/statistics.hpp"
 
 namespace rankscan::protocol {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "protocol/index_ranges.hpp"
+#include "base/index_ranges.hpp"
 
 namespace rankscan::protocol {
 namespace {

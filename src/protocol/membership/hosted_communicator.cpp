@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/duration.hpp"
-#include "protocol/index_ranges.hpp"
+#include "base/index_ranges.hpp"
 
 namespace rankscan::protocol {
 namespace {

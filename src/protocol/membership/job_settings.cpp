@@ -13,14 +13,12 @@ std::string format_seconds(Nanoseconds duration_ns, std::string_view infinite_na
 }
 
 std::vector<std::pair<std::string_view, std::string>> list_settings(const JobSettings& settings) {
-  static constexpr std::array<std::string_view, 3> kAgreementNames = {"uniform", "survivors", "none"};
-  const auto agreement = static_cast<std::size_t>(settings.plan.agreement);
   return {{"the rank count", std::to_string(settings.rank_count)},
           {"--nodes", std::to_string(settings.host_count)},
           {"--timeout", format_seconds(settings.timeout_ns, "none")},
           {"--takeover-after", format_seconds(settings.takeover_after_ns, "never")},
           {"--algorithm", std::string(plan::get_algorithm_name(settings.plan.algorithm))},
-          {"--agreement", std::string(agreement < kAgreementNames.size() ? kAgreementNames[agreement] : "unknown")},
+          {"--agreement", std::string(get_agreement_name(settings.plan.agreement))},
           {"--max-ports", std::to_string(settings.plan.max_ports)},
           {"--radix", std::to_string(settings.plan.radix)},
           {"--lane-shape", std::string(plan::get_lane_shape_name(settings.plan.lane_shape))},

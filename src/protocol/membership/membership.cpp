@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "protocol/index_ranges.hpp"
+#include "base/index_ranges.hpp"
 
 namespace rankscan::protocol {
 namespace {

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/index_ranges.hpp"
 #include "base/rank_placement.hpp"
-#include "protocol/index_ranges.hpp"
 
 namespace rankscan::protocol {
 namespace {

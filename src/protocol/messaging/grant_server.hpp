@@ -8,7 +8,7 @@
 #include "protocol/messaging/call_datagram.hpp"
 #include "protocol/messaging/congestion_controller.hpp"
 #include "protocol/messaging/host_queue_limit.hpp"
-#include "protocol/shared_region.hpp"
+#include "protocol/shared_region/shared_region.hpp"
 
 namespace rankscan::protocol {
 

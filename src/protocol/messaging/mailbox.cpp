@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/shared_region.hpp"
+#include "protocol/shared_region/shared_region.hpp"
 
 namespace rankscan::protocol {
 

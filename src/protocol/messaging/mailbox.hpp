@@ -8,7 +8,7 @@
 
 #include "protocol/messaging/call_datagram.hpp"
 #include "protocol/messaging/loss_estimator.hpp"
-#include "protocol/shared_state.hpp"
+#include "protocol/shared_region/shared_state.hpp"
 
 namespace rankscan::protocol {
 

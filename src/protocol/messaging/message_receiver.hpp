@@ -7,7 +7,7 @@
 
 #include "protocol/messaging/inbound_path.hpp"
 #include "protocol/messaging/mailbox.hpp"
-#include "protocol/shared_region.hpp"
+#include "protocol/shared_region/shared_region.hpp"
 
 namespace rankscan::protocol {
 

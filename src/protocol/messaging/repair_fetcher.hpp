@@ -5,7 +5,7 @@
 
 #include "base/backoff_timer.hpp"
 #include "protocol/messaging/message_receiver.hpp"
-#include "protocol/shared_region.hpp"
+#include "protocol/shared_region/shared_region.hpp"
 
 namespace rankscan::protocol {
 

@@ -7,7 +7,7 @@
 #include <compare>
 #include <optional>
 
-#include "protocol/proposal.hpp"
+#include "protocol/view_change/proposal.hpp"
 
 namespace rankscan::protocol {
 

@@ -1,7 +1,7 @@
 #include <csignal>
 
 #include "job_output.hpp"
-#include "runtime/agent/process_info.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -48,10 +48,9 @@ TEST(JobControl, SuspendingTheLauncherSuspendsItsRanks) {
   ASSERT_TRUE(wait_for_matches(job, "connected.*\n", 2));
   const pid_t rank = std::stoi(find_matches(job.read_standard_output(), R"(pid=(\d+))")[0]);
   ::kill(job.get_pid(), SIGTSTP);
-  EXPECT_TRUE(
-      wait_until([&] { return runtime::is_process_stopped(rank) && runtime::is_process_stopped(job.get_pid()); }));
+  EXPECT_TRUE(wait_until([&] { return is_process_stopped(rank) && is_process_stopped(job.get_pid()); }));
   ::kill(job.get_pid(), SIGCONT);
-  EXPECT_TRUE(wait_until([&] { return !runtime::is_process_stopped(rank); }));
+  EXPECT_TRUE(wait_until([&] { return !is_process_stopped(rank); }));
 }
 
 TEST(JobControl, GracePeriodBoundsTheTimeAfterSigterm) {

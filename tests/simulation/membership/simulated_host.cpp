@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "agent/placement.hpp"
 #include "base/rank_placement.hpp"
 #include "protocol/view_change/overlay.hpp"
-#include "runtime/agent/placement.hpp"
 #include "simulated_job.hpp"
 
 namespace rankscan::protocol {

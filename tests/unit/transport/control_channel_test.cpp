@@ -1,5 +1,6 @@
 #include "transport/control_channel.hpp"
 
+#include "system/clock.hpp"
 #include "transport/epoch_link.hpp"
 #include "transport/keys.hpp"
 #include "transport/wire_format.hpp"
@@ -90,10 +91,10 @@ TEST_F(ControlChannelTest, DiagnosesAnotherProtocolVersion) {
 }
 
 TEST_F(ControlChannelTest, SealsTheEmulatedDeliveryTime) {
-  constexpr protocol::Nanoseconds kDelayNs = 5'000'000'000;
+  constexpr Nanoseconds kDelayNs = 5'000'000'000;
   EXPECT_EQ(open(seal(client, "")).value().delivery_time, 0);
   ControlChannel delayed(client_socket.get(), key, {.delay_ns = kDelayNs});
-  const protocol::Nanoseconds start_time = get_monotonic_time();
+  const Nanoseconds start_time = get_monotonic_time();
   EXPECT_GE(open(seal(delayed, "")).value().delivery_time, start_time + kDelayNs);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "system/clock.hpp"
 #include "transport/keys.hpp"
 #include "transport/wire_format.hpp"
 #include "unit/transport/loopback.hpp"
@@ -56,7 +57,7 @@ TEST_P(EpochLinkTest, ConcatenatesPartsOfEverySize) {
   for (const std::size_t byte_count : {0U, 1U, 15U, 16U, 17U, 127U, 1400U, settings.max_datagram_bytes}) {
     const std::string head(byte_count / 3, 'h');
     const std::string tail(byte_count - head.size(), 't');
-    sender.send(socket.address, std::array{to_bytes(head), protocol::Bytes(), to_bytes(tail)});
+    sender.send(socket.address, std::array{to_bytes(head), Bytes(), to_bytes(tail)});
     sender.flush();
     const protocol::Datagram datagram = receive(receiver);
     EXPECT_EQ(to_text(datagram.bytes), head + tail);
@@ -197,7 +198,7 @@ TEST_P(EpochLinkTest, AppliesLinkEmulation) {
   lossy.flush();
 
   settings.link = {.delay_ns = 5'000'000'000};
-  const protocol::Nanoseconds start_time = get_monotonic_time();
+  const Nanoseconds start_time = get_monotonic_time();
   EpochLink receiver = make_receiver();
   const protocol::Datagram datagram = receiver.open(to_bytes(seal("delayed"))).value();
   EXPECT_EQ(to_text(datagram.bytes), "delayed");

@@ -2,14 +2,14 @@
 
 #include <gtest/gtest.h>
 
-#include "transport/shared_memory.hpp"
+#include "system/clock.hpp"
 
 namespace rankscan::transport {
 namespace {
 
 TEST(LinkEmulator, DrawsLossAndJitterAtTheConfiguredRates) {
   constexpr int kDrawCount = 100'000;
-  constexpr protocol::Nanoseconds kJitterNs = 1'000'000'000'000'000;
+  constexpr Nanoseconds kJitterNs = 1'000'000'000'000'000;
   LinkEmulator emulator({.jitter_ns = kJitterNs, .loss_probability = 0.2});
   int delivered_count = 0;
   double jitter_sum = 0;

@@ -6,15 +6,14 @@
 #include <string_view>
 #include <vector>
 
-#include "transport/shared_memory.hpp"
+#include "system/clock.hpp"
+#include "system/polling.hpp"
 #include "transport/udp_socket.hpp"
 
 namespace rankscan::transport {
 
-inline protocol::Bytes to_bytes(std::string_view text) { return std::as_bytes(std::span(text)); }
-inline std::string to_text(protocol::Bytes bytes) {
-  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
-}
+inline Bytes to_bytes(std::string_view text) { return std::as_bytes(std::span(text)); }
+inline std::string to_text(Bytes bytes) { return {reinterpret_cast<const char*>(bytes.data()), bytes.size()}; }
 
 struct LoopbackSocket {
   explicit LoopbackSocket(const protocol::Address& local = get_loopback_address())
@@ -23,7 +22,7 @@ struct LoopbackSocket {
   [[nodiscard]] int get() const { return descriptor.get(); }
 
   void wait_for_datagram() const {
-    constexpr protocol::Nanoseconds kTimeoutNs = 30'000'000'000;
+    constexpr Nanoseconds kTimeoutNs = 30'000'000'000;
     if (!wait_until_readable(get(), get_monotonic_time() + kTimeoutNs)) throw std::runtime_error("no datagram arrived");
   }
 

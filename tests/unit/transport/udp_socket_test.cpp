@@ -1,5 +1,7 @@
 #include "transport/udp_socket.hpp"
 
+#include "system/clock.hpp"
+#include "system/polling.hpp"
 #include "unit/transport/loopback.hpp"
 #include "unit/transport/test_support.hpp"
 

@@ -1,0 +1,168 @@
+#include "cli/launch_options.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "cli/integer_range.hpp"
+
+namespace rankscan::cli {
+namespace {
+
+using runtime::kMaxHostCount;
+
+// Adds an option that `parse` converts to an optional, and passes the value to `store`.
+template <typename Parse, typename Store>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const std::string& expected_form,
+                               const std::string& description, Parse parse, Store store) {
+  const auto convert = [=](const std::string& text) {
+    const auto value = parse(text);
+    if (!value) throw CLI::ValidationError(name, "expected " + expected_form + ", got '" + text + "'");
+    store(*value);
+  };
+  return command.add_option_function<std::string>(name, convert, description);
+}
+
+// LaunchOptions takes 0 for the default, whereas a user may mean no limit.
+void add_timeout_option(CLI::App& command, const std::string& name, Nanoseconds& timeout_ns,
+                        const std::string& description) {
+  add_duration_option(command, name, timeout_ns, description)->check([](const std::string& text) {
+    return parse_duration(text) == 0 ? fmt::format("expected a positive duration, or none for no limit, got '{}'", text)
+                                     : "";
+  });
+}
+
+// Options that are added to `command` from now on appear under `title` in the help text.
+void begin_help_section(CLI::App& command, const std::string& title) { command.option_defaults()->group(title); }
+
+CLI::Option* add_virtual_node_options(CLI::App& command, LaunchOptions& options) {
+  begin_help_section(command, "Emulated hosts");
+  auto* const nodes = command.add_option("--virtual-nodes", options.virtual_node_count,
+                                         "Split this machine into hosts that communicate through sockets");
+  nodes->transform(make_integer_range(1, kMaxHostCount));
+  add_duration_option(command, "--link-delay", options.link.delay_ns, "One-way delay between virtual nodes")
+      ->needs(nodes);
+  add_duration_option(command, "--link-jitter", options.link.jitter_ns, "Greatest random addition to the delay")
+      ->needs(nodes);
+  command
+      .add_option_function<double>(
+          "--link-loss",
+          [&options](double percent) {
+            if (std::isnan(percent))
+              throw CLI::ValidationError("--link-loss", "expected a number from 0 to 100, got NaN");
+            options.link.loss_probability = percent / 100;
+          },
+          "Percentage of datagrams dropped between virtual nodes")
+      ->check(CLI::Range(0.0, 100.0))
+      ->needs(nodes);
+  return nodes;
+}
+
+CLI::Option* add_real_node_options(CLI::App& command, LaunchOptions& options) {
+  begin_help_section(command, "Several machines");
+  auto* const nodes = command.add_option("--nodes", options.node_count, "Number of machines; run the command on each");
+  nodes->transform(make_integer_range(1, kMaxHostCount));
+  for (CLI::Option* const option :
+       {command.add_option("--rendezvous", options.rendezvous,
+                           "HOST:PORT of node 0; on a spare or a replacement, of any running node"),
+        command.add_option("--key-file", options.key_file, "The job key, from `rankscan keygen`")}) {
+    option->needs(nodes);
+    nodes->needs(option);
+  }
+  auto* const node_rank = command.add_option("--node-rank", options.node_rank, "Index of this machine, from 0");
+  node_rank->transform(make_integer_range(0))->needs(nodes);
+  auto* const spare = command.add_flag("--spare", options.is_spare,
+                                       "Instead of --node-rank: wait, and take over the ranks of a lost machine");
+  spare->needs(nodes)->excludes(node_rank);
+  nodes->each([node_rank, spare](const std::string&) {
+    if (node_rank->empty() && spare->empty()) throw CLI::RequiresError("--nodes", "--node-rank or --spare");
+  });
+  command
+      .add_option("--local-ranks", options.local_rank_count,
+                  "Number of ranks on this machine (default: an equal share)")
+      ->transform(make_integer_range(1, kMaxRankCount))
+      ->needs(nodes)
+      ->excludes(spare);
+  return nodes;
+}
+
+}  // namespace
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Nanoseconds& duration_ns,
+                                 const std::string& description) {
+  return add_parsed_option(command, name, "a duration with a unit, such as 500us, 2s or 5min", description,
+                           parse_duration, [&duration_ns](Nanoseconds value) { duration_ns = value; })
+      ->type_name("DURATION");
+}
+
+void add_plan_options(CLI::App& command, PlanOptions& options) {
+  begin_help_section(command, "Options");
+  plan::PlanSettings& settings = options.settings;
+  add_parsed_option(command, "--agreement", "uniform, survivors or none", "uniform (default), survivors or none",
+                    parse_agreement, [&settings](Agreement value) { settings.agreement = value; });
+  const auto ordinary_count = std::ssize(command.get_options());
+  begin_help_section(command, "");  // CLI11 hides the options of a section without a title.
+  const std::string algorithm_names = fmt::format("{}", fmt::join(plan::list_algorithm_names(), ", "));
+  add_parsed_option(command, "--algorithm", "one of " + algorithm_names,
+                    "Message pattern between endpoints: " + algorithm_names, plan::parse_algorithm,
+                    [&settings](plan::Algorithm value) { settings.algorithm = value; });
+  command.add_option("--max-ports", settings.max_ports, "Most messages that an endpoint sends in a round")
+      ->transform(make_integer_range(1, kMaxRankCount));
+  command.add_flag("--flat", options.is_flat, "Make each rank an endpoint");
+  command.add_option("--radix", settings.radix, "Radix of the pattern between endpoints")
+      ->transform(make_integer_range(2, kMaxRankCount));
+  add_parsed_option(command, "--lane-shape", "auto, central, butterfly, sklansky, chain, fenwick or sliced",
+                    "Pattern between cores: auto, central, butterfly, sklansky, chain, fenwick, sliced",
+                    plan::parse_lane_shape, [&settings](plan::LaneShape value) { settings.lane_shape = value; });
+  command.add_option("--lane-radix", settings.lane_radix, "Radix of the butterfly between cores")
+      ->transform(make_integer_range(2, kMaxRankCount));
+  command.add_option("--segment-bytes", settings.segment_bytes, "Pipeline longer vectors in segments of this size")
+      ->transform(make_integer_range(std::uint64_t{1}, kMaxSegmentBytes));
+  add_parsed_option(command, "--parenthesisation", "auto, canonical or layout",
+                    "canonical (the default, auto), or layout: a rounding operator's bits then depend on the hosts",
+                    plan::parse_parenthesisation,
+                    [&settings](Parenthesisation value) { settings.parenthesisation = value; });
+  begin_help_section(command, "Options");  // The default section, for the command's own options.
+  std::vector<CLI::Option*> expert_options = command.get_options();
+  expert_options.erase(expert_options.begin(), expert_options.begin() + ordinary_count);
+  const auto print_full_help = [expert_options] {
+    for (CLI::Option* const option : expert_options) option->group("Expert options of the planner");
+    throw CLI::CallForHelp();
+  };
+  command.add_flag_callback("--help-all", print_full_help, "Print this help message with the planner's expert options");
+}
+
+void add_launch_options(CLI::App& command, LaunchOptions& options) {
+  command.add_option("-n,--ranks", options.rank_count, "Number of ranks in the whole job")
+      ->required()
+      ->transform(make_integer_range(1, kMaxRankCount));
+  begin_help_section(command, "Launch options");
+  add_timeout_option(command, "--timeout", options.timeout_ns, "Time limit of a call, or none (default: 2s)");
+  add_timeout_option(command, "--recover-timeout", options.recover_timeout_ns,
+                     "Time limit of connect, split and recover (default: 1min, or 5min with --nodes)");
+  command.add_option("--trace", options.trace_file, "Write a Perfetto timeline of calls, rounds and recoveries")
+      ->type_name("FILE");
+  command.add_option("--max-restarts", options.max_restarts, "Restarts of each rank after a signal or a crash")
+      ->transform(make_integer_range(0))
+      ->capture_default_str();
+  add_timeout_option(command, "--kill-after", options.kill_after_ns,
+                     fmt::format("Time until a hung rank or agent is killed and restarted, or never (default: {})",
+                                 options.kill_after_ns == 0 ? "shortly before --recover-timeout"
+                                                            : format_duration(options.kill_after_ns)));
+  if (options.max_restarts == 0) command.get_option("--kill-after")->needs("--max-restarts");
+  add_duration_option(
+      command, "--takeover-after", options.takeover_after_ns,
+      fmt::format("Time that a recovery waits for a lost host or a spare before the surviving hosts take its ranks, or "
+                  "never (default: {})",
+                  options.takeover_after_ns == kNever ? "never" : format_duration(options.takeover_after_ns)));
+  add_duration_option(command, "--grace-period", options.grace_period_ns,
+                      "Time from a forwarded SIGTERM to SIGKILL (default: 25s)");
+  command.add_option("--cores", options.core_count, "Cores that each host uses (default: its affinity mask)")
+      ->transform(make_integer_range(1, kMaxRankCount));
+  command.add_flag("--no-pin", options.is_pinning_disabled, "Do not bind ranks to cores");
+  add_virtual_node_options(command, options)->excludes(add_real_node_options(command, options));
+  add_plan_options(command, options.plan);
+  command.get_option("--agreement")->each([&options](const std::string&) { options.has_agreement = true; });
+}
+
+}  // namespace rankscan::cli

@@ -1,0 +1,59 @@
+#include "cli/replay_worker_command.hpp"
+
+#include <fmt/core.h>
+
+#include <memory>
+
+#include "cli/worker_job.hpp"
+
+namespace rankscan::cli {
+namespace {
+
+constexpr const char* kCommandName = "replay-worker";
+
+// Calls visit(name, field) for each field, so that one list defines both the command line and its parser.
+template <typename Options, typename Visitor>
+void visit_fields(Options& options, Visitor&& visit) {
+  auto& config = options.config;
+  visit("--trades", config.input.trade_file);
+  visit("--events", config.input.event_count);
+  visit("--seed", config.input.seed);
+  visit("--books", config.input.book_count);
+  visit("--fee-rate", config.input.fee_rate.numerator);
+  visit("--opening", config.input.opening_file);
+  visit("--hosts", config.input.host_count);
+  visit("--steps", config.step_count);
+  visit("--blocking", config.is_blocking);
+  visit("--window", config.window);
+  visit("--position-limit", config.surcharge.position_limit);
+  visit("--surcharge-rate", config.surcharge.rate.numerator);
+  visit("--output", config.output_directory);
+  visit("--resume", config.is_resumed);
+  visit("--checkpoint-interval-ns", config.checkpoint_interval_ns);
+  visit("--io-timeout-ns", config.io_timeout_ns);
+  visit("--monitor", options.monitor_path);
+  visit("--report-on-each-host", options.reports_on_each_host);
+}
+
+}  // namespace
+
+int launch_replay_workers(const runtime::LaunchOptions& launch, const replay::ReplayWorkerOptions& options) {
+  std::vector<std::string> arguments;
+  visit_fields(options, [&](const char* name, const auto& field) {
+    if (const std::string value = fmt::format("{}", field); !value.empty()) {
+      arguments.push_back(fmt::format("{}={}", name, value));
+    }
+  });
+  return launch_workers(launch, kCommandName, std::move(arguments));
+}
+
+void add_replay_worker_command(CLI::App& app, int& exit_status) {
+  auto options = std::make_shared<replay::ReplayWorkerOptions>();
+  CLI::App* const command = add_worker_command(app, kCommandName, exit_status, [options] {
+    replay::run_replay_worker(*options);
+    return EXIT_SUCCESS;
+  });
+  visit_fields(*options, [&](const char* name, auto& field) { command->add_option(name, field); });
+}
+
+}  // namespace rankscan::cli

@@ -1,0 +1,18 @@
+// The hidden subcommand that each rank of `rankscan replay` runs.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <string>
+
+#include "job/job_options.hpp"
+#include "replay/worker/replay_worker.hpp"
+
+namespace rankscan::cli {
+
+// Returns the job's exit status.
+int launch_replay_workers(const runtime::LaunchOptions& launch, const replay::ReplayWorkerOptions& options);
+
+// The workers write a JSON object to the monitor: the result, or the key "error".
+void add_replay_worker_command(CLI::App& app, int& exit_status);
+
+}  // namespace rankscan::cli

@@ -1,0 +1,53 @@
+#include "cli/worker_job.hpp"
+
+#include <fmt/core.h>
+
+#include <filesystem>
+#include <memory>
+#include <string_view>
+
+#include "cli/error_report.hpp"
+#include "common/worker_memory.hpp"
+#include "launcher/launcher.hpp"
+#include "launcher/report_filter.hpp"
+
+namespace rankscan::cli {
+namespace {
+
+constexpr const char* kFilterOption = "--report-filter";
+
+bool is_first_report(const std::string& filter_path, std::string_view message) {
+  try {
+    const apps::WorkerMemory memory(filter_path);
+    auto& filter = *reinterpret_cast<runtime::ReportFilter*>(memory.get_address());
+    return filter.record_report(std::hash<std::string_view>()(message));
+  } catch (const std::exception&) {
+    return true;  // A rank without free memory or descriptors must still report its error.
+  }
+}
+
+}  // namespace
+
+CLI::App* add_worker_command(CLI::App& app, const std::string& name, int& exit_status, std::function<int()> run_rank) {
+  CLI::App* const command = app.add_subcommand(name)->group("");
+  auto filter_path = std::make_shared<std::string>();
+  command->add_option(kFilterOption, *filter_path);
+  return command->callback([filter_path, run_rank = std::move(run_rank), &exit_status] {
+    try {
+      exit_status = run_rank();
+    } catch (const std::exception& error) {
+      if (is_first_report(*filter_path, error.what())) print_error(error);
+      exit_status = get_exit_status(error);
+    }
+  });
+}
+
+int launch_workers(runtime::LaunchOptions options, const std::string& name, std::vector<std::string> arguments) {
+  const apps::WorkerMemory filter(sizeof(runtime::ReportFilter));
+  arguments.insert(arguments.begin(), {std::filesystem::read_symlink("/proc/self/exe"), name,
+                                       fmt::format("{}={}", kFilterOption, filter.get_path())});
+  options.is_output_labelled = false;
+  return runtime::run_launcher(options, arguments);
+}
+
+}  // namespace rankscan::cli

@@ -1,0 +1,20 @@
+// A job whose ranks run a hidden subcommand of this executable.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "job/job_options.hpp"
+
+namespace rankscan::cli {
+
+// Adds the hidden subcommand `name`, which sets `exit_status` to the result of `run_rank`. Most errors are the same on
+// all ranks, so each distinct exception is printed once for each launcher. Every rank still exits with its status.
+CLI::App* add_worker_command(CLI::App& app, const std::string& name, int& exit_status, std::function<int()> run_rank);
+
+// Runs the subcommand `name` on every rank, with unlabelled output. Returns the job's exit status.
+int launch_workers(runtime::LaunchOptions options, const std::string& name, std::vector<std::string> arguments);
+
+}  // namespace rankscan::cli

@@ -1,0 +1,184 @@
+#include "replay/kernel/step_kernel.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "replay/kernel/checked_arithmetic.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+// An event is an elementary row operation, on a state and on a map alike, so no matrix product is needed.
+void add_row(AffineState& state, std::size_t target, std::size_t source, std::int64_t factor) {
+  add_checked(state[target], multiply_checked(state[source], factor));
+}
+
+void add_row(AffineMap& map, std::size_t target, std::size_t source, std::int64_t factor) {
+  for (std::size_t column = 0; column < kStateSize; ++column) {
+    add_checked(map.linear[target][column], multiply_checked(map.linear[source][column], factor));
+  }
+  add_row(map.translation, target, source, factor);
+}
+
+void scale_row(AffineState& state, std::size_t row, std::int64_t factor) {
+  state[row] = multiply_checked(state[row], factor);
+}
+
+void scale_row(AffineMap& map, std::size_t row, std::int64_t factor) {
+  for (std::int64_t& coefficient : map.linear[row]) {
+    coefficient = multiply_checked(coefficient, factor);
+  }
+  scale_row(map.translation, row, factor);
+}
+
+// An event other than a trade adds a multiple of the row `source` to the row `target`, and then scales `source`. A
+// table instead of branches saves a misprediction for most such events.
+struct RowOperation {
+  std::uint8_t target;
+  std::uint8_t source;
+  std::int8_t factor;  // Added to the event's price.
+  std::int8_t scale;   // Added to the event's quantity.
+  std::uint16_t record_count;
+};
+
+constexpr auto kRowOperations = [] {
+  std::array<RowOperation, static_cast<std::size_t>(kLastEventKind) + 1> operations{};
+  const auto set_operation = [&](EventKind kind, RowOperation operation) {
+    operation.record_count = get_record_count(kind);
+    operations[static_cast<std::size_t>(kind)] = operation;
+  };
+  set_operation(EventKind::kFinancing, {kFees, kPosition, 0, 1});
+  set_operation(EventKind::kDividend, {kCash, kPosition, 0, 1});
+  set_operation(EventKind::kSplit, {kCash, kPosition, 0, 0});
+  set_operation(EventKind::kFeeSettlement, {kCash, kFees, -1, 0});
+  set_operation(EventKind::kCloseOut, {kCash, kPosition, 0, 0});
+  return operations;
+}();
+
+// The fold applies events to whole maps, and only counts their records.
+struct RecordCounter {
+  std::int64_t record_count = 0;
+
+  static AffineMap& select_rows(AffineMap& map) { return map; }
+  void add_record(bool is_present, std::uint64_t /*event_index*/, std::uint64_t /*tag*/, const AffineState& /*state*/) {
+    record_count += static_cast<int>(is_present);
+  }
+  static void finish_block() {}
+};
+
+// The replay applies events to states, and hashes the records of each block together.
+struct RecordHasher {
+  // Two legs for each event, and one for a record that is not present.
+  static constexpr std::size_t kBufferBytes = (2 * EventBlock::kCapacity + 1) * sizeof(Record);
+
+  Record* buffer;
+  std::vector<Record>* output;
+  std::uint64_t offset;
+  Record* next = buffer;
+  std::uint64_t digest = 0;
+
+  static AffineState& select_rows(AffineMap& map) { return map.translation; }
+  void add_record(bool is_present, std::uint64_t event_index, std::uint64_t tag, const AffineState& state) {
+    next->event_index = event_index;
+    std::memcpy(reinterpret_cast<std::byte*>(next) + offsetof(Record, book), &tag, sizeof tag);
+    next->state = {state[kPosition], state[kCash], state[kFees]};
+    next += static_cast<int>(is_present);
+  }
+  void finish_block() {
+    digest += hash_records({buffer, next}, offset);
+    if (output != nullptr) output->insert(output->end(), buffer, next);
+    offset += next - buffer;
+    next = buffer;
+  }
+};
+
+template <typename RecordSink>
+void apply_trade(const EventBlock& block, std::size_t index, std::uint64_t event_index, std::span<AffineMap> maps,
+                 RecordSink& sink) {
+  const std::uint64_t book = block.tags[index];  // The kind of a trade is 0.
+  AffineState& state = maps[book].translation;
+  add_checked(state[kPosition], Int128{block.quantities[index]});
+  subtract_checked(state[kCash], block.notionals[index]);
+  add_checked(state[kFees], block.fees[index]);
+  sink.add_record(true, event_index, book, state);
+}
+
+template <typename RecordSink>
+void apply_book_event(const Event& event, std::uint64_t event_index, AffineMap& map, RecordSink& sink) {
+  const std::uint64_t tag = make_tag(event.book, event.kind);
+  if (event.quantity != 0 && event.kind == EventKind::kDividend) {
+    add_checked(map.translation[kCash], Int128{event.quantity} * event.price);
+    sink.add_record(true, event_index, tag, map.translation);
+    return;
+  }
+  const RowOperation operation = kRowOperations[static_cast<std::size_t>(event.kind)];
+  const bool has_two_legs = operation.record_count == 2;
+  add_row(RecordSink::select_rows(map), operation.target, operation.source, event.price + operation.factor);
+  sink.add_record(has_two_legs, event_index, tag, map.translation);
+  scale_row(RecordSink::select_rows(map), operation.source, event.quantity + operation.scale);
+  sink.add_record(operation.record_count != 0, event_index, tag | std::uint64_t{has_two_legs} << 48U, map.translation);
+}
+
+}  // namespace
+
+void load_initial_value(const Snapshot& snapshot, std::vector<AffineMap>& initial) {
+  // An input without events has no books, but the record counter still needs a map.
+  initial.resize(std::max<std::size_t>(snapshot.books.size(), 1), {.linear = {}});
+  for (std::size_t book = 0; book < snapshot.books.size(); ++book) {
+    initial[book].translation = snapshot.books[book];
+  }
+  initial[kRecordCounter].counter = static_cast<std::int64_t>(snapshot.record_count);
+}
+
+[[gnu::hot]] void store_total(std::span<const AffineMap> total, Snapshot& snapshot) noexcept {
+  for (std::size_t book = 0; book < snapshot.books.size(); ++book) {
+    snapshot.books[book] = total[book].translation;
+  }
+  snapshot.record_count = total[kRecordCounter].counter;
+}
+
+StepKernel::StepKernel(const InputConfig& config) : source_(config) {}
+
+template <typename RecordSink>
+void StepKernel::apply_events(EventRange range, std::span<const FeeRate> fee_rates, std::span<AffineMap> maps,
+                              RecordSink& sink) {
+  for (EventBlock block; range.begin < range.end; range.begin += block.event_count) {
+    source_.read_block(range, block);
+    price_trades(fee_rates, block);
+    std::size_t index = 0;
+    try {
+      for (const std::size_t event_count = block.event_count; index < event_count; ++index) {
+        if (block.tags[index] <= UINT32_MAX) [[likely]] {
+          apply_trade(block, index, range.begin + index, maps, sink);
+        } else {
+          const Event event = block.get_event(index);
+          apply_book_event(event, range.begin + index, maps[event.book], sink);
+        }
+      }
+    } catch (const std::overflow_error& error) {
+      throw std::overflow_error(fmt::format("overflow at event {} of book {}: {}", range.begin + index,
+                                            source_.get_symbol(block.get_event(index).book), error.what()));
+    }
+    sink.finish_block();
+  }
+}
+
+[[gnu::hot, gnu::flatten]] void StepKernel::fold_events(EventRange range, std::span<const FeeRate> fee_rates,
+                                                        std::span<AffineMap> maps) {
+  RecordCounter counter;
+  apply_events(range, fee_rates, maps, counter);
+  maps[kRecordCounter].counter = counter.record_count;
+}
+
+[[gnu::hot, gnu::flatten]] std::uint64_t StepKernel::replay_events(EventRange range, std::span<const FeeRate> fee_rates,
+                                                                   std::span<AffineMap> state,
+                                                                   std::vector<Record>* records) {
+  alignas(sizeof(Record)) std::array<std::byte, RecordHasher::kBufferBytes> buffer;  // Not initialized.
+  RecordHasher hasher{reinterpret_cast<Record*>(buffer.data()), records,
+                      static_cast<std::uint64_t>(state[kRecordCounter].counter)};
+  apply_events(range, fee_rates, state, hasher);
+  return hasher.digest;
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,72 @@
+#include "replay/worker/replay_monitor.hpp"
+
+#include <fmt/core.h>
+
+#include <stdexcept>
+
+namespace rankscan::replay {
+namespace {
+
+// The memory is sparse. The result, which follows the progress, fits 65,536 books with symbols of 255 bytes.
+constexpr std::size_t kMaxResultBytes = std::size_t{48} << 20U;
+
+}  // namespace
+
+ReplayMonitor::ReplayMonitor() : memory_(sizeof(ReplayProgress) + kMaxResultBytes) {}
+
+ReplayMonitor::ReplayMonitor(const std::string& path) : memory_(path) {}
+
+double ReplayMonitor::get_elapsed_seconds() const noexcept { return apps::get_monotonic_seconds() - launch_seconds_; }
+
+double ReplayMonitor::get_recovery_seconds() const noexcept {
+  return progress_.recovery_seconds +
+         (progress_.is_recovering ? get_elapsed_seconds() - progress_.furthest_seconds : 0);
+}
+
+void ReplayMonitor::write_result(const std::string& text) {
+  if (text.size() > kMaxResultBytes) {
+    throw std::length_error(fmt::format("the result has {} bytes; the limit is {}", text.size(), kMaxResultBytes));
+  }
+  progress_.result_bytes = 0;
+  text.copy(reinterpret_cast<char*>(&progress_ + 1), text.size());
+  progress_.result_bytes = text.size();
+}
+
+void ReplayMonitor::write_error(const std::string& text) {
+  if (!progress_.has_error.exchange(true) && progress_.result_bytes == 0) {
+    write_result(text);
+  }
+}
+
+std::string ReplayMonitor::read_result() const {
+  return {reinterpret_cast<const char*>(&progress_ + 1), progress_.result_bytes};
+}
+
+void ReplayMonitor::on_start(std::uint64_t step) {
+  progress_.step_count = step;
+  progress_.is_recovering = progress_.start_seconds > 0;
+  if (!progress_.is_recovering) {
+    progress_.first_step = progress_.furthest_step_count = step;
+    progress_.start_seconds = progress_.furthest_seconds = get_elapsed_seconds();
+  }
+}
+
+void ReplayMonitor::on_progress(const StepLoopProgress& loop_progress) {
+  if (loop_progress.saved_step_count > progress_.saved_step_count) {
+    progress_.saved_step_count = loop_progress.saved_step_count;
+  }
+  const std::uint64_t step_count = loop_progress.step_count;
+  progress_.step_count.store(step_count, std::memory_order_relaxed);
+  if (step_count <= progress_.furthest_step_count) {
+    return;
+  }
+  const double seconds = get_elapsed_seconds();
+  if (progress_.is_recovering) {
+    progress_.recovery_seconds += seconds - progress_.furthest_seconds;
+    progress_.is_recovering = false;
+  }
+  progress_.furthest_step_count.store(step_count, std::memory_order_relaxed);
+  progress_.furthest_seconds.store(seconds, std::memory_order_relaxed);
+}
+
+}  // namespace rankscan::replay

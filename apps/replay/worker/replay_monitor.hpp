@@ -1,0 +1,67 @@
+// The progress and the result of a replay, in memory that the launcher shares with its reporting rank. It outlives a
+// restart of that rank.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <string>
+
+#include "common/process_metrics.hpp"
+#include "common/worker_memory.hpp"
+#include "rankscan/step_program.hpp"
+
+namespace rankscan::replay {
+
+// Zero bytes are its initial value. Times are seconds since the launch.
+struct ReplayProgress {
+  std::atomic<std::uint64_t> first_step;
+  std::atomic<std::uint64_t> step_count;
+  std::atomic<std::uint64_t> saved_step_count;
+  std::atomic<double> start_seconds;
+  // From the last step before each failure to the first step after it that had not been computed before.
+  std::atomic<double> recovery_seconds;
+  std::atomic<std::uint64_t> furthest_step_count;
+  std::atomic<double> furthest_seconds;
+  std::atomic<bool> is_recovering;
+  std::atomic<bool> is_stopped;  // By SIGTERM.
+  std::atomic<bool> has_error;
+  std::atomic<double> claimed_attempt_id;
+  std::atomic<std::uint64_t> result_bytes;
+};
+
+class ReplayMonitor {
+ public:
+  ReplayMonitor();
+  // `path` is get_path() of the launcher's monitor.
+  explicit ReplayMonitor(const std::string& path);
+
+  [[nodiscard]] std::string get_path() const { return memory_.get_path(); }
+  [[nodiscard]] const ReplayProgress& get_progress() const noexcept { return progress_; }
+  [[nodiscard]] double get_elapsed_seconds() const noexcept;
+
+  // Includes a recovery that no new step has followed, such as one after the last step.
+  [[nodiscard]] double get_recovery_seconds() const noexcept;
+
+  void write_result(const std::string& text);
+  // Any number of ranks may call it. The first one writes `text` as the result, unless there is one.
+  void write_error(const std::string& text);
+  // Empty until write_result has returned.
+  [[nodiscard]] std::string read_result() const;
+
+  // Returns true for one of the ranks that call it with the same nonzero `attempt_id`.
+  [[nodiscard]] bool claim_attempt(double attempt_id) noexcept {
+    return progress_.claimed_attempt_id.exchange(attempt_id) != attempt_id;
+  }
+
+  // Only the reporting rank calls these.
+  void on_start(std::uint64_t step);
+  void on_progress(const StepLoopProgress& loop_progress);
+  void on_stop() noexcept { progress_.is_stopped = true; }
+
+ private:
+  apps::WorkerMemory memory_;
+  ReplayProgress& progress_ = *reinterpret_cast<ReplayProgress*>(memory_.get_address());
+  double launch_seconds_ = apps::get_monotonic_seconds() - apps::get_seconds_since_launch();  // On the monotonic clock.
+};
+
+}  // namespace rankscan::replay

@@ -1,0 +1,68 @@
+#include "replay/worker/replay_progress_bar.hpp"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <condition_variable>
+#include <cstdio>
+#include <mutex>
+
+namespace rankscan::replay {
+namespace {
+
+constexpr std::chrono::milliseconds kRefreshInterval(100);
+constexpr std::uint64_t kBarWidth = 24;
+constexpr const char* kEraseLine = "\r\x1b[K";
+
+std::string format_clock_time(double seconds) {
+  const auto whole_seconds = static_cast<std::uint64_t>(seconds);
+  return fmt::format("{}:{:02}", whole_seconds / 60, whole_seconds % 60);
+}
+
+}  // namespace
+
+ReplayProgressBar::ReplayProgressBar(const ReplayMonitor& monitor, std::uint64_t step_count)
+    : monitor_(monitor),
+      step_count_(step_count),
+      thread_([this](const std::stop_token& stop_token) { print_until_stopped(stop_token); }) {}
+
+void ReplayProgressBar::print_until_stopped(const std::stop_token& stop_token) const {
+  const bool is_terminal = isatty(STDERR_FILENO) != 0;
+  std::uint64_t printed_step_count = monitor_.get_progress().saved_step_count;
+  std::mutex mutex;
+  std::condition_variable_any condition;
+  std::unique_lock lock(mutex);
+  while (!stop_token.stop_requested()) {
+    condition.wait_for(lock, stop_token, kRefreshInterval, [] { return false; });
+    const std::uint64_t saved_step_count = monitor_.get_progress().saved_step_count;
+    if (is_terminal) {
+      print_bar();
+    } else if (saved_step_count != printed_step_count) {
+      std::fputs(fmt::format("rankscan: saved {} of {} steps\n", saved_step_count, step_count_).c_str(), stderr);
+      printed_step_count = saved_step_count;
+    }
+  }
+  if (is_terminal) {
+    std::fputs(kEraseLine, stderr);
+  }
+}
+
+void ReplayProgressBar::print_bar() const {
+  const ReplayProgress& progress = monitor_.get_progress();
+  const std::uint64_t done_count = progress.step_count;
+  std::string line =
+      fmt::format("{}[{:<{}}] step {}/{}", kEraseLine, std::string(done_count * kBarWidth / step_count_, '#'),
+                  kBarWidth, done_count, step_count_);
+  if (done_count > progress.first_step) {
+    const double step_seconds = (monitor_.get_elapsed_seconds() - progress.start_seconds) /
+                                static_cast<double>(done_count - progress.first_step);
+    line += "  ETA " + format_clock_time(step_seconds * static_cast<double>(step_count_ - done_count));
+  }
+  if (progress.saved_step_count > 0) {
+    line += fmt::format("  saved {}", progress.saved_step_count.load());
+  }
+  std::fputs(line.c_str(), stderr);
+}
+
+}  // namespace rankscan::replay

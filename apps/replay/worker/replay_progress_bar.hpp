@@ -1,0 +1,25 @@
+// Shows a replay's progress on standard error: a bar on a terminal, and otherwise a line for each saved checkpoint.
+#pragma once
+
+#include <cstdint>
+#include <thread>
+
+#include "replay/worker/replay_monitor.hpp"
+
+namespace rankscan::replay {
+
+// It prints from its own thread, so a terminal that blocks does not delay the steps.
+class ReplayProgressBar {
+ public:
+  ReplayProgressBar(const ReplayMonitor& monitor, std::uint64_t step_count);
+
+ private:
+  void print_until_stopped(const std::stop_token& stop_token) const;
+  void print_bar() const;
+
+  const ReplayMonitor& monitor_;
+  std::uint64_t step_count_;
+  std::jthread thread_;
+};
+
+}  // namespace rankscan::replay

@@ -1,0 +1,156 @@
+#include "replay/worker/replay_worker.hpp"
+
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <cstdlib>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "common/loop_report.hpp"
+#include "rankscan/recovery.hpp"
+#include "replay/output/output_options.hpp"
+#include "replay/replay_rules.hpp"
+#include "replay/worker/replay_monitor.hpp"
+#include "replay/worker/replay_progress_bar.hpp"
+#include "replay/worker/replay_report.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+std::atomic<bool> has_received_sigterm = false;
+
+class ReplayWorker {
+ public:
+  explicit ReplayWorker(const ReplayWorkerOptions& options) : options_(options), timer_(options.config.step_count) {}
+
+  // The launcher reports a failure, once. Exiting with an error status as well would only get this rank restarted.
+  void run() {
+    try {
+      StepLoopOptions loop_options;
+      run_with_recovery(communicator_, [&] {
+        rules_.emplace(options_.config, communicator_.rank(), communicator_.size());
+        loop_options = make_loop_options();
+      }).throw_if_failed();
+      rules_->run_loop(communicator_, std::move(loop_options));
+    } catch (const Error& error) {
+      get_monitor().write_error(dump_json({{"error", error.status().message()}}));
+    }
+  }
+
+ private:
+  StepLoopOptions make_loop_options() {
+    const ReplayConfig& config = options_.config;
+    return {.step_count = config.step_count,
+            .window = config.window,
+            .output = make_output_options(config, rules_->get_source()),
+            .commit = config.is_blocking ? Commit::kBlocking : Commit::kDeferred,
+            .is_stop_requested = [] { return has_received_sigterm.load(std::memory_order_relaxed); },
+            .on_start = std::bind_front(&ReplayWorker::on_start, this),
+            .on_progress = [this](const StepLoopProgress& progress) { on_progress(progress); },
+            .on_finish = std::bind_front(&ReplayWorker::on_finish, this)};
+  }
+
+  ReplayMonitor& get_monitor() { return monitor_ ? *monitor_ : monitor_.emplace(options_.monitor_path); }
+  [[nodiscard]] bool is_reporter() const noexcept { return progress_bar_.has_value(); }
+
+  // Collective. A recovery can move ranks between hosts, so each attempt elects its own reporters.
+  bool elect_reporter() {
+    if (!options_.reports_on_each_host) {
+      return communicator_.rank() == 0;
+    }
+    std::array attempt_id{apps::get_monotonic_seconds()};
+    communicator_.broadcast(attempt_id, 0).throw_if_failed();
+    return get_monitor().claim_attempt(attempt_id[0]);
+  }
+
+  void on_start(std::uint64_t first_step) {
+    if (!elect_reporter()) {
+      progress_bar_.reset();
+    } else if (!progress_bar_) {
+      progress_bar_.emplace(get_monitor(), options_.config.step_count);
+    }
+    if (is_reporter()) {
+      monitor_->on_start(first_step);
+    }
+    if (!std::exchange(is_timer_started_, true)) {
+      timer_.start();
+    }
+    timer_.set_next_step(first_step);
+    step_calls_.reset();
+    communicator_.reset_statistics();
+  }
+
+  [[gnu::hot]] void on_progress(const StepLoopProgress& progress) {
+    timer_.record_steps(progress.step_count);
+    if (progress.step_count == options_.config.step_count && !step_calls_) {
+      timer_.stop();
+      step_calls_.emplace(communicator_);
+    }
+    if (is_reporter()) {
+      monitor_->on_progress(progress);
+    }
+  }
+
+  void on_finish(const StepLoopSummary& summary, std::span<const std::byte> carry) {
+    if (summary.is_stopped) {
+      if (is_reporter()) monitor_->on_stop();
+      return;
+    }
+    const nlohmann::ordered_json result = is_reporter() ? describe_result(summary, carry) : nullptr;
+    const auto write_result = [&](const apps::LoopReport& report) {
+      if (is_reporter()) {
+        nlohmann::ordered_json object = apps::convert_to_json(report);
+        object.update(result);
+        monitor_->write_result(dump_json(object));
+      }
+    };
+    // The result is agreed and durable, so a failure while the ranks gather their timings must not lose it.
+    write_result({.rank_count = communicator_.size(), .host_count = communicator_.get_host_count()});
+    write_result(apps::gather_loop_report(communicator_, step_calls_.value(), timer_, sizeof(AffineMap), 0));
+  }
+
+  [[nodiscard]] nlohmann::ordered_json describe_result(const StepLoopSummary& summary,
+                                                       std::span<const std::byte> carry) const {
+    const ReplayProgress& progress = monitor_->get_progress();
+    const SpeculationStatistics& statistics = summary.statistics;
+    nlohmann::ordered_json object{{"startup_seconds", progress.start_seconds.load()},
+                                  {"replay_seconds", monitor_->get_elapsed_seconds() - progress.start_seconds},
+                                  {"trade_count", rules_->get_source().get_event_count()},
+                                  {"step_count", summary.step_count},
+                                  {"first_step", progress.first_step.load()},
+                                  {"batch_count", statistics.batch_count},
+                                  {"mean_window", statistics.get_mean_window()},
+                                  {"parameter_change_count", statistics.parameter_change_count},
+                                  {"rollback_count", statistics.rollback_count},
+                                  {"discarded_step_count", statistics.discarded_step_count},
+                                  {"recovery_count", communicator_.get_recovery_count()},
+                                  {"recovery_seconds", monitor_->get_recovery_seconds()},
+                                  {"verified", false}};
+    object.update(describe_snapshot(make_snapshot(summary.step_count, summary.digest, carry), rules_->get_source()));
+    return object;
+  }
+
+  const ReplayWorkerOptions& options_;
+  Communicator communicator_ = Communicator::connect();
+  std::optional<ReplayRules> rules_;
+  apps::StepTimer timer_;
+  bool is_timer_started_ = false;
+  std::optional<apps::CallSummary> step_calls_;  // Of the steps since the latest recovery; set after the last step.
+  std::optional<ReplayMonitor> monitor_;
+  std::optional<ReplayProgressBar> progress_bar_;  // Only a reporting rank has one.
+};
+
+}  // namespace
+
+void run_replay_worker(const ReplayWorkerOptions& options) {
+  // A write past the file size limit then fails with an error, instead of killing the rank in every attempt.
+  std::signal(SIGXFSZ, SIG_IGN);
+  std::signal(SIGTERM, [](int /*signal_number*/) { has_received_sigterm = true; });
+  ReplayWorker(options).run();
+}
+
+}  // namespace rankscan::replay

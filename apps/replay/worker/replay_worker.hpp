@@ -1,0 +1,19 @@
+// One rank of the replay: it runs the step loop, and reports to its launcher through the monitor.
+#pragma once
+
+#include <string>
+
+#include "replay/config.hpp"
+
+namespace rankscan::replay {
+
+struct ReplayWorkerOptions {
+  ReplayConfig config;
+  std::string monitor_path;
+  // Whether each host has its own launcher, and so its own reporting rank. Otherwise only rank 0 reports.
+  bool reports_on_each_host = false;
+};
+
+void run_replay_worker(const ReplayWorkerOptions& options);
+
+}  // namespace rankscan::replay

@@ -1,0 +1,14 @@
+# add_layer(NAME DEPENDENCY...) builds the directory src/NAME as the static library rankscan_NAME.
+#
+# src/ itself is on no include path. Each layer exports a directory that holds only a link to its own sources, so a file
+# can include the headers of its layer and of that layer's dependencies, and any other include fails to compile.
+function(add_layer name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cpp)
+  list(FILTER sources EXCLUDE REGEX "/main[.]cpp$")
+  set(include_directory ${CMAKE_CURRENT_BINARY_DIR}/${name}_include)
+  file(MAKE_DIRECTORY ${include_directory})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/${name} ${include_directory}/${name} SYMBOLIC)
+  add_library(rankscan_${name} STATIC ${sources})
+  target_include_directories(rankscan_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include ${include_directory})
+  target_link_libraries(rankscan_${name} PUBLIC ${ARGN})
+endfunction()

@@ -1,0 +1,270 @@
+#include "agent/agent.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <xxhash.h>
+
+#include <set>
+
+#include "system/clock.hpp"
+#include "system/process_info.hpp"
+#include "system/timespec.hpp"
+#include "transport/keys.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+// The kernel closes a process's sockets before it reports the exit. A wrapper script may report it much later.
+constexpr Nanoseconds kExitStatusDelayNs = 20'000'000;
+// On some large networks, the time to open idle paths grows with the number of hosts that do so at once.
+constexpr Nanoseconds kStartTimeoutPerHostNs = 18'000'000;
+
+protocol::JobSettings resolve_settings(const AgentOptions& options, const Hello& hello) {
+  const LaunchOptions& job = options.job;
+  protocol::JobSettings settings{job.rank_count,   options.host_count, job.plan.settings,
+                                 job.plan.is_flat, job.timeout_ns,     job.takeover_after_ns};
+  if (job.timeout_ns == 0) settings.timeout_ns = hello.timeout_ns.value_or(kDefaultTimeoutNs);
+  if (!job.has_agreement && hello.agreement) settings.plan.agreement = *hello.agreement;
+  if (settings.plan.parenthesisation == Parenthesisation::kAuto)
+    settings.plan.parenthesisation = hello.parenthesisation;
+  return settings;
+}
+
+protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const HostCores& cores) {
+  const LaunchOptions& job = options.job;
+  const HostNetwork& network = options.network;
+  protocol::FormationOptions formation{
+      .rank_count = job.rank_count,
+      .host_count = options.host_count,
+      .estimated_host_count = options.host_count > 0 ? 1 : job.rank_count / options.local_rank_count,
+      .self = {options.host_id, transport::generate_random_id() | 1U,
+               transport::get_bound_address(network.socket.get())},
+      .capacity = {job.local_rank_count, job.has_partial_input},
+      .apply_local_settings =
+          [&options](const protocol::JobSettings& running) {
+            return resolve_settings(options, {.timeout_ns = running.timeout_ns,
+                                              .agreement = running.plan.agreement,
+                                              .parenthesisation = running.plan.parenthesisation});
+          },
+      .is_rendezvous_host = network.is_rendezvous_host,
+      .rendezvous_hash = XXH32(job.rendezvous.data(), job.rendezvous.size(), 0),
+      .contacts = network.contacts,
+      .generate_random_id = transport::generate_random_id,
+      .get_max_payload_bytes = get_max_payload_bytes};
+  formation.retransmission_interval_ns += 2 * (job.link.delay_ns + job.link.jitter_ns);
+  if (network.spans_machines) formation.start_timeout_ns += formation.get_scale() * kStartTimeoutPerHostNs;
+  // On one machine fixed costs apply, so that `rankscan plan` predicts the plans.
+  if (!network.spans_machines && job.link.delay_ns == 0) {
+    formation.costs = cores.is_oversubscribed ? plan::CostParameters{} : plan::kLoopbackCosts;
+  }
+  return {std::move(formation), options.local_rank_count, get_recover_timeout(job, network.spans_machines)};
+}
+
+HostCores assign_host_cores(const AgentOptions& options, int local_rank_count) {
+  const LaunchOptions& job = options.job;
+  const bool is_virtual = job.virtual_node_count > 0;
+  return assign_cores(get_allowed_cores(), {.machine_rank_count = is_virtual ? job.rank_count : local_rank_count,
+                                            .host_count = is_virtual ? job.virtual_node_count : 1,
+                                            .host = is_virtual ? options.host_id : 0,
+                                            .cores_per_host = job.core_count,
+                                            .may_pin = !job.is_pinning_disabled});
+}
+
+}  // namespace
+
+Agent::Agent(AgentOptions options)
+    : options_(std::move(options)),
+      server_(std::move(options_.listener),
+              {options_.is_rank_process,
+               [this](int job_rank, const RankMessage& message) {
+                 std::visit([&](const auto& body) { on_message(job_rank, body); }, message);
+               },
+               [this](int job_rank, pid_t process) { on_disconnect(job_rank, process); }}),
+      socket_(options_, {[this](std::uint64_t epoch_id) { return find_receiver(epoch_id); },
+                         [this](const auto& source, const auto& message) {
+                           core_.on_message(get_monotonic_time(), source, message);
+                         }}),
+      resources_{options_, server_, assign_host_cores(options_, options_.local_rank_count)},
+      core_(make_core_options(options_, resources_.cores), *this) {
+  for (const int job_rank : options_.local_ranks) core_.add_rank(job_rank);
+}
+
+void Agent::run_once(Nanoseconds deadline, int wake_descriptor) {
+  deadline = std::min({deadline, socket_.get_next_deadline(), core_.get_next_deadline(), resolver_.get_next_deadline(),
+                       resources_.overlays.get_next_deadline()});
+  for (const auto& [job_rank, rank] : disconnected_ranks_) deadline = std::min(deadline, rank.report_time);
+  const timespec timeout = to_timespec(deadline - get_monotonic_time());
+  std::array<pollfd, 3> sources = {
+      {{server_.get_descriptor(), POLLIN}, {options_.network.socket.get(), POLLIN}, {wake_descriptor, POLLIN}}};
+  ::ppoll(sources.data(), sources.size(), deadline == kNever ? nullptr : &timeout, nullptr);
+
+  // Datagrams come first: an agent that resumes after a pause must see its peers' answers before its timers expire.
+  socket_.receive();
+  if (sources[0].revents != 0) server_.process_events();
+  on_tick();
+}
+
+void Agent::on_tick() {
+  const Nanoseconds now = get_monotonic_time();
+  for (auto& [job_rank, rank] : disconnected_ranks_) {
+    if (now < rank.report_time) continue;
+    rank.report_time = kNever;
+    core_.on_rank_lost(now, job_rank, rank.description);
+  }
+  const std::optional<protocol::Address> contact = resolver_.on_tick(now, needs_rendezvous_address());
+  if (contact && options_.network.contacts != std::vector{*contact}) {
+    options_.network.contacts = {*contact};
+    core_.get_job().get_formation().set_contacts(now, {*contact});
+  }
+  core_.on_tick(now);
+  resources_.overlays.on_tick(now);
+
+  const std::optional<std::string> mismatch = socket_.describe_mismatch();
+  if (mismatch && !core_.get_job().get_epoch() && !std::exchange(has_reported_mismatch_, true)) {
+    print_diagnostic("warning: " + *mismatch);
+  }
+}
+
+// After a takeover, the first host keeps looking for a rendezvous host that returns at another address.
+bool Agent::needs_rendezvous_address() const {
+  if (options_.job.rendezvous.empty() || options_.network.contacts.empty()) return false;
+  const protocol::Membership* const membership = get_membership();
+  return core_.get_job().get_formation().is_any_host_waiting() ||
+         (membership != nullptr && !membership->former_hosts.empty() && membership->find_host(options_.host_id) == 0);
+}
+
+void Agent::on_message(int job_rank, const Hello& hello) {
+  if (const auto node = disconnected_ranks_.extract(job_rank))
+    core_.on_rank_lost(get_monotonic_time(), job_rank, node.mapped().description);
+  if (is_foreign()) add_foreign_rank(job_rank);
+  core_.on_rank_connected(job_rank, resolve_settings(options_, hello));
+}
+
+// The host's cores are those of its ranks together. Ranks that their launcher has bound keep their binding.
+void Agent::add_foreign_rank(int job_rank) {
+  core_.add_rank(job_rank);
+  foreign_rank_cores_[job_rank] = get_allowed_cores(server_.get_process(job_rank).value_or(0));
+  if (std::ssize(foreign_rank_cores_) != options_.local_rank_count) return;
+  std::set<int> distinct_cores(resources_.cores.cores.begin(), resources_.cores.cores.end());
+  for (const auto& [rank, cores] : foreign_rank_cores_) distinct_cores.insert(cores.begin(), cores.end());
+  const std::vector<int> host_cores(distinct_cores.begin(), distinct_cores.end());
+  const bool are_unbound =
+      std::ranges::all_of(foreign_rank_cores_, [&](const auto& entry) { return entry.second == host_cores; });
+  set_allowed_cores(host_cores);
+  resources_.cores = assign_cores(host_cores, {.machine_rank_count = options_.local_rank_count,
+                                               .cores_per_host = options_.job.core_count,
+                                               .may_pin = are_unbound && !options_.job.is_pinning_disabled});
+}
+
+void Agent::on_message(int job_rank, const AttachRequest& request) {
+  core_.on_attach(get_monotonic_time(), job_rank, request.request_id, request.communicator_id, request.job_ranks);
+}
+
+void Agent::on_message(int job_rank, const CancelRequest& request) {
+  core_.on_cancel(get_monotonic_time(), job_rank, request.communicator_id, request.code, request.description);
+}
+
+void Agent::on_message(int /*job_rank*/, const FailureNotice& notice) {
+  if (HostEpoch* const epoch = find_epoch(notice.epoch_id)) epoch->start_view_change(get_monotonic_time(), {});
+}
+
+void Agent::on_message(int job_rank, const CloseNotice& notice) {
+  core_.on_close(get_monotonic_time(), job_rank, notice.communicator_id);
+}
+
+void Agent::on_disconnect(int job_rank, pid_t process) {
+  const protocol::HostedCommunicator& job = core_.get_job();
+  const bool has_closed = job.has_closed(job_rank);
+  std::string description = has_closed ? "has closed its communicator" : "exited without closing its communicator";
+  // The kernel sets the exit status before it closes the sockets. It is lost once another parent has reaped the
+  // process.
+  const std::optional<ProcessExit> exit = has_closed ? std::nullopt : find_failed_exit(process);
+  if (!is_foreign()) {
+    if (has_closed) return;
+    disconnected_ranks_[job_rank] = {get_monotonic_time() + kExitStatusDelayNs, exit ? exit->description : description,
+                                     job.is_open(job_rank)};
+    return;
+  }
+  if (exit) description += fmt::format(" (it {})", exit->description);
+  core_.on_rank_lost(get_monotonic_time(), job_rank, description);
+  record_termination({fmt::format("rank {} {}", job_rank, description), has_closed ? EXIT_SUCCESS : EXIT_FAILURE});
+  if (!server_.has_connections()) finish();
+}
+
+std::optional<std::vector<int>> Agent::take_rank_change() {
+  std::optional<std::vector<int>> ranks = core_.take_rank_change();
+  if (ranks) resources_.cores = assign_host_cores(options_, static_cast<int>(ranks->size()));
+  return ranks;
+}
+
+void Agent::forget_rank(int job_rank) {
+  server_.disconnect(job_rank);
+  disconnected_ranks_.erase(job_rank);
+}
+
+Agent::RankState Agent::on_rank_exit(int job_rank, const std::string& description, bool is_failure) {
+  server_.disconnect(job_rank);
+  const auto node = disconnected_ranks_.extract(job_rank);
+  protocol::HostedCommunicator& job = core_.get_job();
+  const RankState state{node ? node.mapped().was_open : job.is_open(job_rank), job.has_closed(job_rank)};
+  if (state.has_closed && is_failure) {
+    job.start_view_change(get_monotonic_time(),
+                          {StatusCode::kRankFailed, fmt::format("rank {} {}", job_rank, description), {job_rank}});
+  }
+  core_.on_rank_lost(get_monotonic_time(), job_rank, description);
+  return state;
+}
+
+void Agent::record_termination(const protocol::TerminationReason& termination) {
+  core_.get_job().record_termination(termination);
+}
+
+void Agent::finish() { core_.get_job().finish(get_monotonic_time()); }
+
+std::optional<protocol::TerminationReason> Agent::get_termination() const { return core_.get_job().get_termination(); }
+
+bool Agent::is_view_change_pending() const {
+  const protocol::EpochDriver* const epoch = core_.get_job().get_epoch();
+  return epoch != nullptr && epoch->is_frozen() && !epoch->get_decision();
+}
+
+bool Agent::is_job_running() const {
+  const protocol::EpochDriver* const epoch = core_.get_job().get_epoch();
+  return epoch != nullptr && !epoch->is_frozen() && !get_termination();
+}
+
+bool Agent::is_blocking_recovery(int job_rank) const {
+  return core_.get_job().get_formation().is_any_host_waiting() && core_.get_job().is_attached(job_rank);
+}
+
+bool Agent::is_done() const { return core_.get_job().is_disposable(get_monotonic_time()); }
+
+EpochReceiver* Agent::find_receiver(std::uint64_t epoch_id) const {
+  EpochReceiver* const epoch = find_epoch(epoch_id);
+  return epoch != nullptr ? epoch : resources_.overlays.find_receiver(epoch_id);
+}
+
+HostEpoch* Agent::find_epoch(std::uint64_t epoch_id) const {
+  const auto* const resources = static_cast<const EpochResources*>(core_.find_epoch(epoch_id));
+  return resources == nullptr ? nullptr : resources->get_epoch();
+}
+
+std::unique_ptr<protocol::EpochDriver> Agent::create_epoch_driver(std::uint64_t communicator_id, int rank_count) {
+  return std::make_unique<EpochResources>(resources_, communicator_id == 0, rank_count);
+}
+
+void Agent::refuse_attachment(int job_rank, std::uint64_t request_id, StatusCode code, const std::string& message) {
+  server_.send_reply(job_rank, {request_id, code, message});
+}
+
+void Agent::report_event(std::uint64_t identifier, const std::string& message) {
+  if (options_.report_failure) options_.report_failure(identifier, message);
+}
+
+std::optional<protocol::NetworkProblem> Agent::find_network_problem() const {
+  std::optional<std::string> mismatch = socket_.describe_mismatch();
+  if (!mismatch) return std::nullopt;
+  return protocol::NetworkProblem{std::move(*mismatch), socket_.is_rejected()};
+}
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,93 @@
+// The agent of one host: an event loop that forms epochs, votes in view changes and answers retransmission requests.
+// It connects protocol::AgentCore to the clock, the sockets and the rank processes.
+#pragma once
+
+#include "agent/agent_socket.hpp"
+#include "agent/epoch_resources.hpp"
+#include "agent/rendezvous_resolver.hpp"
+#include "protocol/membership/agent_core.hpp"
+
+namespace rankscan::runtime {
+
+class Agent final : private protocol::AgentPlatform {
+ public:
+  explicit Agent(AgentOptions options);
+  Agent(const Agent&) = delete;
+  Agent& operator=(const Agent&) = delete;
+
+  // Handles events. Returns after the first, at `deadline`, or once `wake_descriptor` (if not negative) is readable.
+  void run_once(Nanoseconds deadline, int wake_descriptor = -1);
+
+  // For the process that started the ranks. Under a foreign launcher, the end of a connection implies these calls.
+  struct RankState {
+    bool is_open = false;  // The rank had called connect(), and had not closed the job's communicator.
+    bool has_closed = false;
+  };
+  // `description` says how the process ended, such as "was killed by signal 9".
+  RankState on_rank_exit(int job_rank, const std::string& description, bool is_failure);
+  // A rank will not return, so no further epoch can form.
+  void record_termination(const protocol::TerminationReason& termination);
+  // All ranks of this host have ended.
+  void finish();
+  // The ranks that this host must run, if they have changed. The caller kills the others, and calls forget_rank.
+  std::optional<std::vector<int>> take_rank_change();
+  void forget_rank(int job_rank);
+  // The host has no ranks, but may get some.
+  [[nodiscard]] bool is_awaiting_ranks() const { return core_.get_job().is_awaiting_ranks(); }
+  // The job's latest. Null before the first.
+  [[nodiscard]] const protocol::Membership* get_membership() const {
+    return core_.get_job().get_formation().get_membership().get();
+  }
+
+  // The first termination on any host, or the first that is a failure.
+  [[nodiscard]] std::optional<protocol::TerminationReason> get_termination() const;
+  [[nodiscard]] bool is_view_change_pending() const;
+  // The job has an epoch that has not failed, and no rank has left.
+  [[nodiscard]] bool is_job_running() const;
+  // Another rank waits in recover(), which this one has not called.
+  [[nodiscard]] bool is_blocking_recovery(int job_rank) const;
+  // The connected process, which may be a descendant of the one that was started as the rank.
+  [[nodiscard]] std::optional<pid_t> get_process(int job_rank) const { return server_.get_process(job_rank); }
+  // After finish(): the agent may exit.
+  [[nodiscard]] bool is_done() const;
+
+ private:
+  // A rank whose connection has ended, and whose exit the supervisor has not reported yet.
+  struct DisconnectedRank {
+    Nanoseconds report_time = 0;  // When its calls fail with `description`; kNever afterwards.
+    std::string description;
+    bool was_open = false;
+  };
+
+  void on_message(int job_rank, const Hello& hello);
+  void on_message(int job_rank, const AttachRequest& request);
+  void on_message(int job_rank, const CancelRequest& request);
+  void on_message(int job_rank, const FailureNotice& notice);
+  void on_message(int job_rank, const CloseNotice& notice);
+  void on_disconnect(int job_rank, pid_t process);
+  void on_tick();
+  void add_foreign_rank(int job_rank);
+  [[nodiscard]] bool needs_rendezvous_address() const;
+  [[nodiscard]] EpochReceiver* find_receiver(std::uint64_t epoch_id) const;
+  [[nodiscard]] HostEpoch* find_epoch(std::uint64_t epoch_id) const;
+  [[nodiscard]] bool is_foreign() const { return options_.host_count == 0; }
+
+  std::unique_ptr<protocol::EpochDriver> create_epoch_driver(std::uint64_t communicator_id, int rank_count) override;
+  void send_message(const protocol::AddressedMessage& message) override { socket_.send(message); }
+  void refuse_attachment(int job_rank, std::uint64_t request_id, StatusCode code, const std::string& message) override;
+  void report_event(std::uint64_t identifier, const std::string& message) override;
+  [[nodiscard]] std::optional<protocol::NetworkProblem> find_network_problem() const override;
+
+  AgentOptions options_;
+  RankServer server_;
+  AgentSocket socket_;
+  HostResources resources_;
+  RendezvousResolver resolver_{options_.job.rendezvous};
+  protocol::AgentCore core_;
+  // Ranks whose connection has ended, with the time until which their exit status may still arrive.
+  std::map<int, DisconnectedRank> disconnected_ranks_;
+  std::map<int, std::vector<int>> foreign_rank_cores_;
+  bool has_reported_mismatch_ = false;
+};
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,43 @@
+// What an agent needs to know about its job and its host.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "job/job_options.hpp"
+#include "transport/udp_socket.hpp"
+
+namespace rankscan::runtime {
+
+struct HostNetwork {
+  FileDescriptor socket;                    // The agent's.
+  std::vector<protocol::Address> contacts;  // Other agents, through which this one finds the job.
+  transport::PortRange endpoint_ports;
+  bool spans_machines = false;
+  bool is_rendezvous_host = true;  // It forms the first epoch. Exactly one host of a job does.
+};
+
+// Binds a loopback socket at any port.
+HostNetwork bind_loopback_network();
+// Binds the rendezvous port if possible, so that a replacement can name any host. `rendezvous` is HOST:PORT, and
+// resolves to `contact`.
+HostNetwork bind_cluster_network(const std::string& rendezvous, const protocol::Address& contact, bool is_first_host);
+
+struct AgentOptions {
+  LaunchOptions job;
+  int host_id = 0;
+  int host_count = 0;            // 0 under a foreign launcher.
+  int local_rank_count = 1;      // At the start. 0 if the host waits to be given ranks.
+  std::vector<int> local_ranks;  // Ascending. Empty under a foreign launcher, whose ranks are known once they connect.
+  protocol::Key key{};
+  HostNetwork network;
+  FileDescriptor listener;  // From listen_on_unix_socket.
+
+  // Decides whether a process of the same user may connect as a rank. If empty, any may.
+  std::function<bool(int job_rank, pid_t process)> is_rank_process;
+  // Receives each failure that this host learns. All hosts give the same `identifier` for the same failure.
+  std::function<void(std::uint64_t identifier, const std::string& message)> report_failure;
+};
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,54 @@
+// The agent's UDP socket. It carries the formation messages and the epoch datagrams of all communicators.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "agent/agent_options.hpp"
+#include "base/fragments.hpp"
+#include "protocol/membership/formation_messages.hpp"
+#include "transport/control_channel.hpp"
+
+namespace rankscan::runtime {
+
+class EpochReceiver;
+
+// Of the path to `peer`, or UINT32_MAX if this host has no route to it.
+std::uint32_t get_max_payload_bytes(const protocol::Address& peer);
+
+class AgentSocket {
+ public:
+  struct Handlers {
+    std::function<EpochReceiver*(std::uint64_t epoch_id)> find_receiver;  // May return null.
+    std::function<void(const protocol::Address& source, const protocol::FormationMessage& message)> on_message;
+  };
+
+  AgentSocket(const AgentOptions& options, Handlers handlers);
+
+  // Delivers a bounded number of received datagrams, and those whose emulated delay has ended.
+  void receive();
+  void send(const protocol::AddressedMessage& message);
+
+  [[nodiscard]] Nanoseconds get_next_deadline() const { return delayed_.empty() ? kNever : delayed_.begin()->first; }
+  [[nodiscard]] std::optional<std::string> describe_mismatch() const { return channel_.describe_mismatch(); }
+  [[nodiscard]] bool is_rejected() const { return channel_.is_rejected(); }
+
+ private:
+  struct DelayedDatagram {
+    std::optional<std::uint64_t> epoch_id;
+    protocol::Address source;
+    std::vector<std::byte> plaintext;
+  };
+
+  std::optional<protocol::Datagram> open(std::optional<std::uint64_t> epoch_id, const transport::RawDatagram& sealed);
+  void deliver(std::optional<std::uint64_t> epoch_id, const protocol::Address& source, Bytes plaintext);
+
+  int socket_;
+  Handlers handlers_;
+  transport::ControlChannel channel_;
+  Reassembler reassembler_;
+  std::vector<std::byte> buffer_;
+  std::multimap<Nanoseconds, DelayedDatagram> delayed_;
+};
+
+}  // namespace rankscan::runtime

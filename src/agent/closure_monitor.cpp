@@ -1,0 +1,35 @@
+#include "agent/closure_monitor.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace rankscan::runtime {
+namespace {
+
+constexpr Nanoseconds kSampleIntervalNs = 10'000'000;
+constexpr Nanoseconds kFailureDelayNs = 1'000'000'000;  // Well below the least time for which an agent lingers.
+constexpr std::string_view kDescription = "closed its communicator before this call";
+
+}  // namespace
+
+ClosureMonitor::ClosureMonitor(Nanoseconds now, int closed_rank, Agreement agreement)
+    : closed_rank_(closed_rank),
+      next_sample_time_(now + kSampleIntervalNs),
+      failure_time_(agreement == Agreement::kNone ? kNever : now + kFailureDelayNs) {}
+
+std::optional<protocol::Cause> ClosureMonitor::find_cause(Nanoseconds now, const protocol::HostControl& control) {
+  if (now < next_sample_time_) return std::nullopt;
+  next_sample_time_ = now + kSampleIntervalNs;
+  if (now < failure_time_ && !std::ranges::binary_search(control.sample_progress().late_ranks, closed_rank_)) {
+    return std::nullopt;
+  }
+  return protocol::Cause{
+      StatusCode::kRankFailed, fmt::format("rank {} {}", closed_rank_, kDescription), {closed_rank_}};
+}
+
+bool is_caused_by_closure(const protocol::Decision& decision) {
+  return decision.code == StatusCode::kRankFailed && decision.message.find(kDescription) != std::string::npos;
+}
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,119 @@
+#include "agent/epoch_resources.hpp"
+
+#include <fmt/format.h>
+
+#include "agent/epoch_setup.hpp"
+#include "system/process_info.hpp"
+
+namespace rankscan::runtime {
+
+protocol::HostOffer EpochResources::make_offer(const std::vector<int>& ranks) {
+  protocol::HostOffer offer = describe_host(ranks, host_.options, host_.cores);
+  if (offer.endpoints.front().rank_count < rank_count_) bind_endpoint_sockets(offer.endpoints.size());
+  for (const auto& socket : offered_sockets_) offer.ports.push_back(transport::get_bound_address(socket.get()).port);
+  offer.ports.resize(offer.endpoints.size());
+  return offer;
+}
+
+void EpochResources::bind_endpoint_sockets(std::size_t count) {
+  const HostNetwork& network = host_.options.network;
+  while (offered_sockets_.size() < count) {
+    const protocol::Address local{transport::get_bound_address(network.socket.get()).ip};
+    offered_sockets_.push_back(transport::bind_udp_socket(local, network.endpoint_ports));
+  }
+}
+
+protocol::EpochConfig EpochResources::make_config(const protocol::Membership& membership) const {
+  const AgentOptions& options = host_.options;
+  protocol::EpochConfig config =
+      make_epoch_config(membership, membership.find_host(options.host_id).value(), options.key, options.job.link);
+  // Ranks are pinned by their lanes in the job's communicator, so other communicators' lanes may share cores.
+  const bool has_own_cores =
+      host_.cores.should_pin && is_job_communicator_ && compute_lanes_per_core(host_.cores, local_endpoints_) <= 1;
+  config.settings.has_exclusive_cores = !host_.cores.is_oversubscribed || has_own_cores;
+  return config;
+}
+
+std::set<int> EpochResources::begin_epoch(Nanoseconds now, const protocol::Membership& membership,
+                                          std::map<int, int> job_ranks) {
+  const AgentOptions& options = host_.options;
+  end_epoch();
+  if (job_ranks != job_ranks_) monitor_.reset();
+  job_ranks_ = std::move(job_ranks);
+  local_endpoints_.clear();
+  std::ranges::copy_if(membership.endpoints, std::back_inserter(local_endpoints_), [&](const auto& endpoint) {
+    return membership.hosts[endpoint.host].host_id == options.host_id;
+  });
+  const std::size_t socket_count = membership.endpoints.size() > 1 ? local_endpoints_.size() : 0;
+  bind_endpoint_sockets(socket_count);
+  offered_sockets_.resize(socket_count);
+
+  std::vector<std::string> host_names;
+  if (options.network.spans_machines) {
+    for (const protocol::Peer& peer : membership.hosts) host_names.push_back(transport::format_address(peer.address));
+  }
+  const auto is_rank_stopped = [this](int rank) {
+    const auto process = job_ranks_.contains(rank) ? host_.server.get_process(job_ranks_.at(rank)) : std::nullopt;
+    return process && is_process_stopped(*process);
+  };
+  protocol::EpochConfig config = make_config(membership);
+  const int socket = options.network.socket.get();
+  std::shared_ptr<JobOverlay> overlay = is_job_communicator_
+                                            ? host_.overlays.add_overlay(now, config, socket)
+                                            : host_.overlays.get_overlay(membership.get_job_epoch_id());
+  epoch_ = std::make_unique<HostEpoch>(std::move(config), std::move(overlay), socket,
+                                       std::exchange(offered_sockets_, {}), std::move(host_names), is_rank_stopped);
+  if (is_job_communicator_ && !monitor_) {
+    monitor_.emplace(epoch_->get_config(), static_cast<int>(job_ranks_.size()), host_.cores, host_.server);
+  }
+  if (monitor_) monitor_->on_new_epoch();
+  if (!options.network.spans_machines || membership.hosts.size() == 1) return {};
+  return list_peer_hosts(epoch_->get_config());
+}
+
+void EpochResources::end_epoch() {
+  closure_monitor_.reset();
+  epoch_.reset();
+}
+
+void EpochResources::on_finish() {
+  if (const std::string summary = monitor_ ? monitor_->format_summary() : ""; !summary.empty())
+    print_diagnostic(summary);
+  monitor_.reset();
+}
+
+void EpochResources::attach_rank(int rank, std::uint64_t request_id) {
+  const int endpoint = plan::Topology{local_endpoints_}.find_endpoint(rank);
+  std::size_t lane = local_endpoints_[endpoint].find_lane(rank);
+  for (int earlier = 0; earlier < endpoint; ++earlier) lane += local_endpoints_[earlier].lane_count;
+  const std::vector<int>& cores = host_.cores.cores;
+  const std::vector<int> descriptors = epoch_->get_descriptors(endpoint);
+  const AttachReply reply{.request_id = request_id,
+                          .rank = rank,
+                          .core = host_.cores.should_pin ? cores[lane % cores.size()] : kNoCore,
+                          .descriptor_count = static_cast<int>(descriptors.size())};
+  host_.server.send_reply(job_ranks_.at(rank), reply, descriptors);
+}
+
+void EpochResources::on_rank_closed(Nanoseconds now, int rank) {
+  if (!closure_monitor_) closure_monitor_.emplace(now, rank, epoch_->get_config().settings.plan.agreement);
+}
+
+void EpochResources::on_tick(Nanoseconds now) {
+  if (epoch_->is_frozen()) closure_monitor_.reset();
+  const auto cause = closure_monitor_ ? closure_monitor_->find_cause(now, epoch_->get_control()) : std::nullopt;
+  if (cause) start_view_change(now, *cause);
+  const std::optional<protocol::Decision> decision = epoch_->on_tick(now);
+  if (decision && host_.options.report_failure && !is_caused_by_closure(*decision)) {
+    host_.options.report_failure(epoch_->get_config().settings.epoch_id + static_cast<int>(decision->code),
+                                 fmt::format("{}: {}", get_code_name(decision->code), decision->message));
+  }
+  if (is_monitored()) monitor_->on_tick(now, epoch_->get_control());
+}
+
+Nanoseconds EpochResources::get_next_deadline() const {
+  return std::min({epoch_->get_next_deadline(), closure_monitor_ ? closure_monitor_->get_next_deadline() : kNever,
+                   is_monitored() ? monitor_->get_next_deadline() : kNever});
+}
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,63 @@
+// The sockets, the shared memory and the monitors of one communicator's epochs on this host.
+#pragma once
+
+#include "agent/agent_options.hpp"
+#include "agent/closure_monitor.hpp"
+#include "agent/host_epoch.hpp"
+#include "agent/host_monitor.hpp"
+#include "protocol/membership/agent_platform.hpp"
+
+namespace rankscan::runtime {
+
+// What the communicators of an agent share.
+struct HostResources {
+  const AgentOptions& options;
+  RankServer& server;
+  HostCores cores;  // Known before a communicator has all its members.
+  JobOverlays overlays;
+};
+
+class EpochResources final : public protocol::EpochDriver {
+ public:
+  EpochResources(HostResources& host, bool is_job_communicator, int rank_count)
+      : host_(host), is_job_communicator_(is_job_communicator), rank_count_(rank_count) {}
+
+  protocol::HostOffer make_offer(const std::vector<int>& ranks) override;
+  std::set<int> begin_epoch(Nanoseconds now, const protocol::Membership& membership,
+                            std::map<int, int> job_ranks) override;
+  void end_epoch() override;
+  void on_finish() override;
+
+  void attach_rank(int rank, std::uint64_t request_id) override;
+  void on_rank_closed(Nanoseconds now, int rank) override;
+  void start_view_change(Nanoseconds now, const protocol::Cause& cause) override {
+    epoch_->start_view_change(now, cause);
+  }
+  void on_tick(Nanoseconds now) override;
+  [[nodiscard]] Nanoseconds get_next_deadline() const override;
+  [[nodiscard]] bool is_frozen() const override { return epoch_->is_frozen(); }
+  [[nodiscard]] const std::optional<protocol::Decision>& get_decision() const override {
+    return epoch_->get_decision();
+  }
+  [[nodiscard]] std::vector<int> list_suspected_hosts() const override { return epoch_->list_silent_hosts(); }
+
+  // Null without an epoch.
+  [[nodiscard]] HostEpoch* get_epoch() const { return epoch_.get(); }
+
+ private:
+  [[nodiscard]] protocol::EpochConfig make_config(const protocol::Membership& membership) const;
+  void bind_endpoint_sockets(std::size_t count);
+  [[nodiscard]] bool is_monitored() const { return monitor_ && !epoch_->is_frozen(); }
+
+  HostResources& host_;
+  bool is_job_communicator_;
+  int rank_count_;
+  std::vector<FileDescriptor> offered_sockets_;
+  std::unique_ptr<HostEpoch> epoch_;
+  std::map<int, int> job_ranks_;  // Of this host's ranks in the epoch.
+  std::vector<plan::EndpointLayout> local_endpoints_;
+  std::optional<HostMonitor> monitor_;  // For the job's communicator, until the host's ranks change or finish.
+  std::optional<ClosureMonitor> closure_monitor_;  // From the first local closure until the epoch fails.
+};
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,22 @@
+// What a host offers for an epoch, and its view of the epoch once there is a membership.
+#pragma once
+
+#include <set>
+
+#include "agent/agent_options.hpp"
+#include "agent/placement.hpp"
+#include "protocol/membership/formation_messages.hpp"
+
+namespace rankscan::runtime {
+
+// The offer without its ports. `ranks` are the host's members, ascending. Throws Error(kUnavailable).
+protocol::HostOffer describe_host(const std::vector<int>& ranks, const AgentOptions& options, const HostCores& cores);
+
+// `host` is an index into membership.hosts. has_exclusive_cores is left false.
+protocol::EpochConfig make_epoch_config(const protocol::Membership& membership, int host, const protocol::Key& job_key,
+                                        const protocol::LinkEmulation& link);
+
+// The hosts with which this host exchanges messages in small calls and in a view change.
+std::set<int> list_peer_hosts(const protocol::EpochConfig& config);
+
+}  // namespace rankscan::runtime

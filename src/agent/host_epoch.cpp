@@ -1,0 +1,76 @@
+#include "agent/host_epoch.hpp"
+
+#include <algorithm>
+
+#include "system/clock.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+// A host that runs out of memory then loses a rank, and its agent can still agree on the failure.
+FileDescriptor create_region_memory(const protocol::EpochConfig& config) {
+  FileDescriptor memory = create_shared_memory(protocol::get_shared_region_bytes(config));
+  for (const auto [offset, byte_count] : protocol::list_control_ranges(config)) {
+    allocate_shared_pages(memory, offset, byte_count);
+  }
+  return memory;
+}
+
+}  // namespace
+
+HostEpoch::HostEpoch(protocol::EpochConfig config, std::shared_ptr<JobOverlay> overlay, int agent_socket,
+                     std::vector<FileDescriptor> endpoint_sockets, std::vector<std::string> host_names,
+                     std::function<bool(int)> is_rank_stopped)
+    : config_(std::move(config)),
+      overlay_(std::move(overlay)),
+      job_hosts_(overlay_->find_job_hosts(config_)),
+      host_names_(std::move(host_names)),
+      endpoint_sockets_(std::move(endpoint_sockets)),
+      is_rank_stopped_(std::move(is_rank_stopped)),
+      memory_(create_region_memory(config_)),
+      mapping_(memory_),
+      link_(endpoint_sockets_.empty() ? agent_socket : endpoint_sockets_.front().get(), config_.settings,
+            transport::get_agent_sender_id(config_.settings.host), 0),
+      control_(mapping_.get_address(), config_, *this, link_),
+      view_change_({config_.settings, config_.endpoints, config_.host_ids, host_names_, job_hosts_},
+                   overlay_->get_node(),
+                   {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_step(); }}) {}
+
+protocol::HostReport HostEpoch::freeze_host() {
+  protocol::HostReport report = control_.freeze();
+  std::ranges::copy_if(report.leader_ranks, std::back_inserter(report.stopped_ranks), is_rank_stopped_);
+  return report;
+}
+
+void HostEpoch::start_view_change(Nanoseconds now, const protocol::Cause& cause) { view_change_.start(now, cause); }
+
+void HostEpoch::on_datagram(Nanoseconds now, Bytes plaintext) {
+  if (const std::optional<protocol::Cause> cause = control_.on_datagram(plaintext)) view_change_.start(now, *cause);
+}
+
+std::optional<protocol::Decision> HostEpoch::on_tick(Nanoseconds now) {
+  if (now >= view_change_.get_next_deadline()) view_change_.on_tick(now);
+  control_.on_tick(now);
+  const std::optional<protocol::Decision>& decision = view_change_.get_decision();
+  if (!decision || std::exchange(is_published_, true)) return std::nullopt;
+  // Before publishing, because the woken ranks compete with the agent for cores.
+  overlay_->on_tick(now);
+  control_.publish(*decision);
+  control_.on_tick(now);
+  return decision;
+}
+
+std::vector<int> HostEpoch::list_silent_hosts() const {
+  const protocol::OverlayNode& node = overlay_->get_node();
+  const Nanoseconds now = get_monotonic_time();
+  std::vector<int> hosts = node.get_neighbors();
+  std::erase_if(hosts, [&](int host) { return !node.get_detector().is_silent(now, host); });
+  return hosts;
+}
+
+std::vector<int> HostEpoch::get_descriptors(std::size_t local_endpoint) const {
+  if (endpoint_sockets_.empty()) return {memory_.get()};
+  return {memory_.get(), endpoint_sockets_.at(local_endpoint).get()};
+}
+
+}  // namespace rankscan::runtime

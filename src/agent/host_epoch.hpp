@@ -1,0 +1,65 @@
+// The agent's resources and state machines for one epoch of one communicator.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <vector>
+
+#include "agent/job_overlay.hpp"
+#include "protocol/engine/host_control.hpp"
+#include "protocol/view_change/view_change.hpp"
+#include "system/clock.hpp"
+#include "system/futex.hpp"
+#include "system/shared_memory.hpp"
+#include "transport/epoch_link.hpp"
+
+namespace rankscan::runtime {
+
+class HostEpoch final : public EpochReceiver, private protocol::Platform {
+ public:
+  // `endpoint_sockets` has one socket for each endpoint of this host, or none if the epoch has one endpoint.
+  // `is_rank_stopped` takes a rank of the communicator. Throws Error.
+  HostEpoch(protocol::EpochConfig config, std::shared_ptr<JobOverlay> overlay, int agent_socket,
+            std::vector<FileDescriptor> endpoint_sockets, std::vector<std::string> host_names,
+            std::function<bool(int)> is_rank_stopped);
+
+  void start_view_change(Nanoseconds now, const protocol::Cause& cause);
+  std::optional<protocol::Datagram> open(Bytes sealed) override { return link_.open(sealed); }
+  void on_datagram(Nanoseconds now, Bytes plaintext) override;
+  // Runs timers and publishes the decision. Returns the decision the first time that there is one.
+  std::optional<protocol::Decision> on_tick(Nanoseconds now);
+
+  [[nodiscard]] Nanoseconds get_next_deadline() const {
+    return std::min(view_change_.get_next_deadline(), control_.get_next_deadline());
+  }
+  [[nodiscard]] bool is_frozen() const { return view_change_.is_frozen(); }
+  [[nodiscard]] const std::optional<protocol::Decision>& get_decision() const { return view_change_.get_decision(); }
+  [[nodiscard]] const protocol::EpochConfig& get_config() const { return config_; }
+  [[nodiscard]] const protocol::HostControl& get_control() const { return control_; }
+  // The overlay neighbors whose heartbeats are overdue, as hosts of the job.
+  [[nodiscard]] std::vector<int> list_silent_hosts() const;
+  // The shared memory, then the socket if there is one. `local_endpoint` counts this host's endpoints.
+  [[nodiscard]] std::vector<int> get_descriptors(std::size_t local_endpoint) const;
+
+ private:
+  Nanoseconds get_time() override { return get_monotonic_time(); }
+  void wake_all(std::atomic<std::uint32_t>& word) override { wake_futex(word); }
+  void notify_agent() override {}
+  protocol::HostReport freeze_host();
+
+  protocol::EpochConfig config_;
+  std::shared_ptr<JobOverlay> overlay_;
+  std::vector<int> job_hosts_;
+  std::vector<std::string> host_names_;
+  std::vector<FileDescriptor> endpoint_sockets_;
+  std::function<bool(int)> is_rank_stopped_;
+  FileDescriptor memory_;
+  SharedMapping mapping_;
+  // Call data leaves through an endpoint's socket and never blocks, so that votes and heartbeats do not wait for it.
+  transport::EpochLink link_;
+  protocol::HostControl control_;
+  protocol::ViewChange view_change_;
+  bool is_published_ = false;
+};
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,42 @@
+// Samples the progress of the job's ranks on one host, to report stragglers and to move ranks off contended cores.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "agent/core_balancer.hpp"
+#include "agent/placement.hpp"
+#include "agent/rank_server.hpp"
+#include "agent/straggler_log.hpp"
+
+namespace rankscan::runtime {
+
+class HostMonitor {
+ public:
+  // `config` is of the job's communicator. `cores` and `server` outlive the monitor.
+  HostMonitor(const protocol::EpochConfig& config, int local_rank_count, const HostCores& cores,
+              const RankServer& server);
+
+  void on_tick(Nanoseconds now, const protocol::HostControl& control);
+  // Restarted ranks have bound themselves to their lane's core, and the new shared memory has no flags.
+  void on_new_epoch() { is_placement_stale_ = true; }
+
+  [[nodiscard]] Nanoseconds get_next_deadline() const { return sample_time_ + interval_ns_; }
+  [[nodiscard]] std::string format_summary() const { return stragglers_.format_summary(); }
+
+ private:
+  [[nodiscard]] Nanoseconds read_lane_cpu_time(int lane) const;
+  void apply_placement(const protocol::HostControl& control);
+
+  const HostCores& cores_;
+  const RankServer& server_;
+  StragglerLog stragglers_;
+  plan::EndpointLayout endpoint_;
+  std::optional<CoreBalancer> balancer_;  // Only if the host is one endpoint, whose lanes are bound to their own cores.
+  std::map<int, int> migrated_ranks_;     // The lane on whose core each runs.
+  bool is_placement_stale_ = false;
+  Nanoseconds interval_ns_;
+  Nanoseconds sample_time_ = 0;
+};
+
+}  // namespace rankscan::runtime

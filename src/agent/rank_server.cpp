@@ -1,0 +1,115 @@
+#include "agent/rank_server.hpp"
+
+#include <fmt/format.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+
+#include "base/field_codec.hpp"
+#include "system/polling.hpp"
+#include "system/system_error.hpp"
+
+namespace rankscan::runtime {
+
+RankServer::RankServer(FileDescriptor listener, Handlers handlers)
+    : listener_(std::move(listener)),
+      poller_(check_system_call(::epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")),
+      handlers_(std::move(handlers)) {
+  watch_descriptor(poller_.get(), listener_.get());
+}
+
+void RankServer::process_events() {
+  std::array<epoll_event, 256> events{};
+  const int event_count = ::epoll_wait(poller_.get(), events.data(), events.size(), 0);
+  for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
+    const int socket = event.data.fd;
+    if (socket == listener_.get()) accept_connections();
+    const auto connection = connections_.find(socket);
+    if (connection == connections_.end() || read_messages(connection->second)) continue;
+    const std::optional<int> job_rank = connection->second.job_rank;
+    const pid_t process = connection->second.process;
+    close_connection(socket);
+    if (job_rank) handlers_.on_disconnect(*job_rank, process);
+  }
+}
+
+void RankServer::accept_connections() {
+  while (true) {
+    FileDescriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket.is_open() && (errno == EAGAIN || errno == ECONNABORTED)) return;
+    const int descriptor = check_system_call(socket.get(), "accept the connection of a rank");
+    const std::optional<pid_t> process = get_trusted_peer(descriptor);
+    if (!process) continue;
+    watch_descriptor(poller_.get(), descriptor);
+    connections_.emplace(descriptor, Connection{std::move(socket), *process});
+  }
+}
+
+// Returns false if the connection has ended.
+bool RankServer::read_messages(Connection& connection) {
+  while (const std::optional<Packet> packet = receive_packet(connection.socket.get())) {
+    if (packet->bytes.empty()) return false;
+    const std::optional<RankMessage> message = decode_fields<RankMessage>(packet->bytes);
+    if (!connection.job_rank && !admit(connection, message)) return false;
+    if (!message) return false;
+    handlers_.on_message(connection.job_rank.value(), *message);
+  }
+  return true;
+}
+
+bool RankServer::admit(Connection& connection, const std::optional<RankMessage>& message) {
+  const Hello* const hello = message ? std::get_if<Hello>(&*message) : nullptr;
+  std::string refusal;
+  if (hello == nullptr || hello->version != kAgentProtocolVersion) {
+    refusal = "the rankscan library and the agent have different protocol versions";
+  } else if (handlers_.is_rank_process && !handlers_.is_rank_process(hello->job_rank, connection.process)) {
+    refusal = fmt::format("process {} was not started as rank {} of this job", connection.process, hello->job_rank);
+  } else if (const auto earlier = sockets_by_rank_.find(hello->job_rank); earlier != sockets_by_rank_.end()) {
+    const int earlier_socket = earlier->second;
+    if (read_messages(connections_.at(earlier_socket))) {
+      refusal = fmt::format("rank {} is already connected; use split() for further communicators", hello->job_rank);
+    } else {
+      close_connection(earlier_socket);
+    }
+  }
+  if (!refusal.empty()) {
+    send_packet(connection.socket.get(),
+                encode_fields(AttachReply{.code = StatusCode::kUnavailable, .message = refusal}));
+    return false;
+  }
+  connection.job_rank = hello->job_rank;
+  sockets_by_rank_[hello->job_rank] = connection.socket.get();
+  return true;
+}
+
+void RankServer::close_connection(int socket) {
+  auto node = connections_.extract(socket);
+  // A child between fork and exec shares the socket, so closing alone would not end the registration.
+  ::epoll_ctl(poller_.get(), EPOLL_CTL_DEL, socket, nullptr);
+  if (const std::optional<int> job_rank = node.mapped().job_rank) sockets_by_rank_.erase(*job_rank);
+  if (connections_.empty()) last_socket_ = std::move(node.mapped().socket);
+}
+
+void RankServer::disconnect(int job_rank) {
+  const auto entry = sockets_by_rank_.find(job_rank);
+  if (entry == sockets_by_rank_.end()) return;
+  const int socket = entry->second;
+  read_messages(connections_.at(socket));
+  close_connection(socket);
+}
+
+void RankServer::send_reply(int job_rank, const AttachReply& reply, std::span<const int> descriptors) {
+  const auto entry = sockets_by_rank_.find(job_rank);
+  if (entry == sockets_by_rank_.end() || send_packet(entry->second, encode_fields(reply), descriptors)) return;
+  const std::string message = "cannot pass descriptors to the rank: " + std::generic_category().message(errno);
+  send_packet(entry->second, encode_fields(AttachReply{reply.request_id, StatusCode::kResourceExhausted, message}));
+}
+
+std::optional<pid_t> RankServer::get_process(int job_rank) const {
+  const auto entry = sockets_by_rank_.find(job_rank);
+  if (entry == sockets_by_rank_.end()) return std::nullopt;
+  return connections_.at(entry->second).process;
+}
+
+}  // namespace rankscan::runtime

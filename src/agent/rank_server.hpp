@@ -1,0 +1,54 @@
+// The agent's connections to the ranks of its host.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "job/rank_messages.hpp"
+#include "system/unix_socket.hpp"
+
+namespace rankscan::runtime {
+
+class RankServer {
+ public:
+  struct Handlers {
+    std::function<bool(int job_rank, pid_t process)> is_rank_process;
+    std::function<void(int job_rank, const RankMessage& message)> on_message;  // The first is an accepted Hello.
+    std::function<void(int job_rank, pid_t process)> on_disconnect;
+  };
+
+  RankServer(FileDescriptor listener, Handlers handlers);
+
+  // Readable when process_events has work.
+  [[nodiscard]] int get_descriptor() const { return poller_.get(); }
+  void process_events();
+  // Handles what a rank sent before it exited, and closes its connection without calling on_disconnect.
+  void disconnect(int job_rank);
+  // Has no effect if the rank is not connected.
+  void send_reply(int job_rank, const AttachReply& reply, std::span<const int> descriptors = {});
+
+  [[nodiscard]] std::optional<pid_t> get_process(int job_rank) const;
+  [[nodiscard]] bool has_connections() const { return !connections_.empty(); }
+
+ private:
+  struct Connection {
+    FileDescriptor socket;
+    pid_t process = 0;
+    std::optional<int> job_rank;  // From the Hello.
+  };
+
+  void accept_connections();
+  bool read_messages(Connection& connection);
+  bool admit(Connection& connection, const std::optional<RankMessage>& message);
+  void close_connection(int socket);
+
+  FileDescriptor listener_;
+  FileDescriptor poller_;
+  Handlers handlers_;
+  std::map<int, Connection> connections_;  // By socket.
+  std::map<int, int> sockets_by_rank_;
+  // The last connection to end stays open until the agent exits, so that its rank can wait for that.
+  FileDescriptor last_socket_;
+};
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,35 @@
+// Which ranks the others waited for. It is built from the agent's samples, so it costs the ranks nothing.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "protocol/engine/host_control.hpp"
+
+namespace rankscan::runtime {
+
+class StragglerLog {
+ public:
+  explicit StragglerLog(int local_rank_count) : local_rank_count_(local_rank_count) {}
+
+  // `interval_ns` is the time since the previous sample.
+  void record_sample(const protocol::ProgressSample& sample, Nanoseconds interval_ns);
+
+  // Names the ranks that cost the most. Empty if no rank cost a noticeable part of the run.
+  [[nodiscard]] std::string format_summary() const;
+
+ private:
+  struct Record {
+    Nanoseconds cost_ns = 0;
+    std::uint64_t sample_count = 0;
+    std::uint64_t step_count = 0;
+    protocol::Step latest_step = 0;
+  };
+
+  int local_rank_count_;
+  Nanoseconds elapsed_ns_ = 0;
+  std::map<int, Record> records_;
+};
+
+}  // namespace rankscan::runtime

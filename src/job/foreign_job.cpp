@@ -1,0 +1,162 @@
+#include "job/foreign_job.hpp"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include <regex>
+
+#include "system/unix_socket.hpp"
+#include "transport/keys.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+struct LauncherVariables {
+  const char* rank;
+  const char* size;
+  const char* local_rank;
+  const char* local_size;  // Null for Slurm, which has a list.
+  std::array<const char*, 4> identity;
+};
+
+// Innermost first: torchrun and mpirun can run inside a Slurm step, whose variables their ranks inherit.
+constexpr std::array<LauncherVariables, 4> kLaunchers = {{
+    {"RANK",
+     "WORLD_SIZE",
+     "LOCAL_RANK",
+     "LOCAL_WORLD_SIZE",
+     {"MASTER_ADDR", "MASTER_PORT", "TORCHELASTIC_RESTART_COUNT", "GROUP_RANK"}},
+    {"OMPI_COMM_WORLD_RANK",
+     "OMPI_COMM_WORLD_SIZE",
+     "OMPI_COMM_WORLD_LOCAL_RANK",
+     "OMPI_COMM_WORLD_LOCAL_SIZE",
+     {"PMIX_NAMESPACE", "PMIX_SERVER_URI2", "PMIX_SERVER_URI4"}},
+    {"PMI_RANK", "PMI_SIZE", "MPI_LOCALRANKID", "MPI_LOCALNRANKS", {"PMI_PORT"}},
+    {"SLURM_PROCID",
+     "SLURM_STEP_NUM_TASKS",
+     "SLURM_LOCALID",
+     nullptr,
+     {"SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_NODEID"}},
+}};
+
+constexpr const LauncherVariables* kTorchrun = kLaunchers.data();
+constexpr const LauncherVariables* kHydra = &kLaunchers[2];
+constexpr const LauncherVariables* kSlurm = &kLaunchers[3];
+
+constexpr int kSlurmFirstPort = 10000;
+constexpr int kSlurmPortCount = 2000;
+
+// The list has the form "4(x2),3": two nodes with 4 tasks, then one with 3.
+int get_slurm_local_size(const Environment& environment) {
+  const std::string list = environment("SLURM_STEP_TASKS_PER_NODE").value_or("");
+  int node = get_count_variable(environment, "SLURM_NODEID").value_or(0);
+  const std::regex group(R"((\d{1,9})(?:\(x(\d{1,9})\))?)");
+  for (std::sregex_iterator match(list.begin(), list.end(), group); match != std::sregex_iterator(); ++match) {
+    node -= (*match)[2].matched ? std::stoi((*match)[2]) : 1;
+    if (node < 0) return std::stoi((*match)[1]);
+  }
+  throw_invalid_variable("SLURM_STEP_TASKS_PER_NODE", list, "a task count for SLURM_NODEID");
+}
+
+// Hydra has no variable that names the job; its ranks on a host share the proxy at the other end of PMI_FD.
+std::string get_job_identity(const Environment& environment, const LauncherVariables& launcher) {
+  std::string identity;
+  for (const char* const name : launcher.identity) {
+    if (name != nullptr) identity += environment(name).value_or("") + '\n';
+  }
+  if (const std::optional<int> descriptor = get_count_variable(environment, "PMI_FD"); &launcher == kHydra) {
+    identity += std::to_string(get_trusted_peer(descriptor.value_or(-1)).value_or(::getppid()));
+  }
+  return identity;
+}
+
+// torchrun's store listens on the TCP port of the same number. A Slurm node list has the form "a[01-04,07],b".
+std::string find_default_rendezvous(const Environment& environment) {
+  const std::optional<std::string> host = environment("MASTER_ADDR");
+  const std::optional<std::string> port = environment("MASTER_PORT");
+  if (host && port) return fmt::format("{}:{}", *host, *port);
+  const std::optional<std::string> nodes = environment("SLURM_STEP_NODELIST");
+  if (!nodes || environment("OMPI_COMM_WORLD_RANK") || environment("MPI_LOCALRANKID")) return "";
+  const std::string first_nodes = std::regex_replace(*nodes, std::regex(R"(\[(\d+)[^\]]*\])"), "$1");
+  const std::int64_t job = get_count_variable(environment, "SLURM_JOB_ID").value_or(0);
+  const std::int64_t step = get_count_variable(environment, "SLURM_STEP_ID").value_or(0);
+  return fmt::format("{}:{}", first_nodes.substr(0, first_nodes.find(',')),
+                     kSlurmFirstPort + (job * 101 + step * 37) % kSlurmPortCount);
+}
+
+bool is_present(const Environment& environment, const LauncherVariables& launcher) {
+  // srun --mpi=pmi2 sets PMI_RANK too, without Hydra's other variables.
+  const bool is_slurm_pmi = &launcher == kHydra && !environment(launcher.local_size);
+  return environment(launcher.rank) && environment(launcher.size) && !is_slurm_pmi;
+}
+
+// RANK and WORLD_SIZE are also exported by shells and container images, so only torchrun's own variable proves nesting.
+bool is_nested(const Environment& environment, const LauncherVariables& inner, const LauncherVariables& outer) {
+  return &inner == kTorchrun ? environment("TORCHELASTIC_RUN_ID").has_value() : &outer == kSlurm;
+}
+
+// Launchers that are not nested must agree, except that a job of one rank yields to a larger one.
+const LauncherVariables* select_launcher(const Environment& environment) {
+  const auto get_count = [&](const char* name) { return get_count_variable(environment, name).value_or(0); };
+  const auto describe_variables = [&](const LauncherVariables& launcher) {
+    return fmt::format("{}={} {}={}", launcher.rank, get_count(launcher.rank), launcher.size, get_count(launcher.size));
+  };
+  const LauncherVariables* selected = nullptr;
+  for (const LauncherVariables& launcher : kLaunchers) {
+    if (!is_present(environment, launcher)) continue;
+    if (selected != nullptr && (is_nested(environment, *selected, launcher) || get_count(launcher.size) == 1)) continue;
+    if (selected == nullptr || get_count(selected->size) == 1) {
+      selected = &launcher;
+      continue;
+    }
+    if (get_count(selected->rank) != get_count(launcher.rank) ||
+        get_count(selected->size) != get_count(launcher.size)) {
+      throw Error(StatusCode::kInvalidArgument,
+                  fmt::format("the launcher variables {} contradict {}; unset those that do not describe this job",
+                              describe_variables(*selected), describe_variables(launcher)));
+    }
+    if (!environment(selected->local_size)) selected = &launcher;
+  }
+  return selected;
+}
+
+void read_placement(const Environment& environment, const LauncherVariables& launcher, ForeignJob& job) {
+  job.rank = get_count_variable(environment, launcher.rank).value_or(0);
+  job.options.rank_count = get_count_variable(environment, launcher.size).value_or(1);
+  job.local_rank_count = launcher.local_size == nullptr
+                             ? get_slurm_local_size(environment)
+                             : get_count_variable(environment, launcher.local_size).value_or(job.options.rank_count);
+  job.is_first_local_rank = get_count_variable(environment, launcher.local_rank).value_or(job.rank) == 0;
+  if (job.rank >= job.options.rank_count) {
+    throw_invalid_variable(launcher.rank, std::to_string(job.rank), fmt::format("a value below {}", launcher.size));
+  }
+  if (job.local_rank_count < 1 || job.local_rank_count > job.options.rank_count) {
+    throw Error(StatusCode::kInvalidArgument, fmt::format("the launcher reports {} local ranks in a job of {}",
+                                                          job.local_rank_count, job.options.rank_count));
+  }
+  if (job.options.rank_count > 1) job.identity = get_job_identity(environment, launcher);
+}
+
+}  // namespace
+
+ForeignJob detect_foreign_job(const Environment& environment) {
+  ForeignJob job{.options = read_launch_options(environment),
+                 .identity = std::to_string(transport::generate_random_id())};
+  if (const LauncherVariables* const launcher = select_launcher(environment))
+    read_placement(environment, *launcher, job);
+  if (!job.spans_machines()) return job;
+
+  if (job.options.rendezvous.empty()) job.options.rendezvous = find_default_rendezvous(environment);
+  if (job.options.rendezvous.empty()) {
+    throw Error(StatusCode::kInvalidArgument,
+                "the job has several hosts: set RANKSCAN_RENDEZVOUS to HOST:PORT, where "
+                "HOST is the host of rank 0 and PORT is a free UDP port");
+  }
+  if (job.options.key_file.empty()) {
+    throw Error(StatusCode::kInvalidArgument,
+                "the job has several hosts: set RANKSCAN_KEY_FILE to a file that `rankscan keygen` created");
+  }
+  return job;
+}
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,30 @@
+// Describes a job that another launcher started, from its environment variables or through a Bootstrap.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "job/environment.hpp"
+#include "system/file_descriptor.hpp"
+
+namespace rankscan::runtime {
+
+struct ForeignJob {
+  LaunchOptions options;
+  int rank = 0;
+  int local_rank_count = 1;
+  bool is_first_local_rank = true;   // It starts the agent, and its rank is the host's identifier.
+  std::string identity;              // Equal on the ranks of a host, and different from any other running job's.
+  std::optional<protocol::Key> key;  // From a Bootstrap. Otherwise several hosts need options.key_file.
+  FileDescriptor agent_socket;       // Bound by a Bootstrap's rank 0. Otherwise the agent binds it.
+
+  [[nodiscard]] bool spans_machines() const { return local_rank_count < options.rank_count; }
+};
+
+// Without a known launcher, the job has one rank. Throws Error(kInvalidArgument).
+ForeignJob detect_foreign_job(const Environment& environment);
+
+// Collective over the bootstrap's ranks. Throws Error.
+ForeignJob exchange_job_description(const Bootstrap& bootstrap, const Environment& environment);
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,61 @@
+// The settings of a job, as the command line or the RANKSCAN_* environment gives them.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/duration.hpp"
+#include "plan/planner.hpp"
+#include "protocol/epoch_config.hpp"
+
+namespace rankscan::runtime {
+
+inline constexpr int kMaxHostCount = 1 << 14;
+
+struct PlanOptions {
+  plan::PlanSettings settings;
+  bool is_flat = false;  // Each rank is an endpoint.
+};
+
+struct LaunchOptions {
+  int rank_count = 1;
+  PlanOptions plan;
+  Nanoseconds timeout_ns = 0;  // Of one call. 0 selects ConnectOptions::timeout, or else 2 s.
+  // Of connect(), split() and recover(). 0 selects a default: 1 minute on one machine, 5 minutes on real nodes.
+  Nanoseconds recover_timeout_ns = 0;
+  bool has_agreement = false;     // The user chose plan.settings.agreement, so ConnectOptions::agreement is ignored.
+  int max_restarts = 0;           // Of each rank, and of each virtual node's agent.
+  Nanoseconds kill_after_ns = 0;  // 0 waits for a hung process until the recovery would otherwise fail.
+  Nanoseconds grace_period_ns = 25'000'000'000;  // From a forwarded SIGTERM to SIGKILL.
+  Nanoseconds takeover_after_ns = kNever;        // From the start of a recovery until a silent host loses its ranks.
+
+  int virtual_node_count = 0;  // 0 unless --virtual-nodes is given.
+  protocol::LinkEmulation link;
+
+  int node_count = 0;  // 0 unless --nodes is given.
+  int node_rank = 0;
+  bool is_spare = false;     // The host has no node rank, and waits to take over the ranks of a lost host.
+  int local_rank_count = 0;  // 0 for an equal share.
+  // The host has the input only of the ranks whose home or backup it is, so as a spare it takes no others.
+  bool has_partial_input = false;
+  std::string rendezvous;  // HOST:PORT
+  std::string key_file;
+
+  std::string trace_file;
+
+  int core_count = 0;  // The cores that a host uses. 0 for all of its affinity mask.
+  bool is_pinning_disabled = false;
+
+  // If false, the ranks write directly to the launcher's standard output and standard error, which may be terminals.
+  // If true, the launcher prefixes each line with "[RANK] ".
+  bool is_output_labelled = true;
+
+  [[nodiscard]] int get_host_count() const { return std::max({1, virtual_node_count, node_count}); }
+};
+
+inline constexpr Nanoseconds kDefaultTimeoutNs = 2'000'000'000;
+
+Nanoseconds get_recover_timeout(const LaunchOptions& options, bool spans_machines);
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,76 @@
+// The packets between a rank and the agent of its host.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "protocol/decision.hpp"
+#include "rankscan/options.hpp"
+
+namespace rankscan::runtime {
+
+// Covers these packets and the layout of the shared memory.
+inline constexpr std::uint32_t kAgentProtocolVersion = 3;
+
+// The first packet of a connection. Its first fields are the same in every version.
+struct Hello {
+  std::uint32_t version = kAgentProtocolVersion;
+  int job_rank = 0;
+  std::optional<Nanoseconds> timeout_ns;  // From ConnectOptions.
+  std::optional<Agreement> agreement;
+  Parenthesisation parenthesisation = Parenthesisation::kAuto;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.version, self.job_rank, self.timeout_ns, self.agreement, self.parenthesisation);
+  }
+};
+
+struct AttachRequest {
+  std::uint64_t request_id = 0;
+  std::uint64_t communicator_id = 0;
+  std::vector<int> job_ranks;
+
+  static auto get_fields(auto& self) { return std::tie(self.request_id, self.communicator_id, self.job_ranks); }
+};
+
+// The rank will not use the epoch that it has requested, so the other members' calls fail with `code`.
+struct CancelRequest {
+  std::uint64_t communicator_id = 0;
+  StatusCode code = StatusCode::kInterrupted;
+  std::string description;  // Follows "rank N ".
+
+  static auto get_fields(auto& self) { return std::tie(self.communicator_id, self.code, self.description); }
+};
+
+struct FailureNotice {
+  std::uint64_t communicator_id = 0;
+  std::uint64_t epoch_id = 0;
+};
+
+struct CloseNotice {
+  std::uint64_t communicator_id = 0;
+};
+
+using RankMessage = std::variant<Hello, AttachRequest, CancelRequest, FailureNotice, CloseNotice>;
+
+inline constexpr std::uint64_t kAnyRequest = 0;  // In the reply by which the agent refuses a connection.
+inline constexpr int kNoCore = -1;
+
+// On success the packet carries the shared memory and, if there are several endpoints, the endpoint's socket.
+struct AttachReply {
+  std::uint64_t request_id = kAnyRequest;
+  StatusCode code = StatusCode::kOk;
+  std::string message;
+  int rank = 0;
+  int core = kNoCore;
+  int descriptor_count = 0;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.request_id, self.code, self.message, self.rank, self.core, self.descriptor_count);
+  }
+};
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,39 @@
+#include "launcher/hang_policy.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace rankscan::runtime {
+namespace {
+
+constexpr Nanoseconds kSampleIntervalNs = 250'000'000;
+// The end of the recover timeout, or its second half if that is shorter, is left for the restart.
+constexpr Nanoseconds kRestartTimeNs = 10'000'000'000;
+
+}  // namespace
+
+HangPolicy::HangPolicy(const LaunchOptions& options)
+    : should_restart_(options.max_restarts > 0 && options.kill_after_ns != kNever),
+      limit_ns_(get_recover_timeout(options, options.node_count > 0)) {
+  if (!should_restart_) return;
+  if (limit_ns_ != kNever) limit_ns_ -= std::min(kRestartTimeNs, limit_ns_ / 2);
+  if (options.kill_after_ns != 0) limit_ns_ = std::min(limit_ns_, options.kill_after_ns);
+}
+
+bool HangPolicy::begin_sample(Nanoseconds now) {
+  if (now < next_sample_time_) return false;
+  next_sample_time_ = now + kSampleIntervalNs;
+  return true;
+}
+
+bool HangPolicy::should_kill(int hung_sample_count) const {
+  return (hung_sample_count - 1) * kSampleIntervalNs >= limit_ns_;
+}
+
+std::string HangPolicy::describe_kill() const {
+  return fmt::format("was stopped or hung for {} ({}), and was killed", format_duration(limit_ns_),
+                     should_restart_ ? "--kill-after" : "--recover-timeout");
+}
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,331 @@
+#include "launcher/launcher.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <filesystem>
+#include <new>
+#include <numeric>
+
+#include "base/rank_placement.hpp"
+#include "job/trace_writer.hpp"
+#include "launcher/supervisor.hpp"
+#include "system/clock.hpp"
+#include "system/polling.hpp"
+#include "system/process_info.hpp"
+#include "system/system_error.hpp"
+#include "transport/keys.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+constexpr int kCommandNotFoundStatus = 127;
+
+void validate_options(const LaunchOptions& options) {
+  if (options.get_host_count() > options.rank_count) {
+    throw Error(StatusCode::kInvalidArgument, fmt::format("{} hosts need at least as many ranks, but -n is {}",
+                                                          options.get_host_count(), options.rank_count));
+  }
+  if (options.node_count > 0 && (options.node_rank < 0 || options.node_rank >= options.node_count)) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("--node-rank is {}, expected 0 to {}", options.node_rank, options.node_count - 1));
+  }
+  if (options.local_rank_count > options.rank_count - options.get_host_count() + 1) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("--local-ranks is {}, but -n is {} and each of the {} hosts needs a rank",
+                            options.local_rank_count, options.rank_count, options.get_host_count()));
+  }
+  if (options.link.delay_ns == kNever || options.link.jitter_ns == kNever) {
+    throw Error(StatusCode::kInvalidArgument, "--link-delay and --link-jitter must be finite");
+  }
+}
+
+std::size_t count_required_descriptors(const LaunchOptions& options) {
+  constexpr std::size_t kFixedCount = 32;
+  const std::size_t local_rank_count =
+      std::max(options.local_rank_count, (options.rank_count - 1) / options.get_host_count() + 1);
+  // A connection; two pipes; and the sockets of the current and the next epoch.
+  const std::size_t count_per_rank = 1 + (options.is_output_labelled ? 2 : 0) + (options.plan.is_flat ? 2 : 0);
+  const std::size_t spawn_count = options.is_output_labelled ? std::min(local_rank_count, kMaxSpawnBatchSize) : 0;
+  return kFixedCount +
+         std::max<std::size_t>(local_rank_count * count_per_rank + spawn_count, options.virtual_node_count);
+}
+
+// The launcher's environment without the variables that describe a rank of an enclosing job.
+std::vector<std::string> copy_environment() {
+  constexpr std::array<std::string_view, 8> kReplacedPrefixes = {
+      "RANKSCAN_RANK=",  "RANKSCAN_SIZE=",          "RANKSCAN_LOCAL_",           "RANKSCAN_HOST=",
+      "RANKSCAN_AGENT=", "RANKSCAN_RESTART_COUNT=", "RANKSCAN_RECOVER_TIMEOUT=", "RANKSCAN_LAUNCH_ID="};
+  std::vector<std::string> variables;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const auto is_prefix = [entry](std::string_view prefix) { return std::string_view(*entry).starts_with(prefix); };
+    if (std::ranges::none_of(kReplacedPrefixes, is_prefix)) variables.emplace_back(*entry);
+  }
+  return variables;
+}
+
+// A spare has none, and a host with --local-ranks learns its ranks at the rendezvous.
+std::vector<int> list_initial_ranks(const LaunchOptions& options, int host_id) {
+  if (options.is_spare || options.local_rank_count > 0) return {};
+  const int first_rank = get_block_start(options.rank_count, options.get_host_count(), host_id);
+  std::vector<int> ranks(get_block_start(options.rank_count, options.get_host_count(), host_id + 1) - first_rank);
+  std::iota(ranks.begin(), ranks.end(), first_rank);
+  return ranks;
+}
+
+int generate_spare_host_id() {
+  constexpr std::uint64_t kIdentifierCount = 999'000'000;
+  return protocol::kFirstSpareHostId + static_cast<int>(transport::generate_random_id() % kIdentifierCount);
+}
+
+// Unwinding would allocate again, and so would abort the agent, as would an exception in its output thread.
+[[noreturn]] void exit_agent_without_memory() {
+  std::fputs("rankscan: error: an agent is out of memory\n", stderr);
+  ::_exit(EXIT_FAILURE);
+}
+
+class Launcher {
+ public:
+  Launcher(LaunchOptions options, RankCommand command);
+  Launcher(const Launcher&) = delete;
+  Launcher& operator=(const Launcher&) = delete;
+  ~Launcher() { signal_agents(SIGKILL); }
+
+  int run();
+
+ private:
+  struct Host {
+    int host_id = 0;
+    HostNetwork network;  // The launcher keeps the socket, so that a restarted agent has the same address.
+    int restart_count = 0;
+    int hung_sample_count = 0;
+    std::optional<protocol::TerminationReason> termination;  // Set once no restart remains.
+  };
+
+  void bind_networks();
+  void start_agent(std::size_t index);
+  void run_agent(std::size_t index, pid_t launcher);
+  void reap_agents();
+  void kill_hung_agents();
+  void on_agent_exit(std::size_t index, ProcessExit exit);
+  void on_signal(int signal);
+  void signal_agents(int signal) const;
+
+  LaunchOptions options_;
+  HangPolicy hang_policy_{options_};
+  RankCommand command_;
+  protocol::Key key_;
+  // Resolved before signals_ blocks the signals, so that they end the wait for the name.
+  protocol::Address rendezvous_address_ = options_.node_count > 0
+                                              ? resolve_rendezvous(options_.rendezvous,
+                                                                   get_recover_timeout(options_, true))
+                                              : protocol::Address{};
+  std::shared_ptr<JobStatus> job_status_ = JobStatus::create();
+  std::optional<TraceFile> trace_;
+  SignalSource signals_;
+  std::vector<Host> hosts_;
+  std::map<pid_t, std::size_t> hosts_by_process_;
+  int termination_signal_ = 0;
+  Nanoseconds kill_time_ = kNever;
+};
+
+Launcher::Launcher(LaunchOptions options, RankCommand command)
+    : options_(std::move(options)),
+      command_(std::move(command)),
+      key_(options_.node_count > 0 ? transport::read_key_file(options_.key_file) : transport::generate_key()) {
+  command_.on_output_error = [this](int error_number) {
+    job_status_->record_termination(
+        {"cannot write the ranks' output: " + std::generic_category().message(error_number), EXIT_FAILURE});
+  };
+  ::getrlimit(RLIMIT_NOFILE, &command_.descriptor_limit);
+  raise_descriptor_limit(count_required_descriptors(options_), fmt::format("{} ranks", options_.rank_count));
+  bind_networks();
+  command_.environment.push_back(fmt::format("RANKSCAN_LAUNCH_ID={:016x}", transport::generate_random_id()));
+  if (!options_.trace_file.empty()) {
+    // Machines have their own clocks and may share a file system, so each writes its own file.
+    const std::string suffix = options_.node_rank == 0 ? "" : fmt::format(".{}", options_.node_rank);
+    const std::string path = std::filesystem::absolute(options_.trace_file + suffix);
+    trace_.emplace(path);
+    command_.environment.insert(command_.environment.begin(), fmt::format("{}={}", kTraceVariable, path));
+  }
+  // The ranks of a killed agent become the launcher's children, so that it can wait for them.
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+}
+
+void Launcher::bind_networks() {
+  if (options_.node_count > 0) {
+    if (options_.is_spare) options_.node_rank = generate_spare_host_id();
+    hosts_.push_back(
+        {options_.node_rank, bind_cluster_network(options_.rendezvous, rendezvous_address_, options_.node_rank == 0)});
+    return;
+  }
+  for (int host_id = 0; host_id < options_.get_host_count(); ++host_id) {
+    hosts_.push_back({host_id, bind_loopback_network()});
+    const protocol::Address first_address = transport::get_bound_address(hosts_.front().network.socket.get());
+    if (host_id > 0) hosts_.back().network.contacts = {first_address};
+    hosts_.back().network.is_rendezvous_host = host_id == 0;
+  }
+}
+
+int Launcher::run() {
+  for (std::size_t index = 0; index < hosts_.size(); ++index) start_agent(index);
+  while (!hosts_by_process_.empty()) {
+    wait_until_readable(signals_.get_descriptor(), std::min(kill_time_, hang_policy_.get_next_sample_time()));
+    while (const std::optional<int> signal = signals_.read_signal()) on_signal(*signal);
+    if (hang_policy_.begin_sample(get_monotonic_time())) kill_hung_agents();
+    if (get_monotonic_time() >= kill_time_) {
+      signal_agents(SIGKILL);
+      kill_time_ = kNever;
+    }
+  }
+  return termination_signal_ != 0 ? kSignalStatusOffset + termination_signal_ : job_status_->get_exit_status();
+}
+
+void Launcher::start_agent(std::size_t index) {
+  const pid_t launcher = ::getpid();
+  const pid_t process = check_system_call(::fork(), "start an agent");
+  // Both processes set the group, so that it exists before either signals it.
+  ::setpgid(process, process);
+  if (process != 0) {
+    hosts_by_process_[process] = index;
+    return;
+  }
+  try {
+    run_agent(index, launcher);
+  } catch (const std::exception& error) {
+    job_status_->record_termination({fmt::format("host {}: {}", hosts_[index].host_id, error.what()), EXIT_FAILURE});
+    ::_exit(EXIT_FAILURE);
+  }
+  ::_exit(EXIT_SUCCESS);
+}
+
+void Launcher::run_agent(std::size_t index, pid_t launcher) {
+  // On this signal the supervisor finds that the launcher is gone, and kills its process group.
+  ::prctl(PR_SET_PDEATHSIG, SIGTERM);
+  if (::getppid() != launcher) return;
+  ::prctl(PR_SET_NAME, "rankscan-agent");
+  // The agent and its ranks are a background process group, which must still be able to write to the terminal.
+  std::signal(SIGTTOU, SIG_IGN);
+  std::set_new_handler(exit_agent_without_memory);
+
+  Host host = std::move(hosts_[index]);
+  if (host.restart_count > 0 && hosts_.size() > 1) {
+    const HostNetwork& next_network = hosts_[(index + 1) % hosts_.size()].network;
+    host.network.contacts.push_back(transport::get_bound_address(next_network.socket.get()));
+  }
+  for (Host& other : hosts_) other.network = {};
+
+  const std::vector<int> ranks = list_initial_ranks(options_, host.host_id);
+  const std::string socket_name = fmt::format("rankscan-{:016x}", transport::generate_random_id());
+  command_.environment.insert(
+      command_.environment.end(),
+      {fmt::format("RANKSCAN_SIZE={}", options_.rank_count), fmt::format("RANKSCAN_HOST={}", host.host_id),
+       "RANKSCAN_AGENT=" + socket_name,
+       "RANKSCAN_RECOVER_TIMEOUT=" + format_duration(get_recover_timeout(options_, host.network.spans_machines))});
+
+  Supervisor supervisor({.job = options_,
+                         .host_id = host.host_id,
+                         .host_count = options_.get_host_count(),
+                         .local_rank_count = static_cast<int>(ranks.size()),
+                         .local_ranks = ranks,
+                         .key = key_,
+                         .network = std::move(host.network),
+                         .listener = listen_on_unix_socket(socket_name)},
+                        std::move(command_), *job_status_, signals_, launcher, host.restart_count);
+  if (host.termination) supervisor.abandon_host(*host.termination);
+  supervisor.run();
+}
+
+void Launcher::on_signal(int signal) {
+  if (signal == SIGCHLD) {
+    reap_agents();
+    return;
+  }
+  // The agents lead background process groups, which the terminal does not signal.
+  if (signal == SIGTSTP) {
+    signal_agents(SIGSTOP);
+    std::raise(SIGSTOP);
+    signal_agents(SIGCONT);
+    return;
+  }
+  if (is_termination_signal(signal)) {
+    job_status_->set_terminating();
+    if (termination_signal_ == 0) termination_signal_ = signal;
+    kill_time_ = std::min(kill_time_, add_duration(get_kill_time(options_, signal), kTerminationGraceNs));
+  }
+  for (const auto& [process, index] : hosts_by_process_) ::kill(process, signal);
+}
+
+void Launcher::reap_agents() {
+  siginfo_t child{};
+  // The child stays a zombie until its group is killed, so that no other process can have taken the identifier.
+  while (child.si_pid = 0, ::waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0 && child.si_pid != 0) {
+    const auto node = hosts_by_process_.extract(child.si_pid);
+    if (!node.empty()) ::kill(-child.si_pid, SIGKILL);
+    int wait_status = 0;
+    ::waitpid(child.si_pid, &wait_status, 0);
+    if (node.empty()) continue;
+    while (::waitpid(-child.si_pid, nullptr, 0) > 0) continue;
+    on_agent_exit(node.mapped(), decode_wait_status(wait_status));
+  }
+}
+
+void Launcher::kill_hung_agents() {
+  // An agent that is blocked on standard error waits for the user.
+  pollfd standard_error{STDERR_FILENO, POLLOUT};
+  const bool can_print = ::poll(&standard_error, 1, 0) != 0;
+  for (const auto& [process, index] : hosts_by_process_) {
+    const AgentActivity activity = job_status_->take_agent_activity(static_cast<int>(index));
+    const bool is_hung = activity != AgentActivity::kRunning &&
+                         ((activity == AgentActivity::kNone && can_print) || is_process_stopped(process));
+    int& sample_count = hosts_[index].hung_sample_count;
+    sample_count = is_hung ? sample_count + 1 : 0;
+    const bool is_unneeded = job_status_->is_agent_dismissed(index) && activity != AgentActivity::kFlushingOutput;
+    if (is_unneeded || hang_policy_.should_kill(sample_count)) ::kill(-process, SIGKILL);
+  }
+}
+
+void Launcher::on_agent_exit(std::size_t index, ProcessExit exit) {
+  Host& host = hosts_[index];
+  const bool was_hung = hang_policy_.should_kill(std::exchange(host.hung_sample_count, 0));
+  if (was_hung) exit.description = hang_policy_.describe_kill();
+  if (exit.exit_status == 0 || termination_signal_ != 0 || host.termination || job_status_->is_agent_dismissed(index))
+    return;
+  const std::string message = fmt::format("the agent of host {} {}", host.host_id, exit.description);
+  const bool is_restartable = was_hung ? hang_policy_.should_restart() : exit.is_signal;
+  if (!is_restartable || host.restart_count >= options_.max_restarts || job_status_->get_exit_status() != 0) {
+    host.termination = {message, exit.exit_status};
+    job_status_->record_termination(*host.termination);
+  } else if (was_hung) {
+    print_diagnostic(message);
+  }
+  ++host.restart_count;
+  start_agent(index);
+}
+
+void Launcher::signal_agents(int signal) const {
+  for (const auto& [process, index] : hosts_by_process_) ::kill(-process, signal);
+}
+
+}  // namespace
+
+int run_launcher(const LaunchOptions& options, const std::vector<std::string>& arguments) {
+  const std::optional<std::string> executable = find_executable(arguments.at(0));
+  if (!executable) {
+    const std::string local_path = "./" + arguments[0];
+    const std::string hint = find_executable(local_path) ? " in PATH; did you mean " + local_path + "?" : "";
+    print_diagnostic(fmt::format("error: {}: no such executable file{}", arguments[0], hint));
+    return kCommandNotFoundStatus;
+  }
+  validate_options(options);
+  std::fflush(nullptr);
+  return Launcher(options, {.executable = *executable,
+                            .arguments = arguments,
+                            .environment = copy_environment(),
+                            .is_output_labelled = options.is_output_labelled})
+      .run();
+}
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,16 @@
+// The launcher: it starts one agent process for each host on this machine, restarts killed ones, and forwards signals.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "job/job_options.hpp"
+
+namespace rankscan::runtime {
+
+// Runs `arguments` (the program, then its arguments) as this machine's ranks. The caller must have no other thread.
+// Returns the job's exit status: that of the first rank that failed permanently, 128 + N after signal N, or 0.
+// Throws Error if the job cannot start.
+int run_launcher(const LaunchOptions& options, const std::vector<std::string>& arguments);
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,236 @@
+#include "protocol/engine/lane_executor.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/assert.hpp"
+#include "protocol/shared_region/working_set.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr std::uint64_t kSignalCountMask = 0xFF;
+static_assert(plan::kMaxSignalCount <= kSignalCountMask);
+
+// Differs between the steps of one call signature, and, except with probability 2^-56, between signatures.
+std::uint64_t get_tag(const StepRun& run) { return (run.cached->hash + run.step) << 8U; }
+
+int find_lane(const plan::Topology& topology, int rank) {
+  return topology.endpoints[topology.find_endpoint(rank)].find_lane(rank);
+}
+
+void raise_maximum(std::uint64_t& maximum, std::uint64_t value) { maximum = std::max(maximum, value); }
+
+}  // namespace
+
+LaneExecutor::LaneExecutor(const SharedRegion& region, int rank, Platform& platform, Network& network,
+                           Statistics& statistics)
+    : rank_(rank),
+      platform_(platform),
+      observer_(platform.get_observer()),
+      statistics_(statistics),
+      lanes_(region.list_lanes(region.get_topology().find_endpoint(rank))),
+      lane_(lanes_[find_lane(region.get_topology(), rank)]),
+      messenger_(region, region.get_topology().find_endpoint(rank), lanes_, platform, network, statistics) {}
+
+void LaneExecutor::advance(StepRun& run, Step commit_index) {
+  if (!run.is_started) start(run);
+  const std::vector<plan::Instruction>& instructions = run.get_program().instructions;
+  const std::uint32_t previous_signal_count = run.signal_count;
+  run.wait_reason = WaitReason::kNone;
+  while (run.wait_reason == WaitReason::kNone && run.instruction_index < instructions.size()) {
+    run.wait_reason = execute(run, instructions[run.instruction_index], commit_index);
+  }
+  if (run.signal_count != previous_signal_count) {
+    // signal() omits the store-load fence, so it can miss a lane that was just going to sleep. The fence is here,
+    // where the lane has nothing else to do.
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    lane_.control->signalled.notify(platform_);
+  }
+  if (run.wait_reason == WaitReason::kNone) finish(run);
+}
+
+void LaneExecutor::start(StepRun& run) {
+  const CachedPlan& cached = *run.cached;
+  EntryControl& entry = lane_.entries[run.entry];
+  RANKSCAN_ASSERT(entry.finished_step.load(std::memory_order_relaxed).step ==
+                  entry.started_step.load(std::memory_order_relaxed));
+  const std::uint64_t descriptor_key = cached.hash + (run.value_bytes << 16U) + (run.depth << 8U) + run.variant;
+  if (entry.descriptor_key != descriptor_key) {
+    entry.started_step.exchange(0);
+    lane_.descriptors[run.entry] = {cached.hash, cached.signature, cached.plan,  run.variant,
+                                    run.depth,   run.value_bytes,  cached.stride};
+    entry.descriptor_key = descriptor_key;
+  }
+  entry.sent_instruction_count.store(0, std::memory_order_relaxed);
+  entry.ready_instruction_count.store(0, std::memory_order_relaxed);
+  entry.started_step.store(run.step, std::memory_order_release);
+  // Fixed before the first signal, so that the minimum over all lanes is the same wherever the step ends.
+  run.application_ns = cached.get_proposal();
+  run.is_started = true;
+}
+
+WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruction, Step commit_index) {
+  // The decision replaces the confirm barrier. The lane then sends no further confirmation either: a peer that has not
+  // seen the decision would conclude that all lanes have prepared the step, and reuse entries that some still need.
+  const bool is_confirmed = run.is_prepared && run.can_skip_confirm(commit_index);
+  run.is_confirm_skipped |= is_confirmed;
+  WaitReason reason = WaitReason::kNone;
+  switch (instruction.opcode) {
+    case plan::Opcode::kCombine:
+      combine(run, instruction);
+      break;
+    case plan::Opcode::kCopy:
+      copy(run, instruction);
+      break;
+    case plan::Opcode::kSignal:
+      if (!is_confirmed || run.cached->plan.slice_elements != 0) signal(run);
+      break;
+    case plan::Opcode::kAwait:
+      // A sliced plan still reads the other lanes, so it checks that they have entered the same call.
+      if (!is_confirmed || run.cached->plan.slice_elements != 0) {
+        return await_batch(run, is_confirmed ? 1 : plan::kMaxSignalCount);
+      }
+      break;
+    case plan::Opcode::kSend:
+      if (is_confirmed) break;
+      messenger_.send_round(run);
+      return reason;
+    case plan::Opcode::kReceive:
+      if (!is_confirmed) reason = messenger_.receive(run, instruction);
+      break;
+    case plan::Opcode::kPrepare:
+      reason = prepare(run, commit_index);
+      break;
+  }
+  if (reason == WaitReason::kNone) ++run.instruction_index;
+  return reason;
+}
+
+void LaneExecutor::copy(const StepRun& run, const plan::Instruction& instruction) const {
+  const plan::Extent extent = run.get_extent(instruction);
+  std::memcpy(get_value(run, instruction.result) + extent.offset, get_value(run, instruction.lower) + extent.offset,
+              extent.byte_count);
+}
+
+void LaneExecutor::combine(StepRun& run, const plan::Instruction& instruction) {
+  const plan::Extent extent = run.get_extent(instruction);
+  if (extent.element_count == 0) return;
+  CachedPlan& cached = *run.cached;
+  const bool is_timed = cached.is_calibrating || observer_ != nullptr;
+  const Nanoseconds start_time = is_timed ? platform_.get_time() : 0;
+  const std::byte* lower = get_value(run, instruction.lower) + extent.offset;
+  const std::byte* upper = get_value(run, instruction.upper) + extent.offset;
+  std::byte* result = get_value(run, instruction.result) + extent.offset;
+  run.operation->apply(run.operation->context, lower, upper, result, extent.element_count);
+  ++run.application_count;
+  if (run.operation->is_equal != nullptr) {
+    run.application_count +=
+        exactness_check_.check_application(run.step, *run.operation, {lower, upper, result, extent.element_count});
+  }
+  if (!is_timed) return;
+  const Nanoseconds end_time = platform_.get_time();
+  if (observer_ != nullptr) observer_->on_application(start_time, end_time);
+  const std::uint64_t whole_vector_ns = (end_time - start_time) * run.element_count / extent.element_count;
+  cached.measured_application_ns =
+      static_cast<std::uint32_t>(std::min<std::uint64_t>(cached.measured_application_ns, whole_vector_ns));
+}
+
+// Starts the transfers from other cores that the instructions up to the next wait need, so that they overlap.
+void LaneExecutor::prefetch_operands(const StepRun& run) const {
+  for (const plan::Instruction& instruction :
+       std::span(run.get_program().instructions).subspan(run.instruction_index)) {
+    if (instruction.opcode != plan::Opcode::kCombine && instruction.opcode != plan::Opcode::kCopy) return;
+    const plan::Extent extent = run.get_extent(instruction);
+    for (const plan::ValueRef& operand : {instruction.lower, instruction.upper}) {
+      if (operand.slot < 0 || operand.lane == instruction.result.lane) continue;
+      prefetch<false>(get_value(run, operand) + extent.offset, std::min(extent.byte_count, kMaxPrefetchBytes));
+    }
+  }
+}
+
+void LaneExecutor::signal(StepRun& run) {
+  EntryControl& entry = lane_.entries[run.entry];
+  entry.application_ns.store(run.application_ns, std::memory_order_relaxed);
+  entry.round_count.store(run.round_count, std::memory_order_relaxed);
+  entry.progress.store(get_tag(run) + ++run.signal_count, std::memory_order_release);
+  lane_.control->signalled.notify(platform_);
+  if (run.signal_count == 1 && run.cached->plan.slice_elements != 0) prefetch_results(run);
+}
+
+// Takes the result slots back from the cores that read them two steps ago, while the lane waits for its operands.
+void LaneExecutor::prefetch_results(const StepRun& run) const {
+  for (const plan::Instruction& instruction : run.get_program().instructions) {
+    if (instruction.opcode != plan::Opcode::kCombine) continue;
+    const plan::Extent extent = run.get_extent(instruction);
+    prefetch<true>(get_value(run, instruction.result) + extent.offset, std::min(extent.byte_count, kMaxPrefetchBytes));
+  }
+}
+
+// Reads the signals of all consecutive kAwait instructions, not only up to the first that blocks, so that their cache
+// misses overlap.
+WaitReason LaneExecutor::await_batch(StepRun& run, int max_signal_count) const {
+  const std::vector<plan::Instruction>& instructions = run.get_program().instructions;
+  const std::uint64_t tag = get_tag(run);
+  bool is_blocked = false;
+  for (std::size_t index = run.instruction_index; index < instructions.size(); ++index) {
+    const plan::Instruction& instruction = instructions[index];
+    if (instruction.opcode != plan::Opcode::kAwait) break;
+    const EntryControl& entry = lanes_[instruction.peer].entries[run.entry];
+    const std::uint64_t signal_count = entry.progress.load() - tag;
+    is_blocked |= signal_count > kSignalCountMask ||
+                  signal_count < static_cast<std::uint64_t>(std::min(instruction.signal_count, max_signal_count));
+    if (is_blocked) continue;
+    run.application_ns = std::min(run.application_ns, entry.application_ns.load(std::memory_order_relaxed));
+    run.round_count = std::max(run.round_count, entry.round_count.load(std::memory_order_relaxed));
+    ++run.instruction_index;
+  }
+  if (is_blocked) return WaitReason::kSignal;
+  prefetch_operands(run);
+  return WaitReason::kNone;
+}
+
+// A success anywhere depends on this update in every lane, so it is covered by the prepared steps that the agents
+// read when they freeze.
+WaitReason LaneExecutor::prepare(StepRun& run, Step commit_index) const {
+  std::atomic<std::uint64_t>& state = lane_.control->state;
+  std::uint64_t expected = state.load(std::memory_order_relaxed);
+  // The word stands for all earlier steps too, so overlapping batches are prepared in order.
+  if (run.depth > 1 && (expected & LaneControl::kStepMask) + 1 < run.step) return WaitReason::kLeader;
+  RANKSCAN_ASSERT((expected & LaneControl::kStepMask) < run.step);
+  do {
+    if ((expected & LaneControl::kFrozen) != 0 && run.step > commit_index) return WaitReason::kLeader;
+  } while (!state.compare_exchange_weak(expected, (expected & ~LaneControl::kStepMask) | run.step));
+  run.is_prepared = true;
+  return WaitReason::kNone;
+}
+
+void LaneExecutor::finish(const StepRun& run) {
+  statistics_.applications += run.application_count;
+  raise_maximum(statistics_.max_applications, run.application_count);
+  raise_maximum(statistics_.max_hops, run.hop_count);
+  raise_maximum(statistics_.max_shared_memory_steps, run.signal_count);
+  RANKSCAN_ASSERT(run.is_prepared != run.cached->plan.is_pipelined);
+  EntryControl& entry = lane_.entries[run.entry];
+  entry.final_application_ns = run.application_ns;
+  entry.final_round_count = run.round_count;
+  const FinishedStep finished{run.step & FinishedStep::kStepMask,
+                              run.is_confirm_skipped ? Completion::kByDecision : Completion::kByBarrier};
+  if (lane_.rank_count == 1) {
+    entry.finished_step.store(finished, std::memory_order_release);
+    return;
+  }
+  entry.finished_step.store(finished);
+  lane_.control->finished.notify(platform_);
+}
+
+WakeWord& LaneExecutor::get_signal_word(const StepRun& run) const { return get_awaited_lane(run).control->signalled; }
+
+std::optional<Cause> LaneExecutor::find_mismatch(const StepRun& run) const {
+  const LaneView& other = get_awaited_lane(run);
+  const auto descriptor = other.read_descriptor(run.entry, run.step);
+  if (!descriptor || descriptor->hash == run.cached->hash) return std::nullopt;
+  return describe_mismatch(run.step, rank_, run.cached->signature, other.first_rank, descriptor->signature);
+}
+
+}  // namespace rankscan::protocol

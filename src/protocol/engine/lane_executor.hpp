@@ -1,0 +1,67 @@
+// The one executor: it runs a lane's program on the rank that leads the step. It never blocks.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/engine/exactness_check.hpp"
+#include "protocol/engine/messenger.hpp"
+#include "protocol/engine/step_run.hpp"
+#include "protocol/shared_region/shared_region.hpp"
+#include "rankscan/statistics.hpp"
+
+namespace rankscan::protocol {
+
+class LaneExecutor {
+ public:
+  LaneExecutor(const SharedRegion& region, int rank, Platform& platform, Network& network, Statistics& statistics);
+  LaneExecutor(const LaneExecutor&) = delete;
+  LaneExecutor& operator=(const LaneExecutor&) = delete;
+  ~LaneExecutor() = default;
+
+  // Executes until the program ends or would block, and sets run.wait_reason. All inputs of the lane are present.
+  // A frozen lane prepares only steps up to `commit_index`. Exceptions of the operator propagate, and the run is then
+  // dead.
+  void advance(StepRun& run, Step commit_index);
+
+  // The word that a run with WaitReason::kSignal sleeps on.
+  [[nodiscard]] WakeWord& get_signal_word(const StepRun& run) const;
+
+  // Returns a cause if the lane that the run awaits is executing another call in the same step.
+  [[nodiscard]] std::optional<Cause> find_mismatch(const StepRun& run) const;
+
+  [[nodiscard]] Messenger& get_messenger() { return messenger_; }
+
+ private:
+  [[nodiscard]] std::byte* get_value(const StepRun& run, const plan::ValueRef& value) const {
+    const LaneView& owner = lanes_[value.lane];
+    return &owner == &lane_ ? run.get_slot(owner, value.slot)
+                            : owner.get_slot(run.entry, value.slot, run.cached->stride);
+  }
+  [[nodiscard]] const LaneView& get_awaited_lane(const StepRun& run) const {
+    return lanes_[run.get_program().instructions[run.instruction_index].peer];
+  }
+
+  void start(StepRun& run);
+  // Executes the instruction at the run's position, or a batch of them, and moves past what it has executed.
+  WaitReason execute(StepRun& run, const plan::Instruction& instruction, Step commit_index);
+  void prefetch_operands(const StepRun& run) const;
+  void prefetch_results(const StepRun& run) const;
+  void copy(const StepRun& run, const plan::Instruction& instruction) const;
+  void combine(StepRun& run, const plan::Instruction& instruction);
+  void signal(StepRun& run);
+  WaitReason await_batch(StepRun& run, int max_signal_count) const;
+  [[nodiscard]] WaitReason prepare(StepRun& run, Step commit_index) const;
+  void finish(const StepRun& run);
+
+  int rank_;
+  Platform& platform_;
+  Observer* observer_;
+  Statistics& statistics_;
+  std::vector<LaneView> lanes_;
+  const LaneView& lane_;
+  Messenger messenger_;
+  ExactnessCheck exactness_check_;
+};
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,209 @@
+#include "protocol/engine/pending_call.hpp"
+
+#include <fmt/format.h>
+#include <sys/mman.h>
+
+#include <bit>
+#include <cstring>
+#include <utility>
+
+#include "plan/collective_traits.hpp"
+#include "protocol/shared_region/shared_region.hpp"
+#include "protocol/shared_region/streaming_copy.hpp"
+#include "protocol/shared_region/vector_copy.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+using plan::has_prefix;
+using plan::has_total;
+
+template <typename... Arguments>
+[[noreturn, gnu::cold]] void refuse(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  throw Error(StatusCode::kInvalidArgument, fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+bool overlaps(const void* first, const void* second, std::uint64_t byte_count) {
+  if (first == nullptr || second == nullptr) return false;
+  const auto [lower, upper] =
+      std::minmax({std::bit_cast<std::uintptr_t>(first), std::bit_cast<std::uintptr_t>(second)});
+  return upper - lower < byte_count;
+}
+
+[[gnu::hot]] void validate_shape(const Call& call, int rank_count) {
+  const OperatorView& operation = call.operation;
+  if (operation.element_bytes == 0 || operation.element_bytes > kMaxSegmentBytes) {
+    refuse("element size is {} bytes; expected 1 to {}", operation.element_bytes, kMaxSegmentBytes);
+  }
+  // Only the powers of two divide the largest alignment.
+  if (operation.element_alignment == 0 || kMaxElementAlignment % operation.element_alignment != 0) {
+    refuse("element alignment is {}; expected a power of two up to {}", operation.element_alignment,
+           kMaxElementAlignment);
+  }
+  // The first comparison keeps the product within 64 bits.
+  if (call.count > kMaxCallBytes || call.count * operation.element_bytes > kMaxCallBytes) {
+    refuse("count {} with elements of {} bytes exceeds the limit of {} bytes", call.count, operation.element_bytes,
+           kMaxCallBytes);
+  }
+  const bool has_root = call.collective == Collective::kReduce || call.collective == Collective::kBroadcast;
+  if (has_root && (call.root < 0 || call.root >= rank_count)) {
+    refuse("root is {}; expected 0 to {}", call.root, rank_count - 1);
+  }
+  if (call.collective != Collective::kBroadcast && operation.apply == nullptr) refuse("the operator has no function");
+}
+
+[[gnu::hot]] void validate_buffers(const Call& call, int rank) {
+  const std::uint64_t byte_count = call.count * call.operation.element_bytes;
+  const bool needs_input = call.collective != Collective::kBroadcast || call.root == rank;
+  const bool gets_prefix = has_prefix(call.collective);
+  if (needs_input && call.input == nullptr) refuse("input is null and count is {}", call.count);
+  if (call.commit == Commit::kBlocking) {
+    // Without an identity, rank 0 has no exclusive prefix.
+    const bool needs_prefix = gets_prefix && (rank != 0 || call.collective == Collective::kInclusiveScan ||
+                                              call.operation.identity != nullptr || call.initial != nullptr);
+    if (needs_prefix && call.prefix == nullptr) refuse("the prefix output is empty and count is {}", call.count);
+    if (gets_total(call, rank) && call.total == nullptr)
+      refuse("the total output is empty and count is {}", call.count);
+  }
+  const void* prefix = gets_prefix ? call.prefix : nullptr;
+  const void* total = gets_total(call, rank) ? call.total : nullptr;
+  if (overlaps(prefix, total, byte_count)) refuse("the prefix and total outputs overlap");
+  for (const void* output : {prefix, total}) {
+    if (needs_input && output != call.input && overlaps(output, call.input, byte_count)) {
+      refuse("an output partially overlaps the input; an in-place call passes the same buffer");
+    }
+    if (rank == 0 && output != call.initial && overlaps(output, call.initial, byte_count)) {
+      refuse("an output partially overlaps the initial value");
+    }
+  }
+}
+
+[[gnu::hot]] void validate_batch(const PendingCall& pending) {
+  if (pending.batch.concurrency != pending.get_max_depth()) {
+    refuse("the concurrency of a batch is {}; expected 1 to {}", pending.batch.concurrency, kMaxBatchConcurrency);
+  }
+  if (pending.get_byte_count() == 0 || pending.get_byte_count() > kMaxSegmentBytes) {
+    refuse("a batch with count {} has {} bytes; expected 1 to {}", pending.call.count, pending.get_byte_count(),
+           kMaxSegmentBytes);
+  }
+}
+
+}  // namespace
+
+std::byte* StagingBuffer::reserve(std::uint64_t byte_count) {
+  if (byte_count <= capacity_) return memory_.get();
+  memory_.reset();
+  capacity_ = 0;
+  memory_.reset(
+      static_cast<std::byte*>(::operator new (byte_count, std::align_val_t{kMaxElementAlignment}, std::nothrow)));
+  if (!memory_) {
+    throw Error(StatusCode::kResourceExhausted, fmt::format("cannot allocate {} bytes to stage a result", byte_count));
+  }
+  // Only a hint: it saves page faults in the first call, and TLB misses in all.
+  if (byte_count >= kMinStreamedResultBytes) ::madvise(memory_.get(), byte_count, MADV_HUGEPAGE);
+  capacity_ = byte_count;
+  return memory_.get();
+}
+
+[[gnu::hot]] void PendingCall::reset(const Call& new_call, BatchInput new_batch, std::uint64_t new_sequence) {
+  batch = new_batch;
+  call = new_call;
+  if (call.argument_error != nullptr) {
+    argument_error = call.argument_error;
+    call.argument_error = argument_error.c_str();
+  }
+  sequence = new_sequence;
+  static_cast<CallProgress&>(*this) = {};
+  outcome.reset();
+}
+
+PendingCall::Destinations PendingCall::reserve_staging() {
+  const std::uint64_t stride = round_up(get_byte_count(), std::max(kCacheLineBytes, call.operation.element_alignment));
+  const bool has_both = call.collective == Collective::kExclusiveScanWithTotal;
+  std::byte* memory = staging.reserve(has_both ? 2 * stride : stride);
+  return {.prefix = memory, .total = has_both ? memory + stride : memory};
+}
+
+[[gnu::hot]] void PendingCall::release_shared_memory() {
+  if (is_value_read && call.prefix == nullptr && call.total == nullptr) {
+    prefix_value = nullptr;
+    total_value = nullptr;
+  } else {
+    const Destinations copies = reserve_staging();
+    const auto move_value = [&](const std::byte*& value, std::byte* destination) {
+      if (value == nullptr || value == destination) return;
+      copy_vector(destination, value, get_byte_count());
+      value = destination;
+    };
+    move_value(prefix_value, copies.prefix);
+    move_value(total_value, copies.total);
+  }
+  *std::exchange(holder, nullptr) = nullptr;
+}
+
+void PendingCall::prepend_initial_value(std::uint64_t first_element, std::uint64_t element_count, std::byte* operands,
+                                        std::uint64_t stride, std::byte* result) const {
+  const std::uint64_t offset = first_element * call.operation.element_bytes;
+  const std::uint64_t byte_count = element_count * call.operation.element_bytes;
+  std::memcpy(operands, static_cast<const std::byte*>(call.initial) + offset, byte_count);
+  std::memcpy(operands + stride, static_cast<const std::byte*>(call.input) + offset, byte_count);
+  call.operation.apply(call.operation.context, operands, operands + stride, result, element_count);
+}
+
+bool PendingCall::write_first_prefix(std::byte* destination, std::uint64_t first_element,
+                                     std::uint64_t element_count) const {
+  const std::size_t element_bytes = call.operation.element_bytes;
+  const std::uint64_t byte_count = element_count * element_bytes;
+  if (call.initial != nullptr) {
+    std::memmove(destination, static_cast<const std::byte*>(call.initial) + first_element * element_bytes, byte_count);
+    return true;
+  }
+  if (call.operation.identity == nullptr) return false;
+  std::memcpy(destination, call.operation.identity, element_bytes);
+  for (std::uint64_t filled = element_bytes; filled < byte_count; filled *= 2) {
+    std::memcpy(destination + filled, destination, std::min(filled, byte_count - filled));
+  }
+  return true;
+}
+
+[[gnu::hot]] void PendingCall::write_outputs() const {
+  const std::uint64_t byte_count = get_byte_count();
+  if (prefix_value != nullptr && call.prefix != nullptr) copy_result(call.prefix, prefix_value, byte_count, byte_count);
+  if (total_value != nullptr && call.total != nullptr) copy_result(call.total, total_value, byte_count, byte_count);
+}
+
+[[gnu::hot]] bool gets_total(const Call& call, int rank) {
+  return has_total(call.collective) && (call.collective != Collective::kReduce || call.root == rank);
+}
+
+Status describe_current_exception() {
+  try {
+    throw;
+  } catch (const Error& error) {
+    // The engine's own refusals. Any other code comes from the operator, and is not the status of this call.
+    const StatusCode code = error.status().code();
+    const bool is_refusal = code == StatusCode::kInvalidArgument || code == StatusCode::kResourceExhausted;
+    return {is_refusal ? code : StatusCode::kOperatorFailed, error.what()};
+  } catch (const std::exception& error) {
+    return {StatusCode::kOperatorFailed, error.what()};
+  } catch (...) {
+    return {StatusCode::kOperatorFailed, "it threw an exception that is not a std::exception"};
+  }
+}
+
+[[gnu::hot]] void validate_call(const PendingCall& pending, int rank, int rank_count) {
+  const Call& call = pending.call;
+  if (call.argument_error != nullptr) throw Error(pending.argument_error_code, call.argument_error);
+  if (call.collective > Collective::kBarrier || call.commit > Commit::kDeferred) {
+    refuse("collective {} or commit {} is unknown", static_cast<int>(call.collective), static_cast<int>(call.commit));
+  }
+  if (call.collective == Collective::kBarrier) return;
+  validate_shape(call, rank_count);
+  if (pending.batch.write_input != nullptr) {
+    validate_batch(pending);
+  } else if (call.count != 0) {
+    validate_buffers(call, rank);
+  }
+}
+
+}  // namespace rankscan::protocol

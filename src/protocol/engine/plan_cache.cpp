@@ -1,0 +1,219 @@
+#include "protocol/engine/plan_cache.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/shared_region/shared_region.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+// The latest plans are never evicted: steps in flight execute them.
+constexpr int kProtectedPlanCount = 16;
+static_assert(kMaxBatchConcurrency <= kProtectedPlanCount);
+// The first calls measure page faults and cold caches too. A plan that has not agreed a cost by the limit never will.
+constexpr std::uint32_t kMinCalibrationUses = 4;
+constexpr std::uint32_t kMaxCalibrationUses = 256;
+
+bool uses_operator(Collective collective) {
+  return collective != Collective::kBarrier && collective != Collective::kBroadcast;
+}
+
+bool can_calibrate(const plan::Plan& plan) { return plan.is_synchronizing && !plan.is_pipelined; }
+
+// With a predicate this is an inline loop; memcmp would add the C library's pages to every step.
+bool has_same_name(std::string_view first, std::string_view second) {
+  return std::ranges::equal(first, second, [](char left, char right) { return left == right; });
+}
+
+// Equivalent to comparing with make_signature(call), without hashing the operator's name.
+[[gnu::hot]] bool matches(const CachedPlan& cached, const Call& call, int batch_concurrency) {
+  const Signature& signature = cached.signature;
+  if (!uses_operator(call.collective)) return signature == make_signature(call);
+  const OperatorView& operation = call.operation;
+  return signature.collective == call.collective && signature.commit == call.commit && signature.count == call.count &&
+         signature.batch_concurrency == batch_concurrency && signature.element_bytes == operation.element_bytes &&
+         signature.element_alignment == operation.element_alignment &&
+         (call.collective != Collective::kReduce || signature.root == call.root) &&
+         (signature.can_fail != 0) == operation.can_fail && (signature.is_exact != 0) == operation.is_exact &&
+         (signature.is_element_wise != 0) == operation.is_element_wise &&
+         has_same_name(cached.operator_name, operation.name);
+}
+
+plan::CallShape make_planned_shape(const CachedPlan& cached) {
+  plan::CallShape shape = make_call_shape(cached.signature);
+  shape.count = cached.planned_count;
+  shape.application_ns = cached.application_ns;
+  shape.sliced_application_ns = cached.sliced_application_ns;
+  return shape;
+}
+
+}  // namespace
+
+PlanCache::PlanCache(const plan::PlanningContext& context, int rank, const TuningSchedule& tuning)
+    : context_(context),
+      rank_(rank),
+      endpoint_(context.topology.find_endpoint(rank)),
+      lane_(context.topology.endpoints[endpoint_].find_lane(rank)),
+      tuning_(tuning) {}
+
+[[gnu::hot]] CachedPlan& PlanCache::find_plan(const Call& call, int batch_concurrency) {
+  if (latest_plan_ == nullptr || !matches(*latest_plan_, call, batch_concurrency))
+    latest_plan_ = &find_other_plan(call, batch_concurrency);
+  return *latest_plan_;
+}
+
+CachedPlan& PlanCache::find_other_plan(const Call& call, int batch_concurrency) {
+  Signature signature = make_signature(call);
+  signature.batch_concurrency = static_cast<std::uint8_t>(batch_concurrency);
+  Signature planned = signature;
+  planned.count = plan::round_up_count(context_.settings, make_call_shape(signature));
+  const std::uint64_t key = XXH3_64bits(&planned, sizeof planned);
+  auto found = std::ranges::find(plans_, key, &Entry::key);
+  if (found == plans_.end()) {
+    Entry entry{key, create_plan(planned, call)};
+    // Evicting the oldest plan would make every call miss in a cycle of kMaxPlanCount + 1 shapes.
+    if (plans_.size() == kMaxPlanCount) {
+      plans_.erase(plans_.end() - 1 - static_cast<int>(eviction_random_() % (kMaxPlanCount - kProtectedPlanCount)));
+    }
+    found = plans_.insert(plans_.end(), std::move(entry));
+  }
+  std::rotate(plans_.begin(), found, found + 1);
+  CachedPlan& cached = *plans_.front().cached;
+  // Only batches overlap, and their counts are not rounded. So no step in flight uses a plan whose count changes.
+  if (cached.signature != signature) {
+    cached.signature = signature;
+    update_derived_fields(cached);
+  }
+  return cached;
+}
+
+std::unique_ptr<CachedPlan> PlanCache::create_plan(const Signature& signature, const Call& call) const {
+  auto cached = std::make_unique<CachedPlan>();
+  cached->signature = signature;
+  cached->planned_count = signature.count;
+  cached->operator_name = call.operation.name;
+  install_plan(*cached, plan::choose_plan(context_, make_planned_shape(*cached)));
+  // Adapting replaces the plan, which an overlapping batch could be executing.
+  cached->is_adapting = cached->is_calibrating = signature.batch_concurrency <= 1 && uses_operator(call.collective) &&
+                                                 call.count != 0 && can_calibrate(cached->plan);
+  return cached;
+}
+
+CachedPlan& PlanCache::get_commit_plan() {
+  if (!commit_plan_) {
+    auto cached = std::make_unique<CachedPlan>();
+    cached->signature.is_inserted = 1;
+    install_plan(*cached, plan::choose_commit_plan(context_));
+    commit_plan_ = std::move(cached);
+  }
+  return *commit_plan_;
+}
+
+void PlanCache::record_use(CachedPlan& cached, std::uint32_t agreed_value, Nanoseconds now) {
+  ++cached.use_count;
+  if (cached.trials) {
+    record_trial(cached, agreed_value, now);
+  } else if (cached.is_calibrating) {
+    record_calibration(cached, agreed_value);
+    cached.is_adapting = can_calibrate(cached.plan);
+  } else if (cached.use_count >= tuning_.warmup_step_count) {
+    start_trials(cached);
+  }
+}
+
+void PlanCache::record_calibration(CachedPlan& cached, std::uint32_t agreed_application_ns) const {
+  if (cached.use_count >= kMinCalibrationUses && agreed_application_ns != kUnknownCost) {
+    const bool was_sliced = cached.plan.slice_elements != 0;
+    cached.application_ns = std::max(agreed_application_ns, 1U);
+    install_plan(cached, plan::choose_plan(context_, make_planned_shape(cached)));
+    cached.is_calibrating = was_sliced && cached.plan.slice_elements == 0 && can_calibrate(cached.plan);
+    if (cached.is_calibrating) {
+      cached.sliced_application_ns = cached.application_ns;
+      cached.measured_application_ns = kUnknownCost;
+      cached.use_count = 0;
+    }
+  }
+  if (cached.use_count >= kMaxCalibrationUses) cached.is_calibrating = false;
+}
+
+void PlanCache::start_trials(CachedPlan& cached) const {
+  std::vector<plan::Plan> plans = plan::list_trial_plans(context_, make_planned_shape(cached));
+  cached.is_adapting = plans.size() > 1;
+  if (!cached.is_adapting) return;
+  std::vector<std::vector<plan::LaneProgram>> programs(plans.size());
+  for (std::size_t index = 1; index < plans.size(); ++index) programs[index] = build_programs(plans[index]);
+  install_plan(cached, plans.front());
+  PlanTuner tuner(tuning_, static_cast<int>(plans.size()));
+  cached.trials = std::make_unique<PlanTrials>(PlanTrials{std::move(tuner), std::move(plans), std::move(programs)});
+}
+
+void PlanCache::record_trial(CachedPlan& cached, std::uint32_t agreed_proposal, Nanoseconds now) const {
+  PlanTrials& trials = *cached.trials;
+  trials.tuner.record_step(now, agreed_proposal);
+  if (const int next = trials.tuner.get_candidate(); next != cached.candidate) {
+    trials.programs[cached.candidate] = std::exchange(cached.programs, std::move(trials.programs[next]));
+    cached.candidate = next;
+    cached.plan = trials.plans[next];
+    update_derived_fields(cached);
+  }
+  cached.is_calibrating = trials.tuner.needs_proposal();
+  trials.proposal = cached.is_calibrating && rank_ == 0 ? trials.tuner.find_slowest_candidate() : kUnknownCost;
+  cached.is_adapting = !trials.tuner.is_finished();
+  if (!cached.is_adapting) cached.trials.reset();
+}
+
+OutputSlots PlanCache::get_output_slots(const CachedPlan& cached, int variant) const {
+  const plan::LaneProgram& program = cached.programs[variant];
+  OutputSlots outputs;
+  if (!program.prefixes.empty()) {
+    outputs.prefix = program.prefixes[rank_ - context_.topology.endpoints[endpoint_].get_first_rank(lane_)].slot;
+  }
+  if (cached.signature.collective != Collective::kReduce || cached.signature.root == rank_) {
+    outputs.total = program.total.slot;
+  }
+  return outputs;
+}
+
+plan::CallShape make_call_shape(const Signature& signature) {
+  return {.collective = signature.collective,
+          .commit = signature.commit,
+          .root = signature.root,
+          .count = signature.count,
+          .element_bytes = std::max<std::uint64_t>(signature.element_bytes, 1),
+          .element_alignment = signature.element_alignment,
+          .can_fail = signature.can_fail != 0,
+          .is_exact = signature.is_exact != 0,
+          .is_element_wise = signature.is_element_wise != 0,
+          .is_batch = signature.batch_concurrency != 0,
+          .concurrency = std::max<int>(signature.batch_concurrency, 1)};
+}
+
+std::vector<plan::LaneProgram> PlanCache::build_programs(const plan::Plan& chosen) const {
+  std::vector<plan::LaneProgram> programs(chosen.variant_count);
+  for (int variant = 0; variant < chosen.variant_count; ++variant) {
+    programs[variant] = plan::build_lane_program(context_.topology, chosen, variant, endpoint_, lane_);
+  }
+  return programs;
+}
+
+void PlanCache::install_plan(CachedPlan& cached, const plan::Plan& chosen) const {
+  if (cached.programs.empty() || chosen != cached.plan) cached.programs = build_programs(chosen);
+  cached.plan = chosen;
+  update_derived_fields(cached);
+}
+
+void PlanCache::update_derived_fields(CachedPlan& cached) const {
+  const Signature& signature = cached.signature;
+  const std::uint64_t seed = (static_cast<std::uint64_t>(cached.candidate) << 32U) + cached.application_ns;
+  cached.hash = XXH3_64bits_withSeed(&signature, sizeof signature, seed);
+  cached.segment_elements = cached.plan.is_pipelined ? cached.plan.segment_elements : signature.count;
+  cached.stride = round_up(cached.segment_elements * signature.element_bytes,
+                           std::max<std::uint64_t>(kCacheLineBytes, signature.element_alignment));
+  cached.is_in_place = cached.programs.front().is_in_place;
+  cached.first_outputs = get_output_slots(cached, 0);
+}
+
+}  // namespace rankscan::protocol

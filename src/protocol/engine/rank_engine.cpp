@@ -1,0 +1,305 @@
+#include "protocol/engine/rank_engine.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/assert.hpp"
+#include "protocol/engine/recomputation.hpp"
+
+namespace rankscan::protocol {
+
+RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform, Network& network,
+                       Statistics& statistics)
+    : rank_(rank),
+      rank_count_(region.get_topology().get_rank_count()),
+      platform_(platform),
+      statistics_(statistics),
+      lane_(region.find_lane(rank)),
+      values_(lane_, rank, statistics),
+      failure_(region, *lane_.control, rank, platform),
+      plans_({region.get_topology(), region.get_settings().plan, region.get_settings().costs}, rank,
+             region.get_settings().tuning),
+      region_(region),
+      window_(region, lane_, rank, platform, network, statistics) {}
+
+[[gnu::hot]] void RankEngine::start(PendingCall& pending, const Call& call, BatchInput batch) {
+  pending.reset(call, batch, ++call_count_);
+  ++statistics_.calls;
+  if (failure_.is_failed()) return;
+  calls_.push_call(pending);
+  advance();
+}
+
+[[gnu::hot]] bool RankEngine::poll(PendingCall& pending, Goal goal) {
+  if (failure_.is_failed()) return true;
+  const auto has_reached_goal = [&] {
+    if (goal == Goal::kOutcome) return is_committed(pending);
+    return pending.stage >= (goal == Goal::kValue ? CallStage::kFinished : CallStage::kEntered);
+  };
+  // Even if a decision has committed the call, so that later calls have the same step numbers as on the other ranks.
+  if (goal == Goal::kOutcome && pending.call.commit == Commit::kDeferred && !pending.is_commit_requested) {
+    request_commit(pending);
+  }
+  if (!has_reached_goal()) advance();
+  if (!has_reached_goal()) return failure_.is_failed();
+  pending.deadline = 0;
+  return true;
+}
+
+// A barrier, if one is needed, follows all calls started so far, whether or not this rank has entered them yet.
+[[gnu::hot]] void RankEngine::request_commit(PendingCall& pending) {
+  pending.is_commit_requested = true;
+  PendingCall* newest = calls_.get_newest();
+  if (calls_.get_first_unentered() == nullptr) {
+    sequencer_.await_commit(pending.outcome_step);
+  } else if (pending.outcome_step == kNoStep) {
+    pending.last_call_before_wait = newest;
+  } else {
+    newest->awaited_step = std::max(newest->awaited_step, pending.outcome_step);
+  }
+}
+
+[[gnu::hot]] Nanoseconds RankEngine::run_timers(PendingCall& pending, Nanoseconds now) {
+  StepWindow::TimerResult result;
+  try {
+    result = window_.run_timers(now);
+  } catch (...) {
+    failure_.raise_current_exception();
+  }
+  if (result.cause) {
+    halt_at(result.cause->invalid_step, *result.cause);
+    return now;
+  }
+  return std::min(result.next_time, failure_.run_timer(pending, now));
+}
+
+[[gnu::hot]] void RankEngine::list_working_set(WorkingSet& working_set) const {
+  const PendingCall* pending = calls_.get_oldest();
+  if (pending == nullptr || window_.get_size() == 0) return;
+  working_set.add_members(calls_, lane_);
+  sequencer_.list_working_set(working_set);
+  values_.list_working_set(working_set);
+  failure_.list_working_set(working_set);
+  working_set.add(&plans_, sizeof(void*));
+  window_.list_working_set(working_set);
+  working_set.add_members(pending->outcome_step, pending->outcome);
+  working_set.add_members(statistics_.calls, statistics_.max_rounds);
+  if (pending->call.input != nullptr) working_set.add_vector(pending->call.input, pending->get_byte_count());
+}
+
+[[gnu::hot]] bool RankEngine::is_committed(const PendingCall& pending) const {
+  return pending.stage == CallStage::kFinished && pending.outcome_step <= committed_step_;
+}
+
+[[gnu::hot]] Provisional RankEngine::read_value(PendingCall& pending) {
+  if (failure_.is_failed() && !is_committed(pending)) return {.status = failure_.get_failure(pending)};
+  RANKSCAN_ASSERT(pending.stage == CallStage::kFinished);
+  // A call that has been started but not entered could reuse the slots while the caller still reads them.
+  if (pending.holder != nullptr && calls_.get_first_unentered() != nullptr) pending.release_shared_memory();
+  pending.is_value_read = true;
+  const auto make_view = [&](const std::byte* value) {
+    return value == nullptr ? Bytes() : Bytes(value, pending.get_byte_count());
+  };
+  return {.prefix = make_view(pending.prefix_value),
+          .total = make_view(pending.total_value),
+          .element_type = pending.call.operation.element_type};
+}
+
+[[gnu::hot]] Status RankEngine::complete(PendingCall& pending) {
+  if (pending.holder != nullptr) *pending.holder = nullptr;
+  if (!is_committed(pending)) {
+    failure_.record_returned_failure(call_count_);
+    return failure_.get_failure(pending);
+  }
+  pending.write_outputs();
+  return {};
+}
+
+[[gnu::hot]] void RankEngine::advance() {
+  // A step that is blocked may be released by a decision, so the steps run again once it has been read.
+  do {
+    try {
+      do {
+        while (enter_next_step()) {
+        }
+      } while (finish_oldest_step());
+    } catch (...) {
+      is_halted_ = true;
+      failure_.raise_current_exception();
+    }
+  } while (read_decision());
+  if (failure_.is_catching_up()) end_catching_up();
+}
+
+[[gnu::hot]] bool RankEngine::read_decision() {
+  if (!failure_.read_decision()) return false;
+  committed_step_ = std::max(committed_step_, failure_.get_commit_index());
+  window_.reset_backoff();
+  return true;
+}
+
+void RankEngine::halt_at(Step step, const Cause& cause) {
+  is_halted_ = true;
+  window_.remove_steps_from(step);
+  failure_.raise_cause(cause);
+}
+
+// Returns false if there is no step to enter, or if it must wait for earlier ones.
+[[gnu::hot]] bool RankEngine::enter_next_step() {
+  if (is_halted_) return false;
+  // The sequencer assumes that steps finish by their barriers. Up to the commit index that is safe in any case, because
+  // the members entered those steps before the decision. A later step could overwrite messages that a host still needs.
+  if (failure_.is_catching_up() && sequencer_.get_last_step() >= failure_.get_commit_index()) return false;
+  PendingCall* pending = calls_.get_first_unentered();
+  if (entering_plan_ != nullptr && entered_segment_count_ < entering_plan_->plan.segment_count) {
+    const int max_depth = std::max(entering_plan_->plan.window, pending->get_max_depth());
+    if (!can_enter_step(max_depth)) return false;
+    enter_segment(*pending, max_depth);
+  } else if (entering_plan_ != nullptr || sequencer_.needs_barrier()) {
+    if (!can_enter_step(1)) return false;
+    enter_barrier(entering_plan_ != nullptr ? pending : nullptr);
+  } else if (pending != nullptr && can_enter_step(pending->get_max_depth())) {
+    begin_call(*pending);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+[[gnu::hot]] void RankEngine::begin_call(PendingCall& pending) {
+  validate_call(pending, rank_, rank_count_);
+  CachedPlan& cached = plans_.find_plan(pending.call, pending.batch.concurrency);
+  const plan::Plan& plan = cached.plan;
+  RANKSCAN_ASSERT(pending.batch.concurrency == 0 || (plan.is_synchronizing && !plan.is_pipelined));
+  if (pending.get_max_depth() == 1) sequencer_.add_fence();
+  // One entry always stays free, for the barrier that frees the others.
+  if (!sequencer_.has_free_entries(pending.get_max_depth(), plan.window + 1)) {
+    sequencer_.request_barrier();
+    return;
+  }
+  entering_plan_ = &cached;
+  entered_segment_count_ = 0;
+  latest_algorithm_ = plan.algorithm;
+  const Call& call = pending.call;
+  const bool has_commit_barrier =
+      plan.is_pipelined && (plan.agreement != Agreement::kNone || call.commit == Commit::kDeferred);
+  pending.outcome_step = sequencer_.get_last_step() + plan.segment_count + (has_commit_barrier ? 1 : 0);
+  if (pending.last_call_before_wait != nullptr) pending.last_call_before_wait->awaited_step = pending.outcome_step;
+  if (!plan.is_pipelined) return;
+  pending.destinations = {static_cast<std::byte*>(call.prefix), static_cast<std::byte*>(call.total)};
+  if (has_commit_barrier && (call.collective != Collective::kReduce || call.root == rank_)) {
+    pending.destinations = pending.reserve_staging();
+  }
+}
+
+[[gnu::hot]] void RankEngine::enter_segment(PendingCall& pending, int max_depth) {
+  CachedPlan& cached = *entering_plan_;
+  const std::uint64_t index = entered_segment_count_++;
+  StepRun run{sequencer_.append_step(cached.plan, max_depth), &cached, &pending, &pending.call.operation};
+  run.first_element = index * cached.segment_elements;
+  run.element_count = std::min(cached.segment_elements, cached.signature.count - run.first_element);
+  run.value_bytes = run.element_count * cached.signature.element_bytes;
+  if (index != 0) run.variant = static_cast<int>(index % cached.plan.variant_count);
+  if (run.value_bytes != 0) values_.write_input(run);
+  enter_step(run);
+}
+
+// `pending` is the pipelined call that the barrier commits, or null.
+void RankEngine::enter_barrier(PendingCall* pending) {
+  ++statistics_.barriers;
+  CachedPlan& cached = plans_.get_commit_plan();
+  enter_step({sequencer_.append_step(cached.plan, 1), &cached, pending});
+  sequencer_.add_fence();
+}
+
+[[gnu::hot]] void RankEngine::enter_step(const StepRun& run) {
+  RANKSCAN_ASSERT(run.get_predecessor() <= finished_step_ && run.step == finished_step_ + window_.get_size() + 1);
+  if (const auto mismatch = window_.enter(run)) halt_at(run.step, *mismatch);
+  if (!run.is_last_of_call()) return;
+  entering_plan_ = nullptr;
+  calls_.mark_entered(*run.pending);
+  sequencer_.await_commit(run.pending->awaited_step);
+  if (run.pending->get_max_depth() == 1) sequencer_.add_fence();
+}
+
+// Returns false if there is no step in flight, or if the oldest one is blocked.
+[[gnu::hot]] bool RankEngine::finish_oldest_step() {
+  if (window_.get_size() == 0 || (failure_.is_catching_up() && deviates_at_commit_index())) return false;
+  Completion completion = window_.advance(failure_.get_commit_index());
+  const StepRun& run = window_.get_oldest();
+  try {
+    if (completion == Completion::kPending && failure_.is_catching_up()) completion = recompute_committed_step();
+    if (completion == Completion::kPending) return false;
+    read_decision();  // The lane's leader may have seen it first.
+    finish_step(run, completion);
+  } catch (...) {
+    window_.remove_steps_from(run.step);
+    throw;
+  }
+  window_.remove_oldest();
+  return true;
+}
+
+[[gnu::hot]] void RankEngine::finish_step(const StepRun& run, Completion completion) {
+  RANKSCAN_ASSERT(run.step == finished_step_ + 1);
+  RANKSCAN_ASSERT(completion == Completion::kByBarrier || run.step <= failure_.get_commit_index());
+  CachedPlan& cached = *run.cached;
+  statistics_.rounds += run.round_count;
+  statistics_.max_rounds = std::max<std::uint64_t>(statistics_.max_rounds, run.round_count);
+  committed_step_ = std::max(committed_step_, get_committed_step(cached.plan, run, completion));
+  if (cached.plan.is_pipelined) {
+    values_.copy_segment_result(run, plans_.get_output_slots(cached, run.variant));
+  } else if (run.value_bytes != 0) {
+    values_.hold_result(run);
+  }
+  finished_step_ = run.step;
+  if (run.is_last_of_call()) calls_.mark_finished(*run.pending);
+  if (cached.is_adapting) {
+    RANKSCAN_ASSERT(window_.get_size() == 1);  // No other step executes the programs that this replaces.
+    plans_.record_use(cached, run.application_ns, platform_.get_time());
+  }
+}
+
+// Finishes the oldest step without the endpoint's leaders, which may be dead or stopped, if it is a commit index that a
+// lane has committed under kSurvivors. That commit proves that all ranks have written their inputs of this step.
+// Returns kPending for any other step, and until the agent has fetched the other endpoints' inputs.
+Completion RankEngine::recompute_committed_step() {
+  StepRun& run = window_.get_oldest();
+  if (failure_.get_decision().repair_host < 0 || run.step != failure_.get_commit_index()) return Completion::kPending;
+  if (run.value_bytes != 0) {
+    const Bytes endpoint_inputs = region_.get_endpoint_inputs();
+    if (endpoint_inputs.empty() && region_.get_topology().get_endpoint_count() > 1) return Completion::kPending;
+    const auto [prefix, total] =
+        recompute_outputs(region_, rank_, run, endpoint_inputs, run.pending->reserve_staging());
+    run.pending->prefix_value = prefix;
+    run.pending->total_value = total;
+  }
+  run.is_recomputed = true;
+  return Completion::kByDecision;
+}
+
+// The members could not compare their call with that of a host that did not report, so its ranks do it themselves. A
+// step behind the oldest is a batch or a segment, which no lane gets through unless all made the same call.
+bool RankEngine::deviates_at_commit_index() const {
+  const Decision& decision = failure_.get_decision();
+  if (decision.commit_hash == 0 || window_.get_size() == 0) return false;
+  const StepRun& run = window_.get_oldest();
+  return run.step == decision.commit_index && run.cached->hash != decision.commit_hash;
+}
+
+// Every step that could finish has. The epoch is over unless the next one is within the commit index.
+void RankEngine::end_catching_up() {
+  const PendingCall* oldest = calls_.get_oldest();
+  const Step next_step =
+      oldest != nullptr && oldest->outcome_step != kNoStep ? oldest->outcome_step : finished_step_ + 1;
+  if (deviates_at_commit_index()) {
+    failure_.fail_as_evicted(fmt::format("; mismatched calls: rank {} made another call than those hosts", rank_));
+  } else if (next_step > failure_.get_commit_index()) {
+    failure_.fail_as_decided();
+  } else if (is_halted_ && window_.get_size() == 0) {
+    failure_.fail_as_evicted();
+  }
+}
+
+}  // namespace rankscan::protocol

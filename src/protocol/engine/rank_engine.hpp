@@ -1,0 +1,102 @@
+// One rank's side of the call protocol in one epoch, without I/O: it turns calls into steps, and steps and decisions
+// into outcomes.
+//
+// The driver calls poll(). While that returns false, it calls run_timers() and sleeps on get_blocker() no later than
+// the time that run_timers() returned.
+#pragma once
+
+#include "protocol/engine/call_queue.hpp"
+#include "protocol/engine/failure_tracker.hpp"
+#include "protocol/engine/pending_call.hpp"
+#include "protocol/engine/plan_cache.hpp"
+#include "protocol/engine/step_sequencer.hpp"
+#include "protocol/engine/step_window.hpp"
+#include "protocol/engine/value_transfer.hpp"
+#include "rankscan/request.hpp"
+#include "rankscan/statistics.hpp"
+
+namespace rankscan::protocol {
+
+enum class Goal : std::uint8_t { kInputWritten, kValue, kOutcome };
+
+class RankEngine {
+ public:
+  RankEngine(const SharedRegion& region, int rank, Platform& platform, Network& network, Statistics& statistics);
+
+  // Resets `pending`, queues the call, and advances as far as possible. Calls begin and finish in order, and only
+  // batches overlap each other.
+  void start(PendingCall& pending, const Call& call, BatchInput batch = {});
+
+  // Advances all queued calls. Returns true once `pending` has reached `goal` or has failed.
+  bool poll(PendingCall& pending, Goal goal);
+
+  // Enforces the timeout of `pending`, which runs from the first such call for a goal, and requests lost messages.
+  // Returns when to call poll() again at the latest.
+  Nanoseconds run_timers(PendingCall& pending, Nanoseconds now);
+
+  [[nodiscard]] Blocker get_blocker() const { return window_.get_blocker(); }
+  // Adds what finishing the current call touches, and starting a similar one.
+  void list_working_set(WorkingSet& working_set) const;
+
+  // Fails the uncommitted calls on all ranks with kInterrupted, and bounds the wait for the decision.
+  void interrupt(PendingCall& pending, Nanoseconds now) { failure_.interrupt_wait(pending, now); }
+
+  // Require that poll() has returned true for the goal. complete() writes the outputs on success and releases
+  // `pending`.
+  Provisional read_value(PendingCall& pending);
+  Status complete(PendingCall& pending);
+
+  // Changes whenever a step has advanced.
+  [[nodiscard]] std::uint64_t get_progress_count() const { return window_.get_progress_count(); }
+  [[nodiscard]] const LaneControl& get_lane_control() const { return *lane_.control; }
+  [[nodiscard]] std::uint64_t get_call_count() const { return call_count_; }
+  [[nodiscard]] plan::Algorithm get_latest_algorithm() const { return latest_algorithm_; }
+
+ private:
+  void request_commit(PendingCall& pending);
+  [[nodiscard]] bool is_committed(const PendingCall& pending) const;
+
+  void advance();
+  bool read_decision();
+  void halt_at(Step step, const Cause& cause);
+
+  bool enter_next_step();
+  [[nodiscard]] bool can_enter_step(int max_depth) const {
+    return sequencer_.get_predecessor(max_depth) <= finished_step_;
+  }
+  void begin_call(PendingCall& pending);
+  void enter_segment(PendingCall& pending, int max_depth);
+  void enter_barrier(PendingCall* pending);
+  void enter_step(const StepRun& run);
+
+  bool finish_oldest_step();
+  void finish_step(const StepRun& run, Completion completion);
+  Completion recompute_committed_step();
+  [[nodiscard]] bool deviates_at_commit_index() const;
+  void end_catching_up();
+
+  // After a failure, the queue and the window may point to completed calls, and nothing follows those pointers.
+  CallQueue calls_;
+  // The plan of the first unentered call if that call has begun, and its segments so far.
+  CachedPlan* entering_plan_ = nullptr;
+  std::uint64_t entered_segment_count_ = 0;
+  std::uint64_t call_count_ = 0;
+  Step finished_step_ = 0;   // The window has the steps that follow it.
+  Step committed_step_ = 0;  // By the commit rule, or by a decision.
+  int rank_;
+  int rank_count_;
+  plan::Algorithm latest_algorithm_ = plan::Algorithm::kAuto;
+  // A step has failed on this rank. It enters no further step, and its window has only the earlier ones.
+  bool is_halted_ = false;
+  Platform& platform_;
+  Statistics& statistics_;
+  LaneView lane_;
+  StepSequencer sequencer_;
+  ValueTransfer values_;
+  FailureTracker failure_;
+  PlanCache plans_;
+  SharedRegion region_;
+  StepWindow window_;
+};
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,66 @@
+// One rank's state of one step in flight.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/engine/commit_rule.hpp"
+#include "protocol/engine/pending_call.hpp"
+#include "protocol/engine/plan_cache.hpp"
+#include "protocol/shared_region/shared_region.hpp"
+
+namespace rankscan::protocol {
+
+// What a step, or a rank, is waiting for.
+enum class WaitReason : std::uint8_t {
+  kNone,
+  kLeader,    // The lane's leader. On the leader: the agent's decision, or the preparation of an earlier step.
+  kInputs,    // The other ranks of the lane; only its leader waits for them.
+  kSignal,    // Another lane.
+  kMessage,   // The endpoint's socket.
+  kDelivery,  // The emulated delay of a message that has arrived.
+};
+
+struct StepRun : StepPosition {
+  CachedPlan* cached = nullptr;
+  PendingCall* pending = nullptr;  // Null for a barrier that belongs to no call.
+  const OperatorView* operation = nullptr;
+  std::uint64_t first_element = 0;
+  std::uint64_t element_count = 0;
+  std::uint64_t value_bytes = 0;
+  int variant = 0;
+  InPlaceArea area;
+  WaitReason wait_reason = WaitReason::kLeader;
+  bool is_started = false;
+  bool is_prepared = false;
+  bool is_confirm_skipped = false;  // A decision has replaced the rest of the confirm barrier.
+  bool is_recomputed = false;       // The outputs are in the call's staging memory, not in the lane's slots.
+
+  // The leader's execution state.
+  std::uint32_t instruction_index = 0;
+  std::uint32_t signal_count = 0;
+  std::uint32_t application_ns = kUnknownCost;
+  std::uint32_t application_count = 0;
+  std::uint32_t round_count = 0;
+  std::uint32_t hop_count = 0;
+  std::uint32_t round_send_count = 0;
+  std::uint32_t round_receive_count = 0;
+  Nanoseconds delivery_time = 0;
+
+  // Whether a decision replaces the confirm barrier. Below the commit index a calibrating step still runs it, because
+  // it agrees the operator cost that the plans of the next steps depend on.
+  [[nodiscard]] bool can_skip_confirm(Step commit_index) const {
+    return step == commit_index || (step < commit_index && !cached->is_calibrating);
+  }
+  [[nodiscard]] bool is_last_of_call() const { return pending != nullptr && step == pending->outcome_step; }
+  // `lane` is the rank's own.
+  [[nodiscard]] std::byte* get_slot(const LaneView& lane, int slot) const {
+    return cached->is_in_place && slot <= lane.rank_count ? lane.get_slot(area, slot, cached->stride)
+                                                          : lane.get_slot(entry, slot, cached->stride);
+  }
+  [[nodiscard]] const plan::LaneProgram& get_program() const { return cached->programs[variant]; }
+  [[nodiscard]] plan::Extent get_extent(const plan::Instruction& instruction) const {
+    return plan::get_extent(cached->plan, instruction, element_count, cached->signature.element_bytes);
+  }
+};
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,299 @@
+#include "protocol/shared_region/shared_region.hpp"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace rankscan::protocol {
+namespace {
+
+// Assigns consecutive, aligned offsets.
+class OffsetCounter {
+ public:
+  std::uint64_t reserve(std::uint64_t byte_count, std::uint64_t alignment = kCacheLineBytes) {
+    const std::uint64_t offset = round_up(end_, alignment);
+    end_ = offset + byte_count;
+    return offset;
+  }
+  [[nodiscard]] std::uint64_t get_page_aligned_end() const { return round_up(end_, kPageBytes); }
+
+ private:
+  std::uint64_t end_ = 0;
+};
+
+struct TableOffsets {
+  std::uint64_t endpoints, endpoint_addresses, agent_addresses, path_limits, endpoint_bases, failed_ranks,
+      repair_mailbox, end;
+};
+
+// Offsets inside a lane's control block, then inside the endpoint's part.
+struct EndpointOffsets {
+  std::uint64_t entered_steps, entries, descriptors, control_bytes, area_bytes, block_bytes;
+  std::uint64_t records, mailbox, slots, input_bytes, entry_bytes, batch_areas, batch_slot_bytes, lane_batch_bytes, end;
+
+  EndpointOffsets(const plan::EndpointLayout& endpoint, const EpochSettings& settings) {
+    const std::uint64_t max_lane_ranks = (endpoint.rank_count + endpoint.lane_count - 1) / endpoint.lane_count;
+    OffsetCounter block;
+    block.reserve(sizeof(LaneControl));
+    entered_steps = block.reserve(max_lane_ranks * sizeof(Step));
+    entries = block.reserve(kEntryCount * sizeof(EntryControl));
+    descriptors = block.reserve(kEntryCount * sizeof(StepDescriptor));
+    control_bytes = block.get_page_aligned_end();
+    area_bytes = max_lane_ranks == 1 ? 0 : round_up((max_lane_ranks + 2) * settings.max_segment_bytes, kPageBytes);
+    block_bytes = control_bytes + 2 * area_bytes;
+
+    const std::uint64_t spare_bytes = plan::kSpareLaneBytes / kMaxSegmentBytes * settings.max_segment_bytes;
+    input_bytes = round_up(max_lane_ranks * settings.max_segment_bytes, kPageBytes);
+    entry_bytes = 3 * input_bytes + round_up(spare_bytes, kPageBytes);
+    OffsetCounter counter;
+    counter.reserve(endpoint.lane_count * block_bytes);
+    records = counter.reserve(endpoint.rank_count * sizeof(RankRecord));
+    mailbox = counter.reserve(get_mailbox_bytes(settings), kPageBytes);
+    slots = counter.reserve(entry_bytes * kEntryCount * endpoint.lane_count, kPageBytes);
+    // The additional page spreads the slots over the sets of the TLB.
+    batch_slot_bytes = max_lane_ranks == 1 ? 0 : round_up(settings.max_segment_bytes, kPageBytes) + kPageBytes;
+    lane_batch_bytes = (max_lane_ranks + 1) * kMaxBatchConcurrency * batch_slot_bytes;
+    batch_areas = counter.reserve(lane_batch_bytes * endpoint.lane_count, kPageBytes);
+    end = counter.get_page_aligned_end();
+  }
+
+  [[nodiscard]] std::uint64_t get_control_offset(int lane) const { return lane * block_bytes + area_bytes; }
+};
+
+}  // namespace
+
+struct SharedRegion::Header {
+  EpochSettings settings;
+  int endpoint_count;
+  TableOffsets offsets;
+  std::atomic<std::uint32_t> send_limit;
+  std::atomic<int> cause_rank_end;  // One more than the rank whose record has the cause, or 0.
+  std::atomic<bool> has_timeout;
+  Step commit_index;
+  std::uint64_t commit_hash;
+  int repair_host;
+  StatusCode code;
+  SharedText message;
+  std::uint32_t failed_rank_count;
+  std::uint64_t endpoint_inputs_offset;
+  std::atomic<std::uint64_t> endpoint_inputs_bytes;
+};
+
+namespace {
+
+TableOffsets compute_table_offsets(const EpochConfig& config) {
+  const std::size_t endpoint_count = config.endpoints.size();
+  const bool has_survivors = config.settings.plan.agreement == Agreement::kSurvivors;
+  OffsetCounter counter;
+  counter.reserve(sizeof(SharedRegion::Header));
+  return {.endpoints = counter.reserve(endpoint_count * sizeof(plan::EndpointLayout)),
+          .endpoint_addresses = counter.reserve(config.endpoint_addresses.size() * sizeof(Address)),
+          .agent_addresses = counter.reserve(config.agent_addresses.size() * sizeof(Address)),
+          .path_limits = counter.reserve(endpoint_count * sizeof(PathLimits)),
+          .endpoint_bases = counter.reserve(endpoint_count * sizeof(std::uint64_t)),
+          .failed_ranks = counter.reserve(plan::Topology{config.endpoints}.get_rank_count() * sizeof(int)),
+          .repair_mailbox = counter.reserve(has_survivors ? get_mailbox_bytes(config.settings) : 0),
+          .end = counter.get_page_aligned_end()};
+}
+
+// Returns the offset of each endpoint's part, and the end of the last. A remote endpoint's part is empty.
+std::vector<std::uint64_t> compute_endpoint_bases(const EpochConfig& config) {
+  std::vector<std::uint64_t> offsets{compute_table_offsets(config).end};
+  for (const plan::EndpointLayout& endpoint : config.endpoints) {
+    const bool is_local = endpoint.host == config.settings.host;
+    offsets.push_back(offsets.back() + (is_local ? EndpointOffsets(endpoint, config.settings).end : 0));
+  }
+  return offsets;
+}
+
+}  // namespace
+
+std::optional<StepDescriptor> LaneView::read_descriptor(int entry, Step step) const {
+  const std::atomic<Step>& started_step = entries[entry].started_step;
+  if (step == 0 || started_step.load() != step) return std::nullopt;
+  const StepDescriptor descriptor = descriptors[entry];
+  // A read-modify-write orders the copy before the second check; an acquire load would not.
+  if (entries[entry].started_step.fetch_add(0) != step) return std::nullopt;
+  return descriptor;
+}
+
+std::size_t get_shared_region_bytes(const EpochConfig& config) { return compute_endpoint_bases(config).back(); }
+
+std::uint64_t get_mailbox_bytes(const EpochSettings& settings) {
+  const std::uint64_t payload_bytes = plan::kSpareLaneBytes / kMaxSegmentBytes * settings.max_segment_bytes;
+  return kEntryCount * round_up(payload_bytes + kCacheLineBytes * plan::kMaxReceiveCount, kCacheLineBytes);
+}
+
+std::vector<ByteRange> list_control_ranges(const EpochConfig& config) {
+  std::vector<ByteRange> ranges{{0, compute_table_offsets(config).repair_mailbox}};
+  const std::vector<std::uint64_t> offsets = compute_endpoint_bases(config);
+  for (std::size_t index = 0; index < config.endpoints.size(); ++index) {
+    if (config.endpoints[index].host != config.settings.host) continue;
+    const EndpointOffsets layout(config.endpoints[index], config.settings);
+    for (int lane = 0; lane < config.endpoints[index].lane_count; ++lane) {
+      ranges.push_back({offsets[index] + layout.get_control_offset(lane), layout.control_bytes});
+    }
+  }
+  return ranges;
+}
+
+SharedRegion::SharedRegion(std::byte* memory) : header_(reinterpret_cast<Header*>(memory)) {}
+
+SharedRegion SharedRegion::create(std::byte* memory, const EpochConfig& config) {
+  const SharedRegion region(memory);
+  const TableOffsets offsets = compute_table_offsets(config);
+  region.header_->settings = config.settings;
+  region.header_->endpoint_count = static_cast<int>(config.endpoints.size());
+  region.header_->offsets = offsets;
+  std::ranges::copy(config.endpoints, region.get_address<plan::EndpointLayout>(offsets.endpoints));
+  std::ranges::copy(config.endpoint_addresses, region.get_address<Address>(offsets.endpoint_addresses));
+  std::ranges::copy(config.agent_addresses, region.get_address<Address>(offsets.agent_addresses));
+  std::copy_n(compute_endpoint_bases(config).begin(), config.endpoints.size(),
+              region.get_address<std::uint64_t>(offsets.endpoint_bases));
+  region.get_send_limit() = UINT32_MAX;
+  for (int endpoint = 0; endpoint < region.header_->endpoint_count; ++endpoint) {
+    region.get_path_limits(endpoint) = PathLimits{UINT32_MAX, config.settings.max_datagram_bytes};
+  }
+  return region;
+}
+
+const EpochSettings& SharedRegion::get_settings() const { return header_->settings; }
+
+plan::Topology SharedRegion::get_topology() const {
+  return {{get_address<const plan::EndpointLayout>(header_->offsets.endpoints),
+           static_cast<std::size_t>(header_->endpoint_count)}};
+}
+
+const Address& SharedRegion::get_endpoint_address(int endpoint) const {
+  return get_address<Address>(header_->offsets.endpoint_addresses)[endpoint];
+}
+
+const Address& SharedRegion::get_agent_address(int host) const {
+  return get_address<Address>(header_->offsets.agent_addresses)[host];
+}
+
+bool SharedRegion::is_local(int endpoint) const {
+  return get_topology().endpoints[endpoint].host == get_settings().host;
+}
+
+std::atomic<PathLimits>& SharedRegion::get_path_limits(int receiver_endpoint) const {
+  return get_address<std::atomic<PathLimits>>(header_->offsets.path_limits)[receiver_endpoint];
+}
+
+std::atomic<std::uint32_t>& SharedRegion::get_send_limit() const { return header_->send_limit; }
+
+LaneView SharedRegion::get_lane(int endpoint, int lane) const {
+  const plan::EndpointLayout& layout = get_topology().endpoints[endpoint];
+  const EndpointOffsets offsets(layout, get_settings());
+  const std::uint64_t base = get_address<std::uint64_t>(header_->offsets.endpoint_bases)[endpoint];
+  const std::uint64_t block = base + offsets.get_control_offset(lane);
+  const int first_rank = layout.get_first_rank(lane);
+  return {.control = get_address<LaneControl>(block),
+          .entered_steps = get_address<std::atomic<Step>>(block + offsets.entered_steps),
+          .entries = get_address<EntryControl>(block + offsets.entries),
+          .descriptors = get_address<StepDescriptor>(block + offsets.descriptors),
+          .records = get_address<RankRecord>(base + offsets.records) + (first_rank - layout.first_rank),
+          .origin = get_address<std::byte>(base + offsets.slots + offsets.entry_bytes * kEntryCount * lane +
+                                           offsets.input_bytes),
+          .batch_areas = get_address<std::byte>(base + offsets.batch_areas + lane * offsets.lane_batch_bytes),
+          .batch_slot_bytes = offsets.batch_slot_bytes,
+          .entry_bytes = offsets.entry_bytes,
+          .control_bytes = offsets.control_bytes,
+          .first_rank = first_rank,
+          .rank_count = layout.get_rank_count(lane)};
+}
+
+LaneView SharedRegion::find_lane(int rank) const {
+  const int endpoint = get_topology().find_endpoint(rank);
+  return get_lane(endpoint, get_topology().endpoints[endpoint].find_lane(rank));
+}
+
+std::byte* SharedRegion::get_mailbox_memory(int endpoint) const {
+  const std::uint64_t base = get_address<std::uint64_t>(header_->offsets.endpoint_bases)[endpoint];
+  return get_address<std::byte>(base + EndpointOffsets(get_topology().endpoints[endpoint], get_settings()).mailbox);
+}
+
+std::vector<LaneView> SharedRegion::list_lanes(int endpoint) const {
+  std::vector<LaneView> lanes(get_topology().endpoints[endpoint].lane_count);
+  for (std::size_t lane = 0; lane < lanes.size(); ++lane) lanes[lane] = get_lane(endpoint, static_cast<int>(lane));
+  for (const int linked : get_topology().list_linked_endpoints(endpoint))
+    lanes.push_back(get_lane(linked, plan::kNetworkLane));
+  return lanes;
+}
+
+std::vector<LaneView> SharedRegion::list_local_lanes() const {
+  std::vector<LaneView> lanes;
+  for (int endpoint = 0; endpoint < header_->endpoint_count; ++endpoint) {
+    const int lane_count = is_local(endpoint) ? get_topology().endpoints[endpoint].lane_count : 0;
+    for (int lane = 0; lane < lane_count; ++lane) lanes.push_back(get_lane(endpoint, lane));
+  }
+  return lanes;
+}
+
+RankRecord& SharedRegion::get_record(int rank) const {
+  const LaneView first_lane = get_lane(get_topology().find_endpoint(rank), 0);
+  return first_lane.records[rank - first_lane.first_rank];
+}
+
+void SharedRegion::write_cause(int rank, const Cause& cause) const {
+  if (cause.code == StatusCode::kTimeout) {
+    header_->has_timeout.store(true);
+    return;
+  }
+  RankRecord& record = get_record(rank);
+  record.code = cause.code;
+  record.invalid_step = cause.invalid_step;
+  record.rank_count = static_cast<std::uint32_t>(std::min(cause.ranks.size(), record.ranks.size()));
+  std::copy_n(cause.ranks.begin(), record.rank_count, record.ranks.begin());
+  record.message.assign(cause.message);
+  int expected = 0;
+  header_->cause_rank_end.compare_exchange_strong(expected, rank + 1);
+}
+
+Cause SharedRegion::read_cause() const {
+  const int cause_rank_end = header_->cause_rank_end.load();
+  if (cause_rank_end == 0) return {.code = header_->has_timeout.load() ? StatusCode::kTimeout : StatusCode::kOk};
+  const RankRecord& record = get_record(cause_rank_end - 1);
+  return {.code = record.code,
+          .message = record.message.get_string(),
+          .ranks = {record.ranks.begin(), record.ranks.begin() + record.rank_count},
+          .invalid_step = record.invalid_step};
+}
+
+void SharedRegion::write_decision(const Decision& decision) const {
+  header_->commit_index = decision.commit_index;
+  header_->commit_hash = decision.commit_hash;
+  header_->repair_host = decision.repair_host;
+  header_->code = decision.code;
+  header_->message.assign(decision.message);
+  const std::size_t capacity = get_topology().get_rank_count();
+  header_->failed_rank_count = static_cast<std::uint32_t>(std::min(decision.failed_ranks.size(), capacity));
+  std::copy_n(decision.failed_ranks.begin(), header_->failed_rank_count,
+              get_address<int>(header_->offsets.failed_ranks));
+}
+
+Decision SharedRegion::read_decision() const {
+  const int* failed_ranks = get_address<int>(header_->offsets.failed_ranks);
+  return {.commit_index = header_->commit_index,
+          .code = header_->code,
+          .message = header_->message.get_string(),
+          .failed_ranks = {failed_ranks, failed_ranks + header_->failed_rank_count},
+          .repair_host = header_->repair_host,
+          .commit_hash = header_->commit_hash};
+}
+
+std::byte* SharedRegion::get_repair_mailbox_memory() const {
+  return get_address<std::byte>(header_->offsets.repair_mailbox);
+}
+
+void SharedRegion::publish_endpoint_inputs(Bytes inputs) const {
+  header_->endpoint_inputs_offset = static_cast<std::uint64_t>(inputs.data() - get_address<std::byte>(0));
+  header_->endpoint_inputs_bytes.store(inputs.size());
+}
+
+Bytes SharedRegion::get_endpoint_inputs() const {
+  const std::uint64_t byte_count = header_->endpoint_inputs_bytes.load();
+  return byte_count == 0 ? Bytes() : Bytes(get_address<std::byte>(header_->endpoint_inputs_offset), byte_count);
+}
+
+}  // namespace rankscan::protocol

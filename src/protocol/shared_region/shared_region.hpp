@@ -1,0 +1,129 @@
+// The layout of one epoch's shared memory on one host.
+//
+//   header | tables | repair mailbox | for each local endpoint: lane blocks, rank records, mailbox, lane slots,
+//   batch areas
+//   lane block: packed area 1 | lane controls | packed area 0
+//
+// Capacities are for the largest step. Small steps touch only a few pages around each entry's origin.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/epoch_config.hpp"
+#include "protocol/shared_region/shared_state.hpp"
+
+namespace rankscan::protocol {
+
+inline constexpr std::size_t kPageBytes = 4096;
+
+constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t power_of_two) {
+  return (value + power_of_two - 1) & ~(power_of_two - 1);
+}
+
+// Where a step of an in-place program keeps its inputs and outputs. The slots of a packed area are adjacent, so they
+// move with the stride. Those of a batch area are fixed, so a rank can reuse its own while other ranks read theirs.
+struct InPlaceArea {
+  // A packed area's changes with the stride, so that no input overwrites another rank's output.
+  std::uint8_t index = 0;
+  std::uint8_t total_index = 0;  // A packed area's changes in each step, so that a total outlives the next step.
+  bool is_batch_area = false;
+};
+
+struct LaneView {
+  LaneControl* control = nullptr;
+  std::atomic<Step>* entered_steps = nullptr;  // One for each rank of the lane.
+  EntryControl* entries = nullptr;
+  StepDescriptor* descriptors = nullptr;
+  RankRecord* records = nullptr;
+  std::byte* origin = nullptr;  // Of entry 0.
+  std::byte* batch_areas = nullptr;
+  std::uint64_t batch_slot_bytes = 0;
+  std::uint64_t entry_bytes = 0;
+  std::uint64_t control_bytes = 0;
+  int first_rank = 0;
+  int rank_count = 0;
+
+  // Inputs grow down from the entry's origin and other slots grow up, so that inputs never overwrite the outputs of
+  // the entry's previous step, whatever the two strides.
+  [[nodiscard]] std::byte* get_slot(int entry, int slot, std::uint64_t stride) const {
+    std::byte* entry_origin = origin + entry * entry_bytes;
+    return slot < rank_count ? entry_origin - (slot + 1) * stride : entry_origin + (slot - rank_count) * stride;
+  }
+
+  // Slots 0 to rank_count of an in-place program. Packed areas start at the controls, to share their page tables.
+  [[nodiscard]] std::byte* get_slot(InPlaceArea area, int slot, std::uint64_t stride) const {
+    if (area.is_batch_area) return batch_areas + (slot * kMaxBatchConcurrency + area.index) * batch_slot_bytes;
+    const int position = slot == rank_count ? area.total_index : slot + 2;
+    auto* block = reinterpret_cast<std::byte*>(control);
+    return area.index == 0 ? block + control_bytes + position * stride : block - (position + 1) * stride;
+  }
+
+  // Returns nullopt unless the lane has started `step` in `entry` and has not reused the entry.
+  [[nodiscard]] std::optional<StepDescriptor> read_descriptor(int entry, Step step) const;
+};
+
+// A view of initialized shared memory. Copies refer to the same memory.
+class SharedRegion {
+ public:
+  explicit SharedRegion(std::byte* memory);
+  // `memory` has get_shared_region_bytes(config) zero bytes.
+  static SharedRegion create(std::byte* memory, const EpochConfig& config);
+
+  [[nodiscard]] const EpochSettings& get_settings() const;
+  [[nodiscard]] plan::Topology get_topology() const;
+  [[nodiscard]] const Address& get_endpoint_address(int endpoint) const;
+  [[nodiscard]] const Address& get_agent_address(int host) const;
+  [[nodiscard]] bool is_local(int endpoint) const;
+  // The agent writes both. The send limit bounds the bytes in flight from this host to all others.
+  [[nodiscard]] std::atomic<PathLimits>& get_path_limits(int receiver_endpoint) const;
+  [[nodiscard]] std::atomic<std::uint32_t>& get_send_limit() const;
+  // `endpoint` is local.
+  [[nodiscard]] LaneView get_lane(int endpoint, int lane) const;
+  [[nodiscard]] LaneView find_lane(int rank) const;
+  [[nodiscard]] std::byte* get_mailbox_memory(int endpoint) const;
+  // Indexed by plan::ValueRef::lane: the endpoint's lanes, then the network lanes of its linked endpoints.
+  [[nodiscard]] std::vector<LaneView> list_lanes(int endpoint) const;
+  [[nodiscard]] std::vector<LaneView> list_local_lanes() const;
+
+  // Offers `cause` for the host's report. The first cause other than a timeout wins. A rank calls it at most once.
+  void write_cause(int rank, const Cause& cause) const;
+  [[nodiscard]] Cause read_cause() const;
+
+  // The writer sets LaneControl::kDecided afterwards, and a reader has seen it.
+  void write_decision(const Decision& decision) const;
+  [[nodiscard]] Decision read_decision() const;
+
+  // Agreement::kSurvivors only. The agent receives every endpoint's input of the commit index in this mailbox, and then
+  // publishes `inputs`, a part of it. get_endpoint_inputs() is empty until then.
+  [[nodiscard]] std::byte* get_repair_mailbox_memory() const;
+  void publish_endpoint_inputs(Bytes inputs) const;
+  [[nodiscard]] Bytes get_endpoint_inputs() const;
+
+  struct Header;
+
+ private:
+  [[nodiscard]] RankRecord& get_record(int rank) const;
+  template <typename T>
+  [[nodiscard]] T* get_address(std::uint64_t offset) const {
+    return reinterpret_cast<T*>(reinterpret_cast<std::byte*>(header_) + offset);
+  }
+
+  Header* header_;
+};
+
+std::size_t get_shared_region_bytes(const EpochConfig& config);
+// Of the payloads of one mailbox: an equal part for each entry.
+std::uint64_t get_mailbox_bytes(const EpochSettings& settings);
+
+struct ByteRange {
+  std::uint64_t offset = 0;
+  std::uint64_t byte_count = 0;
+};
+
+// The tables and the lane controls. To freeze and to publish, the agent accesses no other page first.
+std::vector<ByteRange> list_control_ranges(const EpochConfig& config);
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,186 @@
+// When a host proposes, coordinates or begins a round. None of these rules affects safety.
+//
+// If all hosts report, each proposes the same value without a coordinator. Otherwise every host that has stopped
+// waiting for reports begins a ballot of its own, unless it has seen one. The highest replaces the others wherever they
+// meet, so competing coordinators cost no additional message.
+//
+// A host may begin a ballot, or the next round, only after it has seen that a quorum is in its round. So hosts that
+// send but do not receive can disturb the majority at most once.
+#include "protocol/view_change/view_change.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/view_change/overlay.hpp"
+#include "protocol/view_change/timing.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+// A longer gap between two calls means that the agent was paused, and does not count.
+constexpr Nanoseconds kMaxCreditedIntervalCount = 2;
+// How long after the freeze a host waits for the report of one that no neighbor suspects.
+constexpr Nanoseconds kCollectionIntervalCount = 6;
+// The state has stalled after so many intervals without a change.
+constexpr Nanoseconds kStallIntervalCount = 2;
+// A hop may be much slower than the interval assumes. So a stalled ballot gets as long as the reports took, and an
+// interval more in each round, up to this many.
+constexpr Nanoseconds kMaxRoundIntervalCount = 10;
+// For each interval without a quorum. These paths may be idle, and setting one up costs both hosts milliseconds.
+constexpr int kDirectQueryCount = 2;
+
+std::vector<int> list_peers(const EpochHosts& epoch) {
+  std::vector<int> peers = list_neighbors(epoch.settings.host, epoch.settings.host_count);
+  for (int& host : peers) host = epoch.get_job_host(host);
+  return peers;
+}
+
+}  // namespace
+
+ViewChange::ViewChange(const EpochHosts& epoch, OverlayNode& overlay, HostCallbacks host)
+    : epoch_(epoch),
+      overlay_(overlay),
+      voter_(overlay.attach_voter(epoch.settings.epoch_id, list_peers(epoch))),
+      host_(std::move(host)),
+      subgroup_hosts_(epoch.job_hosts),
+      interval_ns_(compute_timer_interval(epoch.settings)),
+      random_(static_cast<std::uint32_t>(epoch.settings.epoch_id + epoch.settings.host + 1)) {}
+
+void ViewChange::start(Nanoseconds now, const Cause& cause) {
+  advance_clock(now);
+  merge_cause(freeze().cause, cause);
+}
+
+void ViewChange::on_tick(Nanoseconds now) {
+  if (decision_ || (!is_frozen() && voter_.get_version() == 0)) return;
+  advance_clock(now);
+  const HostReport& report = freeze();
+  if (!std::exchange(is_report_submitted_, true)) {
+    update_state({.reports = summarize_report(epoch_.settings.host, report)});
+  }
+  observe_state();
+  if (clock_ >= periodic_time_) run_periodic_tasks();
+  const ConsensusState& state = get_state();
+  while (!state.is_decided && advance_consensus()) continue;
+  if (state.is_decided) {
+    decision_ = expand_proposal(epoch_, state.proposal.value());
+  } else if (clock_ >= get_give_up_time()) {
+    decision_ = compose_no_quorum(epoch_, overlay_.get_settings().host_count, report.cause,
+                                  std::max(state.confirmed_step, host_.find_confirmed_step()));
+  }
+}
+
+Nanoseconds ViewChange::get_next_deadline() const {
+  if (decision_) return kNever;
+  if (voter_.get_version() != observed_version_) return 0;
+  if (!is_frozen()) return kNever;
+  const Nanoseconds next_time = std::min({periodic_time_, get_ballot_time(), get_give_up_time()});
+  return last_now_ + std::max<Nanoseconds>(next_time - clock_, 0);
+}
+
+void ViewChange::advance_clock(Nanoseconds now) {
+  if (is_frozen()) clock_ += std::clamp<Nanoseconds>(now - last_now_, 0, kMaxCreditedIntervalCount * interval_ns_);
+  last_now_ = now;
+}
+
+HostReport& ViewChange::freeze() { return report_ ? *report_ : report_.emplace(host_.freeze()); }
+
+void ViewChange::update_state(const ConsensusState& change) {
+  voter_.update_state(last_now_, change);
+  observe_state();
+}
+
+void ViewChange::observe_state() {
+  if (std::exchange(observed_version_, voter_.get_version()) == voter_.get_version()) return;
+  change_time_ = clock_;
+  const std::optional<ReportSummary>& reports = get_state().reports;
+  const int report_count = reports ? reports->hosts.count_below(epoch_.settings.host_count) : 0;
+  if (std::exchange(report_count_, report_count) != report_count) report_time_ = clock_;
+}
+
+void ViewChange::run_periodic_tasks() {
+  periodic_time_ = clock_ + interval_ns_;
+  const bool is_stalled = clock_ >= change_time_ + kStallIntervalCount * interval_ns_;
+  update_state({.suspected_hosts = overlay_.get_detector().find_suspected_hosts(last_now_),
+                .confirmed_step = host_.find_confirmed_step()});
+  if (!is_stalled) return;
+  // A subgroup involves the job's other hosts only if its own do not all answer.
+  voter_.add_peers(overlay_.get_neighbors());
+  // The overlay may be disconnected although a majority is reachable.
+  for (int count = 0; count < kDirectQueryCount && !has_round_quorum(); ++count) {
+    voter_.query_host(static_cast<int>(random_() % overlay_.get_settings().host_count));
+  }
+}
+
+// Returns true if it has changed the state.
+bool ViewChange::advance_consensus() {
+  const ConsensusState& state = get_state();
+  const Ballot ballot = state.ballot;
+  const int own_host = overlay_.get_settings().host;
+  if (state.is_accepting() && is_quorum(state.voters)) {
+    update_state({.proposal = state.proposal, .is_decided = true});
+  } else if (!state.is_accepting() && ballot.coordinator == own_host && is_quorum(state.voters)) {
+    propose(ballot);
+  } else if (ballot == Ballot{} && report_count_ == epoch_.settings.host_count) {
+    propose({0, Ballot::kAnyCoordinator});
+  } else if (clock_ < get_ballot_time()) {
+    return false;
+  } else if (ballot.coordinator == Ballot::kNoCoordinator) {
+    update_state({.ballot = {ballot.round, own_host}});
+  } else {
+    update_state({.ballot = {ballot.round + 1}});
+  }
+  return true;
+}
+
+void ViewChange::propose(Ballot ballot) {
+  const ConsensusState& state = get_state();
+  update_state({.ballot = ballot,
+                .proposal_ballot = ballot,
+                .proposal = state.proposal ? *state.proposal : compose_proposal(epoch_, state.reports.value())});
+}
+
+// Any two quorums intersect. Exactly half of the job's hosts is one only with host 0. All hosts of a subgroup are one
+// too, because `voters` always contains the host that counts them, which is in the subgroup.
+bool ViewChange::is_quorum(const IndexSet& voters) const {
+  const int host_count = overlay_.get_settings().host_count;
+  return 2 * voters.count_below(host_count) + (voters.contains(0) ? 1 : 0) > host_count ||
+         (!epoch_.job_hosts.empty() && voters.includes(subgroup_hosts_));
+}
+
+// A coordinator has seen a quorum in its round, and this host has heard from it.
+bool ViewChange::has_round_quorum() const {
+  return get_state().ballot.coordinator != Ballot::kNoCoordinator || is_quorum(get_state().voters);
+}
+
+bool ViewChange::are_missing_hosts_suspected() const {
+  const ConsensusState& state = get_state();
+  for (int host = 0; state.reports && host < epoch_.settings.host_count; ++host) {
+    if (!state.reports->hosts.contains(host) && !state.suspected_hosts.contains(epoch_.get_job_host(host)))
+      return false;
+  }
+  return true;
+}
+
+// When this host raises the ballot: to its own if the round has no coordinator, and otherwise to the next round.
+Nanoseconds ViewChange::get_ballot_time() const {
+  const ConsensusState& state = get_state();
+  if (!has_round_quorum() || state.ballot.round == UINT32_MAX) return kNever;
+  if (state.ballot.coordinator != Ballot::kNoCoordinator) {
+    const Nanoseconds timeout_ns =
+        std::max((kStallIntervalCount + 1 + state.ballot.round) * interval_ns_, report_time_);
+    return change_time_ + std::min(timeout_ns, kMaxRoundIntervalCount * interval_ns_);
+  }
+  if (state.proposal || report_count_ == epoch_.settings.host_count) return 0;
+  // When a partition heals, further reports are only just behind the first quorum.
+  if (are_missing_hosts_suspected()) return report_time_ + interval_ns_;
+  return std::max(report_time_ + kStallIntervalCount * interval_ns_,
+                  std::min(kCollectionIntervalCount * interval_ns_, epoch_.settings.view_change_timeout_ns / 3));
+}
+
+// Early enough that the ranks see the agent's kNoQuorum, which names the cause, before their own timers expire.
+Nanoseconds ViewChange::get_give_up_time() const {
+  return epoch_.settings.view_change_timeout_ns - epoch_.settings.view_change_timeout_ns / 16;
+}
+
+}  // namespace rankscan::protocol

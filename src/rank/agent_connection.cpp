@@ -1,0 +1,81 @@
+#include "rank/agent_connection.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <atomic>
+#include <thread>
+
+#include "base/time.hpp"
+#include "job/foreign_job.hpp"
+#include "rank/agent_spawner.hpp"
+#include "system/clock.hpp"
+#include "system/unix_socket.hpp"
+#include "transport/keys.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+FileDescriptor wait_for_agent(const std::string& socket_name, Nanoseconds timeout_ns, const ConnectOptions& options) {
+  const Nanoseconds deadline = add_duration(get_monotonic_time(), timeout_ns);
+  for (std::chrono::nanoseconds interval = std::chrono::microseconds(500);; interval *= 2) {
+    if (FileDescriptor socket = connect_to_unix_socket(socket_name); socket.is_open()) return socket;
+    if (get_monotonic_time() >= deadline) {
+      throw Error(StatusCode::kUnavailable, fmt::format("waited {} for the first rank of this host to call connect()",
+                                                        format_duration(timeout_ns)));
+    }
+    if (options.on_idle && !options.on_idle()) throw Error(StatusCode::kInterrupted, "connect() was interrupted");
+    interval = std::min(interval, options.idle_interval);
+    std::this_thread::sleep_for(interval);
+  }
+}
+
+AgentConnection join_foreign_job(const ConnectOptions& options) {
+  // All ranks call connect() equally often, and each call gets its own agent.
+  static std::atomic<std::uint64_t> connect_count = 0;
+  ForeignJob job = options.bootstrap ? exchange_job_description(*options.bootstrap, get_process_variable)
+                                     : detect_foreign_job(get_process_variable);
+  // Every rank reads the file, so that every rank reports a bad one.
+  if (job.spans_machines() && !job.key) job.key = transport::read_key_file(job.options.key_file);
+  const std::uint64_t seed = options.bootstrap ? 0 : connect_count++;
+  const std::string socket_name = fmt::format("rankscan-{}-{:016x}", ::geteuid(),
+                                              XXH3_64bits_withSeed(job.identity.data(), job.identity.size(), seed));
+  // A program that has no call timeout may also be arbitrarily late in split().
+  if (job.options.recover_timeout_ns == 0 && job.options.timeout_ns == 0 && options.timeout == kNoTimeout) {
+    job.options.recover_timeout_ns = kNever;
+  }
+  AgentConnection connection{.job_rank = job.rank,
+                             .recover_timeout_ns = get_recover_timeout(job.options, job.spans_machines()),
+                             .is_agent_unsupervised = true};
+  if (job.is_first_local_rank) {
+    const FileDescriptor listener = listen_on_unix_socket(socket_name);
+    // Connecting first guarantees that the agent sees a connection end, even if this process dies now.
+    connection.socket = connect_to_unix_socket(socket_name);
+    spawn_agent(job, listener.get());
+  } else {
+    connection.socket = wait_for_agent(socket_name, connection.recover_timeout_ns, options);
+  }
+  return connection;
+}
+
+AgentConnection join_launched_job(const std::string& socket_name) {
+  const std::optional<int> rank = get_count_variable(get_process_variable, "RANKSCAN_RANK");
+  if (!rank) throw Error(StatusCode::kInvalidArgument, "RANKSCAN_AGENT is set, but RANKSCAN_RANK is not");
+  return {.socket = connect_to_unix_socket(socket_name),
+          .job_rank = *rank,
+          .recover_timeout_ns = get_recover_timeout(read_launch_options(get_process_variable), false)};
+}
+
+}  // namespace
+
+AgentConnection connect_to_agent(const ConnectOptions& options) {
+  const std::optional<std::string> socket_name = get_process_variable("RANKSCAN_AGENT");
+  AgentConnection connection =
+      socket_name && !options.bootstrap ? join_launched_job(*socket_name) : join_foreign_job(options);
+  if (!get_trusted_peer(connection.socket.get())) {
+    throw Error(StatusCode::kUnavailable, "the agent of this host is not running, or belongs to another user");
+  }
+  return connection;
+}
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,21 @@
+// Finds the agent of the calling rank's host, or starts it.
+#pragma once
+
+#include "protocol/decision.hpp"
+#include "rankscan/options.hpp"
+#include "system/file_descriptor.hpp"
+
+namespace rankscan::runtime {
+
+struct AgentConnection {
+  FileDescriptor socket;
+  int job_rank = 0;
+  Nanoseconds recover_timeout_ns = kNever;
+  // A rank started the agent. A foreign launcher may kill it as soon as the host's last rank has exited.
+  bool is_agent_unsupervised = false;
+};
+
+// Throws Error.
+AgentConnection connect_to_agent(const ConnectOptions& options);
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,121 @@
+#include "rankscan/communicator.hpp"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "rank/communicator_state.hpp"
+
+namespace rankscan {
+namespace {
+
+Call make_batch_call(const Batch& batch) {
+  return {.collective = Collective::kExclusiveScanWithTotal,
+          .commit = Commit::kDeferred,
+          .count = batch.count,
+          .operation = batch.operation};
+}
+
+}  // namespace
+
+Communicator::Communicator(std::shared_ptr<runtime::CommunicatorState> state) noexcept : state_(std::move(state)) {}
+
+Communicator Communicator::connect(const ConnectOptions& options) {
+  return Communicator(std::make_shared<runtime::CommunicatorState>(runtime::Session::connect(options),
+                                                                   runtime::CommunicatorSpec{}, options));
+}
+
+int Communicator::rank() const noexcept { return state_->get_rank(); }
+
+int Communicator::size() const noexcept { return state_->get_rank_count(); }
+
+std::uint64_t Communicator::get_recovery_count() const noexcept {
+  return state_->get_epoch().get_region().get_settings().recovery_count;
+}
+
+int Communicator::get_host_index() const noexcept { return state_->get_epoch().get_region().get_settings().host; }
+
+int Communicator::get_host_count() const noexcept { return state_->get_epoch().get_region().get_settings().host_count; }
+
+std::chrono::nanoseconds Communicator::get_timeout() const noexcept {
+  static_assert(kNoTimeout.count() == kNever);
+  return std::chrono::nanoseconds(state_->get_epoch().get_region().get_settings().timeout_ns);
+}
+
+Statistics Communicator::get_statistics() const noexcept { return state_->get_statistics(); }
+
+void Communicator::reset_statistics() noexcept { state_->get_statistics() = {}; }
+
+std::string Communicator::get_algorithm_name() const {
+  return std::string(plan::get_algorithm_name(state_->get_epoch().get_engine().get_latest_algorithm()));
+}
+
+Status Communicator::recover() { return state_->recover(); }
+
+[[gnu::hot]] Status Communicator::run(const Call& call) {
+  protocol::PendingCall& pending = state_->start(call);
+  Status status = state_->wait(pending);
+  state_->release(pending);
+  state_->get_epoch().rethrow_idle_exception();
+  return status;
+}
+
+[[gnu::hot]] Request Communicator::start(const Call& call, std::shared_ptr<const void> owner) {
+  return {state_, &state_->start(call), std::move(owner)};
+}
+
+void Communicator::begin_group() noexcept { state_->begin_group(); }
+
+void Communicator::end_group() { state_->end_group(); }
+
+[[gnu::hot]] Request Communicator::start_batch(const Batch& batch, const InputWriter& write_input) {
+  protocol::PendingCall& pending = state_->start(make_batch_call(batch), {batch.concurrency, &write_input});
+  Request request(state_, &pending);
+  state_->get_epoch().wait_until(pending, protocol::Goal::kInputWritten);
+  state_->get_epoch().rethrow_idle_exception();
+  return request;
+}
+
+std::uint64_t Communicator::find_max_batch_count(const Batch& batch) const {
+  const protocol::SharedRegion& region = state_->get_epoch().get_region();
+  protocol::Signature signature = protocol::make_signature(make_batch_call(batch));
+  signature.batch_concurrency = static_cast<std::uint8_t>(std::clamp(batch.concurrency, 1, kMaxBatchConcurrency));
+  return plan::find_max_batch_elements({region.get_topology(), region.get_settings().plan, region.get_settings().costs},
+                                       protocol::make_call_shape(signature));
+}
+
+Status Communicator::fail_call(const Status& cause) {
+  const bool is_resource_error = cause.code() == StatusCode::kResourceExhausted;
+  const StatusCode code = is_resource_error ? cause.code() : StatusCode::kInvalidArgument;
+  return Request(state_, &state_->start({.argument_error = cause.message().c_str()}, {}, code)).wait();
+}
+
+std::optional<Communicator> Communicator::split(int color, int key) {
+  struct Choice {
+    int color = 0;
+    int key = 0;
+  };
+  // Each element is non-zero on one rank only, so this all-reduce is an all-gather.
+  const auto merge = make_operator<Choice>("split", {},
+                                           [](const Choice& lower, const Choice& upper) noexcept {
+                                             return Choice{lower.color + upper.color, lower.key + upper.key};
+                                           },
+                                           {.is_exact = true});
+  std::vector<Choice> choices(size());
+  choices[rank()] = {color, key};
+  all_reduce(choices, choices, merge).throw_if_failed();
+  if (color < 0) return std::nullopt;
+
+  std::vector<int> members;
+  for (int member = 0; member < size(); ++member) {
+    if (choices[member].color == color) members.push_back(member);
+  }
+  std::ranges::stable_sort(members, {}, [&](int member) { return choices[member].key; });
+  return create_subgroup(members, state_->make_split_tag(color));
+}
+
+Communicator Communicator::create_subgroup(std::span<const int> ranks, std::uint64_t tag) const {
+  return Communicator(state_->create_child(ranks, tag));
+}
+
+}  // namespace rankscan

@@ -1,0 +1,151 @@
+#include "rank/communicator_state.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+#include <set>
+#include <utility>
+
+#include "protocol/engine/call_group.hpp"
+#include "system/clock.hpp"
+
+namespace rankscan::runtime {
+
+CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options)
+    : session_(std::move(session)), spec_(std::move(spec)), options_(std::move(options)) {
+  trace_ = TraceWriter::open(session_->get_job_rank(), spec_.id);
+  attach();
+  rank_ = epoch_->get_rank();
+  rank_count_ = epoch_->get_region().get_topology().get_rank_count();
+}
+
+CommunicatorState::~CommunicatorState() { session_->close(spec_.id); }
+
+void CommunicatorState::attach() {
+  Attachment attachment = session_->attach(spec_);
+  try {
+    epoch_ =
+        std::make_unique<RankEpoch>(std::move(attachment), *session_, spec_.id, options_, statistics_, trace_.get());
+  } catch (const std::exception& error) {
+    // The other members have the epoch already, and would wait for this rank until their timeout.
+    session_->cancel_attachment(spec_.id, error.what());
+    throw;
+  }
+}
+
+[[gnu::hot]] protocol::PendingCall& CommunicatorState::allocate_call(StatusCode argument_error_code) {
+  if (free_calls_.empty()) {
+    calls_.push_back(std::make_unique<protocol::PendingCall>());
+    free_calls_.reserve(calls_.capacity());
+    free_calls_.push_back(calls_.back().get());
+  }
+  protocol::PendingCall& pending = *free_calls_.back();
+  free_calls_.pop_back();
+  pending.argument_error_code = argument_error_code;
+  if (trace_) pending.start_time = get_monotonic_time();
+  return pending;
+}
+
+[[gnu::hot]] protocol::PendingCall& CommunicatorState::start(const Call& call, protocol::BatchInput batch,
+                                                             StatusCode argument_error_code) {
+  const bool is_fused = group_depth_ != 0 && batch.write_input == nullptr && protocol::CallGroup::is_short_enough(call);
+  if (group_depth_ != 0 && !is_fused) flush_group();
+  protocol::PendingCall& pending = allocate_call(argument_error_code);
+  if (is_fused) {
+    add_to_group(pending, call);
+  } else {
+    epoch_->get_engine().start(pending, call, batch);
+  }
+  return pending;
+}
+
+void CommunicatorState::add_to_group(protocol::PendingCall& pending, const Call& call) {
+  if (!open_group_) open_group_ = std::make_shared<protocol::CallGroup>();
+  pending.reset(call, {}, epoch_->get_engine().get_call_count() + 1);
+  pending.group = open_group_;
+  open_group_->add_member(pending, rank_, rank_count_);
+}
+
+void CommunicatorState::end_group() {
+  if (group_depth_ == 0) throw Error(StatusCode::kInvalidArgument, "end_group() has no matching begin_group()");
+  if (--group_depth_ == 0) flush_group();
+}
+
+void CommunicatorState::flush_group() {
+  if (!open_group_) return;
+  open_group_->started_calls.reserve(open_group_->fused_calls.size());
+  const std::shared_ptr<protocol::CallGroup> group = std::exchange(open_group_, nullptr);
+  for (protocol::FusedCall& fused : group->fused_calls) {
+    const Call call = fused.make_call(&fused == &group->fused_calls.back() ? Commit::kBlocking : Commit::kDeferred);
+    protocol::PendingCall& pending = allocate_call(fused.get_argument_error_code());
+    group->started_calls.push_back(&pending);
+    epoch_->get_engine().start(pending, call);
+  }
+}
+
+void CommunicatorState::wait_for_group(protocol::CallGroup& group) {
+  if (&group == open_group_.get()) flush_group();
+  Status status;
+  for (protocol::PendingCall* pending : std::exchange(group.started_calls, {})) {
+    status = wait(*pending);  // If one fails, so does the last.
+    release(*pending);
+  }
+  for (protocol::FusedCall& fused : group.fused_calls) fused.finish_members(status, rank_);
+}
+
+bool CommunicatorState::test(protocol::PendingCall& pending) {
+  if (pending.outcome) return true;
+  if (pending.group == open_group_) flush_group();
+  return epoch_->test(pending.group ? *pending.group->started_calls.back() : pending, protocol::Goal::kOutcome);
+}
+
+[[gnu::hot]] const Status& CommunicatorState::wait(protocol::PendingCall& pending) {
+  if (pending.group && !pending.outcome) wait_for_group(*pending.group);
+  if (!pending.outcome) {
+    epoch_->wait_until(pending, protocol::Goal::kOutcome);
+    pending.outcome = epoch_->get_engine().complete(pending);
+    if (trace_) trace_->record_call(pending.call, pending.sequence, pending.start_time, *pending.outcome);
+  }
+  return *pending.outcome;
+}
+
+Status CommunicatorState::recover() {
+  flush_group();
+  std::ranges::sort(calls_, {}, [](const auto& pending) { return pending->sequence; });
+  for (const auto& pending : calls_) static_cast<void>(wait(*pending));
+  epoch_->rethrow_idle_exception();
+  const Nanoseconds start_time = get_monotonic_time();
+  Status status;
+  try {
+    attach();
+  } catch (const Error& error) {
+    status = error.status();
+  }
+  if (trace_) trace_->record_recovery(start_time, status);
+  return status;
+}
+
+std::uint64_t CommunicatorState::make_split_tag(int color) const {
+  const std::array<std::uint64_t, 2> origin = {epoch_->get_region().get_settings().epoch_id,
+                                               epoch_->get_engine().get_call_count()};
+  return XXH3_64bits_withSeed(origin.data(), sizeof origin, color);
+}
+
+std::shared_ptr<CommunicatorState> CommunicatorState::create_child(std::span<const int> members,
+                                                                   std::uint64_t tag) const {
+  const std::set<int> distinct(members.begin(), members.end());
+  if (distinct.size() != members.size() || !distinct.contains(rank_) || *distinct.begin() < 0 ||
+      *distinct.rbegin() >= rank_count_) {
+    throw Error(
+        StatusCode::kInvalidArgument,
+        fmt::format("ranks must be distinct, from 0 to {}, and include the caller, {}", rank_count_ - 1, rank_));
+  }
+  const std::array<std::uint64_t, 2> origin = {spec_.id, tag};
+  CommunicatorSpec spec{.id = XXH3_64bits(origin.data(), sizeof origin) | 1U};  // 0 is the job's communicator.
+  for (const int member : members) spec.job_ranks.push_back(spec_.job_ranks.empty() ? member : spec_.job_ranks[member]);
+  return std::make_shared<CommunicatorState>(session_, std::move(spec), options_);
+}
+
+}  // namespace rankscan::runtime

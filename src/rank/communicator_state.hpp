@@ -1,0 +1,71 @@
+// What a Communicator and its Requests share, across epochs.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "job/trace_writer.hpp"
+#include "rank/rank_epoch.hpp"
+#include "rank/session.hpp"
+#include "rankscan/options.hpp"
+
+namespace rankscan::runtime {
+
+class CommunicatorState {
+ public:
+  // Blocks until all members have attached. Throws Error.
+  CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options);
+  CommunicatorState(const CommunicatorState&) = delete;
+  CommunicatorState& operator=(const CommunicatorState&) = delete;
+  ~CommunicatorState();
+
+  [[nodiscard]] int get_rank() const { return rank_; }
+  [[nodiscard]] int get_rank_count() const { return rank_count_; }
+  [[nodiscard]] RankEpoch& get_epoch() const { return *epoch_; }
+  [[nodiscard]] Statistics& get_statistics() { return statistics_; }
+
+  // The call stays at its address until release().
+  protocol::PendingCall& start(const Call& call, protocol::BatchInput batch = {},
+                               StatusCode argument_error_code = StatusCode::kInvalidArgument);
+  const Status& wait(protocol::PendingCall& pending);
+  // Returns true if wait() would not block.
+  bool test(protocol::PendingCall& pending);
+  // Requires an outcome.
+  void release(protocol::PendingCall& pending) noexcept {
+    pending.group.reset();
+    free_calls_.push_back(&pending);
+  }
+
+  void begin_group() noexcept { ++group_depth_; }
+  void end_group();
+
+  Status recover();
+
+  // Attaches to a new communicator of `members`, which are ranks of this one. It reads no mutable state.
+  [[nodiscard]] std::shared_ptr<CommunicatorState> create_child(std::span<const int> members, std::uint64_t tag) const;
+  // A tag for create_child that is unique to the latest call and `color`.
+  [[nodiscard]] std::uint64_t make_split_tag(int color) const;
+
+ private:
+  void attach();
+  protocol::PendingCall& allocate_call(StatusCode argument_error_code);
+  void add_to_group(protocol::PendingCall& pending, const Call& call);
+  // Starts the fused calls of the open group, if there is one.
+  void flush_group();
+  void wait_for_group(protocol::CallGroup& group);
+
+  std::unique_ptr<TraceWriter> trace_;  // Null unless the job is traced.
+  std::unique_ptr<RankEpoch> epoch_;
+  std::vector<protocol::PendingCall*> free_calls_;  // Its capacity covers calls_, so release() cannot throw.
+  int group_depth_ = 0;
+  Statistics statistics_;
+  std::shared_ptr<protocol::CallGroup> open_group_;  // Null if it would be empty.
+  std::vector<std::unique_ptr<protocol::PendingCall>> calls_;
+  std::shared_ptr<Session> session_;
+  CommunicatorSpec spec_;
+  ConnectOptions options_;
+  int rank_ = 0;
+  int rank_count_ = 0;
+};
+
+}  // namespace rankscan::runtime

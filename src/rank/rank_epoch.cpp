@@ -1,0 +1,171 @@
+#include "rank/rank_epoch.hpp"
+
+#include <cxxabi.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "system/clock.hpp"
+#include "system/futex.hpp"
+#include "system/polling.hpp"
+#include "system/process_info.hpp"
+#include "system/system_call.hpp"
+#include "transport/udp_socket.hpp"
+#include "transport/vector_state.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+// The time that the ranks of one core take for a step, at most.
+Nanoseconds estimate_core_step_time(const protocol::SharedRegion& region) {
+  constexpr double kRankStepNs = 80'000;
+  const plan::EndpointLayout& endpoint = region.get_topology().endpoints.front();
+  return static_cast<Nanoseconds>(kRankStepNs * region.get_settings().costs.lanes_per_core * endpoint.rank_count /
+                                  endpoint.lane_count);
+}
+
+// Waking an idle core takes about 50 µs, so a leader spins for a multiple of that. On a slow network the wake-up is a
+// small part of a hop, and the core is better left to the network stack.
+Nanoseconds choose_spin_duration(const protocol::SharedRegion& region) {
+  constexpr Nanoseconds kLongSpinNs = 1'000'000;
+  constexpr Nanoseconds kShortSpinNs = 20'000;
+  constexpr double kSlowLatencyNs = 200'000;
+  const protocol::EpochSettings& settings = region.get_settings();
+  const bool is_one_machine = protocol::is_loopback(region.get_agent_address(0));
+  if (settings.costs.latency_ns > kSlowLatencyNs && !is_one_machine)
+    return settings.has_exclusive_cores ? kShortSpinNs : 0;
+  // Lanes drift apart in proportion to their ranks, and a leader that sleeps makes its lane waste its yields.
+  return std::max(kLongSpinNs, estimate_core_step_time(region));
+}
+
+// While its leader spins, a lane's core runs each rank once a step in turn, so one sched_yield usually spans the whole
+// wait, at half the cost of a futex sleep and wake-up. If the leader sleeps on a socket, the yields would be wasted.
+// See journal/waiting.md.
+unsigned choose_yield_count(const protocol::SharedRegion& region) {
+  constexpr unsigned kMaxYieldCount = 3;
+  const bool leader_spins =
+      region.get_settings().has_exclusive_cores && region.get_topology().get_endpoint_count() == 1;
+  return leader_spins ? kMaxYieldCount : 0;
+}
+
+void pause_processor() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#endif
+}
+
+}  // namespace
+
+RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t communicator_id,
+                     const ConnectOptions& options, Statistics& statistics, protocol::Observer* observer)
+    : attachment_(std::move(attachment)),
+      mapping_(attachment_.memory),
+      region_(mapping_.get_address()),
+      link_(attachment_.socket.get(), region_.get_settings(), static_cast<std::uint32_t>(attachment_.rank)),
+      session_(session),
+      communicator_id_(communicator_id),
+      options_(options),
+      observer_(observer),
+      has_avx512_state_(transport::has_avx512_state()),
+      has_idle_callback_(static_cast<bool>(options.on_idle)),
+      spin_ns_(choose_spin_duration(region_)),
+      max_yield_count_(choose_yield_count(region_)),
+      engine_(region_, attachment_.rank, *this, link_, statistics) {
+  if (!region_.get_settings().has_exclusive_cores) {
+    contention_.emplace(get_system_scheduler(), estimate_core_step_time(region_));
+  } else if (get_allowed_cores().size() > 1) {
+    contention_.emplace(get_system_scheduler());
+  }
+}
+
+[[gnu::hot]] Nanoseconds RankEpoch::get_time() { return get_monotonic_time(); }
+
+void RankEpoch::wake_all(std::atomic<std::uint32_t>& word) { wake_futex(word); }
+
+void RankEpoch::notify_agent() { session_.notify_failure(communicator_id_, region_.get_settings().epoch_id); }
+
+bool RankEpoch::test(protocol::PendingCall& pending, protocol::Goal goal) {
+  if (engine_.poll(pending, goal)) return true;
+  engine_.run_timers(pending, get_time());
+  return false;
+}
+
+template <typename Function>
+[[gnu::always_inline]] inline void RankEpoch::switch_context(const Function& system_call) {
+  constexpr std::uint64_t kCallerStackBytes = 1024;
+  protocol::WorkingSet working_set;
+  engine_.list_working_set(working_set);
+  working_set.add_members(observer_, max_yield_count_);
+  working_set.add(__builtin_frame_address(0), kCallerStackBytes);
+  if (has_avx512_state_) transport::discard_avx512_state();
+  system_call();
+  working_set.prefetch_all();
+}
+
+[[gnu::hot]] void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) {
+  Nanoseconds idle_time = 0;
+  Nanoseconds progress_time = 0;
+  std::uint64_t spin_progress = UINT64_MAX;
+  for (unsigned poll_count = 0; !engine_.poll(pending, goal); ++poll_count) {
+    const protocol::Blocker blocker = engine_.get_blocker();
+    if (!blocker.is_leader && poll_count < max_yield_count_) {
+      switch_context([] { invoke_system_call(SYS_sched_yield); });
+      continue;
+    }
+    const bool may_spin = blocker.is_leader && spin_ns_ != 0;
+    // Ranks that the agent has moved here need the core while this leader waits for them.
+    const bool has_migrated_ranks =
+        may_spin && engine_.get_lane_control().has_migrated_ranks.load(std::memory_order_relaxed);
+    if (has_migrated_ranks) invoke_system_call(SYS_sched_yield);
+    // A wait that ends within the first polls reads no clock.
+    constexpr unsigned kPollsPerClockRead = 32;
+    const bool is_core_shared = has_migrated_ranks || (contention_ && contention_->is_core_shared());
+    if (may_spin && !is_core_shared && blocker.word != nullptr && (poll_count + 1) % kPollsPerClockRead != 0) {
+      pause_processor();
+      continue;
+    }
+    const Nanoseconds now = get_time();
+    if (has_idle_callback_) idle_time = run_idle_callback(pending, now, idle_time);
+    Nanoseconds wake_time = engine_.run_timers(pending, now);
+    if (has_idle_callback_) wake_time = std::min(wake_time, idle_time);
+    if (std::exchange(spin_progress, engine_.get_progress_count()) != engine_.get_progress_count()) {
+      progress_time = now;
+    }
+    if (wake_time <= now || (may_spin && continue_spinning(now, now - progress_time))) continue;
+    sleep(pending, goal, blocker, wake_time);
+  }
+}
+
+bool RankEpoch::continue_spinning(Nanoseconds now, Nanoseconds stall_ns) {
+  return stall_ns < spin_ns_ && (!contention_ || contention_->continue_spinning(now, stall_ns));
+}
+
+[[gnu::hot]] void RankEpoch::sleep(protocol::PendingCall& pending, protocol::Goal goal,
+                                   const protocol::Blocker& blocker, Nanoseconds wake_time) {
+  if (blocker.word == nullptr) {
+    wait_until_readable(attachment_.socket.get(), wake_time);
+    return;
+  }
+  const std::uint64_t progress_count = engine_.get_progress_count();
+  const std::uint32_t expected = blocker.word->arm();
+  if (!engine_.poll(pending, goal) && engine_.get_progress_count() == progress_count &&
+      engine_.get_blocker() == blocker) {
+    switch_context([&] { wait_on_futex(blocker.word->value, expected, wake_time); });
+  }
+}
+
+Nanoseconds RankEpoch::run_idle_callback(protocol::PendingCall& pending, Nanoseconds now, Nanoseconds idle_time) {
+  if (now < idle_time) return idle_time;
+  bool should_continue = false;
+  try {
+    should_continue = !idle_exception_ && (idle_time == 0 || options_.on_idle());
+  } catch (const abi::__forced_unwind&) {
+    throw;  // The thread is exiting.
+  } catch (...) {
+    idle_exception_ = std::current_exception();
+  }
+  if (!should_continue) engine_.interrupt(pending, now);
+  return now + options_.idle_interval.count();
+}
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,73 @@
+// One rank's resources in one epoch of a communicator, and its blocking wait.
+#pragma once
+
+#include <exception>
+#include <optional>
+#include <utility>
+
+#include "protocol/engine/rank_engine.hpp"
+#include "rank/contention_policy.hpp"
+#include "rank/session.hpp"
+#include "rankscan/options.hpp"
+#include "system/shared_memory.hpp"
+#include "transport/epoch_link.hpp"
+
+namespace rankscan::runtime {
+
+class RankEpoch final : public protocol::Platform {
+ public:
+  // All references outlive the epoch.
+  RankEpoch(Attachment attachment, Session& session, std::uint64_t communicator_id, const ConnectOptions& options,
+            Statistics& statistics, protocol::Observer* observer);
+
+  [[nodiscard]] int get_rank() const { return attachment_.rank; }
+  [[nodiscard]] const protocol::SharedRegion& get_region() const { return region_; }
+  [[nodiscard]] protocol::RankEngine& get_engine() { return engine_; }
+
+  // Spins while the core has nothing else to do, then sleeps.
+  void wait_until(protocol::PendingCall& pending, protocol::Goal goal);
+  // Does not block.
+  bool test(protocol::PendingCall& pending, protocol::Goal goal);
+
+  // An exception of the idle callback interrupts the wait, but must not end it: the call would outlive its buffers.
+  // After wait_until(), call one of these.
+  void rethrow_idle_exception() {
+    if (idle_exception_) std::rethrow_exception(std::exchange(idle_exception_, nullptr));
+  }
+  void discard_idle_exception() noexcept { idle_exception_ = nullptr; }
+
+  Nanoseconds get_time() override;
+  void wake_all(std::atomic<std::uint32_t>& word) override;
+  void notify_agent() override;
+  protocol::Observer* get_observer() override { return observer_; }
+
+ private:
+  // Makes a system call that runs other ranks, and limits the cache misses that follow it.
+  template <typename Function>
+  void switch_context(const Function& system_call);
+  // May yield the core. `stall_ns` is the time since the wait last progressed.
+  bool continue_spinning(Nanoseconds now, Nanoseconds stall_ns);
+  // Returns when `blocker` may have changed, or at `wake_time`.
+  void sleep(protocol::PendingCall& pending, protocol::Goal goal, const protocol::Blocker& blocker,
+             Nanoseconds wake_time);
+  // Returns when to run the idle callback next.
+  Nanoseconds run_idle_callback(protocol::PendingCall& pending, Nanoseconds now, Nanoseconds idle_time);
+
+  Attachment attachment_;
+  SharedMapping mapping_;
+  protocol::SharedRegion region_;
+  transport::EpochLink link_;
+  Session& session_;
+  std::uint64_t communicator_id_;
+  const ConnectOptions& options_;
+  protocol::Observer* observer_;
+  bool has_avx512_state_;
+  bool has_idle_callback_;
+  std::exception_ptr idle_exception_;
+  Nanoseconds spin_ns_;
+  unsigned max_yield_count_;
+  std::optional<ContentionPolicy> contention_;  // Unless the lane is bound to a core of its own.
+  protocol::RankEngine engine_;
+};
+
+}  // namespace rankscan::runtime

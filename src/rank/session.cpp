@@ -1,0 +1,173 @@
+#include "rank/session.hpp"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+
+#include "base/backoff_timer.hpp"
+#include "base/field_codec.hpp"
+#include "job/rank_messages.hpp"
+#include "rank/agent_connection.hpp"
+#include "system/clock.hpp"
+#include "system/polling.hpp"
+#include "system/process_info.hpp"
+#include "system/unix_socket.hpp"
+#include "transport/udp_socket.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+// The agent enforces the recover timeout. A rank waits this much longer, in case the agent is stopped.
+constexpr Nanoseconds kAgentGraceNs = 30'000'000'000;
+
+class AgentSession final : public Session {
+ public:
+  explicit AgentSession(const ConnectOptions& options);
+  AgentSession(const AgentSession&) = delete;
+  AgentSession& operator=(const AgentSession&) = delete;
+  ~AgentSession() override;
+
+  [[nodiscard]] int get_job_rank() const override { return connection_.job_rank; }
+  Attachment attach(const CommunicatorSpec& spec) override;
+  void cancel_attachment(std::uint64_t communicator_id, const std::string& reason) override {
+    send_message(CancelRequest{communicator_id, StatusCode::kResourceExhausted, "cannot join: " + reason});
+  }
+  void notify_failure(std::uint64_t communicator_id, std::uint64_t epoch_id) noexcept override {
+    send_message(FailureNotice{communicator_id, epoch_id});
+  }
+  void close(std::uint64_t communicator_id) noexcept override { send_message(CloseNotice{communicator_id}); }
+
+ private:
+  struct Reply {
+    AttachReply message;
+    std::vector<FileDescriptor> descriptors;
+  };
+
+  // A lost connection is reported by the next wait for a reply.
+  bool send_message(const RankMessage& message) const {
+    // A forked child of the rank shares the connection, and must not speak for it.
+    return ::getpid() == process_ && send_packet(connection_.socket.get(), encode_fields(message));
+  }
+  Reply wait_for_reply(std::uint64_t request_id);
+  std::optional<Reply> try_take_reply(std::uint64_t request_id, Nanoseconds deadline);
+  void store_reply(Packet packet);
+
+  std::function<bool()> on_idle_;
+  Nanoseconds idle_interval_ns_;
+  AgentConnection connection_;
+  pid_t process_ = ::getpid();
+  std::atomic<std::uint64_t> request_count_ = 0;
+  std::atomic<bool> has_attached_ = false;
+  std::atomic<int> bound_core_ = kNoCore;
+
+  std::mutex mutex_;
+  std::condition_variable reader_finished_;
+  bool has_reader_ = false;  // One waiting thread reads the socket for all.
+  std::map<std::uint64_t, Reply> replies_;
+  std::optional<AttachReply> connection_error_;
+};
+
+AgentSession::AgentSession(const ConnectOptions& options)
+    : on_idle_(options.on_idle),
+      idle_interval_ns_(options.idle_interval.count()),
+      connection_(connect_to_agent(options)) {
+  Hello hello{
+      .job_rank = connection_.job_rank, .agreement = options.agreement, .parenthesisation = options.parenthesisation};
+  if (options.timeout) hello.timeout_ns = options.timeout->count();
+  send_message(hello);
+}
+
+// Other hosts may still need this host's last messages. The agent keeps the last connection open until they do not.
+AgentSession::~AgentSession() {
+  if (!connection_.is_agent_unsupervised || !has_attached_ || ::getpid() != process_) return;
+  const int socket = connection_.socket.get();
+  ::shutdown(socket, SHUT_WR);
+  const Nanoseconds deadline = get_monotonic_time() + kAgentGraceNs;
+  while (get_monotonic_time() < deadline) {
+    wait_until_readable(socket, deadline);
+    if (const std::optional<Packet> packet = receive_packet(socket); packet && packet->bytes.empty()) return;
+  }
+}
+
+Attachment AgentSession::attach(const CommunicatorSpec& spec) {
+  const std::uint64_t request_id = ++request_count_;
+  if (!send_message(AttachRequest{request_id, spec.id, spec.job_ranks}) && errno == EMSGSIZE) {
+    throw Error(StatusCode::kResourceExhausted,
+                fmt::format("the list of {} members exceeds net.core.wmem_default", spec.job_ranks.size()));
+  }
+  Reply reply;
+  try {
+    reply = wait_for_reply(request_id);
+  } catch (...) {
+    send_message(CancelRequest{spec.id, StatusCode::kInterrupted, "was interrupted"});
+    throw;
+  }
+  if (reply.message.code != StatusCode::kOk) throw Error(reply.message.code, reply.message.message);
+  if (std::ssize(reply.descriptors) != reply.message.descriptor_count) {
+    const std::string reason = "the rank has reached its file descriptor limit (ulimit -n)";
+    cancel_attachment(spec.id, reason);
+    throw Error(StatusCode::kResourceExhausted, reason);
+  }
+  has_attached_ = true;
+  // A takeover can change the rank's lane, and with it its core.
+  const int core = reply.message.core;
+  if (spec.id == 0 && core != kNoCore && bound_core_.exchange(core) != core) set_allowed_cores({core});
+  reply.descriptors.resize(2);
+  return {reply.message.rank, std::move(reply.descriptors[0]), std::move(reply.descriptors[1])};
+}
+
+AgentSession::Reply AgentSession::wait_for_reply(std::uint64_t request_id) {
+  const Nanoseconds deadline = add_duration(get_monotonic_time() + kAgentGraceNs, connection_.recover_timeout_ns);
+  while (true) {
+    const Nanoseconds now = get_monotonic_time();
+    const Nanoseconds wake_time = on_idle_ ? std::min(deadline, add_duration(now, idle_interval_ns_)) : deadline;
+    if (std::optional<Reply> reply = try_take_reply(request_id, wake_time)) return std::move(*reply);
+    if (now >= deadline) throw Error(StatusCode::kUnavailable, "the agent of this host does not answer");
+    if (on_idle_ && !on_idle_()) throw Error(StatusCode::kInterrupted, "the wait for the other ranks was interrupted");
+  }
+}
+
+std::optional<AgentSession::Reply> AgentSession::try_take_reply(std::uint64_t request_id, Nanoseconds deadline) {
+  std::unique_lock lock(mutex_);
+  const auto is_answered = [&] { return replies_.contains(request_id) || connection_error_; };
+  const std::chrono::nanoseconds duration(std::min(deadline - get_monotonic_time(), kAgentGraceNs));
+  if (reader_finished_.wait_for(lock, duration, [&] { return !has_reader_ || is_answered(); }) && !is_answered()) {
+    has_reader_ = true;
+    lock.unlock();
+    wait_until_readable(connection_.socket.get(), deadline);
+    std::optional<Packet> packet = receive_packet(connection_.socket.get());
+    lock.lock();
+    has_reader_ = false;
+    if (packet) store_reply(std::move(*packet));
+    reader_finished_.notify_all();
+  }
+  if (auto node = replies_.extract(request_id); !node.empty()) return std::move(node.mapped());
+  if (connection_error_) return Reply{*connection_error_};
+  return std::nullopt;
+}
+
+void AgentSession::store_reply(Packet packet) {
+  const AttachReply reply =
+      decode_fields<AttachReply>(packet.bytes)
+          .value_or(AttachReply{.code = StatusCode::kUnavailable, .message = "the agent of this host has exited"});
+  if (reply.request_id == kAnyRequest) {
+    connection_error_ = reply;
+  } else {
+    replies_[reply.request_id] = {reply, std::move(packet.descriptors)};
+  }
+}
+
+}  // namespace
+
+std::shared_ptr<Session> Session::connect(const ConnectOptions& options) {
+  if (options.timeout && options.timeout->count() <= 0) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("ConnectOptions::timeout is {} ns, expected a positive value", options.timeout->count()));
+  }
+  return std::make_shared<AgentSession>(options);
+}
+
+}  // namespace rankscan::runtime

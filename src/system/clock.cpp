@@ -1,0 +1,13 @@
+#include "system/clock.hpp"
+
+#include "system/timespec.hpp"
+
+namespace rankscan {
+
+[[gnu::hot]] Nanoseconds get_monotonic_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_MONOTONIC, &time);
+  return to_nanoseconds(time);
+}
+
+}  // namespace rankscan

@@ -1,0 +1,25 @@
+#include "system/futex.hpp"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <bit>
+#include <climits>
+
+#include "system/system_call.hpp"
+#include "system/timespec.hpp"
+
+namespace rankscan {
+
+[[gnu::hot]] void wait_on_futex(std::atomic<std::uint32_t>& word, std::uint32_t expected, Nanoseconds deadline) {
+  // Unlike FUTEX_WAIT, FUTEX_WAIT_BITSET takes an absolute time.
+  const timespec time = to_timespec(deadline);
+  const auto time_address = std::bit_cast<std::uintptr_t>(deadline == kNever ? nullptr : &time);
+  invoke_system_call(SYS_futex, {std::bit_cast<std::uintptr_t>(&word), FUTEX_WAIT_BITSET, expected, time_address, 0,
+                                 FUTEX_BITSET_MATCH_ANY});
+}
+
+void wake_futex(std::atomic<std::uint32_t>& word) { ::syscall(SYS_futex, &word, FUTEX_WAKE, INT_MAX); }
+
+}  // namespace rankscan

@@ -1,0 +1,15 @@
+// Futexes in shared memory.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "base/time.hpp"
+
+namespace rankscan {
+
+// Returns when `word` differs from `expected`, at `deadline` (monotonic, or kNever), or spuriously.
+void wait_on_futex(std::atomic<std::uint32_t>& word, std::uint32_t expected, Nanoseconds deadline);
+void wake_futex(std::atomic<std::uint32_t>& word);
+
+}  // namespace rankscan

@@ -1,0 +1,116 @@
+#include "system/process_info.hpp"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <sstream>
+
+#include "rankscan/status.hpp"
+
+namespace rankscan {
+namespace {
+
+// Room for 8,192 cores, the kernel's greatest NR_CPUS.
+using CoreMask = std::array<cpu_set_t, 8>;
+
+// Positions in /proc/PID/stat; see proc(5).
+constexpr int kParentField = 4;
+constexpr int kExitCodeField = 52;
+
+struct ProcessStatus {
+  char state = '?';
+  pid_t parent = 0;
+  int wait_status = 0;  // Of a stopped process, the signal that stopped it.
+
+  [[nodiscard]] bool is_stopped() const { return state == 'T' || state == 't'; }
+};
+
+ProcessStatus read_process_status(pid_t process) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), text, '\0');
+  ProcessStatus status;
+  // The fields follow the command name, which is in parentheses and may contain any character.
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  fields >> status.state >> status.parent;
+  for (int field = kParentField + 1; field < kExitCodeField; ++field) fields >> text;
+  fields >> status.wait_status;
+  return status;
+}
+
+}  // namespace
+
+ProcessExit decode_wait_status(int wait_status) {
+  if (WIFEXITED(wait_status)) {
+    return {WEXITSTATUS(wait_status), false, fmt::format("exited with status {}", WEXITSTATUS(wait_status))};
+  }
+  const int signal = WTERMSIG(wait_status);
+  const char* const name = ::sigabbrev_np(signal);
+  std::string description = fmt::format("was killed by signal {} (SIG{})", signal, name != nullptr ? name : "RT");
+  if (signal == SIGBUS) description += ", possibly because its host could not allocate a page of shared memory";
+  return {kSignalStatusOffset + signal, true, std::move(description)};
+}
+
+std::optional<ProcessExit> find_failed_exit(pid_t process) {
+  const ProcessStatus status = read_process_status(process);
+  if (status.wait_status == 0 || status.is_stopped()) return std::nullopt;
+  return decode_wait_status(status.wait_status);
+}
+
+bool is_process_stopped(pid_t process) { return read_process_status(process).is_stopped(); }
+
+bool is_descendant(pid_t process, pid_t ancestor) {
+  while (process > 0 && process != ancestor) process = read_process_status(process).parent;
+  return process > 0;
+}
+
+std::vector<int> get_allowed_cores(pid_t process) {
+  CoreMask mask{};
+  std::vector<int> cores;
+  if (::sched_getaffinity(process, sizeof mask, mask.data()) != 0) return cores;
+  const int core_count = CPU_COUNT_S(sizeof mask, mask.data());
+  for (int core = 0; std::ssize(cores) < core_count; ++core) {
+    if (CPU_ISSET_S(core, sizeof mask, mask.data())) cores.push_back(core);
+  }
+  return cores;
+}
+
+void set_allowed_cores(const std::vector<int>& cores, pid_t process) {
+  CoreMask mask{};
+  for (const int core : cores) CPU_SET_S(core, sizeof mask, mask.data());
+  ::sched_setaffinity(process, sizeof mask, mask.data());
+}
+
+void raise_descriptor_limit(std::size_t required_count, std::string_view purpose) {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  if (limit.rlim_max < required_count) {
+    throw Error(StatusCode::kResourceExhausted,
+                fmt::format("{} require {} file descriptors, but the hard limit (ulimit -Hn) is {}", purpose,
+                            required_count, limit.rlim_max));
+  }
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void close_other_descriptors(const std::set<int>& kept_descriptors) {
+  int first = 0;
+  for (const int descriptor : kept_descriptors) {
+    if (first < descriptor) ::close_range(first, descriptor - 1, 0);
+    first = descriptor + 1;
+  }
+  ::close_range(first, ~0U, 0);
+}
+
+void print_diagnostic(std::string_view message) {
+  const std::string line = fmt::format("rankscan: {}\n", message);
+  [[maybe_unused]] const ssize_t written_bytes = ::write(STDERR_FILENO, line.data(), line.size());
+}
+
+}  // namespace rankscan

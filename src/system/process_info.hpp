@@ -1,0 +1,45 @@
+// Queries and limits of operating-system processes.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace rankscan {
+
+inline constexpr int kSignalStatusOffset = 128;
+
+struct ProcessExit {
+  int exit_status = 0;  // 128 + N after signal N.
+  bool is_signal = false;
+  std::string description;  // "exited with status 3" or "was killed by signal 9 (SIGKILL)".
+};
+
+ProcessExit decode_wait_status(int wait_status);
+
+// The failure of a process that has begun to exit and has not been reaped. It need not be a child of the caller.
+std::optional<ProcessExit> find_failed_exit(pid_t process);
+
+bool is_process_stopped(pid_t process);
+// A process counts as its own descendant.
+bool is_descendant(pid_t process, pid_t ancestor);
+
+// The cores of the affinity mask, ascending. `process` 0 is the calling thread. Empty if the process is gone.
+std::vector<int> get_allowed_cores(pid_t process = 0);
+// `process` 0 is the calling thread. It has no effect if the kernel permits none of `cores`.
+void set_allowed_cores(const std::vector<int>& cores, pid_t process = 0);
+
+// Raises the soft limit to the hard limit. Throws Error(kResourceExhausted) if that is below `required_count`.
+void raise_descriptor_limit(std::size_t required_count, std::string_view purpose);
+
+// Async-signal-safe.
+void close_other_descriptors(const std::set<int>& kept_descriptors);
+
+// Writes "rankscan: MESSAGE" as one line to standard error, without the C library's locks or buffers.
+void print_diagnostic(std::string_view message);
+
+}  // namespace rankscan

@@ -1,0 +1,79 @@
+#include "system/shared_memory.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "system/system_error.hpp"
+
+namespace rankscan {
+namespace {
+
+[[noreturn]] void throw_memory_error(const char* system_call, std::size_t byte_count) {
+  const int error_number = errno;
+  throw_system_error(StatusCode::kResourceExhausted, error_number,
+                     fmt::format("{} failed for {} bytes of shared memory", system_call, byte_count));
+}
+
+[[noreturn]] void throw_mapping_error(std::size_t byte_count) {
+  rlimit limit{};
+  if (errno == ENOMEM && ::getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY) {
+    throw Error(
+        StatusCode::kResourceExhausted,
+        fmt::format("cannot map {} bytes of shared memory within the address space limit (ulimit -v) of {} bytes",
+                    byte_count, limit.rlim_cur));
+  }
+  throw_memory_error("mmap", byte_count);
+}
+
+// Above RLIMIT_FSIZE, ftruncate would end the process with SIGXFSZ.
+void check_file_size_limit(std::size_t byte_count) {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_FSIZE, &limit) != 0 || byte_count <= limit.rlim_cur) return;
+  throw Error(StatusCode::kResourceExhausted,
+              fmt::format("shared memory of {} bytes exceeds the file size limit (ulimit -f) of {} bytes", byte_count,
+                          limit.rlim_cur));
+}
+
+}  // namespace
+
+FileDescriptor create_shared_memory(std::size_t byte_count) {
+  check_file_size_limit(byte_count);
+  FileDescriptor memory(::memfd_create("rankscan", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!memory.is_open()) throw_memory_error("memfd_create", byte_count);
+  if (::ftruncate(memory.get(), static_cast<off_t>(byte_count)) != 0) throw_memory_error("ftruncate", byte_count);
+  // With a fixed size, no holder of the descriptor can cause SIGBUS in the others.
+  if (::fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
+    throw_memory_error("fcntl(F_ADD_SEALS)", byte_count);
+  }
+  return memory;
+}
+
+void allocate_shared_pages(const FileDescriptor& memory, std::uint64_t offset, std::uint64_t byte_count) {
+  if (TEMP_FAILURE_RETRY(::fallocate(memory.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(byte_count))) !=
+      0) {
+    throw_memory_error("the host is out of memory: fallocate", byte_count);
+  }
+}
+
+SharedMapping::SharedMapping(const FileDescriptor& memory) {
+  struct stat file_status {};
+  if (::fstat(memory.get(), &file_status) != 0) throw_memory_error("fstat", 0);
+  byte_count_ = static_cast<std::size_t>(file_status.st_size);
+  void* address = ::mmap(nullptr, byte_count_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, memory.get(), 0);
+  if (address == MAP_FAILED) throw_mapping_error(byte_count_);
+  address_ = static_cast<std::byte*>(address);
+  // A core dump would allocate every page of the sparse file, and contain the epoch key.
+  ::madvise(address, byte_count_, MADV_DONTDUMP);
+  ::madvise(address, byte_count_, MADV_DONTFORK);
+}
+
+SharedMapping::~SharedMapping() {
+  // A forked child lacks the mapping, and may have mapped something else at its address.
+  if (::getpid() == owner_process_) ::munmap(address_, byte_count_);
+}
+
+}  // namespace rankscan

@@ -1,0 +1,34 @@
+// Anonymous shared memory.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "system/file_descriptor.hpp"
+
+namespace rankscan {
+
+// Returns a sparse memfd of `byte_count` zero bytes. Throws Error(kResourceExhausted).
+FileDescriptor create_shared_memory(std::size_t byte_count);
+
+// Allocates the pages of a range. If the kernel cannot allocate any other page at its first access, it kills the
+// process. Throws Error(kResourceExhausted).
+void allocate_shared_pages(const FileDescriptor& memory, std::uint64_t offset, std::uint64_t byte_count);
+
+// A mapping of a whole memfd. It is excluded from core dumps and from children.
+class SharedMapping {
+ public:
+  explicit SharedMapping(const FileDescriptor& memory);  // Throws Error(kResourceExhausted).
+  SharedMapping(const SharedMapping&) = delete;
+  SharedMapping& operator=(const SharedMapping&) = delete;
+  ~SharedMapping();
+
+  [[nodiscard]] std::byte* get_address() const { return address_; }
+
+ private:
+  std::byte* address_ = nullptr;
+  std::size_t byte_count_ = 0;
+  pid_t owner_process_ = ::getpid();
+};
+
+}  // namespace rankscan

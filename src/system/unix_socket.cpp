@@ -1,0 +1,97 @@
+#include "system/unix_socket.hpp"
+
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "system/system_error.hpp"
+
+namespace rankscan {
+namespace {
+
+constexpr std::size_t kMaxDescriptorCount = 2;
+
+struct alignas(cmsghdr) ControlBuffer {
+  std::array<char, CMSG_SPACE(kMaxDescriptorCount * sizeof(int))> bytes{};
+};
+
+// Calls bind or connect.
+int apply_name(int (*operation)(int, const sockaddr*, socklen_t), int socket, const std::string& name) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::size_t length = name.copy(&address.sun_path[1], sizeof address.sun_path - 1);
+  return operation(socket, reinterpret_cast<const sockaddr*>(&address),
+                   static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + 1 + length));
+}
+
+FileDescriptor create_socket(int flags) {
+  return FileDescriptor(
+      check_system_call(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0), "create a Unix socket"));
+}
+
+}  // namespace
+
+FileDescriptor listen_on_unix_socket(const std::string& name) {
+  FileDescriptor listener = create_socket(SOCK_NONBLOCK);
+  check_system_call(apply_name(::bind, listener.get(), name), "bind the agent's Unix socket");
+  check_system_call(::listen(listener.get(), SOMAXCONN), "listen on the agent's Unix socket");
+  return listener;
+}
+
+FileDescriptor connect_to_unix_socket(const std::string& name) {
+  FileDescriptor connection = create_socket(0);
+  while (apply_name(::connect, connection.get(), name) != 0) {
+    if (errno == ECONNREFUSED) return {};
+    if (errno != EINTR) check_system_call(-1, "connect to the agent");
+  }
+  return connection;
+}
+
+std::optional<pid_t> get_trusted_peer(int socket) {
+  ucred credentials{};
+  socklen_t length = sizeof credentials;
+  if (::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &length) != 0) return std::nullopt;
+  return credentials.uid == ::geteuid() ? std::optional(credentials.pid) : std::nullopt;
+}
+
+bool send_packet(int socket, Bytes bytes, std::span<const int> descriptors) {
+  iovec part{const_cast<std::byte*>(bytes.data()), bytes.size()};
+  msghdr header{.msg_iov = &part, .msg_iovlen = 1};
+  ControlBuffer control;
+  if (!descriptors.empty()) {
+    header.msg_control = control.bytes.data();
+    header.msg_controllen = CMSG_SPACE(descriptors.size_bytes());
+    cmsghdr* const rights = CMSG_FIRSTHDR(&header);
+    rights->cmsg_len = CMSG_LEN(descriptors.size_bytes());
+    rights->cmsg_level = SOL_SOCKET;
+    rights->cmsg_type = SCM_RIGHTS;
+    std::memcpy(CMSG_DATA(rights), descriptors.data(), descriptors.size_bytes());
+  }
+  return TEMP_FAILURE_RETRY(::sendmsg(socket, &header, MSG_NOSIGNAL)) >= 0;
+}
+
+std::optional<Packet> receive_packet(int socket) {
+  ssize_t size = ::recv(socket, nullptr, 0, MSG_DONTWAIT | MSG_PEEK | MSG_TRUNC);
+  // A peer that closes with unread packets causes one ECONNRESET, which precedes the packets that it sent.
+  if (size < 0 && errno == ECONNRESET) size = ::recv(socket, nullptr, 0, MSG_DONTWAIT | MSG_PEEK | MSG_TRUNC);
+  if (size < 0 && (errno == EAGAIN || errno == EINTR)) return std::nullopt;
+  Packet packet;
+  if (size <= 0) return packet;
+
+  packet.bytes.resize(size);
+  iovec part{packet.bytes.data(), packet.bytes.size()};
+  ControlBuffer control;
+  msghdr header{.msg_iov = &part, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
+  if (::recvmsg(socket, &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) < 0) return std::nullopt;
+  const cmsghdr* const rights = CMSG_FIRSTHDR(&header);
+  if (rights == nullptr || rights->cmsg_type != SCM_RIGHTS) return packet;
+  for (std::size_t offset = 0; CMSG_LEN(offset) < rights->cmsg_len; offset += sizeof(int)) {
+    int descriptor = -1;
+    std::memcpy(&descriptor, CMSG_DATA(rights) + offset, sizeof descriptor);
+    packet.descriptors.emplace_back(descriptor);
+  }
+  return packet;
+}
+
+}  // namespace rankscan

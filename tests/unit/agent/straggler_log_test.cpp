@@ -1,0 +1,27 @@
+#include "agent/straggler_log.hpp"
+
+#include <gtest/gtest.h>
+
+namespace rankscan::runtime {
+namespace {
+
+constexpr Nanoseconds kIntervalNs = 10'000'000;
+
+TEST(StragglerLogTest, NamesRanksInOrderOfCost) {
+  StragglerLog log(16);
+  for (protocol::Step step = 1; step <= 20; ++step) log.record_sample({step, {2}}, kIntervalNs);
+  for (int sample = 0; sample < 50; ++sample) log.record_sample({21, {9}}, kIntervalNs);
+  log.record_sample({22, {4}}, kIntervalNs);
+  EXPECT_EQ(log.format_summary(),
+            "ranks that arrived last: rank 9 (last in 1 sampled calls, cost 0.50 s), "
+            "rank 2 (last in 20 sampled calls, cost 0.20 s)");
+}
+
+TEST(StragglerLogTest, IgnoresStepsInProgress) {
+  StragglerLog log(16);
+  for (protocol::Step step = 1; step <= 500; ++step) log.record_sample({step, {1, 2, 3, 4, 5}}, kIntervalNs);
+  EXPECT_EQ(log.format_summary(), "");
+}
+
+}  // namespace
+}  // namespace rankscan::runtime

@@ -1,0 +1,133 @@
+// Runs the engines of one host as threads on one mapping, so that ThreadSanitizer sees the shared-memory protocol.
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <functional>
+#include <thread>
+#include <tuple>
+#include <vector>
+
+#include "linear_map.hpp"
+#include "protocol/engine/host_control.hpp"
+#include "protocol/engine/rank_engine.hpp"
+#include "rankscan/typed_call.hpp"
+#include "system/clock.hpp"
+#include "system/futex.hpp"
+#include "system/shared_memory.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+using test::compose_linear_maps;
+using test::LinearMap;
+
+std::vector<LinearMap> make_input(int rank, std::uint64_t iteration, std::size_t count) {
+  std::vector<LinearMap> input(count);
+  for (std::size_t index = 0; index < count; ++index) input[index] = {2 * (rank + index) + 3, iteration + 7 * rank};
+  return input;
+}
+
+std::vector<LinearMap> fold_inputs(int end_rank, std::uint64_t iteration, std::size_t count) {
+  std::vector<LinearMap> result(count);
+  for (int rank = 0; rank < end_rank; ++rank) {
+    std::ranges::transform(result, make_input(rank, iteration, count), result.begin(), compose_linear_maps);
+  }
+  return result;
+}
+
+class ThreadPlatform final : public Platform, public Network {
+ public:
+  Nanoseconds get_time() override { return get_monotonic_time(); }
+  void wake_all(std::atomic<std::uint32_t>& word) override { wake_futex(word); }
+  void notify_agent() override { ADD_FAILURE() << "a rank raised a cause"; }
+  void send(const Address& /*destination*/, std::span<const Bytes> /*parts*/) override {
+    ADD_FAILURE() << "one endpoint sends no datagram";
+  }
+  void flush() override {}
+  std::optional<Datagram> receive() override { return std::nullopt; }
+};
+
+// Sleeps without a timeout, so a lost wake-up hangs the test.
+void wait_until(RankEngine& engine, PendingCall& pending, Goal goal) {
+  while (!engine.poll(pending, goal)) {
+    const Blocker blocker = engine.get_blocker();
+    const std::uint64_t progress_count = engine.get_progress_count();
+    const std::uint32_t expected = blocker.word->arm();
+    if (engine.poll(pending, goal)) return;
+    if (engine.get_progress_count() == progress_count && engine.get_blocker() == blocker) {
+      wait_on_futex(blocker.word->value, expected, kNever);
+    }
+  }
+}
+
+// Parameters: rank count, lane count, element count, commit.
+class ThreadedEngineTest : public testing::TestWithParam<std::tuple<int, int, std::size_t, Commit>> {
+ protected:
+  static EpochConfig make_config() {
+    return {.endpoints = {{.rank_count = std::get<0>(GetParam()), .lane_count = std::get<1>(GetParam())}}};
+  }
+
+  // Returns the number of calls that succeeded before the first failure.
+  std::uint64_t run_rank(int rank, std::uint64_t iteration_count) {
+    const auto [rank_count, lane_count, count, commit] = GetParam();
+    const auto operation = make_operator<LinearMap>("compose", {}, &compose_linear_maps, {.is_exact = true});
+    Statistics statistics;
+    RankEngine engine(SharedRegion(mapping_.get_address()), rank, platform_, platform_, statistics);
+    PendingCall pending;
+    for (std::uint64_t iteration = 0; iteration < iteration_count; ++iteration) {
+      const std::vector<LinearMap> input = make_input(rank, iteration, count);
+      std::vector<LinearMap> prefix(count);
+      std::vector<LinearMap> total(count);
+      engine.start(pending,
+                   detail::make_call(Collective::kExclusiveScanWithTotal, input, prefix, total, operation, commit));
+      wait_until(engine, pending, Goal::kOutcome);
+      const bool is_ok = engine.complete(pending).ok();
+      EXPECT_TRUE(prefix == fold_inputs(is_ok ? rank : 0, iteration, count)) << "rank " << rank;
+      EXPECT_TRUE(total == fold_inputs(is_ok ? rank_count : 0, iteration, count)) << "rank " << rank;
+      if (!is_ok) return iteration;
+      finished_call_count_.fetch_add(1, std::memory_order_relaxed);
+    }
+    return iteration_count;
+  }
+
+  std::vector<std::uint64_t> run_ranks(std::uint64_t iteration_count, const std::function<void()>& run_agent) {
+    std::vector<std::uint64_t> success_counts(std::get<0>(GetParam()));
+    std::vector<std::jthread> threads;
+    for (std::size_t rank = 0; rank < success_counts.size(); ++rank) {
+      threads.emplace_back([&, rank] { success_counts[rank] = run_rank(static_cast<int>(rank), iteration_count); });
+    }
+    run_agent();
+    threads.clear();
+    return success_counts;
+  }
+
+  [[nodiscard]] HostControl& get_control() { return control_; }
+  [[nodiscard]] int get_finished_call_count() const { return finished_call_count_.load(std::memory_order_relaxed); }
+
+ private:
+  SharedMapping mapping_{create_shared_memory(get_shared_region_bytes(make_config()))};
+  ThreadPlatform platform_;
+  HostControl control_{mapping_.get_address(), make_config(), platform_, platform_};
+  std::atomic<int> finished_call_count_ = 0;
+};
+
+TEST_P(ThreadedEngineTest, EveryCallEqualsTheSequentialFold) {
+  const std::uint64_t iteration_count = std::get<2>(GetParam()) > 1000 ? 3 : 300;
+  for (const std::uint64_t success_count : run_ranks(iteration_count, [] {})) EXPECT_EQ(success_count, iteration_count);
+}
+
+TEST_P(ThreadedEngineTest, FreezeDuringCallsGivesAllRanksOneOutcome) {
+  const std::vector<std::uint64_t> success_counts = run_ranks(UINT64_MAX, [&] {
+    while (get_finished_call_count() < 10) std::this_thread::yield();
+    get_control().publish({.commit_index = get_control().freeze().prepared, .code = StatusCode::kTimeout});
+  });
+  EXPECT_GT(success_counts.front(), 0U);
+  for (const std::uint64_t success_count : success_counts) EXPECT_EQ(success_count, success_counts.front());
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, ThreadedEngineTest,
+                         testing::Combine(testing::Values(5, 8), testing::Values(1, 2, 5), testing::Values(3, 100'003),
+                                          testing::Values(Commit::kBlocking, Commit::kDeferred)));
+
+}  // namespace
+}  // namespace rankscan::protocol

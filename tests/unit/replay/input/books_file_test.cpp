@@ -1,0 +1,63 @@
+#include "replay/input/books_file.hpp"
+
+#include <limits>
+
+#include "unit/replay/input/csv_conversion.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr Int128 kMoneyScale = Int128{kQuantityScale} * kPriceScale;
+
+std::vector<NamedBook> parse_books(const std::string& text) {
+  return read_books_file(make_temporary_file(text).get_descriptor_path());
+}
+
+TEST(BooksFileTest, ReadsBackEveryNameAndValue) {
+  constexpr Int128 kMaxValue = std::numeric_limits<Int128>::max();
+  for (const std::string account : {"", "=7\x1F"}) {
+    std::vector<NamedBook> books;
+    for (const char* symbol :
+         {"A", "a", "=1+1", "'=1+1", "'", "-", "@x", "\"B\", Inc", "C;D", "Bäcker AG", "symbol", "TOTAL"}) {
+      books.push_back({account + symbol, {123'400'000, kMaxValue - Int128(books.size()), -kMaxValue}});
+    }
+    EXPECT_TRUE(parse_books(format_books_file(books)) == books);
+  }
+  EXPECT_TRUE(parse_books(format_books_file({})).empty());
+}
+
+TEST(BooksFileTest, TextStaysTextInASpreadsheet) {
+  EXPECT_EQ(format_books_file(std::vector<NamedBook>{{"=A1", {-kQuantityScale, 1, 0}}}),
+            "symbol,position,cash,fees\n'=A1,-1,0.0000000000000001,0\n");
+}
+
+TEST(BooksFileTest, ReadsFilesThatUsersWrite) {
+  for (const char* text : {"\uFEFFBooks\r\n\r\nCash;Symbol;Note;Position;Fees\r\n-1.200,50;A;x;7;0\r\n",
+                           "symbol,position,cash\nA,7,\"($1,200.5)\""}) {
+    EXPECT_THAT(parse_books(text), ElementsAre(NamedBook{"A", {7 * kQuantityScale, -2401 * kMoneyScale / 2, 0}}));
+  }
+}
+
+TEST(BooksFileTest, NamesTheCauseOfAnInvalidFile) {
+  const std::string header = "symbol,position,cash,fees\n";
+  for (const auto& test_case : std::vector<std::pair<std::string, std::string>>{
+           {"", "the file is empty"},
+           {"A,1,2,3\n", "no header"},
+           {"symbol,side,quantity,price\n", R"(0 columns named "position")"},
+           {"symbol,position,cash,fee\n", R"(0 columns named "fees")"},
+           {"A,1,2,3\n" + header, "precedes the header"},
+           {header + "A,1,2,3\nA,1,2,3\n", R"(line 3: symbol "A" is in an earlier row too)"},
+           {header + "A,1,2,3\nB,1,5,0\nTotal,2,7,3\n", "the last row holds the totals"},
+           {header + "A,1,200,2,3\n", "line 2: the row has 5 fields"},
+           {header + "A,1,,3\n", R"(line 2: cash "" is not a decimal number)"},
+           {header + "A,0.123456789,2,3\n", "has more than 8 decimals"},
+           {header + "A,1,1e23,3\n", "exceeds the largest magnitude"},
+           {"account," + header + "7,A,1,2,3\n,B,1,2,3\n", "line 3: some rows have an account"}}) {
+    EXPECT_THAT([&] { parse_books(test_case.first); }, throws_input_error(test_case.second));
+  }
+}
+
+}  // namespace
+}  // namespace rankscan::replay

@@ -1,0 +1,50 @@
+// Converts text in memory as the commands convert files.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <string>
+#include <vector>
+
+#include "replay/input/input_error.hpp"
+#include "replay/input/trade_input.hpp"
+#include "unit/replay/input/temporary_file.hpp"
+
+namespace rankscan::replay {
+
+struct ConvertedInput {
+  std::vector<Event> events;
+  std::vector<std::string> book_names;
+  std::vector<std::string> notices;
+};
+
+inline ConvertedInput convert_texts(const std::vector<std::string>& texts, const CsvOptions& options = {}) {
+  ConvertedInput result;
+  TradeInput input{.csv = options, .on_notice = [&](std::string_view notice) { result.notices.emplace_back(notice); }};
+  std::vector<File> files;
+  for (const std::string& text : texts) {
+    input.paths.push_back(files.emplace_back(make_temporary_file(text)).get_descriptor_path());
+  }
+  result.book_names = read_trade_input(input, [&](std::span<const Event> events) {
+    result.events.insert(result.events.end(), events.begin(), events.end());
+  });
+  return result;
+}
+
+inline std::vector<Event> convert_text(const std::string& text, const CsvOptions& options = {}) {
+  return convert_texts({text}, options).events;
+}
+
+inline auto throws_input_error(const std::string& message) {
+  return testing::ThrowsMessage<InputError>(testing::HasSubstr(message));
+}
+
+inline void expect_error(const std::string& text, const std::string& message, const CsvOptions& options = {}) {
+  EXPECT_THAT([&] { convert_text(text, options); }, throws_input_error(message)) << text.substr(0, 200);
+}
+
+constexpr Event make_trade(std::int64_t quantity, std::int64_t price, std::uint32_t book = 0) {
+  return {quantity * kQuantityScale, price * kPriceScale, book};
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,70 @@
+#include "system/shared_memory.hpp"
+
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <optional>
+#include <thread>
+
+#include "error_matcher.hpp"
+#include "system/clock.hpp"
+#include "system/futex.hpp"
+
+namespace rankscan {
+namespace {
+
+TEST(SharedMemory, IsSparseSharedAndOfFixedSize) {
+  constexpr std::size_t kByteCount = std::size_t{64} << 30;
+  const FileDescriptor memory = create_shared_memory(kByteCount);
+  const SharedMapping writer(memory);
+  const SharedMapping reader(memory);
+  writer.get_address()[kByteCount - 1] = std::byte{7};
+  EXPECT_EQ(reader.get_address()[kByteCount - 1], std::byte{7});
+
+  struct stat file_status {};
+  ASSERT_EQ(::fstat(memory.get(), &file_status), 0);
+  EXPECT_LE(file_status.st_blocks * S_BLKSIZE, 2 << 20);  // At most one huge page.
+  EXPECT_NE(::ftruncate(memory.get(), 0), 0);
+}
+
+TEST(SharedMemory, ReportsTheFileSizeLimit) {
+  rlimit original{};
+  ASSERT_EQ(::getrlimit(RLIMIT_FSIZE, &original), 0);
+  const rlimit lowered{1 << 30, original.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &lowered), 0);
+  EXPECT_THAT([&] { create_shared_memory(lowered.rlim_cur + 1); },
+              throws_error(StatusCode::kResourceExhausted, "ulimit -f"));
+  ::setrlimit(RLIMIT_FSIZE, &original);
+}
+
+TEST(SharedMemory, AForkedChildThatDestroysAMappingKeepsItsOwnMemoryAtThatAddress) {
+  constexpr std::size_t kByteCount = 4096;
+  std::optional<SharedMapping> mapping(create_shared_memory(kByteCount));
+  const auto run_child = [&] {
+    void* const page =
+        ::mmap(mapping->get_address(), kByteCount, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+    mapping.reset();
+    ::_exit(*static_cast<volatile int*>(page));
+  };
+  EXPECT_EXIT(run_child(), testing::ExitedWithCode(0), "");
+}
+
+TEST(Futex, WakesAWaiterOfAnotherMapping) {
+  const FileDescriptor memory = create_shared_memory(4096);
+  const SharedMapping first(memory);
+  const SharedMapping second(memory);
+  auto& waiter_word = *reinterpret_cast<std::atomic<std::uint32_t>*>(first.get_address());
+  auto& waker_word = *reinterpret_cast<std::atomic<std::uint32_t>*>(second.get_address());
+  std::thread waker([&] {
+    wait_on_futex(waker_word, 0, get_monotonic_time() + 10'000'000);
+    waker_word = 1;
+    wake_futex(waker_word);
+  });
+  while (waiter_word == 0) wait_on_futex(waiter_word, 0, kNever);
+  waker.join();
+  EXPECT_EQ(waiter_word, 1);
+}
+
+}  // namespace
+}  // namespace rankscan
