@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 
 #include "rankscan/export.h"
 #include "rankscan/operator.hpp"
@@ -27,16 +28,22 @@ struct RoundingAffineMap {
 [[nodiscard]] RANKSCAN_EXPORT RoundingAffineMap compose_maps(const RoundingAffineMap& lower,
                                                              const RoundingAffineMap& upper) noexcept;
 
+// The same for each element. The spans have equal sizes, and `result` overlaps neither operand.
+RANKSCAN_EXPORT void compose_rounding_maps(std::span<const RoundingAffineMap> lower,
+                                           std::span<const RoundingAffineMap> upper,
+                                           std::span<RoundingAffineMap> result) noexcept;
+
 struct RoundingAffineComposition {
-  RoundingAffineMap operator()(const RoundingAffineMap& lower, const RoundingAffineMap& upper) const noexcept {
-    return compose_maps(lower, upper);
+  void operator()(std::span<const RoundingAffineMap> lower, std::span<const RoundingAffineMap> upper,
+                  std::span<RoundingAffineMap> result) const noexcept {
+    compose_rounding_maps(lower, upper, result);
   }
 };
 
 using RoundingAffineOperator = Operator<RoundingAffineMap, RoundingAffineComposition>;
 
 [[nodiscard]] inline RoundingAffineOperator make_rounding_affine_operator() {
-  return make_operator("rounding_affine", RoundingAffineMap{}, RoundingAffineComposition{});
+  return make_operator("rounding_affine", RoundingAffineMap{}, RoundingAffineComposition{}, {.is_element_wise = true});
 }
 
 }  // namespace rankscan

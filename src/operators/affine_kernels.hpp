@@ -6,6 +6,7 @@
 
 #include "operators/instruction_set.hpp"
 #include "rankscan/affine.hpp"
+#include "rankscan/rounding_affine.hpp"
 
 namespace rankscan::operators {
 
@@ -19,6 +20,9 @@ std::size_t compose_scalar(const AffineMap* lower, const AffineMap* upper, Affin
 #if defined(__x86_64__)
 RANKSCAN_TARGET_AVX512 std::size_t compose_avx512(const AffineMap* lower, const AffineMap* upper, AffineMap* result,
                                                   std::size_t count) noexcept;
+// Composes all maps, and leaves those that may saturate to the scalar code.
+RANKSCAN_TARGET_AVX512 void compose_rounding_avx512(const RoundingAffineMap* lower, const RoundingAffineMap* upper,
+                                                    RoundingAffineMap* result, std::size_t count) noexcept;
 #endif
 
 [[nodiscard]] AffineKernel select_affine_kernel(InstructionSet instruction_set) noexcept;

@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <limits>
 
-#include "rankscan/affine.hpp"
+#include "operators/affine_kernels.hpp"
 
 namespace rankscan {
 namespace {
@@ -42,6 +42,18 @@ RoundingAffineMap compose_maps(const RoundingAffineMap& lower, const RoundingAff
     }
   }
   return result;
+}
+
+void compose_rounding_maps(std::span<const RoundingAffineMap> lower, std::span<const RoundingAffineMap> upper,
+                           std::span<RoundingAffineMap> result) noexcept {
+#if defined(__x86_64__)
+  static const bool has_avx512 = operators::detect_instruction_set() == operators::InstructionSet::kAvx512;
+  if (has_avx512) {
+    operators::compose_rounding_avx512(lower.data(), upper.data(), result.data(), result.size());
+    return;
+  }
+#endif
+  for (std::size_t index = 0; index < result.size(); ++index) result[index] = compose_maps(lower[index], upper[index]);
 }
 
 }  // namespace rankscan

@@ -188,7 +188,7 @@ Duration CostModel::estimate_whole_vectors(LaneOption option, const PatternNeeds
       break;
     default:
       signal_count = has_network ? 1 : 2;
-      duration.latency_ns = duration.busy_ns = (lane_count - 1) * fold_ns + read_ns;
+      duration.latency_ns = duration.busy_ns = (lane_count - 1) * fold_ns + (has_network ? 0 : read_ns);
   }
   if (has_network) {
     ++signal_count;

@@ -10,8 +10,10 @@ namespace {
 constexpr int kTotalKey = 1;
 
 // The signals of kNetworkLane in the scan between an endpoint's lanes.
-int count_lane_scan_signals(const Plan& plan, int lane_count) {
+int count_lane_scan_signals(const Plan& plan, const EndpointLayout& layout) {
+  const int lane_count = layout.lane_count;
   if (lane_count == 1 || plan.lane_shape == LaneShape::kCentral) return 0;
+  if (plan.lane_shape == LaneShape::kFenwick) return count_fenwick_signals(layout);
   if (plan.lane_shape == LaneShape::kButterfly) return compute_ceil_log(plan.lane_radix, lane_count);
   return plan.lane_shape == LaneShape::kSklansky ? compute_ceil_log(2, lane_count) + 1 : 1;
 }
@@ -54,16 +56,16 @@ std::vector<Value> GatewayLink::import_values(int peer_index, int key, int value
 
 void GatewayLink::await_exports() {
   for (int index = 0; index < std::ssize(peers_); ++index) {
-    const int lane_count = topology_.endpoints[peers_[index]].lane_count;
-    algebra_.get_builder().await(get_peer_lane(index), count_lane_scan_signals(plan_, lane_count) + 1);
+    const EndpointLayout& peer = topology_.endpoints[peers_[index]];
+    algebra_.get_builder().await(get_peer_lane(index), count_lane_scan_signals(plan_, peer) + 1);
   }
 }
 
 void GatewayLink::await_confirmations() {
   for (int index = 0; index < std::ssize(peers_); ++index) {
-    const int lane_count = topology_.endpoints[peers_[index]].lane_count;
+    const EndpointLayout& peer = topology_.endpoints[peers_[index]];
     // Before kPrepare come the scan between the lanes, this level, and the distribution to the lanes.
-    const int compute_count = count_lane_scan_signals(plan_, lane_count) + (lane_count > 1 ? 2 : 1);
+    const int compute_count = count_lane_scan_signals(plan_, peer) + (peer.lane_count > 1 ? 2 : 1);
     algebra_.get_builder().await(get_peer_lane(index), (plan_.has_compute ? compute_count : 0) + 1);
   }
 }

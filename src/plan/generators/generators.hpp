@@ -66,6 +66,7 @@ ScanResult emit_all_gather(EndpointGroup& group, const ScanRequest& request, int
 ScanResult emit_central(LaneGroup& lanes, const ScanRequest& request);
 ScanResult emit_sklansky(LaneGroup& lanes, const ScanRequest& request);
 ScanResult emit_chain(LaneGroup& lanes, const ScanRequest& request);
+int count_fenwick_signals(const EndpointLayout& layout);
 ScanResult emit_fenwick(LaneGroup& lanes, const ScanRequest& request);
 
 }  // namespace rankscan::plan

@@ -18,6 +18,14 @@ RoundingAffineMap make_scaling(std::int64_t factor) {
   return map;
 }
 
+// Uses the vector kernel, and expects the result of the scalar code.
+RoundingAffineMap compose_vectors(const RoundingAffineMap& lower, const RoundingAffineMap& upper) {
+  std::array<RoundingAffineMap, 2> results;
+  compose_rounding_maps(std::array{lower, upper}, std::array{upper, lower}, results);
+  EXPECT_EQ(results, (std::array{compose_maps(lower, upper), compose_maps(upper, lower)}));
+  return results[0];
+}
+
 BigInteger round_to_even(const BigInteger& value) {
   const BigInteger quotient = abs(value) / kQ32One;
   const BigInteger remainder = abs(value) % kQ32One;
@@ -52,21 +60,22 @@ TEST(RoundingAffineTest, MatchesBigIntegers) {
       }
     }
     ASSERT_EQ(compose_maps(maps[0], maps[1]), compose_reference(maps[0], maps[1])) << "case " << index;
+    ASSERT_EQ(compose_vectors(maps[0], maps[1]), compose_reference(maps[0], maps[1])) << "case " << index;
   }
 }
 
 TEST(RoundingAffineTest, RoundsTiesToEven) {
   const RoundingAffineMap half = make_scaling(kQ32One / 2);
-  EXPECT_EQ(compose_maps(make_scaling(3), half), make_scaling(2));
-  EXPECT_EQ(compose_maps(make_scaling(5), half), make_scaling(2));
-  EXPECT_EQ(compose_maps(make_scaling(-3), half), make_scaling(-2));
+  EXPECT_EQ(compose_vectors(make_scaling(3), half), make_scaling(2));
+  EXPECT_EQ(compose_vectors(make_scaling(5), half), make_scaling(2));
+  EXPECT_EQ(compose_vectors(make_scaling(-3), half), make_scaling(-2));
 }
 
 TEST(RoundingAffineTest, KeepsTheOverflowFlagInLaterCompositions) {
-  const RoundingAffineMap saturated = compose_maps(make_scaling(Limits::min()), make_scaling(2 * kQ32One));
+  const RoundingAffineMap saturated = compose_vectors(make_scaling(Limits::min()), make_scaling(2 * kQ32One));
   EXPECT_EQ(saturated.rows[0][0], Limits::min());
-  EXPECT_EQ(compose_maps(saturated, make_scaling(0)).has_overflowed, 1U);
-  EXPECT_EQ(compose_maps(make_scaling(0), saturated).has_overflowed, 1U);
+  EXPECT_EQ(compose_vectors(saturated, make_scaling(0)).has_overflowed, 1U);
+  EXPECT_EQ(compose_vectors(make_scaling(0), saturated).has_overflowed, 1U);
 }
 
 TEST(RoundingAffineTest, OperatorIsInexactAndCannotFail) {
