@@ -1,5 +1,7 @@
 # When the canonical tree is the default
 
+The last section has the current decision. The sections before it record the first one, which it replaced.
+
 ## Problem
 With a canonical tree, the bits of a rounding operator depend on p and the inputs alone. It should be the default where
 it costs under 25%. A message then carries the aligned power-of-two blocks of its rank range, not one vector.
@@ -60,3 +62,29 @@ A `layout` plan's pattern, lane shape and segment size determine its bits, so ea
 change a user's results. Such plans are therefore chosen without the terms that were added after the first release
 (`PlanningContext::is_pinned`). `released_bits_test.cpp` compares the parenthesisations of 350 calls with a digest that the
 first release's sources produced. The price is that long inexact vectors do not get the later gains.
+
+## The default at every length
+Option 4 was wrong. Ten maps of 104 bytes exceed 1 KiB, so a replay that resumed on other machines changed its cash. The tree
+is now the default at every length, and `is_pinned` is deleted. The tree itself is unchanged. One that halves p evenly would
+align with 64 hosts at any p, but would change the bits of released short vectors.
+
+| Change | Effect by itself |
+|---|---|
+| A lane computes its own nodes before it waits, and runs in place | 3,000 ranks on one machine, 64 maps: 33.0 to 6.6 ms. The nodes had been computed on first use, which was after the wait for the previous lane, so the lanes ran one after another |
+| The sliced tree, which sends down only the prefixes that a range cannot derive | 3,000 ranks on 64 hosts: 90 to 14 vectors through the busiest host. 16 virtual nodes, 1 MiB: 20.2 to 11.1 ms |
+| A lane publishes its own nodes before the one that crosses into its predecessor | Removes the remaining chain of 32 wake-ups; see below |
+| An AVX-512 kernel for Q32.32 maps | 4.8 times as fast. The tree needs up to twice the applications of a left fold, so it gains more than `layout` |
+
+Time of `canonical` over that of `layout` on 64 machines with 3,000 ranks, after the first two changes. Both took four turns
+within one launch.
+
+| Placement | 8 maps | 64 maps | 104 KiB | 1 MiB |
+|---|---|---|---|---|
+| Even blocks of 46 or 47 ranks (the default) | 1.02 | 1.03 | 1.55 (medians: 1.48) | 1.24 |
+| Blocks that are multiples of 16 ranks | 0.94 | 0.93 | 1.13 | 0.85 |
+
+These ratios flatter the tree, because `layout` plans with fixed costs. An exact scan of 64 elements took 10 to 13 ms in the
+next launches, against 17.5 ms here. What remains is bytes: a host of 47 ranks has about 5.5 nodes, and needs about 3 prefixes.
+Aligned blocks avoid most of that, and the fullest host then has 48 ranks instead of 47. The default placement was left alone,
+since input shards follow it; `--local-ranks` can align the blocks. Passing edge nodes to the neighbouring host first would
+save about 40% of the bytes for one more round. That is an estimate, and it was not built.
