@@ -2,7 +2,7 @@
 # Times the night from shards with durable output and a cold cache, and then this host's disk alone on as many bytes.
 # Run it as root on every host. It prints one JSON object; compare replay_seconds with the greatest disk_seconds.
 #
-# Usage: disk_to_disk.sh RANKSCAN DIRECTORY NODE_COUNT NODE_RANK [REPLAY_OPTION...]
+# Usage: disk_to_disk.sh RANKSCAN DIRECTORY HOSTS HOST_INDEX [REPLAY_OPTION...]
 # The options include --rendezvous and --key-file. DIRECTORY keeps the shards and the output.
 set -euo pipefail
 

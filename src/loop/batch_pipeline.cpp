@@ -109,7 +109,6 @@ BatchPipeline::BatchPipeline(LoopContext& context, const Snapshot& start, std::u
   const BatchResult result = scanner_.wait_for_result(batch.request);
   const BatchSignals signals = get_header(result.totals).signals;
   speculator_.validate_steps(batch.steps, result.prefixes, result.totals);
-  batch.validated_step_count = applier_.get_next_step();
   if (signals.must_halt) {
     batch.snapshot.reset();  // A rank whose `apply` has failed lacks the digest and the output of earlier steps.
   } else if (batch.snapshot) {
@@ -140,10 +139,6 @@ BatchPipeline::BatchPipeline(LoopContext& context, const Snapshot& start, std::u
   for (; committed_count_ < end_index; ++committed_count_) {
     PendingBatch& batch = get_batch(committed_count_);
     batch.request.wait().throw_if_failed();
-    if (context_.store) {
-      context_.store->commit_steps(
-          std::min({batch.validated_step_count, applier_.get_applied_step_count(), applier_.get_failure().step}));
-    }
     if (!batch.snapshot) {
       continue;
     }
@@ -183,7 +178,6 @@ Snapshot BatchPipeline::agree_on_result() {
     PendingBatch& batch = get_batch(finished_count_);
     const BatchResult dropped = scanner_.wait_for_result(batch.request);
     batch.snapshot.reset();
-    batch.validated_step_count = applier_.get_next_step();
     if (context_.store) {
       handle_storage_signals(get_header(dropped.totals).signals.storage_signals);
     }
@@ -202,9 +196,6 @@ Snapshot BatchPipeline::agree_on_result() {
   commit_batches(started_count_);
   Snapshot snapshot = take_snapshot();
   snapshot.digest += result.digest;
-  if (context_.store) {
-    context_.store->commit_steps(snapshot.step);
-  }
   return snapshot;
 }
 

@@ -42,8 +42,7 @@ class BatchPipeline {
     std::vector<std::uint64_t> steps;
     int concurrency = 1;
     WindowSample sample;
-    std::uint64_t validated_step_count = 0;  // Once this batch has its result.
-    std::optional<Snapshot> snapshot;        // Of the start of the batch, whose signals complete the digest.
+    std::optional<Snapshot> snapshot;  // Of the start of the batch, whose signals complete the digest.
   };
 
   PendingBatch& get_batch(std::uint64_t index) noexcept { return batches_[index % batches_.size()]; }

@@ -153,7 +153,6 @@ class GroupRepair final : private StepOutput {
         program_.apply(step, steps_[index].parameters.get(), {state_.get(), operation_.get_vector_bytes()}, *this);
       }
       store_.end_step();
-      store_.commit_steps(step + 1);
     }
   }
 

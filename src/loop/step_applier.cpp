@@ -41,7 +41,7 @@ bool StepApplier::run_phase(std::uint64_t step, StepPhase phase, Function&& func
   } else {
     run_phase(next_step_, StepPhase::kPrefix, [&] { operation_.combine_vectors(carry_.get(), prefix, state_.get()); });
   }
-  if (store_ != nullptr && store_->has_state_log()) {
+  if (store_ != nullptr && store_->has_state_log() && !failure_.has_failed()) {
     store_->log_state({state_.get(), operation_.get_vector_bytes()}, {carry_.get(), operation_.get_vector_bytes()},
                       has_new_parameters);
   }

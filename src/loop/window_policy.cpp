@@ -27,8 +27,8 @@ constexpr double kMaxAddedTimeFraction = 1.0 / 12;
 constexpr double kTimeHysteresis = 1.5;
 // A longer timeout would only delay progress reports, checkpoints and stop requests.
 constexpr Seconds kMaxEffectiveTimeout{8};
-// Output stays in memory until its batch is committed.
-constexpr double kMaxOutputBytes = 768 << 10U;
+// If a disk stalls, the output of the steps in flight stays in memory.
+constexpr double kMaxOutputBytes = 1536 << 10U;
 
 int get_level(std::uint64_t window) { return static_cast<int>(std::bit_width(window - 1)); }
 

@@ -55,26 +55,6 @@ void BlockBuffer::reset(std::uint64_t first_step) noexcept {
   closed_bytes_ += std::exchange(open_bytes_, 0);
 }
 
-void BlockBuffer::truncate_steps(std::uint64_t end_step) noexcept {
-  open_bytes_ = 0;
-  while (!index_.empty() && get_steps().end > end_step) {
-    closed_bytes_ -= index_.back().byte_count;
-    index_.pop_back();
-  }
-}
-
-void BlockBuffer::move_steps_to(BlockBuffer& target) {
-  const std::span<const IndexEntry> entries = std::span(index_).subspan(target.first_step_ - first_step_);
-  target.index_.assign(entries.begin(), entries.end());
-  const std::size_t end_offset = closed_bytes_ + open_bytes_;
-  const std::size_t open_bytes = open_bytes_;
-  truncate_steps(target.first_step_);
-  const std::span<std::byte> moved_bytes = target.extend_extent(end_offset - closed_bytes_);
-  std::memcpy(moved_bytes.data(), data_ + sizeof(BlockHeader) + closed_bytes_, moved_bytes.size());
-  target.closed_bytes_ = moved_bytes.size() - open_bytes;
-  target.open_bytes_ = open_bytes;
-}
-
 std::span<const std::byte> BlockBuffer::encode_block(BlockHeader header, std::uint64_t file_offset) noexcept {
   const std::span<const std::byte> index_bytes = std::as_bytes(std::span(index_));
   header.step_count = static_cast<std::uint32_t>(index_.size());

@@ -34,10 +34,6 @@ class BlockBuffer {
   // Extends the open extent, and the capacity if necessary. Returns the new bytes.
   [[nodiscard]] std::span<std::byte> extend_extent(std::size_t byte_count);
   void close_extent();
-  // Removes the open extent and the steps from end_step on.
-  void truncate_steps(std::uint64_t end_step) noexcept;
-  // Moves the steps from the first step of `target`, which is empty, and the open extent.
-  void move_steps_to(BlockBuffer& target);
 
   // Returns the block of the closed extents. `header` supplies the run, the rank and the rank count.
   [[nodiscard]] std::span<const std::byte> encode_block(BlockHeader header, std::uint64_t file_offset) noexcept;

@@ -135,7 +135,7 @@ void OutputStore::visit_queues(Visitor&& visit) {
 }
 
 StepRange OutputStore::open() {
-  visit_queues([](OutputQueue& queue) { queue.end_steps(); });
+  submit_steps();
   phase_ = Phase::kIdle;
   final_checkpoint_.reset();
   min_missing_extent_count_ = UINT64_MAX;
@@ -152,8 +152,9 @@ StepRange OutputStore::open() {
       });
   queue_.set_stored_steps(std::move(opened.output_steps));
   if (opened.has_log && is_operator_exact_ && !state_log_) {
-    state_log_ = std::make_unique<StateLog>(io_thread_, std::shared_ptr<PartSet>(files_, &files_->logs),
-                                            end_rank - first_rank, group_->get_rank() + 1 == group_->get_rank_count());
+    state_log_ =
+        std::make_unique<StateLog>(OutputQueue(io_thread_, {files_, &files_->logs}, collective_io_.max_blocking_time),
+                                   end_rank - first_rank, group_->get_rank() + 1 == group_->get_rank_count());
   }
   if (state_log_) state_log_->get_queue().set_stored_steps(std::move(opened.log_steps));
   return {step_count_ - group_->reduce_max(step_count_ - opened.max_first_step), step_count_};
@@ -163,13 +164,8 @@ void OutputStore::begin_steps(std::uint64_t first_step) {
   visit_queues([&](OutputQueue& queue) { queue.begin_steps(first_step); });
 }
 
-[[gnu::hot]] void OutputStore::commit_steps(std::uint64_t end_step) {
-  visit_queues([&](OutputQueue& queue) { queue.commit_steps(end_step); });
-}
-
-void OutputStore::flush_steps(std::uint64_t end_step) {
-  commit_steps(end_step);
-  visit_queues([](OutputQueue& queue) { queue.flush_committed_steps(); });
+void OutputStore::submit_steps() {
+  visit_queues([](OutputQueue& queue) { queue.submit_steps(); });
 }
 
 std::optional<Checkpoint> OutputStore::load_checkpoint(std::uint64_t max_step) {
@@ -213,7 +209,7 @@ std::optional<Checkpoint> OutputStore::load_checkpoint(std::uint64_t max_step) {
 }
 
 void OutputStore::start_checkpoint(Checkpoint checkpoint) {
-  flush_steps(checkpoint.step);
+  submit_steps();
   pending_checkpoint_ = writes_checkpoints_ ? std::move(checkpoint) : Checkpoint{.step = checkpoint.step};
   phase_ = Phase::kSyncingOutput;
   phase_ticket_ = io_thread_.submit_task([files = files_] { files->sync_files(); });
@@ -235,14 +231,14 @@ void OutputStore::wait_for_disks() {
   std::uint64_t full_queue_count = 0;
   do {
     visit_queues([&](OutputQueue& queue) {
-      full_queue_count += queue.wait_for_capacity(collective_io_.max_blocking_time) ? 0 : 1;
+      full_queue_count += queue.wait_for_writes(collective_io_.max_blocking_time) ? 0 : 1;
       std::ignore = queue.poll_congestion();
     });
   } while (group_->reduce_max(std::exchange(full_queue_count, 0)) != 0);
 }
 
 void OutputStore::save(Checkpoint checkpoint) {
-  flush_steps(checkpoint.step);
+  submit_steps();
   phase_ = Phase::kIdle;
   collective_io_.run_task([files = files_] { files->sync_files(); });
   collective_io_.run_task(make_checkpoint_task(std::move(checkpoint), true));

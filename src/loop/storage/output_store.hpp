@@ -6,10 +6,13 @@
 //       state = the latest in-memory snapshot or store.load_checkpoint(steps.begin), at most at steps.begin;
 //       store.begin_steps(state.step);
 //       for each step from state.step to steps.end:
-//         apply it, with append() if needs_output(step); end_step(); commit_steps() once it is committed;
+//         apply it, with append() if needs_output(step); end_step();
 //         for each batch, add get_signals() over all ranks and pass the sum to on_signals();
 //       steps = store.finish(state);
 //     } while (!steps.is_empty());
+//
+// Output goes to the disk before its step is committed. That is safe, because a provisional value is exact, so a step
+// that is repeated gives the same bytes. Readers see it only after a checkpoint, which follows the commit.
 //
 // Output that was lost with a disk does not delay the job: finish() returns its steps, and they run again at the end.
 // A failed call is thrown as rankscan::Error. Any other exception is a permanent failure of this rank alone, which the
@@ -58,7 +61,7 @@ class OutputStore {
               bool is_operator_exact);
   OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count);
 
-  // Collective. Discards uncommitted output. The job may start at any step up to `begin`; `end` is the step count.
+  // Collective. The job may start at any step up to `begin`; `end` is the step count.
   StepRange open();
   // Collective. The latest stored checkpoint at or before max_step.
   std::optional<Checkpoint> load_checkpoint(std::uint64_t max_step);
@@ -71,10 +74,8 @@ class OutputStore {
   [[nodiscard]] std::span<std::byte> append(std::size_t byte_count) { return queue_.append(byte_count); }
   // Once for every step, in order, with or without output.
   void end_step() { queue_.end_step(); }
-  // The steps before end_step are committed, so their output may go to the disk. They need not have ended yet.
-  void commit_steps(std::uint64_t end_step);
 
-  // If true, the caller passes every step to log_state() before it commits that step.
+  // If true, the caller passes every step to log_state() before it ends that step.
   [[nodiscard]] bool has_state_log() const noexcept { return state_log_ != nullptr; }
   void log_state(std::span<const std::byte> state, std::span<const std::byte> carry, bool has_new_parameters) {
     state_log_->log_step(state, carry, has_new_parameters, queue_.get_appended_bytes());
@@ -114,7 +115,7 @@ class OutputStore {
   [[nodiscard]] std::function<void()> make_checkpoint_task(Checkpoint checkpoint, bool may_exist) const;
   template <typename Visitor>
   void visit_queues(Visitor&& visit);
-  void flush_steps(std::uint64_t end_step);
+  void submit_steps();
   StepRange find_missing_steps();
   void report_missing_output(const MissingOutput& missing);
 

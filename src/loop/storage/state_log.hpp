@@ -16,8 +16,8 @@ namespace rankscan::storage {
 class StateLog {
  public:
   // The log serves rank_count ranks, whose output is taken to be like this rank's.
-  StateLog(IoThread& io_thread, std::shared_ptr<PartSet> files, std::uint64_t rank_count, bool is_last_rank)
-      : queue_(io_thread, std::move(files), {}), rank_count_(rank_count), is_last_rank_(is_last_rank) {}
+  StateLog(OutputQueue queue, std::uint64_t rank_count, bool is_last_rank)
+      : queue_(std::move(queue)), rank_count_(rank_count), is_last_rank_(is_last_rank) {}
 
   [[nodiscard]] OutputQueue& get_queue() noexcept { return queue_; }
 

@@ -86,7 +86,7 @@ TEST(WindowPolicy, GrowsOnALinkWhoseLatencyIsATenthOfTheTimeout) {
 }
 
 TEST(WindowPolicy, BoundsTheOutputOfAWindowEvenIfItIsFixed) {
-  const Workload workload{.step_output_bytes = 100'000};
+  const Workload workload{.step_output_bytes = 200'000};
   EXPECT_EQ(simulate_run(workload, kAutomatic).max_window, 4U);
   EXPECT_EQ(simulate_run(workload, {100, 100, false, kAutomatic.timeout}).last_window, 4U);
 }

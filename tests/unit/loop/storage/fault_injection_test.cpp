@@ -125,8 +125,7 @@ TEST_P(StorageFaults, OnlyTheOutputOfALostDiskIsWrittenAgain) {
   };
   for_each_operation(lose_host, [](ModelJob& job, std::uint32_t rank) {
     expect_success(job);
-    // A survivor appends the steps again that were uncommitted, which are at most two batches.
-    EXPECT_LE(job.written_step_counts[rank == 0 ? 1 : 0], kModelStepCount + 4);
+    EXPECT_EQ(job.written_step_counts[rank == 0 ? 1 : 0], kModelStepCount);
     EXPECT_LE(job.repair_count, GetParam() ? 0 : 1);
     EXPECT_FALSE(job.has_needed_all_ranks);
   });

@@ -187,7 +187,7 @@ void ModelJob::run_attempt(Process& process) {
   }
 }
 
-// A batch commits during the next one, and a checkpoint is saved during the batch after that.
+// A batch is committed during the next one, and a checkpoint is saved during the batch after that.
 std::uint64_t ModelJob::run_steps(Process& process, storage::StepRange steps) {
   storage::OutputStore& store = *process.store;
   const std::uint32_t rank = process.group->get_rank();
@@ -209,7 +209,6 @@ std::uint64_t ModelJob::run_steps(Process& process, storage::StepRange steps) {
       store.end_step();
     }
     storage::SignalActions actions = exchange_signals(process, delayed_signals);
-    store.commit_steps(committed_step);
     process.snapshot_steps.insert(committed_step);
     while (is_checkpointing && !actions.saved_step) {
       std::this_thread::sleep_for(std::chrono::microseconds(20));
