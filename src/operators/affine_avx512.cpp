@@ -103,15 +103,45 @@ RANKSCAN_TARGET_AVX512 bool is_within_limits(const Sum& head, const Sum& tail) {
                             _mm512_cmp_pd_mask(tail.largest_term, tail_limits, _CMP_GE_OQ)) != 0;
 }
 
+// True for the map of trades alone, which is most of a rank's input.
+RANKSCAN_TARGET_AVX512 bool is_translation(const AffineMap& map) {
+  return map.linear[2][2] == 1 &&
+         _mm512_cmpneq_epi64_mask(_mm512_load_si512(&map), _mm512_setr_epi64(1, 0, 0, 0, 1, 0, 0, 0)) == 0;
+}
+
+// True for a map that stands for a state, such as the carry of a step loop.
+RANKSCAN_TARGET_AVX512 bool is_constant(const AffineMap& map) {
+  const __m512i head = _mm512_load_si512(&map);
+  return map.linear[2][2] == 0 && _mm512_test_epi64_mask(head, head) == 0;
+}
+
+// Requires is_translation(upper). Returns false if a sum overflows.
+RANKSCAN_TARGET_AVX512 bool try_add_translation(const AffineMap& lower, const AffineMap& upper, AffineMap& result) {
+  constexpr __mmask8 kSignedWords = kHighWords | static_cast<__mmask8>(~kAllButCounter);
+  const __m512i left = _mm512_load_si512(&lower.linear[2][2]);
+  const __m512i right = _mm512_maskz_load_epi64(kAllButM22, &upper.linear[2][2]);
+  const __m512i wrapped = _mm512_add_epi64(left, right);
+  const auto carries = static_cast<__mmask8>(_mm512_mask_cmplt_epu64_mask(kLowWords, wrapped, left) << 1U);
+  const __m512i sum = _mm512_mask_add_epi64(wrapped, carries, wrapped, _mm512_set1_epi64(1));
+  _mm512_store_si512(&result, _mm512_load_si512(&lower));
+  _mm512_store_si512(&result.linear[2][2], sum);
+  return (_mm512_movepi64_mask((left ^ sum) & (right ^ sum)) & kSignedWords) == 0;
+}
+
 }  // namespace
 
 RANKSCAN_TARGET_AVX512 std::size_t compose_avx512(const AffineMap* lower, const AffineMap* upper, AffineMap* result,
                                                   std::size_t count) noexcept {
   for (std::size_t index = 0; index < count; ++index) {
+    if (is_translation(upper[index]) && try_add_translation(lower[index], upper[index], result[index])) {
+      continue;
+    }
     const MapVectors first = load_map(lower[index]);
     const MapVectors second = load_map(upper[index]);
-    const Sum head = add_sums(add_sums(compute_head_term<0>(first, second), compute_head_term<1>(first, second)),
-                              compute_head_term<2>(first, second));
+    const Sum head = is_constant(lower[index])
+                         ? Sum{}
+                         : add_sums(add_sums(compute_head_term<0>(first, second), compute_head_term<1>(first, second)),
+                                    compute_head_term<2>(first, second));
     const Sum addend = make_term(_mm512_maskz_mov_epi64(kAllButM22, second.tail));
     const Sum tail = add_sums(add_sums(compute_tail_term<0>(first, second), compute_tail_term<1>(first, second)),
                               add_sums(compute_tail_term<2>(first, second), addend));

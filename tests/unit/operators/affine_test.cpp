@@ -94,6 +94,24 @@ class AffineKernelTest : public testing::TestWithParam<InstructionSet> {
   }
 };
 
+TEST_P(AffineKernelTest, TranslationsAndConstantsMatchBigIntegersUpToOverflow) {
+  std::mt19937_64 random(2);
+  int overflow_count = 0;
+  for (int index = 0; index < 20'000; ++index) {
+    AffineMap lower = draw_map(random, 30, index % 2 == 0 ? 128 - index % 3 : 97);
+    AffineMap upper = draw_map(random, 30, 128 - index % 5);
+    AffineMap& special = index % 2 == 0 ? upper : lower;
+    special.linear = index % 2 == 0 ? AffineMap{}.linear : decltype(special.linear){};
+    if (index % 7 == 0) ++special.linear[random() % kStateSize][random() % kStateSize];
+    const std::optional<BigMatrix> expected = compose_reference(lower, upper);
+    const std::optional<AffineMap> actual = try_compose(lower, upper);
+    ASSERT_EQ(actual ? std::optional(to_matrix(*actual)) : std::nullopt, expected) << "case " << index;
+    ASSERT_TRUE(!actual || actual->counter == lower.counter + upper.counter);
+    overflow_count += expected ? 0 : 1;
+  }
+  EXPECT_GT(overflow_count, 100);
+}
+
 TEST_P(AffineKernelTest, MatchesBigIntegersAtEveryMagnitudeAndRoundingMode) {
   constexpr std::array kRoundingModes{FE_TONEAREST, FE_UPWARD, FE_DOWNWARD, FE_TOWARDZERO};
   constexpr int kCaseCount = 60'000;
