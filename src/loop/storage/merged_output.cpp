@@ -10,7 +10,7 @@
 namespace rankscan::storage {
 namespace {
 
-// The read-ahead of all files together, unless there are so many that each gets the minimum.
+// The limit for the buffers of all files together, unless there are so many that each gets the minimum.
 constexpr std::size_t kTotalBufferBytes = std::size_t{64} << 20U;
 
 // Leaves half of the descriptors to the program.
@@ -74,8 +74,7 @@ void MergedOutput::open_parts() {
   }
   std::ranges::sort(files);
   const std::size_t buffer_bytes =
-      std::clamp(std::bit_floor(kTotalBufferBytes / std::max<std::size_t>(files.size(), 1)), kBlockAlignment,
-                 PartReader::kMaxBufferBytes);
+      std::max(std::bit_floor(kTotalBufferBytes / std::max<std::size_t>(files.size(), 1)), kBlockAlignment);
   const std::size_t max_open_file_count = get_max_open_file_count();
   for (std::size_t index = 0; index < files.size(); ++index) {
     PartCursor cursor(PartReader(*files[index].second, files[index].first, buffer_bytes, index < max_open_file_count));

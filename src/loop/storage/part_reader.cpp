@@ -130,7 +130,8 @@ std::span<const std::byte> PartReader::read_chunk(Extent& extent) {
   if (byte_count == 0 || extent.file_offset + byte_count > file_bytes_) return {};
   if (extent.file_offset < buffer_offset_ || extent.file_offset + byte_count > buffer_offset_ + buffer_.size()) {
     buffer_offset_ = extent.file_offset;
-    buffer_.resize(std::min<std::uint64_t>(buffer_bytes_, file_bytes_ - buffer_offset_));
+    buffer_.resize(
+        std::min<std::uint64_t>(std::clamp(kReadAheadBytes, byte_count, buffer_bytes_), file_bytes_ - buffer_offset_));
     std::size_t read_bytes = read_file(buffer_offset_, buffer_);
     // An unreadable sector may lie in the read-ahead only.
     if (read_bytes < byte_count) read_bytes = read_file(buffer_offset_, std::span(buffer_).first(byte_count));

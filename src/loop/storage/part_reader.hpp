@@ -33,11 +33,11 @@ struct Extent {
 
 class PartReader {
  public:
-  static constexpr std::size_t kMaxBufferBytes = std::size_t{256} << 10U;
+  static constexpr std::size_t kReadAheadBytes = std::size_t{256} << 10U;
 
-  // A missing file has no blocks. buffer_bytes is a multiple of kBlockAlignment. Unless keeps_file_open is set, the
-  // reader holds no descriptor between reads.
-  PartReader(const Directory& directory, std::string name, std::size_t buffer_bytes = kMaxBufferBytes,
+  // A missing file has no blocks. An extent is read twice if it exceeds buffer_bytes, a multiple of kBlockAlignment.
+  // Unless keeps_file_open is set, the reader holds no descriptor between reads.
+  PartReader(const Directory& directory, std::string name, std::size_t buffer_bytes = kReadAheadBytes,
              bool keeps_file_open = true);
 
   [[nodiscard]] std::string get_path() const { return directory_->get_path(name_); }
