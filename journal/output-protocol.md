@@ -20,7 +20,7 @@ Only the chosen design was built.
 | One immutable file for each rank and checkpoint | 4,096 creations and renames every 5 s |
 | **Chosen: every file has one writer, and is append-only or immutable** | |
 
-Nothing has to stop a stale writer, because all it can write is true: committed output, or a checkpoint that all ranks had
+Nothing has to stop a stale writer, because all it can write is true: the output of validated steps, or a checkpoint that all ranks had
 agreed to. It cannot name another process's file. A surviving rank keeps its file across recoveries, so a fault adds one
 file for each restarted rank. The price is that the files now depend on the faults; the stream that a reader gets does not.
 
@@ -67,8 +67,8 @@ One machine's share of the night: 64 ranks on 2 cores write 3.03 GB without comp
 | `dd`, page cache | 5.09, 4.60, 3.36, 3.08 | 2.9 to 4.7 |
 | Page cache, write-back started every MiB | 7.59, 8.59, 8.43, 7.36 | 13.4 to 15.8 |
 | Direct, 128 KiB blocks | 1.89, 1.83, 1.75, 1.47 | 2.1 to 2.6 |
-| **Direct, 256 KiB** | 1.18, 1.48, 1.36, 1.02 | 1.7 to 2.4 |
-| Direct, 512 KiB | 1.21, 1.43, 1.06, 1.01 | 1.4 to 1.9 |
+| Direct, 256 KiB | 1.18, 1.48, 1.36, 1.02 | 1.7 to 2.4 |
+| **Direct, 512 KiB** | 1.21, 1.43, 1.06, 1.01 | 1.4 to 1.9 |
 | Direct, 1 MiB | 1.23, 1.65, 1.39, 1.07 | 1.4 to 1.8 |
 
 The guess was that direct I/O would then win everywhere. With 2 to 8 ranks on 32 cores it took 1.1 to 1.4 s and the page
@@ -81,3 +81,44 @@ Three smaller changes, on a loaded machine, with 64 ranks on 2 cores replaying t
 | XXH3 with AVX2 instead of SSE2 | User time 5.09 to 5.39 s before, 4.74 to 4.85 s after | Yes |
 | Block buffers in one huge page | System time 1.3 to 1.9 s against 1.3 to 2.3 s, within the noise, for 2 MiB a rank | No |
 | Prefetching the buffer ahead of the copy | About 1% of the profile's samples | No |
+
+## The night from disk to disk
+4,096 ranks on 64 virtual machines of 2 cores read 72 GB of shards with a cold cache and write 194 GB
+(`benchmarks/disk_to_disk.sh`). The machines' speeds differ by up to a factor of 2. The limit is the slowest machine's time to
+read and then write as many bytes with direct `dd`, right after each run; the target was 1.25 times that.
+
+| Replay, s | Slowest `dd`, s | Median `dd`, s | Ratio |
+|---|---|---|---|
+| 13.92, the first run after writing the shards | 5.93 | 3.45 | 2.35 |
+| 9.23 | 6.32 | 3.69 | 1.46 |
+| 9.23 | 7.75 | 3.45 | 1.19 |
+| 9.40 | 5.86 | 3.57 | 1.60 |
+
+These disks take about 1 GB/s, so the limit is the busiest machine's two cores, and the waits between batches.
+
+| Variant | Replay, s | Window | Processor time of the busiest machine, s |
+|---|---|---|---|
+| Generated events, no output | 3.74 | 512 | 4.6 |
+| Shards, no output | 5.73 | 512 | 7.1 |
+| The same | 6.49 | 256 | 7.2 |
+| Shards and output, blocks of 256 KiB, up to 4 queued (as above) | 9.06 | 256 | 11.5 |
+| 256 KiB, up to 2 | 8.83 | 256 | 11.4 |
+| 384 KiB, up to 2 | 8.36 | 256 | 10.8 |
+| 512 KiB, up to 2 | 8.49 | 256 | 10.8 |
+| **512 KiB, 1** | 8.45, 8.08 | 256 | 10.8, 10.4 |
+
+A deep queue gains nothing, because 64 ranks keep the disk busy anyway.
+
+## Writing before the commit
+In those runs a step's output stayed in memory until its batch was committed, and that halved the window. The wait protects
+nothing: a provisional value is exact, so a repeated step gives the same bytes, and readers see only what a checkpoint covers.
+Output now goes to the disk as soon as its block is full. A rank needs two blocks for any window, and the queue lost its
+commit logic. The table suggests about 0.75 s from the larger window on top of 0.8 s from the larger blocks; the two have not
+been measured together on 64 machines.
+
+| Proportional set size of a rank with output, KiB | Commit 04fb530 | Before this change | After |
+|---|---|---|---|
+| Generated events | 1,683 | 3,151 | 2,466 |
+| A trade file, or cold shards | 1,661 | 4,384 | 3,955 to 4,054 |
+
+Reading shards in chunks of 192 KiB instead of 288, with one ahead instead of two, gives 3,484 KiB. Its speed is unmeasured.
