@@ -7,6 +7,8 @@ foreach(source IN ITEMS scan.cpp recovery.cpp margin_accounts.cpp deferred_commi
   add_executable(example_${name} ${source})
   target_link_libraries(example_${name} PRIVATE rankscan::rankscan)
 endforeach()
+# Python never fuses a multiplication with an addition, and both versions of the example give the same bytes.
+target_compile_options(example_margin_accounts PRIVATE -ffp-contract=off)
 
 set(run $<TARGET_FILE:rankscan_cli> run -n 4)
 add_binding_test(example.scan EXPECT "rank 3: prefix 123, total 1234" COMMAND ${run} -- $<TARGET_FILE:example_scan>)

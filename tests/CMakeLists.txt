@@ -23,4 +23,10 @@ add_subdirectory(simulation)
 target_link_libraries(replay_tests PRIVATE rankscan_replay process_harness)
 target_link_libraries(replay_process_tests PRIVATE rankscan_replay)
 add_dependencies(examples_process_tests example_recovery example_margin_accounts)
+if(RANKSCAN_PYTHON)
+  add_dependencies(examples_process_tests rankscan_python)
+  target_compile_definitions(examples_process_tests PRIVATE RANKSCAN_PYTHON="${RANKSCAN_PYTHON}"
+                             RANKSCAN_PYTHON_PATH="${PROJECT_BINARY_DIR}/python"
+                             RANKSCAN_EXAMPLE_DIRECTORY="${PROJECT_SOURCE_DIR}/examples")
+endif()
 add_subdirectory(simulation/membership)

@@ -14,7 +14,9 @@ extern "C" {
 
 typedef struct rankscan_communicator rankscan_communicator;
 typedef struct rankscan_operator rankscan_operator;
+typedef struct rankscan_output_reader rankscan_output_reader;
 typedef struct rankscan_request rankscan_request;
+typedef struct rankscan_step_output rankscan_step_output;
 
 /* Status */
 
@@ -188,6 +190,108 @@ RANKSCAN_EXPORT rankscan_code rankscan_wait_provisional(rankscan_request* reques
                                                         const void** total);
 /* Waits for an incomplete request first. */
 RANKSCAN_EXPORT void rankscan_destroy_request(rankscan_request* request);
+
+/* The short calls that are started between these two share their round trips, and succeed or fail together. All ranks
+ * group the same calls. Neither function blocks, and groups can nest. */
+RANKSCAN_EXPORT rankscan_code rankscan_begin_group(rankscan_communicator* communicator);
+RANKSCAN_EXPORT rankscan_code rankscan_end_group(rankscan_communicator* communicator);
+
+/* The step loop: a chain of dependent scans, with speculation, recovery, checkpoints and ordered output */
+
+typedef struct rankscan_identity_entry {
+  const char* name;
+  const char* value;
+} rankscan_identity_entry;
+
+/* The fields are those of rankscan::OutputOptions in output.hpp. Zero selects the default. */
+typedef struct rankscan_output_options {
+  size_t struct_size; /* sizeof(rankscan_output_options) */
+  const char* directory;
+  int32_t resume;
+  int32_t allows_other_rank_count;
+  const rankscan_identity_entry* identity;
+  size_t identity_count;
+  const char* metadata; /* A JSON value. */
+  int64_t checkpoint_interval_ns;
+  int64_t io_timeout_ns;
+} rankscan_output_options;
+
+/* Equal on all ranks. */
+typedef struct rankscan_step_loop_summary {
+  size_t struct_size;  /* sizeof(rankscan_step_loop_summary), set by the caller. */
+  uint64_t step_count; /* The completed steps, to which the carry and the digest belong. */
+  int32_t is_stopped;  /* A stop request ended the loop before it was complete. */
+  uint64_t digest;
+  uint64_t batch_count, rollback_count, discarded_step_count, parameter_change_count;
+  double mean_window;
+} rankscan_step_loop_summary;
+
+/* Only `operation` and `fold` are required. A callback that returns a string returns NULL or an error message, which is
+ * copied at once. Vectors and parameters are aligned to 64 bytes, and are valid until the callback returns. */
+typedef struct rankscan_step_loop {
+  size_t struct_size; /* sizeof(rankscan_step_loop) */
+  uint64_t step_count;
+  uint64_t window;             /* The most steps in flight: 0 adapts it, and 1 is lockstep. */
+  int32_t has_blocking_commit; /* Nonzero gives each batch its own agreement. */
+  const rankscan_operator* operation;
+  const rankscan_output_options* output;
+  size_t parameter_bytes;
+  void* context;
+
+  /* Pure. Writes all that the step takes from earlier steps to `parameters`, which starts as zeros. */
+  const char* (*get_parameters)(void* context, uint64_t step, const void* carry, void* parameters);
+  /* Without it, parameters are compared byte by byte, so their type must have no padding. */
+  int (*are_equal)(void* context, const void* first_parameters, const void* second_parameters);
+  /* Pure. Writes this rank's vector to `input`, which starts as the identity. */
+  const char* (*fold)(void* context, uint64_t step, const void* parameters, void* input);
+  /* Gets true arguments only, in step order. `state` is carry·prefix, and may be overwritten. */
+  const char* (*apply)(void* context, uint64_t step, const void* parameters, void* state, rankscan_step_output* output);
+
+  /* Both are called once for each batch. After a stop request on any rank, all ranks save a checkpoint and return. */
+  int (*is_stop_requested)(void* context);
+  const char* (*on_progress)(void* context, uint64_t step_count, uint64_t saved_step_count);
+  /* A recovery calls these two again. They may make collective calls. If one fails, return the pointer that
+   * rankscan_get_error_message gives, so that the loop recovers from a transient failure. */
+  const char* (*on_start)(void* context, uint64_t first_step);
+  const char* (*on_finish)(void* context, const rankscan_step_loop_summary* summary, const void* carry);
+} rankscan_step_loop;
+
+/* Collective. `carry` holds `count` initial elements, of which rank 0's count, and receives the final ones on success.
+ * Recovers from transient failures. `summary` may be NULL. */
+RANKSCAN_EXPORT rankscan_code rankscan_run_step_loop(rankscan_communicator* communicator,
+                                                     const rankscan_step_loop* loop, void* carry, size_t count,
+                                                     rankscan_step_loop_summary* summary);
+
+/* For `apply`. Bytes and digest values count exactly once in spite of recoveries. A failed append fails the step. */
+RANKSCAN_EXPORT rankscan_code rankscan_append_output(rankscan_step_output* output, const void* bytes,
+                                                     size_t byte_count);
+RANKSCAN_EXPORT void rankscan_add_to_digest(rankscan_step_output* output, uint64_t value);
+/* Zero if appended bytes would be discarded. */
+RANKSCAN_EXPORT int rankscan_is_output_stored(const rankscan_step_output* output);
+
+/* Reading a loop's saved output as one stream of verified bytes: step by step, and within a step in rank order */
+
+/* The pointers are valid until the reader is closed. */
+typedef struct rankscan_output_description {
+  size_t struct_size; /* sizeof(rankscan_output_description), set by the caller. */
+  uint64_t step_count;
+  uint64_t saved_step_count; /* The steps that the reader reads. Fewer than step_count if the run is unfinished. */
+  const rankscan_identity_entry* identity;
+  size_t identity_count;
+  const char* metadata;
+} rankscan_output_description;
+
+/* Takes one directory, or those of a job's hosts in any order. */
+RANKSCAN_EXPORT rankscan_code rankscan_open_output(const char* const* directories, size_t directory_count,
+                                                   rankscan_output_reader** reader);
+RANKSCAN_EXPORT rankscan_code rankscan_get_output_description(const rankscan_output_reader* reader,
+                                                              rankscan_output_description* description);
+/* Both give a count that is less than `byte_count` only at the end of the saved output. */
+RANKSCAN_EXPORT rankscan_code rankscan_read_output(rankscan_output_reader* reader, void* buffer, size_t byte_count,
+                                                   size_t* read_count);
+RANKSCAN_EXPORT rankscan_code rankscan_skip_output(rankscan_output_reader* reader, uint64_t byte_count,
+                                                   uint64_t* skipped_count);
+RANKSCAN_EXPORT void rankscan_close_output(rankscan_output_reader* reader);
 
 #ifdef __cplusplus
 }

@@ -106,6 +106,20 @@ rankscan_code rankscan_start(rankscan_communicator* communicator, const rankscan
   });
 }
 
+rankscan_code rankscan_begin_group(rankscan_communicator* communicator) {
+  return invoke_guarded([&] {
+    dereference_handle(communicator, "communicator").communicator.begin_group();
+    return Status();
+  });
+}
+
+rankscan_code rankscan_end_group(rankscan_communicator* communicator) {
+  return invoke_guarded([&] {
+    dereference_handle(communicator, "communicator").communicator.end_group();
+    return Status();
+  });
+}
+
 rankscan_code rankscan_wait(rankscan_request* request) {
   return invoke_guarded([&] { return dereference_handle(request, "request").request.wait(); });
 }

@@ -40,6 +40,8 @@ namespace rankscan::c_api {
 // Returns the code of `status`, and keeps a failure as the calling thread's latest.
 rankscan_code record_status(const Status& status) noexcept;
 
+const Status& get_latest_failure() noexcept;
+
 // Records the exception that is being handled.
 rankscan_code record_current_exception() noexcept;
 

@@ -37,6 +37,8 @@ rankscan_code record_status(const Status& status) noexcept {
   return static_cast<rankscan_code>(status.code());
 }
 
+const Status& get_latest_failure() noexcept { return latest_failure; }
+
 rankscan_code record_current_exception() noexcept { return record_status(convert_current_exception()); }
 
 void check_struct_size(std::size_t struct_size, std::size_t expected_size, const char* parameter_name) {

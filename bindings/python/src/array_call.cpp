@@ -74,13 +74,11 @@ ArrayCall::ArrayCall(const CallArguments& arguments, int rank)
 }
 
 void ArrayCall::bind_reduction(const CallArguments& arguments, int rank) {
-  if (!py::isinstance<ArrayOperator>(arguments.operation)) {
-    throw std::invalid_argument("operator must be a rankscan.Operator, such as rankscan.SUM");
-  }
+  const ArrayOperator& operation = require_operator(arguments.operation);
   const py::array input = convert_to_array(arguments.input, "input");
   input_ = input;
   operation_ = py::reinterpret_borrow<py::object>(arguments.operation);
-  call_.operation = operation_.cast<const ArrayOperator&>().get_view(input);
+  call_.operation = operation.get_view(input);
   call_.count = get_byte_count(input) / call_.operation.element_bytes;
 
   const Collective collective = arguments.collective;

@@ -15,15 +15,17 @@ Status record_outcome(StartedCall& call, const Status& status) {
   return status;
 }
 
-class BusyScope {
+template <typename T>
+class ScopedAssignment {
  public:
-  explicit BusyScope(bool& is_busy) : is_busy_(is_busy) { is_busy_ = true; }
-  BusyScope(const BusyScope&) = delete;
-  BusyScope& operator=(const BusyScope&) = delete;
-  ~BusyScope() { is_busy_ = false; }
+  ScopedAssignment(T& variable, T value) : variable_(variable), previous_value_(std::exchange(variable, value)) {}
+  ScopedAssignment(const ScopedAssignment&) = delete;
+  ScopedAssignment& operator=(const ScopedAssignment&) = delete;
+  ~ScopedAssignment() { variable_ = previous_value_; }
 
  private:
-  bool& is_busy_;
+  T& variable_;
+  T previous_value_;
 };
 
 }  // namespace
@@ -52,7 +54,7 @@ void ArrayCommunicator::close_all() {
   while (!open_communicators.empty()) {
     // close() releases the GIL, and another thread may then drop its reference.
     const auto communicator = open_communicators.extract(open_communicators.begin()).value()->shared_from_this();
-    if (!communicator->is_busy_) communicator->close();
+    if (!communicator->is_busy_ && !communicator->loop_thread_) communicator->close();
   }
 }
 
@@ -66,7 +68,9 @@ void ArrayCommunicator::abandon_all() {
 Communicator& ArrayCommunicator::get_communicator() {
   if (inherited_self_)
     throw std::runtime_error("the communicator was inherited through fork; only the parent process may use it");
-  if (is_busy_) throw std::runtime_error("the communicator is in a call; one thread at a time may use it");
+  if (is_busy_ || (loop_thread_ && loop_thread_ != std::this_thread::get_id())) {
+    throw std::runtime_error("the communicator is in a call; one thread at a time may use it");
+  }
   if (!communicator_) throw py::value_error("the communicator is closed");
   return *communicator_;
 }
@@ -74,8 +78,13 @@ Communicator& ArrayCommunicator::get_communicator() {
 template <typename Function>
 void ArrayCommunicator::run_exclusively(const Function& function) {
   Communicator& communicator = get_communicator();
-  const BusyScope scope(is_busy_);
-  run_without_gil([&] { return function(communicator); });
+  const ScopedAssignment scope(is_busy_, true);
+  try {
+    run_without_gil([&] { return function(communicator); });
+  } catch (const Error& error) {
+    latest_failure_ = error.status();
+    throw;
+  }
 }
 
 py::object ArrayCommunicator::run(const CallArguments& arguments) {
@@ -126,8 +135,44 @@ py::object ArrayCommunicator::wait_provisional(StartedCall& call) {
     value = call.request.wait_provisional();
     return value.status;
   });
-  const BusyScope scope(is_busy_);  // NumPy may release the GIL while it copies the views.
+  const ScopedAssignment scope(is_busy_, true);  // NumPy may release the GIL while it copies the views.
   return call.arrays.copy_result(value);
+}
+
+void ArrayCommunicator::end_group() {
+  run_exclusively([](Communicator& communicator) {
+    communicator.end_group();
+    return Status();
+  });
+}
+
+void ArrayCommunicator::fail_call(const std::string& message) {
+  const Status cause(StatusCode::kInvalidArgument, message);
+  run_exclusively([&](Communicator& communicator) { return communicator.fail_call(cause); });
+  throw Error(cause);
+}
+
+StepLoopSummary ArrayCommunicator::run_loop(const OperatorView& operation, StepProgram& program,
+                                            std::span<std::byte> carry, const StepLoopOptions& options) {
+  get_communicator();
+  const ScopedAssignment scope(loop_thread_, std::optional(std::this_thread::get_id()));
+  StepLoopSummary summary;
+  run_exclusively([&](Communicator& communicator) {
+    summary = run_step_loop(communicator, operation, program, carry, options);
+    return Status();
+  });
+  return summary;
+}
+
+void ArrayCommunicator::run_loop_callback(const std::function<void()>& callback) {
+  const ScopedAssignment scope(is_busy_, false);
+  latest_failure_ = {};
+  try {
+    callback();
+  } catch (const py::error_already_set& error) {
+    if (!latest_failure_.is_transient() || !error.matches(PyExc_Exception)) throw;
+    throw Error(latest_failure_);
+  }
 }
 
 void ArrayCommunicator::recover() {
@@ -148,6 +193,7 @@ std::shared_ptr<ArrayCommunicator> ArrayCommunicator::split(int color, int key) 
 
 void ArrayCommunicator::close() {
   if (inherited_self_ || (!is_busy_ && !communicator_)) return;
+  if (loop_thread_) throw std::runtime_error("the communicator cannot be closed while a step loop uses it");
   run_exclusively([&](Communicator&) {
     wait_for_incomplete_calls();
     communicator_.reset();

@@ -4,9 +4,11 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <thread>
 
 #include "array_call.hpp"
 #include "rankscan/communicator.hpp"
+#include "rankscan/step_program.hpp"
 
 namespace rankscan::python {
 
@@ -42,6 +44,15 @@ class ArrayCommunicator : public std::enable_shared_from_this<ArrayCommunicator>
   py::object wait(StartedCall& call);
   bool test(StartedCall& call);
   py::object wait_provisional(StartedCall& call);
+  void begin_group() { get_communicator().begin_group(); }
+  void end_group();
+  // Fails the next call of all ranks with an invalid argument, and throws the agreed failure.
+  [[noreturn]] void fail_call(const std::string& message);
+  StepLoopSummary run_loop(const OperatorView& operation, StepProgram& program, std::span<std::byte> carry,
+                           const StepLoopOptions& options);
+  // Inside run_loop: lets `callback` make collective calls. If one of them has a transient failure, throws that as an
+  // Error, from which the loop recovers.
+  void run_loop_callback(const std::function<void()>& callback);
   void recover();
   std::shared_ptr<ArrayCommunicator> split(int color, int key);
   // Waits for incomplete requests first.
@@ -56,6 +67,8 @@ class ArrayCommunicator : public std::enable_shared_from_this<ArrayCommunicator>
   int rank_;
   int size_;
   bool is_busy_ = false;
+  std::optional<std::thread::id> loop_thread_;  // Set during run_loop.
+  Status latest_failure_;
   // Set by abandon_all. The reference cycle prevents destruction.
   std::shared_ptr<ArrayCommunicator> inherited_self_;
   // The library may write the arrays of these calls, so they outlive a Request that Python has dropped.

@@ -84,10 +84,7 @@ void ArrayOperator::call_function(const void* lower, const void* upper, void* re
   shape.insert(shape.end(), identity_.shape(), identity_.shape() + identity_.ndim());
   const py::dtype dtype = identity_.dtype();
   const py::array lower_array = make_array(dtype, shape, lower);
-  const py::tuple operands = py::make_tuple(lower_array, make_array(dtype, shape, upper));
-  const auto returned = py::reinterpret_steal<py::object>(
-      call_without_unwinding([&] { return PyObject_CallObject(function_.ptr(), operands.ptr()); }));
-  if (!returned) throw py::error_already_set();
+  const py::object returned = call_python(function_, lower_array, make_array(dtype, shape, upper));
   const py::array value = convert_to_array(returned, "the function's result");
   if (!value.dtype().equal(dtype) ||
       !std::equal(shape.begin(), shape.end(), value.shape(), value.shape() + value.ndim())) {
@@ -95,6 +92,13 @@ void ArrayOperator::call_function(const void* lower, const void* upper, void* re
                            value.attr("shape"), dtype, lower_array.attr("shape"));
   }
   std::memcpy(result, value.data(), get_byte_count(value));
+}
+
+const ArrayOperator& require_operator(py::handle value) {
+  if (!py::isinstance<ArrayOperator>(value)) {
+    throw std::invalid_argument("operator must be a rankscan.Operator, such as rankscan.SUM");
+  }
+  return value.cast<const ArrayOperator&>();
 }
 
 }  // namespace rankscan::python

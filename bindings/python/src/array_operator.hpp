@@ -39,4 +39,7 @@ class ArrayOperator {
   OperatorView view_;
 };
 
+// Throws std::invalid_argument for any other object.
+const ArrayOperator& require_operator(py::handle value);
+
 }  // namespace rankscan::python

@@ -1,6 +1,9 @@
 #include "interpreter.hpp"
 
+#include <cmath>
 #include <string>
+
+#include "rankscan/options.hpp"
 
 namespace rankscan::python {
 
@@ -20,7 +23,15 @@ std::string record_python_error(const py::error_already_set& error) {
   return py::str("{}: {}").format(error.type().attr("__name__"), error.value());
 }
 
-void set_python_error(const Status& status) {
+std::chrono::nanoseconds convert_duration(double seconds, const char* parameter_name) {
+  if (std::isnan(seconds) || seconds <= 0) {
+    throw py::value_error(py::str("{} is {}; expected a positive number of seconds").format(parameter_name, seconds));
+  }
+  const std::chrono::duration<double> duration(seconds);
+  return duration >= kNoTimeout ? kNoTimeout : std::chrono::ceil<std::chrono::nanoseconds>(duration);
+}
+
+void set_python_error(const Status& status, py::handle cause) {
   py::list failed_ranks;
   for (const int rank : status.failed_ranks()) failed_ranks.append(rank);
   // A message is truncated at a byte limit, possibly inside a character.
@@ -28,6 +39,7 @@ void set_python_error(const Status& status) {
   const py::object error = py::module_::import("rankscan._errors")
                                .attr("make_error")(get_code_name(status.code()), message, status.sequence(),
                                                    failed_ranks, status.is_transient());
+  if (cause) error.attr("__cause__") = cause;
   PyErr_SetObject(py::type::handle_of(error).ptr(), error.ptr());
 }
 

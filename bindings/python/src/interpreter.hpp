@@ -3,6 +3,8 @@
 
 #include <pybind11/pybind11.h>
 
+#include <array>
+#include <chrono>
 #include <exception>
 #include <functional>
 #include <string>
@@ -49,8 +51,22 @@ std::function<bool()> make_signal_check();
 // Returns the type and the text of `error`. An interrupt, such as KeyboardInterrupt, also becomes pending_interrupt.
 std::string record_python_error(const py::error_already_set& error);
 
-// Raises the subclass of rankscan.Error that corresponds to `status`.
-void set_python_error(const Status& status);
+// Raises the subclass of rankscan.Error that corresponds to `status`, with `cause` as its __cause__ if that is not
+// null.
+void set_python_error(const Status& status, py::handle cause = {});
+
+// Throws ValueError unless `seconds` is positive. Infinity gives kNoTimeout.
+std::chrono::nanoseconds convert_duration(double seconds, const char* parameter_name);
+
+// Calls a user's function, which may still be running when the interpreter is finalized. Requires the GIL.
+template <typename... Arguments>
+py::object call_python(py::handle function, const Arguments&... arguments) {
+  const std::array<PyObject*, sizeof...(Arguments)> pointers{arguments.ptr()...};
+  auto result = py::reinterpret_steal<py::object>(call_without_unwinding(
+      [&] { return PyObject_Vectorcall(function.ptr(), pointers.data(), pointers.size(), nullptr); }));
+  if (!result) throw py::error_already_set();
+  return result;
+}
 
 // `function` returns a Status or throws Error. Throws pending_interrupt if there is one, and otherwise the failure.
 template <typename Function>

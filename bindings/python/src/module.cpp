@@ -3,15 +3,15 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
-#include <chrono>
-#include <cmath>
 #include <map>
 #include <string>
 
 #include "array_communicator.hpp"
 #include "array_operator.hpp"
 #include "arrays.hpp"
+#include "output_stream.hpp"
 #include "rankscan/affine.hpp"
+#include "step_loop.hpp"
 
 namespace rankscan::python {
 namespace {
@@ -21,13 +21,9 @@ using CommunicatorPointer = std::shared_ptr<ArrayCommunicator>;
 using CommunicatorClass = py::class_<ArrayCommunicator, CommunicatorPointer>;
 using CallGuard = py::call_guard<ActiveCallScope>;
 
-std::chrono::nanoseconds convert_timeout(double seconds) {
-  if (std::isnan(seconds) || seconds <= 0) {
-    throw py::value_error(py::str("timeout is {}; expected a positive number of seconds").format(seconds));
-  }
-  const std::chrono::duration<double> timeout(seconds);
-  return timeout >= kNoTimeout ? kNoTimeout : std::chrono::ceil<std::chrono::nanoseconds>(timeout);
-}
+struct CallGroup {
+  CommunicatorPointer communicator;
+};
 
 Agreement convert_agreement(const std::string& name) {
   if (const std::optional<Agreement> agreement = parse_agreement(name)) return *agreement;
@@ -36,8 +32,8 @@ Agreement convert_agreement(const std::string& name) {
 
 CommunicatorPointer connect_job(std::optional<double> timeout, const std::optional<std::string>& agreement) {
   ConnectOptions options{.on_idle = make_signal_check()};
-  if (timeout) options.timeout = convert_timeout(*timeout);
   if (agreement) options.agreement = convert_agreement(*agreement);
+  if (timeout) options.timeout = convert_duration(*timeout, "timeout");
   std::optional<Communicator> communicator;
   run_without_gil([&] {
     communicator = Communicator::connect(options);
@@ -130,12 +126,22 @@ void define_communicator(py::module_& module) {
           "wait_provisional", [](ArrayRequest& self) { return self.communicator->wait_provisional(*self.call); },
           CallGuard(), "Return a copy of a deferred call's result before it is agreed.");
 
+  py::class_<CallGroup>(module, "CallGroup", "The context manager that Communicator.group_calls returns.")
+      .def("__enter__", [](CallGroup& self) { self.communicator->begin_group(); })
+      .def(
+          "__exit__", [](CallGroup& self, const py::args&) { self.communicator->end_group(); }, CallGuard());
+
   CommunicatorClass type(module, "Communicator", "An ordered group of processes. Create one with connect().");
   type.def_property_readonly("rank", &ArrayCommunicator::get_rank)
       .def_property_readonly("size", &ArrayCommunicator::get_size)
       .def("get_recovery_count", [](ArrayCommunicator& self) { return self.get_communicator().get_recovery_count(); })
       .def("get_statistics", &get_statistics)
       .def("reset_statistics", [](ArrayCommunicator& self) { self.get_communicator().reset_statistics(); })
+      .def("begin_group", &ArrayCommunicator::begin_group, "Queue the short calls that are started from now on.")
+      .def("end_group", &ArrayCommunicator::end_group, CallGuard(), "Send the queued calls together. Does not block.")
+      .def(
+          "group_calls", [](const CommunicatorPointer& self) { return CallGroup{self}; },
+          "Return a context manager that calls begin_group and end_group.")
       .def("recover", &ArrayCommunicator::recover, CallGuard(),
            "Wait until all ranks are present again after a failure.")
       .def("split", &ArrayCommunicator::split, CallGuard(), "color"_a, "key"_a = 0,
@@ -201,4 +207,6 @@ PYBIND11_MODULE(_core, module) {
   rankscan::python::initialize_arrays();
   rankscan::python::define_operators(module);
   rankscan::python::define_communicator(module);
+  rankscan::python::define_step_loop(module);
+  rankscan::python::define_output_stream(module);
 }

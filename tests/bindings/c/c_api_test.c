@@ -77,6 +77,32 @@ static void test_deferred_call_exposes_its_value_before_the_output(void) {
   rankscan_destroy_request(request);
 }
 
+static void test_grouped_calls_are_sent_as_one(void) {
+  DigitMap maps[20];
+  rankscan_request* requests[COUNT_OF(maps)];
+  rankscan_statistics before = {.struct_size = sizeof(before)};
+  rankscan_statistics after = before;
+  CHECK(rankscan_get_statistics(world, &before) == RANKSCAN_OK && rankscan_begin_group(world) == RANKSCAN_OK);
+  for (size_t index = 0; index < COUNT_OF(maps); ++index) {
+    maps[index] = make_input(rank, index);
+    const rankscan_call call = {.struct_size = sizeof(call),
+                                .collective = RANKSCAN_EXCLUSIVE_SCAN,
+                                .count = 1,
+                                .input = &maps[index],
+                                .prefix = &maps[index],
+                                .operation = compose};
+    CHECK(rankscan_start(world, &call, &requests[index]) == RANKSCAN_OK);
+  }
+  CHECK(rankscan_end_group(world) == RANKSCAN_OK);
+  for (size_t index = 0; index < COUNT_OF(maps); ++index) {
+    CHECK(rankscan_wait(requests[index]) == RANKSCAN_OK);
+    rankscan_destroy_request(requests[index]);
+  }
+  check_vector(maps, COUNT_OF(maps), rank);
+  CHECK(rankscan_get_statistics(world, &after) == RANKSCAN_OK && after.calls == before.calls + 1);
+  check_failure(rankscan_end_group(world), RANKSCAN_INVALID_ARGUMENT, "group");
+}
+
 static void test_affine_map_has_the_library_layout(void) {
   rankscan_affine_map map = {{{1, 0, 0}, {0, 10, 0}, {0, 0, 1}}, 1, {0, rank + 1, 0}};
   CHECK(rankscan_all_reduce(world, &map, &map, 1, rankscan_get_affine_operator()) == RANKSCAN_OK);
@@ -162,6 +188,7 @@ int main(void) {
   CHECK(rankscan_get_statistics(world, &statistics) == RANKSCAN_OK && statistics.calls == 6);
   test_collectives_equal_the_sequential_fold(100003);
   test_deferred_call_exposes_its_value_before_the_output();
+  test_grouped_calls_are_sent_as_one();
   test_affine_map_has_the_library_layout();
   test_split_orders_by_key();
   test_failures_reach_all_ranks_and_leave_the_output();

@@ -80,6 +80,24 @@ def check_deferred_commit(world):
     assert np.array_equal(out, fold_inputs(world.size)) and np.array_equal(provisional, out)
 
 
+def check_group(world):
+    with world.group_calls():
+        requests = [world.start_exclusive_scan(make_input(world.rank, count), COMPOSE) for count in range(1, 20)]
+        world.begin_group()
+        total = world.start_all_reduce(world.rank, rankscan.SUM)
+        world.end_group()
+    for count, request in enumerate(requests, 1):
+        assert np.array_equal(request.wait(), fold_inputs(world.rank, count))
+    assert total.wait() == 3 and world.get_statistics()["calls"] == 1
+    with pytest.raises(rankscan.InvalidArgumentError, match="group"):
+        world.end_group()
+    with world.group_calls():
+        requests = [world.start_all_reduce(np.ones(shape), rankscan.SUM) for shape in (1, (2, 3) if world.rank else 6)]
+    for request in requests:
+        with pytest.raises(rankscan.MismatchError):
+            request.wait()
+
+
 def check_split(world):
     child = world.split(-1 if world.rank == 0 else 0, key=-world.rank)
     assert (child is None) == (world.rank == 0)

@@ -1,5 +1,8 @@
 """Tests of the Python package. RANKSCAN_BUILD_DIRECTORY names the CMake build."""
 
+import copy
+import dataclasses
+import itertools
 import math
 import os
 import pickle
@@ -12,6 +15,7 @@ import numpy as np
 import pytest
 
 import rankscan
+from rankscan._parameters import are_equal
 
 BUILD_DIRECTORY = Path(os.environ["RANKSCAN_BUILD_DIRECTORY"])
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[3]
@@ -30,11 +34,33 @@ def run_command(*arguments, **options):
     ("interrupt", ""), ("restart", "--max-restarts 1"), ("mismatched_arrays", ""),
     ("mismatched_arrays", "--virtual-nodes 3"), ("lossy_arguments", ""), ("forked_child", ""),
     ("exit_during_daemon_calls", ""), ("exit_during_daemon_calls", "--virtual-nodes 3"),
-    ("exit_during_daemon_operator", ""),
+    ("exit_during_daemon_operator", ""), ("group", "--virtual-nodes 2"),
 ])
 def test_three_ranks(name, launch_options):
     run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", *launch_options.split(), "--",
                 sys.executable, Path(__file__).with_name("rank_program.py"), name)
+
+
+@pytest.mark.parametrize("name", ["windows", "exceptions", "invalid_arguments", "stop_and_resume", "killed_ranks",
+                                  "interrupt_in_a_speculated_step"])
+def test_step_loop(name, tmp_path):
+    restart_count = 2 if name == "killed_ranks" else 0
+    run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", "--virtual-nodes", "2",
+                f"--max-restarts={restart_count}", "--", sys.executable,
+                Path(__file__).with_name("step_loop_program.py"), name, cwd=tmp_path)
+
+
+@dataclasses.dataclass
+class Terms:
+    rates: np.ndarray
+
+
+def test_parameters_equal_only_their_own_copies():
+    values = [None, 0, False, 0.0, -0.0, math.nan, "0", (0,), [0], (0, 0), {"a": 0}, {"b": 0}, np.zeros(2), np.zeros(1),
+              np.zeros(2, int), np.array([math.nan]), np.ma.array([0], mask=True), np.ma.array([999999]),
+              np.array([1 << 70]), np.array([1 << 71]), Terms(np.zeros(2)), Terms(np.ones(2))]
+    for first, second in itertools.product(values, repeat=2):
+        assert are_equal(first, copy.deepcopy(second)) == (first is second), (first, second)
 
 
 def test_process_without_launcher_is_a_job_of_one_rank():

@@ -1,4 +1,4 @@
-// examples/margin_accounts.cpp has no recovery code, and faults change no byte of its output.
+// examples/margin_accounts.cpp and .py have no recovery code, and faults change no byte of their output.
 #include <gmock/gmock.h>
 
 #include <csignal>
@@ -11,8 +11,10 @@ namespace {
 const std::string kExample = get_program_path("example_margin_accounts");
 
 // The link delay makes the job last some seconds on any machine, so that each fault arrives while it runs.
-std::vector<std::string> make_command(const std::string& options, const std::filesystem::path& directory) {
-  return make_rankscan_command("run -n 6 --max-restarts 10 " + options + " --", {kExample, directory, "8000"});
+std::vector<std::string> make_command(const std::string& options, const std::filesystem::path& directory,
+                                      std::vector<std::string> program = {kExample}) {
+  program.insert(program.end(), {directory, "8000"});
+  return make_rankscan_command("run -n 6 --max-restarts 10 " + options + " --", program);
 }
 
 std::string read_statements(const std::filesystem::path& directory) {
@@ -21,7 +23,8 @@ std::string read_statements(const std::filesystem::path& directory) {
   return result.standard_output;
 }
 
-TEST(MarginAccountsExample, OutputIsIdenticalAfterKilledRanksAKilledHostAndAResume) {
+// The reference is a run of the C++ example without faults.
+void check_output_after_faults(const std::vector<std::string>& program) {
   const TemporaryDirectory directory;
   const ProcessResult expected = Subprocess(make_command("--timeout 30s", directory.get_path() / "expected")).wait();
   ASSERT_EQ(expected.exit_status, 0) << expected;
@@ -29,7 +32,7 @@ TEST(MarginAccountsExample, OutputIsIdenticalAfterKilledRanksAKilledHostAndAResu
   EXPECT_NE(expected_statements.find("close-out"), std::string::npos);
 
   const std::filesystem::path output_directory = directory.get_path() / "output";
-  Subprocess launcher(make_command("--virtual-nodes 3 --link-delay 10ms", output_directory));
+  Subprocess launcher(make_command("--virtual-nodes 3 --link-delay 10ms", output_directory, program));
   for (const int rank : {0, 5}) {
     wait_for_next_checkpoint(output_directory);
     signal_rank(launcher, rank, SIGKILL);
@@ -47,11 +50,22 @@ TEST(MarginAccountsExample, OutputIsIdenticalAfterKilledRanksAKilledHostAndAResu
   ASSERT_EQ(launcher.wait().exit_status, 128 + SIGKILL);
   ASSERT_LT(read_saved_step(output_directory), 8000U);
 
-  const ProcessResult resumed = Subprocess(make_command("--virtual-nodes 2", output_directory)).wait();
+  const ProcessResult resumed = Subprocess(make_command("--virtual-nodes 2", output_directory, program)).wait();
   ASSERT_EQ(resumed.exit_status, 0) << resumed;
   EXPECT_EQ(resumed.standard_output, expected.standard_output);
   EXPECT_TRUE(read_statements(output_directory) == expected_statements);
 }
+
+TEST(MarginAccountsExample, OutputIsIdenticalAfterKilledRanksAKilledHostAndAResume) {
+  check_output_after_faults({kExample});
+}
+
+#ifdef RANKSCAN_PYTHON
+TEST(MarginAccountsExample, PythonOutputIsIdenticalAfterKilledRanksAKilledHostAndAResume) {
+  check_output_after_faults({"env", std::string("PYTHONPATH=") + RANKSCAN_PYTHON_PATH, RANKSCAN_PYTHON, "-B",
+                             std::string(RANKSCAN_EXAMPLE_DIRECTORY) + "/margin_accounts.py"});
+}
+#endif
 
 }  // namespace
 }  // namespace rankscan::test

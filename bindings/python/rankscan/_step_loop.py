@@ -1,0 +1,56 @@
+"""A chain of dependent scans, with speculation, recovery, checkpoints and ordered output."""
+
+import dataclasses
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from numpy.typing import ArrayLike, NDArray
+
+from ._core import Communicator, Operator, StepOutput, run_step_loop
+from ._output import OutputOptions
+
+_Parameters = TypeVar("_Parameters")
+
+
+@dataclasses.dataclass(frozen=True, eq=False)
+class StepLoopResult:
+    """Equal on all ranks. carry and digest belong to the first step_count steps."""
+
+    carry: NDArray[Any]
+    digest: int
+    step_count: int
+    is_stopped: bool
+    statistics: dict[str, float]
+
+
+@dataclasses.dataclass(slots=True)
+class StepLoop:
+    """The options of a loop. window is the most steps in flight: None adapts it, and 1 is lockstep.
+
+    on_start(first_step) and on_finish(result) may make collective calls, and a recovery calls them again.
+    is_stop_requested() and on_progress(step_count, saved_step_count) are called once for each batch.
+    """
+
+    communicator: Communicator
+    operator: Operator
+    step_count: int
+    _: dataclasses.KW_ONLY
+    window: int | None = None
+    output: OutputOptions | None = None
+    deferred: bool = True
+    is_stop_requested: Callable[[], bool] | None = None
+    on_start: Callable[[int], object] | None = None
+    on_progress: Callable[[int, int], object] | None = None
+    on_finish: Callable[[StepLoopResult], object] | None = None
+
+    def run(self, initial: ArrayLike, get_parameters: Callable[[int, NDArray[Any]], _Parameters],
+            fold: Callable[[int, _Parameters, NDArray[Any]], "ArrayLike | None"],
+            apply: Callable[[int, _Parameters, NDArray[Any], StepOutput], object]) -> StepLoopResult:
+        """Run the loop on all ranks, and recover from transient failures. Rank 0's initial value counts.
+
+        get_parameters(step, carry) returns all that the step takes from earlier steps.
+        fold(step, parameters, input) modifies input, which starts as the identity, or returns this rank's vector.
+        apply(step, parameters, state, output) gets the carry combined with the inputs of all lower ranks.
+        The first two must be pure, because they are also called with predicted arguments.
+        """
+        return run_step_loop(self, initial, get_parameters, fold, apply)

@@ -1,0 +1,149 @@
+#include "array_program.hpp"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "arrays.hpp"
+
+namespace rankscan::python {
+namespace {
+
+py::handle get_object(const void* parameters) { return static_cast<PyObject*>(const_cast<void*>(parameters)); }
+
+void release_object(PyObject* object) {
+  const GilLock lock;
+  Py_DECREF(object);
+}
+
+// The loop discards the exceptions of speculated steps, but an interrupt must end it.
+void check_not_interrupted() {
+  if (pending_interrupt) throw std::runtime_error("the rank was interrupted");
+}
+
+}  // namespace
+
+void BufferedStepOutput::open(const StepOutput& target) {
+  bytes_.clear();
+  digest_ = 0;
+  is_stored_ = target.is_stored();
+  is_open_ = true;
+}
+
+void BufferedStepOutput::flush(StepOutput& target) const {
+  if (!bytes_.empty()) target.append_text(bytes_);
+  target.add_to_digest(digest_);
+}
+
+bool BufferedStepOutput::is_stored() const {
+  check_open();
+  return is_stored_;
+}
+
+void BufferedStepOutput::append_bytes(std::string_view bytes) {
+  if (is_stored()) bytes_ += bytes;
+}
+
+void BufferedStepOutput::add_to_digest(std::uint64_t value) {
+  check_open();
+  digest_ += value;
+}
+
+void BufferedStepOutput::check_open() const {
+  if (!is_open_) throw std::runtime_error("a StepOutput can be used only during the call of apply that received it");
+}
+
+ArrayProgram::ArrayProgram(const py::array& initial, py::object parameter_function, py::object fold_function,
+                           py::object apply_function)
+    : dtype_(initial.dtype()),
+      shape_(initial.shape(), initial.shape() + initial.ndim()),
+      get_parameters_(std::move(parameter_function)),
+      fold_(std::move(fold_function)),
+      apply_(std::move(apply_function)) {}
+
+StepProgram::Parameters ArrayProgram::get_parameters(std::uint64_t step, std::span<const std::byte> carry,
+                                                     const Parameters& candidate) {
+  const bool was_interrupted = static_cast<bool>(pending_interrupt);
+  try {
+    return compute_parameters(step, carry, candidate);
+  } catch (const std::runtime_error&) {
+    if (was_interrupted || !pending_interrupt) throw;
+  }
+  // All ranks must get the same parameters, so an interrupt takes effect at the next fold or apply.
+  return compute_parameters(step, carry, candidate);
+}
+
+StepProgram::Parameters ArrayProgram::compute_parameters(std::uint64_t step, std::span<const std::byte> carry,
+                                                         const Parameters& candidate) {
+  return run_with_gil(step, [&]() -> Parameters {
+    const py::object value = call_python(get_parameters_, py::int_(step), copy_vector(carry));
+    if (candidate != nullptr && are_values_equal(get_object(candidate.get()), value)) return candidate;
+    // The function may return an object that its next call overwrites.
+    py::object copy = call_python(deep_copy_, value);
+    if (!are_values_equal(copy, value)) {
+      throw_invalid_argument("the result {!r} differs from its own copy; use a dataclass, or define __eq__", value);
+    }
+    return {copy.release().ptr(), &release_object};
+  });
+}
+
+bool ArrayProgram::are_equal(const void* first_parameters, const void* second_parameters) {
+  return run_with_gil(kNoStep,
+                      [&] { return are_values_equal(get_object(first_parameters), get_object(second_parameters)); });
+}
+
+void ArrayProgram::fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) {
+  check_not_interrupted();
+  run_with_gil(step, [&] {
+    const py::object argument = copy_vector(input);
+    const py::object returned = call_python(fold_, py::int_(step), get_object(parameters), argument);
+    const py::array vector = convert_to_array(returned.is_none() ? argument : returned, "the result");
+    if (!vector.dtype().equal(dtype_) || !std::ranges::equal(get_shape(vector), shape_)) {
+      throw_invalid_argument("the result has dtype {} and shape {}; expected {} and {}", vector.dtype(),
+                             vector.attr("shape"), dtype_, copy_vector(input).attr("shape"));
+    }
+    std::memcpy(input.data(), vector.data(), input.size());
+  });
+}
+
+void ArrayProgram::apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) {
+  check_not_interrupted();
+  run_with_gil(step, [&] {
+    exceptions_.erase(exceptions_.begin(), exceptions_.lower_bound(step));
+    output_.open(output);
+    try {
+      call_python(apply_, py::int_(step), get_object(parameters), copy_vector(state), output_object_);
+    } catch (...) {
+      output_.close();
+      throw;
+    }
+    output_.close();
+  });
+  output_.flush(output);
+}
+
+py::array ArrayProgram::copy_vector(std::span<const std::byte> bytes) const {
+  py::array array = make_array(dtype_, shape_);
+  std::memcpy(array.mutable_data(), bytes.data(), bytes.size());
+  return array;
+}
+
+py::object ArrayProgram::find_cause(const Status& status) const {
+  // A status message is truncated, so only the start of a long text is in it.
+  constexpr std::size_t kComparedBytes = 60;
+  for (const auto& [step, exception] : exceptions_) {
+    if (status.message().find(exception.text.substr(0, kComparedBytes)) != std::string::npos) return exception.value;
+  }
+  return {};
+}
+
+std::string ArrayProgram::record_exception(std::uint64_t step, const py::error_already_set& error) {
+  if (error.trace()) PyException_SetTraceback(error.value().ptr(), error.trace().ptr());
+  return (exceptions_[step] = {record_python_error(error), error.value()}).text;
+}
+
+bool ArrayProgram::are_values_equal(py::handle first, py::handle second) const {
+  return first.is(second) || call_python(are_equal_, first, second).cast<bool>();
+}
+
+}  // namespace rankscan::python

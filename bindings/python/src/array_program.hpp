@@ -1,0 +1,92 @@
+// The three functions of a step loop as Python callables on NumPy arrays.
+#pragma once
+
+#include <pybind11/numpy.h>
+
+#include <cstdint>
+#include <map>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+
+#include "interpreter.hpp"
+#include "rankscan/step_program.hpp"
+
+namespace rankscan::python {
+
+// The step of an exception in a callback that belongs to no step.
+inline constexpr std::uint64_t kNoStep = UINT64_MAX;
+
+// rankscan.StepOutput. It collects a step's output, so that the loop's own may wait for the disk without the GIL.
+class BufferedStepOutput {
+ public:
+  void open(const StepOutput& target);
+  void close() noexcept { is_open_ = false; }
+  // Does not require the GIL.
+  void flush(StepOutput& target) const;
+
+  // These throw outside `apply`.
+  [[nodiscard]] bool is_stored() const;
+  void append_bytes(std::string_view bytes);
+  void add_to_digest(std::uint64_t value);
+
+ private:
+  void check_open() const;
+
+  std::string bytes_;
+  std::uint64_t digest_ = 0;
+  bool is_stored_ = false;
+  bool is_open_ = false;
+};
+
+// The loop calls the overrides without the GIL; everything else requires it. The callables get copies of the vectors,
+// because they could keep a view after its memory is reused.
+class ArrayProgram final : public StepProgram {
+ public:
+  // All vectors have the dtype and the shape of `initial`.
+  ArrayProgram(const py::array& initial, py::object parameter_function, py::object fold_function,
+               py::object apply_function);
+
+  Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry, const Parameters& candidate) override;
+  bool are_equal(const void* first_parameters, const void* second_parameters) override;
+  void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) override;
+  void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) override;
+
+  [[nodiscard]] py::array copy_vector(std::span<const std::byte> bytes) const;
+
+  // Takes the GIL for `function`, and turns a Python exception into one that the loop can report to all ranks.
+  template <typename Function>
+  auto run_with_gil(std::uint64_t step, const Function& function) {
+    const GilLock lock;
+    try {
+      return function();
+    } catch (const py::error_already_set& error) {
+      throw std::runtime_error(record_exception(step, error));
+    }
+  }
+  // The Python exception that caused the loop's failure `status` on this rank, or null.
+  [[nodiscard]] py::object find_cause(const Status& status) const;
+
+ private:
+  struct RaisedException {
+    std::string text;
+    py::object value;
+  };
+
+  Parameters compute_parameters(std::uint64_t step, std::span<const std::byte> carry, const Parameters& candidate);
+  std::string record_exception(std::uint64_t step, const py::error_already_set& error);
+  [[nodiscard]] bool are_values_equal(py::handle first, py::handle second) const;
+
+  py::dtype dtype_;
+  std::vector<py::ssize_t> shape_;
+  py::object get_parameters_;
+  py::object fold_;
+  py::object apply_;
+  py::object are_equal_ = py::module_::import("rankscan._parameters").attr("are_equal");
+  py::object deep_copy_ = py::module_::import("copy").attr("deepcopy");
+  py::object output_object_ = py::cast(BufferedStepOutput());
+  BufferedStepOutput& output_ = output_object_.cast<BufferedStepOutput&>();
+  std::map<std::uint64_t, RaisedException> exceptions_;  // The latest one of each step that has not been applied.
+};
+
+}  // namespace rankscan::python

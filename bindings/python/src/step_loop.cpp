@@ -1,0 +1,185 @@
+#include "step_loop.hpp"
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "array_communicator.hpp"
+#include "array_operator.hpp"
+#include "array_program.hpp"
+#include "arrays.hpp"
+
+namespace rankscan::python {
+namespace {
+
+using namespace pybind11::literals;
+
+std::uint64_t convert_count(py::handle value, std::uint64_t min_value, const char* parameter_name) {
+  if (PyIndex_Check(value.ptr()) == 0 || value < py::int_(min_value) || value > py::int_(UINT64_MAX)) {
+    throw_invalid_argument("{} is {!r}; expected a 64-bit integer of at least {}", parameter_name, value, min_value);
+  }
+  return value.cast<std::uint64_t>();
+}
+
+OutputOptions convert_output_options(const py::object& options) {
+  if (!py::isinstance(options, py::module_::import("rankscan._output").attr("OutputOptions"))) {
+    throw_invalid_argument("output is {!r}; expected rankscan.OutputOptions or None", options);
+  }
+  OutputOptions result;
+  result.directory = py::module_::import("os").attr("fsencode")(options.attr("directory")).cast<std::string>();
+  result.resume = py::bool_(options.attr("resume"));
+  result.allows_other_rank_count = py::bool_(options.attr("allows_other_rank_count"));
+  for (const auto& [name, value] : py::dict(options.attr("identity"))) {
+    if (!py::isinstance<py::str>(name) || !py::isinstance<py::str>(value)) {
+      throw_invalid_argument("identity has the item {!r}: {!r}; expected two strings", name, value);
+    }
+    result.identity.emplace_back(py::str(name), py::str(value));
+  }
+  if (const py::object metadata = options.attr("metadata"); !metadata.is_none()) {
+    result.metadata = py::str(py::module_::import("json").attr("dumps")(metadata, "allow_nan"_a = false));
+  }
+  const auto assign_duration = [&](std::chrono::nanoseconds& duration, const char* name) {
+    if (const py::object value = options.attr(name); !value.is_none()) {
+      duration = convert_duration(py::float_(value), name);
+    }
+  };
+  assign_duration(result.checkpoint_interval, "checkpoint_interval");
+  assign_duration(result.io_timeout, "io_timeout");
+  return result;
+}
+
+py::object make_result(const StepLoopSummary& summary, const py::array& carry) {
+  const SpeculationStatistics& value = summary.statistics;
+  const py::dict statistics("batch_count"_a = value.batch_count, "rollback_count"_a = value.rollback_count,
+                            "discarded_step_count"_a = value.discarded_step_count,
+                            "parameter_change_count"_a = value.parameter_change_count,
+                            "mean_window"_a = value.get_mean_window());
+  return py::module_::import("rankscan._step_loop")
+      .attr("StepLoopResult")(carry, summary.digest, summary.step_count, summary.is_stopped, statistics);
+}
+
+// One call of StepLoop.run.
+class LoopRun {
+ public:
+  // Throws for invalid arguments.
+  LoopRun(ArrayCommunicator& communicator, const py::object& loop, const py::array& initial,
+          const py::object& get_parameters, const py::object& fold, const py::object& apply)
+      : communicator_(communicator),
+        program_(initial, get_parameters, fold, apply),
+        operation_(loop.attr("operator")),
+        is_stop_requested_(loop.attr("is_stop_requested")),
+        on_start_(loop.attr("on_start")),
+        on_progress_(loop.attr("on_progress")),
+        on_finish_(loop.attr("on_finish")),
+        view_(require_operator(operation_).get_view(initial)),
+        carry_(make_array(initial.dtype(), get_shape(initial), initial.data())) {
+    options_.step_count = convert_count(loop.attr("step_count"), 0, "step_count");
+    if (!loop.attr("window").is_none()) options_.window = convert_count(loop.attr("window"), 1, "window");
+    if (!loop.attr("output").is_none()) options_.output = convert_output_options(loop.attr("output"));
+    // The loop itself compares only the carry's byte count, among the ranks and with a checkpoint.
+    options_.output.identity.emplace_back("carry type", describe_array(initial));
+    options_.commit = py::bool_(loop.attr("deferred")) ? Commit::kDeferred : Commit::kBlocking;
+    bind_callbacks();
+  }
+
+  py::object run_steps() {
+    const std::span carry(static_cast<std::byte*>(carry_.mutable_data()), get_byte_count(carry_));
+    try {
+      return make_result(communicator_.run_loop(view_, program_, carry, options_), carry_);
+    } catch (const Error& error) {
+      set_python_error(error.status(), program_.find_cause(error.status()));
+      throw py::error_already_set();
+    }
+  }
+
+ private:
+  // The loop may copy a callback without the GIL, so none captures a Python object.
+  void bind_callbacks() {
+    options_.is_stop_requested = [this] {
+      if (pending_interrupt || is_thread_stopped()) return true;
+      return !is_stop_requested_.is_none() &&
+             program_.run_with_gil(kNoStep, [&]() -> bool { return py::bool_(call_python(is_stop_requested_)); });
+    };
+    if (!on_progress_.is_none()) {
+      options_.on_progress = [this](const StepLoopProgress& progress) {
+        program_.run_with_gil(kNoStep, [&] {
+          call_python(on_progress_, py::int_(progress.step_count), py::int_(progress.saved_step_count));
+        });
+      };
+    }
+    if (!on_start_.is_none()) {
+      options_.on_start = [this](std::uint64_t first_step) {
+        run_collective_callback([&] { call_python(on_start_, py::int_(first_step)); });
+      };
+    }
+    // Always set, because it adds a barrier, and a program may pass on_finish on one rank only.
+    options_.on_finish = [this](const StepLoopSummary& summary, std::span<const std::byte> carry) {
+      if (on_finish_.is_none() || pending_interrupt) return;
+      run_collective_callback([&] { call_python(on_finish_, make_result(summary, program_.copy_vector(carry))); });
+    };
+  }
+
+  void run_collective_callback(const std::function<void()>& callback) {
+    program_.run_with_gil(kNoStep, [&] { communicator_.run_loop_callback(callback); });
+  }
+
+  ArrayCommunicator& communicator_;
+  ArrayProgram program_;
+  py::object operation_;
+  py::object is_stop_requested_;
+  py::object on_start_;
+  py::object on_progress_;
+  py::object on_finish_;
+  OperatorView view_;
+  py::array carry_;
+  StepLoopOptions options_;
+};
+
+py::object run_loop(const py::object& loop, const py::object& initial, const py::object& get_parameters,
+                    const py::object& fold, const py::object& apply) {
+  const py::object communicator_object = loop.attr("communicator");
+  if (!py::isinstance<ArrayCommunicator>(communicator_object)) {
+    throw py::type_error("communicator must be a rankscan.Communicator");
+  }
+  auto& communicator = communicator_object.cast<ArrayCommunicator&>();
+  std::optional<LoopRun> run;
+  try {
+    run.emplace(communicator, loop, convert_to_array(initial, "initial"), get_parameters, fold, apply);
+  } catch (const py::error_already_set& error) {
+    communicator.fail_call(record_python_error(error));
+  } catch (const std::exception& error) {
+    communicator.fail_call(error.what());
+  }
+  return run->run_steps();
+}
+
+void append_buffer(BufferedStepOutput& output, const py::object& value) {
+  if (PyBytes_Check(value.ptr())) return output.append_bytes(value.cast<std::string_view>());
+  // NumPy arrays of some dtypes, such as datetime64, lack the buffer protocol.
+  if (!py::isinstance<py::array>(value) && PyObject_CheckBuffer(value.ptr()) == 0) {
+    throw py::type_error("data must be an array or a bytes-like object");
+  }
+  const py::array array = convert_to_array(value, "data");
+  output.append_bytes({static_cast<const char*>(array.data()), get_byte_count(array)});
+}
+
+void add_to_digest(BufferedStepOutput& output, const py::object& value) {
+  const std::uint64_t low_bits = PyLong_AsUnsignedLongLongMask(value.ptr());
+  if (PyErr_Occurred() != nullptr) throw py::error_already_set();
+  output.add_to_digest(low_bits);
+}
+
+}  // namespace
+
+void define_step_loop(py::module_& module) {
+  py::class_<BufferedStepOutput>(module, "StepOutput", "Collects what apply produces in one step on one rank.")
+      .def("is_stored", &BufferedStepOutput::is_stored, "Return False if appended bytes would be discarded.")
+      .def("append_bytes", &append_buffer, "data"_a, "Append a bytes-like object, or an array in C order.")
+      .def(
+          "append_text", [](BufferedStepOutput& self, const py::str& text) { self.append_bytes(std::string(text)); },
+          "text"_a, "Append text as UTF-8.")
+      .def("add_to_digest", &add_to_digest, "value"_a, "Add an integer to the result's digest, modulo 2**64.");
+  module.def("run_step_loop", &run_loop, py::call_guard<ActiveCallScope>());
+}
+
+}  // namespace rankscan::python
