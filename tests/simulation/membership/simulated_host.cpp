@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "agent/epoch_setup.hpp"
 #include "agent/placement.hpp"
 #include "base/rank_placement.hpp"
 #include "protocol/view_change/overlay.hpp"
@@ -12,7 +13,17 @@ namespace {
 
 constexpr Nanoseconds kMaxStartDelayNs = 50 * kMillisecondNs;
 constexpr Nanoseconds kMaxSchedulingDelayNs = 2 * kMillisecondNs;
+constexpr Nanoseconds kCallDeadlineNs = 1440 * kMillisecondNs;  // Of a timeout of 2 s.
 constexpr int kCoreCount = 2;
+
+struct OverlayDatagram {
+  std::uint64_t epoch_id = 0;
+  std::vector<std::byte> bytes;
+
+  static auto get_fields(auto& self) { return std::tie(self.epoch_id, self.bytes); }
+};
+
+using AgentMessage = std::variant<FormationMessage, OverlayDatagram>;
 
 std::vector<int> list_initial_ranks(const JobSettings& settings, const HostCommand& command) {
   std::vector<int> ranks;
@@ -36,7 +47,7 @@ class SimulatedHost::Driver final : public EpochDriver {
     offer.ports.assign(offer.endpoints.size(), offered_port_);
     return offer;
   }
-  std::set<int> begin_epoch(Nanoseconds /*now*/, const Membership& membership, std::map<int, int> job_ranks) override {
+  std::set<int> begin_epoch(Nanoseconds now, const Membership& membership, std::map<int, int> job_ranks) override {
     const std::optional<int> host = membership.find_member(host_.self_);
     check_property(host.has_value(), "an agent begins only an epoch that lists its incarnation");
     check_property(membership.epoch_count > epoch_count_, "an agent's recovery count increases strictly");
@@ -45,13 +56,23 @@ class SimulatedHost::Driver final : public EpochDriver {
     epoch_id_ = membership.version.id;
     epoch_count_ = membership.epoch_count;
     job_ranks_ = std::move(job_ranks);
-    decision_.reset();
-    const std::vector<int> neighbors = list_neighbors(*host, static_cast<int>(membership.hosts.size()));
-    neighbors_.clear();
-    for (const int neighbor : neighbors) neighbors_[neighbor] = membership.hosts[neighbor];
+    end_epoch();
+    const EpochSettings settings = runtime::make_epoch_config(membership, *host, {}, {}).settings;
+    Overlay& overlay = communicator_id_ == 0 ? host_.add_overlay(now, membership, settings)
+                                             : host_.get_overlay(membership.get_job_epoch_id());
+    job_hosts_.clear();
+    for (const Peer& peer : membership.hosts) {
+      if (communicator_id_ != 0) job_hosts_.push_back(overlay.membership.find_host(peer.host_id).value());
+    }
+    view_change_.emplace(EpochHosts{.settings = settings, .endpoints = membership.endpoints, .job_hosts = job_hosts_},
+                         overlay.node, HostCallbacks{[] { return HostReport{}; }, [] { return Step{0}; }});
+    const std::vector<int> neighbors = list_neighbors(*host, settings.host_count);
     return {neighbors.begin(), neighbors.end()};
   }
-  void end_epoch() override {}
+  void end_epoch() override {
+    view_change_.reset();
+    is_published_ = false;
+  }
   void on_finish() override {}
 
   void attach_rank(int rank, std::uint64_t /*request_id*/) override {
@@ -59,46 +80,45 @@ class SimulatedHost::Driver final : public EpochDriver {
     const bool should_split = communicator_id_ == 0 && std::ranges::count(host_.job_.get_subgroup(), job_rank) > 0;
     if (should_split) host_.ranks_.at(job_rank).subgroup_id = epoch_id_;
     host_.set_phase(job_rank, should_split ? RankPhase::kSplitting : RankPhase::kStepping);
-    if (decision_) host_.set_phase(job_rank, RankPhase::kRecovering);
+    if (is_published_) host_.set_phase(job_rank, RankPhase::kRecovering);
   }
   void on_rank_closed(Nanoseconds /*now*/, int /*rank*/) override {}
-  // tests/simulation checks the view change itself. Here its outcome spreads over the overlay.
-  void start_view_change(Nanoseconds /*now*/, const Cause& cause) override {
-    if (decision_) return;
+  void start_view_change(Nanoseconds now, const Cause& cause) override { view_change_->start(now, cause); }
+  void on_tick(Nanoseconds now) override {
+    if (now >= get_next_deadline()) view_change_->on_tick(now);
+    if (get_decision() && !std::exchange(is_published_, true)) fail_calls();
+  }
+  [[nodiscard]] Nanoseconds get_next_deadline() const override { return view_change_->get_next_deadline(); }
+  [[nodiscard]] bool is_frozen() const override { return view_change_->is_frozen(); }
+  [[nodiscard]] const std::optional<Decision>& get_decision() const override { return view_change_->get_decision(); }
+  [[nodiscard]] std::vector<int> list_suspected_hosts() const override {
+    const OverlayNode& node = host_.get_overlay(epoch_id_).node;
+    std::vector<int> hosts = node.get_neighbors();
+    std::erase_if(hosts, [&](int host) { return !node.get_detector().is_silent(host_.job_.get_time(), host); });
+    return hosts;
+  }
+
+ private:
+  void fail_calls() {
     host_.job_.trace_event(fmt::format("port {} fails epoch {} of communicator {:x}: {}", host_.command_.port,
-                                       epoch_count_, communicator_id_, cause.message));
-    decision_ = Decision{.code = cause.code};
+                                       epoch_count_, communicator_id_, get_decision()->message));
     for (const auto& [rank, job_rank] : job_ranks_) {
       const auto entry = host_.ranks_.find(job_rank);
       if (entry == host_.ranks_.end() || entry->second.phase != RankPhase::kStepping) continue;
       if (communicator_id_ == 0 || entry->second.subgroup_id == communicator_id_)
         host_.set_phase(job_rank, RankPhase::kRecovering);
     }
-    for (const auto& [index, peer] : neighbors_)
-      host_.job_.send_failure(host_.command_.port, peer.address.port, epoch_id_);
-  }
-  void on_tick(Nanoseconds /*now*/) override {}
-  [[nodiscard]] Nanoseconds get_next_deadline() const override { return kNever; }
-  [[nodiscard]] bool is_frozen() const override { return decision_.has_value(); }
-  [[nodiscard]] const std::optional<Decision>& get_decision() const override { return decision_; }
-  [[nodiscard]] std::vector<int> list_suspected_hosts() const override {
-    std::vector<int> hosts;
-    for (const auto& [index, peer] : neighbors_) {
-      if (!host_.job_.find_host(peer) || host_.job_.is_blocked(peer.address.port, host_.command_.port))
-        hosts.push_back(index);
-    }
-    return hosts;
   }
 
- private:
   SimulatedHost& host_;
   std::uint64_t communicator_id_;
   std::uint16_t offered_port_ = 1;
   std::uint64_t epoch_id_ = 0;
   std::uint64_t epoch_count_ = 0;
   std::map<int, int> job_ranks_;
-  std::map<int, Peer> neighbors_;  // By host index.
-  std::optional<Decision> decision_;
+  std::vector<int> job_hosts_;
+  std::optional<ViewChange> view_change_;
+  bool is_published_ = false;
 };
 
 SimulatedHost::SimulatedHost(SimulatedJob& job, const HostCommand& command)
@@ -136,7 +156,7 @@ void SimulatedHost::assign_ranks(const std::vector<int>& ranks) {
 
 void SimulatedHost::set_phase(int rank, RankPhase phase) {
   Nanoseconds delay_ns = job_.draw_below(phase == RankPhase::kStarting ? kMaxStartDelayNs : kMaxSchedulingDelayNs);
-  if (phase == RankPhase::kStepping) delay_ns = job_.get_settings().timeout_ns;
+  if (phase == RankPhase::kStepping) delay_ns = kCallDeadlineNs;
   if (phase == RankPhase::kAttaching) delay_ns = kNever;
   ranks_.at(rank).phase = phase;
   ranks_.at(rank).wake_time = add_duration(job_.get_time(), delay_ns);
@@ -145,6 +165,11 @@ void SimulatedHost::set_phase(int rank, RankPhase phase) {
 void SimulatedHost::run_rank(int rank) {
   const Nanoseconds now = job_.get_time();
   const RankPhase phase = ranks_.at(rank).phase;
+  if (phase == RankPhase::kStepping) {
+    ranks_.at(rank).wake_time = kNever;
+    core_.get_job().start_view_change(now, {StatusCode::kTimeout});
+    return;
+  }
   set_phase(rank, RankPhase::kAttaching);
   if (phase == RankPhase::kSplitting) {
     core_.on_attach(now, rank, 1, ranks_.at(rank).subgroup_id, job_.get_subgroup());
@@ -162,7 +187,38 @@ void SimulatedHost::run_rank(int rank) {
 }
 
 void SimulatedHost::on_message(const Address& source, Bytes message) {
-  core_.on_message(job_.get_time(), source, decode_fields<FormationMessage>(message).value());
+  const AgentMessage decoded = decode_fields<AgentMessage>(message).value();
+  if (const auto* const datagram = std::get_if<OverlayDatagram>(&decoded)) {
+    if (overlays_.contains(datagram->epoch_id))
+      get_overlay(datagram->epoch_id).node.on_datagram(job_.get_time(), datagram->bytes);
+  } else {
+    core_.on_message(job_.get_time(), source, std::get<FormationMessage>(decoded));
+  }
+}
+
+SimulatedHost::Overlay& SimulatedHost::add_overlay(Nanoseconds now, const Membership& membership,
+                                                   const EpochSettings& settings) {
+  for (auto& [epoch_id, overlay] : overlays_) overlay.node.stop_heartbeats();
+  return overlays_.try_emplace(settings.epoch_id, now, membership, settings).first->second;
+}
+
+SimulatedHost::Overlay& SimulatedHost::get_overlay(std::uint64_t epoch_id) {
+  check_property(overlays_.contains(epoch_id), "a subgroup's hosts were in the job's epoch that formed it");
+  return overlays_.at(epoch_id);
+}
+
+Nanoseconds SimulatedHost::run_overlays(Nanoseconds now) {
+  Nanoseconds deadline = kNever;
+  for (auto& [epoch_id, overlay] : overlays_) {
+    if (now >= overlay.node.get_next_deadline()) {
+      for (OutgoingDatagram& datagram : overlay.node.on_tick(now)) {
+        job_.send_message(command_.port, overlay.membership.hosts[datagram.host].address.port,
+                          encode_fields(AgentMessage(OverlayDatagram{epoch_id, std::move(datagram.bytes)})));
+      }
+    }
+    deadline = std::min(deadline, overlay.node.get_next_deadline());
+  }
+  return deadline;
 }
 
 Nanoseconds SimulatedHost::on_tick() {
@@ -177,8 +233,8 @@ Nanoseconds SimulatedHost::on_tick() {
     communicator.finish(now);
     if (communicator.is_disposable(now)) job_.on_host_exit(command_.port, communicator.get_termination().value());
   }
-  // A real agent wakes for its heartbeats, and so notices a pause.
-  Nanoseconds deadline = std::min(core_.get_next_deadline(), now + kSecondNs / 2);
+  const Nanoseconds overlay_deadline = run_overlays(now);
+  Nanoseconds deadline = std::min(overlay_deadline, core_.get_next_deadline());
   for (const auto& [rank, state] : ranks_) deadline = std::min(deadline, state.wake_time);
   return deadline;
 }
@@ -192,13 +248,6 @@ void SimulatedHost::kill_rank() {
   job_.wake_agent(command_.port);
 }
 
-void SimulatedHost::on_epoch_failed(std::uint64_t epoch_id) {
-  EpochDriver* const epoch = core_.find_epoch(epoch_id);
-  if (epoch == nullptr || epoch->is_frozen()) return;
-  epoch->start_view_change(job_.get_time(), {StatusCode::kTimeout});
-  job_.wake_agent(command_.port);
-}
-
 void SimulatedHost::on_step(bool is_last) {
   for (const auto& [rank, state] : ranks_) set_phase(rank, is_last ? RankPhase::kExiting : RankPhase::kStepping);
   if (is_last) job_.wake_agent(command_.port);
@@ -206,7 +255,9 @@ void SimulatedHost::on_step(bool is_last) {
 
 const Membership* SimulatedHost::find_stepping_epoch() const {
   const auto is_stepping = [](const auto& entry) { return entry.second.phase == RankPhase::kStepping; };
-  const bool can_step = !job_.is_paused(command_.port) && std::ranges::all_of(ranks_, is_stepping);
+  const EpochDriver* const epoch = core_.get_job().get_epoch();
+  const bool can_step = epoch != nullptr && !epoch->is_frozen() && !job_.is_paused(command_.port) &&
+                        std::ranges::all_of(ranks_, is_stepping);
   return can_step && !ranks_.empty() ? core_.get_job().get_epoch_membership() : nullptr;
 }
 
@@ -216,7 +267,7 @@ std::unique_ptr<EpochDriver> SimulatedHost::create_epoch_driver(std::uint64_t co
 
 void SimulatedHost::send_message(const AddressedMessage& message) {
   job_.trace_message(command_.port, message);
-  job_.send_message(command_.port, message.destination.port, encode_fields(message.message));
+  job_.send_message(command_.port, message.destination.port, encode_fields(AgentMessage(message.message)));
 }
 
 void SimulatedHost::refuse_attachment(int job_rank, std::uint64_t /*request_id*/, StatusCode /*code*/,

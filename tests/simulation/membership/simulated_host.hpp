@@ -1,8 +1,9 @@
-// One agent process: the production AgentCore, with models of its supervisor and its rank processes.
+// One agent process: the production AgentCore and view change, with models of its supervisor and its rank processes.
 #pragma once
 
 #include "control_network.hpp"
 #include "protocol/membership/agent_core.hpp"
+#include "protocol/view_change/view_change.hpp"
 
 namespace rankscan::protocol {
 
@@ -22,8 +23,6 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   void on_message(const Address& source, Bytes message) override;
   Nanoseconds on_tick() override;
   void kill_rank();
-  // Another host's view change for this epoch has arrived.
-  void on_epoch_failed(std::uint64_t epoch_id);
   // All ranks of the job have completed a call. After the last one they exit.
   void on_step(bool is_last);
 
@@ -44,6 +43,18 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
     std::uint64_t subgroup_id = 0;
   };
 
+  struct Overlay {
+    Overlay(Nanoseconds now, const Membership& epoch, const EpochSettings& settings)
+        : membership(epoch), node(now, settings) {}
+
+    const Membership& membership;
+    OverlayNode node;
+  };
+
+  Overlay& add_overlay(Nanoseconds now, const Membership& membership, const EpochSettings& settings);
+  Overlay& get_overlay(std::uint64_t epoch_id);
+  // Returns their next deadline.
+  Nanoseconds run_overlays(Nanoseconds now);
   [[nodiscard]] AgentCoreOptions make_core_options() const;
   void set_phase(int rank, RankPhase phase);
   void run_rank(int rank);
@@ -60,6 +71,7 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   Peer self_;
   std::vector<int> initial_ranks_;
   std::map<int, Rank> ranks_;
+  std::map<std::uint64_t, Overlay> overlays_;  // By the identifier of the job's epoch.
   AgentCore core_;
 };
 

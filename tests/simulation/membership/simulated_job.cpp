@@ -68,13 +68,6 @@ std::shared_ptr<const Membership> SimulatedJob::record_membership(Membership mem
   return stored;
 }
 
-void SimulatedJob::send_failure(std::uint16_t source, std::uint16_t destination, std::uint64_t epoch_id) {
-  if (is_blocked(source, destination)) return;
-  schedule_event(get_model().latency_ns, [this, destination, epoch_id] {
-    if (hosts_.contains(destination) && !is_paused(destination)) hosts_[destination]->on_epoch_failed(epoch_id);
-  });
-}
-
 // A call needs a chain of messages through all hosts, and back.
 bool SimulatedJob::is_connected(const Membership& epoch) const {
   return std::ranges::adjacent_find(epoch.hosts, [this](const Peer& first, const Peer& second) {

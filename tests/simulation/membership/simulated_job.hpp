@@ -56,7 +56,6 @@ class SimulatedJob : public ControlNetwork {
   // For SimulatedHost.
   std::shared_ptr<const Membership> record_membership(Membership membership);
   void record_event(std::uint64_t identifier, const std::string& message) { events_[identifier] = message; }
-  void send_failure(std::uint16_t source, std::uint16_t destination, std::uint64_t epoch_id);
   void on_host_exit(std::uint16_t port, const TerminationReason& reason);
   void trace_message(std::uint16_t source, const AddressedMessage& message) const;
   void trace_event(std::string_view description) const;
@@ -67,8 +66,8 @@ class SimulatedJob : public ControlNetwork {
 
   JobSettings settings_;
   std::vector<int> subgroup_;
-  std::map<std::uint16_t, std::shared_ptr<SimulatedHost>> hosts_;
   std::map<MembershipVersion, std::shared_ptr<const Membership>> memberships_;
+  std::map<std::uint16_t, std::shared_ptr<SimulatedHost>> hosts_;
   std::set<std::pair<std::uint64_t, std::uint64_t>> job_generations_;
   const Membership* latest_membership_ = nullptr;
   const Membership* stepped_epoch_ = nullptr;
