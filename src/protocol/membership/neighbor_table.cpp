@@ -70,9 +70,9 @@ void NeighborTable::renew_attachments(Nanoseconds now, bool needs_coordinator) {
   int missing_count = std::min(kAttachmentCount, static_cast<int>(membership_.hosts.size()));
   for (const auto& [host_id, attachment] : attachments_) {
     const bool is_recent = now - attachment.message_time < 2 * options_.get_max_poll_interval();
-    if (!is_recent || missing_count == 0 || !membership_.find_host(host_id)) continue;
+    if (!is_recent || missing_count == 0) continue;
     outbox_.emplace_back(attachment.peer, Query{needs_coordinator});
-    // Replacements that are attached only to one another would never find the members.
+    // Spares and replacements that are attached only to one another would never find the members.
     if (membership_.find_member(attachment.peer)) --missing_count;
   }
   for (; missing_count > 0; --missing_count) {

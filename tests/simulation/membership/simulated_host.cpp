@@ -80,7 +80,8 @@ class SimulatedHost::Driver final : public EpochDriver {
     const bool should_split = communicator_id_ == 0 && std::ranges::count(host_.job_.get_subgroup(), job_rank) > 0;
     if (should_split) host_.ranks_.at(job_rank).subgroup_id = epoch_id_;
     host_.set_phase(job_rank, should_split ? RankPhase::kSplitting : RankPhase::kStepping);
-    if (is_published_) host_.set_phase(job_rank, RankPhase::kRecovering);
+    if (is_published_ || host_.core_.get_job().get_epoch()->get_decision())
+      host_.set_phase(job_rank, RankPhase::kRecovering);
   }
   void on_rank_closed(Nanoseconds /*now*/, int /*rank*/) override {}
   void start_view_change(Nanoseconds now, const Cause& cause) override { view_change_->start(now, cause); }
