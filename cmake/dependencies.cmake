@@ -11,5 +11,10 @@ else()
   find_package(fmt REQUIRED)
 endif()
 
+# spdlog is used without its compiled library, which Debian ships only as a shared one.
+find_path(RANKSCAN_SPDLOG_DIRECTORY spdlog/logger.h REQUIRED)
+include_directories(SYSTEM ${RANKSCAN_SPDLOG_DIRECTORY})
+find_library(RANKSCAN_EVENT_LIBRARY NAMES libevent.a event REQUIRED)
+
 # Optional, and for x86-64 only. The static library contributes just its AES-GCM code.
 find_library(RANKSCAN_IPSEC_MB_LIBRARY libIPSec_MB.a)

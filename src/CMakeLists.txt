@@ -1,7 +1,7 @@
 include(${PROJECT_SOURCE_DIR}/cmake/layers.cmake)
 
 add_layer(base fmt::fmt PkgConfig::xxhash)
-add_layer(system rankscan_base Threads::Threads)
+add_layer(system rankscan_base nlohmann_json::nlohmann_json Threads::Threads)
 add_layer(operators rankscan_base)
 add_layer(plan rankscan_base)
 add_layer(protocol rankscan_plan rankscan_operators)
@@ -13,7 +13,7 @@ add_layer(loop rankscan_system nlohmann_json::nlohmann_json)
 target_link_libraries(rankscan_loop INTERFACE $<LINK_ONLY:rankscan_rank>)
 add_layer(c_api)
 add_layer(agent rankscan_job)
-add_layer(launcher rankscan_agent)
+add_layer(launcher rankscan_agent ${RANKSCAN_EVENT_LIBRARY})
 
 if(RANKSCAN_IPSEC_MB_LIBRARY)
   set_source_files_properties(transport/vaes_aead.cpp PROPERTIES COMPILE_DEFINITIONS RANKSCAN_HAS_IPSEC_MB)

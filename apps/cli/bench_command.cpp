@@ -13,6 +13,7 @@
 #include "cli/launch_options.hpp"
 #include "cli/worker_job.hpp"
 #include "common/process_metrics.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -86,7 +87,7 @@ int run_worker(const BenchOptions& options) {
   }
   print_result(options, result);
   if (!result.is_verified) {
-    fmt::print(stderr, "rankscan: error: the results differ from the sequential fold\n");
+    print_diagnostic("error: the results differ from the sequential fold");
   }
   return result.is_verified ? EXIT_SUCCESS : EXIT_FAILURE;
 }

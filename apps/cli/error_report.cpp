@@ -5,12 +5,16 @@
 #include <new>
 
 #include "rankscan/status.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::cli {
 
 void print_error(const std::exception& error) {
-  const bool is_out_of_memory = dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
-  std::fprintf(stderr, "rankscan: error: %s\n", is_out_of_memory ? "out of memory" : error.what());
+  if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr) {
+    std::fputs("rankscan: error: out of memory\n", stderr);  // Logging would allocate.
+  } else {
+    print_diagnostic(std::string("error: ") + error.what());
+  }
 }
 
 int get_exit_status(const std::exception& error) {

@@ -8,6 +8,7 @@
 #include "cli/integer_range.hpp"
 #include "replay/generator.hpp"
 #include "replay/input/text.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -95,7 +96,7 @@ void add_event_options(CLI::App& command, CLI::App& source_group, replay::InputC
       ->transform(event_count_range)
       ->type_name("COUNT");
   add_csv_options(command, files.csv, generate);
-  files.on_notice = [](std::string_view notice) { fmt::print(stderr, "rankscan: {}\n", notice); };
+  files.on_notice = [](std::string_view notice) { print_diagnostic(notice); };
 }
 
 }  // namespace rankscan::cli

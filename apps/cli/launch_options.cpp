@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "cli/integer_range.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -142,6 +143,13 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
                      "Time limit of connect, split and recover (default: 1min, or 5min with --nodes)");
   command.add_option("--trace", options.trace_file, "Write a Perfetto timeline of calls, rounds and recoveries")
       ->type_name("FILE");
+  command.add_option("--metrics", options.metrics_address, "Serve Prometheus metrics, without authentication")
+      ->type_name("HOST:PORT");
+  command
+      .add_option_function<std::string>(
+          "--log-format", [](const std::string& format) { ::setenv(kLogFormatVariable, format.c_str(), 1); },
+          "Print rankscan's own messages with timestamps")
+      ->check(CLI::IsMember({"text", "json"}));
   command.add_option("--max-restarts", options.max_restarts, "Restarts of each rank after a signal or a crash")
       ->transform(make_integer_range(0))
       ->capture_default_str();

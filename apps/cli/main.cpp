@@ -16,6 +16,7 @@
 #include "cli/records_command.hpp"
 #include "cli/replay_command.hpp"
 #include "cli/run_command.hpp"
+#include "cli/status_command.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -58,6 +59,7 @@ int run_command(int argc, char** argv) {
   add_run_command(app, exit_status);
   add_bench_command(app, exit_status);
   add_replay_command(app, exit_status);
+  add_status_command(app);
   add_convert_command(app);
   add_records_command(app);
   add_plan_command(app);

@@ -13,6 +13,7 @@
 #include "replay/input/symbol_table.hpp"
 #include "replay/job_size.hpp"
 #include "replay/output/output_options.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -45,8 +46,8 @@ void check_output_paths(const ReplayInputOptions& options, const LaunchOptions& 
 void report_second_copies(const replay::ShardReader& shards) {
   const std::vector<std::string> messages = shards.check_second_copies();
   if (!messages.empty()) {
-    fmt::print(stderr, "rankscan: warning: this host cannot take over {} of the ranks that it backs up: {}\n",
-               messages.size(), messages.front());
+    print_diagnostic(fmt::format("warning: this host cannot take over {} of the ranks that it backs up: {}",
+                                 messages.size(), messages.front()));
   }
 }
 

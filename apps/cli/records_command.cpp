@@ -11,6 +11,7 @@
 #include "cli/integer_range.hpp"
 #include "replay/output/record_csv.hpp"
 #include "replay/output/record_reader.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -62,8 +63,8 @@ void print_records(const RecordsOptions& options, replay::RecordReader& reader) 
   const replay::Snapshot& snapshot = reader.get_snapshot();
   const std::vector<bool> is_selected = select_books(options, reader.get_labels(), snapshot.books.size());
   if (snapshot.step < reader.get_step_count()) {
-    fmt::print(stderr, "rankscan: the run is unfinished; {} of its {} steps are saved\n", snapshot.step,
-               reader.get_step_count());
+    print_diagnostic(
+        fmt::format("the run is unfinished; {} of its {} steps are saved", snapshot.step, reader.get_step_count()));
   }
   const replay::RecordCsvFormatter formatter(reader.get_labels());
   std::string text = options.is_binary ? "" : formatter.get_header();

@@ -15,6 +15,7 @@
 #include "replay/sequential_replay.hpp"
 #include "replay/worker/replay_monitor.hpp"
 #include "replay/worker/replay_report.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -46,7 +47,7 @@ void verify_result(const replay::ReplayConfig& config, nlohmann::ordered_json& r
   for (const auto& [key, value] : expected.items()) {
     if (result.at(key) != value) {
       result["verified"] = false;
-      fmt::print(stderr, "rankscan: error: the sequential replay has another {}: {}\n", key, replay::dump_json(value));
+      print_diagnostic(fmt::format("error: the sequential replay has another {}: {}", key, replay::dump_json(value)));
     }
   }
 }
@@ -78,18 +79,18 @@ int run_replay(ReplayOptions options) {
   // A result is written only when the replay is complete and saved, so a later failure of a rank does not void it.
   const std::string result = monitor.read_result();
   if (monitor.get_progress().is_stopped) {
-    fmt::print(stderr, "rankscan: SIGTERM stopped the replay after {} of {} steps{}\n",
-               monitor.get_progress().step_count.load(), config.step_count,
-               config.output_directory.empty() ? "" : ", which are saved; continue it with --resume");
+    print_diagnostic(fmt::format(
+        "SIGTERM stopped the replay after {} of {} steps{}", monitor.get_progress().step_count.load(),
+        config.step_count, config.output_directory.empty() ? "" : ", which are saved; continue it with --resume"));
     return 128 + SIGTERM;
   }
   if (result.empty() && job_status == EXIT_SUCCESS && options.launch.node_count > 0) {
-    fmt::print(stderr, "rankscan: the job ended while this host was a spare; the hosts with ranks have its result\n");
+    print_diagnostic("the job ended while this host was a spare; the hosts with ranks have its result");
     return EXIT_SUCCESS;
   }
   if (result.empty()) {
-    fmt::print(stderr, "rankscan: error: the replay stopped after {} of {} steps\n",
-               monitor.get_progress().step_count.load(), config.step_count);
+    print_diagnostic(fmt::format("error: the replay stopped after {} of {} steps",
+                                 monitor.get_progress().step_count.load(), config.step_count));
     return job_status == EXIT_SUCCESS ? EXIT_FAILURE : job_status;
   }
   return report_result(options, nlohmann::ordered_json::parse(result));

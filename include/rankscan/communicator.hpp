@@ -44,6 +44,8 @@ class RANKSCAN_EXPORT Communicator {
   [[nodiscard]] std::chrono::nanoseconds get_timeout() const noexcept;
   [[nodiscard]] Statistics get_statistics() const noexcept;
   void reset_statistics() noexcept;
+  // For `rankscan status` and --metrics. Call it on every rank; it does not communicate. StepLoop calls it.
+  void report_progress(std::uint64_t completed_step_count, std::uint64_t step_count) noexcept;
   // The algorithm of the latest call, as `--algorithm` spells it.
   [[nodiscard]] std::string get_algorithm_name() const;
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "system/clock.hpp"
+#include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 #include "system/timespec.hpp"
 #include "transport/keys.hpp"
@@ -81,9 +82,7 @@ Agent::Agent(AgentOptions options)
                },
                [this](int job_rank, pid_t process) { on_disconnect(job_rank, process); }}),
       socket_(options_, {[this](std::uint64_t epoch_id) { return find_receiver(epoch_id); },
-                         [this](const auto& source, const auto& message) {
-                           core_.on_message(get_monotonic_time(), source, message);
-                         }}),
+                         [this](const auto& source, const auto& message) { on_control_message(source, message); }}),
       resources_{options_, server_, assign_host_cores(options_, options_.local_rank_count)},
       core_(make_core_options(options_, resources_.cores), *this) {
   for (const int job_rank : options_.local_ranks) core_.add_rank(job_rank);
@@ -91,7 +90,7 @@ Agent::Agent(AgentOptions options)
 
 void Agent::run_once(Nanoseconds deadline, int wake_descriptor) {
   deadline = std::min({deadline, socket_.get_next_deadline(), core_.get_next_deadline(), resolver_.get_next_deadline(),
-                       resources_.overlays.get_next_deadline()});
+                       resources_.overlays.get_next_deadline(), status_.get_next_deadline()});
   for (const auto& [job_rank, rank] : disconnected_ranks_) deadline = std::min(deadline, rank.report_time);
   const timespec timeout = to_timespec(deadline - get_monotonic_time());
   std::array<pollfd, 3> sources = {
@@ -118,11 +117,21 @@ void Agent::on_tick() {
   }
   core_.on_tick(now);
   resources_.overlays.on_tick(now);
+  status_.on_tick(now);
 
   const std::optional<std::string> mismatch = socket_.describe_mismatch();
   if (mismatch && !core_.get_job().get_epoch() && !std::exchange(has_reported_mismatch_, true)) {
     print_diagnostic("warning: " + *mismatch);
   }
+}
+
+void Agent::on_control_message(const protocol::Address& source, const ControlMessage& message) {
+  const Nanoseconds now = get_monotonic_time();
+  if (const auto* const formation = std::get_if<protocol::FormationMessage>(&message))
+    core_.on_message(now, source, *formation);
+  if (const auto* const status = std::get_if<protocol::StatusMessage>(&message)) status_.on_message(now, *status);
+  if (const auto* const request = std::get_if<protocol::StatusRequest>(&message))
+    status_.on_request(now, source, *request);
 }
 
 // After a takeover, the first host keeps looking for a rendezvous host that returns at another address.

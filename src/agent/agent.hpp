@@ -5,6 +5,7 @@
 #include "agent/agent_socket.hpp"
 #include "agent/epoch_resources.hpp"
 #include "agent/rendezvous_resolver.hpp"
+#include "agent/status_service.hpp"
 #include "protocol/membership/agent_core.hpp"
 
 namespace rankscan::runtime {
@@ -39,6 +40,7 @@ class Agent final : private protocol::AgentPlatform {
     return core_.get_job().get_formation().get_membership().get();
   }
 
+  [[nodiscard]] protocol::JobReport make_local_report(Nanoseconds now) const { return status_.make_local_report(now); }
   // The first termination on any host, or the first that is a failure.
   [[nodiscard]] std::optional<protocol::TerminationReason> get_termination() const;
   [[nodiscard]] bool is_view_change_pending() const;
@@ -64,6 +66,7 @@ class Agent final : private protocol::AgentPlatform {
   void on_message(int job_rank, const CancelRequest& request);
   void on_message(int job_rank, const FailureNotice& notice);
   void on_message(int job_rank, const CloseNotice& notice);
+  void on_control_message(const protocol::Address& source, const ControlMessage& message);
   void on_disconnect(int job_rank, pid_t process);
   void on_tick();
   void add_foreign_rank(int job_rank);
@@ -73,7 +76,9 @@ class Agent final : private protocol::AgentPlatform {
   [[nodiscard]] bool is_foreign() const { return options_.host_count == 0; }
 
   std::unique_ptr<protocol::EpochDriver> create_epoch_driver(std::uint64_t communicator_id, int rank_count) override;
-  void send_message(const protocol::AddressedMessage& message) override { socket_.send(message); }
+  void send_message(const protocol::AddressedMessage& message) override {
+    socket_.send(message.destination, message.message);
+  }
   void refuse_attachment(int job_rank, std::uint64_t request_id, StatusCode code, const std::string& message) override;
   void report_event(std::uint64_t identifier, const std::string& message) override;
   [[nodiscard]] std::optional<protocol::NetworkProblem> find_network_problem() const override;
@@ -84,6 +89,7 @@ class Agent final : private protocol::AgentPlatform {
   HostResources resources_;
   RendezvousResolver resolver_{options_.job.rendezvous};
   protocol::AgentCore core_;
+  StatusService status_{options_, socket_, core_.get_job()};
   // Ranks whose connection has ended, with the time until which their exit status may still arrive.
   std::map<int, DisconnectedRank> disconnected_ranks_;
   std::map<int, std::vector<int>> foreign_rank_cores_;

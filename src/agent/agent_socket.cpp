@@ -61,22 +61,23 @@ void AgentSocket::deliver(std::optional<std::uint64_t> epoch_id, const protocol:
     EpochReceiver* const epoch = handlers_.find_receiver(*epoch_id);
     if (epoch != nullptr) epoch->on_datagram(get_monotonic_time(), plaintext);
   } else if (const auto bytes = reassembler_.add_fragment(plaintext)) {
-    if (const auto message = decode_fields<protocol::FormationMessage>(*bytes)) {
+    if (const auto message = decode_fields<ControlMessage>(*bytes)) {
       handlers_.on_message(source, *message);
     }
   }
 }
 
-void AgentSocket::send(const protocol::AddressedMessage& message) {
+void AgentSocket::send(const protocol::Address& destination, const ControlMessage& message) {
+  const auto* const formation = std::get_if<protocol::FormationMessage>(&message);
   std::uint32_t payload_bytes = kSafePayloadBytes;
   // A large ping measures the datagrams that calls will use.
-  if (const auto* ping = std::get_if<protocol::Ping>(&message.message.body);
+  if (const auto* ping = formation != nullptr ? std::get_if<protocol::Ping>(&formation->body) : nullptr;
       ping != nullptr && !ping->padding.empty()) {
-    payload_bytes = std::min(get_max_payload_bytes(message.destination), transport::kMaxUdpPayloadBytes);
+    payload_bytes = std::min(get_max_payload_bytes(destination), transport::kMaxUdpPayloadBytes);
   }
   for (const auto& fragment :
-       split_into_fragments(encode_fields(message.message), payload_bytes - transport::kControlOverheadBytes)) {
-    channel_.send(message.destination, fragment);
+       split_into_fragments(encode_fields(message), payload_bytes - transport::kControlOverheadBytes)) {
+    channel_.send(destination, fragment);
   }
 }
 

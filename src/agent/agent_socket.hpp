@@ -1,4 +1,4 @@
-// The agent's UDP socket. It carries the formation messages and the epoch datagrams of all communicators.
+// The agent's UDP socket. It carries the control messages and the epoch datagrams of all communicators.
 #pragma once
 
 #include <functional>
@@ -7,11 +7,16 @@
 #include "agent/agent_options.hpp"
 #include "base/fragments.hpp"
 #include "protocol/membership/formation_messages.hpp"
+#include "protocol/status/status_messages.hpp"
 #include "transport/control_channel.hpp"
 
 namespace rankscan::runtime {
 
 class EpochReceiver;
+
+// Sealed with the job key.
+using ControlMessage = std::variant<protocol::FormationMessage, protocol::StatusMessage, protocol::StatusRequest,
+                                    protocol::StatusResponse>;
 
 // Of the path to `peer`, or UINT32_MAX if this host has no route to it.
 std::uint32_t get_max_payload_bytes(const protocol::Address& peer);
@@ -20,14 +25,14 @@ class AgentSocket {
  public:
   struct Handlers {
     std::function<EpochReceiver*(std::uint64_t epoch_id)> find_receiver;  // May return null.
-    std::function<void(const protocol::Address& source, const protocol::FormationMessage& message)> on_message;
+    std::function<void(const protocol::Address& source, const ControlMessage& message)> on_message;
   };
 
   AgentSocket(const AgentOptions& options, Handlers handlers);
 
   // Delivers a bounded number of received datagrams, and those whose emulated delay has ended.
   void receive();
-  void send(const protocol::AddressedMessage& message);
+  void send(const protocol::Address& destination, const ControlMessage& message);
 
   [[nodiscard]] Nanoseconds get_next_deadline() const { return delayed_.empty() ? kNever : delayed_.begin()->first; }
   [[nodiscard]] std::optional<std::string> describe_mismatch() const { return channel_.describe_mismatch(); }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "agent/epoch_setup.hpp"
+#include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 
 namespace rankscan::runtime {
@@ -108,7 +109,7 @@ void EpochResources::on_tick(Nanoseconds now) {
     host_.options.report_failure(epoch_->get_config().settings.epoch_id + static_cast<int>(decision->code),
                                  fmt::format("{}: {}", get_code_name(decision->code), decision->message));
   }
-  if (is_monitored()) monitor_->on_tick(now, epoch_->get_control());
+  if (is_monitored()) monitor_->on_tick(now, *epoch_);
 }
 
 Nanoseconds EpochResources::get_next_deadline() const {

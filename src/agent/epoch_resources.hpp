@@ -41,6 +41,9 @@ class EpochResources final : public protocol::EpochDriver {
   }
   [[nodiscard]] std::vector<int> list_suspected_hosts() const override { return epoch_->list_silent_hosts(); }
 
+  [[nodiscard]] protocol::HostActivity describe_activity() const {
+    return monitor_ ? monitor_->describe_activity() : protocol::HostActivity();
+  }
   // Null without an epoch.
   [[nodiscard]] HostEpoch* get_epoch() const { return epoch_.get(); }
 

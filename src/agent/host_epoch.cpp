@@ -4,6 +4,8 @@
 
 #include "system/clock.hpp"
 
+#include "system/polling.hpp"
+
 namespace rankscan::runtime {
 namespace {
 
@@ -66,6 +68,12 @@ std::vector<int> HostEpoch::list_silent_hosts() const {
   std::vector<int> hosts = node.get_neighbors();
   std::erase_if(hosts, [&](int host) { return !node.get_detector().is_silent(now, host); });
   return hosts;
+}
+
+bool HostEpoch::is_waiting_for_peers() const {
+  const auto has_unread_datagram = [](const FileDescriptor& socket) { return wait_until_readable(socket.get(), 0); };
+  return config_.settings.host_count > 1 && control_.are_all_ranks_blocked() &&
+         std::ranges::none_of(endpoint_sockets_, has_unread_datagram);
 }
 
 std::vector<int> HostEpoch::get_descriptors(std::size_t local_endpoint) const {

@@ -36,6 +36,8 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   [[nodiscard]] const std::optional<protocol::Decision>& get_decision() const { return view_change_.get_decision(); }
   [[nodiscard]] const protocol::EpochConfig& get_config() const { return config_; }
   [[nodiscard]] const protocol::HostControl& get_control() const { return control_; }
+  // The ranks can do nothing until a message from another host arrives.
+  [[nodiscard]] bool is_waiting_for_peers() const;
   // The overlay neighbors whose heartbeats are overdue, as hosts of the job.
   [[nodiscard]] std::vector<int> list_silent_hosts() const;
   // The shared memory, then the socket if there is one. `local_endpoint` counts this host's endpoints.

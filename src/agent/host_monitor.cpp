@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "system/process_info.hpp"
@@ -11,6 +12,7 @@ namespace rankscan::runtime {
 namespace {
 
 constexpr Nanoseconds kBalancingIntervalNs = 10'000'000;
+constexpr double kBusyTimeConstantNs = 2e9;
 constexpr double kStragglerIntervalNs = 50e6;  // For each agent that shares a core.
 
 }  // namespace
@@ -31,8 +33,12 @@ HostMonitor::HostMonitor(const protocol::EpochConfig& config, int local_rank_cou
   }
 }
 
-void HostMonitor::on_tick(Nanoseconds now, const protocol::HostControl& control) {
+void HostMonitor::on_tick(Nanoseconds now, const HostEpoch& epoch) {
   if (now < get_next_deadline()) return;
+  // If this agent did not run in time, the host was paused or overloaded.
+  if (sample_time_ != 0 && now - sample_time_ > 2 * interval_ns_) record_busy_time(now - get_next_deadline(), true);
+  record_busy_time(interval_ns_, !epoch.is_waiting_for_peers());
+  const protocol::HostControl& control = epoch.get_control();
   const protocol::ProgressSample sample = control.sample_progress();
   // A longer interval is a recovery, or a pause of this agent.
   stragglers_.record_sample(sample, std::min(now - std::exchange(sample_time_, now), 2 * interval_ns_));
@@ -46,6 +52,23 @@ void HostMonitor::on_tick(Nanoseconds now, const protocol::HostControl& control)
     rank = std::lower_bound(rank, sample.late_ranks.end(), endpoint_.get_first_rank(lane + 1));
   }
   if (balancer_->record_sample(now, sample.step, late_lanes) || is_placement_stale_) apply_placement(control);
+}
+
+void HostMonitor::record_busy_time(Nanoseconds duration_ns, bool is_busy) {
+  const double weight = -std::expm1(-static_cast<double>(duration_ns) / kBusyTimeConstantNs);
+  busy_weight_ = std::lerp(busy_weight_, is_busy ? 1.0 : 0.0, weight);
+  total_weight_ = std::lerp(total_weight_, 1.0, weight);
+}
+
+protocol::HostActivity HostMonitor::describe_activity() const {
+  protocol::HostActivity activity;
+  if (total_weight_ > 0)
+    activity.busy_percent = static_cast<std::uint8_t>(std::lround(100 * busy_weight_ / total_weight_));
+  if (const auto straggler = stragglers_.find_costliest_rank()) {
+    activity.late_rank = straggler->rank;
+    activity.late_percent = static_cast<std::uint8_t>(straggler->cost_percent);
+  }
+  return activity;
 }
 
 Nanoseconds HostMonitor::read_lane_cpu_time(int lane) const {

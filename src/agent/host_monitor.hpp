@@ -5,9 +5,11 @@
 #include <optional>
 
 #include "agent/core_balancer.hpp"
+#include "agent/host_epoch.hpp"
 #include "agent/placement.hpp"
 #include "agent/rank_server.hpp"
 #include "agent/straggler_log.hpp"
+#include "protocol/status/status_messages.hpp"
 
 namespace rankscan::runtime {
 
@@ -17,14 +19,20 @@ class HostMonitor {
   HostMonitor(const protocol::EpochConfig& config, int local_rank_count, const HostCores& cores,
               const RankServer& server);
 
-  void on_tick(Nanoseconds now, const protocol::HostControl& control);
+  void on_tick(Nanoseconds now, const HostEpoch& epoch);
   // Restarted ranks have bound themselves to their lane's core, and the new shared memory has no flags.
-  void on_new_epoch() { is_placement_stale_ = true; }
+  void on_new_epoch() {
+    is_placement_stale_ = true;
+    sample_time_ = 0;
+  }
 
   [[nodiscard]] Nanoseconds get_next_deadline() const { return sample_time_ + interval_ns_; }
   [[nodiscard]] std::string format_summary() const { return stragglers_.format_summary(); }
+  // Sets the busy share and the late rank.
+  [[nodiscard]] protocol::HostActivity describe_activity() const;
 
  private:
+  void record_busy_time(Nanoseconds duration_ns, bool is_busy);
   [[nodiscard]] Nanoseconds read_lane_cpu_time(int lane) const;
   void apply_placement(const protocol::HostControl& control);
 
@@ -36,7 +44,10 @@ class HostMonitor {
   std::map<int, int> migrated_ranks_;     // The lane on whose core each runs.
   bool is_placement_stale_ = false;
   Nanoseconds interval_ns_;
-  Nanoseconds sample_time_ = 0;
+  Nanoseconds sample_time_ = 0;  // 0 before the first sample of an epoch.
+  // Exponentially decaying sums of the busy time and of all time.
+  double busy_weight_ = 0;
+  double total_weight_ = 0;
 };
 
 }  // namespace rankscan::runtime

@@ -7,6 +7,7 @@
 #include "base/field_codec.hpp"
 #include "job/agent_start.hpp"
 #include "job/environment.hpp"
+#include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 
 namespace rankscan::runtime {

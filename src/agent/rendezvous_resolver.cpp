@@ -6,6 +6,7 @@
 
 #include "base/duration.hpp"
 #include "system/clock.hpp"
+#include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 #include "transport/address.hpp"
 

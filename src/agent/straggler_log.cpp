@@ -26,14 +26,22 @@ void StragglerLog::record_sample(const protocol::ProgressSample& sample, Nanosec
     ++record.sample_count;
     record.cost_ns += interval_ns / late_count;
     if (std::exchange(record.latest_step, sample.step) != sample.step) ++record.step_count;
+    if (!costliest_rank_ || record.cost_ns > records_.at(*costliest_rank_).cost_ns) costliest_rank_ = rank;
   }
+}
+
+bool StragglerLog::is_noticeable(const Record& record) const {
+  return record.sample_count >= kMinSampleCount && record.cost_ns >= elapsed_ns_ / 100 * kMinCostPercent;
+}
+
+std::optional<StragglerLog::Straggler> StragglerLog::find_costliest_rank() const {
+  if (!costliest_rank_ || !is_noticeable(records_.at(*costliest_rank_))) return std::nullopt;
+  return Straggler{*costliest_rank_, records_.at(*costliest_rank_).cost_ns * 100 / elapsed_ns_};
 }
 
 std::string StragglerLog::format_summary() const {
   std::vector<std::pair<int, Record>> ranked(records_.begin(), records_.end());
-  std::erase_if(ranked, [&](const auto& item) {
-    return item.second.sample_count < kMinSampleCount || item.second.cost_ns < elapsed_ns_ / 100 * kMinCostPercent;
-  });
+  std::erase_if(ranked, [&](const auto& item) { return !is_noticeable(item.second); });
   if (ranked.empty()) return {};
   std::ranges::sort(ranked, std::greater<>(), [](const auto& item) { return item.second.cost_ns; });
   ranked.resize(std::min(ranked.size(), kMaxNamedRankCount));

@@ -19,6 +19,13 @@ class StragglerLog {
   // Names the ranks that cost the most. Empty if no rank cost a noticeable part of the run.
   [[nodiscard]] std::string format_summary() const;
 
+  struct Straggler {
+    int rank = 0;
+    std::int64_t cost_percent = 0;
+  };
+  // The first rank of the summary.
+  [[nodiscard]] std::optional<Straggler> find_costliest_rank() const;
+
  private:
   struct Record {
     Nanoseconds cost_ns = 0;
@@ -27,9 +34,12 @@ class StragglerLog {
     protocol::Step latest_step = 0;
   };
 
+  [[nodiscard]] bool is_noticeable(const Record& record) const;
+
   int local_rank_count_;
   Nanoseconds elapsed_ns_ = 0;
   std::map<int, Record> records_;
+  std::optional<int> costliest_rank_;
 };
 
 }  // namespace rankscan::runtime

@@ -43,6 +43,7 @@ struct LaunchOptions {
   std::string key_file;
 
   std::string trace_file;
+  std::string metrics_address;  // HOST:PORT, or empty.
 
   int core_count = 0;  // The cores that a host uses. 0 for all of its affinity mask.
   bool is_pinning_disabled = false;

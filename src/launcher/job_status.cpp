@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 #include "system/system_error.hpp"
 

@@ -13,6 +13,7 @@
 #include "job/trace_writer.hpp"
 #include "launcher/supervisor.hpp"
 #include "system/clock.hpp"
+#include "system/diagnostic.hpp"
 #include "system/polling.hpp"
 #include "system/process_info.hpp"
 #include "system/system_error.hpp"
@@ -124,6 +125,7 @@ class Launcher {
                                               : protocol::Address{};
   std::shared_ptr<JobStatus> job_status_ = JobStatus::create();
   std::optional<TraceFile> trace_;
+  FileDescriptor metrics_listener_;
   SignalSource signals_;
   std::vector<Host> hosts_;
   std::map<pid_t, std::size_t> hosts_by_process_;
@@ -142,6 +144,7 @@ Launcher::Launcher(LaunchOptions options, RankCommand command)
   ::getrlimit(RLIMIT_NOFILE, &command_.descriptor_limit);
   raise_descriptor_limit(count_required_descriptors(options_), fmt::format("{} ranks", options_.rank_count));
   bind_networks();
+  if (!options_.metrics_address.empty()) metrics_listener_ = listen_for_metrics(options_.metrics_address);
   command_.environment.push_back(fmt::format("RANKSCAN_LAUNCH_ID={:016x}", transport::generate_random_id()));
   if (!options_.trace_file.empty()) {
     // Machines have their own clocks and may share a file system, so each writes its own file.
@@ -235,6 +238,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
                          .listener = listen_on_unix_socket(socket_name)},
                         std::move(command_), *job_status_, signals_, launcher, host.restart_count);
   if (host.termination) supervisor.abandon_host(*host.termination);
+  if (index == 0 && metrics_listener_.is_open()) supervisor.serve_metrics(metrics_listener_.get());
   supervisor.run();
 }
 

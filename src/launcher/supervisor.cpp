@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include "system/clock.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::runtime {
 namespace {
@@ -47,9 +48,10 @@ void Supervisor::run() {
   while (true) {
     while (const std::optional<int> signal = signals_.read_signal()) on_signal(*signal);
     check_job_failure();
-    if (hang_policy_.begin_sample(get_monotonic_time())) {
+    if (const Nanoseconds now = get_monotonic_time(); hang_policy_.begin_sample(now)) {
       job_status_.record_agent_activity(agent_index_, AgentActivity::kRunning);
       kill_hung_ranks();
+      status_reporter_.publish_report(now, agent_.make_local_report(now));
     }
     if (const auto ranks = agent_.take_rank_change()) assign_ranks(*ranks);
     spawn_pending_ranks();

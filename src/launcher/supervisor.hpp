@@ -10,6 +10,7 @@
 #include "launcher/job_status.hpp"
 #include "launcher/rank_spawner.hpp"
 #include "launcher/signal_source.hpp"
+#include "launcher/status_reporter.hpp"
 #include "system/clock.hpp"
 #include "system/process_info.hpp"
 
@@ -31,6 +32,7 @@ class Supervisor {
 
   // Starts no rank, and only tells the other hosts that this one has failed permanently.
   void abandon_host(const protocol::TerminationReason& termination);
+  void serve_metrics(int listener) { status_reporter_.serve_metrics(listener); }
   // Returns once all ranks have ended and no other host needs the agent.
   void run();
 
@@ -68,6 +70,7 @@ class Supervisor {
   std::map<pid_t, int> ranks_by_process_;
   RankSpawner spawner_;
   Agent agent_;
+  StatusReporter status_reporter_{job_status_};
   bool is_terminating_ = false;  // By a signal to the launcher. The other hosts then wait for a replacement.
   bool is_abandoned_ = false;
   bool has_job_failed_ = false;

@@ -162,6 +162,7 @@ void BatchPipeline::handle_storage_signals(std::uint64_t signals) {
 [[gnu::hot]] void BatchPipeline::report_progress() {
   // Steps that run again only to restore lost output are no progress.
   context_.progress.step_count = std::max(context_.progress.step_count, applier_.get_applied_step_count());
+  context_.communicator.report_progress(context_.progress.step_count, context_.options.step_count);
   if (context_.options.on_progress) {
     context_.options.on_progress(context_.progress);
   }

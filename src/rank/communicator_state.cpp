@@ -33,6 +33,15 @@ void CommunicatorState::attach() {
     session_->cancel_attachment(spec_.id, error.what());
     throw;
   }
+  const protocol::LaneView first_lane = epoch_->get_region().list_local_lanes().front();
+  progress_ = first_lane.first_rank == epoch_->get_rank() ? &first_lane.control->progress : nullptr;
+}
+
+[[gnu::hot]] void CommunicatorState::report_progress(std::uint64_t completed_step_count,
+                                                     std::uint64_t step_count) noexcept {
+  if (progress_ == nullptr) return;
+  progress_->completed_step_count.store(completed_step_count, std::memory_order_relaxed);
+  progress_->step_count.store(step_count, std::memory_order_relaxed);
 }
 
 [[gnu::hot]] protocol::PendingCall& CommunicatorState::allocate_call(StatusCode argument_error_code) {
@@ -106,6 +115,7 @@ bool CommunicatorState::test(protocol::PendingCall& pending) {
   if (!pending.outcome) {
     epoch_->wait_until(pending, protocol::Goal::kOutcome);
     pending.outcome = epoch_->get_engine().complete(pending);
+    if (progress_ != nullptr && pending.outcome->ok()) progress_->call_count.fetch_add(1, std::memory_order_relaxed);
     if (trace_) trace_->record_call(pending.call, pending.sequence, pending.start_time, *pending.outcome);
   }
   return *pending.outcome;

@@ -36,6 +36,8 @@ class CommunicatorState {
     free_calls_.push_back(&pending);
   }
 
+  void report_progress(std::uint64_t completed_step_count, std::uint64_t step_count) noexcept;
+
   void begin_group() noexcept { ++group_depth_; }
   void end_group();
 
@@ -56,7 +58,8 @@ class CommunicatorState {
 
   std::unique_ptr<TraceWriter> trace_;  // Null unless the job is traced.
   std::unique_ptr<RankEpoch> epoch_;
-  std::vector<protocol::PendingCall*> free_calls_;  // Its capacity covers calls_, so release() cannot throw.
+  protocol::PublishedProgress* progress_ = nullptr;  // Null unless this is the host's first rank.
+  std::vector<protocol::PendingCall*> free_calls_;   // Its capacity covers calls_, so release() cannot throw.
   int group_depth_ = 0;
   Statistics statistics_;
   std::shared_ptr<protocol::CallGroup> open_group_;  // Null if it would be empty.

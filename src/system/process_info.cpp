@@ -108,9 +108,4 @@ void close_other_descriptors(const std::set<int>& kept_descriptors) {
   ::close_range(first, ~0U, 0);
 }
 
-void print_diagnostic(std::string_view message) {
-  const std::string line = fmt::format("rankscan: {}\n", message);
-  [[maybe_unused]] const ssize_t written_bytes = ::write(STDERR_FILENO, line.data(), line.size());
-}
-
 }  // namespace rankscan

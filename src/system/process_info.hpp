@@ -39,7 +39,4 @@ void raise_descriptor_limit(std::size_t required_count, std::string_view purpose
 // Async-signal-safe.
 void close_other_descriptors(const std::set<int>& kept_descriptors);
 
-// Writes "rankscan: MESSAGE" as one line to standard error, without the C library's locks or buffers.
-void print_diagnostic(std::string_view message);
-
 }  // namespace rankscan

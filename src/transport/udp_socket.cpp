@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "system/clock.hpp"
+#include "system/diagnostic.hpp"
 #include "system/polling.hpp"
 #include "system/system_error.hpp"
 #include "system/timespec.hpp"
@@ -61,9 +62,9 @@ void report_send_error(int error_number, const msghdr& message) {
   if (error == kReportedErrors.end() || is_reported[error - kReportedErrors.begin()].exchange(true)) return;
   SocketAddress destination;
   std::memcpy(destination.get_pointer(), message.msg_name, message.msg_namelen);
-  std::fprintf(stderr,
-               "rankscan: warning: cannot send a UDP datagram to %s: %s; check this host's firewall and routes\n",
-               format_address(destination.to_address()).c_str(), std::generic_category().message(error_number).c_str());
+  print_diagnostic(fmt::format("warning: cannot send a UDP datagram to {}: {}; check this host's firewall and routes",
+                               format_address(destination.to_address()),
+                               std::generic_category().message(error_number)));
 }
 
 }  // namespace

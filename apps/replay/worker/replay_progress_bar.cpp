@@ -8,10 +8,13 @@
 #include <cstdio>
 #include <mutex>
 
+#include "system/diagnostic.hpp"
+
 namespace rankscan::replay {
 namespace {
 
 constexpr std::chrono::milliseconds kRefreshInterval(100);
+constexpr std::uint64_t kRefreshesPerLine = 50;
 constexpr std::uint64_t kBarWidth = 24;
 constexpr const char* kEraseLine = "\r\x1b[K";
 
@@ -30,6 +33,7 @@ ReplayProgressBar::ReplayProgressBar(const ReplayMonitor& monitor, std::uint64_t
 void ReplayProgressBar::print_until_stopped(const std::stop_token& stop_token) const {
   const bool is_terminal = isatty(STDERR_FILENO) != 0;
   std::uint64_t printed_step_count = monitor_.get_progress().saved_step_count;
+  std::uint64_t refresh_count = 0;
   std::mutex mutex;
   std::condition_variable_any condition;
   std::unique_lock lock(mutex);
@@ -39,9 +43,10 @@ void ReplayProgressBar::print_until_stopped(const std::stop_token& stop_token) c
     if (is_terminal) {
       print_bar();
     } else if (saved_step_count != printed_step_count) {
-      std::fputs(fmt::format("rankscan: saved {} of {} steps\n", saved_step_count, step_count_).c_str(), stderr);
+      print_diagnostic(fmt::format("saved {} of {} steps", saved_step_count, step_count_));
       printed_step_count = saved_step_count;
     }
+    if (!is_terminal && ++refresh_count % kRefreshesPerLine == 0) print_diagnostic(describe_progress());
   }
   if (is_terminal) {
     std::fputs(kEraseLine, stderr);
@@ -49,20 +54,24 @@ void ReplayProgressBar::print_until_stopped(const std::stop_token& stop_token) c
 }
 
 void ReplayProgressBar::print_bar() const {
+  const std::string bar(monitor_.get_progress().step_count * kBarWidth / step_count_, '#');
+  std::fputs(fmt::format("{}[{:<{}}] {}", kEraseLine, bar, kBarWidth, describe_progress()).c_str(), stderr);
+}
+
+std::string ReplayProgressBar::describe_progress() const {
   const ReplayProgress& progress = monitor_.get_progress();
   const std::uint64_t done_count = progress.step_count;
-  std::string line =
-      fmt::format("{}[{:<{}}] step {}/{}", kEraseLine, std::string(done_count * kBarWidth / step_count_, '#'),
-                  kBarWidth, done_count, step_count_);
+  std::string line = fmt::format("step {}/{}", done_count, step_count_);
   if (done_count > progress.first_step) {
     const double step_seconds = (monitor_.get_elapsed_seconds() - progress.start_seconds) /
                                 static_cast<double>(done_count - progress.first_step);
-    line += "  ETA " + format_clock_time(step_seconds * static_cast<double>(step_count_ - done_count));
+    line += fmt::format("  {:.0f} steps/s  ETA ", 1 / step_seconds) +
+            format_clock_time(step_seconds * static_cast<double>(step_count_ - done_count));
   }
   if (progress.saved_step_count > 0) {
     line += fmt::format("  saved {}", progress.saved_step_count.load());
   }
-  std::fputs(line.c_str(), stderr);
+  return line;
 }
 
 }  // namespace rankscan::replay

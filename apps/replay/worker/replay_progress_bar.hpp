@@ -1,4 +1,5 @@
-// Shows a replay's progress on standard error: a bar on a terminal, and otherwise a line for each saved checkpoint.
+// Shows a replay's progress on standard error: a bar on a terminal, and otherwise a line every few seconds and
+// one for each saved checkpoint.
 #pragma once
 
 #include <cstdint>
@@ -16,6 +17,7 @@ class ReplayProgressBar {
  private:
   void print_until_stopped(const std::stop_token& stop_token) const;
   void print_bar() const;
+  [[nodiscard]] std::string describe_progress() const;
 
   const ReplayMonitor& monitor_;
   std::uint64_t step_count_;

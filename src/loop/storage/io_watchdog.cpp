@@ -7,6 +7,8 @@
 #include <cstdio>
 #include <stdexcept>
 
+#include "system/diagnostic.hpp"
+
 namespace rankscan::storage {
 namespace {
 
@@ -49,7 +51,7 @@ void IoWatchdog::check_operation() {
     throw std::runtime_error(timeout_message_);
   }
   is_reported_ = true;
-  std::fprintf(stderr, "rankscan: %s\n", message.c_str());
+  print_diagnostic(message);
 }
 
 }  // namespace rankscan::storage

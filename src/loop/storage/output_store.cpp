@@ -10,6 +10,8 @@
 #include <tuple>
 #include <utility>
 
+#include "system/diagnostic.hpp"
+
 namespace rankscan::storage {
 namespace {
 
@@ -291,7 +293,7 @@ void OutputStore::report_missing_output(const MissingOutput& missing) {
     throw std::runtime_error(
         fmt::format("{}, although it was recomputed {} times", description, stalled_repair_count_));
   }
-  std::fprintf(stderr, "rankscan: %s; recomputing it\n", description.c_str());
+  print_diagnostic(fmt::format("{}; recomputing it", description));
 }
 
 std::optional<LogEntries> OutputStore::read_state_log(std::uint32_t log_rank, StepRange steps) {

@@ -150,6 +150,22 @@ ProgressSample HostControl::sample_progress() const {
   return {.step = step, .late_ranks = std::move(report.least_entered_ranks)};
 }
 
+bool HostControl::are_all_ranks_blocked() const {
+  return std::ranges::all_of(local_lanes_, [](const LaneView& lane) {
+    const Step finished = find_finished_step(lane);
+    const std::map<Step, StepDescriptor> steps = list_retained_steps(lane, finished + 1);
+    if (!steps.contains(finished + 1)) return false;
+    const Step last_step = finished + steps.at(finished + 1).depth;
+    return std::all_of(lane.entered_steps, lane.entered_steps + lane.rank_count,
+                       [last_step](const auto& entered) { return entered.load() >= last_step; });
+  });
+}
+
+JobProgress HostControl::read_job_progress() const {
+  const PublishedProgress& progress = local_lanes_.front().control->progress;
+  return {progress.call_count.load(), progress.completed_step_count.load(), progress.step_count.load()};
+}
+
 void HostControl::set_migrated_ranks(bool has_migrated_ranks) const {
   for (const LaneView& lane : local_lanes_) lane.control->has_migrated_ranks.store(has_migrated_ranks);
 }

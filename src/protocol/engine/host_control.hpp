@@ -11,6 +11,7 @@
 #include "protocol/messaging/repair_fetcher.hpp"
 #include "protocol/platform.hpp"
 #include "protocol/shared_region/shared_region.hpp"
+#include "protocol/status/job_progress.hpp"
 
 namespace rankscan::protocol {
 
@@ -47,6 +48,11 @@ class HostControl {
 
   // Reads the ranks' progress without disturbing them. A peer's retransmission request shows its progress too.
   [[nodiscard]] ProgressSample sample_progress() const;
+
+  // True if every rank has entered as many steps as it may have in flight.
+  [[nodiscard]] bool are_all_ranks_blocked() const;
+  // As the host's first rank has published it for this epoch.
+  [[nodiscard]] JobProgress read_job_progress() const;
 
   // Makes waiting leaders yield, while ranks run on the cores of other lanes.
   void set_migrated_ranks(bool has_migrated_ranks) const;

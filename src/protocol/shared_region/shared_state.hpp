@@ -41,6 +41,13 @@ struct WakeWord {
   }
 };
 
+// For the job's status. The host's first rank writes it, and the agent reads it.
+struct alignas(kCacheLineBytes) PublishedProgress {
+  std::atomic<std::uint64_t> call_count;
+  std::atomic<std::uint64_t> completed_step_count;
+  std::atomic<std::uint64_t> step_count;
+};
+
 struct LaneControl {
   static constexpr std::uint64_t kFrozen = std::uint64_t{1} << 63U;
   static constexpr std::uint64_t kDecided = std::uint64_t{1} << 62U;
@@ -51,6 +58,7 @@ struct LaneControl {
   WakeWord finished;                            // The lane's ranks sleep here until its leader has finished a step.
   std::atomic<bool> has_migrated_ranks;         // Set by the agent: ranks of other lanes may need this lane's core.
   alignas(kCacheLineBytes) WakeWord signalled;  // Leaders sleep here until this lane signals, or has all its inputs.
+  PublishedProgress progress;
 };
 
 // The latest step that a leader has finished in an entry, and how.

@@ -1,0 +1,54 @@
+#include "agent/status_service.hpp"
+
+#include <sodium.h>
+
+#include "agent/epoch_resources.hpp"
+
+namespace rankscan::runtime {
+
+using protocol::HostPhase;
+
+void StatusService::observe_host(Nanoseconds now) {
+  const auto& membership = job_.get_formation().get_membership();
+  const auto* const resources = static_cast<const EpochResources*>(job_.get_epoch());
+  protocol::HostActivity activity;
+  protocol::JobProgress progress;
+  if (resources != nullptr && job_.get_epoch_membership() == membership.get()) {
+    activity = resources->describe_activity();
+    progress = resources->get_epoch()->get_control().read_job_progress();
+  }
+  activity.host_id = options_.host_id;
+  if (job_.get_termination()) {
+    activity.phase = HostPhase::kEnding;
+  } else if (resources != nullptr && !resources->is_frozen()) {
+    activity.phase = HostPhase::kRunning;
+  } else {
+    activity.phase = membership && membership->epoch_count > 0 ? HostPhase::kRecovering : HostPhase::kStarting;
+  }
+  node_.observe_host(now, membership, activity, progress);
+}
+
+void StatusService::on_request(Nanoseconds now, const protocol::Address& source,
+                               const protocol::StatusRequest& request) {
+  protocol::StatusResponse response{request.request_id};
+  static_assert(sizeof response.token == crypto_shorthash_BYTES);
+  ::crypto_shorthash(reinterpret_cast<unsigned char*>(&response.token), reinterpret_cast<const unsigned char*>(&source),
+                     sizeof source, token_key_.data());
+  observe_host(now);
+  if (request.token == response.token) response.report = node_.collect_report(now);
+  if (response.report) response.report->rank_count = options_.job.rank_count;
+  socket_.send(source, response);
+}
+
+void StatusService::on_tick(Nanoseconds now) {
+  observe_host(now);
+  for (const auto& [destination, message] : node_.on_tick(now)) socket_.send(destination, message);
+}
+
+protocol::JobReport StatusService::make_local_report(Nanoseconds now) const {
+  protocol::JobReport report = node_.make_local_report(now);
+  report.rank_count = options_.job.rank_count;
+  return report;
+}
+
+}  // namespace rankscan::runtime

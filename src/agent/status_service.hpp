@@ -1,0 +1,34 @@
+// Connects protocol::StatusNode to the agent's socket, and answers `rankscan status`.
+#pragma once
+
+#include "agent/agent_socket.hpp"
+#include "protocol/membership/hosted_communicator.hpp"
+#include "protocol/status/status_node.hpp"
+#include "transport/keys.hpp"
+
+namespace rankscan::runtime {
+
+class StatusService {
+ public:
+  // The arguments outlive the service.
+  StatusService(const AgentOptions& options, AgentSocket& socket, const protocol::HostedCommunicator& job)
+      : options_(options), socket_(socket), job_(job) {}
+
+  void on_message(Nanoseconds now, const protocol::StatusMessage& message) { node_.on_message(now, message); }
+  void on_request(Nanoseconds now, const protocol::Address& source, const protocol::StatusRequest& request);
+  void on_tick(Nanoseconds now);
+
+  [[nodiscard]] Nanoseconds get_next_deadline() const { return node_.get_next_deadline(); }
+  [[nodiscard]] protocol::JobReport make_local_report(Nanoseconds now) const;
+
+ private:
+  void observe_host(Nanoseconds now);
+
+  const AgentOptions& options_;
+  AgentSocket& socket_;
+  const protocol::HostedCommunicator& job_;
+  protocol::Key token_key_ = transport::generate_key();
+  protocol::StatusNode node_;
+};
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,149 @@
+#include "launcher/job_report.hpp"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "base/index_ranges.hpp"
+#include "transport/address.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using protocol::HostActivity;
+using protocol::JobReport;
+
+std::string_view get_phase_name(protocol::HostPhase phase) {
+  constexpr std::array<std::string_view, 5> kNames = {"silent", "starting", "running", "recovering", "ending"};
+  return kNames.at(static_cast<std::size_t>(phase));
+}
+
+std::string_view get_cause_name(const protocol::SlowHost& host) { return host.has_slow_link ? "network" : "compute"; }
+
+std::uint64_t count_recoveries(const JobReport& report) {
+  return std::max<std::uint64_t>(report.membership.epoch_count, 1) - 1;
+}
+
+std::optional<double> estimate_remaining_seconds(const protocol::JobProgress& progress) {
+  if (progress.steps_per_second <= 0 || progress.completed_step_count > progress.step_count) return std::nullopt;
+  return static_cast<double>(progress.step_count - progress.completed_step_count) / progress.steps_per_second;
+}
+
+Json describe_hosts(const JobReport& report) {
+  const protocol::Membership& membership = report.membership;
+  std::map<int, HostActivity> activities;
+  for (const HostActivity& activity : report.activities) activities[activity.host_id] = activity;
+  std::map<int, std::vector<int>> ranks;
+  for (const plan::EndpointLayout& endpoint : membership.endpoints) {
+    append_range(ranks[membership.hosts.at(endpoint.host).host_id], {endpoint.first_rank, endpoint.rank_count});
+  }
+  Json hosts = Json::array();
+  for (const protocol::Peer& host : membership.hosts) {
+    const HostActivity& activity = activities[host.host_id];
+    Json rank_ranges = Json::array();
+    for (const IndexRange range : find_ranges(ranks[host.host_id]))
+      rank_ranges.push_back({range.first, range.first + range.count - 1});
+    hosts.push_back({{"host", host.host_id},
+                     {"address", transport::format_address(host.address)},
+                     {"state", get_phase_name(activity.phase)},
+                     {"rank_count", ranks[host.host_id].size()},
+                     {"rank_ranges", rank_ranges},
+                     {"busy_percent", activity.busy_percent},
+                     {"round_trip_us", activity.round_trip_us}});
+  }
+  return hosts;
+}
+
+Json describe_late_ranks(std::vector<HostActivity> activities) {
+  constexpr std::size_t kMaxRankCount = 5;
+  std::erase_if(activities, [](const HostActivity& activity) { return activity.late_rank < 0; });
+  std::ranges::stable_sort(activities, std::greater<>(), &HostActivity::late_percent);
+  activities.resize(std::min(activities.size(), kMaxRankCount));
+  Json ranks = Json::array();
+  for (const HostActivity& activity : activities) {
+    ranks.push_back(
+        {{"rank", activity.late_rank}, {"host", activity.host_id}, {"wait_percent", activity.late_percent}});
+  }
+  return ranks;
+}
+
+}  // namespace
+
+Json convert_to_json(const JobReport& report) {
+  const protocol::JobProgress& progress = report.progress;
+  const std::optional<double> remaining_seconds = estimate_remaining_seconds(progress);
+  Json slow_hosts = Json::array();
+  for (const protocol::SlowHost& host : report.slow_hosts) {
+    slow_hosts.push_back(
+        {{"host", host.activity.host_id}, {"cause", get_cause_name(host)}, {"message", describe_slow_host(host)}});
+  }
+  Json lost_hosts = Json::array();
+  for (const protocol::Peer& host : report.membership.former_hosts) lost_hosts.push_back(host.host_id);
+  return {{"state", get_phase_name(report.activities.at(0).phase)},
+          {"rank_count", report.rank_count},
+          {"call_count", progress.call_count},
+          {"calls_per_second", progress.calls_per_second},
+          {"completed_step_count", progress.completed_step_count},
+          {"step_count", progress.step_count},
+          {"steps_per_second", progress.steps_per_second},
+          {"remaining_seconds", remaining_seconds ? Json(*remaining_seconds) : Json()},
+          {"recovery_count", count_recoveries(report)},
+          {"slow_hosts", slow_hosts},
+          {"late_ranks", describe_late_ranks(report.activities)},
+          {"lost_hosts", lost_hosts},
+          {"hosts", describe_hosts(report)}};
+}
+
+std::string format_metrics(const JobReport& report) {
+  std::string text;
+  const auto add_header = [&text](std::string_view name, std::string_view help) {
+    text += fmt::format("# HELP rankscan_{0} {1}\n# TYPE rankscan_{0} {2}\n", name, help,
+                        name.ends_with("_total") ? "counter" : "gauge");
+  };
+  const auto add_metric = [&](std::string_view name, auto value, std::string_view help) {
+    add_header(name, help);
+    text += fmt::format("rankscan_{} {}\n", name, value);
+  };
+  const protocol::JobProgress& progress = report.progress;
+  const HostActivity& activity = report.activities.at(0);
+  add_metric("running", static_cast<int>(activity.phase == protocol::HostPhase::kRunning),
+             "1 unless the job is starting, recovering or ending.");
+  add_metric("ranks", report.rank_count, "Ranks of the job.");
+  add_metric("hosts", report.membership.hosts.size(), "Hosts that run ranks.");
+  add_metric("lost_hosts", report.membership.former_hosts.size(), "Hosts whose ranks were taken over.");
+  add_metric("calls_total", progress.call_count, "Committed calls of the job's communicator.");
+  add_metric("recoveries_total", count_recoveries(report), "Completed recoveries.");
+  add_metric("steps", progress.step_count, "Steps of the run, or 0 if the program reports none.");
+  add_metric("completed_steps", progress.completed_step_count, "Completed steps of the run.");
+  if (const auto seconds = estimate_remaining_seconds(progress))
+    add_metric("remaining_seconds", *seconds, "Time to the last step at the current rate.");
+  add_metric("host_ranks", report.membership.list_ranks(activity.host_id).size(), "Ranks on this host.");
+  add_metric("host_busy_ratio", activity.busy_percent / 100.0,
+             "Share of the time in which this host does not wait for others.");
+  add_metric("host_round_trip_seconds", activity.round_trip_us / 1e6,
+             "Round trip time from this host to its neighbors.");
+  add_header("slow_host", "1 for each host that the job waits for.");
+  for (const protocol::SlowHost& host : report.slow_hosts) {
+    text +=
+        fmt::format("rankscan_slow_host{{host=\"{}\",cause=\"{}\"}} 1\n", host.activity.host_id, get_cause_name(host));
+  }
+  add_header("late_rank_wait_ratio", "Share of the time spent waiting for the latest rank of this host.");
+  if (activity.late_rank >= 0)
+    text += fmt::format("rankscan_late_rank_wait_ratio{{rank=\"{}\"}} {}\n", activity.late_rank,
+                        activity.late_percent / 100.0);
+  return text;
+}
+
+std::string describe_slow_host(const protocol::SlowHost& host) {
+  const HostActivity& activity = host.activity;
+  if (host.has_slow_link) {
+    return fmt::format("host {} is slow: its round trips take {:.1f} ms, far longer than those of its neighbors",
+                       activity.host_id, activity.round_trip_us / 1e3);
+  }
+  return fmt::format("host {} is slow: it is busy {}% of the time, while its neighbors wait", activity.host_id,
+                     activity.busy_percent);
+}
+
+}  // namespace rankscan::runtime

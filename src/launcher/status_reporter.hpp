@@ -1,0 +1,26 @@
+// Passes the agent's view of the job to the metrics endpoint, and logs slow hosts.
+#pragma once
+
+#include <map>
+
+#include "launcher/job_status.hpp"
+#include "launcher/metrics_server.hpp"
+
+namespace rankscan::runtime {
+
+class StatusReporter {
+ public:
+  explicit StatusReporter(JobStatus& job_status) : job_status_(job_status) {}
+
+  // `listener` outlives the reporter. It is served from the next report on.
+  void serve_metrics(int listener) { metrics_listener_ = listener; }
+  void publish_report(Nanoseconds now, protocol::JobReport report);
+
+ private:
+  JobStatus& job_status_;
+  std::optional<int> metrics_listener_;
+  std::optional<MetricsServer> metrics_server_;
+  std::map<int, Nanoseconds> warning_times_;  // By host.
+};
+
+}  // namespace rankscan::runtime

@@ -1,0 +1,108 @@
+// The messages by which agents find slow hosts, and collect the status of the whole job for `rankscan status`.
+#pragma once
+
+#include "protocol/membership/membership.hpp"
+#include "protocol/status/job_progress.hpp"
+
+namespace rankscan::protocol {
+
+enum class HostPhase : std::uint8_t { kSilent, kStarting, kRunning, kRecovering, kEnding };
+
+// What a host has measured about itself.
+struct HostActivity {
+  int host_id = 0;
+  HostPhase phase = HostPhase::kSilent;
+  std::uint8_t busy_percent = 0;    // Of the last seconds, in which it was not waiting for other hosts.
+  std::uint32_t round_trip_us = 0;  // The least of the latest few, to different neighbors.
+  int late_rank = -1;               // The rank that was last most often, if that cost a noticeable time.
+  std::uint8_t late_percent = 0;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.host_id, self.phase, self.busy_percent, self.round_trip_us, self.late_rank, self.late_percent);
+  }
+};
+
+// A host's finding that it is much slower than its neighbors.
+struct SlowHost {
+  HostActivity activity;
+  bool has_slow_link = false;  // Otherwise it computes for longer.
+  Nanoseconds age_ns = 0;
+
+  static auto get_fields(auto& self) { return std::tie(self.activity, self.has_slow_link, self.age_ns); }
+};
+
+// Between neighbors of the overlay. The receiver answers with its own.
+struct ActivityProbe {
+  bool is_answer = false;
+  Nanoseconds send_time = 0;  // An answer repeats it.
+  HostActivity activity;
+  std::uint64_t earlier_call_count = 0;  // Of earlier epochs, which a restarted agent has not seen.
+  std::vector<SlowHost> slow_hosts;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.is_answer, self.send_time, self.activity, self.earlier_call_count, self.slow_hosts);
+  }
+};
+
+// Asks for the activities of `host_count` consecutive hosts, beginning with the receiver. It is repeated until a
+// complete reply arrives.
+struct RangeQuery {
+  std::uint64_t query_id = 0;
+  int host_count = 0;
+
+  static auto get_fields(auto& self) { return std::tie(self.query_id, self.host_count); }
+};
+
+struct RangeReply {
+  std::uint64_t query_id = 0;
+  std::vector<HostActivity> activities;  // Without silent hosts. Empty while the sender is still collecting.
+
+  static auto get_fields(auto& self) {
+    return std::tuple_cat(std::tie(self.query_id), std::tuple(Packed(self.activities)));
+  }
+};
+
+// Between the hosts of one membership. Answers go to the membership's address of `sender`, so a replayed message cannot
+// direct them elsewhere.
+struct StatusMessage {
+  std::uint64_t membership_id = 0;
+  int sender = 0;  // An index into the membership's hosts.
+  std::variant<ActivityProbe, RangeQuery, RangeReply> body;
+
+  static auto get_fields(auto& self) { return std::tie(self.membership_id, self.sender, self.body); }
+};
+
+// A client repeats it until it has a report. It first gets a token for its address, so a replayed request cannot direct
+// a large reply at a third party.
+struct StatusRequest {
+  std::uint64_t request_id = 0;
+  std::uint64_t token = 0;
+};
+
+struct JobReport {
+  int rank_count = 0;
+  Membership membership;  // Without its key salt, and without hosts before the rendezvous.
+  JobProgress progress;
+  std::vector<HostActivity> activities;  // The answering host's is the first.
+  std::vector<SlowHost> slow_hosts;
+
+  static auto get_fields(auto& self) {
+    return std::tuple_cat(std::tie(self.rank_count, self.membership, self.progress, self.slow_hosts),
+                          std::tuple(Packed(self.activities)));
+  }
+};
+
+struct StatusResponse {
+  std::uint64_t request_id = 0;
+  std::uint64_t token = 0;
+  std::optional<JobReport> report;
+
+  static auto get_fields(auto& self) { return std::tie(self.request_id, self.token, self.report); }
+};
+
+struct OutgoingStatus {
+  int host = 0;
+  decltype(StatusMessage::body) body;
+};
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,35 @@
+#include "system/diagnostic.hpp"
+
+#define SPDLOG_FMT_EXTERNAL
+#include <spdlog/logger.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include <cstdlib>
+#include <nlohmann/json.hpp>
+
+namespace rankscan {
+namespace {
+
+spdlog::level::level_enum find_level(std::string_view message) {
+  if (message.starts_with("error: ") || message.starts_with("the job failed: ")) return spdlog::level::err;
+  return message.starts_with("warning: ") ? spdlog::level::warn : spdlog::level::info;
+}
+
+}  // namespace
+
+// Lines are rare, so each has its own logger, and a forked agent inherits no state.
+void print_diagnostic(std::string_view message) {
+  const char* const variable = ::secure_getenv(kLogFormatVariable);
+  const std::string_view format = variable != nullptr ? variable : "";
+  std::string pattern = format == "text" ? "%Y-%m-%dT%H:%M:%S.%eZ rankscan: %v" : "rankscan: %v";
+  std::string text(message);
+  if (format == "json") {
+    pattern = R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l","pid":%P,"message":%v})";
+    text = nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  }
+  spdlog::logger logger("rankscan", std::make_shared<spdlog::sinks::stderr_sink_st>());
+  logger.set_pattern(pattern, spdlog::pattern_time_type::utc);
+  logger.log(find_level(message), spdlog::string_view_t(text));
+}
+
+}  // namespace rankscan
