@@ -54,8 +54,8 @@ EventGenerator::EventGenerator(std::uint64_t seed, std::uint32_t book_count) : k
 
 #if defined(__x86_64__)
 // get_event for eight indices at a time.
-REPLAY_TARGET_AVX512 void EventGenerator::generate_block_avx512(std::uint64_t first_index,
-                                                                EventBlock& block) const noexcept {
+[[gnu::hot]] REPLAY_TARGET_AVX512 void EventGenerator::generate_block_avx512(std::uint64_t first_index,
+                                                                             EventBlock& block) const noexcept {
   // Indexed by the selector modulo 32. The last selector of a trade stands for all of them.
   struct KindTables {
     alignas(64) std::array<std::uint32_t, 32> kinds, quantities, cent_prices;

@@ -34,8 +34,8 @@ REPLAY_TARGET_AVX512 WordVector fold_products(WordVector left, WordVector right)
 }
 
 // XXH3-64 of 64 bytes, for eight records at a time. xxHash vectorizes only within one long input.
-[[gnu::flatten]] REPLAY_TARGET_AVX512 std::uint64_t hash_records_avx512(std::span<const Record> records,
-                                                                        std::uint64_t first_offset) {
+[[gnu::hot, gnu::flatten]] REPLAY_TARGET_AVX512 std::uint64_t hash_records_avx512(std::span<const Record> records,
+                                                                                  std::uint64_t first_offset) {
   __m512i sums{};
   for (std::size_t first = 0; first < records.size(); first += kVectorWordCount) {
     WordMatrix words;

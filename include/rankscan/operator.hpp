@@ -132,7 +132,8 @@ class Operator {
     }
   }
 
-  static void apply(const void* context, const void* lower, const void* upper, void* result, std::size_t count) {
+  [[gnu::hot]] static void apply(const void* context, const void* lower, const void* upper, void* result,
+                                 std::size_t count) {
     const auto& function = *static_cast<const Function*>(context);
     const T* __restrict lower_elements = static_cast<const T*>(lower);
     const T* __restrict upper_elements = static_cast<const T*>(upper);

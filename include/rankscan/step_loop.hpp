@@ -40,8 +40,8 @@ class TypedStepProgram final : public StepProgram {
   TypedStepProgram(GetParameters& parameter_function, Fold& fold_function, Apply& apply_function)
       : get_parameters_(parameter_function), fold_(fold_function), apply_(apply_function) {}
 
-  Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry,
-                            const Parameters& candidate) override {
+  [[gnu::hot]] Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry,
+                                         const Parameters& candidate) override {
     Value value = get_parameters_(step, cast_elements<const T>(carry));
     if (candidate != nullptr && get_value(candidate.get()) == value) {
       return candidate;
@@ -51,10 +51,11 @@ class TypedStepProgram final : public StepProgram {
   bool are_equal(const void* first_parameters, const void* second_parameters) override {
     return get_value(first_parameters) == get_value(second_parameters);
   }
-  void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) override {
+  [[gnu::hot]] void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) override {
     fold_(step, get_value(parameters), cast_elements<T>(input));
   }
-  void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) override {
+  [[gnu::hot]] void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state,
+                          StepOutput& output) override {
     apply_(step, get_value(parameters), cast_elements<T>(state), output);
   }
 

@@ -107,6 +107,7 @@ BatchPipeline::BatchPipeline(LoopContext& context, const Snapshot& start, std::u
   RANKSCAN_ASSERT(finished_count_ < started_count_);
   PendingBatch& batch = get_batch(finished_count_++);
   const BatchResult result = scanner_.wait_for_result(batch.request);
+  prefetch_working_set(batch, result);
   const BatchSignals signals = get_header(result.totals).signals;
   speculator_.validate_steps(batch.steps, result.prefixes, result.totals);
   if (signals.must_halt) {
@@ -133,6 +134,21 @@ BatchPipeline::BatchPipeline(LoopContext& context, const Snapshot& start, std::u
   if (context_.store) {
     handle_storage_signals(signals.storage_signals);
   }
+}
+
+// A rank that shares its core wakes with cold caches, and would otherwise take these misses one at a time.
+[[gnu::hot]] void BatchPipeline::prefetch_working_set(const PendingBatch& batch, const BatchResult& result) {
+  prefetch<true>(this, reinterpret_cast<std::byte*>(&policy_) - reinterpret_cast<std::byte*>(this) + 1);
+  prefetch<false>(&context_, sizeof(context_));
+  prefetch<false>(batch.steps.data(), 1);
+  prefetch<true>(get_batch(started_count_).steps.data(), 1);
+  speculator_.prefetch_next_step();
+  context_.operation.prefetch_block(result.prefixes);
+  applier_.prefetch_vectors();
+  prefetch<false>(&context_.program, 1);
+  prefetch<false>(context_.operation.get_vector_operator().identity, 1);
+  prefetch<false>(&context_.options.commit, 1);
+  prefetch<false>(&context_.options.on_progress, 1);
 }
 
 [[gnu::hot]] void BatchPipeline::commit_batches(std::uint64_t end_index) {

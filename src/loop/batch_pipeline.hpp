@@ -49,6 +49,7 @@ class BatchPipeline {
   bool start_batch();
   [[nodiscard]] BatchSignals collect_signals() const;
   void finish_batch();
+  void prefetch_working_set(const PendingBatch& batch, const BatchResult& result);
   void commit_batches(std::uint64_t end_index);
   void handle_storage_signals(std::uint64_t signals);
   void report_progress();

@@ -9,7 +9,8 @@ namespace rankscan::loop {
 namespace {
 
 constexpr std::size_t kMinAlignment = 64;
-constexpr std::size_t kIdentityChunkBytes = 1024;
+// Copies of a constant size are inlined, so that a step touches no page of the C library.
+constexpr std::size_t kInlineCopyBytes = 64;
 static_assert(sizeof(BlockHeader) <= kMinAlignment);
 
 }  // namespace
@@ -19,15 +20,7 @@ BlockOperator::BlockOperator(const OperatorView& operation, std::size_t vector_b
       element_count_(vector_bytes / operation.element_bytes),
       vector_bytes_(vector_bytes),
       alignment_(std::max(kMinAlignment, operation.element_alignment)),
-      block_bytes_(alignment_ + (vector_bytes + alignment_ - 1) / alignment_ * alignment_) {
-  const std::size_t element_bytes = operation.element_bytes;
-  identity_elements_.resize(std::max<std::size_t>(kIdentityChunkBytes / element_bytes, 1) * element_bytes);
-  if (operation.identity != nullptr) {
-    for (std::size_t offset = 0; offset < identity_elements_.size(); offset += element_bytes) {
-      std::memcpy(&identity_elements_[offset], operation.identity, element_bytes);
-    }
-  }
-}
+      block_bytes_(alignment_ + (vector_bytes + alignment_ - 1) / alignment_ * alignment_) {}
 
 OperatorView BlockOperator::get_view() const noexcept {
   return {.name = operation_.name,
@@ -42,9 +35,22 @@ OperatorView BlockOperator::get_view() const noexcept {
 
 [[gnu::hot]] void BlockOperator::initialize_block(std::uint64_t step, std::byte* block) const noexcept {
   new (block) BlockHeader{.step = step};
-  for (std::size_t offset = 0; offset < vector_bytes_; offset += identity_elements_.size()) {
-    std::memcpy(get_vector(block) + offset, identity_elements_.data(),
-                std::min(identity_elements_.size(), vector_bytes_ - offset));
+  std::byte* const vector = get_vector(block);
+  const std::size_t element_bytes = operation_.element_bytes;
+  const auto* const identity = static_cast<const std::byte*>(operation_.identity);
+  if (identity == nullptr) {
+    std::memset(vector, 0, vector_bytes_);
+  } else if (element_bytes % kInlineCopyBytes == 0) {
+    for (std::byte *element = vector, *end = vector + vector_bytes_; element < end; element += element_bytes) {
+      for (std::size_t offset = 0; offset < element_bytes; offset += kInlineCopyBytes) {
+        std::memcpy(element + offset, identity + offset, kInlineCopyBytes);
+      }
+    }
+  } else {
+    std::memcpy(vector, identity, element_bytes);
+    for (std::size_t filled_bytes = element_bytes; filled_bytes < vector_bytes_; filled_bytes *= 2) {
+      std::memcpy(vector + filled_bytes, vector, std::min(filled_bytes, vector_bytes_ - filled_bytes));
+    }
   }
 }
 

@@ -1,11 +1,13 @@
 // A block is one step of a batch: a header, then the step's vector. A batch is a single scan whose elements are blocks.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "loop/aligned_buffer.hpp"
 #include "rankscan/operator.hpp"
 #include "rankscan/status.hpp"
@@ -64,6 +66,14 @@ class BlockOperator {
     return allocate_aligned(block_count * block_bytes_, alignment_);
   }
 
+  void prefetch_block(const std::byte* block) const noexcept {
+    prefetch<false>(block, sizeof(BlockHeader));
+    prefetch_vector(get_vector(block));
+  }
+  void prefetch_vector(const std::byte* vector) const noexcept {
+    prefetch<false>(vector, std::min<std::uint64_t>(vector_bytes_, kMaxPrefetchBytes));
+  }
+
   // Writes the header of `step` and identity elements.
   void initialize_block(std::uint64_t step, std::byte* block) const noexcept;
   // Throws what the user's operator throws.
@@ -84,7 +94,6 @@ class BlockOperator {
   std::size_t vector_bytes_;
   std::size_t alignment_;  // Also the offset of the vector in its block.
   std::size_t block_bytes_;
-  std::vector<std::byte> identity_elements_;  // A long vector is filled with several copies of them.
   mutable Status first_error_;
 };
 

@@ -19,16 +19,6 @@ std::uint64_t round_batch_length(std::uint64_t step_count) {
   return step_count & (highest_bit | highest_bit >> 1U);
 }
 
-// With many ranks on a core, a batch's prefixes have left the caches by the time that their rank runs. The hardware
-// prefetcher does not run ahead across a call of `apply`.
-void prefetch_block(const std::byte* block, std::size_t block_bytes) {
-  constexpr std::size_t kCacheLineBytes = 64;
-  constexpr std::size_t kMaxPrefetchBytes = 2048;
-  for (std::size_t offset = 0; offset < std::min(block_bytes, kMaxPrefetchBytes); offset += kCacheLineBytes) {
-    __builtin_prefetch(block + offset);
-  }
-}
-
 }  // namespace
 
 Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepApplier& applier,
@@ -146,7 +136,7 @@ Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepAppli
   }
 }
 
-bool Speculator::are_equal(const StepProgram::Parameters& first, const StepProgram::Parameters& second) {
+[[gnu::hot]] bool Speculator::are_equal(const StepProgram::Parameters& first, const StepProgram::Parameters& second) {
   return first == second || (first != nullptr && second != nullptr && program_.are_equal(first.get(), second.get()));
 }
 
@@ -186,7 +176,7 @@ void Speculator::discard_scan(Entry& entry) {
   }
   is_confirming_failure_ = false;
   if (const Entry& next = get_entry(step + 1); step + 1 < next_new_step_ && next.state == StepState::kScanned) {
-    prefetch_block(next.prefix, operation_.get_block_bytes());
+    operation_.prefetch_block(next.prefix);  // With many ranks on a core, it has left the caches since the scan.
   }
   const StepProgram::Parameters& previous_parameters = applier_.get_latest_parameters();
   if (previous_parameters != nullptr && !are_equal(previous_parameters, entry.parameters)) {

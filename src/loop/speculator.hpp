@@ -32,6 +32,8 @@ class Speculator {
   // It does not use `prefixes` and `totals` after it returns.
   void validate_steps(std::span<const std::uint64_t> steps, const std::byte* prefixes, const std::byte* totals);
 
+  void prefetch_next_step() noexcept { prefetch<true>(&get_entry(applier_.get_next_step()), sizeof(Entry)); }
+
   // True, on all ranks, once the end step is reached or a validated step has failed.
   [[nodiscard]] bool is_finished() const noexcept { return has_failed_ || applier_.get_next_step() == end_step_; }
 

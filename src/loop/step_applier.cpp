@@ -75,7 +75,7 @@ bool StepApplier::run_phase(std::uint64_t step, StepPhase phase, Function&& func
   });
 }
 
-void StepApplier::append_bytes(std::span<const std::byte> bytes) {
+[[gnu::hot]] void StepApplier::append_bytes(std::span<const std::byte> bytes) {
   if (is_stored_ && !bytes.empty()) {
     std::ranges::copy(bytes, store_->append(bytes.size()).begin());
     output_bytes_ += bytes.size();

@@ -29,6 +29,9 @@ class StepApplier final : private StepOutput {
   [[nodiscard]] bool accept_step(const StepProgram::Parameters& parameters, const std::byte* prefix,
                                  const std::byte* total);
   void apply_pending_step();
+  void prefetch_vectors() const noexcept {
+    for (const AlignedBuffer* vector : {&carry_, &state_, &previous_carry_}) operation_.prefetch_vector(vector->get());
+  }
 
   // The first step that has not been applied, and the carry before it.
   [[nodiscard]] std::uint64_t get_applied_step_count() const noexcept { return next_step_ - (is_pending_ ? 1 : 0); }

@@ -80,8 +80,8 @@ AffineKernel select_affine_kernel([[maybe_unused]] InstructionSet instruction_se
   return compose_scalar;
 }
 
-void compose_with_kernel(AffineKernel kernel, std::span<const AffineMap> lower, std::span<const AffineMap> upper,
-                         std::span<AffineMap> result) {
+[[gnu::hot]] void compose_with_kernel(AffineKernel kernel, std::span<const AffineMap> lower,
+                                      std::span<const AffineMap> upper, std::span<AffineMap> result) {
   for (std::size_t index = 0; index < result.size(); ++index) {
     index += kernel(&lower[index], &upper[index], &result[index], result.size() - index);
     if (index < result.size()) {
@@ -92,7 +92,8 @@ void compose_with_kernel(AffineKernel kernel, std::span<const AffineMap> lower, 
 
 }  // namespace operators
 
-void compose_maps(std::span<const AffineMap> lower, std::span<const AffineMap> upper, std::span<AffineMap> result) {
+[[gnu::hot]] void compose_maps(std::span<const AffineMap> lower, std::span<const AffineMap> upper,
+                               std::span<AffineMap> result) {
   if (lower.size() != result.size() || upper.size() != result.size()) {
     throw std::invalid_argument(fmt::format("compose_maps needs equal sizes, but lower has {}, upper {} and result {}",
                                             lower.size(), upper.size(), result.size()));

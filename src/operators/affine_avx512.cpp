@@ -130,8 +130,8 @@ RANKSCAN_TARGET_AVX512 bool try_add_translation(const AffineMap& lower, const Af
 
 }  // namespace
 
-RANKSCAN_TARGET_AVX512 std::size_t compose_avx512(const AffineMap* lower, const AffineMap* upper, AffineMap* result,
-                                                  std::size_t count) noexcept {
+[[gnu::hot]] RANKSCAN_TARGET_AVX512 std::size_t compose_avx512(const AffineMap* lower, const AffineMap* upper,
+                                                               AffineMap* result, std::size_t count) noexcept {
   for (std::size_t index = 0; index < count; ++index) {
     if (is_translation(upper[index]) && try_add_translation(lower[index], upper[index], result[index])) {
       continue;

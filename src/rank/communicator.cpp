@@ -25,7 +25,7 @@ Communicator Communicator::connect(const ConnectOptions& options) {
                                                                    runtime::CommunicatorSpec{}, options));
 }
 
-int Communicator::rank() const noexcept { return state_->get_rank(); }
+[[gnu::hot]] int Communicator::rank() const noexcept { return state_->get_rank(); }
 
 int Communicator::size() const noexcept { return state_->get_rank_count(); }
 

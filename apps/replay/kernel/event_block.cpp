@@ -31,7 +31,7 @@ REPLAY_TARGET_AVX512 void store_products(WordVector low_words, __m512d estimates
   store_words(&column[first + 4], __builtin_shufflevector(low_words, high_words, 4, 12, 5, 13, 6, 14, 7, 15));
 }
 
-REPLAY_TARGET_AVX512 void price_trades_avx512(std::span<const FeeRate> fee_rates, EventBlock& block) {
+[[gnu::hot]] REPLAY_TARGET_AVX512 void price_trades_avx512(std::span<const FeeRate> fee_rates, EventBlock& block) {
   std::uint64_t inexact_trades = 0;
   for (std::size_t first = 0; first < block.event_count; first += kVectorWordCount) {
     const __mmask8 valid = make_prefix_mask(block.event_count - first);

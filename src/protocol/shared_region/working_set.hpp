@@ -1,4 +1,4 @@
-// Prefetching, for memory that another core wrote or that a context switch evicted. See journal/working-set.md.
+// The memory that a rank prefetches after a context switch. See journal/working-set.md.
 #pragma once
 
 #include <algorithm>
@@ -7,29 +7,9 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "protocol/shared_region/shared_state.hpp"
+#include "base/prefetch.hpp"
 
 namespace rankscan::protocol {
-
-// The hardware prefetcher takes over after the first lines of a long vector.
-inline constexpr std::uint64_t kMaxPrefetchBytes = 1024;
-
-// Never faults, so `address` need not be valid.
-template <bool IsForWriting>
-void prefetch(const void* address, std::uint64_t byte_count) {
-  const auto first = std::bit_cast<std::uintptr_t>(address);
-  for (std::uintptr_t line = first & -kCacheLineBytes; line < first + byte_count; line += kCacheLineBytes) {
-#if defined(__x86_64__)
-    // The builtin emits this instruction only for newer targets; older processors treat it as a no-op.
-    if constexpr (IsForWriting) {
-      asm volatile("prefetchw (%0)" : : "r"(line));
-      continue;
-    }
-#endif
-    __builtin_prefetch(std::bit_cast<const void*>(line), IsForWriting ? 1 : 0);
-    asm volatile("");  // GCC removes the calls of a function that only prefetches.
-  }
-}
 
 // The memory that a rank will touch between its next wake-up and its next sleep. A rank that shares its core wakes with
 // an empty TLB and cold caches. Its accesses depend on each other, so their misses would be served one at a time;
