@@ -52,16 +52,18 @@ BENCHMARK_CAPTURE(measure_affine, exact, decline_all)->Arg(8)->Arg(64);
 BENCHMARK_CAPTURE(measure_affine, scalar, compose_scalar)->Arg(8)->Arg(64);
 BENCHMARK_CAPTURE(measure_affine, dispatched, select_affine_kernel(detect_instruction_set()))->Arg(8)->Arg(64);
 
-void measure_special_affine(benchmark::State& state, bool is_translation) {
+void measure_special_affine(benchmark::State& state, bool is_translation, AffineKernel kernel) {
   std::vector<AffineMap> lower = make_replay_maps(state.range(0), 1);
   std::vector<AffineMap> upper = make_replay_maps(state.range(0), 2);
   for (AffineMap& map : is_translation ? upper : lower)
     map.linear = is_translation ? AffineMap{}.linear : decltype(map.linear){};
   std::vector<AffineMap> result(lower.size());
-  measure_items(state, [&] { compose_maps(lower, upper, result); });
+  measure_items(state, [&] { compose_with_kernel(kernel, lower, upper, result); });
 }
-BENCHMARK_CAPTURE(measure_special_affine, upper_is_translation, true)->Arg(8);
-BENCHMARK_CAPTURE(measure_special_affine, lower_is_constant, false)->Arg(8);
+BENCHMARK_CAPTURE(measure_special_affine, translation_scalar, true, compose_scalar)->Arg(8);
+BENCHMARK_CAPTURE(measure_special_affine, constant_scalar, false, compose_scalar)->Arg(8);
+BENCHMARK_CAPTURE(measure_special_affine, translation, true, select_affine_kernel(detect_instruction_set()))->Arg(8);
+BENCHMARK_CAPTURE(measure_special_affine, constant, false, select_affine_kernel(detect_instruction_set()))->Arg(8);
 
 template <typename T>
 void measure_view(benchmark::State& state, const OperatorView& view) {

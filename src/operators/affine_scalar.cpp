@@ -81,11 +81,41 @@ bool try_compose_translation(const AffineMap& lower, const AffineMap& upper, Aff
   return true;
 }
 
-template <bool kHasBookShape>
+// With 1 the map is a translation, like that of trades alone. With 0 it is constant, like the carry of a step loop.
+template <std::int64_t kFactor>
+bool is_multiple_of_identity(const AffineMap& map) {
+  std::int64_t difference = 0;
+#pragma GCC unroll 9
+  for (std::size_t entry = 0; entry < kStateSize * kStateSize; ++entry) {
+    difference |= map.linear[entry / kStateSize][entry % kStateSize] ^ (entry % (kStateSize + 1) == 0 ? kFactor : 0);
+  }
+  return difference == 0;
+}
+
+bool try_add_translations(const AffineMap& lower, const AffineMap& upper, AffineMap& result) {
+#pragma GCC unroll 3
+  for (std::size_t row = 0; row < kStateSize; ++row) {
+    if (__builtin_add_overflow(lower.translation[row], upper.translation[row], &result.translation[row])) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// Leaves the counter unset.
 bool try_compose(const AffineMap& lower, const AffineMap& upper, AffineMap& result) {
-  return try_compose_linear<kHasBookShape>(lower, upper, result) &&
-         try_compose_translation<kHasBookShape>(lower, upper, result) &&
-         !__builtin_add_overflow(lower.counter, upper.counter, &result.counter);
+  if (is_multiple_of_identity<1>(upper)) {
+    result.linear = lower.linear;
+    return try_add_translations(lower, upper, result);
+  }
+  if (has_book_shape(upper) && has_book_shape(lower)) {
+    return try_compose_linear<true>(lower, upper, result) && try_compose_translation<true>(lower, upper, result);
+  }
+  if (has_book_shape(upper) && is_multiple_of_identity<0>(lower)) {
+    result.linear = lower.linear;
+    return try_compose_translation<true>(lower, upper, result);
+  }
+  return try_compose_linear<false>(lower, upper, result) && try_compose_translation<false>(lower, upper, result);
 }
 
 }  // namespace
@@ -93,10 +123,8 @@ bool try_compose(const AffineMap& lower, const AffineMap& upper, AffineMap& resu
 std::size_t compose_scalar(const AffineMap* lower, const AffineMap* upper, AffineMap* result,
                            std::size_t count) noexcept {
   for (std::size_t index = 0; index < count; ++index) {
-    const bool is_composed = has_book_shape(lower[index]) && has_book_shape(upper[index])
-                                 ? try_compose<true>(lower[index], upper[index], result[index])
-                                 : try_compose<false>(lower[index], upper[index], result[index]);
-    if (!is_composed) {
+    if (!try_compose(lower[index], upper[index], result[index]) ||
+        __builtin_add_overflow(lower[index].counter, upper[index].counter, &result[index].counter)) {
       return index;
     }
   }
