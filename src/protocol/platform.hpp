@@ -50,6 +50,8 @@ class Platform {
   virtual Nanoseconds get_time() = 0;
   // Wakes all processes that sleep on `word`.
   virtual void wake_all(std::atomic<std::uint32_t>& word) = 0;
+  // Wakes at least one process that sleeps on `word` with this Blocker::chain_mask, if there is one.
+  virtual void wake_chain(std::atomic<std::uint32_t>& word, std::uint32_t /*chain_mask*/) { wake_all(word); }
   // Ranks only: asks the agent to freeze the host, after the rank has written a cause to shared memory.
   virtual void notify_agent() = 0;
   // Null unless the job is traced.

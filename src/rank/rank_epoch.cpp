@@ -2,6 +2,9 @@
 
 #include <cxxabi.h>
 
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
 #include <algorithm>
 #include <utility>
 
@@ -15,38 +18,6 @@
 
 namespace rankscan::runtime {
 namespace {
-
-// The time that the ranks of one core take for a step, at most.
-Nanoseconds estimate_core_step_time(const protocol::SharedRegion& region) {
-  constexpr double kRankStepNs = 80'000;
-  const plan::EndpointLayout& endpoint = region.get_topology().endpoints.front();
-  return static_cast<Nanoseconds>(kRankStepNs * region.get_settings().costs.lanes_per_core * endpoint.rank_count /
-                                  endpoint.lane_count);
-}
-
-// Waking an idle core takes about 50 µs, so a leader spins for a multiple of that. On a slow network the wake-up is a
-// small part of a hop, and the core is better left to the network stack.
-Nanoseconds choose_spin_duration(const protocol::SharedRegion& region) {
-  constexpr Nanoseconds kLongSpinNs = 1'000'000;
-  constexpr Nanoseconds kShortSpinNs = 20'000;
-  constexpr double kSlowLatencyNs = 200'000;
-  const protocol::EpochSettings& settings = region.get_settings();
-  const bool is_one_machine = protocol::is_loopback(region.get_agent_address(0));
-  if (settings.costs.latency_ns > kSlowLatencyNs && !is_one_machine)
-    return settings.has_exclusive_cores ? kShortSpinNs : 0;
-  // Lanes drift apart in proportion to their ranks, and a leader that sleeps makes its lane waste its yields.
-  return std::max(kLongSpinNs, estimate_core_step_time(region));
-}
-
-// While its leader spins, a lane's core runs each rank once a step in turn, so one sched_yield usually spans the whole
-// wait, at half the cost of a futex sleep and wake-up. If the leader sleeps on a socket, the yields would be wasted.
-// See journal/waiting.md.
-unsigned choose_yield_count(const protocol::SharedRegion& region) {
-  constexpr unsigned kMaxYieldCount = 3;
-  const bool leader_spins =
-      region.get_settings().has_exclusive_cores && region.get_topology().get_endpoint_count() == 1;
-  return leader_spins ? kMaxYieldCount : 0;
-}
 
 void pause_processor() {
 #if defined(__x86_64__)
@@ -68,11 +39,10 @@ RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t comm
       observer_(observer),
       has_avx512_state_(transport::has_avx512_state()),
       has_idle_callback_(static_cast<bool>(options.on_idle)),
-      spin_ns_(choose_spin_duration(region_)),
-      max_yield_count_(choose_yield_count(region_)),
+      policy_(choose_wait_policy(region_, attachment_.rank)),
       engine_(region_, attachment_.rank, *this, link_, statistics) {
   if (!region_.get_settings().has_exclusive_cores) {
-    contention_.emplace(get_system_scheduler(), estimate_core_step_time(region_));
+    contention_.emplace(get_system_scheduler(), policy_.core_step_ns);
   } else if (get_allowed_cores().size() > 1) {
     contention_.emplace(get_system_scheduler());
   }
@@ -81,6 +51,10 @@ RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t comm
 [[gnu::hot]] Nanoseconds RankEpoch::get_time() { return get_monotonic_time(); }
 
 void RankEpoch::wake_all(std::atomic<std::uint32_t>& word) { wake_futex(word); }
+
+void RankEpoch::wake_chain(std::atomic<std::uint32_t>& word, std::uint32_t chain_mask) {
+  wake_one_waiter(word, chain_mask);
+}
 
 void RankEpoch::notify_agent() { session_.notify_failure(communicator_id_, region_.get_settings().epoch_id); }
 
@@ -95,7 +69,7 @@ template <typename Function>
   constexpr std::uint64_t kCallerStackBytes = 1024;
   protocol::WorkingSet working_set;
   engine_.list_working_set(working_set);
-  working_set.add_members(observer_, max_yield_count_);
+  working_set.add_members(observer_, policy_);
   working_set.add(__builtin_frame_address(0), kCallerStackBytes);
   if (has_avx512_state_) transport::discard_avx512_state();
   system_call();
@@ -105,14 +79,15 @@ template <typename Function>
 [[gnu::hot]] void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) {
   Nanoseconds idle_time = 0;
   Nanoseconds progress_time = 0;
+  Nanoseconds yield_deadline = kNever;
   std::uint64_t spin_progress = UINT64_MAX;
   for (unsigned poll_count = 0; !engine_.poll(pending, goal); ++poll_count) {
     const protocol::Blocker blocker = engine_.get_blocker();
-    if (!blocker.is_leader && poll_count < max_yield_count_) {
+    if (!blocker.is_leader && blocker.chain_mask == 0 && poll_count < policy_.max_yield_count) {
       switch_context([] { invoke_system_call(SYS_sched_yield); });
       continue;
     }
-    const bool may_spin = blocker.is_leader && spin_ns_ != 0;
+    const bool may_spin = blocker.is_leader && policy_.spin_ns != 0;
     // Ranks that the agent has moved here need the core while this leader waits for them.
     const bool has_migrated_ranks =
         may_spin && engine_.get_lane_control().has_migrated_ranks.load(std::memory_order_relaxed);
@@ -131,13 +106,18 @@ template <typename Function>
     if (std::exchange(spin_progress, engine_.get_progress_count()) != engine_.get_progress_count()) {
       progress_time = now;
     }
-    if (wake_time <= now || (may_spin && continue_spinning(now, now - progress_time))) continue;
-    sleep(pending, goal, blocker, wake_time);
+    if (wake_time <= now) continue;
+    if (blocker.is_short_step && now - progress_time < policy_.yield_ns && now < yield_deadline) {
+      yield_deadline = now + policy_.max_single_yield_ns;
+      switch_context([] { invoke_system_call(SYS_sched_yield); });
+    } else if (!may_spin || !continue_spinning(now, now - progress_time)) {
+      sleep(pending, goal, blocker, wake_time);
+    }
   }
 }
 
 bool RankEpoch::continue_spinning(Nanoseconds now, Nanoseconds stall_ns) {
-  return stall_ns < spin_ns_ && (!contention_ || contention_->continue_spinning(now, stall_ns));
+  return stall_ns < policy_.spin_ns && (!contention_ || contention_->continue_spinning(now, stall_ns));
 }
 
 [[gnu::hot]] void RankEpoch::sleep(protocol::PendingCall& pending, protocol::Goal goal,
@@ -150,7 +130,9 @@ bool RankEpoch::continue_spinning(Nanoseconds now, Nanoseconds stall_ns) {
   const std::uint32_t expected = blocker.word->arm();
   if (!engine_.poll(pending, goal) && engine_.get_progress_count() == progress_count &&
       engine_.get_blocker() == blocker) {
-    switch_context([&] { wait_on_futex(blocker.word->value, expected, wake_time); });
+    std::atomic<std::uint32_t>& value = blocker.word->value;
+    switch_context([&] { wait_on_futex(value, expected, wake_time, std::max(blocker.chain_mask, 1U)); });
+    if (blocker.chain_mask != 0 && value.load() != expected) wake_chain(value, blocker.chain_mask);
   }
 }
 

@@ -8,6 +8,7 @@
 #include "protocol/engine/rank_engine.hpp"
 #include "rank/contention_policy.hpp"
 #include "rank/session.hpp"
+#include "rank/wait_policy.hpp"
 #include "rankscan/options.hpp"
 #include "system/shared_memory.hpp"
 #include "transport/epoch_link.hpp"
@@ -38,6 +39,7 @@ class RankEpoch final : public protocol::Platform {
 
   Nanoseconds get_time() override;
   void wake_all(std::atomic<std::uint32_t>& word) override;
+  void wake_chain(std::atomic<std::uint32_t>& word, std::uint32_t chain_mask) override;
   void notify_agent() override;
   protocol::Observer* get_observer() override { return observer_; }
 
@@ -64,8 +66,7 @@ class RankEpoch final : public protocol::Platform {
   bool has_avx512_state_;
   bool has_idle_callback_;
   std::exception_ptr idle_exception_;
-  Nanoseconds spin_ns_;
-  unsigned max_yield_count_;
+  WaitPolicy policy_;
   std::optional<ContentionPolicy> contention_;  // Unless the lane is bound to a core of its own.
   protocol::RankEngine engine_;
 };

@@ -103,14 +103,28 @@ bool Epoch::is_rank_stopped(int rank) const {
   return stop != stop_end_times_.end() && stop->second > scheduler.get_time() && !ranks_[rank]->is_dead();
 }
 
-void Epoch::wait_on_word(const std::atomic<std::uint32_t>& word, Process& process) {
-  word_waiters_[&word].push_back(&process);
+void Epoch::wait_on_word(const std::atomic<std::uint32_t>& word, Process& process, std::uint32_t chain_mask) {
+  word_waiters_[&word].push_back({&process, chain_mask});
+}
+
+void Epoch::cancel_wait(const std::atomic<std::uint32_t>& word, const Process& process) {
+  std::erase_if(word_waiters_[&word], [&](const Waiter& waiter) { return waiter.process == &process; });
 }
 
 void Epoch::wake_word(const std::atomic<std::uint32_t>& word) {
-  for (Process* process : std::exchange(word_waiters_[&word], {})) {
-    scheduler.schedule_turn(*process, scheduler.get_time() + random.draw_index(10) * kMicrosecond);
-  }
+  for (const Waiter& waiter : std::exchange(word_waiters_[&word], {})) wake_process(*waiter.process);
+}
+
+void Epoch::wake_chain(const std::atomic<std::uint32_t>& word, std::uint32_t chain_mask) {
+  std::vector<Waiter>& waiters = word_waiters_[&word];
+  const auto waiter = std::ranges::find(waiters, chain_mask, &Waiter::chain_mask);
+  if (waiter == waiters.end()) return;
+  wake_process(*waiter->process);
+  waiters.erase(waiter);
+}
+
+void Epoch::wake_process(Process& process) {
+  scheduler.schedule_turn(process, scheduler.get_time() + random.draw_index(10) * kMicrosecond);
 }
 
 void Epoch::stop_if_finished() {

@@ -27,8 +27,10 @@ class Epoch {
   void run();
   // Injects the faults that are due, and returns once `process` runs again.
   void pass_boundary(SimulatedProcess& process);
-  void wait_on_word(const std::atomic<std::uint32_t>& word, Process& process);
+  void wait_on_word(const std::atomic<std::uint32_t>& word, Process& process, std::uint32_t chain_mask);
+  void cancel_wait(const std::atomic<std::uint32_t>& word, const Process& process);
   void wake_word(const std::atomic<std::uint32_t>& word);
+  void wake_chain(const std::atomic<std::uint32_t>& word, std::uint32_t chain_mask);
   void stop_if_finished();
 
   [[nodiscard]] AgentProcess& get_agent(int host) { return *agents_[host]; }
@@ -43,6 +45,12 @@ class Epoch {
   History history;
 
  private:
+  struct Waiter {
+    Process* process;
+    std::uint32_t chain_mask;
+  };
+
+  void wake_process(Process& process);
   void inject_fault(const Fault& fault, SimulatedProcess& process);
   std::vector<int> partition_network(FaultKind kind, int host, Nanoseconds end_time);
   void pause_rank(int rank, Nanoseconds duration_ns);
@@ -50,7 +58,7 @@ class Epoch {
   std::vector<std::unique_ptr<AgentProcess>> agents_;
   std::vector<std::unique_ptr<RankProcess>> ranks_;
   std::map<int, Nanoseconds> stop_end_times_;  // By rank.
-  std::map<const void*, std::vector<Process*>> word_waiters_;
+  std::map<const void*, std::vector<Waiter>> word_waiters_;
   std::size_t first_running_rank_ = 0;
 };
 

@@ -43,6 +43,10 @@ void RankProcess::notify_agent() { get_epoch().get_agent(get_host()).post_cause(
 
 void RankProcess::run_turn() {
   Epoch& epoch = get_epoch();
+  if (const protocol::Blocker blocker = std::exchange(sleep_blocker_, {}); blocker.chain_mask != 0) {
+    epoch.cancel_wait(blocker.word->value, *this);
+    if (blocker.word->value.load() != sleep_value_) wake_chain(blocker.word->value, blocker.chain_mask);
+  }
   while (action_index_ < epoch.job.actions.size()) {
     const Action& action = epoch.job.actions[action_index_];
     if (action.call >= epoch.script.first_call && !execute_action(action)) return;
@@ -141,7 +145,9 @@ bool RankProcess::poll_or_sleep(protocol::PendingCall& pending, protocol::Goal g
     if (engine_.poll(pending, goal)) return true;
     const bool is_unchanged = engine_.get_progress_count() == progress_count && engine_.get_blocker() == blocker;
     if (!is_unchanged || blocker.word->value.load() != expected) wake_time = retry_time;
-    epoch.wait_on_word(blocker.word->value, *this);
+    epoch.wait_on_word(blocker.word->value, *this, blocker.chain_mask);
+    sleep_blocker_ = blocker;
+    sleep_value_ = expected;
   }
   epoch.scheduler.schedule_turn(*this, is_interrupt_requested_ ? retry_time : wake_time);
   return false;

@@ -50,6 +50,8 @@ class RankProcess final : public SimulatedProcess {
   std::map<int, Provisional> views_;
   std::size_t action_index_ = 0;
   std::optional<Nanoseconds> wait_start_time_;
+  protocol::Blocker sleep_blocker_;  // Without a word unless the rank sleeps on one, expecting this value.
+  std::uint32_t sleep_value_ = 0;
   bool is_interrupt_requested_ = false;
 };
 

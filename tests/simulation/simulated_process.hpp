@@ -26,6 +26,11 @@ class SimulatedProcess : public Process, public protocol::Platform, public proto
     epoch_.wake_word(word);
   }
 
+  void wake_chain(std::atomic<std::uint32_t>& word, std::uint32_t chain_mask) override {
+    pass_boundary();
+    epoch_.wake_chain(word, chain_mask);
+  }
+
   void send(const protocol::Address& destination, std::span<const Bytes> parts) override {
     Payload payload;
     for (const Bytes part : parts) payload.insert(payload.end(), part.begin(), part.end());

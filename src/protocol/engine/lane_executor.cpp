@@ -76,6 +76,10 @@ WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruct
   const bool is_confirmed = run.is_prepared && run.can_skip_confirm(commit_index);
   run.is_confirm_skipped |= is_confirmed;
   WaitReason reason = WaitReason::kNone;
+  if (can_tile(run, instruction)) {
+    execute_tiled(run);
+    return reason;
+  }
   switch (instruction.opcode) {
     case plan::Opcode::kCombine:
       combine(run, instruction);
@@ -136,6 +140,34 @@ void LaneExecutor::combine(StepRun& run, const plan::Instruction& instruction) {
       static_cast<std::uint32_t>(std::min<std::uint64_t>(cached.measured_application_ns, whole_vector_ns));
 }
 
+// Only batches, because an operator may have a high cost for each invocation.
+bool LaneExecutor::can_tile(const StepRun& run, const plan::Instruction& instruction) const {
+  return run.is_long && run.cached->signature.batch_concurrency != 0 &&
+         (instruction.opcode == plan::Opcode::kCombine || instruction.opcode == plan::Opcode::kCopy) &&
+         instruction.slices.is_empty() && run.operation->is_element_wise && run.operation->is_equal == nullptr &&
+         !run.cached->is_calibrating;
+}
+
+void LaneExecutor::execute_tiled(StepRun& run) {
+  const std::vector<plan::Instruction>& instructions = run.get_program().instructions;
+  tiled_loop_.clear_operations();
+  for (; run.instruction_index < instructions.size() && can_tile(run, instructions[run.instruction_index]);
+       ++run.instruction_index) {
+    const plan::Instruction& instruction = instructions[run.instruction_index];
+    TiledLoop::Operation operation{.lower = get_value(run, instruction.lower),
+                                   .result = get_value(run, instruction.result)};
+    if (instruction.opcode == plan::Opcode::kCombine) {
+      operation.upper = get_value(run, instruction.upper);
+      if (instruction.upper.slot < lane_.rank_count) operation.uncached_operand = operation.upper;
+      ++run.application_count;
+    }
+    tiled_loop_.add_operation(operation);
+  }
+  const Nanoseconds start_time = observer_ != nullptr ? platform_.get_time() : 0;
+  tiled_loop_.run_operations(*run.operation, run.element_count);
+  if (observer_ != nullptr) observer_->on_application(start_time, platform_.get_time());
+}
+
 // Starts the transfers from other cores that the instructions up to the next wait need, so that they overlap.
 void LaneExecutor::prefetch_operands(const StepRun& run) const {
   for (const plan::Instruction& instruction :
@@ -193,6 +225,7 @@ WaitReason LaneExecutor::await_batch(StepRun& run, int max_signal_count) const {
 // A success anywhere depends on this update in every lane, so it is covered by the prepared steps that the agents
 // read when they freeze.
 WaitReason LaneExecutor::prepare(StepRun& run, Step commit_index) const {
+  if (run.is_postponed) return WaitReason::kLeader;
   std::atomic<std::uint64_t>& state = lane_.control->state;
   std::uint64_t expected = state.load(std::memory_order_relaxed);
   // The word stands for all earlier steps too, so overlapping batches are prepared in order.
@@ -221,7 +254,11 @@ void LaneExecutor::finish(const StepRun& run) {
     return;
   }
   entry.finished_step.store(finished);
-  lane_.control->finished.notify(platform_);
+  if (const std::uint32_t chain_mask = run.get_chain_mask()) {
+    lane_.control->finished.notify_chain(platform_, chain_mask);
+  } else {
+    lane_.control->finished.notify(platform_);
+  }
 }
 
 WakeWord& LaneExecutor::get_signal_word(const StepRun& run) const { return get_awaited_lane(run).control->signalled; }

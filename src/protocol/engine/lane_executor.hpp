@@ -7,6 +7,7 @@
 #include "protocol/engine/exactness_check.hpp"
 #include "protocol/engine/messenger.hpp"
 #include "protocol/engine/step_run.hpp"
+#include "protocol/engine/tiled_loop.hpp"
 #include "protocol/shared_region/shared_region.hpp"
 #include "rankscan/statistics.hpp"
 
@@ -49,6 +50,8 @@ class LaneExecutor {
   void prefetch_results(const StepRun& run) const;
   void copy(const StepRun& run, const plan::Instruction& instruction) const;
   void combine(StepRun& run, const plan::Instruction& instruction);
+  [[nodiscard]] bool can_tile(const StepRun& run, const plan::Instruction& instruction) const;
+  void execute_tiled(StepRun& run);
   void signal(StepRun& run);
   WaitReason await_batch(StepRun& run, int max_signal_count) const;
   [[nodiscard]] WaitReason prepare(StepRun& run, Step commit_index) const;
@@ -62,6 +65,7 @@ class LaneExecutor {
   const LaneView& lane_;
   Messenger messenger_;
   ExactnessCheck exactness_check_;
+  TiledLoop tiled_loop_;
 };
 
 }  // namespace rankscan::protocol

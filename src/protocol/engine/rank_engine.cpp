@@ -28,7 +28,7 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
   ++statistics_.calls;
   if (failure_.is_failed()) return;
   calls_.push_call(pending);
-  advance();
+  advance(0);
 }
 
 [[gnu::hot]] bool RankEngine::poll(PendingCall& pending, Goal goal) {
@@ -41,7 +41,7 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
   if (goal == Goal::kOutcome && pending.call.commit == Commit::kDeferred && !pending.is_commit_requested) {
     request_commit(pending);
   }
-  if (!has_reached_goal()) advance();
+  if (!has_reached_goal()) advance(goal == Goal::kValue ? pending.outcome_step : kNoStep);
   if (!has_reached_goal()) return failure_.is_failed();
   pending.deadline = 0;
   return true;
@@ -116,7 +116,8 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
   return {};
 }
 
-[[gnu::hot]] void RankEngine::advance() {
+[[gnu::hot]] void RankEngine::advance(Step awaited_step) {
+  window_.set_awaited_step(awaited_step);
   // A step that is blocked may be released by a decision, so the steps run again once it has been read.
   do {
     try {

@@ -56,7 +56,7 @@ class RankEngine {
   void request_commit(PendingCall& pending);
   [[nodiscard]] bool is_committed(const PendingCall& pending) const;
 
-  void advance();
+  void advance(Step awaited_step);
   bool read_decision();
   void halt_at(Step step, const Cause& cause);
 

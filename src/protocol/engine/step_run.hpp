@@ -30,7 +30,9 @@ struct StepRun : StepPosition {
   int variant = 0;
   InPlaceArea area;
   WaitReason wait_reason = WaitReason::kLeader;
+  bool is_long = false;  // The ranks' work on the vector takes longer than waking them.
   bool is_started = false;
+  bool is_postponed = false;  // It stops before kPrepare.
   bool is_prepared = false;
   bool is_confirm_skipped = false;  // A decision has replaced the rest of the confirm barrier.
   bool is_recomputed = false;       // The outputs are in the call's staging memory, not in the lane's slots.
@@ -50,6 +52,12 @@ struct StepRun : StepPosition {
   // it agrees the operator cost that the plans of the next steps depend on.
   [[nodiscard]] bool can_skip_confirm(Step commit_index) const {
     return step == commit_index || (step < commit_index && !cached->is_calibrating);
+  }
+  // The ranks' work on the result is meant to overlap the messages of another step. See journal/batches.md.
+  [[nodiscard]] bool is_long_overlapping_batch() const { return cached->signature.batch_concurrency > 1 && is_long; }
+  // Its ranks are woken one by one. All at once, they would starve the leader and the network stack.
+  [[nodiscard]] std::uint32_t get_chain_mask() const {
+    return is_long_overlapping_batch() ? 2U << (step % kMaxBatchConcurrency) : 0;
   }
   [[nodiscard]] bool is_last_of_call() const { return pending != nullptr && step == pending->outcome_step; }
   // `lane` is the rank's own.

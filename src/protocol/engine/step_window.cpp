@@ -12,6 +12,8 @@ constexpr unsigned kArrivalCountBits = 20;
 constexpr std::uint64_t kArrivalCountMask = (std::uint64_t{1} << kArrivalCountBits) - 1;
 // A leader sleeps on its oldest step's blocker only, so it looks at its other steps this often.
 constexpr Nanoseconds kPipelinePollInterval = 200'000;
+constexpr std::uint64_t kMaxShortStepBytes = 16384;  // It shrinks with the simulator's segments.
+constexpr Nanoseconds kMaxPostponementNs = 100'000'000;
 
 }  // namespace
 
@@ -19,6 +21,8 @@ StepWindow::StepWindow(const SharedRegion& region, const LaneView& lane, int ran
                        Statistics& statistics)
     : lane_(lane),
       rank_index_(rank - lane_.first_rank),
+      max_short_step_bytes_(kMaxShortStepBytes * region.get_settings().max_segment_bytes / kMaxSegmentBytes),
+      max_postponement_ns_(std::min(kMaxPostponementNs, region.get_settings().timeout_ns / 16)),
       platform_(platform),
       executor_(region, rank, platform, network, statistics) {}
 
@@ -27,6 +31,7 @@ StepWindow::StepWindow(const SharedRegion& region, const LaneView& lane, int ran
   if (size_ == 0) oldest_ = 0;
   StepRun& entered = get_run(size_++);
   entered = run;
+  entered.is_long = run.value_bytes > max_short_step_bytes_;
   lane_.entered_steps[rank_index_].store(run.step, std::memory_order_relaxed);
   return lane_.rank_count > 1 ? count_arrival(entered) : std::nullopt;
 }
@@ -82,6 +87,16 @@ void StepWindow::remove_steps_from(Step step) {
   return read_completion(oldest, commit_index);
 }
 
+// If the ranks got two results at once, each would write two inputs in one turn on the core. Those batches would then
+// be sent together, return together, and never overlap the ranks' work. So a result waits for the inputs that the
+// previous result enabled, the leader's own included.
+bool StepWindow::should_postpone(const StepRun& run, Step commit_index) {
+  if (lane_.rank_count == 1 || !run.is_long_overlapping_batch() || run.step <= std::max(commit_index, overdue_step_))
+    return false;
+  const StepRun& newest = get_run(size_ - 1);
+  return run.step > awaited_step_ || (&newest != &run && !newest.is_started);
+}
+
 // Returns true if the oldest step is unfinished and a step waits for a message.
 bool StepWindow::advance_led_steps(Step commit_index) {
   bool needs_message = false;
@@ -90,6 +105,7 @@ bool StepWindow::advance_led_steps(Step commit_index) {
     if (run.wait_reason == WaitReason::kNone) continue;
     if (run.wait_reason == WaitReason::kInputs && lane_.entries[run.entry].gathered_step.load() != run.step) break;
     const std::uint32_t previous_index = run.instruction_index;
+    run.is_postponed = should_postpone(run, commit_index);
     try {
       executor_.advance(run, commit_index);
     } catch (...) {
@@ -99,6 +115,7 @@ bool StepWindow::advance_led_steps(Step commit_index) {
     progress_count_ += run.instruction_index - previous_index;
     needs_message |= run.wait_reason == WaitReason::kMessage;
   }
+  if (get_oldest().is_postponed && !should_postpone(get_oldest(), commit_index)) return advance_led_steps(commit_index);
   return needs_message && get_oldest().wait_reason != WaitReason::kNone;
 }
 
@@ -118,17 +135,23 @@ bool StepWindow::advance_led_steps(Step commit_index) {
 
 [[gnu::hot]] Blocker StepWindow::get_blocker() const {
   const StepRun& run = runs_[oldest_];
-  switch (size_ == 0 ? WaitReason::kLeader : run.wait_reason) {
+  if (size_ == 0) return {.word = &lane_.control->finished};
+  const bool is_lane_idle =
+      !run.is_long_overlapping_batch() || runs_[(oldest_ + size_ - 1) % plan::kMaxWindow].is_started;
+  const bool is_short_step = size_ == 1 && !run.is_long;
+  switch (run.is_postponed && run.wait_reason == WaitReason::kLeader ? WaitReason::kInputs : run.wait_reason) {
     case WaitReason::kInputs:
-      return {.word = &lane_.control->signalled};
+      return {.word = &lane_.control->signalled, .is_short_step = is_short_step};
     case WaitReason::kSignal:
-      return {.word = &executor_.get_signal_word(run), .is_leader = true};
+      return {.word = &executor_.get_signal_word(run), .is_leader = is_lane_idle, .is_short_step = is_short_step};
     case WaitReason::kMessage:
-      return {.is_leader = true};
+      return {.is_leader = is_lane_idle, .is_short_step = is_short_step};
     case WaitReason::kDelivery:
-      return {.word = &lane_.control->finished, .is_leader = true};
+      return {.word = &lane_.control->finished, .is_leader = is_lane_idle, .is_short_step = is_short_step};
     default:
-      return {.word = &lane_.control->finished};
+      return {.word = &lane_.control->finished,
+              .is_short_step = is_short_step,
+              .chain_mask = is_leader() ? 0 : run.get_chain_mask()};
   }
 }
 
@@ -160,9 +183,14 @@ bool StepWindow::advance_led_steps(Step commit_index) {
       result.cause = executor_.find_mismatch(run);
     }
   }
+  // A stopped rank can have interrupted a chain of wake-ups. The ranks behind it must not be reported as late.
+  if (is_mismatch_check_due && get_run(size_ - 1).wait_reason == WaitReason::kInputs)
+    lane_.control->finished.notify(platform_);
   result.next_time = std::min({result.next_time, mismatch_timer_.get_deadline(),
                                messenger.run_timers(now, std::span(waiting_runs).first(waiting_count))});
   if (size_ > 1) {
+    // A rank may start its next batch only after another rank has got this result.
+    if (get_oldest().is_postponed && now - stall_time_ >= max_postponement_ns_) overdue_step_ = get_run(size_ - 1).step;
     // The interval grows with the stall, so that a long wait is not a busy one.
     result.next_time = std::min(result.next_time, now + std::max(kPipelinePollInterval, (now - stall_time_) / 4));
   }

@@ -14,8 +14,11 @@ namespace rankscan::protocol {
 
 // What the runtime sleeps on when the engine cannot advance.
 struct Blocker {
-  WakeWord* word = nullptr;  // Null for the endpoint's socket.
-  bool is_leader = false;    // The lane's other ranks are waiting for this one, so its core is otherwise idle.
+  WakeWord* word = nullptr;    // Null for the endpoint's socket.
+  bool is_leader = false;      // The lane's other ranks are waiting for this one, so its core is otherwise idle.
+  bool is_short_step = false;  // The only step in flight has a short vector.
+  // If not 0, the leader wakes only one sleeper with this mask, and each that wakes must wake the next.
+  std::uint32_t chain_mask = 0;
 
   bool operator==(const Blocker&) const = default;
 };
@@ -40,6 +43,9 @@ class StepWindow {
   // later ones, and propagates.
   Completion advance(Step commit_index);
 
+  // The caller cannot continue until the steps up to this one have finished.
+  void set_awaited_step(Step step) { awaited_step_ = step; }
+
   // The next request for missing messages has no backoff.
   void reset_backoff() { stall_time_ = 0; }
 
@@ -60,6 +66,7 @@ class StepWindow {
   [[nodiscard]] StepRun& get_run(int index) { return runs_[(oldest_ + index) % plan::kMaxWindow]; }
   [[nodiscard]] std::optional<Cause> count_arrival(StepRun& run);
   [[nodiscard]] Cause describe_lane_mismatch(const StepRun& run) const;
+  [[nodiscard]] bool should_postpone(const StepRun& run, Step commit_index);
   bool advance_led_steps(Step commit_index);
   Completion read_completion(StepRun& run, Step commit_index) const;
 
@@ -70,6 +77,10 @@ class StepWindow {
   int size_ = 0;
   std::uint64_t progress_count_ = 0;
   std::array<std::uint64_t, kMaxBatchConcurrency> published_hashes_{};  // Of RankRecord::signatures.
+  std::uint64_t max_short_step_bytes_;
+  Step awaited_step_ = 0;
+  Step overdue_step_ = 0;  // The steps up to this one have been postponed for too long.
+  Nanoseconds max_postponement_ns_;
   Nanoseconds stall_time_ = 0;  // When run_timers first saw the current stall, or 0.
   BackoffTimer mismatch_timer_{20'000'000, 50'000'000};
   Platform& platform_;

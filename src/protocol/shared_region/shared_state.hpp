@@ -34,6 +34,12 @@ struct WakeWord {
     platform.wake_all(value);
   }
 
+  // The same, for sleepers that wake each other in turn.
+  void notify_chain(Platform& platform, std::uint32_t chain_mask) {
+    value.fetch_add(2);  // Bit 0 remains, because processes that sleep for another step are not woken.
+    platform.wake_chain(value, chain_mask);
+  }
+
   // Also wakes the sleepers of a process that died or was paused inside notify(), after it had cleared bit 0.
   void notify_unconditionally(Platform& platform) {
     value.fetch_add(2);

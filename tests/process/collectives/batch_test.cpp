@@ -79,6 +79,19 @@ TEST_P(Batches, ARankStartsSeveralBatchesBeforeAnotherRankStartsOne) {
   });
 }
 
+TEST_P(Batches, AValueArrivesAlthoughARankStartsTheNextBatchOnlyAfterIt) {
+  run_job([](Communicator& world) {
+    constexpr std::uint64_t kCount = 4000;
+    Communicator control = world.split(0).value();
+    std::array<Request, 2> requests{start_checked_batch(world, 0, kCount, 2)};
+    if (world.rank() != 1) requests[1] = start_checked_batch(world, 1, kCount, 2);
+    expect_fold(requests[0].wait_provisional().get_total<LinearMap>(), kRankCount, 0, kCount);
+    control.barrier().throw_if_failed();
+    if (world.rank() == 1) requests[1] = start_checked_batch(world, 1, kCount, 2);
+    requests[1].wait().throw_if_failed();
+  });
+}
+
 TEST_P(Batches, TheBitsOfARoundingOperatorDependOnNeitherCountNorConcurrency) {
   run_job([](Communicator& world) {
     const auto hash_tree =

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <cstring>
 #include <functional>
 #include <thread>
 #include <tuple>
@@ -47,7 +48,7 @@ class ThreadPlatform final : public Platform, public Network {
   std::optional<Datagram> receive() override { return std::nullopt; }
 };
 
-// Sleeps without a timeout, so a lost wake-up hangs the test.
+// Sleeps without a timeout, so a lost wake-up hangs the test. Only overlapping batches need timers.
 void wait_until(RankEngine& engine, PendingCall& pending, Goal goal) {
   while (!engine.poll(pending, goal)) {
     const Blocker blocker = engine.get_blocker();
@@ -55,7 +56,9 @@ void wait_until(RankEngine& engine, PendingCall& pending, Goal goal) {
     const std::uint32_t expected = blocker.word->arm();
     if (engine.poll(pending, goal)) return;
     if (engine.get_progress_count() == progress_count && engine.get_blocker() == blocker) {
-      wait_on_futex(blocker.word->value, expected, kNever);
+      const bool needs_timers = pending.batch.concurrency > 1;
+      wait_on_futex(blocker.word->value, expected,
+                    needs_timers ? engine.run_timers(pending, get_monotonic_time()) : kNever);
     }
   }
 }
@@ -123,6 +126,49 @@ TEST_P(ThreadedEngineTest, FreezeDuringCallsGivesAllRanksOneOutcome) {
   });
   EXPECT_GT(success_counts.front(), 0U);
   for (const std::uint64_t success_count : success_counts) EXPECT_EQ(success_count, success_counts.front());
+}
+
+void run_overlapping_batches(const SharedRegion& region, int rank, ThreadPlatform& platform) {
+  constexpr std::uint64_t kBatchCount = 60;
+  constexpr int kConcurrency = 3;
+  const auto get_count = [](std::uint64_t index) { return index % 5 < 2 ? 2000 : 1 + index % 7; };
+  const auto operation = make_operator<LinearMap>("compose", {}, &compose_linear_maps, {.is_exact = true});
+  Statistics statistics;
+  RankEngine engine(region, rank, platform, platform, statistics);
+  std::vector<PendingCall> calls(kBatchCount);
+  for (std::uint64_t index = 0; index < kBatchCount + kConcurrency; ++index) {
+    if (const std::uint64_t oldest = index - kConcurrency; index >= kConcurrency) {
+      wait_until(engine, calls[oldest], Goal::kValue);
+      const Provisional value = engine.read_value(calls[oldest]);
+      const int rank_count = region.get_topology().get_rank_count();
+      EXPECT_TRUE(std::ranges::equal(value.get_prefix<LinearMap>(), fold_inputs(rank, oldest, get_count(oldest))));
+      EXPECT_TRUE(std::ranges::equal(value.get_total<LinearMap>(), fold_inputs(rank_count, oldest, get_count(oldest))));
+    }
+    if (index >= kBatchCount) continue;
+    const InputWriter write_input = [&](std::span<std::byte> input) {
+      std::memcpy(input.data(), make_input(rank, index, get_count(index)).data(), input.size());
+    };
+    const Call call{.collective = Collective::kExclusiveScanWithTotal,
+                    .commit = Commit::kDeferred,
+                    .count = get_count(index),
+                    .operation = operation.get_view()};
+    engine.start(calls[index], call, {kConcurrency, &write_input});
+    wait_until(engine, calls[index], Goal::kInputWritten);
+  }
+}
+
+TEST(ThreadedBatches, EveryOverlappingBatchEqualsTheSequentialFold) {
+  constexpr int kRankCount = 6;
+  for (const int lane_count : {1, 2, kRankCount}) {
+    const EpochConfig config{.endpoints = {{.rank_count = kRankCount, .lane_count = lane_count}}};
+    const SharedMapping mapping(create_shared_memory(get_shared_region_bytes(config)));
+    const SharedRegion region = SharedRegion::create(mapping.get_address(), config);
+    ThreadPlatform platform;
+    std::vector<std::jthread> threads(kRankCount);
+    for (int rank = 0; rank < kRankCount; ++rank) {
+      threads[rank] = std::jthread([&, rank] { run_overlapping_batches(region, rank, platform); });
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Layouts, ThreadedEngineTest,

@@ -1,0 +1,66 @@
+#include "rank/wait_policy.hpp"
+
+#include <algorithm>
+
+namespace rankscan::runtime {
+namespace {
+
+// The time that the ranks of one core take for a step, at most.
+Nanoseconds estimate_core_step_time(const protocol::SharedRegion& region) {
+  constexpr double kRankStepNs = 80'000;
+  const plan::EndpointLayout& endpoint = region.get_topology().endpoints.front();
+  return static_cast<Nanoseconds>(kRankStepNs * region.get_settings().costs.lanes_per_core * endpoint.rank_count /
+                                  endpoint.lane_count);
+}
+
+// Waking an idle core takes about 50 µs, so a leader spins for a multiple of that. On a slow network the wake-up is a
+// small part of a hop, and the core is better left to the network stack.
+Nanoseconds choose_spin_duration(const protocol::SharedRegion& region) {
+  constexpr Nanoseconds kLongSpinNs = 1'000'000;
+  constexpr Nanoseconds kShortSpinNs = 20'000;
+  constexpr double kSlowLatencyNs = 200'000;
+  const protocol::EpochSettings& settings = region.get_settings();
+  const bool is_one_machine = protocol::is_loopback(region.get_agent_address(0));
+  if (settings.costs.latency_ns > kSlowLatencyNs && !is_one_machine)
+    return settings.has_exclusive_cores ? kShortSpinNs : 0;
+  // Lanes drift apart in proportion to their ranks, and a leader that sleeps makes its lane waste its yields.
+  return std::max(kLongSpinNs, estimate_core_step_time(region));
+}
+
+// While its leader spins, a lane's core runs each rank once a step in turn, so one sched_yield usually spans the whole
+// wait, at half the cost of a futex sleep and wake-up. If the leader sleeps on a socket, so few yields would be wasted.
+// See journal/waiting.md.
+unsigned choose_yield_count(const protocol::SharedRegion& region) {
+  constexpr unsigned kMaxYieldCount = 3;
+  const bool leader_spins =
+      region.get_settings().has_exclusive_cores && region.get_topology().get_endpoint_count() == 1;
+  return leader_spins ? kMaxYieldCount : 0;
+}
+
+// Between machines, a lane whose ranks sleep through a short step takes about four times as long to wake them as one
+// whose ranks keep yielding. That pays with many ranks and a moderate latency. See journal/lockstep.md.
+Nanoseconds choose_yield_duration(const protocol::SharedRegion& region, int lane_rank_count) {
+  constexpr int kMinRankCount = 16;
+  constexpr double kMaxLatencyNs = 5'000'000;
+  constexpr double kMaxYieldNs = 25'000'000;
+  constexpr double kHopCount = 16;
+  const protocol::EpochSettings& settings = region.get_settings();
+  const bool is_profitable = settings.has_exclusive_cores && region.get_topology().get_endpoint_count() > 1 &&
+                             lane_rank_count >= kMinRankCount && settings.costs.latency_ns <= kMaxLatencyNs;
+  return is_profitable ? static_cast<Nanoseconds>(std::min(kHopCount * settings.costs.latency_ns, kMaxYieldNs)) : 0;
+}
+
+}  // namespace
+
+WaitPolicy choose_wait_policy(const protocol::SharedRegion& region, int rank) {
+  constexpr Nanoseconds kNetworkStackNs = 800'000;
+  constexpr Nanoseconds kContextSwitchNs = 12'000;
+  const int lane_rank_count = region.find_lane(rank).rank_count;
+  return {.core_step_ns = estimate_core_step_time(region),
+          .spin_ns = choose_spin_duration(region),
+          .max_yield_count = choose_yield_count(region),
+          .yield_ns = choose_yield_duration(region, lane_rank_count),
+          .max_single_yield_ns = kNetworkStackNs + kContextSwitchNs * lane_rank_count};
+}
+
+}  // namespace rankscan::runtime
