@@ -72,10 +72,29 @@ align with 64 hosts at any p, but would change the bits of released short vector
 |---|---|
 | A lane computes its own nodes before it waits, and runs in place | 3,000 ranks on one machine, 64 maps: 33.0 to 6.6 ms. The nodes had been computed on first use, which was after the wait for the previous lane, so the lanes ran one after another |
 | The sliced tree, which sends down only the prefixes that a range cannot derive | 3,000 ranks on 64 hosts: 90 to 14 vectors through the busiest host. 16 virtual nodes, 1 MiB: 20.2 to 11.1 ms |
-| A lane publishes its own nodes before the one that crosses into its predecessor | Removes the remaining chain of 32 wake-ups; see below |
-| An AVX-512 kernel for Q32.32 maps | 4.8 times as fast. The tree needs up to twice the applications of a left fold, so it gains more than `layout` |
+| A lane publishes its own nodes before the one that crosses into its predecessor | Removes the remaining chain of 32 wake-ups: 7.2 to 4.2 ms in the case of the first row |
+| An AVX-512 kernel for Q32.32 maps | 4.8 times as fast in `operator_benchmark`, on a loaded machine. The tree needs up to twice the applications of a left fold, so it gains more than `layout` |
 
-Time of `canonical` over that of `layout` on 64 machines with 3,000 ranks, after the first two changes. Both took four turns
+The first two rows compare the release with a commit that has both, each in a layout that the other change does not affect.
+
+Time of `canonical` over that of `layout` on an idle machine of 32 cores: medians of three runs' median calls. The new kernel
+changed no time there, so that machine probably lacked AVX-512.
+
+| Layout | 8 maps | 64 maps | 64 KiB | 1 MiB |
+|---|---|---|---|---|
+| 3,000 ranks | 1.03 | 1.06 | | |
+| 3,000 ranks on 64 virtual nodes | 1.00 | 1.05 | | |
+| 16 ranks on 16 virtual nodes | 0.80 | 1.05 | 1.01 | 1.00 |
+| 96 ranks on 24 cores | 1.06 | 1.16 | 1.26 | 1.15 |
+| 24 ranks, a core each | 1.27 | 1.29 | 1.21 | 1.34 |
+| 23 ranks on 4 virtual nodes | 1.25 | 1.29 | 1.71 | 2.43 |
+
+The targets were 1.15 and 1.5, and the last rows miss them. With a core for each rank the operator dominates, and the tree of 24
+ranks has 42 applications where a fold has 23. On the 4 unaligned nodes, the network lane also sends 5.25 vectors instead of
+about 2. With AVX-512, on a loaded machine, that last case took 1.1 to 1.3 times as long; forced segment sizes and `linear` were
+no faster.
+
+The same ratio on 64 machines with 3,000 ranks, after the first two changes. Both took four turns
 within one launch.
 
 | Placement | 8 maps | 64 maps | 104 KiB | 1 MiB |
