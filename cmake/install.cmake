@@ -9,7 +9,7 @@ install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
 # The library's dependencies are private, so the exported targets are the whole package configuration.
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/rankscan)
 install(EXPORT rankscan_targets NAMESPACE rankscan:: FILE rankscan-config.cmake DESTINATION ${package_directory})
-write_basic_package_version_file(rankscan-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(rankscan-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/rankscan-config-version.cmake DESTINATION ${package_directory})
 
 cmake_path(RELATIVE_PATH CMAKE_INSTALL_PREFIX BASE_DIRECTORY ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig

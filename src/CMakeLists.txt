@@ -36,7 +36,9 @@ target_include_directories(rankscan PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DI
 target_link_options(rankscan PRIVATE LINKER:--exclude-libs,ALL,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_property(TARGET rankscan APPEND PROPERTY LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_compile_features(rankscan PUBLIC cxx_std_20)
-set_target_properties(rankscan PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
+# Before 1.0, a minor release may change the binary interface.
+set_target_properties(rankscan PROPERTIES VERSION ${PROJECT_VERSION}
+                                          SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 
 # The library spawns it under a foreign launcher, and finds it in its own directory.
 add_executable(rankscan_agent_program agent/main.cpp)

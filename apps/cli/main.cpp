@@ -17,6 +17,8 @@
 #include "cli/replay_command.hpp"
 #include "cli/run_command.hpp"
 #include "cli/status_command.hpp"
+#include "job/rank_messages.hpp"
+#include "transport/wire_format.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -51,7 +53,8 @@ void flush_standard_output() {
 
 int run_command(int argc, char** argv) {
   CLI::App app("Scans and reductions with an all-or-nothing outcome", "rankscan");
-  app.set_version_flag("--version", "rankscan " RANKSCAN_VERSION);
+  app.set_version_flag("--version", fmt::format("rankscan {} (wire protocol {}, agent protocol {})", RANKSCAN_VERSION,
+                                                transport::kProtocolVersion, runtime::kAgentProtocolVersion));
   app.require_subcommand(1);
   app.failure_message(describe_parse_error);
 

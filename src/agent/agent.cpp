@@ -7,6 +7,7 @@
 #include <set>
 
 #include "system/clock.hpp"
+#include "system/cpu_quota.hpp"
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 #include "system/timespec.hpp"
@@ -61,17 +62,21 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
   return {std::move(formation), options.local_rank_count, get_recover_timeout(job, network.spans_machines)};
 }
 
-HostCores assign_host_cores(const AgentOptions& options, int local_rank_count) {
-  const LaunchOptions& job = options.job;
-  const bool is_virtual = job.virtual_node_count > 0;
-  return assign_cores(get_allowed_cores(), {.machine_rank_count = is_virtual ? job.rank_count : local_rank_count,
-                                            .host_count = is_virtual ? job.virtual_node_count : 1,
-                                            .host = is_virtual ? options.host_id : 0,
-                                            .cores_per_host = job.core_count,
-                                            .may_pin = !job.is_pinning_disabled});
-}
-
 }  // namespace
+
+HostCores Agent::assign_host_cores(std::vector<int> allowed_cores, int local_rank_count, bool may_pin) {
+  const LaunchOptions& job = options_.job;
+  const bool is_virtual = job.virtual_node_count > 0;
+  HostCores cores = assign_cores(allowed_cores, {.machine_rank_count = is_virtual ? job.rank_count : local_rank_count,
+                                                 .host_count = is_virtual ? job.virtual_node_count : 1,
+                                                 .host = is_virtual ? options_.host_id : 0,
+                                                 .cores_per_host = job.core_count,
+                                                 .may_pin = may_pin && !job.is_pinning_disabled,
+                                                 .cpu_quota = read_cpu_quota()});
+  if (job.core_count > 0 && cores.should_pin && cores.users_per_core <= 1)
+    cores.cores = core_claims_.claim_cores(std::move(allowed_cores), cores.cores.size());
+  return cores;
+}
 
 Agent::Agent(AgentOptions options)
     : options_(std::move(options)),
@@ -83,7 +88,7 @@ Agent::Agent(AgentOptions options)
                [this](int job_rank, pid_t process) { on_disconnect(job_rank, process); }}),
       socket_(options_, {[this](std::uint64_t epoch_id) { return find_receiver(epoch_id); },
                          [this](const auto& source, const auto& message) { on_control_message(source, message); }}),
-      resources_{options_, server_, assign_host_cores(options_, options_.local_rank_count)},
+      resources_{options_, server_, assign_host_cores(get_allowed_cores(), options_.local_rank_count)},
       core_(make_core_options(options_, resources_.cores), *this) {
   for (const int job_rank : options_.local_ranks) core_.add_rank(job_rank);
 }
@@ -118,10 +123,25 @@ void Agent::on_tick() {
   core_.on_tick(now);
   resources_.overlays.on_tick(now);
   status_.on_tick(now);
+  report_long_wait(now);
 
   const std::optional<std::string> mismatch = socket_.describe_mismatch();
   if (mismatch && !core_.get_job().get_epoch() && !std::exchange(has_reported_mismatch_, true)) {
     print_diagnostic("warning: " + *mismatch);
+  }
+}
+
+void Agent::report_long_wait(Nanoseconds now) {
+  constexpr Nanoseconds kWarningDelayNs = 5'000'000'000;
+  const protocol::Formation& formation = core_.get_job().get_formation();
+  if (!core_.get_job().is_waiting() || (formation.is_spare() && formation.get_contact_time())) {
+    wait_warning_time_.reset();
+  } else if (!wait_warning_time_) {
+    wait_warning_time_ = now + kWarningDelayNs;
+  } else if (now >= *wait_warning_time_) {
+    wait_warning_time_ = kNever;
+    const std::string message = "warning: still missing: " + formation.describe_missing_hosts();
+    report_event(std::hash<std::string>()(message), message);
   }
 }
 
@@ -152,6 +172,7 @@ void Agent::on_message(int job_rank, const Hello& hello) {
 // The host's cores are those of its ranks together. Ranks that their launcher has bound keep their binding.
 void Agent::add_foreign_rank(int job_rank) {
   core_.add_rank(job_rank);
+  foreign_processes_.push_back(server_.get_process(job_rank).value_or(0));
   foreign_rank_cores_[job_rank] = get_allowed_cores(server_.get_process(job_rank).value_or(0));
   if (std::ssize(foreign_rank_cores_) != options_.local_rank_count) return;
   std::set<int> distinct_cores(resources_.cores.cores.begin(), resources_.cores.cores.end());
@@ -160,9 +181,7 @@ void Agent::add_foreign_rank(int job_rank) {
   const bool are_unbound =
       std::ranges::all_of(foreign_rank_cores_, [&](const auto& entry) { return entry.second == host_cores; });
   set_allowed_cores(host_cores);
-  resources_.cores = assign_cores(host_cores, {.machine_rank_count = options_.local_rank_count,
-                                               .cores_per_host = options_.job.core_count,
-                                               .may_pin = are_unbound && !options_.job.is_pinning_disabled});
+  resources_.cores = assign_host_cores(host_cores, options_.local_rank_count, are_unbound);
 }
 
 void Agent::on_message(int job_rank, const AttachRequest& request) {
@@ -202,7 +221,7 @@ void Agent::on_disconnect(int job_rank, pid_t process) {
 
 std::optional<std::vector<int>> Agent::take_rank_change() {
   std::optional<std::vector<int>> ranks = core_.take_rank_change();
-  if (ranks) resources_.cores = assign_host_cores(options_, static_cast<int>(ranks->size()));
+  if (ranks) resources_.cores = assign_host_cores(get_allowed_cores(), static_cast<int>(ranks->size()));
   return ranks;
 }
 
@@ -246,6 +265,11 @@ bool Agent::is_blocking_recovery(int job_rank) const {
   return core_.get_job().get_formation().is_any_host_waiting() && core_.get_job().is_attached(job_rank);
 }
 
+bool Agent::have_foreign_ranks_exited() const {
+  return std::ssize(foreign_processes_) >= options_.local_rank_count && !server_.has_connections() &&
+         std::ranges::all_of(foreign_processes_, has_process_exited);
+}
+
 bool Agent::is_done() const { return core_.get_job().is_disposable(get_monotonic_time()); }
 
 EpochReceiver* Agent::find_receiver(std::uint64_t epoch_id) const {
@@ -271,6 +295,10 @@ void Agent::report_event(std::uint64_t identifier, const std::string& message) {
 }
 
 std::optional<protocol::NetworkProblem> Agent::find_network_problem() const {
+  if (options_.network.is_rendezvous_port_taken && !socket_.is_rejected() && get_membership() == nullptr) {
+    return protocol::NetworkProblem{
+        fmt::format("the UDP port of --rendezvous {} is in use by another program", options_.job.rendezvous), true};
+  }
   std::optional<std::string> mismatch = socket_.describe_mismatch();
   if (!mismatch) return std::nullopt;
   return protocol::NetworkProblem{std::move(*mismatch), socket_.is_rejected()};

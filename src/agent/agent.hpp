@@ -3,6 +3,7 @@
 #pragma once
 
 #include "agent/agent_socket.hpp"
+#include "agent/core_claims.hpp"
 #include "agent/epoch_resources.hpp"
 #include "agent/rendezvous_resolver.hpp"
 #include "agent/status_service.hpp"
@@ -50,6 +51,7 @@ class Agent final : private protocol::AgentPlatform {
   [[nodiscard]] bool is_blocking_recovery(int job_rank) const;
   // The connected process, which may be a descendant of the one that was started as the rank.
   [[nodiscard]] std::optional<pid_t> get_process(int job_rank) const { return server_.get_process(job_rank); }
+  [[nodiscard]] bool have_foreign_ranks_exited() const;
   // After finish(): the agent may exit.
   [[nodiscard]] bool is_done() const;
 
@@ -69,6 +71,8 @@ class Agent final : private protocol::AgentPlatform {
   void on_control_message(const protocol::Address& source, const ControlMessage& message);
   void on_disconnect(int job_rank, pid_t process);
   void on_tick();
+  void report_long_wait(Nanoseconds now);
+  HostCores assign_host_cores(std::vector<int> allowed_cores, int local_rank_count, bool may_pin = true);
   void add_foreign_rank(int job_rank);
   [[nodiscard]] bool needs_rendezvous_address() const;
   [[nodiscard]] EpochReceiver* find_receiver(std::uint64_t epoch_id) const;
@@ -86,6 +90,7 @@ class Agent final : private protocol::AgentPlatform {
   AgentOptions options_;
   RankServer server_;
   AgentSocket socket_;
+  CoreClaims core_claims_;
   HostResources resources_;
   RendezvousResolver resolver_{options_.job.rendezvous};
   protocol::AgentCore core_;
@@ -93,6 +98,8 @@ class Agent final : private protocol::AgentPlatform {
   // Ranks whose connection has ended, with the time until which their exit status may still arrive.
   std::map<int, DisconnectedRank> disconnected_ranks_;
   std::map<int, std::vector<int>> foreign_rank_cores_;
+  std::vector<pid_t> foreign_processes_;
+  std::optional<Nanoseconds> wait_warning_time_;  // While ranks wait for an epoch.
   bool has_reported_mismatch_ = false;
 };
 

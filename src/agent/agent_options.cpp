@@ -28,11 +28,14 @@ HostNetwork bind_cluster_network(const std::string& rendezvous, const protocol::
   // Another host on the first host's machine leaves the rendezvous port to it.
   const bool is_contact_local = protocol::is_loopback(contact) || transport::find_route(contact).local.ip == contact.ip;
   const std::uint16_t first_port = is_contact_local && !is_first_host ? other_ports.first : contact.port;
-  return {.socket = transport::bind_udp_socket(local, {first_port, other_ports.last}),
+  FileDescriptor socket = transport::bind_udp_socket(local, {first_port, other_ports.last});
+  const bool is_port_taken = is_first_host && transport::get_bound_address(socket.get()).port != contact.port;
+  return {.socket = std::move(socket),
           .contacts = {contact},
           .endpoint_ports = other_ports,
           .spans_machines = true,
-          .is_rendezvous_host = is_first_host};
+          .is_rendezvous_host = is_first_host && !is_port_taken,
+          .is_rendezvous_port_taken = is_port_taken};
 }
 
 }  // namespace rankscan::runtime

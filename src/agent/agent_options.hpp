@@ -16,6 +16,8 @@ struct HostNetwork {
   transport::PortRange endpoint_ports;
   bool spans_machines = false;
   bool is_rendezvous_host = true;  // It forms the first epoch. Exactly one host of a job does.
+  // The first host then joins the job of the agent that has the port, and fails if no agent answers there.
+  bool is_rendezvous_port_taken = false;
 };
 
 // Binds a loopback socket at any port.

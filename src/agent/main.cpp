@@ -7,6 +7,7 @@
 #include "base/field_codec.hpp"
 #include "job/agent_start.hpp"
 #include "job/environment.hpp"
+#include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 
@@ -31,7 +32,7 @@ AgentOptions receive_options() {
     options.network = {.socket = std::move(packet->descriptors[1]), .spans_machines = true};
   } else if (request->local_rank_count < request->rank_count) {
     const protocol::Address contact = resolve_rendezvous(request->rendezvous, get_recover_timeout(options.job, true));
-    options.network = bind_cluster_network(request->rendezvous, contact, request->rank == 0);
+    options.network = bind_cluster_network(request->rendezvous, contact, request->is_rendezvous_host);
   } else {
     options.network = bind_loopback_network();
   }
@@ -42,6 +43,17 @@ void send_reply(const AgentStartReply& reply) {
   if (!send_packet(kAgentStartDescriptor, encode_fields(reply))) print_diagnostic(reply.message);
 }
 
+// A rank that closes its communicator waits for the agent. Once all ranks have exited, their launcher may start a new
+// job on the same sockets, so the agent has only one more interval to report their failure.
+void serve_ranks(Agent& agent) {
+  constexpr Nanoseconds kCheckIntervalNs = 250'000'000;
+  for (bool had_exited = false; !agent.is_done();) {
+    const Nanoseconds check_time = get_monotonic_time() + kCheckIntervalNs;
+    while (!agent.is_done() && get_monotonic_time() < check_time) agent.run_once(check_time);
+    if (std::exchange(had_exited, agent.have_foreign_ranks_exited())) return;
+  }
+}
+
 int run_agent() {
   // The agent ends when its ranks have; it outlives a signal to all of them in order to report their failure.
   for (const int signal : {SIGINT, SIGHUP, SIGPIPE, SIGUSR1, SIGUSR2}) std::signal(signal, SIG_IGN);
@@ -50,7 +62,7 @@ int run_agent() {
     raise_descriptor_limit(0, "the ranks");
     Agent agent(receive_options());
     send_reply({});
-    while (!agent.is_done()) agent.run_once(kNever);
+    serve_ranks(agent);
     return EXIT_SUCCESS;
   } catch (const Error& error) {
     send_reply({error.status().code(), error.status().message()});

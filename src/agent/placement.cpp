@@ -1,6 +1,7 @@
 #include "agent/placement.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace rankscan::runtime {
 
@@ -18,6 +19,14 @@ HostCores assign_cores(const std::vector<int>& machine_cores, const CoreRequest&
   result.users_per_core = std::max(1.0, static_cast<double>(share_count) / static_cast<double>(core_count));
   result.is_oversubscribed = request.machine_rank_count > std::min(share_count, core_count);
   result.should_pin = request.may_pin && result.is_oversubscribed;
+  // A spinning rank would use up the quota that the others need, and bound ranks count as having their cores.
+  if (request.cpu_quota && *request.cpu_quota < static_cast<double>(std::min<std::int64_t>(
+                                                    {request.machine_rank_count, share_count, core_count}))) {
+    result.cores.resize(
+        std::clamp<std::size_t>(std::lround(*request.cpu_quota / request.host_count), 1, result.cores.size()));
+    result.is_oversubscribed = true;
+    result.should_pin = false;
+  }
   return result;
 }
 

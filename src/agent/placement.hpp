@@ -1,6 +1,7 @@
 // Divides a machine's cores among its hosts, and a host's ranks into endpoints and lanes. Pure functions.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -21,6 +22,7 @@ struct CoreRequest {
   int host = 0;
   int cores_per_host = 0;  // 0 divides the machine's cores.
   bool may_pin = true;
+  std::optional<double> cpu_quota;  // In cores.
 };
 
 HostCores assign_cores(const std::vector<int>& machine_cores, const CoreRequest& request);

@@ -20,10 +20,11 @@ struct AgentStartRequest {
   Nanoseconds recover_timeout_ns = 0;
   std::string rendezvous;
   protocol::Key key{};
+  bool is_rendezvous_host = false;
 
   static auto get_fields(auto& self) {
     return std::tie(self.rank, self.rank_count, self.local_rank_count, self.recover_timeout_ns, self.rendezvous,
-                    self.key);
+                    self.key, self.is_rendezvous_host);
   }
 };
 

@@ -46,8 +46,11 @@ constexpr const LauncherVariables* kSlurm = &kLaunchers[3];
 constexpr int kSlurmFirstPort = 10000;
 constexpr int kSlurmPortCount = 2000;
 
-// The list has the form "4(x2),3": two nodes with 4 tasks, then one with 3.
+// The list has the form "4(x2),3": two nodes with 4 tasks, then one with 3. In a heterogeneous job its order differs
+// from that of SLURM_NODEID, so the node's own list of ranks takes precedence.
 int get_slurm_local_size(const Environment& environment) {
+  if (const std::optional<std::string> ranks = environment("SLURM_GTIDS"))
+    return static_cast<int>(std::ranges::count(*ranks, ',')) + 1;
   const std::string list = environment("SLURM_STEP_TASKS_PER_NODE").value_or("");
   int node = get_count_variable(environment, "SLURM_NODEID").value_or(0);
   const std::regex group(R"((\d{1,9})(?:\(x(\d{1,9})\))?)");
@@ -70,18 +73,34 @@ std::string get_job_identity(const Environment& environment, const LauncherVaria
   return identity;
 }
 
-// torchrun's store listens on the TCP port of the same number. A Slurm node list has the form "a[01-04,07],b".
-std::string find_default_rendezvous(const Environment& environment) {
+// torchrun's store listens on the TCP port of the same number. A Slurm node list has the form "a[01-04,07],b". It is
+// sorted, so in a heterogeneous job its first node need not have rank 0.
+void set_default_rendezvous(const Environment& environment, ForeignJob& job) {
   const std::optional<std::string> host = environment("MASTER_ADDR");
   const std::optional<std::string> port = environment("MASTER_PORT");
-  if (host && port) return fmt::format("{}:{}", *host, *port);
+  if (host && port) {
+    const bool needs_brackets = host->find(':') != std::string::npos && !host->starts_with('[');
+    job.options.rendezvous = fmt::format("{}:{}", needs_brackets ? "[" + *host + "]" : *host, *port);
+    return;
+  }
   const std::optional<std::string> nodes = environment("SLURM_STEP_NODELIST");
-  if (!nodes || environment("OMPI_COMM_WORLD_RANK") || environment("MPI_LOCALRANKID")) return "";
+  if (!nodes || environment("OMPI_COMM_WORLD_RANK") || environment("MPI_LOCALRANKID")) return;
   const std::string first_nodes = std::regex_replace(*nodes, std::regex(R"(\[(\d+)[^\]]*\])"), "$1");
-  const std::int64_t job = get_count_variable(environment, "SLURM_JOB_ID").value_or(0);
-  const std::int64_t step = get_count_variable(environment, "SLURM_STEP_ID").value_or(0);
-  return fmt::format("{}:{}", first_nodes.substr(0, first_nodes.find(',')),
-                     kSlurmFirstPort + (job * 101 + step * 37) % kSlurmPortCount);
+  const std::string first_node = first_nodes.substr(0, first_nodes.find(','));
+  const std::int64_t job_id = get_count_variable(environment, "SLURM_JOB_ID").value_or(0);
+  const std::int64_t step_id = get_count_variable(environment, "SLURM_STEP_ID").value_or(0);
+  job.options.rendezvous =
+      fmt::format("{}:{}", first_node, kSlurmFirstPort + (job_id * 101 + step_id * 37) % kSlurmPortCount);
+  if (const std::optional<std::string> own_node = environment("SLURMD_NODENAME"))
+    job.is_rendezvous_host = own_node == first_node;
+}
+
+// Kubeflow runs one rank in each pod, and sets no local variables.
+bool is_one_rank_per_host(const Environment& environment, const LauncherVariables& launcher) {
+  const std::string master = environment("MASTER_ADDR").value_or("localhost");
+  const bool is_loopback = master == "localhost" || master == "::1" || master.starts_with("127.");
+  return &launcher == kTorchrun && !environment(launcher.local_size) &&
+         (!is_loopback || (environment("MASTER_PORT") && environment("RANKSCAN_KEY_FILE")));
 }
 
 bool is_present(const Environment& environment, const LauncherVariables& launcher) {
@@ -134,7 +153,12 @@ void read_placement(const Environment& environment, const LauncherVariables& lau
     throw Error(StatusCode::kInvalidArgument, fmt::format("the launcher reports {} local ranks in a job of {}",
                                                           job.local_rank_count, job.options.rank_count));
   }
-  if (job.options.rank_count > 1) job.identity = get_job_identity(environment, launcher);
+  if (is_one_rank_per_host(environment, launcher)) {
+    job.local_rank_count = 1;
+    job.is_first_local_rank = true;
+  } else if (job.options.rank_count > 1) {
+    job.identity = get_job_identity(environment, launcher);
+  }
 }
 
 }  // namespace
@@ -146,7 +170,7 @@ ForeignJob detect_foreign_job(const Environment& environment) {
     read_placement(environment, *launcher, job);
   if (!job.spans_machines()) return job;
 
-  if (job.options.rendezvous.empty()) job.options.rendezvous = find_default_rendezvous(environment);
+  if (job.options.rendezvous.empty()) set_default_rendezvous(environment, job);
   if (job.options.rendezvous.empty()) {
     throw Error(StatusCode::kInvalidArgument,
                 "the job has several hosts: set RANKSCAN_RENDEZVOUS to HOST:PORT, where "

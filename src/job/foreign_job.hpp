@@ -13,10 +13,11 @@ struct ForeignJob {
   LaunchOptions options;
   int rank = 0;
   int local_rank_count = 1;
-  bool is_first_local_rank = true;   // It starts the agent, and its rank is the host's identifier.
-  std::string identity;              // Equal on the ranks of a host, and different from any other running job's.
-  std::optional<protocol::Key> key;  // From a Bootstrap. Otherwise several hosts need options.key_file.
-  FileDescriptor agent_socket;       // Bound by a Bootstrap's rank 0. Otherwise the agent binds it.
+  bool is_first_local_rank = true;         // It starts the agent, and its rank is the host's identifier.
+  std::string identity;                    // Equal on the ranks of a host, and different from any other running job's.
+  std::optional<protocol::Key> key;        // From a Bootstrap. Otherwise several hosts need options.key_file.
+  FileDescriptor agent_socket;             // Bound by a Bootstrap's rank 0. Otherwise the agent binds it.
+  std::optional<bool> is_rendezvous_host;  // By default, the host of rank 0 is.
 
   [[nodiscard]] bool spans_machines() const { return local_rank_count < options.rank_count; }
 };

@@ -30,11 +30,12 @@ bool write_text(int destination, std::string_view text) {
 }
 
 // Writes whole lines, at most PIPE_BUF bytes at a time if possible, so that lines of several agents do not interleave.
-// Leaves the incomplete last line in `text`.
+// A carriage return ends a line too, so that progress bars appear. Leaves the incomplete last line in `text`.
 bool write_lines(int destination, const std::string& label, std::string& text) {
   std::string batch;
   std::size_t start = 0;
-  for (std::size_t end = 0; (end = text.find('\n', start)) != std::string::npos; start = end + 1) {
+  for (std::size_t end = 0; (end = text.find_first_of("\r\n", start)) != std::string::npos; start = end + 1) {
+    if (text.compare(end, 2, "\r\n") == 0) ++end;
     if (batch.size() + label.size() + end + 1 - start > PIPE_BUF &&
         !write_text(destination, std::exchange(batch, {}))) {
       return false;

@@ -13,6 +13,7 @@
 #include <filesystem>
 #include <sstream>
 
+#include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 #include "system/shared_memory.hpp"
 #include "system/system_error.hpp"
@@ -83,7 +84,12 @@ void RankSpawner::prepare_child(const RankLaunch& launch, ChildSetup& setup) {
   append_pointers(command_.environment, setup.environment);
   setup.environment.push_back(nullptr);
   // Reading a terminal would stop a background process group.
-  if (launch.rank != 0 || ::isatty(STDIN_FILENO) != 0) setup.standard_descriptors[STDIN_FILENO] = null_input_.get();
+  if (launch.rank != 0 || ::isatty(STDIN_FILENO) != 0) {
+    setup.standard_descriptors[STDIN_FILENO] = null_input_.get();
+  } else if (launch.restart_count > 0 && ::lseek(STDIN_FILENO, command_.input_offset, SEEK_SET) < 0) {
+    print_diagnostic(
+        "warning: standard input is a pipe, so the restarted rank 0 does not get what its predecessor has read");
+  }
   if (!relay_) return;
   for (const int output : {STDOUT_FILENO, STDERR_FILENO}) {
     setup.standard_descriptors[output] = setup.pipes.emplace_back(relay_->create_pipe(launch.rank, output)).get();

@@ -19,6 +19,7 @@ struct RankCommand {
   std::vector<std::string> arguments;
   std::vector<std::string> environment;  // NAME=VALUE. The spawner adds the variables that differ between ranks.
   rlimit descriptor_limit{};             // The user's, before the launcher raised its own.
+  off_t input_offset = ::lseek(STDIN_FILENO, 0, SEEK_CUR);  // At the launcher's start. -1 if it cannot seek.
   bool is_output_labelled = true;
   OutputRelay::ErrorHandler on_output_error;
 };

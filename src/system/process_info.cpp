@@ -65,6 +65,10 @@ std::optional<ProcessExit> find_failed_exit(pid_t process) {
 
 bool is_process_stopped(pid_t process) { return read_process_status(process).is_stopped(); }
 
+bool has_process_exited(pid_t process) {
+  return (::kill(process, 0) != 0 && errno == ESRCH) || read_process_status(process).state == 'Z';
+}
+
 bool is_descendant(pid_t process, pid_t ancestor) {
   while (process > 0 && process != ancestor) process = read_process_status(process).parent;
   return process > 0;

@@ -84,7 +84,9 @@ protocol::Key read_key_file(const std::filesystem::path& path) {
                 fmt::format("key file '{}' does not contain {} hexadecimal digits; create one with 'rankscan keygen'",
                             path.string(), kKeyDigitCount));
   }
-  if ((file_status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+  // Root grants a service's group access in this way, as in a Kubernetes Secret.
+  const mode_t allowed_bits = file_status.st_uid == 0 ? S_IRGRP : 0;
+  if ((file_status.st_mode & (S_IRWXG | S_IRWXO) & ~allowed_bits) != 0) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("key file '{}' has mode {:04o}, which gives other users access; set it with 'chmod 600'",
                             path.string(), file_status.st_mode & ALLPERMS));

@@ -329,8 +329,11 @@ std::string Formation::describe_missing_hosts() const {
   if (is_summary_current && !summary_.missing_hosts.empty()) return summary_.missing_hosts;
   if (membership_) return "the other hosts";
   // For example, the rendezvous host name resolves to a loopback address on this machine.
-  return fmt::format("host 0, which does not answer{}",
-                     contact_time_ ? "" : "; check that --rendezvous resolves to its address on this host");
+  return fmt::format(
+      "host 0, which does not answer{}",
+      contact_time_
+          ? ""
+          : "; check that --rendezvous resolves to its address on this host, and that no firewall blocks UDP");
 }
 
 }  // namespace rankscan::protocol

@@ -1,3 +1,4 @@
+#include <csignal>
 #include <memory>
 
 #include "job_output.hpp"
@@ -24,6 +25,41 @@ TEST(ForeignLauncher, Mpich) { check_mpi_launcher({"mpiexec.mpich"}); }
 
 TEST(ForeignLauncher, ExportedRankAndWorldSizeDoNotSplitAnMpiJob) {
   check_mpi_launcher({"env", "RANK=0", "WORLD_SIZE=1", "mpiexec.mpich"});
+}
+
+TEST(ForeignLauncher, WorksOnAKernelWithoutCloseRange) {
+  check_mpi_launcher({get_program_path("without_close_range"), "mpiexec.mpich"});
+}
+
+TEST(ForeignLauncher, NewJobStartsOnTheSocketsOfAKilledOne) {
+  const TemporaryDirectory directory;
+  const std::string key_file = create_key_file(directory);
+  const auto start_ranks = [&](const std::string& argument) {
+    std::vector<std::unique_ptr<Subprocess>> ranks;
+    for (const std::string rank : {"0", "1", "2"}) {
+      ranks.push_back(std::make_unique<Subprocess>(
+          std::vector{get_program_path("recovering_rank"), argument},
+          std::vector<std::string>{"RANK=" + rank, "GROUP_RANK=" + rank, "WORLD_SIZE=3", "LOCAL_RANK=0",
+                                   "LOCAL_WORLD_SIZE=1", "MASTER_ADDR=" + make_rendezvous(),
+                                   "RANKSCAN_RENDEZVOUS=" + make_rendezvous(), "RANKSCAN_TIMEOUT=30s",
+                                   "RANKSCAN_KEY_FILE=" + key_file}));
+    }
+    return ranks;
+  };
+  auto killed_ranks = start_ranks("steps=1000000000");
+  for (const auto& rank : killed_ranks) ASSERT_TRUE(wait_for_matches(*rank, "connected", 1));
+  // With a host lost, the others' agents are not released, and would linger for twice the timeout.
+  const ProcessResult sockets = Subprocess({"ss", "-uanp", "src", make_rendezvous(9001)}).wait();
+  ::kill(std::stoi(find_matches(sockets.standard_output, R"(agent",pid=(\d+))").at(0)), SIGKILL);
+  killed_ranks.clear();
+  ASSERT_TRUE(wait_until(
+      [] {
+        return Subprocess({"ss", "-Huan", "src", make_rendezvous().substr(0, make_rendezvous().find(':'))})
+            .wait()
+            .standard_output.empty();
+      },
+      std::chrono::seconds(20)));
+  for (const auto& rank : start_ranks("steps=10")) expect_finished(rank->wait(), 1);
 }
 
 TEST(ForeignLauncher, AgentHoldsNoMemoryOfTheApplication) {

@@ -22,6 +22,23 @@ TEST(Launcher, LabelsLinesAndPassesArgumentsUnchanged) {
               testing::UnorderedElementsAre("[0] 0/2 [a,b] -n --", "[1] 1/2 [a,b] -n --"));
 }
 
+TEST(Launcher, RelaysALineThatEndsInACarriageReturnAtOnce) {
+  Subprocess job(make_rankscan_command("run -n 1 --", {"sh", "-c", R"(printf 'a\r\n10%%\r'; exec sleep 600)"}));
+  EXPECT_TRUE(wait_until([&] { return job.read_standard_output() == "[0] a\r\n[0] 10%\r"; }));
+}
+
+TEST(Launcher, RestartedRankZeroRereadsAFileAndIsWarnedOfAPipe) {
+  const TemporaryDirectory directory;
+  const auto run_with_input = [&](const std::string& script) {
+    std::vector<std::string> command = make_rankscan_command(
+        "run -n 1 --max-restarts 1 --", {"sh", "-c", "cat; [ $RANKSCAN_RESTART_COUNT = 1 ] || kill -9 $$"});
+    command.insert(command.begin(), {"sh", "-c", script, directory.get_path() / "input"});
+    return Subprocess(command).wait();
+  };
+  EXPECT_EQ(run_with_input(R"(echo a > "$0"; "$@" < "$0")").standard_output, "[0] a\n[0] a\n");
+  EXPECT_THAT(run_with_input(R"(echo a | "$@")").standard_error, HasSubstr("standard input is a pipe"));
+}
+
 TEST(Launcher, ReturnsTheStatusOfTheFailedRank) {
   const ProcessResult result =
       run_rankscan("run -n 3 --virtual-nodes 3 --", {"sh", "-c", "exit $((RANKSCAN_RANK % 2 * 7))"});

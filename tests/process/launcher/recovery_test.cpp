@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "job_output.hpp"
+#include "transport/udp_socket.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -99,6 +100,22 @@ TEST(Rendezvous, EveryCallerGetsTheFailure) {
   EXPECT_EQ(result.exit_status, 1) << result;
   EXPECT_THAT(find_matches(result.standard_output, "cannot assemble all ranks: .* for host 1"), SizeIs(16)) << result;
   EXPECT_THAT(find_matches(result.standard_error, "for host 1"), SizeIs(1)) << result;
+}
+
+TEST(Rendezvous, NamesAPortThatIsInUse) {
+  const FileDescriptor other = transport::bind_udp_socket(transport::resolve_host_and_port(make_rendezvous()));
+  const TemporaryDirectory directory;
+  const ProcessResult result = run_job("-n 2 --nodes 2 --node-rank 0 --recover-timeout 1h --rendezvous " +
+                                       make_rendezvous() + " --key-file " + create_key_file(directory));
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("is in use by another program"));
+}
+
+TEST(Rendezvous, WarnsOfASilentFirstHostLongBeforeTheTimeout) {
+  const TemporaryDirectory directory;
+  Subprocess host(make_run_command("-n 2 --nodes 2 --node-rank 1 --recover-timeout 1h --rendezvous " +
+                                   make_rendezvous() + " --key-file " + create_key_file(directory)));
+  EXPECT_TRUE(wait_until([&] { return host.read_standard_error().find("blocks UDP") != std::string::npos; }));
 }
 
 // Three launchers on one machine. Node 0 binds the rendezvous port, and the others bind the following ports.

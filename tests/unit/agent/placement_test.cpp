@@ -31,5 +31,13 @@ TEST(Placement, EndpointsAreMaximalRunsUnlessFlat) {
   EXPECT_EQ(divide_into_endpoints(ranks, true, 2).size(), ranks.size());
 }
 
+TEST(Placement, RanksUnderACpuQuotaShareThatManyUnboundCores) {
+  const HostCores limited = assign_cores({0, 1, 2, 3}, {.machine_rank_count = 4, .cpu_quota = 2});
+  EXPECT_EQ(limited.cores.size(), 2U);
+  EXPECT_TRUE(limited.is_oversubscribed);
+  EXPECT_FALSE(limited.should_pin);
+  EXPECT_FALSE(assign_cores({0, 1, 2, 3}, {.machine_rank_count = 2, .cpu_quota = 2}).is_oversubscribed);
+}
+
 }  // namespace
 }  // namespace rankscan::runtime

@@ -35,6 +35,28 @@ TEST(ForeignJob, ReadsSlurmsTaskAndNodeLists) {
   EXPECT_THAT(job.options.rendezvous, testing::StartsWith("rack07-a:"));
 }
 
+TEST(ForeignJob, FirstNodeOfSlurmsListIsTheRendezvousHostWhateverItsRanks) {
+  Variables variables = make_slurm_variables();
+  variables["SLURMD_NODENAME"] = "rack07-a";
+  EXPECT_EQ(detect_job(variables).is_rendezvous_host, true);
+  variables["SLURMD_NODENAME"] = "other";
+  variables["SLURM_PROCID"] = "0";
+  EXPECT_EQ(detect_job(variables).is_rendezvous_host, false);
+  variables["SLURM_GTIDS"] = "0,1";
+  EXPECT_EQ(detect_job(variables).local_rank_count, 2);
+}
+
+TEST(ForeignJob, RankWithoutLocalVariablesIsAHostOfItsOwn) {
+  const ForeignJob job = detect_job({{"RANK", "2"},
+                                     {"WORLD_SIZE", "3"},
+                                     {"MASTER_ADDR", "2001:db8::1"},
+                                     {"MASTER_PORT", "7000"},
+                                     {"RANKSCAN_KEY_FILE", "job.key"}});
+  EXPECT_EQ(job.local_rank_count, 1);
+  EXPECT_TRUE(job.is_first_local_rank);
+  EXPECT_EQ(job.options.rendezvous, "[2001:db8::1]:7000");
+}
+
 TEST(ForeignJob, BatchScriptWithoutSrunIsAJobOfOneRank) {
   EXPECT_EQ(detect_job({{"SLURM_PROCID", "0"}, {"SLURM_NTASKS", "8"}}).options.rank_count, 1);
 }

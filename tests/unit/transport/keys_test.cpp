@@ -38,7 +38,19 @@ TEST_F(KeyFile, IsNeverOverwritten) {
 
 TEST_F(KeyFile, IsRefusedIfOtherUsersHaveAccess) {
   write_key_file(path, key);
+  for (const fs::perms access : {fs::perms::others_read, fs::perms::group_write}) {
+    fs::permissions(path, kOwnerOnly | access);
+    EXPECT_THAT([&] { read_key_file(path); }, throws_error(StatusCode::kInvalidArgument, "chmod 600"));
+  }
+}
+
+TEST_F(KeyFile, MayBeReadableByItsGroupOnlyIfRootOwnsIt) {
+  write_key_file(path, key);
   fs::permissions(path, kOwnerOnly | fs::perms::group_read);
+  if (::geteuid() == 0) {
+    EXPECT_EQ(read_key_file(path), key);
+    ASSERT_EQ(::chown(path.c_str(), 1, 1), 0);
+  }
   EXPECT_THAT([&] { read_key_file(path); }, throws_error(StatusCode::kInvalidArgument, "mode 0640"));
 }
 
