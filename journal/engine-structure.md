@@ -26,7 +26,9 @@ and later ones. For the same reason an interrupted rank keeps executing, and the
 ## Evidence
 The simulator draws jobs of batches from seed 1,000,000,000 on, so the older seeds keep their jobs. It pauses and kills
 ranks inside an input writer, copies each provisional view at the last moment at which it is valid, and checks that all
-batches of a job have one parenthesisation. Five mutations of the new rules are in `check_mutations.py`.
+batches of a job have one parenthesisation. It finds four of five mutations of the new rules. It missed "a failed
+step drops the earlier ones" in 4,000 seeds, probably because a simulated rank takes no time between two calls, so a unit
+test sets up that interleaving.
 
 Two assertions fired on their first run. One was a real error: the sequencer did not record what the first segment of a
 pipelined call had released, and ran out of entries. The other was a wrong belief, that every batch plan synchronizes

@@ -35,8 +35,6 @@ MUTATIONS = [
     Mutation("batches-are-prepared-out-of-order", "engine/lane_executor.cpp", "run.depth > 1 &&", "false &&"),
     Mutation("batch-area-reused-early", "engine/value_transfer.cpp", "step <= run.get_predecessor()",
              "step <= run.get_predecessor() + 1"),
-    Mutation("failed-step-drops-earlier-steps", "engine/rank_engine.cpp", "if (window_.get_size() == 0 ||",
-             "if (is_halted_) window_.remove_steps_from(0);\nif (window_.get_size() == 0 ||"),
     Mutation("view-is-overwritten", "engine/rank_engine.cpp", "&& calls_.get_first_unentered() != nullptr", "&& false"),
     Mutation("failed-call-writes-outputs", "engine/rank_engine.cpp", "failure_.record_returned_failure(call_count_);",
              "pending.write_outputs();"),

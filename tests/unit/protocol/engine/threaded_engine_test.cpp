@@ -171,6 +171,37 @@ TEST(ThreadedBatches, EveryOverlappingBatchEqualsTheSequentialFold) {
   }
 }
 
+TEST(OverlappingBatches, ARankWhoseBatchIsInvalidStillFinishesAnEarlierCommittedOne) {
+  const EpochConfig config{.endpoints = {{.rank_count = 2, .lane_count = 1}}};
+  const SharedMapping mapping(create_shared_memory(get_shared_region_bytes(config)));
+  ThreadPlatform platform;
+  HostControl control(mapping.get_address(), config, platform, platform);
+  Statistics statistics;
+  RankEngine leader(SharedRegion(mapping.get_address()), 0, platform, platform, statistics);
+  RankEngine follower(SharedRegion(mapping.get_address()), 1, platform, platform, statistics);
+  const auto operation = make_operator<LinearMap>("compose", {}, &compose_linear_maps, {.is_exact = true});
+  const InputWriter write_input = [](std::span<std::byte> input) { new (input.data()) LinearMap{3, 1}; };
+  Call call{.collective = Collective::kExclusiveScanWithTotal,
+            .commit = Commit::kDeferred,
+            .count = 1,
+            .operation = operation.get_view()};
+  PendingCall leader_call;
+  PendingCall first;
+  PendingCall second;
+  follower.start(first, call, {2, &write_input});
+  leader.start(leader_call, call, {2, &write_input});
+  const Step commit_index = control.freeze().prepared;
+  call.count = 0;
+  follower.start(second, call, {2, &write_input});
+  control.publish({.commit_index = commit_index, .code = StatusCode::kInvalidArgument});
+
+  ASSERT_TRUE(follower.poll(second, Goal::kOutcome));
+  const Provisional value = follower.read_value(first);
+  ASSERT_EQ(value.status.code(), StatusCode::kOk);
+  EXPECT_EQ(value.get_total<LinearMap>()[0], (LinearMap{9, 4}));
+  EXPECT_EQ(follower.complete(second).code(), StatusCode::kInvalidArgument);
+}
+
 INSTANTIATE_TEST_SUITE_P(Layouts, ThreadedEngineTest,
                          testing::Combine(testing::Values(5, 8), testing::Values(1, 2, 5), testing::Values(3, 100'003),
                                           testing::Values(Commit::kBlocking, Commit::kDeferred)));
