@@ -37,4 +37,4 @@ dd if=/dev/zero of="$directory/probe" bs="$request_bytes" oflag=direct conv=fsyn
   count=$((event_count * 259 * 64 / 256 / node_count)) iflag=count_bytes
 disk_us=$((${EPOCHREALTIME/[.,]/} - ${start_time/[.,]/}))
 rm "$directory/probe"
-echo "{\"disk_seconds\": ${disk_us}e-6, \"replay\": $result}"
+echo "{\"disk_seconds\": ${disk_us}e-6, ${result#\{}"

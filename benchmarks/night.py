@@ -6,6 +6,7 @@ import fnmatch
 import json
 import shlex
 import statistics
+import tempfile
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -35,6 +36,21 @@ class Case:
         return float(statistics.median(record.get(key, 0) for record in self.records))
 
 
+def list_cluster_cases(night: Case, launch: list[str]) -> list[Case]:
+    parser = argparse.ArgumentParser(allow_abbrev=False)
+    for option in ("-n", "--nodes", "--node-rank"):
+        parser.add_argument(option)
+    layout, other_options = parser.parse_known_args(launch)
+    if not layout.nodes:
+        return []
+    scripts = Path(__file__).resolve().parent
+    disk_command = ["env", f"RANK_COUNT={layout.n}", str(scripts / "disk_to_disk.sh"), night.command[0],
+                    f"{tempfile.gettempdir()}/rankscan-night", layout.nodes, layout.node_rank, *other_options]
+    fault_command = [str(scripts / "faulty_night.py"), *night.command, "--metrics", "127.0.0.1:9464"]
+    return [Case("disk-to-disk", disk_command, workload=night.workload),
+            Case("20-faults", fault_command, workload=night.workload)]
+
+
 def list_cases(arguments: argparse.Namespace) -> list[Case]:
     rankscan = str(arguments.binaries / "rankscan")
     launch = ["-n", str(arguments.ranks), *shlex.split(arguments.launch)]
@@ -62,6 +78,7 @@ def list_cases(arguments: argparse.Namespace) -> list[Case]:
         make_feedback("feedback-lockstep", short_count, 100),
         *(make_feedback(f"feedback-{percent}", factor * short_count, percent)
           for percent, factor in ((1, 20), (10, 6), (100, 1))),
+        *list_cluster_cases(make_replay("default", NIGHT_STEP_COUNT), launch),
         Case("sequential", [rankscan, "replay", "-n", "2", "--generate", str(short_count * EVENTS_PER_STEP),
                             "--steps", str(short_count), "--verify", "--json"]),
         *([Case("batched-mpi", shlex.split(arguments.mpi_command))] if arguments.mpi_command else []),
@@ -81,7 +98,8 @@ def measure_case(case: Case, digests: dict[str, str]) -> None:
     if not records:
         return  # Some programs print only on the host of rank 0.
     record = min(records, key=compute_night_seconds)
-    expected = NIGHT_DIGEST if case.name == "default" else digests.setdefault(case.workload, record.get("digest", ""))
+    is_plain_night = case.name in ("default", "disk-to-disk", "20-faults")
+    expected = NIGHT_DIGEST if is_plain_night else digests.setdefault(case.workload, record.get("digest", ""))
     if case.workload and record["digest"] != expected:
         raise RuntimeError(f"case {case.name} has the digest {record['digest']}; expected {expected}")
     case.records.append(record)
