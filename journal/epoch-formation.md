@@ -1,5 +1,8 @@
 # Forming epochs
 
+Recoveries no longer go through the lowest host: [takeover.md](takeover.md) has the present design, in which a roster is
+called a membership. Start-up, the encoding and path warming still work as described here.
+
 ## Problem
 Start-up, `split` and `recover` all need the hosts of a communicator to agree on addresses, ports and layout, with no
 disk, although any host (the first one too) can be replaced at another address in between.

@@ -53,13 +53,14 @@ class FaultInjector {
   }
 
   // What an operator does for a job that cannot continue by itself: it runs the command of each missing host again.
+  // That includes a replacement that is behind, because every address that it knows is dead.
   void replace_missing_hosts() {
     const SimulatedHost* const contact = find_best_informed_host();
     if (contact == nullptr) return;
     const auto membership = contact->get_job_communicator().get_formation().get_membership();
     for (const Peer& peer : membership->hosts) {
       const auto is_present = [&](const auto& entry) {
-        return entry.second->get_peer().host_id == peer.host_id && get_version(*entry.second).generation > 0;
+        return entry.second->get_peer().host_id == peer.host_id && get_version(*entry.second) == membership->version;
       };
       if (std::ranges::none_of(job_.get_hosts(), is_present)) {
         job_.start_host({peer.host_id, peer.address.port, contact->get_command().port});
