@@ -5,13 +5,14 @@ import argparse
 import collections
 import dataclasses
 import itertools
+import json
 import math
 import sys
 from pathlib import Path
 from typing import Iterable, Iterator, NamedTuple, Optional
 
 import model
-from history import Call, History, Outputs
+from history import Call, History, Isolation, Outputs
 
 AGREED_FAILURES = frozenset({"timeout", "rank-failed"})
 # A rank that gets one of these is not live, so its outcome is not compared with the others'.
@@ -35,6 +36,13 @@ class Report:
     rerun_count: int = 0  # Failed calls with the rounding operator whose bits were compared in a later epoch.
     longest_wait_ns: int = 0
 
+    def add_report(self, other: "Report") -> None:
+        self.violations += other.violations
+        self.status_counts += other.status_counts
+        self.epoch_count += other.epoch_count
+        self.rerun_count += other.rerun_count
+        self.longest_wait_ns = max(self.longest_wait_ns, other.longest_wait_ns)
+
     def format(self) -> str:
         lines = [f"VIOLATION of '{promise}': {text}" for promise, text in self.violations[:MAX_PRINTED_VIOLATIONS]]
         lines.append(f"{len(self.violations)} violations in {self.epoch_count} epochs; {dict(self.status_counts)}; "
@@ -49,7 +57,7 @@ def is_output_correct(call: Call, operand_count: Optional[int], output: Optional
         expected = model.fold_rounding_inputs(call.case, call.rank_count, call.count - 1)[operand_count]
         return all(math.isclose(model.decode_double(bits), value, rel_tol=ROUNDING_TOLERANCE)
                    for bits, value in zip(output[1:], expected))
-    identity = (call.epoch << 32) + call.sequence
+    identity = (call.group_index << 56) + (call.epoch << 32) + call.sequence
     terms = (model.make_input(identity, call.root) if call.collective == "broadcast"
              else model.fold_exact_inputs(identity, call.rank_count)[operand_count])
     return tuple(output) == model.describe_vector(terms, call.count)
@@ -80,24 +88,52 @@ def count_allowed_rounds(call: Call) -> int:
 
 
 class Checker:
-    def __init__(self, timeout_ns: int, allowed_failures: frozenset[str]) -> None:
+    def __init__(self, timeout_ns: int, allowed_failures: frozenset[str], isolations: Optional[list[Isolation]],
+                 clock_skew_ns: int) -> None:
         self.report = Report()
         self._timeout_ns = timeout_ns
         self._allowed_failures = allowed_failures
+        self._isolations = isolations
+        self._clock_skew_ns = clock_skew_ns
+        self._processes: dict[tuple[int, int, int], str] = {}  # By lineage, epoch and rank.
+        self._latest_agreement_ns = 0  # The Unix time at which the latest successful "minimum" call started.
         self._first_failures: dict[tuple[int, int, int], Call] = {}  # By lineage, epoch and rank.
         self._rounding_outputs: dict[tuple[int, int, int], Optional[list[int]]] = {}
         self._failed_rounding_cases: set[int] = set()
 
     def check_calls(self, calls: Iterable[Call]) -> None:
         """`calls` are ordered by Call.key."""
-        for (_, _, sequence), group in itertools.groupby(calls, key=lambda call: call.key):
+        for (_, _, sequence), items in itertools.groupby(calls, key=lambda call: call.key[:3]):
             self.report.epoch_count += sequence == 1
-            self.report.violations.extend(self._check_collective(list(group)))
+            fused_calls = list(items)
+            self.report.violations.extend(check_outcomes(fused_calls))
+            for _, collective in itertools.groupby(fused_calls, key=lambda call: call.group_index):
+                self.report.violations.extend(self._check_collective(list(collective)))
+
+    def _check_membership(self, calls: list[Call]) -> Iterator[Violation]:
+        """Two sets of hosts that both continue run a rank twice in one epoch, or run two epochs at the same time."""
+        for call in calls:
+            if (process := self._processes.setdefault((call.lineage, call.epoch, call.rank),
+                                                      call.process)) != call.process:
+                yield Violation("one membership", f"{process} has the same rank and epoch: {call}")
+        if successes := [call for call in calls if call.status == "ok"]:
+            end_ns = min(call.end_ns + call.clock_offset_ns for call in successes)
+            if end_ns + self._clock_skew_ns < self._latest_agreement_ns:
+                yield Violation("one membership", f"an earlier epoch continued after this call: {successes[0]}")
+            self._latest_agreement_ns = min(call.start_ns + call.clock_offset_ns for call in successes)
+
+    def _is_isolated(self, call: Call) -> bool:
+        """A call can also get the outcome of a view change that ended up to one timeout before it."""
+        start_ns = call.start_ns + call.clock_offset_ns - self._clock_skew_ns - self._timeout_ns
+        end_ns = call.end_ns + call.clock_offset_ns + self._clock_skew_ns
+        return self._isolations is None or any(
+            call.machine in isolation.machines and isolation.start_ns <= end_ns and start_ns <= isolation.end_ns
+            for isolation in self._isolations)
 
     def _check_collective(self, calls: list[Call]) -> Iterator[Violation]:
-        yield from check_outcomes(calls)
         if calls[0].arithmetic == "minimum":
             yield from check_minimum(calls)
+            yield from self._check_membership(calls)
         elif calls[0].arithmetic == "rounding":
             self._count_rerun(calls[0])
         for call in calls:
@@ -124,7 +160,9 @@ class Checker:
             return
         if call.status not in self._allowed_failures:
             yield Violation("status", f"expected ok or one of {sorted(self._allowed_failures)}: {call}")
-        self._first_failures.setdefault(key, call)
+        is_first_failure = self._first_failures.setdefault(key, call) is call
+        if is_first_failure and call.status in LOCAL_FAILURES and not self._is_isolated(call):
+            yield Violation("live majority", f"the machine was connected to a majority: {call}")
         if call.status in AGREED_FAILURES and call.failure and call.failure["sequence"] != call.sequence:
             yield Violation("sequence", f"the status names another call: {call}")
 
@@ -148,14 +186,22 @@ class Checker:
                     yield Violation("reproducible", f"output {index} was {expected} before: {call}")
 
 
-def check_history(directory: Path, rank_count: int, timeout_ns: int,
-                  allowed_failures: frozenset[str] = AGREED_FAILURES | LOCAL_FAILURES) -> Report:
-    """Checks a job that was told to stop after all faults were healed."""
-    history = History(directory)
-    checker = Checker(timeout_ns, allowed_failures)
-    checker.check_calls(history.read_calls())
+def check_finished_ranks(history: History, rank_count: int) -> Iterator[Violation]:
     if unfinished_ranks := sorted(set(range(rank_count)) - history.finished_ranks):
-        checker.report.violations.append(Violation("progress", f"ranks {unfinished_ranks} did not finish"))
+        yield Violation("progress", f"ranks {unfinished_ranks} did not finish")
+
+
+def check_history(directory: Path, rank_count: int, timeout_ns: int,
+                  allowed_failures: frozenset[str] = AGREED_FAILURES | LOCAL_FAILURES,
+                  isolations: Optional[list[Isolation]] = None, clock_skew_ns: int = 0) -> Report:
+    """Checks a job that was told to stop after all faults were healed.
+
+    With `isolations`, only the machines that they name may have a status of LOCAL_FAILURES.
+    """
+    history = History(directory)
+    checker = Checker(timeout_ns, allowed_failures, isolations, clock_skew_ns)
+    checker.check_calls(history.read_calls())
+    checker.report.violations.extend(check_finished_ranks(history, rank_count))
     return checker.report
 
 
@@ -164,8 +210,12 @@ def main() -> int:
     parser.add_argument("directory", type=Path, help="holds the logs of all ranks, at any depth")
     parser.add_argument("--ranks", type=int, required=True, help="the job's rank count")
     parser.add_argument("--timeout-ms", type=int, default=2000, help="the job's --timeout")
+    parser.add_argument("--isolations", type=Path, help="a JSON list of objects with the fields of history.Isolation")
+    parser.add_argument("--clock-skew-ms", type=int, default=100, help="the greatest difference between the clocks")
     arguments = parser.parse_args()
-    report = check_history(arguments.directory, arguments.ranks, arguments.timeout_ms * 10**6)
+    isolations = arguments.isolations and [Isolation(**item) for item in json.loads(arguments.isolations.read_text())]
+    report = check_history(arguments.directory, arguments.ranks, arguments.timeout_ms * 10**6, isolations=isolations,
+                           clock_skew_ns=arguments.clock_skew_ms * 10**6)
     print(report.format())
     return 1 if report.violations else 0
 

@@ -30,8 +30,8 @@ class FaultInjector:
         self._max_pause_s = max_pause_s
         self._log = log
 
-    def inject_burst(self, job: Job, max_agent_kills: int) -> None:
-        """Returns after every stopped process has been continued."""
+    def inject_burst(self, job: Job, max_agent_kills: int, continues_processes: bool) -> None:
+        """With `continues_processes`, returns after every stopped process has been continued."""
         faults = self.random.choices(self._faults, k=self.random.choice(BURST_SIZES))
         for fault in faults:
             max_agent_kills -= fault == Fault("agent", signal.SIGKILL)
@@ -41,8 +41,9 @@ class FaultInjector:
             time.sleep(10**self.random.uniform(*FAULT_GAP_EXPONENTS))
         if any(fault.number == signal.SIGSTOP for fault in faults):
             time.sleep(self.random.uniform(0, self._max_pause_s))
-        job.continue_processes()
-        print(time.monotonic_ns(), "healed", file=self._log, flush=True)
+        if continues_processes:
+            job.continue_processes()
+            print(time.monotonic_ns(), "healed", file=self._log, flush=True)
 
     def _inject_fault(self, job: Job, fault: Fault) -> list[int]:
         """Returns the identifiers of the processes that got the signal."""

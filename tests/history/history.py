@@ -1,7 +1,8 @@
-"""Reads the recorder's logs: one file of JSON lines for each process.
+"""Reads the recorders' logs: one file of JSON lines for each process.
 
-The first line is {"event": "start", "rank", "rank_count", "lineage"}. The last line of a process that completed the job
-is {"event": "finish"}. The lines between are {"event": "call"} with the fields of Call.
+The first line is {"event": "start", "rank", "rank_count", "lineage", "machine", "clock_offset_ns"}. The last line of a
+process that completed the job is {"event": "finish"}. The lines between are {"event": "call"} with the fields of Call,
+or the events that check_loop.py describes.
 """
 
 import dataclasses
@@ -9,9 +10,18 @@ import gzip
 import heapq
 import json
 from pathlib import Path
-from typing import Any, Iterable, Iterator, Optional
+from typing import Any, Iterable, Iterator, NamedTuple, Optional
 
 Outputs = list[Optional[list[int]]]  # The prefix and the total, each a model.Output or None.
+
+
+class Isolation(NamedTuple):
+    """An interval of Unix time in which `machines` were down, paused, or not connected to a majority."""
+
+    fault: str
+    start_ns: int
+    end_ns: int
+    machines: list[str]
 
 
 @dataclasses.dataclass(slots=True)
@@ -19,8 +29,13 @@ class Call:
     rank: int
     rank_count: int
     lineage: int  # With `epoch`, identifies one formation of the communicator.
+    machine: str
+    clock_offset_ns: int  # Unix time less the monotonic time of `start_ns` and `end_ns`.
+    process: str  # The name of the log.
     epoch: int
-    sequence: int
+    sequence: int  # The calls of a group share it.
+    group_index: int
+    batch_concurrency: int  # 0 unless the call is a batch.
     case: int  # Identifies the call's shape, and the inputs of the rounding operator.
     collective: str
     arithmetic: str
@@ -38,8 +53,8 @@ class Call:
     failure: Optional[dict[str, Any]] = None  # The message, sequence and ranks of the status.
 
     @property
-    def key(self) -> tuple[int, int, int]:
-        return self.lineage, self.epoch, self.sequence
+    def key(self) -> tuple[int, int, int, int]:
+        return self.lineage, self.epoch, self.sequence, self.group_index
 
 
 class History:
@@ -47,23 +62,32 @@ class History:
 
     def __init__(self, directory: Path) -> None:
         self.paths = sorted(directory.rglob("rank-*.jsonl*"))
-        self.finished_ranks: set[int] = set()  # Complete after read_calls() is exhausted.
+        self.finished_ranks: set[int] = set()  # Complete after all logs have been read.
 
     def read_calls(self) -> Iterable[Call]:
         """Yields the calls of all processes, ordered by Call.key."""
-        return heapq.merge(*map(self._read_log, self.paths), key=lambda call: call.key)
+        return heapq.merge(*map(self._read_calls, self.paths), key=lambda call: call.key)
 
-    def _read_log(self, path: Path) -> Iterator[Call]:
+    def _read_calls(self, path: Path) -> Iterator[Call]:
+        for record in self.read_records(path):
+            del record["event"]
+            yield Call(process=path.name, **record)
+
+    def read_events(self, event: str) -> Iterator[dict[str, Any]]:
+        return (record for path in self.paths for record in self.read_records(path) if record["event"] == event)
+
+    def read_records(self, path: Path) -> Iterator[dict[str, Any]]:
+        """Yields the lines between "start" and "finish", each with the fields of "start"."""
         process: dict[str, Any] = {}
         with gzip.open(path, "rt") if path.suffix == ".gz" else path.open() as lines:
             for line in lines:
                 if not line.endswith("\n"):
                     return  # The process was killed inside its last write.
                 record = json.loads(line)
-                event = record.pop("event")
+                event = record["event"]
                 if event == "start":
                     process = record
                 elif event == "finish":
                     self.finished_ranks.add(process["rank"])
                 else:
-                    yield Call(**process, **record)
+                    yield process | record

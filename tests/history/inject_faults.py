@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Sends SIGKILL and SIGSTOP to the processes of a job at seeded instants, and checks what the ranks observed.
+"""Kills, stops and partitions the processes of a job at seeded instants, and checks what the ranks observed.
 
 The logs of a scenario with a violation are kept.
 """
@@ -10,10 +10,15 @@ import sys
 import tempfile
 from pathlib import Path
 
+from cluster import NamespacesUnavailable
+from cluster_run import run_cluster_loops, run_cluster_recorders
 from faults import FaultInjector
+from loop_run import run_loops
 from recorder_run import run_recorder
 from replay_run import run_replays
 from scenarios import SCENARIOS
+
+SKIP_EXIT_STATUS = 77
 
 
 def run_scenario(name: str, seed: int, fault_count: int, binary_directory: Path) -> bool:
@@ -21,7 +26,12 @@ def run_scenario(name: str, seed: int, fault_count: int, binary_directory: Path)
     directory = Path(tempfile.mkdtemp(prefix=f"rankscan-history-{name}-{seed}-"))
     with (directory / "faults").open("w") as log:
         injector = FaultInjector(scenario.faults, scenario.max_pause_s, seed, log)
-        run_job = run_replays if scenario.replay_step_count > 0 else run_recorder
+        if scenario.spare_count > 0:
+            run_job = run_cluster_loops if scenario.loop_arithmetic else run_cluster_recorders
+        elif scenario.loop_arithmetic:
+            run_job = run_loops
+        else:
+            run_job = run_replays if scenario.replay_step_count > 0 else run_recorder
         report = run_job(scenario, injector, fault_count, binary_directory, directory)
     print(f"{name}, seed {seed}: {injector.counts.total()} faults {dict(injector.counts)}")
     print(report.format(), flush=True)
@@ -41,8 +51,13 @@ def main() -> int:
     arguments = parser.parse_args()
     if unknown_names := sorted(set(arguments.scenarios) - set(SCENARIOS)):
         parser.error(f"unknown scenarios {unknown_names}; expected some of {list(SCENARIOS)}")
-    results = [run_scenario(name, arguments.seed, arguments.faults, arguments.binary_directory.resolve())
-               for name in arguments.scenarios or SCENARIOS]
+    results = []
+    try:
+        for name in arguments.scenarios or SCENARIOS:
+            results.append(run_scenario(name, arguments.seed, arguments.faults, arguments.binary_directory.resolve()))
+    except NamespacesUnavailable as error:
+        print(f"skipped {name} and the later scenarios: {error}")
+        return SKIP_EXIT_STATUS if all(results) else 1
     return 0 if all(results) else 1
 
 

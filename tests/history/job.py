@@ -57,6 +57,7 @@ class Job:
     def __init__(self, command: list[str], directory: Path) -> None:
         self.output_path = directory / "stdout"
         self.error_path = directory / "stderr"
+        self.is_killed = False
         with self.output_path.open("w") as output, self.error_path.open("a") as error:
             self._launcher = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=error)
 
@@ -69,8 +70,13 @@ class Job:
     def is_running(self) -> bool:
         return self._launcher.poll() is None
 
-    def wait_for_exit(self, timeout_s: float) -> Optional[int]:
-        wait_until(lambda: not self.is_running(), timeout_s)
+    def wait_for_exit(self, timeout_s: float, continues_processes: bool = False) -> Optional[int]:
+        def has_exited() -> bool:
+            if continues_processes:
+                self.continue_processes()
+            return not self.is_running()
+
+        wait_until(has_exited, timeout_s)
         return self._launcher.poll()
 
     def list_agents(self) -> list[Process]:
@@ -95,3 +101,4 @@ class Job:
                 os.killpg(agent.pid, signal.SIGKILL)
         self._launcher.kill()
         self._launcher.wait()
+        self.is_killed = True

@@ -57,14 +57,18 @@ def fold_exact_inputs(identity: int, rank_count: int) -> list[tuple[int, int, in
     return list(itertools.accumulate(inputs, compose_exactly, initial=(1, 0, 0)))
 
 
+def make_rounding_input(identity: int, rank: int, index: int) -> tuple[float, float]:
+    """Returns the factor and the offset of element `index`."""
+    factor_bits, offset_bits, stride = make_input(identity, rank)
+    return 0.5 + (factor_bits >> 11) * 2.0**-53, 0.5 + (((offset_bits + index * stride) & WORD_MASK) >> 11) * 2.0**-53
+
+
 @functools.cache
 def fold_rounding_inputs(case: int, rank_count: int, index: int) -> list[tuple[float, float]]:
     """Item r combines element `index` of the first r ranks. All terms are positive, so rounding errors are small."""
     results = [(1.0, 0.0)]
     for rank in range(rank_count):
-        factor_bits, offset_bits, stride = make_input(case, rank)
-        factor = 0.5 + (factor_bits >> 11) * 2.0**-53
-        offset = 0.5 + (((offset_bits + index * stride) & WORD_MASK) >> 11) * 2.0**-53
+        factor, offset = make_rounding_input(case, rank, index)
         results.append((factor * results[-1][0], factor * results[-1][1] + offset))
     return results
 

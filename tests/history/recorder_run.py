@@ -15,23 +15,33 @@ TAIL_BYTES = 8192
 
 
 def has_succeeded_since(path: Path, time_ns: int) -> bool:
-    """Tells whether the last call in the log at `path` is a success that started after `time_ns`."""
+    """Tells whether the last line of the log at `path` is a success or a step that started after `time_ns`."""
     with path.open("rb") as log:
         log.seek(max(0, path.stat().st_size - TAIL_BYTES))
         lines = log.read().split(b"\n")[1:-1]
     record = json.loads(lines[-1]) if lines else {}
-    return record.get("status") == "ok" and int(record["start_ns"]) > time_ns
+    is_success = record.get("status") == "ok" or record.get("event") in ("apply", "saved")
+    return is_success and int(record["start_ns"]) > time_ns
 
 
-def wait_for_progress(job: Job, directory: Path, rank_count: int) -> bool:
+def find_latest_logs(directory: Path) -> list[Path]:
+    """Returns the log of each rank's latest process."""
+    return list({path.name.split("-")[1]: path for path in sorted(directory.glob("rank-*"))}.values())
+
+
+def have_all_succeeded_since(directory: Path, rank_count: int, time_ns: int) -> bool:
+    paths = find_latest_logs(directory)
+    return len(paths) == rank_count and all(has_succeeded_since(path, time_ns) for path in paths)
+
+
+def wait_for_progress(job: Job, directory: Path, rank_count: int, continues_processes: bool = True) -> bool:
     """Waits until every rank has completed a new call."""
     start_ns = time.monotonic_ns()
 
     def has_progressed() -> bool:
-        job.continue_processes()  # A leader can stop itself after its burst has ended.
-        latest_logs = {path.name.split("-")[1]: path for path in sorted(directory.glob("rank-*"))}
-        return len(latest_logs) == rank_count and all(has_succeeded_since(path, start_ns)
-                                                      for path in latest_logs.values())
+        if continues_processes:
+            job.continue_processes()  # A leader can stop itself after its burst has ended.
+        return have_all_succeeded_since(directory, rank_count, start_ns)
 
     return wait_until(lambda: not job.is_running() or has_progressed(), PROGRESS_TIMEOUT_S) and job.is_running()
 
@@ -41,11 +51,12 @@ def run_recorder(scenario: Scenario, injector: FaultInjector, fault_count: int, 
     command = [str(binary_directory / "rankscan"), "run", *scenario.get_launch_options(), "--",
                str(binary_directory / "history_recorder"), str(directory)]
     with Job(command, directory) as job:
-        while (is_progressing := wait_for_progress(job, directory, scenario.rank_count)) and \
+        while (is_progressing := wait_for_progress(job, directory, scenario.rank_count,
+                                                   scenario.continues_processes)) and \
                 injector.counts.total() < fault_count:
             time.sleep(injector.random.uniform(0, MAX_BURST_GAP_S))
             # One agent of several must keep the recovery count, because it identifies the epochs in the logs.
-            injector.inject_burst(job, max_agent_kills=max(1, scenario.host_count - 1))
+            injector.inject_burst(job, max(1, scenario.host_count - 1), scenario.continues_processes)
         (directory / "stop").touch()
         exit_status = job.wait_for_exit(PROGRESS_TIMEOUT_S if is_progressing else 0)
     report = check_history(directory, scenario.rank_count, scenario.timeout_ms * 10**6, scenario.allowed_failures)

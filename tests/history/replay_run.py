@@ -1,12 +1,13 @@
 """Runs `rankscan replay` under faults, and compares its result and its records with those of a fault-free run."""
 
 import hashlib
+import itertools
 import json
 import shutil
 import subprocess
 import time
 from pathlib import Path
-from typing import Any, Optional
+from typing import Any, Iterator, Optional
 
 from check_history import Report, Violation
 from faults import FaultInjector
@@ -33,9 +34,9 @@ def describe_result(job: Job, program: str, output_directory: Path) -> Optional[
     return description
 
 
-def replay_with_faults(command: list[str], scenario: Scenario, injector: FaultInjector, directory: Path) -> Job:
-    """Returns the last of the jobs, which may still be running."""
-    job = Job(command, directory)
+def run_jobs_with_faults(jobs: Iterator[Job], scenario: Scenario, injector: FaultInjector) -> Job:
+    """Takes the next of `jobs` whenever it has killed one. Returns the last one, which may still be running."""
+    job = next(jobs)
     try:
         for _ in range(MAX_BURST_COUNT):
             time.sleep(injector.random.uniform(0, MAX_BURST_GAP_S))
@@ -44,9 +45,9 @@ def replay_with_faults(command: list[str], scenario: Scenario, injector: FaultIn
             if injector.random.random() < JOB_KILL_PROBABILITY:
                 job.kill()
                 injector.counts["SIGKILL job"] += 1
-                job = Job(command, directory)
+                job = next(jobs)
             else:
-                injector.inject_burst(job, max_agent_kills=scenario.host_count)
+                injector.inject_burst(job, scenario.host_count, scenario.continues_processes)
     except BaseException:
         job.kill()
         raise
@@ -66,7 +67,8 @@ def run_replays(scenario: Scenario, injector: FaultInjector, fault_count: int, b
     report = Report()
     while not report.violations and injector.counts.total() < fault_count:
         shutil.rmtree(output_directory)
-        with replay_with_faults([*replay, *scenario.get_launch_options()], scenario, injector, directory) as job:
+        jobs = (Job([*replay, *scenario.get_launch_options()], directory) for _ in itertools.count())
+        with run_jobs_with_faults(jobs, scenario, injector) as job:
             actual = describe_result(job, replay[0], output_directory)
             exit_status = job.wait_for_exit(0)
         report.status_counts["replays"] += 1

@@ -25,11 +25,20 @@ class Scenario:
     timeout_ms: int = 600
     max_pause_s: float = 0.9
     replay_step_count: int = 0  # If positive, the job is `rankscan replay` instead of the recorder.
+    loop_arithmetic: str = ""  # If it is set, the job is the loop recorder.
+    continues_processes: bool = True  # Otherwise the job must kill and restart a stopped process.
+    # If positive, each host is a machine of cluster.py, and the faults are those of cluster_run.py.
+    spare_count: int = 0
 
     def get_launch_options(self) -> list[str]:
-        hosts = f"--virtual-nodes {self.host_count}" if self.host_count > 1 else ""
+        hosts = f"--virtual-nodes {self.host_count}" if self.host_count > 1 and self.spare_count == 0 else ""
         limits = f"--timeout {self.timeout_ms}ms --max-restarts 100000"
         return f"-n {self.rank_count} {hosts} {limits} {self.options}".split()
+
+
+def make_cluster_scenario(rank_count: int, host_count: int, loop_arithmetic: str = "") -> Scenario:
+    return Scenario(rank_count, host_count, "--takeover-after 300ms --cores 1 --no-pin", timeout_ms=2000, max_pause_s=3,
+                    loop_arithmetic=loop_arithmetic, spare_count=1)
 
 
 SCENARIOS = {
@@ -58,4 +67,14 @@ SCENARIOS = {
     # The faults hit the start and the end of the job.
     "short-replays": Scenario(6, 3, "", (*RANK_KILLS, Fault("agent", SIGKILL)), replay_step_count=10),
     "short-one-host-replays": Scenario(6, 1, "", (*RANK_KILLS, Fault("agent", SIGKILL)), replay_step_count=10),
+    "loop-one-host": Scenario(5, options="--cores 2", loop_arithmetic="exact"),
+    "loop-hosts": Scenario(7, 3, "--link-loss 1", loop_arithmetic="rounding"),
+    "loop-shared-lanes": Scenario(23, 3, "--cores 2 --link-delay 200us", loop_arithmetic="exact"),
+    "hung-ranks": Scenario(6, 3, "--kill-after 500ms", (*RANK_STOPS, LEADER_STOP), max_pause_s=0,
+                           continues_processes=False),
+    "hung-loop": Scenario(6, 3, "--kill-after 500ms", (*RANK_STOPS, *HOST_STOPS, LEADER_STOP), max_pause_s=2,
+                          loop_arithmetic="exact", continues_processes=False),
+    "takeover": make_cluster_scenario(9, 5),
+    "takeover-loop": make_cluster_scenario(9, 5, "exact"),
+    "takeover-rounding-loop": make_cluster_scenario(13, 4, "rounding"),
 }

@@ -10,6 +10,7 @@ from typing import Any, Callable
 import pytest
 
 from check_history import LOCAL_FAILURES, check_history
+from history import Isolation
 from job import Job, wait_until
 from recorder_run import wait_for_progress
 
@@ -19,7 +20,7 @@ Logs = dict[str, list[Record]]
 RANK_COUNT = 3
 TIMEOUT_NS = 60 * 10**9
 # Enough for two periods of the recorder's cases.
-LEAST_LINE_COUNT = 600
+LEAST_LINE_COUNT = 1300
 
 
 @pytest.fixture(scope="module")
@@ -36,6 +37,10 @@ def recorded_logs(tmp_path_factory: pytest.TempPathFactory) -> Logs:
         assert wait_until(lambda: len(list(directory.glob("rank-*"))) > RANK_COUNT, 60)
         (directory / "stop").touch()
         assert job.wait_for_exit(60) == 0
+    return read_logs(directory)
+
+
+def read_logs(directory: Path) -> Logs:
     return {path.name: [json.loads(line) for line in path.read_text().split("\n")[:-1]]
             for path in sorted(directory.glob("rank-*"))}
 
@@ -53,9 +58,13 @@ def flip_bit(words: list[int], index: int, bit: int = 0) -> None:
     words[index] ^= 1 << bit
 
 
-def list_violated_promises(logs: Logs, directory: Path, **options: frozenset[str]) -> set[str]:
+def write_logs(logs: Logs, directory: Path) -> None:
     for name, records in logs.items():
         (directory / name).write_text("".join(json.dumps(record) + "\n" for record in records))
+
+
+def list_violated_promises(logs: Logs, directory: Path, **options: Any) -> set[str]:
+    write_logs(logs, directory)
     return {violation.promise for violation in check_history(directory, RANK_COUNT, TIMEOUT_NS, **options).violations}
 
 
@@ -71,6 +80,25 @@ def append_success_after_failure(logs: Logs) -> None:
     index = max(index for index, record in enumerate(records) if record.get("epoch") == failure["epoch"])
     success = find_call(logs, status="ok", collective="barrier") | {"sequence": records[index]["sequence"] + 100}
     records.insert(index + 1, success)
+
+
+def fail_one_call_of_a_group(logs: Logs) -> None:
+    """All ranks still agree on each call."""
+    for records in logs.values():
+        for record in records:
+            if record.get("group_index") == 1 and record["status"] == "ok":
+                record.update(status="timeout")
+
+
+def run_a_rank_twice(logs: Logs) -> None:
+    logs["rank-0-0.jsonl"] = copy.deepcopy(logs[min(logs)])
+
+
+def continue_the_first_epoch_after_the_second(logs: Logs) -> None:
+    for records in logs.values():
+        for record in records:
+            if record.get("epoch") == 0:
+                record.update(start_ns=record["start_ns"] + 10**15, end_ns=record["end_ns"] + 10**15)
 
 
 DEFECTS: dict[str, tuple[str, Callable[[Logs], object]]] = {
@@ -91,6 +119,14 @@ DEFECTS: dict[str, tuple[str, Callable[[Logs], object]]] = {
     "changed buffer": ("unchanged buffers", lambda logs: find_call(logs, status="rank-failed").update(is_damaged=True)),
     "late return": ("timeout", lambda logs: find_call(logs, event="call").update(wait_ns=TIMEOUT_NS + 1)),
     "extra round": ("round bound", lambda logs: find_call(logs, collective="all-reduce").update(rounds=3)),
+    "wrong batch": ("exact", lambda logs: flip_bit(next(
+        record for record in logs[min(logs)]
+        if record.get("batch_concurrency") and record["arithmetic"] == "exact")["outputs"][1], 0)),
+    "wrong fused call": ("exact", lambda logs: flip_bit(
+        find_call(logs, group_index=1, collective="all-reduce", arithmetic="exact")["outputs"][1], 0)),
+    "divided group": ("one outcome", fail_one_call_of_a_group),
+    "two halves in one epoch": ("one membership", run_a_rank_twice),
+    "two halves in two epochs": ("one membership", continue_the_first_epoch_after_the_second),
     "unfinished rank": ("progress", lambda logs: logs[max(logs)].pop()),
 }
 
@@ -101,6 +137,19 @@ def test_accepts_a_real_history(recorded_logs: Logs, tmp_path: Path) -> None:
 
 def test_rejects_a_failure_that_the_scenario_excludes(recorded_logs: Logs, tmp_path: Path) -> None:
     assert list_violated_promises(recorded_logs, tmp_path, allowed_failures=LOCAL_FAILURES) == {"status"}
+
+
+@pytest.mark.parametrize("machine, delay_ns, expected", [
+    ("", 0, set()), ("other", 0, {"live majority"}), ("", 2 * TIMEOUT_NS, {"live majority"}),
+    ("", -2 * TIMEOUT_NS, {"live majority"})])
+def test_accepts_no_quorum_only_on_an_isolated_machine(recorded_logs: Logs, tmp_path: Path, machine: str,
+                                                       delay_ns: int, expected: set[str]) -> None:
+    logs = copy.deepcopy(recorded_logs)
+    call = find_call(logs, status="rank-failed")
+    call.update(status="no-quorum")
+    time_ns = call["end_ns"] + find_call(logs, event="start")["clock_offset_ns"] + delay_ns
+    isolations = [Isolation("partition", time_ns - 10**9, time_ns, [machine])]
+    assert list_violated_promises(logs, tmp_path, isolations=isolations) == expected
 
 
 @pytest.mark.parametrize("defect", DEFECTS)

@@ -2,53 +2,46 @@
 //
 // A rank that makes calls until the file DIRECTORY/stop exists, recovers from every transient failure, and writes what
 // it observed to a new file in DIRECTORY. It judges nothing; check_history.py does.
-#include <fmt/format.h>
-#include <unistd.h>
-
 #include <filesystem>
-#include <fstream>
 #include <memory>
 
+#include "history_log.hpp"
 #include "recorded_call.hpp"
 
 namespace rankscan::history {
 namespace {
 
 // Steps between two agreements on whether to stop.
-constexpr int kBatchStepCount = 32;
+constexpr int kCycleStepCount = 32;
+// The groups and the batches that follow those steps.
+constexpr int kCycleGroupCount = 6;
+constexpr int kCycleBatchCount = 12;
 
 class Recorder {
  public:
   explicit Recorder(std::filesystem::path directory)
-      : directory_(std::move(directory)),
-        log_(directory_ / fmt::format("rank-{}-{}.jsonl", communicator_.rank(),
-                                      std::chrono::system_clock::now().time_since_epoch().count())) {
-    log_.exceptions(std::ios::failbit | std::ios::badbit);
-    // The recovery count of a single host starts again with a new agent, so the agent is part of an epoch's identity.
-    write_record({{"event", "start"},
-                  {"rank", communicator_.rank()},
-                  {"rank_count", communicator_.size()},
-                  {"lineage", communicator_.get_host_count() == 1 ? ::getppid() : 0}});
-  }
+      : directory_(std::move(directory)), log_(directory_, communicator_) {}
 
   void run() {
     for (Status status = run_epoch(); !status.ok(); status = run_epoch()) {
       if (!status.is_transient()) status.throw_if_failed();
       communicator_.recover().throw_if_failed();
     }
-    write_record({{"event", "finish"}});
+    log_.write_record({{"event", "finish"}});
   }
 
  private:
-  // One write for each line, so that SIGKILL loses at most the line in progress.
-  void write_record(const nlohmann::json& record) { log_ << record.dump() + "\n" << std::flush; }
+  using Calls = std::vector<std::unique_ptr<RecordedCall>>;
 
   Status run_epoch() {
     sequence_ = 0;
     Status status;
     for (bool is_running = true; status.ok() && is_running;) {
       status = agree_on_step(is_running);
-      for (int index = 0; status.ok() && is_running && index < kBatchStepCount; ++index) status = run_step();
+      for (int index = 0; status.ok() && is_running && index < kCycleStepCount; ++index) status = run_step();
+      if (status.ok() && is_running) status = run_batches();
+      for (int index = 0; status.ok() && is_running && index < kCycleGroupCount; ++index)
+        status = run_group(step_ + index);
       if (Status outcome = finish_deferred_call(); status.ok()) status = outcome;
     }
     return status;
@@ -57,7 +50,7 @@ class Recorder {
   // Continues from the least step of the ranks that have one, so a failed call is rerun.
   Status agree_on_step(bool& is_running) {
     const std::uint64_t continue_flag = std::filesystem::exists(directory_ / "stop") ? 0 : 1;
-    RecordedCall call(communicator_, clock_, {}, ++sequence_, {step_, continue_flag});
+    RecordedCall call(communicator_, clock_, {}, {++sequence_}, {step_, continue_flag});
     Status status = finish_call(call);
     if (!status.ok()) return status;
     step_ = call.get_total()[0] == kNoStep ? 0 : call.get_total()[0];
@@ -65,13 +58,57 @@ class Recorder {
     return status;
   }
 
-  Status run_step() {
-    const CallShape shape = choose_shape(step_, communicator_.size());
+  // Exact inputs differ in every call of every epoch, so that a stale message changes the result. Rounding inputs
+  // depend on the case alone, so that every repetition must give the same bits.
+  std::unique_ptr<RecordedCall> start_call(const CallShape& shape, CallPosition position, int batch_concurrency = 0) {
+    const std::uint64_t identity =
+        shape.arithmetic == Arithmetic::kExact
+            ? (position.group_index << 56U) + (communicator_.get_recovery_count() << 32U) + position.sequence
+            : shape.case_index;
+    return std::make_unique<RecordedCall>(communicator_, clock_, shape, position,
+                                          make_input(shape.arithmetic, shape.count, identity, communicator_.rank()),
+                                          batch_concurrency);
+  }
+
+  // The repetitions of a case have different concurrencies.
+  Status run_batches() {
+    const int concurrency = 1 + static_cast<int>(mix_bits(step_) % kMaxBatchConcurrency);
+    Calls calls;
+    for (int index = 0; index < kCycleBatchCount + concurrency; ++index) {
+      if (index >= concurrency) static_cast<void>(calls[index - concurrency]->wait_for_value());
+      if (index < kCycleBatchCount) {
+        calls.push_back(
+            start_call(choose_batch_shape(step_ + index, communicator_.size()), {++sequence_}, concurrency));
+      }
+    }
+    return finish_calls(calls);
+  }
+
+  Status run_group(std::uint64_t step) {
+    Calls calls;
     ++sequence_;
+    communicator_.begin_group();
+    for (const CallShape& shape : choose_group_shapes(step, communicator_.size())) {
+      calls.push_back(start_call(shape, {sequence_, calls.size()}));
+    }
+    communicator_.end_group();
+    for (const auto& call : calls) static_cast<void>(call->wait_for_value());
+    return finish_calls(calls);
+  }
+
+  // Returns the first failure.
+  Status finish_calls(const Calls& calls) {
+    Status status = finish_deferred_call();
+    for (const auto& call : calls) {
+      if (Status outcome = finish_call(*call); status.ok()) status = outcome;
+    }
+    return status;
+  }
+
+  Status run_step() {
+    const CallShape shape = choose_shape(step_ % kCaseCount, communicator_.size());
     communicator_.reset_statistics();
-    auto call = std::make_unique<RecordedCall>(
-        communicator_, clock_, shape, sequence_,
-        make_input(shape, communicator_.get_recovery_count(), sequence_, communicator_.rank()));
+    auto call = start_call(shape, {++sequence_});
     Status status = call->wait_for_value();
     call->get_record()["rounds"] = communicator_.get_statistics().max_rounds;
     if (Status outcome = finish_deferred_call(); !outcome.ok()) status = outcome;
@@ -91,7 +128,7 @@ class Recorder {
 
   Status finish_call(RecordedCall& call) {
     Status status = call.wait_for_outcome();
-    write_record(call.get_record());
+    log_.write_record(call.get_record());
     return status;
   }
 
@@ -99,7 +136,7 @@ class Recorder {
 
   std::filesystem::path directory_;
   Communicator communicator_ = Communicator::connect();
-  std::ofstream log_;
+  HistoryLog log_;
   StopClock clock_;
   std::uint64_t step_ = kNoStep;
   std::uint64_t sequence_ = 0;

@@ -31,10 +31,21 @@ bool is_prefilled(const Words& words) {
 
 }  // namespace
 
-RecordedCall::RecordedCall(Communicator& communicator, StopClock& clock, const CallShape& shape, std::uint64_t sequence,
-                           Words input)
+template <typename Wait>
+auto RecordedCall::measure_wait(Wait wait) {
+  const std::int64_t start_stopped_ns = clock_.update_stopped_ns();
+  const std::int64_t start_ns = get_time_ns();
+  auto result = wait();
+  const std::int64_t elapsed_ns = get_time_ns() - start_ns;
+  longest_wait_ns_ = std::max(longest_wait_ns_, elapsed_ns - (clock_.update_stopped_ns() - start_stopped_ns));
+  return result;
+}
+
+RecordedCall::RecordedCall(Communicator& communicator, StopClock& clock, const CallShape& shape, CallPosition position,
+                           Words input, int batch_concurrency)
     : clock_(clock),
       shape_(shape),
+      is_batch_(batch_concurrency > 0),
       input_(std::move(input)),
       original_input_(input_),
       prefix_(select_output(has_prefix(shape.collective), shape.is_in_place, prefix_buffer_)),
@@ -42,7 +53,9 @@ RecordedCall::RecordedCall(Communicator& communicator, StopClock& clock, const C
           select_output(has_total(shape, communicator.rank()), shape.is_in_place && prefix_ == nullptr, total_buffer_)),
       record_{{"event", "call"},
               {"epoch", communicator.get_recovery_count()},
-              {"sequence", sequence},
+              {"sequence", position.sequence},
+              {"group_index", position.group_index},
+              {"batch_concurrency", batch_concurrency},
               {"case", shape.case_index},
               {"collective", kCollectiveNames.at(static_cast<std::size_t>(shape.collective))},
               {"arithmetic", kArithmeticNames.at(static_cast<std::size_t>(shape.arithmetic))},
@@ -50,6 +63,15 @@ RecordedCall::RecordedCall(Communicator& communicator, StopClock& clock, const C
               {"root", shape.root},
               {"start_ns", get_time_ns()}} {
   if (shape.arithmetic == Arithmetic::kMinimum) record_["input"] = input_;
+  if (is_batch_) {
+    const Batch batch{
+        .operation = get_operator(shape.arithmetic), .count = shape.count, .concurrency = batch_concurrency};
+    const auto write_input = [this](std::span<std::byte> bytes) {
+      std::ranges::copy(std::as_bytes(std::span(input_)), bytes.begin());
+    };
+    request_ = measure_wait([&] { return communicator.start_batch(batch, write_input); });
+    return;
+  }
   request_ = communicator.start({.collective = shape.collective,
                                  .commit = shape.commit,
                                  .root = shape.root,
@@ -65,16 +87,6 @@ Words* RecordedCall::select_output(bool has_output, bool is_in_place, Words& buf
   if (is_in_place) return &input_;
   buffer.assign(input_.size(), kPrefillWord);
   return &buffer;
-}
-
-template <typename Wait>
-auto RecordedCall::measure_wait(Wait wait) {
-  const std::int64_t start_stopped_ns = clock_.update_stopped_ns();
-  const std::int64_t start_ns = get_time_ns();
-  auto result = wait();
-  const std::int64_t elapsed_ns = get_time_ns() - start_ns;
-  longest_wait_ns_ = std::max(longest_wait_ns_, elapsed_ns - (clock_.update_stopped_ns() - start_stopped_ns));
-  return result;
 }
 
 Status RecordedCall::wait_for_value() {
@@ -94,7 +106,10 @@ Status RecordedCall::wait_for_outcome() {
   record_["end_ns"] = get_time_ns();
   record_["wait_ns"] = longest_wait_ns_;
   record_["status"] = get_code_name(status.code());
-  if (status.ok()) {
+  if (status.ok() && is_batch_) {
+    record_["outputs"] = record_.value("provisional", nlohmann::json::array({nullptr, nullptr}));
+    record_["is_damaged"] = false;
+  } else if (status.ok()) {
     record_["outputs"] = {prefix_ == nullptr ? nullptr : describe_output(*prefix_),
                           total_ == nullptr ? nullptr : describe_output(*total_)};
     record_["is_damaged"] = prefix_ != &input_ && total_ != &input_ && input_ != original_input_;

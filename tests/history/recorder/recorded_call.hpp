@@ -8,11 +8,16 @@
 
 namespace rankscan::history {
 
+struct CallPosition {
+  std::uint64_t sequence = 0;     // The expected Status::sequence(), which the calls of a group share.
+  std::uint64_t group_index = 0;  // The index of the call in its group.
+};
+
 class RecordedCall {
  public:
-  // Starts the call.
-  RecordedCall(Communicator& communicator, StopClock& clock, const CallShape& shape, std::uint64_t sequence,
-               Words input);
+  // Starts the call; as a batch if `batch_concurrency` is positive.
+  RecordedCall(Communicator& communicator, StopClock& clock, const CallShape& shape, CallPosition position, Words input,
+               int batch_concurrency = 0);
 
   // Waits for the provisional value of a deferred call, or for the outcome of a blocking one.
   Status wait_for_value();
@@ -30,6 +35,7 @@ class RecordedCall {
 
   StopClock& clock_;
   CallShape shape_;
+  bool is_batch_;
   Words input_;
   Words original_input_;
   Words prefix_buffer_;

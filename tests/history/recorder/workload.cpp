@@ -44,26 +44,25 @@ auto make_composition(const char* name) {
                                     {.is_exact = std::is_integral_v<Number>, .is_element_wise = true});
 }
 
-// The finalizer of SplitMix64.
+// Returns a number from 0.5 to 1.5 that uses the whole mantissa.
+double convert_to_double(std::uint64_t bits) { return 0.5 + static_cast<double>(bits >> 11U) * 0x1p-53; }
+
+}  // namespace
+
 std::uint64_t mix_bits(std::uint64_t value) {
   value = (value ^ (value >> 30U)) * 0xbf58476d1ce4e5b9;
   value = (value ^ (value >> 27U)) * 0x94d049bb133111eb;
   return value ^ (value >> 31U);
 }
 
-// Returns a number from 0.5 to 1.5 that uses the whole mantissa.
-double convert_to_double(std::uint64_t bits) { return 0.5 + static_cast<double>(bits >> 11U) * 0x1p-53; }
-
-}  // namespace
-
-CallShape choose_shape(std::uint64_t step, int rank_count) {
+CallShape choose_shape(std::uint64_t case_index, int rank_count) {
   constexpr std::array kCollectives{Collective::kExclusiveScan, Collective::kExclusiveScanWithTotal,
                                     Collective::kInclusiveScan, Collective::kReduce,
                                     Collective::kAllReduce,     Collective::kBroadcast,
                                     Collective::kBarrier,       Collective::kExclusiveScanWithTotal};
   constexpr std::array<std::uint64_t, 7> kCounts{1, 3, 8, 64, 64, 512, 1500};
   constexpr std::uint64_t kPipelinedPeriod = 24;
-  CallShape shape{.case_index = step % kCaseCount};
+  CallShape shape{.case_index = case_index};
   std::uint64_t state = shape.case_index;
   const auto draw = [&](std::uint64_t limit) { return (state = mix_bits(state + kChecksumMultiplier)) % limit; };
   shape.collective = kCollectives.at(draw(kCollectives.size()));
@@ -76,6 +75,36 @@ CallShape choose_shape(std::uint64_t step, int rank_count) {
   if (shape.collective == Collective::kBarrier) shape.count = 0;
   if (shape.collective != Collective::kReduce && shape.collective != Collective::kBroadcast) shape.root = 0;
   return shape;
+}
+
+std::vector<CallShape> choose_group_shapes(std::uint64_t step, int rank_count) {
+  constexpr std::uint64_t kMaxGroupSize = 6;
+  constexpr std::uint64_t kMaxCount = 64;
+  const std::uint64_t group_index = step % kCaseCount;
+  // Inclusive scans are fused separately, so a group has only those or none.
+  const bool is_inclusive = group_index % 5 == 0;
+  std::vector<CallShape> shapes;
+  for (std::uint64_t index = 0; index < 2 + mix_bits(group_index) % (kMaxGroupSize - 1); ++index) {
+    CallShape shape = choose_shape((2 + index) * kCaseCount + group_index, rank_count);
+    if (is_inclusive || shape.collective == Collective::kInclusiveScan) {
+      shape.collective = is_inclusive ? Collective::kInclusiveScan : Collective::kAllReduce;
+      shape.count = std::max<std::uint64_t>(shape.count, 1);
+      shape.root = 0;
+    }
+    shape.count = std::min(shape.count, kMaxCount);
+    shapes.push_back(shape);
+  }
+  return shapes;
+}
+
+CallShape choose_batch_shape(std::uint64_t step, int rank_count) {
+  constexpr std::uint64_t kMaxCount = 8000;
+  const CallShape shape = choose_shape(kCaseCount + step % kCaseCount, rank_count);
+  return {.case_index = shape.case_index,
+          .collective = Collective::kExclusiveScanWithTotal,
+          .arithmetic = shape.arithmetic,
+          .commit = Commit::kDeferred,
+          .count = std::clamp<std::uint64_t>(shape.count, 1, kMaxCount)};
 }
 
 OperatorView get_operator(Arithmetic arithmetic) {
@@ -92,17 +121,16 @@ OperatorView get_operator(Arithmetic arithmetic) {
   return arithmetic == Arithmetic::kExact ? exact.get_view() : rounding.get_view();
 }
 
-Words make_input(const CallShape& shape, std::uint64_t epoch, std::uint64_t sequence, int rank) {
-  const bool is_exact = shape.arithmetic == Arithmetic::kExact;
-  const std::uint64_t identity = is_exact ? (epoch << 32U) + sequence : shape.case_index;
+Words make_input(Arithmetic arithmetic, std::uint64_t count, std::uint64_t identity, int rank) {
+  const bool is_exact = arithmetic == Arithmetic::kExact;
   const std::uint64_t factor = mix_bits(mix_bits(identity + 1) + rank + 1) | 1U;
   const std::uint64_t offset = mix_bits(factor);
   const std::uint64_t stride = mix_bits(offset);
   const auto encode = [&](std::uint64_t bits) {
     return is_exact ? bits : std::bit_cast<std::uint64_t>(convert_to_double(bits));
   };
-  Words words(shape.count * kElementWords);
-  for (std::uint64_t index = 0; index < shape.count; ++index) {
+  Words words(count * kElementWords);
+  for (std::uint64_t index = 0; index < count; ++index) {
     words[kElementWords * index] = encode(factor);
     words[kElementWords * index + 1] = encode(offset + index * stride);
   }

@@ -30,12 +30,17 @@ struct CallShape {
   bool is_in_place = false;
 };
 
-CallShape choose_shape(std::uint64_t step, int rank_count);
+// The finalizer of SplitMix64.
+std::uint64_t mix_bits(std::uint64_t value);
+
+CallShape choose_shape(std::uint64_t case_index, int rank_count);
+// Short calls that the library fuses into one. Their cases differ from those of all other calls.
+std::vector<CallShape> choose_group_shapes(std::uint64_t step, int rank_count);
+CallShape choose_batch_shape(std::uint64_t step, int rank_count);
 OperatorView get_operator(Arithmetic arithmetic);
 
-// Exact inputs differ in every call of every epoch, so that a stale message changes the result. Rounding inputs depend
-// on the case alone, so that every repetition must give the same bits.
-Words make_input(const CallShape& shape, std::uint64_t epoch, std::uint64_t sequence, int rank);
+// Returns `count` elements that depend on `identity` and `rank`.
+Words make_input(Arithmetic arithmetic, std::uint64_t count, std::uint64_t identity, int rank);
 
 // A sum with odd weights: any one wrong word changes it, and the checker has a closed form for it.
 std::uint64_t compute_checksum(std::span<const std::uint64_t> words);

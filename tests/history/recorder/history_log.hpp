@@ -1,0 +1,44 @@
+// The log of one process. history.py documents the format.
+#pragma once
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <rankscan/rankscan.hpp>
+
+#include "clock.hpp"
+
+namespace rankscan::history {
+
+class HistoryLog {
+ public:
+  // Creates a file in `directory`. The variable HISTORY_MACHINE names the machine.
+  HistoryLog(const std::filesystem::path& directory, const Communicator& communicator) {
+    const std::int64_t unix_time_ns =
+        std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+    const std::int64_t clock_offset_ns = unix_time_ns - get_time_ns();
+    const char* machine = std::getenv("HISTORY_MACHINE");
+    file_.exceptions(std::ios::failbit | std::ios::badbit);
+    file_.open(directory / fmt::format("rank-{}-{}.jsonl", communicator.rank(), unix_time_ns));
+    // The recovery count of a job without named machines starts again if its only agent restarts, so that agent is
+    // part of an epoch's identity.
+    write_record({{"event", "start"},
+                  {"rank", communicator.rank()},
+                  {"rank_count", communicator.size()},
+                  {"lineage", machine == nullptr && communicator.get_host_count() == 1 ? ::getppid() : 0},
+                  {"machine", machine == nullptr ? "" : machine},
+                  {"clock_offset_ns", clock_offset_ns}});
+  }
+
+  // One write for each line, so that SIGKILL loses at most the line in progress.
+  void write_record(const nlohmann::json& record) { file_ << record.dump() + "\n" << std::flush; }
+
+ private:
+  std::ofstream file_;
+};
+
+}  // namespace rankscan::history
