@@ -1,4 +1,4 @@
-# One test for each size of a model, and one for each of its BUG_ macros, which must yield a counterexample.
+# One test for each size of a model, and one for each of its MUTATION_ macros, which must yield a counterexample.
 function(add_model_test model)
   string(JOIN "." name spec ${model} ${ARGN})
   list(TRANSFORM ARGN PREPEND -D OUTPUT_VARIABLE definitions)
@@ -10,34 +10,34 @@ endfunction()
 add_model_test(view_change HOSTS=3 DELAYED=0)
 add_model_test(view_change HOSTS=3 GROUP=6)
 add_model_test(view_change HOSTS=2 ROUNDS=2 STEPS=2)
-add_model_test(view_change HOSTS=2 BUG_ANY_HALF_IS_A_QUORUM)
-add_model_test(view_change HOSTS=4 GROUP=14 STEPS=0 DELAYED=0 BUG_MAJORITY_OF_SUBGROUP_IS_A_QUORUM)
-add_model_test(view_change HOSTS=4 GROUP=12 STEPS=0 DELAYED=0 BUG_VOTES_OUTLIVE_THEIR_PHASE)
-foreach(bug PREPARE_AFTER_FREEZE COMMIT_INDEX_IS_THE_GREATEST IGNORE_ACCEPTED_PROPOSAL ACCEPT_BELOW_PROMISE
-            RESTARTED_AGENT_VOTES QUORUM_NEEDS_NO_COORDINATOR)
-  add_model_test(view_change DELAYED=0 BUG_${bug})
+add_model_test(view_change HOSTS=2 MUTATION_ANY_HALF_IS_A_QUORUM)
+add_model_test(view_change HOSTS=4 GROUP=14 STEPS=0 DELAYED=0 MUTATION_MAJORITY_OF_SUBGROUP_IS_A_QUORUM)
+add_model_test(view_change HOSTS=4 GROUP=12 STEPS=0 DELAYED=0 MUTATION_VOTES_OUTLIVE_THEIR_PHASE)
+foreach(mutation PREPARE_AFTER_FREEZE COMMIT_INDEX_IS_THE_GREATEST IGNORE_ACCEPTED_PROPOSAL ACCEPT_BELOW_PROMISE
+                 RESTARTED_AGENT_VOTES QUORUM_NEEDS_NO_COORDINATOR)
+  add_model_test(view_change DELAYED=0 MUTATION_${mutation})
 endforeach()
 
 add_model_test(lane_freeze)
-foreach(bug PREPARE_IS_A_PLAIN_STORE SIGNAL_BEFORE_PREPARE CUT_COMMITS_AN_UNPREPARED_STEP READ_BEFORE_FREEZE
-            REPORT_ONE_LANE FLAG_BEFORE_DECISION)
-  add_model_test(lane_freeze BUG_${bug})
+foreach(mutation PREPARE_IS_A_PLAIN_STORE SIGNAL_BEFORE_PREPARE DECISION_COMMITS_AN_UNPREPARED_STEP READ_BEFORE_FREEZE
+                 REPORT_ONE_LANE FLAG_BEFORE_DECISION)
+  add_model_test(lane_freeze MUTATION_${mutation})
 endforeach()
 
 add_model_test(wake_word)
-foreach(bug NO_CHECK_AFTER_ARM PUBLISH_WAKES_ONLY_IF_ARMED)
-  add_model_test(wake_word BUG_${bug})
+foreach(mutation NO_CHECK_AFTER_ARM PUBLISH_WAKES_ONLY_IF_ARMED)
+  add_model_test(wake_word MUTATION_${mutation})
 endforeach()
 
 add_model_test(membership)
 add_model_test(membership HOSTS=2 BALLOTS=3)
-foreach(bug ANY_HALF_IS_A_QUORUM ALL_VOTERS_RESTART)
-  add_model_test(membership HOSTS=2 BUG_${bug})
+foreach(mutation ANY_HALF_IS_A_QUORUM ALL_VOTERS_RESTART)
+  add_model_test(membership HOSTS=2 MUTATION_${mutation})
 endforeach()
-foreach(bug RESTARTED_AGENT_COUNTS_AS_A_MEMBER ACCEPT_BELOW_PROMISE IGNORE_ACCEPTED_PROPOSAL
-            RUN_THE_EPOCH_OF_A_PREDECESSOR)
-  add_model_test(membership BUG_${bug})
+foreach(mutation RESTARTED_AGENT_COUNTS_AS_A_MEMBER ACCEPT_BELOW_PROMISE IGNORE_ACCEPTED_PROPOSAL
+                 RUN_THE_EPOCH_OF_A_PREDECESSOR)
+  add_model_test(membership MUTATION_${mutation})
 endforeach()
-foreach(bug VOTE_BEFORE_CATCHING_UP MAJORITY_OF_THE_FIRST_MEMBERSHIP_SUFFICES)
-  add_model_test(membership BALLOTS=3 RESTARTS=0 BUG_${bug})
+foreach(mutation VOTE_BEFORE_CATCHING_UP MAJORITY_OF_THE_FIRST_MEMBERSHIP_SUFFICES)
+  add_model_test(membership BALLOTS=3 RESTARTS=0 MUTATION_${mutation})
 endforeach()

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: check_model.sh MODEL [-DNAME[=VALUE]...]
-# Verifies a Promela model exhaustively. With a -DBUG_... argument it succeeds only if Spin finds a counterexample.
+# Verifies a Promela model exhaustively. With a -DMUTATION_... argument it succeeds only if Spin finds a counterexample.
 set -euo pipefail
 
 model=$(realpath "$1")
@@ -11,12 +11,12 @@ cd "$work_directory"
 
 spin "$@" -a "$model"
 # Compiling takes longer than finding a counterexample.
-if [[ "$*" == *-DBUG_* ]]; then optimization=-O0; else optimization=-O1; fi
+if [[ "$*" == *-DMUTATION_* ]]; then optimization=-O0; else optimization=-O1; fi
 cc "$optimization" -w -DSAFETY -DNOFAIR -DMEMLIM=8192 -o pan pan.c
 ./pan -m100000 -w22 -n >report || true
 grep -E 'pan:1|error|states, stored|depth too small|not completed' report
 
-if [[ "$*" == *-DBUG_* ]]; then
+if [[ "$*" == *-DMUTATION_* ]]; then
   grep -qE 'pan:1: (assertion violated|invalid end state)' report
 else
   grep -q 'errors: 0' report

@@ -6,7 +6,7 @@
  * next step alike, since both follow its prepare.
  *
  * Properties: no step succeeds on one lane and fails on another; a success is within the commit index, and on a lane
- * that has prepared the step; no lane of a member is behind it. Each BUG_ macro must make an assertion fail. */
+ * that has prepared the step; no lane of a member is behind it. Each MUTATION_ macro must make an assertion fail. */
 #ifndef STEPS
 #define STEPS 2
 #endif
@@ -35,7 +35,7 @@ inline prepare() {
   if
   :: (expected & FROZEN) != 0 && step > commit_index
   :: else ->
-#ifdef BUG_PREPARE_IS_A_PLAIN_STORE
+#ifdef MUTATION_PREPARE_IS_A_PLAIN_STORE
     states[lane] = expected - get_step(expected) + step
 #else
     d_step { states[lane] = (states[lane] == expected -> expected - get_step(expected) + step : states[lane]) }
@@ -58,13 +58,13 @@ proctype leader(byte lane) {
 end:
   do
   :: step <= STEPS && get_step(states[lane]) < step -> prepare()
-#ifdef BUG_SIGNAL_BEFORE_PREPARE
+#ifdef MUTATION_SIGNAL_BEFORE_PREPARE
   :: step <= STEPS && signalled[lane] < step -> signalled[lane] = step
 #else
   :: get_step(states[lane]) >= step && signalled[lane] < step -> signalled[lane] = step
 #endif
   :: is_confirmed(step) && get_step(states[lane]) >= step -> succeed()
-#ifdef BUG_CUT_COMMITS_AN_UNPREPARED_STEP
+#ifdef MUTATION_DECISION_COMMITS_AN_UNPREPARED_STEP
   :: step <= commit_index -> succeed()
 #else
   :: step <= commit_index && get_step(states[lane]) >= step -> succeed()
@@ -79,13 +79,13 @@ end:
 proctype agent(byte host) {
   byte lane, prepared, report = NONE;
   for (lane : 2 * host .. host + 1) {
-#ifdef BUG_READ_BEFORE_FREEZE
+#ifdef MUTATION_READ_BEFORE_FREEZE
     prepared = get_step(states[lane]);
     states[lane] = states[lane] | FROZEN;
 #else
     d_step { prepared = get_step(states[lane]); states[lane] = states[lane] | FROZEN }
 #endif
-#ifdef BUG_REPORT_ONE_LANE
+#ifdef MUTATION_REPORT_ONE_LANE
     d_step { report = prepared; prepared = 0 }
 #else
     d_step { report = (prepared < report -> prepared : report); prepared = 0 }
@@ -93,7 +93,7 @@ proctype agent(byte host) {
   }
   reports[host] = report;
   agreed_commit_index != NONE;
-#ifndef BUG_FLAG_BEFORE_DECISION
+#ifndef MUTATION_FLAG_BEFORE_DECISION
   published_commit_indexes[host] = agreed_commit_index;
 #endif
   for (lane : 2 * host .. host + 1) {

@@ -8,7 +8,7 @@
  * only of a membership that was chosen with its incarnation.
  *
  * A quorum that has every host may count restarted agents. That is safe while one agent remembers each chosen value,
- * so an agent restarts only if that stays true. BUG_ALL_VOTERS_RESTART shows that this assumption is needed.
+ * so an agent restarts only if that stays true. MUTATION_ALL_VOTERS_RESTART shows that this assumption is needed.
  */
 #ifndef HOSTS
 #define HOSTS 3
@@ -48,7 +48,7 @@ byte restarted_voters[BALLOTS + 1];
 byte coordinator[BALLOTS + 1]; /* Its host plus 1, or 0 once it has ended. */
 byte greatest_accepted[BALLOTS + 1];
 
-#ifdef BUG_MAJORITY_OF_THE_FIRST_MEMBERSHIP_SUFFICES
+#ifdef MUTATION_MAJORITY_OF_THE_FIRST_MEMBERSHIP_SUFFICES
 #define IS_OTHER_QUORUM(b) (2 * COUNT(voters[b]) > HOSTS && restart_count == 0)
 #define MAY_VOTE(b, h) true
 #else
@@ -56,7 +56,7 @@ byte greatest_accepted[BALLOTS + 1];
 #define MAY_VOTE(b, h) HAS(hosts[base[b]], h)
 #endif
 
-#ifdef BUG_ANY_HALF_IS_A_QUORUM
+#ifdef MUTATION_ANY_HALF_IS_A_QUORUM
 #define TIE_BREAK(b) 1
 #else
 #define TIE_BREAK(b) ((member_voters[b] & FIRST(hosts[base[b]])) != 0)
@@ -64,31 +64,31 @@ byte greatest_accepted[BALLOTS + 1];
 #define HAS_QUORUM(b) \
   (2 * COUNT(member_voters[b]) + TIE_BREAK(b) > COUNT(hosts[base[b]]) || voters[b] == hosts[base[b]] || IS_OTHER_QUORUM(b))
 
-#ifdef BUG_RESTARTED_AGENT_COUNTS_AS_A_MEMBER
+#ifdef MUTATION_RESTARTED_AGENT_COUNTS_AS_A_MEMBER
 #define IS_MEMBER(m, h) HAS(hosts[m], h)
 #else
 #define IS_MEMBER(m, h) HAS(members[m], h)
 #endif
 
-#ifdef BUG_VOTE_BEFORE_CATCHING_UP
+#ifdef MUTATION_VOTE_BEFORE_CATCHING_UP
 #define IS_CURRENT(b, h) true
 #else
 #define IS_CURRENT(b, h) (known[h] == base[b])
 #endif
 
-#ifdef BUG_ACCEPT_BELOW_PROMISE
+#ifdef MUTATION_ACCEPT_BELOW_PROMISE
 #define MAY_ANSWER(b, h) (promised[h] <= b || proposal[b] != 0)
 #else
 #define MAY_ANSWER(b, h) (promised[h] <= b)
 #endif
 
-#ifdef BUG_IGNORE_ACCEPTED_PROPOSAL
+#ifdef MUTATION_IGNORE_ACCEPTED_PROPOSAL
 #define MUST_REPEAT(b) false
 #else
 #define MUST_REPEAT(b) (greatest_accepted[b] != 0)
 #endif
 
-#ifdef BUG_RUN_THE_EPOCH_OF_A_PREDECESSOR
+#ifdef MUTATION_RUN_THE_EPOCH_OF_A_PREDECESSOR
 #define RUNS_EPOCH(m, h) HAS(hosts[m], h)
 #else
 #define RUNS_EPOCH(m, h) HAS(members[m], h)
@@ -145,7 +145,7 @@ inline propose_membership() {
 /* Sets `is_remembered` unless agent h is the last that has accepted some proposal. */
 inline check_memory() {
   is_remembered = true;
-#ifndef BUG_ALL_VOTERS_RESTART
+#ifndef MUTATION_ALL_VOTERS_RESTART
   for (i : 1 .. BALLOTS) {
     if
     :: proposal[i] != 0 && HAS(voters[i], h) && (voters[i] & ~restarted_voters[i] & ~BIT(h)) == 0 -> is_remembered = false

@@ -1,4 +1,4 @@
-/* The view change of src/protocol/view_change/view_change.cpp and view_change/consensus_state.cpp, with one lane on each host.
+/* The view change of src/protocol/view_change (view_change.cpp, consensus_state.cpp), with one lane on each host.
  *
  * The communicator is on the hosts in the bitmap GROUP; the job's other hosts only vote and relay. A host may merge any
  * host's current state at any time or never, and one earlier state of any host is in flight, for any host to merge any
@@ -6,7 +6,8 @@
  * a ballot or a round at any time, which covers all timers and suspicions.
  *
  * Properties: all hosts learn the same decision; no host commits a step above the commit index; every member has
- * prepared it, and so needs no other host to finish. Each BUG_ macro removes one rule and must fail an assertion. */
+ * prepared it, and so needs no other host to finish. Each MUTATION_ macro removes one rule and must fail an
+ * assertion. */
 #ifndef HOSTS
 #define HOSTS 3
 #endif
@@ -26,9 +27,9 @@
 #define has_host(set, host) ((((set) >> (host)) & 1) != 0)
 #define count_hosts(set) (((set) & 1) + (((set) >> 1) & 1) + (((set) >> 2) & 1) + (((set) >> 3) & 1))
 #define is_majority(set) (2 * count_hosts(set) + ((set) & 1) > HOSTS)
-#if defined(BUG_ANY_HALF_IS_A_QUORUM)
+#if defined(MUTATION_ANY_HALF_IS_A_QUORUM)
 #define is_quorum(set) (2 * count_hosts(set) >= HOSTS)
-#elif defined(BUG_MAJORITY_OF_SUBGROUP_IS_A_QUORUM)
+#elif defined(MUTATION_MAJORITY_OF_SUBGROUP_IS_A_QUORUM)
 #define is_quorum(set) (is_majority(set) || 2 * count_hosts((set) & GROUP) > count_hosts(GROUP))
 #else
 #define is_quorum(set) (is_majority(set) || ((set) & GROUP) == GROUP)
@@ -68,7 +69,7 @@ byte host, sender, index, commit_index;
 
 inline prepare_step() {
   if
-#ifdef BUG_PREPARE_AFTER_FREEZE
+#ifdef MUTATION_PREPARE_AFTER_FREEZE
   :: prepared[host] < STEPS -> prepared[host]++
 #else
   :: prepared[host] < (has_host(frozen_hosts, host) -> get_commit_index(decision) : STEPS) -> prepared[host]++
@@ -98,13 +99,13 @@ inline merge_and_vote() {
   if
   :: get_phase(other) > get_phase(own) ->
     own.ballot = other.ballot;
-#ifdef BUG_VOTES_OUTLIVE_THEIR_PHASE
+#ifdef MUTATION_VOTES_OUTLIVE_THEIR_PHASE
     own.voters = own.voters | other.voters
 #else
     own.voters = other.voters
 #endif
   :: get_phase(other) == get_phase(own) -> own.voters = own.voters | other.voters
-#ifdef BUG_ACCEPT_BELOW_PROMISE
+#ifdef MUTATION_ACCEPT_BELOW_PROMISE
   :: get_phase(other) < get_phase(own) && is_accepting(other) -> own.ballot = other.ballot; own.voters = other.voters
 #endif
   :: else
@@ -135,7 +136,7 @@ inline begin_ballot(new_ballot) {
 inline compose_proposal(members) {
   commit_index = reported[host];
   for (index : 0 .. HOSTS - 1) {
-#ifdef BUG_COMMIT_INDEX_IS_THE_GREATEST
+#ifdef MUTATION_COMMIT_INDEX_IS_THE_GREATEST
     commit_index = (has_host(members, index) && reported[index] > commit_index -> reported[index] : commit_index)
 #else
     commit_index = (has_host(members, index) && reported[index] < commit_index -> reported[index] : commit_index)
@@ -147,7 +148,7 @@ inline compose_proposal(members) {
 inline propose() {
   if
   :: own.proposal == 0 -> compose_proposal(own.reports)
-#ifdef BUG_IGNORE_ACCEPTED_PROPOSAL
+#ifdef MUTATION_IGNORE_ACCEPTED_PROPOSAL
   :: else -> compose_proposal((own.voters & frozen_hosts))
 #else
   :: else
@@ -167,7 +168,7 @@ inline check_decision() {
 }
 
 #define is_frozen has_host(frozen_hosts, host)
-#ifdef BUG_QUORUM_NEEDS_NO_COORDINATOR
+#ifdef MUTATION_QUORUM_NEEDS_NO_COORDINATOR
 #define has_all_reports is_quorum(own.reports)
 #else
 #define has_all_reports (own.reports == GROUP)
@@ -194,7 +195,7 @@ active proctype cluster() {
           assert(decision == 0 || decision == own.proposal);
           decision = own.proposal
         }
-#ifdef BUG_RESTARTED_AGENT_VOTES
+#ifdef MUTATION_RESTARTED_AGENT_VOTES
       :: d_step { own.ballot = 0; own.voters = 0; own.proposal_ballot = 0; own.proposal = 0; own.reports = frozen_hosts & (1 << host) }
 #endif
       :: skip

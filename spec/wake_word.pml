@@ -1,6 +1,6 @@
 /* WakeWord of src/protocol/shared_region/shared_state.hpp, with a leader that may die between any two memory accesses.
  *
- * Property: no rank sleeps forever, even without a timeout. Each BUG_ macro must give an invalid end state. */
+ * Property: no rank sleeps forever, even without a timeout. Each MUTATION_ macro must give an invalid end state. */
 #define SLEEPERS 2
 
 byte word; /* Bit 0: a process may be asleep. */
@@ -14,7 +14,7 @@ active [SLEEPERS] proctype sleeper() {
   :: else ->
     d_step { word = word | 1; expected = word }
     if
-#ifndef BUG_NO_CHECK_AFTER_ARM
+#ifndef MUTATION_NO_CHECK_AFTER_ARM
     :: is_finished || is_decided
 #endif
     :: else ->
@@ -41,7 +41,7 @@ active proctype agent() {
   :: skip
   :: is_leader_dead = true;
     is_decided = true;
-#ifdef BUG_PUBLISH_WAKES_ONLY_IF_ARMED
+#ifdef MUTATION_PUBLISH_WAKES_ONLY_IF_ARMED
     notify()
 #else
     word = word + 2;

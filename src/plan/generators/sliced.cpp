@@ -6,7 +6,7 @@
 // applications on one slice (2L in a canonical plan), which is the work of one application on a whole vector.
 //
 // Every application precedes the kPrepare of the lane that makes it. So once all lanes have prepared, which is what a
-// cut means within one host, each can derive its outputs alone, and the copies may follow kPrepare.
+// commit means within one host, each can derive its outputs alone, and the copies may follow kPrepare.
 #include "plan/generators/sliced.hpp"
 
 #include <algorithm>

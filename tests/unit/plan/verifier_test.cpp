@@ -1,4 +1,4 @@
-// Plants one bug at a time in a correct plan, and expects the verifier to name it.
+// Applies one mutation at a time to a correct plan, and expects the verifier to name it.
 #include "plan/verifier.hpp"
 
 #include <gmock/gmock.h>
@@ -11,7 +11,7 @@
 namespace rankscan::plan {
 namespace {
 
-class PlantedBug : public ::testing::Test {
+class PlanMutation : public ::testing::Test {
  protected:
   void SetUp() override { build_plan({.algorithm = Algorithm::kCirculant, .radix = 2}); }
 
@@ -47,28 +47,28 @@ class PlantedBug : public ::testing::Test {
   ProgramSet programs_;
 };
 
-TEST_F(PlantedBug, SwappedOperands) {
+TEST_F(PlanMutation, SwappedOperands) {
   std::swap(find_first(Opcode::kCombine)->lower, find_first(Opcode::kCombine)->upper);
   expect_violation("not adjacent");
 }
 
-TEST_F(PlantedBug, RepeatedOperand) {
+TEST_F(PlanMutation, RepeatedOperand) {
   find_first(Opcode::kCombine)->upper = find_first(Opcode::kCombine)->lower;
   expect_violation("not adjacent");
 }
 
-TEST_F(PlantedBug, SwappedOutputs) {
+TEST_F(PlanMutation, SwappedOutputs) {
   std::swap(get_program().prefixes[0], get_program().prefixes[1]);
   expect_violation("expected [0, 7)");
 }
 
-TEST_F(PlantedBug, OutputInAnInputSlot) {
+TEST_F(PlanMutation, OutputInAnInputSlot) {
   build_plan_with_separate_outputs();
   get_program().total.slot = 0;
   expect_violation("not a writable slot");
 }
 
-TEST_F(PlantedBug, WriteToAnInput) {
+TEST_F(PlanMutation, WriteToAnInput) {
   build_plan_with_separate_outputs();
   // Slot 2 is the lane's last input, which a bound that is too low by one would admit.
   std::vector<Instruction>& instructions = get_program().instructions;
@@ -77,84 +77,84 @@ TEST_F(PlantedBug, WriteToAnInput) {
   expect_violation("not writable");
 }
 
-TEST_F(PlantedBug, InPlaceTotalInAnotherSlot) {
+TEST_F(PlanMutation, InPlaceTotalInAnotherSlot) {
   get_program().total = std::ranges::find(get_program().instructions, get_program().total, &Instruction::result)->lower;
   expect_violation("in-place output slot");
 }
 
-TEST_F(PlantedBug, SendOfAnInPlaceSlot) {
+TEST_F(PlanMutation, SendOfAnInPlaceSlot) {
   get_program().message_values[find_first(Opcode::kSend)->first_value] = {kNetworkLane, 0};
   expect_violation("is in place");
 }
 
-TEST_F(PlantedBug, MissingSend) {
+TEST_F(PlanMutation, MissingSend) {
   get_program().instructions.erase(find_first(Opcode::kSend));
   expect_violation("deadlock");
 }
 
-TEST_F(PlantedBug, SendWithoutReceive) {
+TEST_F(PlanMutation, SendWithoutReceive) {
   get_program().instructions.push_back({.opcode = Opcode::kSend, .peer = 0, .round = 20});
   expect_violation("no receive");
 }
 
-TEST_F(PlantedBug, DuplicateSend) {
+TEST_F(PlanMutation, DuplicateSend) {
   get_program().instructions.insert(find_first(Opcode::kSend), Instruction(*find_first(Opcode::kSend)));
   expect_violation("same round, sender and receiver");
 }
 
-TEST_F(PlantedBug, TruncatedMessage) {
+TEST_F(PlanMutation, TruncatedMessage) {
   find_first(Opcode::kSend)->value_count = 0;
   expect_violation("endpoint 2 sent 0");
 }
 
-TEST_F(PlantedBug, MissingAwait) {
+TEST_F(PlanMutation, MissingAwait) {
   get_program(1).instructions.erase(find_first(Opcode::kAwait, 1));
   expect_violation("lane 1");
 }
 
-TEST_F(PlantedBug, SignalBeforeTheWrite) {
+TEST_F(PlanMutation, SignalBeforeTheWrite) {
   const auto signal = find_first(Opcode::kSignal, 1);
   std::rotate(get_program(1).instructions.begin(), signal, signal + 1);
   expect_violation("no kAwait orders the read");
 }
 
-TEST_F(PlantedBug, OverwriteOfASentSlot) {
+TEST_F(PlanMutation, OverwriteOfASentSlot) {
   const auto send = find_first(Opcode::kSend);
   const ValueRef sent = get_program().message_values[send->first_value];
   get_program().instructions.insert(send + 1, {.opcode = Opcode::kCopy, .result = sent, .lower = {0, 0}});
   expect_violation("overwrites slot");
 }
 
-TEST_F(PlantedBug, ApplicationAfterPrepare) {
+TEST_F(PlanMutation, ApplicationAfterPrepare) {
   const auto prepare = find_first(Opcode::kPrepare, 1);
   std::iter_swap(prepare - 1, prepare);
   expect_violation("after kPrepare");
 }
 
-TEST_F(PlantedBug, ConfirmBeforePrepare) {
+TEST_F(PlanMutation, ConfirmBeforePrepare) {
   const auto prepare = find_first(Opcode::kPrepare, 1);
   std::iter_swap(prepare, prepare + 1);
   expect_violation("has_confirm");
 }
 
-TEST_F(PlantedBug, FalseClaimOfSynchronization) {
+TEST_F(PlanMutation, FalseClaimOfSynchronization) {
   get_shape().collective = Collective::kExclusiveScan;
   build_plan({.algorithm = Algorithm::kTwoPhase, .agreement = Agreement::kNone});
   get_plan().is_synchronizing = true;
   expect_violation("is_synchronizing");
 }
 
-TEST_F(PlantedBug, CirculantTotalOfAnInexactOperator) {
+TEST_F(PlanMutation, CirculantTotalOfAnInexactOperator) {
   get_shape().is_exact = false;
   expect_violation("one parenthesisation");
 }
 
-TEST_F(PlantedBug, FalseClaimOfCanonicalParenthesisation) {
+TEST_F(PlanMutation, FalseClaimOfCanonicalParenthesisation) {
   get_plan().payload = Payload::kCanonical;
   expect_violation("canonical");
 }
 
-TEST_F(PlantedBug, SlotsBeyondTheLaneMemory) {
+TEST_F(PlanMutation, SlotsBeyondTheLaneMemory) {
   get_program().slot_count = 1 << 16;
   expect_violation("exceed the memory");
 }
