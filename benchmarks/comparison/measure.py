@@ -27,7 +27,7 @@ def measure_replay(machine: Machine, result: RowResult, repetition: int) -> None
     digests = {record["digest"] for record in result.rankscan.records.values()}
     command = [str(machine.binary_directory / "rankscan"), "replay", "-n", str(row.rank_count),
                "--generate", str(row.trade_count), "--steps", str(row.iterations), "--books", str(row.elements),
-               "--json", *([] if digests else ["--verify"])]
+               "--window", "1", "--json", *([] if digests else ["--verify"])]
     for record in run_for_records(command, {}, machine.timeout_s):
         record["verified"] |= record["digest"] in digests
         result.rankscan.add_record(repetition, record)

@@ -42,7 +42,7 @@ class Row:
     target_ratio: Optional[float]
     operator_cost_us: int = 0
     is_flat: bool = False
-    # If positive, the row replays this many generated trades in `iterations` steps, with `elements` books.
+    # If positive, the row replays this many generated trades in `iterations` lockstep steps, with `elements` books.
     trade_count: int = 0
 
     @property
