@@ -18,7 +18,7 @@ from outside, and was written from the headers and the documents, not from the i
 | `fault-tolerance.md` | Mismatched calls fail, also after a second fault | Not here; the simulator |
 | `fault-tolerance.md` | A host that runs out of memory gives `kRankFailed` | Not here; a process test raises SIGBUS, and the `MemoryLimit` tests set resource limits |
 | `fault-tolerance.md` | A connected majority gets an agreed status, also if the other hosts send but do not receive | The checker allows `kNoQuorum` anywhere, so each rank's status is compared with the partition's sides; 17 machines |
-| `cluster.md` | A recovery sends only the roster's changes; a replacement, or a host that lost them, gets the whole roster | Here only that every recovery completes, also under loss. Unit tests count the bytes |
+| `cluster.md` | A recovery sends only the membership's changes; a replacement, or a host that lost them, gets the whole membership | Here only that every recovery completes, also under loss. Unit tests count the bytes |
 | `cluster.md` | If one rank cannot map a communicator, the others' first call gives `kResourceExhausted`; an agent without memory exits with the cause; `replay` and `bench` print a shared error once for each launcher | Not here; process tests |
 | `security.md` | The datagram key changes before its limit | Not here, since no run sends enough; unit tests |
 | Design, headers | The bound on applications; overflow, `split()` and `--agreement none` under faults | Not here; the simulator and the process tests |
@@ -35,8 +35,8 @@ from outside, and was written from the headers and the documents, not from the i
 
 ## Findings
 1. **`kNoQuorum` after the timeout** (fixed). With a stopped agent, ranks returned after 609 and 613 ms of 600. The
-   reserve for being scheduled was an eighth of the allowance, 19 ms, and the longest waits of the other scenarios were
-   586 to 594 ms. With a floor of 60 ms they are 540 to 550 ms. The default of 2 s is unchanged.
+   reserve for being scheduled was an eighth of the view change timeout, 19 ms, and the longest waits of the other
+   scenarios were 586 to 594 ms. With a floor of 60 ms they are 540 to 550 ms. The default of 2 s is unchanged.
 2. **No progress for long vectors at 1% loss** (fixed). On 17 machines with 1,500-byte packets, one call of 640 KB
    failed in 18 epochs in a row, until the loss ended. The checker accepted that, because every failure was agreed; it
    showed in the launcher's messages. Loopback hid it: a datagram there has 60,000 bytes, so few messages lose one. The
@@ -137,7 +137,7 @@ On 8 cores of a shared machine, the 17 scenarios (seed 23) had no violation in 1
 replays. Simulator seeds 8,000,000 to 8,079,999 had none either. Reading the changes since `5454a87` found only
 finding 8.
 
-Not covered: with 17 hosts the roster's tree has one level, and the formation timers have their least values. The
+Not covered: with 17 hosts the membership's tree has one level, and the formation timers have their least values. The
 partitions were not run on a commit without the probe, so this run does not show that they would have exposed that
 defect. The new backoff was not run on a slow link or with small socket buffers. `bc6765f`, which replaces a range
 algorithm with its iterator form, was only read.

@@ -32,10 +32,10 @@ reports the least step. That is safe because a success needs a chain of signals 
 For the same reason a commit needs no guard under `uniform`: it only repeats what the prepares already imply.
 
 ## Mismatches that no message reveals
-A first version of the rule "cut = least prepared step" was wrong for mismatched calls. If rank 0 calls an exclusive
-scan and rank 1 a broadcast from itself, neither needs the other, both prepare, and the cut would make both succeed. So
-a mismatch carries an `invalid_step`, which the cut stays below. No rank can have committed that step, since every
-signal and message of the confirm chain carries the signature's hash.
+A first version of the rule "commit index = least prepared step" was wrong for mismatched calls. If rank 0 calls an
+exclusive scan and rank 1 a broadcast from itself, neither needs the other, both prepare, and the commit index would
+make both succeed. So a mismatch carries an `invalid_step`, which the commit index stays below. No rank can have
+committed that step, since every signal and message of the confirm chain carries the signature's hash.
 
 ## Large vectors and flow control without acknowledgements
 A segment is an ordinary step whose plan is synchronizing. A rank that has finished segment i therefore knows that all

@@ -1,7 +1,8 @@
 # Message patterns and transports on real machines
 
-Virtual machines on a tunnelled network with an MTU of 60,000. Speeds drift by up to 2x within minutes, and one of the 64
-machines lost more than half of its time to other guests, so each list below is of separate runs. Means, in ms a step.
+Virtual machines on a tunnelled network with an MTU of 60,000. Speeds drift by up to 2x within minutes, and one of the
+64 machines lost more than half of its time to other virtual machines, so each list below is of separate runs. Means, in
+ms a step.
 
 ## Raw patterns, 64 machines of 2 cores
 | Pattern | Hops | UDP, 1 KiB | UDP, 8 KiB | TCP, 1 KiB | TCP, 8 KiB |

@@ -1,8 +1,8 @@
 # The output and checkpoint protocol
 
 ## Problem
-Six reproducers made the replay exit with status 0 over missing or corrupt records, or refuse its own directory. They had
-two causes.
+Six fault scenarios made the replay exit with status 0 over missing or corrupt records, or refuse its own directory.
+They had two causes.
 
 1. **Names were reused.** Every process of a rank wrote to `part-RANK`, and every host renamed over `checkpoint`. A host
    that had been replaced, or a second job, could therefore undo its successor's work.
@@ -20,9 +20,10 @@ Only the chosen design was built.
 | One immutable file for each rank and checkpoint | 4,096 creations and renames every 5 s |
 | **Chosen: every file has one writer, and is append-only or immutable** | |
 
-Nothing has to stop a stale writer, because all it can write is true: the output of validated steps, or a checkpoint that all ranks had
-agreed to. It cannot name another process's file. A surviving rank keeps its file across recoveries, so a fault adds one
-file for each restarted rank. The price is that the files now depend on the faults; the stream that a reader gets does not.
+Nothing has to stop a stale writer, because all it can write is true: the output of validated steps, or a checkpoint
+that all ranks had agreed to. It cannot name another process's file. A surviving rank keeps its file across recoveries,
+so a fault adds one file for each restarted rank. The price is that the files now depend on the faults; the stream that
+a reader gets does not.
 
 Checkpoints could have been blocks in an append-only log, with no rename and no deletion at all. But then a corrupt final
 checkpoint looks like a crash before it, and a reader would silently return fewer records. With atomic creation any invalid
@@ -41,17 +42,19 @@ Verification of inherited files moved from the restart to the end of the run. A 
 check before success covers corruption, removed files and lost disks alike.
 
 ## Who shares a directory
-The first idea was the manifest's inode number and change time. Identical fresh machines that create it in the same timer
-tick would have collided, so the manifest has a random id. The change time stays in the key, to tell a copy from its original.
+The first idea was the manifest's inode number and change time. Identical fresh machines that create it in the same
+timer tick would have collided, so the manifest has a random id. The change time stays in the key, to tell a copy from
+its original.
 
-A job without `--resume` must refuse an earlier run and continue its own after all of its ranks have died. "A recovery has
-happened" is no proof of ownership, since the fault can precede the first inspection. The manifest lists the launchers' random ids.
+A job without `--resume` must refuse an earlier run and continue its own after all of its ranks have died. "A recovery
+has happened" is no proof of ownership, since the fault can precede the first inspection. The manifest lists the
+launchers' random ids.
 
 ## Testing
-The production store runs on threads over a model file system. Pages are durable only after an `fsync` of the file, names
-only after one of the directory, a power loss keeps a random subset of the rest, and a failed `fsync` marks pages clean. Each
-of nine faults is injected before every file operation of every rank, on a shared and on local disks, and 400 random
-sequences have up to eight faults each.
+The production store runs on threads over a model file system. Pages are durable only after an `fsync` of the file,
+names only after one of the directory, a power loss keeps a random subset of the rest, and a failed `fsync` marks pages
+clean. Each of nine faults is injected before every file operation of every rank, on a shared and on local disks, and
+400 random sequences have up to eight faults each.
 
 Everything passed at the first run, which says little, so the tests were run on 14 mutations. All were detected: leaving out
 each of six `fsync` calls, trusting blocks without a marker, copying without a checksum, not verifying inherited files, not
@@ -84,8 +87,8 @@ Three smaller changes, on a loaded machine, with 64 ranks on 2 cores replaying t
 
 ## The night from disk to disk
 4,096 ranks on 64 virtual machines of 2 cores read 72 GB of shards with a cold cache and write 194 GB
-(`benchmarks/disk_to_disk.sh`). The machines' speeds differ by up to a factor of 2. The limit is the slowest machine's time to
-read and then write as many bytes with direct `dd`, right after each run; the target was 1.25 times that.
+(`benchmarks/disk_to_disk.sh`). The machines' speeds differ by up to a factor of 2. The limit is the slowest machine's
+time to read and then write as many bytes with direct `dd`, right after each run; the target was 1.25 times that.
 
 | Replay, s | Slowest `dd`, s | Median `dd`, s | Ratio |
 |---|---|---|---|
@@ -110,11 +113,11 @@ These disks take about 1 GB/s, so the limit is the busiest machine's two cores, 
 A deep queue gains nothing, because 64 ranks keep the disk busy anyway.
 
 ## Writing before the commit
-In those runs a step's output stayed in memory until its batch was committed, and that halved the window. The wait protects
-nothing: a provisional value is exact, so a repeated step gives the same bytes, and readers see only what a checkpoint covers.
-Output now goes to the disk as soon as its block is full. A rank needs two blocks for any window, and the queue lost its
-commit logic. The table suggests about 0.75 s from the larger window on top of 0.8 s from the larger blocks; the two have not
-been measured together on 64 machines.
+In those runs a step's output stayed in memory until its batch was committed, and that halved the window. The wait
+protects nothing: a provisional value is exact, so a repeated step gives the same bytes, and readers see only what a
+checkpoint covers. Output now goes to the disk as soon as its block is full. A rank needs two blocks for any window, and
+the queue lost its commit logic. The table suggests about 0.75 s from the larger window on top of 0.8 s from the larger
+blocks; the two have not been measured together on 64 machines.
 
 | Proportional set size of a rank with output, KiB | Commit 04fb530 | Before this change | After |
 |---|---|---|---|

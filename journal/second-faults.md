@@ -4,12 +4,12 @@ Both were documented limits. The arguments for leaving them were wrong.
 
 ## A second fault hid a mismatch
 
-A lane can prepare a blocking broadcast, reduce or scan without data from some other lanes. The confirm barrier then finds
-a mismatch. If a kill or an interrupt froze the hosts first, all had prepared the step, and the cut completed it. The
-deviating rank could succeed too, with the result of its own call.
+A lane can prepare a blocking broadcast, reduce or scan without data from some other lanes. The confirm barrier then
+finds a mismatch. If a kill or an interrupt froze the hosts first, all had prepared the step, and the commit index
+completed it. The deviating rank could succeed too, with the result of its own call.
 
-The earlier argument was that a comparison needs each lane's signature at the cut, which hosts do not know when they
-report. They need not know it. A lane begins step s + 1 only after the barrier of s, and plans without a barrier
+The earlier argument was that a comparison needs each lane's signature at the commit index, which hosts do not know when
+they report. They need not know it. A lane begins step s + 1 only after the barrier of s, and plans without a barrier
 synchronize before they prepare. So only a step that is the last prepared one of *every* member can be mismatched.
 
 | Option | Verdict |
@@ -27,18 +27,19 @@ that host made the right call, received all confirmations and returned success, 
 outcome. Their values are right, since they used nothing from that host.
 
 20,000 random seeds found neither half when it was removed again: the fault must fall within a few hops of the mismatch.
-`Simulation.SecondFaultDoesNotHideAMismatch` puts a fault at every boundary of mismatched epochs, and finds each at seed 136.
+`Simulation.SecondFaultDoesNotHideAMismatch` puts a fault at every boundary of mismatched epochs, and finds each at seed
+136.
 
-The first form of the check said that the rank with the planted defect never succeeds. Seed 103651 refuted it: that rank was
-the only member, so the silent host was the one that deviated. The check now says that a rank succeeds only if all members
-made its call.
+The first form of the check said that the rank with the injected defect never succeeds. Seed 103651 refuted it: that
+rank was the only member, so the silent host was the one that deviated. The check now says that a rank succeeds only if
+all members made its call.
 
 ## A host without a quorum ignored its peers' commits
 
 The earlier argument was that lanes would have to record their last confirmed step on the fault-free path. They already do.
 A leader sets `is_executing` before it prepares and clears it after the barrier, and a rank enters a later step only after
 that. The agent derives the confirmed step from those words and the retained plans, when asked: a frozen lane can still
-finish its barrier. Every decision covers a confirmed step, so `kNoQuorum` is published with it as the cut.
+finish its barrier. Every decision covers a confirmed step, so `kNoQuorum` is published with it as the commit index.
 
 | How the step travels | Result |
 |---|---|
@@ -49,8 +50,9 @@ finish its barrier. Every decision covers a confirmed step, so `kNoQuorum` is pu
 The query is sent three intervals before the host gives up, so a view change that succeeds in time has none. It is not
 repeated, so a lost one leaves "outcome unknown", which is allowed.
 
-The simulator now rejects `kNoQuorum` for a call that succeeded on the same side of a partition. It finds an ignored reply at
-seed 1930, and a prepared step that counts as confirmed at seed 30. The Spin models do not cover either mechanism.
+The simulator now rejects `kNoQuorum` for a call that succeeded on the same side of a partition. It finds an ignored
+reply at seed 1930, and a prepared step that counts as confirmed at seed 30. The Spin models do not cover either
+mechanism.
 
 A fault-free step gained one test of a flag that it already reads, and no store.
 

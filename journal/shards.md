@@ -43,8 +43,8 @@ for a host's share from 1.74, 1.77, 1.54 s to 1.04, 1.18, 1.21 s. That conversio
 ## Reading from a cold disk
 The first version announced its next 1.5 MiB with `POSIX_FADV_WILLNEED`. On the development machine a cold read then
 cost no more than a warm one (1.30, 1.22, 1.23 s against 1.20, 1.27, 1.17 s), and we thought the work done. On 64 real
-machines the cold night took 20.8 s, against 10.1 s for generated events. Those guests are slow to touch memory for the
-first time, and the page cache took 1.1 GB of new pages for data that is read once.
+machines the cold night took 20.8 s, against 10.1 s for generated events. Those virtual machines are slow to touch
+memory for the first time, and the page cache took 1.1 GB of new pages for data that is read once.
 
 A shard that is not cached is now read with `O_DIRECT` into reused buffers, by threads that stay two requests of 288 KiB
 ahead. Threads, unlike kernel AIO, also read ahead on a file system that refuses direct I/O. Direct reads are slower than

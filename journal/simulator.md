@@ -27,15 +27,15 @@ sums would hide most changes.
 |---|---|---|
 | A leader killed inside `WakeWord::notify`, after it cleared the sleeper bit, left its lane asleep. The agent's wake-up saw the clear bit and did nothing. | A killed rank reported only at the deadline. Without a timeout, a hang. | 3 of 30,000 seeds |
 | A wait that a decision had already committed skipped its barrier, so the rank's next call took the barrier's step number. | A paused host evicted. A call that needs no message could have succeeded there alone. | 1 of 30,000 |
-| A rank that finished a step through the cut entered the next one and reused an entry. | A paused host evicted, because the messages it needed were gone. It could also have been sent the next call's input. | 1 of 72,000 |
+| A rank that finished a step through the commit index entered the next one and reused an entry. | A paused host evicted, because the messages it needed were gone. It could also have been sent the next call's input. | 1 of 72,000 |
 | The operator threw on rank 0's initial value, after the step counter had advanced, on a host that was not a member. | **A mixed outcome**: the agreed failure there, success on the members. | 1 of 200,000 |
 | After a decision a lane skipped the receives of its confirm barrier, but still made the sends. A peer took them as proof that all lanes had prepared. | A paused host evicted, as in the third row. | 2 of about 300,000 |
 
 Four of the five are on one path: a host that was not a member catches up. They share one cause: finishing a step
-through the cut proves less than finishing it through the barrier, and code that was written for the barrier drew the
-stronger conclusion. Three were visible only because the checker demands that a single paused host gets the same
-outcomes as the others. A checker that always accepts "outcome unknown" passes them. Every seed now ends with such an
-epoch, and the rare seeds are in the quick set.
+through the commit index proves less than finishing it through the barrier, and code that was written for the barrier
+drew the stronger conclusion. Three were visible only because the checker demands that a single paused host gets the
+same outcomes as the others. A checker that always accepts "outcome unknown" passes them. Every seed now ends with such
+an epoch, and the rare seeds are in the quick set.
 
 It found two defects in the view change too, which `view-change.md` describes. And one violation in the final million
 seeds (930254) was in the retransmission timer. The delay before a request grew by half with each request, even an
@@ -45,9 +45,9 @@ now requests promptly again once a retransmission has filled a gap. That seed an
 million seeds were not repeated.
 
 One more came from reading, and no seed has shown it: a step that agrees the operator cost must not skip its barrier
-below the cut, or the next plan can differ between ranks.
+below the commit index, or the next plan can differ between ranks.
 
-## Planted bugs
+## Mutations
 
 | Bug | Violated property | First seed |
 |---|---|---|
@@ -58,14 +58,14 @@ below the cut, or the next plan can differ between ranks.
 | deferred-call-commits-at-once | agreement | 2 |
 | failed-call-writes-outputs | buffers | 2 |
 | committed-wait-skips-barrier | liveness | 99 |
-| step-beyond-cut-reuses-entry | liveness | 461 |
-| deadline-ignores-allowance | timeout | 0 |
-| cut-commits-unprepared-step | exact | 231 |
+| step-beyond-commit-index-reuses-entry | liveness | 461 |
+| deadline-ignores-view-change-timeout | timeout | 0 |
+| commit-index-commits-unprepared-step | exact | 231 |
 | publish-wakes-only-if-armed | cause | 14535 |
 | no-retransmission | progress | 86 |
-| cut-is-the-greatest | liveness | 2 |
-| cut-ignores-committed-step | agreement | 9 |
-| cut-is-not-recomputed | liveness | 9 |
+| commit-index-is-the-greatest | liveness | 2 |
+| commit-index-ignores-committed-step | agreement | 9 |
+| commit-index-is-not-recomputed | liveness | 9 |
 | any-half-is-a-quorum | agreement | 15 |
 | accepted-proposal-ignored | agreement | 340 |
 | rounding-operator-is-exact | reproducible | 43 |
@@ -73,16 +73,16 @@ below the cut, or the next plan can differ between ranks.
 | peer-commit-is-not-requested | liveness | 6609 |
 | prepared-counts-as-confirmed | agreement | 30 |
 
-The peer's commit was first planted as "ignored on arrival". That form later made the simulator run without end instead of
-reporting, probably because two hosts then answer each other forever, so it was replaced.
+The mutation of the peer's commit was at first "ignored on arrival". That form later made the simulator run without end
+instead of reporting, probably because two hosts then answer each other forever, so it was replaced.
 
 Two more need a sweep of boundaries; see `second-faults.md`. Four more were not found, and are not in the script:
 
 - A late duplicate resets an inbox (stopped after a few minutes). Retransmission repairs that, so no promise should break.
-- The cut ignores a reported invalid step (30,000 seeds). That needs every lane to prepare a mismatched call. A unit
-  test covers it.
-- A pause of the agent consumes its allowance (30,000 seeds). The checker allows "outcome unknown" on a host that had a
-  second fault. A unit test covers it.
+- The commit index ignores a reported invalid step (30,000 seeds). That needs every lane to prepare a mismatched call. A
+  unit test covers it.
+- A pause of the agent consumes its view change timeout (30,000 seeds). The checker allows "outcome unknown" on a host
+  that had a second fault. A unit test covers it.
 - A decided lane still sends its confirmations (the fifth defect; 32,000 seeds). Its fix had a second part, reading the
   decision after each step, and with that in place the known seed passes. So the need for the first part rests on
   reasoning alone.
@@ -114,13 +114,13 @@ deadline, so it is found under either.
 |---|---|---|---|
 | `check_mismatch` demands that all members made the succeeding rank's call, not that the deviating rank fails | Yes. The forms differ only if that rank is the only member, which cannot tell that the others deviate | Yes otherwise. With either comparison removed, `SecondFaultDoesNotHideAMismatch` fails at seed 136 | None |
 | The same commit skipped all values of the deviating rank's call | For its outputs: the expected ones are those of another call | No. It also skipped the provisional value, which that rank must never get | The provisional value is compared again. The outputs of a deviating only member stay unchecked |
-| `PlantedBug.OutputInAnInputSlot` and `WriteToAnInput` use a plan that is not in place | Yes: the default plan now writes its input slots. Two new tests cover its rules | Not `WriteToAnInput`. It moved from the last input, slot 2, to slot 0, which a bound that is too low by one also rejects | It writes slot 2 again, in the last combine, and fails with that wrong bound |
+| `PlanMutation.OutputInAnInputSlot` and `WriteToAnInput` use a plan that is not in place | Yes: the default plan now writes its input slots. Two new tests cover its rules | Not `WriteToAnInput`. It moved from the last input, slot 2, to slot 0, which a bound that is too low by one also rejects | It writes slot 2 again, in the last combine, and fails with that wrong bound |
 | The kernel test composes a rank's maps before it replays them | Yes: the replay now overwrites the maps, and a real step has that order | Yes: the same inputs and assertions | None |
 | The formation tests' start timeout grows with `path_setup_ns` | Yes | Yes: the term is 0 in all earlier tests | None |
 | The balancer tests give a late lane half of its core | Yes: it is a new input, and a new test covers a full share | Yes | None |
 | `loss_test.cpp`, the MTU test, the fuzzers and `draw_defect` were refactored | Yes | Yes: the same seeds, sizes, limits and order of random draws | None |
 
-No other limit, timing, workload or seed changed. Three bugs were planted in the in-place areas. The simulator finds a
+No other limit, timing, workload or seed changed. Three mutations were made in the in-place areas. The simulator finds a
 result that is not released at seed 50, and an area that does not change with the stride at seed 278. It does not find a
 total that keeps its slot (1,000 seeds); that matters only to a caller who uses a view after its documented lifetime.
 
@@ -150,7 +150,7 @@ The new check was weaker than it looked. It accepted any list that contained the
 slow leaders: an agent that never reports a stop passed all 30,000 seeds. Demanding exactly the stopped rank finds that in
 135 of them, but is wrong: it fails in 1 of 240,000 (seed 136200), where a leader stops before it wakes its lane, and the
 message truthfully names both ranks of the lane as late. The check now allows only ranks of the stopped rank's lane.
-Seeds 0 to 479,999 pass, and two more planted bugs are found: `stopped-ranks-are-ignored` at seed 64, and
+Seeds 0 to 479,999 pass, and two more mutations are found: `stopped-ranks-are-ignored` at seed 64, and
 `waiting-leader-is-not-reported` at seed 3876.
 
 ## Spin

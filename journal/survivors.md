@@ -2,10 +2,10 @@
 
 ## Problem
 
-Under `survivors` a lane commits when it prepares, so the cut can be a step that some lanes have not prepared. At first,
-such a lane's leader requested its missing messages from the repair host. That needs a running leader in that lane and
-in each lane that it awaits. If one was dead or stopped, the endpoint's healthy ranks waited for up to 10 s and returned
-`kEvicted`: in at least 3 of 12 kills with 6 ranks on 3 hosts. No value was wrong.
+Under `survivors` a lane commits when it prepares, so the commit index can be a step that some lanes have not prepared.
+At first, such a lane's leader requested its missing messages from the repair host. That needs a running leader in that
+lane and in each lane that it awaits. If one was dead or stopped, the endpoint's healthy ranks waited for up to 10 s and
+returned `kEvicted`: in at least 3 of 12 kills with 6 ranks on 3 hosts. No value was wrong.
 
 The simulator missed it because its checker accepted `kEvicted` under `survivors` after any fault but a single host
 pause. A process test found it.
@@ -20,13 +20,13 @@ Only the last was implemented; the others were rejected by reasoning.
 | Another rank takes over the lane | A stopped leader can resume and write the same slots and mailbox. Fencing it needs a check at each write of the fault-free path. |
 | Each rank fetches the messages | An endpoint has one socket, so its ranks would consume each other's datagrams. |
 | The agent computes the results | The operator exists only in the ranks' processes. |
-| `LaneExecutor` on a private `Segment` | One interpreter fewer, but each rank needs a copy of all inputs, a mailbox and a null network. |
+| `LaneExecutor` on a private `SharedRegion` | One interpreter fewer, but each rank needs a copy of all inputs, a mailbox and a null network. |
 | The agent fetches, and each rank evaluates privately | Chosen. |
 
 ## Design
 
 A commit of step s depends on the start of s in every lane. So every rank has written its input of s, and none
-overwrites it, because no step after the cut finishes. The committing endpoint also holds all endpoint inputs.
+overwrites it, because no step after the commit index finishes. The committing endpoint also holds all endpoint inputs.
 
 - `RepairFetcher` requests those inputs as one message for the whole host, into a mailbox that only the agent writes.
   It asks its own host if a local lane has committed s. It then publishes them and wakes the ranks.
@@ -55,7 +55,7 @@ The work on a host is quadratic in its ranks. If all 4,096 recomputed, 32 cores 
 The checker now accepts `kEvicted` on a live, uninterrupted rank only if the repair host had a fault too.
 `rankscan_simulator --survivors-only` ran the 24,257 of 320,000 seeds that have a `survivors` plan: 109,204 epochs,
 19,483 of them with a repair host, and no violation; nor had 22,072 further seeds.
-The planted bug `cut-is-not-recomputed` disables the recomputation.
+The mutation `commit-index-is-not-recomputed` disables the recomputation.
 
 `rankscan bench -n P --virtual-nodes H --link-delay 1ms --operator sum --elements 128 --iterations 100`, one run each.
 Cells are rounds, then p50 and mean in ms.

@@ -5,13 +5,13 @@ still has its code.
 
 ## Problem
 
-Safety is single-decree Paxos and was never in doubt. The difficulty is time. On the cluster a datagram costs its
-sender about 0.15 ms and a hop 1.5 ms, so one broadcast to 1,000 hosts takes 150 ms, and the allowance is at most half
-of a 2 s timeout. All hosts time out in the same millisecond. If each reports to all, as in the first executable model,
-that is a million messages a round.
+Safety is single-decree Paxos and was never in doubt. The difficulty is time. On the cluster a datagram costs its sender
+about 0.15 ms and a hop 1.5 ms, so one broadcast to 1,000 hosts takes 150 ms, and the view change timeout is at most
+half of a 2 s timeout. All hosts time out in the same millisecond. If each reports to all, as in the first executable
+model, that is a million messages a round.
 
-All figures are simulated time from `tests/unit/protocol/view_change/view_change_cluster.hpp`: those costs, 10 µs to receive, and a
-socket of 256 datagrams. They are deterministic. None is from real machines.
+All figures are simulated time from `tests/unit/protocol/view_change/view_change_cluster.hpp`: those costs, 10 µs to
+receive, and a socket of 256 datagrams. They are deterministic. None is from real machines.
 
 ## Design
 
@@ -19,7 +19,7 @@ socket of 256 datagrams. They are deterministic. None is from real machines.
   accepted, decide. The accept phase cannot be dropped even when all hosts report, because another coordinator may have
   had a proposal accepted with only a majority of the reports.
 - A frozen host sends one request to each position of a fixed order in turn. Position p takes over p intervals after it
-  froze (an interval is 1/32 of the allowance), unless a coordinator defers that.
+  froze (an interval is 1/32 of the view change timeout), unless a coordinator defers that.
 - A host that takes over probes for a quorum before it begins a ballot; see the last section.
 - Only a new ballot, a first accept or a heartbeat defers a takeover. A repeated prepare does not, since a coordinator
   that can send but not receive repeats it forever. Heartbeats go only to hosts whose promise has arrived, so they prove
@@ -62,7 +62,7 @@ when a view change happens.
   requests that overflows a standby's socket, and spread the requests. The table shows that this gains little. The cause
   was a standby whose promise was lost: it got no heartbeats until the second pass, 150 ms later, and took over.
 - A single host looped until it had acknowledged its own decision. Under `survivors` one of its lanes can be behind the
-  cut, so it never did. The simulator hung on that within its first 2,000 seeds.
+  commit index, so it never did. The simulator hung on that within its first 2,000 seeds.
 - The wait for silent hosts first ended at a fixed time after the freeze. A coordinator whose partition healed later
   proposed on the first quorum of replies, and named three healthy hosts as unreachable; one was evicted (simulator seed
   641536). The wait now also lasts two intervals from the first quorum. No figure in the unit tests at 8, 64 or 1,000
@@ -71,10 +71,10 @@ when a view change happens.
 ## Not built
 
 - A relay tree would cut a broadcast at 1,000 hosts from 150 ms to about 10 ms, but a dead relay silences its subtree,
-  and the repair is the star again. The star fits the allowance at 1,000 hosts with a 2 s timeout. Beyond that, raise
-  the timeout.
+  and the repair is the star again. The star fits the view change timeout at 1,000 hosts with a 2 s timeout. Beyond
+  that, raise the timeout.
 - Views in lockstep, as in Viewstamped Replication, cost a whole view timeout for each dead candidate, and that timeout
-  must cover a broadcast and the wait for silent hosts. The allowance would hold two or three.
+  must cover a broadcast and the wait for silent hosts. The view change timeout would hold two or three.
 - A killed rank takes 13 ms at 8 hosts with the cluster's costs, of which 9 ms is the six hops. The host with the cause
   could coordinate at once and save one hop, but an overflow on all hosts would then start 1,000 broadcasts.
 
@@ -90,7 +90,7 @@ takeovers, while the majority had no coordinator at all.
 
 One seed in a million understated the defect, because the simulator draws at most nine hosts. A sweep on the unit tests'
 network drew a random minority of any size, cut off at the freeze or within two intervals of it. The cells count runs
-in which a host of the majority had no agreed decision within the allowance, before → after:
+in which a host of the majority had no agreed decision within the view change timeout, before → after:
 
 | The minority | 17 hosts, of 1,000 runs | 64, of 500 | 256, of 100 | 1,000, of 120 | 1,000, timeout 8 s |
 |---|---|---|---|---|---|
@@ -137,9 +137,9 @@ traffic in parentheses for one that receives from itself:
 | Probes pause like other phases | 757 ms | 0, 0, 0 | 369 (155) |
 
 **The price** is a round trip to a quorum when host 0 is lost: about 100 ms at 1,000 hosts, and hidden by the wait for
-silent hosts at 64. That is also why partitions with 10% loss got worse at 1,000 hosts. The failures that remain there are
-not a livelock: they end with a longer allowance, as the last column shows. Those inspected had a coordinator that was cut
-off midway, together with 23% to 48% of the hosts.
+silent hosts at 64. That is also why partitions with 10% loss got worse at 1,000 hosts. The failures that remain there
+are not a livelock: they end with a longer view change timeout, as the last column shows. Those inspected had a
+coordinator that was cut off midway, together with 23% to 48% of the hosts.
 
 A probe reply could carry the report and count as the first collection pass. It was not built, because a probe usually
 reaches its quorum before it has asked every host.

@@ -40,8 +40,9 @@ another session the lane gets about 1/33 of its core.
 A session for each rank taxes the quiet case, which is the normal one. Leaving a core unused costs only 3%, but helps
 against exactly one process, and halves a machine of two cores. So the agent samples the ranks' progress every 10 ms,
 and when one lane is the last four times in a row, it moves that lane's ranks to the other cores until /proc/stat shows
-the core idle. Leaders stop spinning meanwhile, because a guest may need their core. The same samples name stragglers,
-at no cost to the ranks; timestamps in every call were rejected because they would touch one more page in each rank.
+the core idle. Leaders stop spinning meanwhile, because a migrated rank may need their core. The same samples name
+stragglers, at no cost to the ranks; timestamps in every call were rejected because they would touch one more page in
+each rank.
 
 ## Three corrections, once the agent did this for real
 Measured with `rankscan bench`, deferred with total, means of single runs.
@@ -100,8 +101,8 @@ the contended one. Neither policy copes with that process, because the balancer 
 ## The balancer moved lanes that were only slow
 A trace of context switches showed steps of 10 ms with four switches a rank, on a machine with no competing process. One
 virtual processor was persistently slower, so its lane was late in four samples and was spread over the others. Every
-yield of a leader to its guests then cost a whole round of its own followers. The agent now also reads the CPU time of a
-late lane's ranks across one sample, and moves the lane only if they had under 70% of the core.
+yield of a leader to its migrated ranks then cost a whole round of its own followers. The agent now also reads the CPU
+time of a late lane's ranks across one sample, and moves the lane only if they had under 70% of the core.
 
 Letting followers sleep while lanes are moved avoids those rounds, but costs the futex. With a busy process it took 170,
 649 and 3,226 µs at 8, 32 and 128 ranks a core, against 125, 595 and 3,979 with yields, and 53, 184 and about 2,400
