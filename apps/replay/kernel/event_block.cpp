@@ -7,7 +7,7 @@
 namespace rankscan::replay {
 namespace {
 
-void price_trade(std::span<const FeeRate> fee_rates, std::size_t index, EventBlock& block) {
+inline void price_trade(std::span<const FeeRate> fee_rates, std::size_t index, EventBlock& block) {
   const Event event = block.get_event(index);
   block.notionals[index] = Int128{event.quantity} * event.price;
   block.fees[index] = compute_fee(event.quantity, event.price, fee_rates[event.book]);
@@ -64,7 +64,7 @@ REPLAY_TARGET_AVX512 void store_products(WordVector low_words, __m512d estimates
 
 }  // namespace
 
-[[gnu::hot, gnu::flatten]] void price_trades(std::span<const FeeRate> fee_rates, EventBlock& block) noexcept {
+[[gnu::hot]] void price_trades(std::span<const FeeRate> fee_rates, EventBlock& block) noexcept {
 #if defined(__x86_64__)
   if (has_avx512()) return price_trades_avx512(fee_rates, block);
 #endif
