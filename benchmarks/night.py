@@ -55,6 +55,7 @@ def list_cases(arguments: argparse.Namespace) -> list[Case]:
     rankscan = str(arguments.binaries / "rankscan")
     launch = ["-n", str(arguments.ranks), *shlex.split(arguments.launch)]
     short_count = arguments.short_steps
+    medium_count = min(6 * short_count, NIGHT_STEP_COUNT)
 
     def make_replay(name: str, step_count: int, options: str = "", reference: str = "lockstep") -> Case:
         workload = f"--generate {step_count * EVENTS_PER_STEP} --steps {step_count} {options}"
@@ -71,10 +72,11 @@ def list_cases(arguments: argparse.Namespace) -> list[Case]:
     return [
         make_replay("lockstep", short_count),
         make_replay("default", NIGHT_STEP_COUNT),
-        *(make_replay(f"limit-{percent}", NIGHT_STEP_COUNT, f"--position-limit {limit} --surcharge-bps 1")
+        *(make_replay(f"limit-{percent}", medium_count if percent == 100 else NIGHT_STEP_COUNT,
+                      f"--position-limit {limit} --surcharge-bps 1")
           for percent, limit in POSITION_LIMITS.items()),
         make_replay("64-books-lockstep", short_count, "--books 64", "64-books-lockstep"),
-        make_replay("64-books", NIGHT_STEP_COUNT, "--books 64", "64-books-lockstep"),
+        make_replay("64-books", medium_count, "--books 64", "64-books-lockstep"),
         make_feedback("feedback-lockstep", short_count, 100),
         *(make_feedback(f"feedback-{percent}", factor * short_count, percent)
           for percent, factor in ((1, 20), (10, 6), (100, 1))),
@@ -130,7 +132,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--ranks", type=int, default=4096)
     parser.add_argument("--repetitions", type=int, default=3)
     parser.add_argument("--short-steps", type=int, default=1000,
-                        help="the steps that a slow case runs; its time is scaled to 20,000 steps")
+                        help="the steps of a lockstep case; other slow cases run 6 times as many. Times are scaled")
     parser.add_argument("--mpi-command", help="runs mpi_peer with several --elements; the fastest one counts")
     parser.add_argument("--binaries", type=Path, default=BINARY_DIRECTORY)
     parser.add_argument("--json", type=Path, help="a file for the records of all runs")
