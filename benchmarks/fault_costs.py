@@ -41,7 +41,7 @@ class Benchmark:
         """Kills one rank of a replay. recovery_seconds ends at the first step that had not been computed before."""
         step_count = self._count_steps(layout, duration_s=3)
         command = [self._rankscan, "replay", *layout.split(), "--generate", str(1000 * step_count),
-                   "--steps", str(step_count), "--json"]
+                   "--steps", str(step_count), "--window", "1", "--json"]
         clean = json.loads(self._run_command(command))
         for trial in range(self._trial_count):
             with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as launcher:
