@@ -1,5 +1,5 @@
 // The cost of a datagram on a path that has been idle, as on networks that set up tunnels or flow rules on demand.
-// journal/view-change.md has the measurements behind the constants.
+// journal/overlay-agreement.md has the measurements behind the constants.
 #pragma once
 
 #include <algorithm>

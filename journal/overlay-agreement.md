@@ -1,0 +1,113 @@
+# Agreement on an overlay
+
+## Problem
+
+With 1,000 real machines, the loss of one gave 998 others `kNoQuorum`, and a second loss gave it to all 999. The simulator
+had predicted a decision after 405 ms. In that design ([view-change.md](view-change.md)) one coordinator exchanged messages
+with every host. There were three suspects: the coordinator's one core, paths that had been idle, and further coordinators
+that take over.
+
+## The cause
+
+All measurements are from 320 virtual machines of one core on a tunnelled network. First a bare UDP
+program, without the library. The cells are round trips in milliseconds: the median and the maximum.
+
+| Pattern | First use of the paths | Seconds later |
+|---|---|---|
+| 20 hosts ping one peer each | 30, 39 | 2.5, 4.1 |
+| 20 hosts ping 64 peers each | 81, 190 | |
+| One host pings all 319 | 370, 682 | 16, 24 |
+| All 319 ping one host | 334, 623 | 2.3, 5.8 |
+| Every host pings about 20 peers | 32, 84 | 2.4, 14 |
+
+An idle path costs about 25 ms of latency, and 2.1 ms on each end during which that host sets up no other path. A star
+on idle paths therefore needs 2.1 s at 1,000 hosts, twice the whole view change timeout. On warm paths it is 28 times
+faster, so the coordinator's core alone is not the cause. Spread over all hosts, 20 times as many idle paths cost 84 ms.
+
+Then the released code with a log of every message, in a replay of 1,280 ranks. A host was stopped for 3 s, about 40 s after
+the last recovery and again 12 s later.
+
+| Stopped host | After 40 s | After 12 s |
+|---|---|---|
+| 160 | Decided within 167 ms | 166 ms |
+| 160, with takeovers of the coordinator disabled | 201 ms | 182 ms |
+| 0 | 289 ms, and **the decision named 58 healthy hosts as down** | 296 ms, correct |
+| 0: the slowest probe of the third and fourth coordinators | 666 and 966 ms | 44 and 63 ms |
+
+No socket buffer overflowed. `kNoQuorum` itself did not occur at this size, and the experiment had a flaw: 40 s was too short
+for a path to become idle, and each recovery warms the paths of the first two coordinators. Only the third and fourth had
+idle paths, and their probes show the cost that the bare program measured.
+
+`tests/simulation/idle_path_model.hpp` adds that cost to the simulated networks. The old code (commit `c10fa27`) then
+fails as the machines did:
+
+| Simulated | All paths warm | Two coordinators' paths warm | All idle |
+|---|---|---|---|
+| 320 hosts, host 160 down | 158 ms | 172 ms (measured: 167) | 319 `kNoQuorum` |
+| 320, host 0 down | 209 ms | 220 ms (measured: 289) | 319 `kNoQuorum` |
+| 1,000, host 500 down | 406 ms | 444 ms | **999 `kNoQuorum`** (measured: 998) |
+| 1,000, host 0 down | 554 ms | 593 ms | **999 `kNoQuorum`** (measured: 999) |
+
+Takeovers multiply the traffic by up to seven, but only after the first coordinator has stalled.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the star, and warm its paths | 444 to 593 ms at 1,000 hosts, and only while a warm coordinator survives |
+| A tree, or a few trees | The fewest messages, but with half of the hosts down nearly every path to the root is broken, and the repair is a second protocol |
+| Fast Paxos on identical proposals, as in Rapid | It needs three quarters of the hosts, so classic Paxos is needed as well |
+| **Paxos as one mergeable state, gossiped on a graph of degree O(log h)** | Chosen. It works on any connected set of hosts, with one message type |
+
+Only the last was built; the first was simulated. The price is the total traffic: about 240 datagrams on every host for one
+lost host, where the star had 9 on average and 4,000 on its coordinator.
+
+## Design
+
+- A state holds the highest ballot, the bitmap of hosts that have promised or accepted it, the highest proposal, and the merged
+  reports. Merging is idempotent, so redundant paths are free of bookkeeping.
+- The error message must not depend on the merge order. Limits on the number of ranges are not associative, since a range that
+  one host drops can join two that another keeps. Keeping the lowest 64 nonempty blocks of 64 ranks is.
+- If all hosts report, they all compute the same proposal, so it needs no coordinator and no promises.
+- Otherwise every host that has waited long enough starts its own ballot. 1,000 competing ballots cost no more than one, because
+  the highest replaces the others at each hop. There is no order of takeovers, and host 0 is not special.
+- A host raises the ballot only after it has seen a quorum in the current round. Hosts that send but do not receive can
+  disturb the others once.
+- A subgroup's quorum is all its own hosts, or a majority of the job's. The job's other hosts are involved only after a stall.
+  A fixed committee of witnesses would be cheaper, but can lack a majority when the job has one. States of several
+  subgroups share datagrams instead: 32 subgroups and the job decide together on 64 hosts.
+- Votes must not be forgotten when the job recovers while a subgroup lives on. So the agent keeps the overlays of the last 128
+  epochs, without heartbeats.
+
+## Each mechanism by itself
+
+`view_change_sweep` at 1,000 hosts, one seed: milliseconds until the last host has decided, and the most datagrams on one host.
+
+| Variant | All answer | One host down | It stops at the deadline |
+|---|---|---|---|
+| As built | 27, 94 | 77, 237 | 140, 264 |
+| No proposal without a coordinator | 62, 211 | 77, 237 | 140, 264 |
+| Suspicions are ignored | 27, 94 | 142, 271 | 140, 264 |
+| No pacing: each change goes to all neighbors at once | 41, 302 | 101, 650 | 160, 690 |
+| Paced, but all neighbors in one batch instead of three | 45, 162 | 111, 370 | 163, 398 |
+| Twice the send rate | 24, 160 | 69, 377 | 133, 394 |
+| Half the send rate | 37, 64 | 95, 165 | 156, 197 |
+| The overlay's paths are idle | | | 144, 351 |
+
+Twice the rate gains 10% and needs the whole core, which ranks share. Direct queries changed nothing in 600 runs with a random
+half of 64 hosts down; they matter only where a host has lost all its neighbors, which two tests construct.
+
+## Wrong guesses
+
+- I expected warm paths to be the main gain. It is the small degree: 20 idle paths on every host are set up in parallel.
+  Heartbeats gain more by their suspicions (65 ms).
+- The first ballot timeout was three intervals. With hops of 30 and 40 ms, twenty times what the schedule assumed, rounds
+  replaced each other until the view change timed out. A ballot now gets as long as the reports took.
+- A stalled minority retransmitted to every peer, and direct queries kept adding peers: 1,096 datagrams on one host. It now
+  retransmits to six peers at a time.
+- Spin found no counterexample for the mutation that keeps votes across phases, with three hosts: there, the sender and the
+  receiver of any message are already a quorum. It needs four.
+
+## Checks
+
+CHECKS
