@@ -110,4 +110,63 @@ half of 64 hosts down; they matter only where a host has lost all its neighbors,
 
 ## Checks
 
-CHECKS
+| Check | Result |
+|---|---|
+| `rankscan_simulator`, 100,000 seeds | 449,969 epochs, 266,730 faults and 72,460 more during recovery; no violation |
+| The same with 1,000 endpoints, 24 seeds | No violation |
+| Nine mutations of the agreement | All found, the last by seed 6,609 |
+| `view_change_sweep`: 14 scenarios at 8, 64, 1,000 and 10,000 hosts, with 500, 100, 4 and 1 seeds | No failed run, and no healthy host named. The slowest took 123, 166, 218 and 383 ms |
+| Its scenarios with loss, at 30% instead of 10% | No failed run at 64 and 1,000 hosts; at most 241 ms |
+| Spin: 3 hosts with a delayed message; 3 hosts and 2 rounds; 4 hosts; a subgroup of 2 among 4 | 4.6, 2.3, 12.9 and 1.0 million states; no error. All 9 mutations found |
+
+The slowest scenario cuts off a random half of the hosts during the view change, with loss. At 10,000 hosts it leaves little
+of the 469 ms after which a host gives up, and costs a host up to 1,401 datagrams. A bitmap of that many hosts no longer fits one
+datagram, so the bound of O(log² h) holds for messages, and for datagrams only up to a few thousand hosts.
+
+## On real machines
+
+A generated night of 3 billion trades on 4,096 ranks with default options, one run for each fault. The step count was raised
+to make the job long enough, and the build logged time stamps. The machines are virtual and their network is tunnelled.
+Their clocks differed by up to 0.13 s, so each was corrected by the instant at which it started a fault-free job, which is
+good to about 30 ms.
+
+| Machines | Fault | Hosts with one and the same failure | First freeze to last decision | On each host's own clock: median, maximum | Most datagrams that a host sent | Freeze to next epoch |
+|---|---|---|---|---|---|---|
+| 1,000 of 1 core | Host 500 loses power | 999 of 999 | 114 ms | 68, 101 ms | 164 | 2.5 s |
+| | Then host 0 | 998 of 998 | 90 ms | 67, 73 ms | 160 | 2.4 s |
+| | Then 50 hosts at once | 948 of 948 | 97 ms | 64, 78 ms | 166 | 2.5 s |
+| | Then 100 hosts stop receiving | 848 of 848; the 100 got `kNoQuorum` | 52 ms | 29, 38 ms | 85 | 2.9 s |
+| 64 of 2 cores | Host 0 loses power | 62 of 62 with a log | 59 ms | 50, 57 ms | 96 | 2.2 s |
+| | Then 6 hosts stop receiving | 56 of 56 with a log | 63 ms | 54, 58 ms | 101 | 2.2 s |
+| | Host 30 is destroyed, with `--output` | 63 of 63 | 59 ms | 48, 53 ms | 93 | 2.2 s |
+
+The freeze comes 1.44 s after the fault, and 2 s of the last column is `--takeover-after`. The simulation had predicted 77 ms at
+1,000 hosts and 54 ms at 64. Both jobs on 64 machines ended with the right digest; the destroyed host cost 4.4 s, in a job of
+20 million trades.
+
+Start-up on 1,000 machines took 2.7 and 3.7 s on idle paths, for the host that was launched last, and 1.2 and 1.4 s right after
+another job. The night took 5.8 and then 3.5 s, and a lockstep step 18.0 ms.
+
+Three things went wrong or remain open:
+
+- **The job on 1,000 machines did not finish.** Its 560,000 steps should have taken about 95 s. It was stopped about 160 s after the
+  last takeover, with no further failure and with the one inspected host nearly idle, so its digest is unchecked, and its progress
+  is unknown. The takeovers had left 1,456 endpoints on 848 hosts, which lowers the longest batch from 618 steps to 154. A like
+  placement on 250 virtual nodes finished with the right digest and a mean window of 63 instead of 383, but on a loaded machine.
+- **No host was destroyed among 1,000 while a job wrote output.** The destruction took effect only after that job had ended.
+- The one-way partition took about 12 s to reach all links. Meanwhile every host could still be reached through the overlay,
+  so four calls failed on all 948 hosts alike, each within 61 ms, and no host was taken over. Agreement routes around a broken
+  link, but calls do not: one that stays broken stops the replay after ten timeouts.
+
+## The cost of heartbeats
+
+The mean lockstep step of 4,096 ranks on 64 machines, in three alternating runs of 400 steps. The planner's choice varied too.
+
+| Heartbeats | Step in ms | Mean |
+|---|---|---|
+| None | 12.31, 11.76, 12.95 | 12.34 |
+| Default | 12.25, 11.65, 12.30 | 12.07 |
+| 20 times as many | 12.62, 13.40, 13.60 | 13.21 |
+
+The default is below the noise. Twenty times as many cost 7%, which suggests 0.35% for the default, and about 0.6% with the 20
+neighbors of 1,000 hosts if they had two cores too. It was not measured at that size.
