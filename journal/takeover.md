@@ -110,6 +110,8 @@ that a coordinator ignores an accepted proposal. Each of those has a scripted sc
 - **A spare missed the end of a job** that finished just after a recovery, and waited five minutes. Members now tell their
   spares and lost hosts.
 - **A replacement that could reach only spares never reported,** because it had not learned its own address.
+- **Ranks that had just moved away were still given an epoch** that had not started, just before they were killed.
+  Three seeds crashed the simulator on that, which went unnoticed at first because the sweep printed nothing.
 - **A start timeout of 2 s for recoveries** removed the 20 s stall after losing host 0, but gave up on idle paths too early.
   The timeout now grows with the host count, and only silence on a warm path starts the epoch early.
 - **The fault injector was wrong three times.** It killed the only host that knew the newest membership, and with it the

@@ -168,8 +168,9 @@ void HostedCommunicator::adopt_membership(Nanoseconds now) {
     return;
   }
   const Membership& membership = *formation_.get_membership();
-  attach_assigned_members();
   update_members(membership);
+  attach_assigned_members();  // To the previous epoch, if it had not started. A rank that has moved away must not get
+                              // it.
   has_changed_ = true;
   if (formation_.is_spare()) {
     epoch_membership_.reset();
