@@ -98,8 +98,9 @@ level. In every layout that leaves the survivors' ranks alone, a host with two b
 `spec/membership.pml` has no violation with 3 hosts, 2 ballots and 2 restarts (923,698 states), or with 2 hosts, 3 ballots and 1
 restart (100,794), and finds all 8 of its mutations. An earlier version did not finish 4 hosts in 100 s.
 
-`membership_simulator` ran 75,000 seeds of 2 to 20 hosts with the production view change: 789,000 faults and 129,000
-takeovers. No safety property was violated. Two seeds stalled through the injector's operator, described below, and pass now.
+`membership_simulator` ran 100,000 seeds of 2 to 20 hosts with the production view change: 1.05 million faults and 171,000
+takeovers. No safety property was violated. Two seeds stalled and three crashed, as described below; those pass now, but the
+whole sweep was not repeated.
 
 The seeds found 3 of 5 mutations of the code within 3,000 seeds. They missed that replacements count towards a majority, and
 that a coordinator ignores an accepted proposal. Each of those has a scripted scenario and a Spin mutation.
