@@ -43,8 +43,8 @@ def read_output(binary_directory: Path, output_directories: Iterable[Path]) -> b
 def record_reference(binary_directory: Path, directory: Path, rank_count: int, settings: LoopSettings) -> Reference:
     lockstep = dataclasses.replace(settings, window=1, step_delay_us=0, checkpoint_interval_ms=5000)
     arguments = make_loop_arguments(binary_directory, directory, directory / "output", lockstep)
-    subprocess.run([binary_directory / "rankscan", "run", "-n", str(rank_count), "--timeout", "60s", *arguments],
-                   check=True, stdin=subprocess.DEVNULL)
+    subprocess.run([binary_directory / "rankscan", "run", "-n", str(rank_count), "--timeout", "60s", "--cores", "1",
+                    "--no-pin", *arguments], check=True, stdin=subprocess.DEVNULL)
     return Reference(read_output(binary_directory, [directory / "output"]),
                      next(History(directory).read_events("result"))["carry"], rank_count)
 
