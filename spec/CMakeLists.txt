@@ -7,7 +7,7 @@ function(add_model_test model)
   set_tests_properties(${name} PROPERTIES LABELS "spec;no-sanitizer")
 endfunction()
 
-add_model_test(view_change HOSTS=3 DELAYED=0)
+add_model_test(view_change HOSTS=3 STEPS=2 DELAYED=0)
 add_model_test(view_change HOSTS=3 GROUP=6)
 add_model_test(view_change HOSTS=2 ROUNDS=2 STEPS=2)
 add_model_test(view_change HOSTS=2 MUTATION_ANY_HALF_IS_A_QUORUM)

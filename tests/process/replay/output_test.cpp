@@ -104,6 +104,13 @@ TEST_F(ReplayOutput, RecomputesTheFilesOfALostDisk) {
   expect_resume_to_restore_records();
 }
 
+TEST_F(ReplayOutput, RecomputesTwoCorruptFilesInOneResume) {
+  corrupt_file(output_directory / "part-00001", 100'000);
+  std::filesystem::resize_file(output_directory / "part-00002", 300'001);
+  expect_refusal("records --check", "is truncated or corrupt");
+  expect_resume_to_restore_records();
+}
+
 TEST_F(ReplayOutput, DetectsAndRecomputesCorruptRecords) {
   corrupt_file(output_directory / "part-00001", 100'000);
   expect_refusal("records --check", "part-00001 is truncated or corrupt");

@@ -275,7 +275,14 @@ TEST(SubgroupViewChange, ManySubgroupsDecideAtOnceBesideTheJob) {
 
 class ViewChangeAtScale : public testing::TestWithParam<int> {
  protected:
+  void expect_majority_to_decide(ViewChangeCluster& cluster, int first_host) const {
+    const Nanoseconds end_time = cluster.now + cluster.get_view_change_timeout();
+    for (int host = first_host; host < host_count_; ++host) cluster.run_until_decided(host, end_time);
+    expect_agreement(cluster, first_host, host_count_);
+  }
+
   int host_count_ = GetParam();
+  int minority_count_ = (host_count_ - 1) / 2;
   int log_host_count_ = static_cast<int>(std::bit_width(static_cast<unsigned>(host_count_)));
 };
 
@@ -289,9 +296,37 @@ TEST_P(ViewChangeAtScale, ReportsAKilledRankWithoutWaitingForATimer) {
   EXPECT_THAT(cluster.get_decision(0).failed_ranks, ElementsAre(5));
 }
 
+// No heartbeat has revealed the fault, and only one host times out.
+TEST_P(ViewChangeAtScale, DecidesAndNamesAllRanksWhenTheLowestHostsAreDown) {
+  ViewChangeCluster cluster(host_count_);
+  for (int host = 0; host < minority_count_; ++host) cluster.hosts[host].paused_until = kNever;
+  cluster.start_host(host_count_ - 1);
+  expect_majority_to_decide(cluster, minority_count_);
+  const Decision decision = cluster.get_decision(minority_count_);
+  EXPECT_EQ(decision.failed_ranks.size(), minority_count_ * ViewChangeCluster::kRanksPerHost);
+  EXPECT_THAT(decision.message, testing::HasSubstr("did not answer"));
+}
+
+TEST_P(ViewChangeAtScale, DecidesWhenTheLowestHostsCannotReceive) {
+  ViewChangeCluster cluster(host_count_);
+  const int count = std::min(minority_count_, 100);
+  cluster.is_link_up = [count](int source, int destination) { return source < count || destination >= count; };
+  cluster.start_all_hosts();
+  expect_majority_to_decide(cluster, count);
+}
+
+TEST_P(ViewChangeAtScale, DecidesWhenTheLowestHostsCannotSend) {
+  ViewChangeCluster cluster(host_count_);
+  cluster.is_link_up = [&](int source, int destination) {
+    return source >= minority_count_ || destination < minority_count_;
+  };
+  cluster.start_all_hosts();
+  expect_majority_to_decide(cluster, minority_count_);
+}
+
 TEST_P(ViewChangeAtScale, MinorityTakesAPeersCommitAndThenSendsOnlyHeartbeats) {
   ViewChangeCluster cluster(host_count_);
-  const int first_host = host_count_ - std::min((host_count_ - 1) / 2, 100);
+  const int first_host = host_count_ - minority_count_;
   for (int host = 0; host < first_host; ++host) cluster.hosts[host].paused_until = kNever;
   cluster.hosts.back().confirmed_step = 7;
   cluster.start_all_hosts();
