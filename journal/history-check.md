@@ -11,15 +11,24 @@ from outside, and was written from the headers and the documents, not from the i
 | `communicator.hpp` | A failure persists until `recover()`; all ranks have one recovery count and the same total | Recorder |
 | `fault-tolerance.md` | A kill needs no timeout; a short pause fails nothing; ranks are live while all agents run | A set of allowed statuses for each scenario |
 | `cluster.md` | Ranks, agents and hosts come back, node 0 too | Progress after each burst; 17 machines |
-| `replay.md` | The same digest and files after any fault; saved output survives a power cut | Hashes of all files |
+| `replay.md` | The same digest and records after any fault; saved output survives a power cut | A hash of `records --binary` |
 | `request.hpp` | A result survives later calls, although outputs overwrite inputs in shared memory | Recorder: deferred calls of mixed sizes, in the `shared-lanes` scenarios and on the 17 machines |
 | `fault-tolerance.md` | Message and `failed_ranks()` name the root cause | Here only that all ranks agree on them. The simulator and the process tests check the rank |
 | `fault-tolerance.md` | A host without a majority takes a neighbour's commit | Here only that such a success is exact and contradicts no agreed failure. The simulator demands it |
 | `fault-tolerance.md` | Mismatched calls fail, also after a second fault | Not here; the simulator |
 | `fault-tolerance.md` | A host that runs out of memory gives `kRankFailed` | Not here; a process test raises SIGBUS, and the `MemoryLimit` tests set resource limits |
-| `fault-tolerance.md` | A connected majority gets an agreed status, also if the other hosts send but do not receive | The checker allows `kNoQuorum` anywhere, so each rank's status is compared with the partition's sides; 17 machines |
+| `fault-tolerance.md` | A connected majority gets an agreed status, also if the other hosts send but do not receive | The checker gets each fault's interval and machines, and allows `kNoQuorum` only there |
 | `cluster.md` | A recovery sends only the membership's changes; a replacement, or a host that lost them, gets the whole membership | Here only that every recovery completes, also under loss. Unit tests count the bytes |
 | `cluster.md` | If one rank cannot map a communicator, the others' first call gives `kResourceExhausted`; an agent without memory exits with the cause; `replay` and `bench` print a shared error once for each launcher | Not here; process tests |
+| `api.md` | The calls of a group share one outcome and one sequence; a batch is exact, and its bits do not depend on its concurrency | Recorder |
+| `step-loop.md` | The sequential program's result for every window and commit mode, with the same bits if the operator rounds | Loop recorder: a Python model validates a lockstep run, which defines the bits |
+| `step-loop.md` | `apply` gets only true arguments, in step order; output and digest count each step once; `on_finish` runs on all ranks before any returns | Loop recorder |
+| `output-directory.md` | What was reported as saved can be read, and no recovery starts before it; a lost disk's output is recomputed; a returning host changes nothing that readers get | Loop recorder, after killed jobs and in the `takeover-*` scenarios; real machines |
+| `cluster.md` | A majority continues on spares or survivors; a returning host becomes a spare; two halves never both continue | `takeover*` scenarios; real machines |
+| `cluster.md` | A hung rank or agent is killed and restarted | `hung-*` scenarios, with SIGSTOP; an endless computation is left to the process tests |
+| `step-loop.md` | Speculative exceptions are discarded; a stop request saves a checkpoint; the memory limits | Not here; property and process tests |
+| `output-directory.md` | Full, blocked and corrupt disks; two jobs in one directory; another rank count | Not here; process tests and the model file system |
+| `monitoring.md` | The status is authenticated, and names a slow host | Not here; process tests |
 | `security.md` | The datagram key changes before its limit | Not here, since no run sends enough; unit tests |
 | Design, headers | The bound on applications; overflow, `split()` and `--agreement none` under faults | Not here; the simulator and the process tests |
 
@@ -32,6 +41,14 @@ from outside, and was written from the headers and the documents, not from the i
   a starved caller whose heartbeat still runs counts as running.
 - **Leaders fault themselves.** A signal arms the operator, which only leaders apply. Random instants alone mostly hit
   sleeping ranks.
+- **The loop's parameters come from its carry**, in phases in which one step in 1,000, 100, 30, 10 or 1 depends on it. In
+  every second phase they come from an element that they also change, so the loop's estimates of later carries are
+  wrong too. A loop of 1,500 steps discards 1,000 to 4,000 scans.
+- **`apply` is logged, not only the output.** The output could be right although a mispredicted step had been applied
+  and then repeated. A rank logs one checksum for each run of consecutive calls, so a kill loses at most one batch.
+- **Two halves are detected from the logs alone.** Both would run every rank, so either two processes log one rank in
+  one epoch, or an all-reduce of an earlier epoch starts after one of a later epoch has ended.
+- **A partition is a wrong neighbor entry.** It drops one direction of one link silently, and needs no firewall module.
 
 ## Findings
 1. **`kNoQuorum` after the timeout** (fixed). With a stopped agent, ranks returned after 609 and 613 ms of 600. The
@@ -99,11 +116,15 @@ from outside, and was written from the headers and the documents, not from the i
    A wrong guess from reading that fix: a leader that stops between two segments would no longer be named. SIGSTOP at a
    random instant of a loop of such scans named exactly the stopped rank in 200 of 200 runs on each commit, with four
    plan settings.
+9. **A kill at the very end of a step loop fails the job** (open). In 2 of 58 loops under faults, a host was killed after
+   other ranks had returned from `run` and exited. Its restarted ranks got "cannot assemble all ranks: rank 1 exited with
+   status 0", so the launcher exited with 1. The output was complete. `cluster.md` allows this.
+   The driver accepts it only if a rank has logged the loop's return, and then requires a resume to succeed.
 
 A wrong guess in the checker: it expected every failed call to carry the sequence of the epoch's first failure.
 `status.hpp` promises each call's own, and the checker now demands that.
 
-## The latest run
+## The run for version 0.1.0
 On the 17 machines, commit `b37073e` had no violation in 27 epochs: 363,733 successes, 640 `timeout`, 141 `rank-failed`
 and 202 `no-quorum`. The longest wait was 1,911 ms, and 9 failed calls with the rounding operator were rerun. Each
 machine has one core, so its 2 or 3 ranks form one lane.

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "loop/storage/checkpoint_file.hpp"
 #include "replay/replay_job.hpp"
 
 namespace rankscan::test {
@@ -77,6 +78,7 @@ TEST_F(ReplayOutput, RefusesADirectoryThatHoldsARun) {
 
 TEST_F(ReplayOutput, RefusesToResumeAnotherRun) {
   expect_refusal(fmt::format("replay {} --seed 2 --resume --output", kJob), "input fingerprint");
+  expect_refusal(fmt::format("replay {} --fee-bps 1 --resume --output", kJob), "--fee-bps is 2.5, not 1");
   for (const std::string& name : list_checkpoint_names(output_directory))
     std::filesystem::remove(output_directory / name);
   expect_refusal("replay -n 5 --generate 40000 --steps 99 --resume --output", "--steps is 100, not 99");
@@ -95,6 +97,15 @@ TEST_F(ReplayOutput, ReportsAndRecomputesATornCheckpoint) {
     std::filesystem::resize_file(output_directory / name, 200);
   expect_refusal("records --check", "not a valid checkpoint");
   EXPECT_EQ(expect_resume_to_restore_records(), 0);
+}
+
+TEST_F(ReplayOutput, IgnoresACheckpointPastTheLastStep) {
+  const storage::Directory stored(storage::get_kernel_file_system(), output_directory);
+  storage::CheckpointFile file =
+      storage::decode_checkpoint(stored.read_file(*list_checkpoint_names(output_directory).rbegin()).value()).value();
+  file.checkpoint.step = 101;
+  storage::CheckpointWriter(stored, file.run_id, 101).write_checkpoint(file.checkpoint);
+  EXPECT_EQ(expect_resume_to_restore_records(), 100);
 }
 
 TEST_F(ReplayOutput, RecomputesTheFilesOfALostDisk) {
