@@ -54,7 +54,7 @@ struct StepRun : StepPosition {
     return step == commit_index || (step < commit_index && !cached->is_calibrating);
   }
   // The ranks' work on the result is meant to overlap the messages of another step. See journal/batches.md.
-  [[nodiscard]] bool is_long_overlapping_batch() const { return cached->signature.batch_concurrency > 1 && is_long; }
+  [[nodiscard]] bool is_long_overlapping_batch() const { return is_long && cached->signature.batch_concurrency > 1; }
   // Its ranks are woken one by one. All at once, they would starve the leader and the network stack.
   [[nodiscard]] std::uint32_t get_chain_mask() const {
     return is_long_overlapping_batch() ? 2U << (step % kMaxBatchConcurrency) : 0;

@@ -158,8 +158,8 @@ bool StepWindow::advance_led_steps(Step commit_index) {
 [[gnu::hot]] void StepWindow::list_working_set(WorkingSet& working_set) const {
   const StepRun& run = runs_[oldest_];
   working_set.add(lane_.control, kCacheLineBytes);
-  working_set.add_members(lane_, runs_.front());
-  working_set.add_members(run.cached->hash, run.cached->plan.window);
+  working_set.add_members(*this, runs_.front());
+  working_set.add_members(run.cached->hash, run.cached->plan.agreement);
   working_set.add_vector(run.get_slot(lane_, rank_index_), run.value_bytes);
 }
 
