@@ -1,5 +1,8 @@
 # Retransmission
 
+The transport now uses grants and markers, described in `congestion-control.md`. The request delay and the duplication
+below remain; the gap timers were replaced.
+
 ## Design
 The receiver asks, and the sender's agent answers from shared memory. The fault-free path then has no acknowledgement,
 which matters where a message costs 0.15 ms, and a paused rank does not silence its host. The agent needs no log of
