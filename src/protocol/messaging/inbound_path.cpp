@@ -74,6 +74,7 @@ void InboundPath::run_timers(Nanoseconds now, const Mailbox& mailbox, std::vecto
       overdue->range.begin = lost.end;
       lost_ranges.push_back({overdue->key, lost});
       max_lost_bytes = std::max(max_lost_bytes, std::min(lost.get_size(), get_capacity()));
+      if (overdue->is_whole_grant) continue;
       add_sample(now, congestion_.record_loss({(lost.get_size() - 1) / get_capacity() + 1, overdue->queueing_delay_ns,
                                                overdue->is_revealed_by_probe}));
     }

@@ -30,8 +30,8 @@ Nanoseconds LossDetector::record_arrival(const FragmentHeader& header, const Arr
       grant_time = std::exchange(expected.grant_time, kNever);
     }
     if (overtaken.is_empty()) continue;
-    overtaken_ranges_.push_back(
-        {expected.key, overtaken, arrival.loss_time, arrival.queueing_delay_ns, is_probe_answer});
+    overtaken_ranges_.push_back({expected.key, overtaken, arrival.loss_time, arrival.queueing_delay_ns, is_probe_answer,
+                                 expected.grant_time != kNever});
   }
   std::erase_if(expected_ranges_, [](const ExpectedRange& expected) { return expected.range.is_empty(); });
   return grant_time;

@@ -26,6 +26,7 @@ struct OvertakenRange {
   Nanoseconds loss_time = 0;
   Nanoseconds queueing_delay_ns = 0;
   bool is_revealed_by_probe = false;
+  bool is_whole_grant = false;  // The loss of one datagram, the request, would explain it.
 };
 
 class LossDetector {
