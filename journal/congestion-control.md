@@ -44,7 +44,7 @@ that is capped to 100 Mbit/s after 4 MB. A quiet machine of 32 cores; three runs
 
 TCP is up to 10% faster on a capped link. Headers explain 6%: a full packet has 1,448 bytes of payload against our 1,368.
 With loss it is eight times slower. The likely cause is that a step waits for the tail of every message, and a lost tail
-costs TCP a timer of 200 ms: the longest call took 0.6 to 1.2 s. That decided it.
+costs TCP a timer of 200 ms: on a loaded machine the longest calls took 0.6 to 1.2 s. That decided it.
 
 A BBR flow often keeps less than a third, under both designs. It holds little in a queue that a loss-based sender fills.
 Keeping our own queue near 1 ms would help it, but would starve the job beside CUBIC, and was not built.
@@ -52,7 +52,38 @@ Keeping our own queue near 1 ms would help it, but would starve the job beside C
 The former transport, in one run on a loaded machine with 32 ranks, took 370, 320 and 475 µs on the three capped links,
 against 230, 212 and 210 for credits in the same run.
 
-@@CLUSTER@@
+## On 32 machines
+Virtual machines of 2 cores on a tunnelled network, MTU 1,500, which carries about 250 Mbit/s for each machine; speeds
+drift between runs. The replay has 2,048 ranks and 75,000 trades a step; the night is 20,000 steps, and a quarter is 5,000.
+Each figure is one run, in seconds, and all finished runs of one size had the same digest. "Former" is the former protocol
+on today's sockets. All of this predates the 8 ms rule below.
+
+| Case | Former | Credits | TCP (CUBIC) |
+|---|---|---|---|
+| The night | 3.42 | 3.50, 3.24, 3.67 | 3.57 |
+| The night, 1% loss | not run | 4.33, 4.19, **6.85**, 4.78 | not run |
+| A quarter, 1% loss | 1.40 | **2.13**; 1.31 with the limits off | calls timed out; stopped after 10 s |
+| A quarter, one machine capped at 30 Mbit/s from the start | 10.04 | 5.40, 5.21 | 5.82 |
+| A lockstep step with 1% loss, ms (11.6 without) | 16.2 | 11.4, 12.6 | |
+| An exclusive scan of 1 MiB, ms | 70 | 70; later 57, 49, 53 | 75 |
+
+- **A cap in mid-night.** No call failed, and the longest batch took 0.53 s. The capped machine's interface then sent 88%
+  and received 79% of the limit. Less the headers, that is at most 80% and 72% in payload. The rounds of a batch use
+  the two directions at different times, and TCP did no better.
+- **A flow out of the capped machine** kept 16 to 18 Mbit/s with CUBIC and 16 to 24 with BBR, and the quarter took 8.7 and
+  10.2 s without a failed call.
+- **1 MiB against MPI.** In the run with 57 ms, MPICH 5.0.2's `MPI_Exscan` took 154 ms, and 148 with a barrier. The gain
+  over the former release comes from the sliced tree (the two-tree took 73 ms), not from the transport. Open MPI was not
+  run. Its linear algorithm, written on MPICH's sends, took 173 ms, but in a loop too short to fill the chain; a long
+  loop took 72 ms on another cluster (`network-patterns.md`).
+
+**Random loss still cut the limits there.** A log showed halvings at round trips of 2 to 6 ms, against 52 ms on the capped
+link. The first guess was lost requests, which lose a whole grant and so look like a run. That was a defect, but the two
+nights after its fix were no faster (6.85 and 4.78 s). The tunnels share the machines' cores, so nearly every datagram is a
+few milliseconds late, and too few losses fell at a short delay to mark the path as lossy. Now a single loss counts only
+behind 8 ms of queue. With such delays in a unit test, 26 of 3,000 random losses count as congestion instead of 2,189.
+**This was not measured again on the machines.** Its price, in two runs for each direction: a CUBIC flow keeps 0.33 to
+0.43 of a link with a queue of 2 or 5 ms, instead of 0.39 to 0.54. With 20 ms it keeps 0.41 to 0.67.
 
 ## What each part gains
 Single runs in the namespaces, with an all-reduce of 1 MiB, unless stated.
@@ -78,7 +109,7 @@ Single runs in the namespaces, with an all-reduce of 1 MiB, unless stated.
   acknowledgement. The simulator found a call that timed out without any fault. Bursts now expire after three round trips
   and 10 ms.
 - Updating a path's state for every datagram made a lockstep step on 16 virtual nodes 108 to 111 µs instead of 93 to 107.
-  Messages of at most 4 KiB now skip it.
+  Messages of at most 4 KiB now skip it; the gain was not measured on a quiet machine.
 
 ## A lockstep step with 1% loss
 The cost was not the lost datagrams but the request delay. Every host behind a repair made a needless request, which

@@ -16,6 +16,8 @@ constexpr Nanoseconds kRouteChangeNs = 5'000'000'000;
 constexpr Nanoseconds kClockDriftDivisor = 2000;
 // A full queue or a policer drops consecutive datagrams; random loss rarely does.
 constexpr std::uint32_t kMinOverflowDatagrams = 3;
+// Busy hosts delay most datagrams by a few milliseconds, so a single loss at such a delay proves nothing.
+constexpr Nanoseconds kMinSingleLossDelayNs = 8'000'000;
 
 }  // namespace
 
@@ -47,7 +49,8 @@ CongestionSample CongestionDetector::record_loss(const Loss& loss) {
   if (!is_overflow && !loss.is_revealed_by_probe) {
     random_loss_fraction_ += ((is_queue_full ? 0 : 1) - random_loss_fraction_) / 8;
   }
-  const bool is_congested = is_overflow || (is_queue_full && random_loss_fraction_ < 0.1);
+  const bool is_significant = loss.datagram_count > 1 || loss.queueing_delay_ns >= kMinSingleLossDelayNs;
+  const bool is_congested = is_overflow || (is_queue_full && is_significant && random_loss_fraction_ < 0.1);
   return {.round_trip_ns = idle_round_trip_ns_ + loss.queueing_delay_ns,
           .congestion = is_congested ? Congestion::kLoss : Congestion::kNone};
 }
