@@ -3,6 +3,8 @@
 pkg_check_modules(openmpi QUIET IMPORTED_TARGET GLOBAL ompi-c)
 pkg_check_modules(mpich QUIET IMPORTED_TARGET GLOBAL mpich)
 
+include(CheckSymbolExists)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 set(implementations)
 foreach(implementation IN ITEMS openmpi mpich)
   if(NOT ${implementation}_FOUND)
@@ -12,10 +14,16 @@ foreach(implementation IN ITEMS openmpi mpich)
   target_compile_definitions(PkgConfig::${implementation} INTERFACE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
 
   set(target rankscan_mpi_${implementation})
-  add_library(${target} SHARED argument_check.cpp communicator_registry.cpp datatype.cpp interposition.cpp job.cpp
-                               mpi_error.cpp operand_storage.cpp predefined.cpp reduction.cpp user_operators.cpp)
+  add_library(${target} SHARED ${sources})
+  target_compile_definitions(${target} PRIVATE RANKSCAN_MPI_IMPLEMENTATION="${implementation}")
+  set(CMAKE_REQUIRED_LIBRARIES PkgConfig::${implementation})
+  check_symbol_exists(MPIX_Op_create_x mpi.h ${implementation}_HAS_OP_CREATE_X)
+  if(${implementation}_HAS_OP_CREATE_X)
+    target_compile_definitions(${target} PRIVATE RANKSCAN_HAS_OP_CREATE_X)
+  endif()
+  target_compile_options(${target} PRIVATE -fno-plt)
   target_include_directories(${target} PUBLIC include)
-  target_link_libraries(${target} PUBLIC rankscan PkgConfig::${implementation})
+  target_link_libraries(${target} PUBLIC rankscan PkgConfig::${implementation} PRIVATE Threads::Threads ${CMAKE_DL_LIBS})
   target_link_options(${target} PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
   set_target_properties(${target} PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
                                              INSTALL_RPATH $ORIGIN INSTALL_RPATH_USE_LINK_PATH ON)

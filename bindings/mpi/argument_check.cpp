@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "datatype.hpp"
+#include "forwarding.hpp"
 #include "mpi_error.hpp"
 
 namespace rankscan::mpi {
@@ -20,25 +21,19 @@ void check_not_null(const void* buffer, MPI_Datatype datatype) {
 void check_aliasing_is_accepted(const Arguments& arguments) {
   static std::mutex mutex;  // Collectives on one communicator must not be concurrent.
   const std::lock_guard lock(mutex);
-  void* buffer = arguments.receive_buffer;
-  const auto count = static_cast<int>(arguments.count);
-  MPI_Comm self = get_private_self();
-  switch (arguments.collective) {
-    case Collective::kReduce:
-      return RANKSCAN_CALL_MPI(MPI_Reduce, buffer, buffer, count, arguments.datatype, arguments.operation, 0, self);
-    case Collective::kAllReduce:
-      return RANKSCAN_CALL_MPI(MPI_Allreduce, buffer, buffer, count, arguments.datatype, arguments.operation, self);
-    case Collective::kInclusiveScan:
-      return RANKSCAN_CALL_MPI(MPI_Scan, buffer, buffer, count, arguments.datatype, arguments.operation, self);
-    default:
-      return RANKSCAN_CALL_MPI(MPI_Exscan, buffer, buffer, count, arguments.datatype, arguments.operation, self);
-  }
+  Arguments local_call = arguments;
+  local_call.communicator = get_private_self();
+  local_call.root = 0;
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (arguments.request) local_call.request = &request;
+  check_result(forward_call(local_call), "the check for aliased buffers");
+  RANKSCAN_CALL_MPI(MPI_Wait, &request, MPI_STATUS_IGNORE);
 }
 
 }  // namespace
 
 bool check_arguments(const Arguments& arguments) {
-  if (arguments.communicator == MPI_COMM_NULL) return false;
+  if (arguments.communicator == MPI_COMM_NULL || arguments.request == nullptr) return false;
   int is_intercommunicator = 0;
   int rank = 0;
   int size = 0;

@@ -6,6 +6,8 @@
 #include <numeric>
 #include <utility>
 
+#include "decision_cache.hpp"
+#include "job.hpp"
 #include "mpi_error.hpp"
 
 namespace rankscan::mpi {
@@ -14,6 +16,8 @@ namespace {
 // Each subgroup holds shared memory and sockets, and MPI programs may keep thousands of communicators.
 constexpr std::size_t kMaxSubgroups = 64;
 constexpr std::ptrdiff_t kMaxUnusedSubgroups = 8;
+constexpr std::size_t kInitialSubgroupCount = 2;
+constexpr std::uint64_t kTimeUntilCreationUs = 8000;
 constexpr std::int64_t kNoTag = 0;
 
 // Empty if rankscan cannot serve the communicator. Every member gets the same answer: if the members come from several
@@ -21,8 +25,6 @@ constexpr std::int64_t kNoTag = 0;
 std::vector<int> get_world_ranks(MPI_Comm handle) {
   int size = 0;
   RANKSCAN_CALL_MPI(MPI_Comm_size, handle, &size);
-  if (size == 1) return {};
-
   MPI_Group group = MPI_GROUP_NULL;
   MPI_Group world_group = MPI_GROUP_NULL;
   RANKSCAN_CALL_MPI(MPI_Comm_group, handle, &group);
@@ -45,41 +47,60 @@ std::array<std::int64_t, kCount> reduce_to_minimum(MPI_Comm handle, std::array<s
 
 }  // namespace
 
-CommunicatorRegistry::CommunicatorRegistry(Communicator world) : world_(std::move(world)) {
-  RANKSCAN_CALL_MPI(MPI_Comm_create_keyval, MPI_COMM_NULL_COPY_FN, &on_attribute_deleted, &key_, this);
+CommunicatorRegistry::CommunicatorRegistry(Communicator world)
+    : world_(std::make_shared<Communicator>(std::move(world))) {
+  world_state_->next_attachment = Attachment::kNone;
+  world_state_->communicator = world_;
+  RANKSCAN_CALL_MPI(MPI_Comm_create_keyval, MPI_COMM_NULL_COPY_FN, &on_attribute_deleted, &key_, nullptr);
+  // Most programs and libraries compute on copies of MPI_COMM_WORLD, which then find an attachment to reuse.
+  std::vector<Subgroup*> spares(world_->size() > 1 ? kInitialSubgroupCount : 0);
+  for (Subgroup*& spare : spares) spare = bind_subgroup(get_private_world(), true);
+  for (const Subgroup* spare : spares) release_subgroup(spare, true);
 }
 
-Communicator* CommunicatorRegistry::find_communicator(MPI_Comm handle) {
-  if (handle == MPI_COMM_WORLD) return &*world_;
-  if (handle == MPI_COMM_SELF) return nullptr;
-  Subgroup* subgroup = nullptr;
-  int is_bound = 0;
-  RANKSCAN_CALL_MPI(MPI_Comm_get_attr, handle, key_, &subgroup, &is_bound);
-  if (is_bound == 0) {
-    subgroup = bind_subgroup(handle);
-    RANKSCAN_CALL_MPI(MPI_Comm_set_attr, handle, key_, subgroup);
+CommunicatorState& CommunicatorRegistry::get_state(MPI_Comm handle) {
+  if (handle == MPI_COMM_WORLD) return *world_state_;
+  if (handle == MPI_COMM_SELF) return self_state_;
+  std::shared_ptr<CommunicatorState>* state = nullptr;
+  int has_state = 0;
+  RANKSCAN_CALL_MPI(MPI_Comm_get_attr, handle, key_, &state, &has_state);
+  if (has_state == 0) {
+    int size = 0;
+    RANKSCAN_CALL_MPI(MPI_Comm_size, handle, &size);
+    state = new std::shared_ptr<CommunicatorState>(std::make_shared<CommunicatorState>(size));
+    RANKSCAN_CALL_MPI(MPI_Comm_set_attr, handle, key_, state);
   }
-  return subgroup == nullptr ? nullptr : &subgroup->communicator;
+  return **state;
 }
 
-void CommunicatorRegistry::mark_failed(const Communicator& communicator) {
-  const std::lock_guard lock(mutex_);
-  for (Subgroup& subgroup : subgroups_) subgroup.has_failed |= &subgroup.communicator == &communicator;
+void CommunicatorRegistry::attach_communicator(MPI_Comm handle, CommunicatorState& state) {
+  ++cache_generation;
+  const bool may_create = state.next_attachment == Attachment::kCreate;
+  Subgroup* subgroup = bind_subgroup(handle, may_create);
+  state.next_attachment = may_create || subgroup != nullptr ? Attachment::kNone : Attachment::kCreate;
+  state.time_until_attachment_us = kTimeUntilCreationUs;
+  if (subgroup != nullptr) {
+    state.communicator.reset(&subgroup->communicator, [this, subgroup, &state](Communicator*) {
+      release_subgroup(subgroup, !state.has_failed);
+    });
+  }
 }
 
 void CommunicatorRegistry::close() {
   const std::lock_guard lock(mutex_);
   subgroups_.clear();
+  world_state_->communicator.reset();
   world_.reset();
 }
 
-int CommunicatorRegistry::on_attribute_deleted(MPI_Comm, int, void* subgroup, void* registry) {
-  static_cast<CommunicatorRegistry*>(registry)->release_subgroup(static_cast<Subgroup*>(subgroup), true);
+int CommunicatorRegistry::on_attribute_deleted(MPI_Comm, int, void* state, void*) {
+  ++cache_generation;  // MPI may now reuse the handle.
+  delete static_cast<std::shared_ptr<CommunicatorState>*>(state);
   return MPI_SUCCESS;
 }
 
 // Members free communicators at different times and belong to different ones, so they agree on every choice.
-CommunicatorRegistry::Subgroup* CommunicatorRegistry::bind_subgroup(MPI_Comm handle) {
+CommunicatorRegistry::Subgroup* CommunicatorRegistry::bind_subgroup(MPI_Comm handle, bool may_create) {
   std::vector<int> world_ranks = get_world_ranks(handle);
   if (world_ranks.empty()) return nullptr;
   const Offer offer = make_offer(world_ranks);
@@ -88,7 +109,7 @@ CommunicatorRegistry::Subgroup* CommunicatorRegistry::bind_subgroup(MPI_Comm han
       reduce_to_minimum<4>(handle, {offered_tag, -offered_tag, offer.new_tag, offer.has_capacity ? 1 : 0});
   if (least_tag != kNoTag && least_tag == -negated_greatest_tag) return offer.reusable;
   release_subgroup(offer.reusable, false);
-  return has_capacity == 0 ? nullptr : create_subgroup(handle, std::move(world_ranks), new_tag);
+  return !may_create || has_capacity == 0 ? nullptr : create_subgroup(handle, std::move(world_ranks), new_tag);
 }
 
 CommunicatorRegistry::Offer CommunicatorRegistry::make_offer(const std::vector<int>& world_ranks) {
@@ -122,7 +143,7 @@ void CommunicatorRegistry::release_subgroup(const Subgroup* subgroup, bool is_re
   const std::lock_guard lock(mutex_);
   const auto released = std::ranges::find_if(subgroups_, [&](const Subgroup& other) { return &other == subgroup; });
   if (released == subgroups_.end()) return;
-  if (!is_reusable || released->has_failed) {
+  if (!is_reusable) {
     subgroups_.erase(released);
     return;
   }

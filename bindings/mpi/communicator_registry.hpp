@@ -1,33 +1,57 @@
-// Gives each MPI communicator a rankscan communicator at its first call.
+// Keeps the library's state for each MPI communicator, and attaches rankscan communicators to them.
 #pragma once
 
 #include <mpi.h>
 
+#include <atomic>
 #include <cstdint>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
 
 #include "rankscan/communicator.hpp"
+#include "route_selector.hpp"
 
 namespace rankscan::mpi {
+
+// Reusing an attachment takes one short all-reduce, and creating one most of a millisecond. Each is tried once MPI has
+// spent an estimated ten times as long on the communicator's calls.
+enum class Attachment : std::uint8_t { kReuse, kCreate, kNone };
+
+// MPI forbids concurrent collectives on one communicator, so one thread at a time decides its routes.
+struct CommunicatorState : std::enable_shared_from_this<CommunicatorState> {
+  explicit CommunicatorState(int size) : rank_count(size) {}
+
+  int rank_count;
+  Attachment next_attachment = Attachment::kReuse;
+  std::uint64_t time_until_attachment_us = 64;
+  bool has_failed = false;                  // Prevents the reuse of `communicator` for a later MPI communicator.
+  std::atomic<int> running_call_count = 0;  // Of nonblocking calls.
+  // By collective and by byte count, rounded up to a power of two.
+  std::map<std::pair<Collective, std::size_t>, RouteSelector> selectors;
+  // Null on all ranks or on none. It is the last member because its deleter reads `has_failed`.
+  std::shared_ptr<Communicator> communicator;
+};
 
 // Thread-safe. Creating a rankscan communicator costs far more than creating an MPI one, so that of a freed MPI
 // communicator is kept for the next with the same members.
 class CommunicatorRegistry {
  public:
+  // Collective over all ranks.
   explicit CommunicatorRegistry(Communicator world);
   CommunicatorRegistry(const CommunicatorRegistry&) = delete;
   CommunicatorRegistry& operator=(const CommunicatorRegistry&) = delete;
 
-  // Collective at the first call for `handle`, an intra-communicator. Returns null, on all its ranks, if its calls are
-  // to be forwarded. Throws MpiError.
-  Communicator* find_communicator(MPI_Comm handle);
+  // `handle` is an intra-communicator. It does not communicate. Throws MpiError.
+  CommunicatorState& get_state(MPI_Comm handle);
 
-  // Prevents the reuse of `communicator`, which a call has left in the failed state.
-  void mark_failed(const Communicator& communicator);
+  // Collective. Tries state.next_attachment, and advances it. On success it sets state.communicator. Throws MpiError.
+  void attach_communicator(MPI_Comm handle, CommunicatorState& state);
+
+  [[nodiscard]] bool has_several_hosts() const { return has_several_hosts_; }
 
   // Closes all communicators. The registry must still outlive the MPI communicators that have its attribute.
   void close();
@@ -38,7 +62,6 @@ class CommunicatorRegistry {
     std::int64_t tag = 0;
     Communicator communicator;
     bool is_in_use = true;
-    bool has_failed = false;
   };
 
   // What one member can offer for a new MPI communicator.
@@ -48,14 +71,17 @@ class CommunicatorRegistry {
     bool has_capacity = false;
   };
 
-  static int on_attribute_deleted(MPI_Comm handle, int key, void* subgroup, void* registry);
+  static int on_attribute_deleted(MPI_Comm handle, int key, void* state, void*);
 
-  Subgroup* bind_subgroup(MPI_Comm handle);
+  Subgroup* bind_subgroup(MPI_Comm handle, bool may_create);
   Offer make_offer(const std::vector<int>& world_ranks);
   Subgroup* create_subgroup(MPI_Comm handle, std::vector<int> world_ranks, std::int64_t tag);
   void release_subgroup(const Subgroup* subgroup, bool is_reusable);
 
-  std::optional<Communicator> world_;
+  std::shared_ptr<Communicator> world_;
+  bool has_several_hosts_ = world_->get_host_count() > 1;
+  std::shared_ptr<CommunicatorState> world_state_ = std::make_shared<CommunicatorState>(world_->size());
+  CommunicatorState self_state_{1};
   int key_ = MPI_KEYVAL_INVALID;
   std::mutex mutex_;               // Guards the following; never held during a collective.
   std::list<Subgroup> subgroups_;  // Unused ones are in the order of their release.

@@ -1,6 +1,9 @@
 #include "job.hpp"
 
+#include <sched.h>
+
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <chrono>
 #include <cstdint>
@@ -18,10 +21,16 @@
 namespace rankscan::mpi {
 namespace {
 
-constexpr std::uint64_t kDefaultMaxBytes = kMaxCallBytes;
-constexpr std::chrono::milliseconds kProgressInterval{1};
-// One probe advances a transfer by a few fragments only.
-constexpr int kProbesPerInterval = 4;
+using Clock = std::chrono::steady_clock;
+
+MPI_Comm private_world = MPI_COMM_NULL;
+// Set only during connect(). Later waits have no timeout, because the program may reach a call arbitrarily late.
+std::optional<Clock::time_point> connect_deadline;
+
+std::string_view get_variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
 
 // An all-gather in which a rank whose connect() has failed takes part once more, so that no other waits for it forever.
 class BootstrapExchange {
@@ -48,6 +57,7 @@ class BootstrapExchange {
   }
 
   [[nodiscard]] bool has_failure() const { return has_failure_; }
+  [[nodiscard]] int get_first_failed_rank() const { return first_failed_rank_; }
 
  private:
   static constexpr int kFailureLength = -1;
@@ -55,64 +65,138 @@ class BootstrapExchange {
   std::vector<int> gather_lengths(int length) {
     std::vector<int> lengths(size_);
     RANKSCAN_CALL_MPI(MPI_Allgather, &length, 1, MPI_INT, lengths.data(), 1, MPI_INT, world_);
-    has_failure_ = std::ranges::count(lengths, kFailureLength) > 0;
+    first_failed_rank_ = static_cast<int>(std::ranges::find(lengths, kFailureLength) - lengths.begin());
+    has_failure_ = first_failed_rank_ < size_;
     return lengths;
   }
 
   MPI_Comm world_;
   int size_ = 0;
   bool has_failure_ = false;
+  int first_failed_rank_ = 0;
 };
 
-// Another rank may need this one to advance a transfer before it can enter the collective. No point-to-point message
-// is ever sent on `world`, so the probe matches nothing and only runs MPI's progress engine. If that fails, the call is
-// interrupted.
-bool advance_mpi(MPI_Comm world) {
-  for (int probe = 0; probe < kProbesPerInterval; ++probe) {
-    int has_message = 0;
-    if (PMPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, world, &has_message, MPI_STATUS_IGNORE) != MPI_SUCCESS) return false;
-  }
-  return true;
+// Collective. With a core for each rank, a waiting rank polls MPI without a pause, as in MPI's own collectives.
+// Otherwise it must sleep, and the interval keeps the wake-ups of a core's ranks to about a tenth of its time.
+std::chrono::nanoseconds choose_progress_interval() {
+  constexpr std::chrono::microseconds kIntervalPerRank{50};
+  constexpr std::chrono::microseconds kMaxInterval{1000};
+  MPI_Comm host = MPI_COMM_NULL;
+  int rank_count = 0;
+  cpu_set_t cores{};
+  ::sched_getaffinity(0, sizeof(cores), &cores);
+  RANKSCAN_CALL_MPI(MPI_Comm_split_type, private_world, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &host);
+  RANKSCAN_CALL_MPI(MPI_Comm_size, host, &rank_count);
+  RANKSCAN_CALL_MPI(MPI_Allreduce, MPI_IN_PLACE, &cores, sizeof(cores), MPI_BYTE, MPI_BOR, host);
+  RANKSCAN_CALL_MPI(MPI_Comm_free, &host);
+  const int core_count = std::max(CPU_COUNT(&cores), 1);
+  if (rank_count <= core_count) return {};
+  return std::min(kIntervalPerRank * rank_count / core_count, kMaxInterval);
 }
 
-}  // namespace
-
-std::optional<Communicator> connect_job(MPI_Comm world) {
-  BootstrapExchange exchange(world);
-  Bootstrap bootstrap{.all_gather = [&](const std::string& bytes) { return exchange.gather_contributions(bytes); }};
-  RANKSCAN_CALL_MPI(MPI_Comm_rank, world, &bootstrap.rank);
-  RANKSCAN_CALL_MPI(MPI_Comm_size, world, &bootstrap.size);
-  std::optional<Communicator> communicator;
-  try {
-    communicator = Communicator::connect({.timeout = kNoTimeout,
-                                          .agreement = Agreement::kNone,
-                                          .bootstrap = bootstrap,
-                                          .on_idle = [world] { return advance_mpi(world); },
-                                          .idle_interval = kProgressInterval,
-                                          .parenthesisation = Parenthesisation::kLayout});
-  } catch (const std::exception& error) {
-    if (!exchange.has_failure()) {
-      std::fprintf(stderr, "rankscan_mpi: rank %d cannot connect, so all calls are forwarded to MPI: %s\n",
-                   bootstrap.rank, error.what());
-    }
+// Returning false interrupts the wait.
+bool run_idle_work(int probe_count) {
+  for (int probe = 0; probe < probe_count; ++probe) {
+    if (advance_mpi() != MPI_SUCCESS) return false;
   }
-  if (!exchange.agree_on_outcome(communicator.has_value())) return std::nullopt;
-  return communicator;
+  return !connect_deadline || Clock::now() < *connect_deadline;
 }
 
-std::size_t agree_on_max_bytes(MPI_Comm world) {
-  std::uint64_t max_bytes = kDefaultMaxBytes;
-  if (const char* variable = std::getenv("RANKSCAN_MPI_MAX_BYTES")) {
-    const std::string_view text = variable;
+std::uint64_t read_max_bytes() {
+  std::uint64_t max_bytes = kMaxCallBytes;
+  if (const std::string_view text = get_variable("RANKSCAN_MPI_MAX_BYTES"); !text.empty()) {
     const auto [end, error] = std::from_chars(text.begin(), text.end(), max_bytes);
     if (error != std::errc() || end != text.end()) {
       throw std::invalid_argument("RANKSCAN_MPI_MAX_BYTES is \"" + std::string(text) +
                                   "\", expected a number of bytes");
     }
   }
-  max_bytes = has_native_packing() ? std::min(max_bytes, kMaxCallBytes) : 0;
-  RANKSCAN_CALL_MPI(MPI_Allreduce, MPI_IN_PLACE, &max_bytes, 1, MPI_UINT64_T, MPI_MIN, world);
-  return max_bytes;
+  return has_native_packing() ? std::min(max_bytes, kMaxCallBytes) : 0;
+}
+
+bool may_forward_for_speed() {
+  const std::string_view mode = get_variable("RANKSCAN_MPI_EXECUTE");
+  if (mode == "all" || mode == "auto") return mode == "auto";
+  if (!mode.empty()) {
+    throw std::invalid_argument("RANKSCAN_MPI_EXECUTE is \"" + std::string(mode) + "\", expected auto or all");
+  }
+  // A forwarded call would lack the guarantee that each of these settings asks for.
+  const std::string_view agreement = get_variable("RANKSCAN_AGREEMENT");
+  return (agreement.empty() || agreement == "none") && get_variable("RANKSCAN_TIMEOUT").empty() &&
+         get_variable("RANKSCAN_PARENTHESISATION") != "canonical";
+}
+
+}  // namespace
+
+void create_private_world() {
+  RANKSCAN_CALL_MPI(MPI_Comm_dup, MPI_COMM_WORLD, &private_world);
+  // A rank that left the start-up exchange alone would block the others.
+  RANKSCAN_CALL_MPI(MPI_Comm_set_errhandler, private_world, MPI_ERRORS_ARE_FATAL);
+}
+
+void free_private_world() { RANKSCAN_CALL_MPI(MPI_Comm_free, &private_world); }
+
+MPI_Comm get_private_world() { return private_world; }
+
+Settings agree_on_settings() {
+  std::array<std::uint64_t, 2> values = {read_max_bytes(), may_forward_for_speed() ? 1U : 0U};
+  RANKSCAN_CALL_MPI(MPI_Allreduce, MPI_IN_PLACE, values.data(), 2, MPI_UINT64_T, MPI_MIN, private_world);
+  return {.max_bytes = values[0], .executes_all = values[1] == 0};
+}
+
+std::optional<Communicator> connect_job() {
+  // Threads inherit a binding, so it would confine the program's OpenMP regions to one core. RANKSCAN_NO_PIN=0 is for
+  // single-threaded programs with more ranks than cores, whose calls it makes faster. See journal/mpi-progress.md.
+  Bootstrap bootstrap{.may_bind_threads = get_variable("RANKSCAN_NO_PIN") == "0"};
+  RANKSCAN_CALL_MPI(MPI_Comm_rank, private_world, &bootstrap.rank);
+  RANKSCAN_CALL_MPI(MPI_Comm_size, private_world, &bootstrap.size);
+  // All ranks leave an exchange together, so from then on only the network can delay them.
+  const int timeout_seconds = 5 + bootstrap.size / 256;
+  BootstrapExchange exchange(private_world);
+  bootstrap.all_gather = [&](const std::string& contribution) {
+    std::vector<std::string> contributions = exchange.gather_contributions(contribution);
+    if (get_variable("RANKSCAN_RECOVER_TIMEOUT").empty()) {
+      connect_deadline = Clock::now() + std::chrono::seconds(timeout_seconds);
+    }
+    return contributions;
+  };
+  const std::chrono::nanoseconds progress_interval = choose_progress_interval();
+  // One probe advances a transfer by a few fragments only.
+  const int probe_count = progress_interval.count() == 0 ? 1 : 4;
+  const auto print_failure = [&](const std::string& cause) {
+    std::fprintf(stderr, "rankscan_mpi: rank %d cannot connect, so all calls are forwarded to MPI: %s\n",
+                 bootstrap.rank, cause.c_str());
+  };
+  std::optional<Communicator> communicator;
+  bool has_timed_out = false;
+  try {
+    communicator = Communicator::connect({.timeout = kNoTimeout,
+                                          .agreement = Agreement::kNone,
+                                          .bootstrap = bootstrap,
+                                          .on_idle = [probe_count] { return run_idle_work(probe_count); },
+                                          .idle_interval = progress_interval,
+                                          .parenthesisation = Parenthesisation::kLayout});
+  } catch (const std::exception& error) {
+    has_timed_out = connect_deadline && Clock::now() >= *connect_deadline;
+    if (!has_timed_out && !exchange.has_failure()) print_failure(error.what());
+  }
+  connect_deadline.reset();
+  if (exchange.agree_on_outcome(communicator.has_value())) return communicator;
+  if (has_timed_out && exchange.get_first_failed_rank() == bootstrap.rank) {
+    print_failure("not all hosts reached the host of rank 0 over UDP within " + std::to_string(timeout_seconds) +
+                  " s; check the firewall, or set RANKSCAN_RENDEZVOUS to a reachable HOST:PORT of that host");
+  }
+  return std::nullopt;
+}
+
+// No point-to-point message is ever sent on the private communicator, so the probe matches nothing.
+int advance_mpi() {
+  // The rank that this one waits for may need its core, if other processes occupy the remaining ones.
+  constexpr unsigned kProbesPerYield = 64;
+  thread_local unsigned probe_count = 0;
+  if (++probe_count % kProbesPerYield == 0) ::sched_yield();
+  int has_message = 0;
+  return PMPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, private_world, &has_message, MPI_STATUS_IGNORE);
 }
 
 }  // namespace rankscan::mpi

@@ -10,12 +10,27 @@
 
 namespace rankscan::mpi {
 
-// Collective over `world`, a private duplicate of MPI_COMM_WORLD that must outlive the result. If any rank cannot
-// connect, it prints the cause, and all ranks get nullopt.
-std::optional<Communicator> connect_job(MPI_Comm world);
+// Equal on all ranks, so that all forward the same calls.
+struct Settings {
+  std::size_t max_bytes = 0;  // The least RANKSCAN_MPI_MAX_BYTES, or 0 if any rank lacks has_native_packing().
+  // No call is forwarded for speed. It is off by default because short independent calls then take several times as
+  // long. Turn it on for agreement, timeouts or fixed bits in every call. See journal/mpi-short-calls.md.
+  bool executes_all = false;
+};
 
-// Collective: the least RANKSCAN_MPI_MAX_BYTES of all ranks, so that all forward the same calls. Throws if the
-// value is not a number. Returns 0 if any rank lacks has_native_packing().
-std::size_t agree_on_max_bytes(MPI_Comm world);
+// The library's duplicate of MPI_COMM_WORLD, on which the functions below communicate.
+void create_private_world();
+void free_private_world();
+MPI_Comm get_private_world();
+
+// Collective. Throws if a variable has an invalid value.
+Settings agree_on_settings();
+
+// Collective. If any rank cannot connect, the cause is printed, and all ranks get nullopt.
+std::optional<Communicator> connect_job();
+
+// Runs MPI's progress engine once, because another rank may need this one to advance a transfer before it can enter a
+// collective. Returns an MPI error code.
+int advance_mpi();
 
 }  // namespace rankscan::mpi

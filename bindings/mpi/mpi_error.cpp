@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdio>
 #include <cstdlib>
+#include <mutex>
 #include <string>
 
 namespace rankscan::mpi {
@@ -19,6 +20,23 @@ std::string describe_code(int code) {
 
 MpiError::MpiError(int code, const char* function_name)
     : std::runtime_error(std::string(function_name) + " failed: " + describe_code(code)), code_(code) {}
+
+// Codes cannot be freed and their number is limited, so there is one, whose text is the latest failure's. It has a
+// class of its own, because MPICH 4.0 loses the text of a code that is added to a predefined class.
+int make_error_code(const Status& status) {
+  static std::mutex mutex;
+  static int code = MPI_SUCCESS;
+  const std::lock_guard lock(mutex);
+  if (code == MPI_SUCCESS) {
+    int error_class = MPI_ERR_OTHER;
+    int added_code = MPI_ERR_OTHER;
+    if (PMPI_Add_error_class(&error_class) != MPI_SUCCESS) return MPI_ERR_OTHER;
+    if (PMPI_Add_error_code(error_class, &added_code) != MPI_SUCCESS) return MPI_ERR_OTHER;
+    code = added_code;
+  }
+  const std::string text = ("rankscan: " + status.message()).substr(0, MPI_MAX_ERROR_STRING - 1);
+  return PMPI_Add_error_string(code, text.c_str()) == MPI_SUCCESS ? code : MPI_ERR_OTHER;
+}
 
 void abort_job(const std::exception& error) noexcept {
   std::fprintf(stderr, "rankscan_mpi: %s\n", error.what());

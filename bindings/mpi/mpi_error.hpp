@@ -6,6 +6,8 @@
 #include <exception>
 #include <stdexcept>
 
+#include "rankscan/status.hpp"
+
 namespace rankscan::mpi {
 
 class MpiError : public std::runtime_error {
@@ -21,6 +23,9 @@ class MpiError : public std::runtime_error {
 inline void check_result(int code, const char* function_name) {
   if (code != MPI_SUCCESS) throw MpiError(code, function_name);
 }
+
+// An MPI error code whose text is the message of `status`.
+int make_error_code(const Status& status);
 
 // For a failure that the other ranks cannot be told of, so that they would hang or return a wrong result.
 [[noreturn]] void abort_job(const std::exception& error) noexcept;

@@ -21,13 +21,18 @@ struct PredefinedOperator {
 struct PredefinedType {
   MPI_Datatype handle;
   unsigned group;
-  std::optional<DataType> data_type;
+  std::optional<DataType> data_type;  // Of a complex number, that of its two parts.
 };
 
 // Returns null for a user's operator, and for one that the standard does not define for reductions.
 const PredefinedOperator* find_predefined_operator(MPI_Op handle);
 
-// Returns null for a derived datatype, and for one that only Fortran has.
+// Returns null for a derived datatype. MPI must be initialized.
 const PredefinedType* find_predefined_type(MPI_Datatype handle);
+
+// Returns nullopt if only MPI can apply the operator to the datatype.
+std::optional<OperatorView> find_builtin_view(const PredefinedOperator& operation, const PredefinedType& type);
+
+bool is_integral_type(const PredefinedType& type);
 
 }  // namespace rankscan::mpi

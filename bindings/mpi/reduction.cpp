@@ -74,8 +74,17 @@ bool overlaps_partially(const void* input, const void* output, std::size_t byte_
   return lower != upper && upper - lower < byte_count;
 }
 
-Status run_call(const Arguments& arguments, const Reduction& reduction, OperatorView operation, const void* input,
-                void* output, Communicator& communicator) {
+// MPI does not detect a partial overlap, so the other ranks expect the call to proceed.
+const void* prepare_packed_input(const Arguments& arguments, const Reduction& reduction, int rank) {
+  const void* input = arguments.get_input();
+  if (!arguments.has_output(rank) || !overlaps_partially(input, arguments.receive_buffer, reduction.byte_count)) {
+    return input;
+  }
+  return std::memmove(arguments.receive_buffer, input, reduction.byte_count);
+}
+
+Call make_call(const Arguments& arguments, const Reduction& reduction, OperatorView operation, const void* input,
+               void* output, int rank) {
   operation.identity = nullptr;  // MPI_Exscan leaves rank 0's receive buffer untouched; it may even be null.
   Call call{.collective = arguments.collective,
             .root = arguments.root,
@@ -84,8 +93,13 @@ Status run_call(const Arguments& arguments, const Reduction& reduction, Operator
             .operation = operation};
   const bool is_reduction =
       arguments.collective == Collective::kReduce || arguments.collective == Collective::kAllReduce;
-  if (arguments.has_output(communicator.rank())) (is_reduction ? call.total : call.prefix) = output;
-  return communicator.run(call);
+  if (arguments.has_output(rank)) (is_reduction ? call.total : call.prefix) = output;
+  return call;
+}
+
+Call make_packed_call(const Arguments& arguments, const Reduction& reduction, const OperatorView& operation, int rank) {
+  return make_call(arguments, reduction, operation, prepare_packed_input(arguments, reduction, rank),
+                   arguments.receive_buffer, rank);
 }
 
 Status run_with_packing(const Arguments& arguments, const Reduction& reduction, const void* input,
@@ -105,7 +119,8 @@ Status run_with_packing(const Arguments& arguments, const Reduction& reduction, 
   }
   const LocalOperator local{arguments, reduction.byte_count, &operands->lower, &operands->upper};
   const OperatorView operation = make_view(reduction, &apply_or_abort<apply_to_other_layout>, local);
-  Status status = run_call(arguments, reduction, operation, packed.data(), packed.data(), communicator);
+  Status status =
+      communicator.run(make_call(arguments, reduction, operation, packed.data(), packed.data(), communicator.rank()));
   cache_operand_storage(std::move(operands));
   if (status.ok() && arguments.has_output(communicator.rank())) {
     unpack_vector(packed.data(), packed.size(), arguments.receive_buffer, count, arguments.datatype);
@@ -122,12 +137,14 @@ std::optional<Reduction> classify_reduction(const Arguments& arguments, std::siz
     const PredefinedType* type = find_predefined_type(arguments.datatype);
     if (type == nullptr || (type->group & operation->type_groups) == 0) return std::nullopt;
     reduction.operator_name = operation->name;
-    if (operation->builtin && type->data_type) {
-      reduction.builtin = find_builtin_operator(*operation->builtin, *type->data_type);
-    }
+    reduction.builtin = find_builtin_view(*operation, *type);
+    reduction.is_predefined = true;
+    reduction.is_exact = is_integral_type(*type);
   } else if (!is_user_operator(arguments.operation)) {
     return std::nullopt;
   }
+  // The progress thread must not call MPI_Reduce_local or a user's function.
+  if (arguments.request && !reduction.builtin) return std::nullopt;
   MPI_Count element_bytes = 0;
   RANKSCAN_CALL_MPI(MPI_Type_size_x, arguments.datatype, &element_bytes);
   const std::size_t limit = std::min<std::size_t>(max_bytes, reduction.builtin ? kMaxCallBytes : kMaxSegmentBytes);
@@ -138,19 +155,17 @@ std::optional<Reduction> classify_reduction(const Arguments& arguments, std::siz
 }
 
 Status execute_reduction(const Arguments& arguments, const Reduction& reduction, Communicator& communicator) {
-  const void* input = arguments.get_input();
-  if (reduction.layout != kPackedLayout) return run_with_packing(arguments, reduction, input, communicator);
-  // MPI does not detect this overlap, so the other ranks expect the call to proceed.
-  if (arguments.has_output(communicator.rank()) &&
-      overlaps_partially(input, arguments.receive_buffer, reduction.byte_count)) {
-    input = std::memmove(arguments.receive_buffer, input, reduction.byte_count);
-  }
-  if (reduction.builtin) {
-    return run_call(arguments, reduction, *reduction.builtin, input, arguments.receive_buffer, communicator);
+  if (reduction.layout != kPackedLayout) {
+    return run_with_packing(arguments, reduction, arguments.get_input(), communicator);
   }
   const LocalOperator local{arguments, reduction.byte_count};
-  return run_call(arguments, reduction, make_view(reduction, &apply_or_abort<apply_to_packed_layout>, local), input,
-                  arguments.receive_buffer, communicator);
+  const OperatorView operation =
+      reduction.builtin ? *reduction.builtin : make_view(reduction, &apply_or_abort<apply_to_packed_layout>, local);
+  return communicator.run(make_packed_call(arguments, reduction, operation, communicator.rank()));
+}
+
+Request start_reduction(const Arguments& arguments, const Reduction& reduction, Communicator& communicator) {
+  return communicator.start(make_packed_call(arguments, reduction, reduction.builtin.value(), communicator.rank()));
 }
 
 }  // namespace rankscan::mpi

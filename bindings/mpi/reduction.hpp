@@ -21,6 +21,7 @@ struct Arguments {
   MPI_Op operation;
   MPI_Comm communicator;
   int root = 0;
+  std::optional<MPI_Request*> request;  // Present in a nonblocking call.
 
   [[nodiscard]] const void* get_input() const { return send_buffer == MPI_IN_PLACE ? receive_buffer : send_buffer; }
 
@@ -35,6 +36,8 @@ struct Reduction {
   std::size_t byte_count = 0;
   std::string_view operator_name;
   std::optional<OperatorView> builtin;  // If absent, MPI_Reduce_local applies the operator.
+  bool is_predefined = false;
+  bool is_exact = false;  // Any order of evaluation gives the same bits.
   LayoutId layout = kPackedLayout;
 };
 
@@ -43,5 +46,7 @@ std::optional<Reduction> classify_reduction(const Arguments& arguments, std::siz
 
 // `arguments` has passed check_arguments. Throws MpiError only after the call has completed.
 Status execute_reduction(const Arguments& arguments, const Reduction& reduction, Communicator& communicator);
+// The nonblocking form, for a built-in operator. It makes no MPI call.
+Request start_reduction(const Arguments& arguments, const Reduction& reduction, Communicator& communicator);
 
 }  // namespace rankscan::mpi

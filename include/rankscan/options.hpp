@@ -51,6 +51,8 @@ struct Bootstrap {
   int size = 1;
   // Collective: returns every rank's `contribution`, in rank order. Called only during connect().
   std::function<std::vector<std::string>(const std::string& contribution)> all_gather;
+  // If false, connect() never binds the calling thread to a core, as with RANKSCAN_NO_PIN=1. Equal on all ranks.
+  bool may_bind_threads = true;
 };
 
 struct ConnectOptions {

@@ -132,6 +132,9 @@ RANKSCAN_EXPORT int rankscan_get_size(const rankscan_communicator* communicator)
 RANKSCAN_EXPORT uint64_t rankscan_get_recovery_count(const rankscan_communicator* communicator);
 RANKSCAN_EXPORT rankscan_code rankscan_get_statistics(const rankscan_communicator* communicator,
                                                       rankscan_statistics* statistics);
+/* For `rankscan status` and --metrics. Call it on every rank; it does not communicate. The step loop calls it. */
+RANKSCAN_EXPORT rankscan_code rankscan_report_progress(rankscan_communicator* communicator,
+                                                       uint64_t completed_step_count, uint64_t step_count);
 
 /* Blocking collectives. An output may be the input buffer itself, and is written only on success. */
 

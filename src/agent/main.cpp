@@ -28,6 +28,7 @@ AgentOptions receive_options() {
   options.job.rank_count = request->rank_count;
   options.job.recover_timeout_ns = request->recover_timeout_ns;
   options.job.rendezvous = request->rendezvous;
+  options.job.is_pinning_disabled = request->is_pinning_disabled;
   if (packet->descriptors.size() > 1) {
     options.network = {.socket = std::move(packet->descriptors[1]), .spans_machines = true};
   } else if (request->local_rank_count < request->rank_count) {

@@ -77,6 +77,14 @@ uint64_t rankscan_get_recovery_count(const rankscan_communicator* communicator) 
   return is_inherited(communicator) ? 0 : communicator->communicator.get_recovery_count();
 }
 
+rankscan_code rankscan_report_progress(rankscan_communicator* communicator, uint64_t completed_step_count,
+                                       uint64_t step_count) {
+  return invoke_guarded([&] {
+    dereference_handle(communicator, "communicator").communicator.report_progress(completed_step_count, step_count);
+    return Status();
+  });
+}
+
 rankscan_code rankscan_get_statistics(const rankscan_communicator* communicator, rankscan_statistics* statistics) {
   return invoke_guarded([&] {
     check_struct_size(dereference_argument(statistics, "statistics").struct_size, sizeof(*statistics), "statistics");

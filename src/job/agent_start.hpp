@@ -21,10 +21,11 @@ struct AgentStartRequest {
   std::string rendezvous;
   protocol::Key key{};
   bool is_rendezvous_host = false;
+  bool is_pinning_disabled = false;
 
   static auto get_fields(auto& self) {
     return std::tie(self.rank, self.rank_count, self.local_rank_count, self.recover_timeout_ns, self.rendezvous,
-                    self.key, self.is_rendezvous_host);
+                    self.key, self.is_rendezvous_host, self.is_pinning_disabled);
   }
 };
 

@@ -70,6 +70,7 @@ ForeignJob exchange_job_description(const Bootstrap& bootstrap, const Environmen
   }
   ForeignJob job{.options = read_launch_options(environment), .rank = bootstrap.rank};
   job.options.rank_count = bootstrap.size;
+  job.options.is_pinning_disabled |= !bootstrap.may_bind_threads;
   const std::string machine = get_machine_identity(environment);
   const std::vector<std::string> machines = gather_contributions(bootstrap, machine);
   const auto first_local_rank = std::ranges::find(machines, machine) - machines.begin();

@@ -24,26 +24,4 @@ if(RANKSCAN_PYTHON)
                    -m pytest -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/python)
 endif()
 
-foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
-  foreach(name IN ITEMS arguments_test interposition_test)
-    set(program ${name}_${implementation})
-    add_executable(${program} mpi/${name}.c)
-    target_include_directories(${program} PRIVATE .)
-    target_link_libraries(${program} PRIVATE PkgConfig::${implementation} Threads::Threads ${CMAKE_DL_LIBS})
-  endforeach()
-  set(program interposition_test_${implementation})
-  set(preload env LD_PRELOAD=$<TARGET_FILE:rankscan_mpi_${implementation}>)
-  get_mpi_launcher(${implementation} 3 launcher)
-  add_binding_test(mpi.${implementation}.arguments COMMAND ${launcher} ${preload}
-                   $<TARGET_FILE:arguments_test_${implementation}>)
-  get_mpi_launcher(${implementation} 5 launcher)
-  add_binding_test(mpi.${implementation}.one_host COMMAND ${launcher} ${preload} $<TARGET_FILE:${program}>)
-  add_binding_test(mpi.${implementation}.round_robin_hosts COMMAND ${launcher}
-                   sh -c [[exec env RANKSCAN_HOST=$((${OMPI_COMM_WORLD_RANK:-$PMI_RANK} % 2)) "$@"]] sh
-                   ${preload} $<TARGET_FILE:${program}>)
-  # Debian's mpi4py is linked to Debian's Open MPI.
-  if(RANKSCAN_PYTHON AND implementation STREQUAL openmpi AND openmpi_PREFIX STREQUAL /usr)
-    add_binding_test(mpi.mpi4py EXPECT "executed 3 calls and forwarded 0" COMMAND ${launcher} ${preload}
-                     RANKSCAN_MPI_REPORT=1 ${RANKSCAN_PYTHON} -m mpi4py ${CMAKE_CURRENT_SOURCE_DIR}/mpi/mpi4py_program.py)
-  endif()
-endforeach()
+add_subdirectory(mpi)

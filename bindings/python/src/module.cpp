@@ -137,6 +137,13 @@ void define_communicator(py::module_& module) {
       .def("get_recovery_count", [](ArrayCommunicator& self) { return self.get_communicator().get_recovery_count(); })
       .def("get_statistics", &get_statistics)
       .def("reset_statistics", [](ArrayCommunicator& self) { self.get_communicator().reset_statistics(); })
+      .def(
+          "report_progress",
+          [](ArrayCommunicator& self, std::uint64_t completed_step_count, std::uint64_t step_count) {
+            self.get_communicator().report_progress(completed_step_count, step_count);
+          },
+          "completed_step_count"_a, "step_count"_a,
+          "Set the progress that `rankscan status` shows. Does not communicate.")
       .def("begin_group", &ArrayCommunicator::begin_group, "Queue the short calls that are started from now on.")
       .def("end_group", &ArrayCommunicator::end_group, CallGuard(), "Send the queued calls together. Does not block.")
       .def(

@@ -121,7 +121,10 @@ static void test_operator_that_mpi_op_create_did_not_return_is_forwarded(void) {
   MPI_Op operation;
   MPI_Op_create(apply_compose, 0, &operation);
   MPI_Op_free(&operation); /* The next operator usually gets the same handle. */
-  PMPI_Op_create(apply_compose, 0, &operation);
+  Dl_info mpi_library;     /* The interposition library replaces PMPI_Op_create too. */
+  CHECK(dladdr(dlsym(RTLD_NEXT, "PMPI_Comm_rank"), &mpi_library) != 0);
+  __typeof__(PMPI_Op_create)* create_operator = dlsym(dlopen(mpi_library.dli_fname, RTLD_LAZY), "PMPI_Op_create");
+  create_operator(apply_compose, 0, &operation);
   MPI_Datatype type;
   MPI_Type_contiguous(2, MPI_UINT64_T, &type);
   MPI_Type_commit(&type);

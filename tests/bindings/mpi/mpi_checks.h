@@ -8,7 +8,7 @@
 #include "c/digit_map.h"
 
 /* Checks the counts since the previous check. */
-static void check_call_counts(int expected_executed, int expected_forwarded) {
+static inline void check_call_counts(int expected_executed, int expected_forwarded) {
   static uint64_t previous_executed;
   static uint64_t previous_forwarded;
   void (*get_call_counts)(uint64_t*, uint64_t*) = dlsym(RTLD_DEFAULT, "rankscan_mpi_get_call_counts");
@@ -21,12 +21,12 @@ static void check_call_counts(int expected_executed, int expected_forwarded) {
 
 static int handled_code = MPI_SUCCESS;
 
-static void handle_error(MPI_Comm* communicator, int* code, ...) {
+static inline void handle_error(MPI_Comm* communicator, int* code, ...) {
   (void)communicator;
   handled_code = *code;
 }
 
-static void check_error(int code, int expected_class) {
+static inline void check_error(int code, int expected_class) {
   int error_class = MPI_SUCCESS;
   MPI_Error_class(code, &error_class);
   CHECK(error_class == expected_class && handled_code == code);

@@ -10,8 +10,7 @@
 extern "C" {
 #endif
 
-/* The calls of MPI_Exscan, MPI_Scan, MPI_Reduce and MPI_Allreduce in this process that rankscan executed, and those
- * that it forwarded to the MPI library. */
+/* The reductions and scans of this process that rankscan executed, and those that it forwarded to the MPI library. */
 RANKSCAN_EXPORT void rankscan_mpi_get_call_counts(uint64_t* executed_count, uint64_t* forwarded_count);
 
 #ifdef __cplusplus

@@ -1,0 +1,259 @@
+#include "nonblocking.hpp"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <atomic>
+#include <chrono>
+#include <condition_variable>
+#include <csignal>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <thread>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "job.hpp"
+#include "mpi_error.hpp"
+#include "mpi_library.hpp"
+
+#ifndef MPICH
+// Open MPI calls a registered function in every pass of its progress engine.
+extern "C" [[gnu::weak, gnu::visibility("default")]] int opal_progress_register(int (*callback)());
+#endif
+
+namespace rankscan::mpi {
+namespace {
+
+// The thread may share its core with the rank, so each wake-up costs the program some microseconds.
+constexpr std::chrono::microseconds kProgressInterval{500};
+// Waking the thread would cost more than a short call, so it stays periodic for a while after the last call.
+constexpr int kMaxIdleIntervalCount = 100;
+
+struct NonblockingCall {
+  std::shared_ptr<CommunicatorState> state;  // The program may free the communicator before the call ends.
+  Request request;
+  MPI_Request handle = MPI_REQUEST_NULL;
+  Status status;
+  int error_code = MPI_SUCCESS;
+  // One is MPI's. The other is the ProgressEngine's, until it has completed the request.
+  std::atomic<int> reference_count = 2;
+};
+
+int release_call(void* address) {
+  auto* call = static_cast<NonblockingCall*>(address);
+  if (--call->reference_count == 0) delete call;
+  return MPI_SUCCESS;
+}
+
+class ProgressEngine {
+ public:
+  void start_call(NonblockingCall& call, const Arguments& arguments, const Reduction& reduction) {
+    const std::lock_guard lock(mutex_);
+    if (!thread_.joinable()) start_thread();
+    call.request = start_reduction(arguments, reduction, *call.state->communicator);
+    running_calls_.push_back(&call);
+    ++call.state->running_call_count;
+    ++incomplete_call_count_;
+    if (std::exchange(idle_interval_count_, 0) >= kMaxIdleIntervalCount) condition_.notify_one();
+  }
+
+  // For a thread that may call MPI. Returns the number of requests that it has completed.
+  int complete_requests() noexcept {
+    if (incomplete_call_count_.load(std::memory_order_relaxed) == 0) return 0;
+    int completed_count = 0;
+    try {
+      for (; NonblockingCall* call = take_finished_call(); ++completed_count) {
+        if (!call->status.ok()) call->error_code = make_error_code(call->status);
+        call->state.reset();
+        RANKSCAN_CALL_MPI(MPI_Grequest_complete, call->handle);
+        release_call(call);
+      }
+    } catch (const std::exception& error) {
+      abort_job(error);
+    }
+    return completed_count;
+  }
+
+  void stop_thread() {
+    std::unique_lock lock(mutex_);
+    must_stop_ = true;
+    lock.unlock();
+    condition_.notify_one();
+    if (thread_.joinable()) thread_.join();
+  }
+
+ private:
+  // The program's signal handlers must not run on this thread.
+  void start_thread() {
+    sigset_t all_signals;
+    sigset_t previous_signals;
+    ::sigfillset(&all_signals);
+    ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+    thread_ = std::thread([this] { run_thread(); });
+    ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  }
+
+  void run_thread() {
+    while (true) {
+      std::this_thread::sleep_for(kProgressInterval);
+      std::unique_lock lock(mutex_, std::try_to_lock);
+      if (!lock) continue;  // The program's thread is advancing the calls.
+      advance_calls();
+      idle_interval_count_ = running_calls_.empty() ? idle_interval_count_ + 1 : 0;
+      condition_.wait(lock, [&] { return must_stop_ || idle_interval_count_ < kMaxIdleIntervalCount; });
+      if (must_stop_) return;
+    }
+  }
+
+  // A communicator's calls finish in order, so only its first unfinished one is tested.
+  void advance_calls() {
+    blocked_states_.clear();
+    std::erase_if(running_calls_, [&](NonblockingCall* call) {
+      if (std::ranges::count(blocked_states_, call->state.get()) != 0) return false;
+      const std::optional<Status> status = call->request.test();
+      if (!status) {
+        blocked_states_.push_back(call->state.get());
+        return false;
+      }
+      call->status = *status;
+      call->request = {};
+      if (!status->ok()) call->state->has_failed = true;
+      --call->state->running_call_count;
+      finished_calls_.push_back(call);
+      return true;
+    });
+  }
+
+  NonblockingCall* take_finished_call() {
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock) return nullptr;
+    if (finished_calls_.empty()) advance_calls();
+    if (finished_calls_.empty()) return nullptr;
+    NonblockingCall* call = finished_calls_.back();
+    finished_calls_.pop_back();
+    --incomplete_call_count_;
+    return call;
+  }
+
+  std::atomic<int> incomplete_call_count_ = 0;
+  // Guards the following, and each communicator that has a running call. It is never held during an MPI call.
+  std::mutex mutex_;
+  std::vector<NonblockingCall*> running_calls_;
+  std::vector<NonblockingCall*> finished_calls_;  // Their MPI requests are not complete yet.
+  std::vector<const CommunicatorState*> blocked_states_;
+  int idle_interval_count_ = 0;
+  bool must_stop_ = false;
+  std::condition_variable condition_;
+  std::thread thread_;
+};
+
+// Never destroyed: a program may call MPI from its own exit handlers, or exit while the thread runs.
+ProgressEngine& get_engine() {
+  static auto& engine = *new ProgressEngine;
+  return engine;
+}
+
+int query_request(void* call, MPI_Status* status) {
+  status->MPI_SOURCE = MPI_UNDEFINED;
+  status->MPI_TAG = MPI_UNDEFINED;
+  PMPI_Status_set_cancelled(status, 0);
+  PMPI_Status_set_elements(status, MPI_BYTE, 0);
+  return static_cast<NonblockingCall*>(call)->error_code;
+}
+
+// The standard forbids the cancellation of a collective.
+int cancel_request(void* /*call*/, int /*is_complete*/) { return MPI_ERR_REQUEST; }
+
+#ifdef MPICH
+
+// MPICH does not run its own progress engine while it waits for a generalized request.
+int poll_request(void* /*call*/, MPI_Status* /*status*/) {
+  return get_engine().complete_requests() != 0 ? MPI_SUCCESS : advance_mpi();
+}
+
+int wait_for_requests(int call_count, void** calls, double /*timeout*/, MPI_Status* status) {
+  for (void* call : std::span(calls, call_count)) {
+    while (static_cast<NonblockingCall*>(call)->reference_count > 1) {
+      if (const int code = poll_request(call, status); code != MPI_SUCCESS) return code;
+    }
+  }
+  return MPI_SUCCESS;
+}
+
+void create_request(NonblockingCall* call) {
+  RANKSCAN_CALL_MPI(MPIX_Grequest_start, &query_request, &release_call, &cancel_request, &poll_request,
+                    &wait_for_requests, call, &call->handle);
+}
+
+#else
+
+void create_request(NonblockingCall* call) {
+  static const int registration_result = opal_progress_register([] { return get_engine().complete_requests(); });
+  if (registration_result != 0) throw MpiError(MPI_ERR_INTERN, "opal_progress_register");
+  RANKSCAN_CALL_MPI(MPI_Grequest_start, &query_request, &release_call, &cancel_request, call, &call->handle);
+}
+
+#endif
+
+}  // namespace
+
+bool can_execute_nonblocking_calls() {
+#ifdef MPICH
+  return true;
+#else
+  return &opal_progress_register != nullptr;
+#endif
+}
+
+MPI_Request start_nonblocking_call(const Arguments& arguments, const Reduction& reduction,
+                                   CommunicatorState& state) noexcept {
+  try {
+    auto* call = new NonblockingCall{.state = state.shared_from_this()};
+    create_request(call);
+    get_engine().start_call(*call, arguments, reduction);
+    return call->handle;
+  } catch (const std::exception& error) {
+    abort_job(error);
+  }
+}
+
+void wait_for_nonblocking_calls(const CommunicatorState& state) {
+  while (state.running_call_count != 0) {
+    if (get_engine().complete_requests() == 0) check_result(advance_mpi(), "MPI_Iprobe");
+  }
+}
+
+void stop_progress_thread() { get_engine().stop_thread(); }
+
+}  // namespace rankscan::mpi
+
+#ifdef MPICH
+
+// These functions do not poll a generalized request.
+#define RANKSCAN_POLL_BEFORE(name, parameters, ...)  \
+  RANKSCAN_OVERRIDE_WITH_PMPI(name, parameters, {    \
+    rankscan::mpi::get_engine().complete_requests(); \
+    return mpi_function(__VA_ARGS__);                \
+  })
+
+RANKSCAN_POLL_BEFORE(MPI_Request_get_status, (MPI_Request request, int* flag, MPI_Status* status), request, flag,
+                     status)
+#if MPI_VERSION * 10 + MPI_SUBVERSION >= 41
+// MPICH's versions differ in whether the array is const.
+using RequestArray = std::conditional_t<
+    std::is_invocable_v<decltype(PMPI_Request_get_status_all), int, const MPI_Request*, int*, MPI_Status*>,
+    const MPI_Request*, MPI_Request*>;
+RANKSCAN_POLL_BEFORE(MPI_Request_get_status_all, (int count, RequestArray requests, int* flag, MPI_Status* statuses),
+                     count, requests, flag, statuses)
+RANKSCAN_POLL_BEFORE(MPI_Request_get_status_any,
+                     (int count, RequestArray requests, int* index, int* flag, MPI_Status* status), count, requests,
+                     index, flag, status)
+RANKSCAN_POLL_BEFORE(MPI_Request_get_status_some,
+                     (int count, RequestArray requests, int* outcount, int* indices, MPI_Status* statuses), count,
+                     requests, outcount, indices, statuses)
+#endif
+
+#endif

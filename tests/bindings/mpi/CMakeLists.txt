@@ -1,0 +1,75 @@
+# MPI programs that are linked to MPI alone, and run with the interposition library preloaded.
+find_program(RANKSCAN_FORTRAN_COMPILER gfortran)
+set(use_two_hosts sh -c [[exec env RANKSCAN_HOST=$((${OMPI_COMM_WORLD_RANK:-$PMI_RANK} % 2)) "$@"]] sh)
+set(block_udp sh ${CMAKE_CURRENT_SOURCE_DIR}/block-udp.sh)
+
+# MPI's compiler wrapper knows where its Fortran modules are, and the project needs no Fortran toolchain in CMake.
+function(add_fortran_tests implementation)
+  find_program(RANKSCAN_MPIFORT_${implementation} NAMES mpifort.${implementation} mpifort NAMES_PER_DIR
+               HINTS ${${implementation}_PREFIX}/bin)
+  if(NOT RANKSCAN_FORTRAN_COMPILER OR NOT RANKSCAN_MPIFORT_${implementation})
+    message(STATUS "The Fortran tests of ${implementation} are not built: they need gfortran and mpifort")
+    return()
+  endif()
+  set(support fortran_test_support_${implementation})
+  add_library(${support} STATIC fortran_test_support.c)
+  set_target_properties(${support} PROPERTIES POSITION_INDEPENDENT_CODE ON INTERPROCEDURAL_OPTIMIZATION OFF)
+  target_include_directories(${support} PRIVATE ..)
+  target_link_libraries(${support} PRIVATE PkgConfig::${implementation})
+  foreach(binding IN ITEMS header module f08)
+    set(directory ${CMAKE_CURRENT_BINARY_DIR}/${implementation}_${binding})
+    file(MAKE_DIRECTORY ${directory})
+    # mpif.h declares no interfaces, so the compiler would refuse buffers of different types.
+    add_custom_command(OUTPUT ${directory}/fortran_test WORKING_DIRECTORY ${directory} DEPENDS fortran_test.F90 ${support}
+                       COMMAND ${RANKSCAN_MPIFORT_${implementation}} -DBINDING_${binding} -fallow-argument-mismatch -w
+                               ${CMAKE_CURRENT_SOURCE_DIR}/fortran_test.F90 $<TARGET_FILE:${support}> -o fortran_test)
+    add_custom_target(fortran_test_${implementation}_${binding} ALL DEPENDS ${directory}/fortran_test)
+    add_binding_test(mpi.${implementation}.fortran_${binding} COMMAND ${ARGN} ${directory}/fortran_test)
+  endforeach()
+endfunction()
+
+foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
+  foreach(name IN ITEMS arguments_test defaults_test interposition_test nonblocking_test progress_test)
+    set(program ${name}_${implementation})
+    add_executable(${program} ${name}.c)
+    set_target_properties(${program} PROPERTIES ENABLE_EXPORTS ON)
+    target_include_directories(${program} PRIVATE ..)
+    target_link_libraries(${program} PRIVATE PkgConfig::${implementation} Threads::Threads ${CMAKE_DL_LIBS})
+    set(${name} $<TARGET_FILE:${program}>)
+  endforeach()
+  set(prefix mpi.${implementation})
+  set(preload env LD_PRELOAD=$<TARGET_FILE:rankscan_mpi_${implementation}>)
+  set(execute_all ${preload} RANKSCAN_MPI_EXECUTE=all)
+
+  get_mpi_launcher(${implementation} 2 launcher)
+  add_binding_test(${prefix}.progress COMMAND ${launcher} ${execute_all} ${progress_test})
+  add_binding_test(${prefix}.blocked_udp EXPECT "over UDP within.*executed 0 calls.*forwarded: library turned off"
+                   COMMAND ${block_udp} ${launcher} ${use_two_hosts} ${preload} RANKSCAN_MPI_REPORT=1
+                   $<TARGET_FILE:time_mpi_${implementation}> exscan:sum:1:1)
+  set_tests_properties(${prefix}.blocked_udp PROPERTIES SKIP_REGULAR_EXPRESSION "skipped: no network namespace")
+  foreach(other IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
+    if(NOT other STREQUAL implementation)
+      add_binding_test(${prefix}.library_of_${other} EXPECT "librankscan_mpi_${other}.so was built for another MPI"
+                       COMMAND sh -c [[! "$@"]] sh env LD_PRELOAD=$<TARGET_FILE:rankscan_mpi_${other}> ${progress_test})
+    endif()
+  endforeach()
+
+  get_mpi_launcher(${implementation} 3 launcher)
+  add_binding_test(${prefix}.arguments COMMAND ${launcher} ${execute_all} ${arguments_test})
+  add_binding_test(${prefix}.defaults EXPECT "all ranks: 54 forwarded: short vector.*12 forwarded: unsupported function"
+                   COMMAND ${launcher} ${preload} RANKSCAN_MPI_REPORT=1 ${defaults_test})
+  add_binding_test(${prefix}.nonblocking COMMAND ${launcher} ${execute_all} ${nonblocking_test})
+  # A timeout implies RANKSCAN_MPI_EXECUTE=all.
+  add_binding_test(${prefix}.nonblocking_two_hosts COMMAND ${launcher} ${use_two_hosts} ${preload} RANKSCAN_TIMEOUT=60s
+                   ${nonblocking_test} thread-multiple)
+  add_fortran_tests(${implementation} ${launcher} ${execute_all})
+
+  get_mpi_launcher(${implementation} 5 launcher)
+  add_binding_test(${prefix}.one_host COMMAND ${launcher} ${execute_all} ${interposition_test})
+  add_binding_test(${prefix}.round_robin_hosts COMMAND ${launcher} ${use_two_hosts} ${execute_all} ${interposition_test})
+  # Debian's mpi4py is linked to Debian's Open MPI.
+  if(RANKSCAN_PYTHON AND implementation STREQUAL openmpi AND openmpi_PREFIX STREQUAL /usr)
+    add_binding_test(mpi.mpi4py EXPECT "executed 3 calls and forwarded 0" COMMAND ${launcher} ${execute_all}
+                     RANKSCAN_MPI_REPORT=1 ${RANKSCAN_PYTHON} -m mpi4py ${CMAKE_CURRENT_SOURCE_DIR}/mpi4py_program.py)
+  endif()
+endforeach()

@@ -1,0 +1,11 @@
+#!/bin/sh
+# block-udp.sh COMMAND...: runs the command in a network namespace of its own, which drops all UDP datagrams.
+PATH=$PATH:/usr/sbin:/sbin
+setup='ip link set lo up && hostname localhost &&
+  nft "add table inet test; add chain inet test input { type filter hook input priority 0; }" &&
+  nft add rule inet test input meta l4proto udp drop'
+if ! unshare --map-root-user --net --uts sh -c "$setup"; then
+  echo "skipped: no network namespace with a packet filter"
+  exit 0
+fi
+exec unshare --map-root-user --net --uts sh -c "$setup && exec \"\$@\"" sh "$@"
