@@ -6,7 +6,7 @@
 #include <atomic>
 #include <thread>
 
-#include "base/time.hpp"
+#include "base/backoff_timer.hpp"
 #include "job/foreign_job.hpp"
 #include "rank/agent_spawner.hpp"
 #include "system/clock.hpp"
@@ -18,15 +18,16 @@ namespace {
 
 FileDescriptor wait_for_agent(const std::string& socket_name, Nanoseconds timeout_ns, const ConnectOptions& options) {
   const Nanoseconds deadline = add_duration(get_monotonic_time(), timeout_ns);
-  for (std::chrono::nanoseconds interval = std::chrono::microseconds(500);; interval *= 2) {
+  constexpr Nanoseconds kFirstIntervalNs = 500'000;
+  BackoffTimer timer(std::min(kFirstIntervalNs, options.idle_interval.count()), options.idle_interval.count());
+  for (timer.restart_after_interval(get_monotonic_time());; timer.consume_expiry(get_monotonic_time())) {
     if (FileDescriptor socket = connect_to_unix_socket(socket_name); socket.is_open()) return socket;
     if (get_monotonic_time() >= deadline) {
       throw Error(StatusCode::kUnavailable, fmt::format("waited {} for the first rank of this host to call connect()",
                                                         format_duration(timeout_ns)));
     }
     if (options.on_idle && !options.on_idle()) throw Error(StatusCode::kInterrupted, "connect() was interrupted");
-    interval = std::min(interval, options.idle_interval);
-    std::this_thread::sleep_for(interval);
+    std::this_thread::sleep_for(std::chrono::nanoseconds(timer.get_deadline() - get_monotonic_time()));
   }
 }
 
