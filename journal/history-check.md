@@ -48,6 +48,9 @@ from outside, and was written from the headers and the documents, not from the i
   and then repeated. A rank logs one checksum for each run of consecutive calls, so a kill loses at most one batch.
 - **Two halves are detected from the logs alone.** Both would run every rank, so either two processes log one rank in
   one epoch, or an all-reduce of an earlier epoch starts after one of a later epoch has ended.
+- **A partition lasts 3 s beyond the majority's takeover.** The first driver healed it as soon as the job had continued,
+  and passed with a build in which any set of hosts was a majority: the minority had no time for its own takeover. The
+  corrupted histories could not show that, because they test only the checker. That build now fails in 4 of 4 runs.
 - **A partition is a wrong neighbor entry.** It drops one direction of one link silently, and needs no firewall module.
 
 ## Findings

@@ -29,7 +29,7 @@ SHORT_FAULTS = ("short partition", "short pause", "replacement", "three sides")
 JOB_FAULT_COUNT = 6
 # The loop must outlast the faults.
 LOOP_STEPS_PER_FAULT = 1500
-LOOP_STEP_DELAY_US = 2000
+LOOP_STEP_DELAY_US = 3000
 
 
 class Stalled(Exception):
@@ -69,6 +69,8 @@ class ClusterDriver:
                 time.sleep(self._random.uniform(0, self._scenario.max_pause_s))
             else:
                 self._wait_for_progress()
+            if fault in ("partition", "halves"):
+                time.sleep(self._scenario.max_pause_s)  # The other side gets the time for a takeover of its own.
             if fault == "three sides":
                 victims += others
             elif fault == "halves" and self._list_members()[0] in victims:
