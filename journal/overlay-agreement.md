@@ -151,8 +151,11 @@ Three things went wrong or remain open:
 
 - **The job on 1,000 machines did not finish.** Its 560,000 steps should have taken about 95 s. It was stopped about 160 s after the
   last takeover, with no further failure and with the one inspected host nearly idle, so its digest is unchecked, and its progress
-  is unknown. The takeovers had left 1,456 endpoints on 848 hosts, which lowers the longest batch from 618 steps to 154. A like
-  placement on 250 virtual nodes finished with the right digest and a mean window of 63 instead of 383, but on a loaded machine.
+  is unknown. The planner explains it. That build spread a lost host's four chunks evenly around the ring, so the ranks of
+  consecutive lost hosts alternated between four distant groups of survivors, and each needed its own vector up the tree. The
+  longest batch fell from 618 steps to 38, and the estimated step rose from 0.19 to 1.47 ms. With adjacent backups, as now, the
+  same losses give 309 steps and 0.32 ms; 5, 20 and 50 scattered losses give 0.27, 0.32 and 0.44 ms. The window policy and idle paths
+  were the first suspects.
 - **No host was destroyed among 1,000 while a job wrote output.** The destruction took effect only after that job had ended.
 - The one-way partition took about 12 s to reach all links. Meanwhile every host could still be reached through the overlay,
   so four calls failed on all 948 hosts alike, each within 61 ms, and no host was taken over. Agreement routes around a broken

@@ -75,6 +75,14 @@ TEST(BatchPlan, TakeoverAddsNoMessagesToAStepAndAtMostDoublesTheBytesOfAHost) {
             2 * verify_batch(before, make_batch_shape(256)).counts.max_sent_vectors);
 }
 
+TEST(BatchPlan, LossOf100ConsecutiveHostsAmong1000KeepsBatchesLong) {
+  const auto layouts = make_placed_layouts(4096, [](int rank) {
+    const int host = find_block(4096, 1000, rank);
+    return host / 100 == 2 ? get_default_backup_host(4096, 1000, rank) : host;
+  });
+  EXPECT_GE(find_max_batch_elements({{layouts}}, make_batch_shape(2)), 200U);
+}
+
 TEST(BatchPlan, RoundRobinPlacementSendsOnlyBetweenGateways) {
   const auto layouts = make_placed_layouts(3000, [](int rank) { return rank % 64; });
   for (const bool is_exact : {true, false}) {
