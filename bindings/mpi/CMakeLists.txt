@@ -4,6 +4,7 @@ pkg_check_modules(openmpi QUIET IMPORTED_TARGET GLOBAL ompi-c)
 pkg_check_modules(mpich QUIET IMPORTED_TARGET GLOBAL mpich)
 
 include(CheckSymbolExists)
+set(CMAKE_TRY_COMPILE_TARGET_TYPE STATIC_LIBRARY)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 set(implementations)
 foreach(implementation IN ITEMS openmpi mpich)
