@@ -114,6 +114,9 @@ BatchPipeline::BatchPipeline(LoopContext& context, const Snapshot& start, std::u
     batch.snapshot.reset();  // A rank whose `apply` has failed lacks the digest and the output of earlier steps.
   } else if (batch.snapshot) {
     batch.snapshot->digest += signals.digest;
+    // A provisional total is exact, and shows that every rank has applied those steps. Only a checkpoint awaits the
+    // commit.
+    context_.history.add_snapshot(*batch.snapshot);
   }
   if (context_.options.commit == Commit::kBlocking || !scanner_.is_fused()) {
     applier_.apply_pending_step();
@@ -163,7 +166,7 @@ BatchPipeline::BatchPipeline(LoopContext& context, const Snapshot& start, std::u
                                                                   ? encode_checkpoint_state(*batch.snapshot)
                                                                   : std::vector<std::byte>()});
     }
-    context_.history.add_snapshot(*std::exchange(batch.snapshot, std::nullopt));
+    batch.snapshot.reset();
   }
 }
 
