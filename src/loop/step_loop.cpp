@@ -85,9 +85,9 @@ void LoopRunner::run_attempt() {
   summary_ = {result_.step, !is_complete, result_.digest, result_.statistics};
   if (options.on_finish) {
     options.on_finish(summary_, result_.carry);
-    // No rank leaves while another one could still die without having delivered the result.
-    context_.communicator.barrier().throw_if_failed();
   }
+  // No rank leaves while another one could still die without having delivered the result.
+  context_.communicator.barrier().throw_if_failed();
 }
 
 // Returns the latest snapshot that any rank has in memory, or rank 0's initial state.

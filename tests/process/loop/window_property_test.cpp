@@ -137,6 +137,19 @@ TEST(LoopResult, OnlyMispredictedStepsAreScannedAgain) {
   });
 }
 
+TEST(LoopResult, OnFinishMayBeSetOnOneRankOnly) {
+  run_on_ranks("-n 3 --timeout 30s", [](Communicator& communicator) {
+    const ModelResult expected = run_sequentially({}, communicator.size()).result;
+    std::vector<std::uint64_t> digests;
+    StepLoopOptions options;
+    if (communicator.rank() == 0) {
+      options.on_finish = [&](const StepLoopSummary& summary, auto /*carry*/) { digests.push_back(summary.digest); };
+    }
+    EXPECT_EQ(run_on_loop(communicator, {}, options).result, expected);
+    EXPECT_EQ(digests, std::vector<std::uint64_t>(communicator.rank() == 0 ? 1 : 0, expected.digest));
+  });
+}
+
 TEST(LoopResult, DifferentOptionsOnOneRankAreNamed) {
   run_on_ranks("-n 3 --timeout 30s", [](Communicator& communicator) {
     const ModelProgram program{.step_count = communicator.rank() == 2 ? 11U : 10U};
