@@ -48,7 +48,17 @@ A night's steps on 8 emulated hosts of one core and 32 ranks each, with three ro
 | And `SCHED_BATCH` for all but the leader | 1.78, 1.79, 1.74 | −2%; not kept, since it changes the caller's scheduling policy |
 | And polling without backoff | 1.78, 1.95, 1.75 | no gain |
 
-With 4,096 ranks on 32 cores, which are busy throughout, the first two changed the night by less than 1%.
+The night on 64 machines with default options, whose speed drifted during the three alternating runs:
+
+| Variant | Seconds |
+|---|---|
+| Two batches in flight | 3.38, 3.66, 4.44 |
+| Staggered | 3.57, 3.71, 4.04 |
+| **And chained wake-ups** | 3.33, 3.43, 3.72 |
+| The same without the tiles of the next section | 3.44, 3.35, 3.85 |
+| The same without its special cases | 3.39, 3.48, 4.17 |
+
+So together they gain 1 to 16% there, and staggering alone gains nothing. With 4,096 ranks on 32 cores, which are busy throughout, they changed the night by less than 1%.
 
 ## The operator
 With 128 ranks a core the affine operator was 29% of the profile, at four times its cost on cached operands.
@@ -56,7 +66,8 @@ With 128 ranks a core the affine operator was 29% of the profile, at four times 
 1. **Tiles.** The leader makes two passes over its lane's inputs, 35 MB each. It now runs all applications of a pass on
    one tile of 4 KiB at a time, and prefetches the next input's tile. User time of `fusion_benchmark` with 128 ranks on one
    core of a loaded machine with AVX-512, two runs: 2.70 and 1.92 s without tiles, 2.27 and 1.64 s with tiles alone, and
-   1.30 and 1.46 s with prefetching. Tiles of 1, 2 and 8 KiB were no better.
+   1.30 and 1.46 s with prefetching. Tiles of 1, 2 and 8 KiB were no better. In the whole night on one machine
+   without AVX-512, before the special cases, tiles cost 1 to 2%, because the kernel was bound by its arithmetic.
 2. **Special cases.** Most of a rank's maps are translations, and the carry is constant. Nanoseconds for 8 maps, on the
    same loaded machine (the median of three runs):
 

@@ -24,16 +24,26 @@ of 8.0, a p50 of 7.3 and a p99 of 16.2.
 | Without a timer or a clock read | 10.8, 11.2 | 9.2, 10.2 | 52.3, 28.4 |
 | And the network lane spins for the other lane | 9.8, 11.0 | 8.7, 10.3 | 20.5, 24.1 |
 | And the root of the star spins | 10.2, 10.9 | 9.5, 9.8 | 22.8, 23.9 |
-| **All ranks of a lane keep yielding** | 10.0, 9.2 | 7.9, 7.9 | 31.4, 26.3 |
+| All ranks of a lane keep yielding | 10.0, 9.2 | 7.9, 7.9 | 31.4, 26.3 |
 
 One lane a machine, no pinning and `SCHED_BATCH` were within the noise between launches.
 
-[waiting.md](waiting.md) had concluded that yields are wasted while the leader waits for the network, and that spinning
-makes these machines slower. That measured a spinning leader whose ranks still slept, which pays for the busy core and
-keeps the expensive wake-ups.
+## The gain from yielding was an artefact
+The last row looked like the answer, and commit 3d42bb4 built it: a lane of at least 16 ranks yields for up to 25 ms, unless
+one yield takes so long that some process must have real work. It was then measured again on other machines, in blocks of
+100 steps, two thirds of which yielded. The raw star had a mean of 7.3, a p50 of 6.9 and a p99 of 12.4.
 
-## Choice
-A lane of at least 16 ranks with a core of its own yields through a step of at most 16 KiB, for up to 16 hops or 25 ms.
-A rank goes to sleep as soon as one yield takes much longer than a round of context switches: some process then has real
-work, and a fair scheduler would give most of the core to the yielding ranks. The price is that a lockstep job uses its
-cores fully while it waits.
+| Variant | Mean | p50 | p99 |
+|---|---|---|---|
+| **Ranks sleep** | 11.4 | 10.5 | 22.6 |
+| They yield, as built | 11.1 | 10.7 | 24.8 |
+| They yield without that exception | 12.7 | 10.1 | 37.8 |
+
+A lockstep replay of 1,200 steps took 11.4 and 13.5 ms a step with sleeping ranks, and 12.2 and 14.5 ms with yielding
+ones, beside a raw star of 8.0 and 7.7 ms. In the first experiment the cores had been busy for only 200 ms in every second.
+Our guess is that the hypervisor favours a processor that was idle before, and preempts one that never is. The yields were
+removed. A variant that changes the load has to be measured at its sustained load.
+
+## Result
+The target is missed: a step of 4,096 ranks takes 1.3 to 1.75 times the raw star, and its p99 1.4 to 1.8 times. The slowest
+machine's 1.1 ms of context switches alone make 1.15 times. Getting below that would take fewer processes on each core.

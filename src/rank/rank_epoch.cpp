@@ -39,7 +39,7 @@ RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t comm
       observer_(observer),
       has_avx512_state_(transport::has_avx512_state()),
       has_idle_callback_(static_cast<bool>(options.on_idle)),
-      policy_(choose_wait_policy(region_, attachment_.rank)),
+      policy_(choose_wait_policy(region_)),
       engine_(region_, attachment_.rank, *this, link_, statistics) {
   if (!region_.get_settings().has_exclusive_cores) {
     contention_.emplace(get_system_scheduler(), policy_.core_step_ns);
@@ -79,7 +79,6 @@ template <typename Function>
 [[gnu::hot]] void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) {
   Nanoseconds idle_time = 0;
   Nanoseconds progress_time = 0;
-  Nanoseconds yield_deadline = kNever;
   std::uint64_t spin_progress = UINT64_MAX;
   for (unsigned poll_count = 0; !engine_.poll(pending, goal); ++poll_count) {
     const protocol::Blocker blocker = engine_.get_blocker();
@@ -106,13 +105,8 @@ template <typename Function>
     if (std::exchange(spin_progress, engine_.get_progress_count()) != engine_.get_progress_count()) {
       progress_time = now;
     }
-    if (wake_time <= now) continue;
-    if (blocker.is_short_step && now - progress_time < policy_.yield_ns && now < yield_deadline) {
-      yield_deadline = now + policy_.max_single_yield_ns;
-      switch_context([] { invoke_system_call(SYS_sched_yield); });
-    } else if (!may_spin || !continue_spinning(now, now - progress_time)) {
-      sleep(pending, goal, blocker, wake_time);
-    }
+    if (wake_time <= now || (may_spin && continue_spinning(now, now - progress_time))) continue;
+    sleep(pending, goal, blocker, wake_time);
   }
 }
 

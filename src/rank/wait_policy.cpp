@@ -28,8 +28,8 @@ Nanoseconds choose_spin_duration(const protocol::SharedRegion& region) {
 }
 
 // While its leader spins, a lane's core runs each rank once a step in turn, so one sched_yield usually spans the whole
-// wait, at half the cost of a futex sleep and wake-up. If the leader sleeps on a socket, so few yields would be wasted.
-// See journal/waiting.md.
+// wait, at half the cost of a futex sleep and wake-up. If the leader sleeps on a socket, the yields would be wasted.
+// See journal/waiting.md and journal/lockstep.md.
 unsigned choose_yield_count(const protocol::SharedRegion& region) {
   constexpr unsigned kMaxYieldCount = 3;
   const bool leader_spins =
@@ -37,30 +37,12 @@ unsigned choose_yield_count(const protocol::SharedRegion& region) {
   return leader_spins ? kMaxYieldCount : 0;
 }
 
-// Between machines, a lane whose ranks sleep through a short step takes about four times as long to wake them as one
-// whose ranks keep yielding. That pays with many ranks and a moderate latency. See journal/lockstep.md.
-Nanoseconds choose_yield_duration(const protocol::SharedRegion& region, int lane_rank_count) {
-  constexpr int kMinRankCount = 16;
-  constexpr double kMaxLatencyNs = 5'000'000;
-  constexpr double kMaxYieldNs = 25'000'000;
-  constexpr double kHopCount = 16;
-  const protocol::EpochSettings& settings = region.get_settings();
-  const bool is_profitable = settings.has_exclusive_cores && region.get_topology().get_endpoint_count() > 1 &&
-                             lane_rank_count >= kMinRankCount && settings.costs.latency_ns <= kMaxLatencyNs;
-  return is_profitable ? static_cast<Nanoseconds>(std::min(kHopCount * settings.costs.latency_ns, kMaxYieldNs)) : 0;
-}
-
 }  // namespace
 
-WaitPolicy choose_wait_policy(const protocol::SharedRegion& region, int rank) {
-  constexpr Nanoseconds kNetworkStackNs = 800'000;
-  constexpr Nanoseconds kContextSwitchNs = 12'000;
-  const int lane_rank_count = region.find_lane(rank).rank_count;
+WaitPolicy choose_wait_policy(const protocol::SharedRegion& region) {
   return {.core_step_ns = estimate_core_step_time(region),
           .spin_ns = choose_spin_duration(region),
-          .max_yield_count = choose_yield_count(region),
-          .yield_ns = choose_yield_duration(region, lane_rank_count),
-          .max_single_yield_ns = kNetworkStackNs + kContextSwitchNs * lane_rank_count};
+          .max_yield_count = choose_yield_count(region)};
 }
 
 }  // namespace rankscan::runtime

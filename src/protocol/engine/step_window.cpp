@@ -138,20 +138,17 @@ bool StepWindow::advance_led_steps(Step commit_index) {
   if (size_ == 0) return {.word = &lane_.control->finished};
   const bool is_lane_idle =
       !run.is_long_overlapping_batch() || runs_[(oldest_ + size_ - 1) % plan::kMaxWindow].is_started;
-  const bool is_short_step = size_ == 1 && !run.is_long;
   switch (run.is_postponed && run.wait_reason == WaitReason::kLeader ? WaitReason::kInputs : run.wait_reason) {
     case WaitReason::kInputs:
-      return {.word = &lane_.control->signalled, .is_short_step = is_short_step};
+      return {.word = &lane_.control->signalled};
     case WaitReason::kSignal:
-      return {.word = &executor_.get_signal_word(run), .is_leader = is_lane_idle, .is_short_step = is_short_step};
+      return {.word = &executor_.get_signal_word(run), .is_leader = is_lane_idle};
     case WaitReason::kMessage:
-      return {.is_leader = is_lane_idle, .is_short_step = is_short_step};
+      return {.is_leader = is_lane_idle};
     case WaitReason::kDelivery:
-      return {.word = &lane_.control->finished, .is_leader = is_lane_idle, .is_short_step = is_short_step};
+      return {.word = &lane_.control->finished, .is_leader = is_lane_idle};
     default:
-      return {.word = &lane_.control->finished,
-              .is_short_step = is_short_step,
-              .chain_mask = is_leader() ? 0 : run.get_chain_mask()};
+      return {.word = &lane_.control->finished, .chain_mask = is_leader() ? 0 : run.get_chain_mask()};
   }
 }
 

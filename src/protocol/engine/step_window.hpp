@@ -14,9 +14,8 @@ namespace rankscan::protocol {
 
 // What the runtime sleeps on when the engine cannot advance.
 struct Blocker {
-  WakeWord* word = nullptr;    // Null for the endpoint's socket.
-  bool is_leader = false;      // The lane's other ranks are waiting for this one, so its core is otherwise idle.
-  bool is_short_step = false;  // The only step in flight has a short vector.
+  WakeWord* word = nullptr;  // Null for the endpoint's socket.
+  bool is_leader = false;    // The lane's other ranks are waiting for this one, so its core is otherwise idle.
   // If not 0, the leader wakes only one sleeper with this mask, and each that wakes must wake the next.
   std::uint32_t chain_mask = 0;
 
