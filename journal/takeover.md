@@ -48,7 +48,10 @@ node rank in every quorum would close it, but a job could then not outlive its o
 | One replacement arrives | 40 ms, 0.46 MB | | 79 ms, 1.8 MB |
 | Host 0 restarts | 484 ms, 1.3 MB | 21.1 MB | 688 ms, 11.6 MB |
 
-The total is higher, because each status travels several hops and there is a vote. The busiest host sends about as much as
+Start-up, with all hosts at once, takes 0.86 s and 14 MB in this model, and the busiest host sends 2.0 MB. In the three
+recoveries it sends 96, 29 and 281 kB.
+
+The total of a recovery is higher, because each status travels several hops and there is a vote. The busiest host sends about as much as
 before, but to 29 peers instead of 999. The bounds of `FormationTraffic.*` were raised for these three scenarios. On 8 and 64
 virtual nodes of a loaded machine, 20 recoveries took as long as in 0.1.0, within the noise of three alternating runs.
 
