@@ -11,12 +11,12 @@ import tempfile
 from pathlib import Path
 
 from cluster import NamespacesUnavailable
-from cluster_run import run_cluster_loops, run_cluster_recorders
 from faults import FaultInjector
 from loop_run import run_loops
 from recorder_run import run_recorder
 from replay_run import run_replays
 from scenarios import SCENARIOS
+from takeover_run import run_cluster_loops, run_cluster_recorders
 
 SKIP_EXIT_STATUS = 77
 

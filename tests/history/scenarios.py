@@ -27,7 +27,7 @@ class Scenario:
     replay_step_count: int = 0  # If positive, the job is `rankscan replay` instead of the recorder.
     loop_arithmetic: str = ""  # If it is set, the job is the loop recorder.
     continues_processes: bool = True  # Otherwise the job must kill and restart a stopped process.
-    # If positive, each host is a machine of cluster.py, and the faults are those of cluster_run.py.
+    # If positive, each host is a machine of cluster.py, and the faults are those of takeover_run.py.
     spare_count: int = 0
 
     def get_launch_options(self) -> list[str]:
