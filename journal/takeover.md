@@ -97,6 +97,17 @@ alone costs 1.08. The planner's model agrees, for a batch of 128 steps:
 Chunks on evenly spaced hosts stay separate vectors up to the top of the tree, whereas adjacent ones combine at its first
 level. In every layout that leaves the survivors' ranks alone, a host with two blocks passes about five vectors instead of three.
 
+With adjacent chunks and hosts 20-27 lost after about 0.35 s, one pair of runs each:
+
+| | No fault | With the loss | Of which recovery | Ratio for the rest |
+|---|---|---|---|---|
+| The night | 3.38 s | 8.70 s | 3.84 s | 1.49: **the target is missed** |
+| 600 steps in lockstep | 8.34 s | 11.81 s | 3.77 s | 0.96 |
+
+The planner, the transport and the step loop changed between the two measurements, so the step from 1.9 to 1.49 is not the
+layout's gain by itself. The output of an alternating comparison of both layouts was lost. A plan in which hosts with two blocks
+lead fewer slices has not been tried.
+
 ## Checks
 `spec/membership.pml` has no violation with 3 hosts, 2 ballots and 2 restarts (923,698 states), or with 2 hosts, 3 ballots and 1
 restart (100,794), and finds all 8 of its mutations. An earlier version did not finish 4 hosts in 100 s.
