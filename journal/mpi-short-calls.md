@@ -46,7 +46,7 @@ to 2.8 times faster when the calls depend on each other.
 Open MPI's shortest scan takes about 130 ns, so the budget is 13 ns. A small cache of decisions avoids classifying a repeated
 call. As a function call with thread-local storage it still added about 45 ns (0.155 against 0.202 µs, on a loaded machine).
 Inlined into each entry point, with a plain global below `MPI_THREAD_MULTIPLE`, three pairs of launches on an idle machine
-gave 0.092 and 0.096, 0.136 and 0.130, and 0.143 and 0.123. Launches of one program differ by up to 2 times on this guest, so
+gave 0.092 and 0.096, 0.136 and 0.130, and 0.143 and 0.123. Launches of one program differ by up to 2 times on this machine, so
 single pairs exceed 1.1 in both directions, and these runs cannot resolve 10%.
 
 ## Communicators

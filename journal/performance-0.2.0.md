@@ -40,8 +40,18 @@ Mean time of a step: the median of 3 alternating runs, and their range. 32 cores
 Version 0.1.0 was measured on another machine, and not beside this run, so these figures neither show nor exclude a
 regression. Both sides took about twice as long here for 64 elements on 24 ranks. Three ratios are clearly worse than
 they were there: 64 elements over sockets (1.9 against 3.2), 64 elements on 4,096 ranks (2.9 times the barrier against
-1.9), and most long vectors (the exclusive scan of 1 MiB has 0.77 against 1.2). The scalar operator kernel and the
-slower cipher are the likely causes, but that was not tested.
+1.9), and most long vectors (the exclusive scan of 1 MiB has 0.77 against 1.2). The lack of AVX-512 is the likely cause
+of most of that.
+
+As a rough check, commit `04fb530` and this version alternated four times on a loaded machine. The table has the median
+scan with total, in µs. Only the path through sockets was slower in every pair; it has not been profiled.
+
+| Call | `04fb530` | 0.2.0 |
+|---|---|---|
+| 12 ranks over sockets, 64 elements, deferred | 58, 64, 61, 64 | 67, 73, 66, 88 |
+| 12 ranks, 64 elements | 12, 12, 12, 14 | 12, 12, 13, 13 |
+| 12 ranks, 1 MiB | 1,277, 1,166, 1,140, 1,150 | 1,128, 1,263, 1,238, 1,121 |
+| 480 ranks on 4 cores, 64 elements, deferred | 1,697, 2,308, 2,527, 2,164 | 2,110, 1,471, 2,874, 1,696 |
 
 A killed rank cost a replay on 8 ranks 35 ms, against 6 ms in 0.1.0. The step loop takes a snapshot every 50 ms, where
 the former replay repeated at most 32 steps.

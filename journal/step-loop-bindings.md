@@ -26,7 +26,7 @@ only makes that rank leave the batches alone. The interrupted call is now repeat
 
 ## Speed
 
-Microseconds for each exclusive scan of 64-bit sums, with 8 ranks on an idle guest of 32 AMD EPYC vCPUs. Cells are the range
+Microseconds for each exclusive scan of 64-bit sums, with 8 ranks on an idle virtual machine of 32 AMD EPYC vCPUs. Cells are the range
 of three runs of `time_cpp`, `time_c` and `time_python.py`. A loop step also computes the total.
 
 | Mode | 64 B: C++ | C | Python | 64 KiB: C++ | C | Python |
