@@ -119,13 +119,31 @@ from outside, and was written from the headers and the documents, not from the i
    A wrong guess from reading that fix: a leader that stops between two segments would no longer be named. SIGSTOP at a
    random instant of a loop of such scans named exactly the stopped rank in 200 of 200 runs on each commit, with four
    plan settings.
-9. **A kill at the very end of a step loop fails the job** (open). In 2 of 58 loops under faults, a host was killed after
+9. **A kill at the very end of a step loop fails the job** (documented). In 2 of 58 loops under faults, a host was killed after
    other ranks had returned from `run` and exited. Its restarted ranks got "cannot assemble all ranks: rank 1 exited with
    status 0", so the launcher exited with 1. The output was complete. `cluster.md` allows this.
    The driver accepts it only if a rank has logged the loop's return, and then requires a resume to succeed.
+10. **The half that continued got `kNoQuorum`** (open). Host 0 of five was cut off, became a spare, and later took a lost
+    host's ranks. The four members were then partitioned in halves. The view change breaks a tie with the epoch's first
+    host, so host 0's half agreed on a timeout. The membership had passed its tie-breaking vote on, so the other half,
+    whose calls had returned `kNoQuorum`, took over. No result was wrong, and only one half continued.
 
 A wrong guess in the checker: it expected every failed call to carry the sequence of the epoch's first failure.
 `status.hpp` promises each call's own, and the checker now demands that.
+
+## Campaigns on one machine
+Each ran all 25 scenarios, seven at a time on 8 cores of a shared machine. 270 faults of each are in the takeover
+scenarios.
+
+| Commit | Seed | Faults | Violations |
+|---|---|---|---|
+| `f0d2f3c` | 2 | 2,390 | Finding 9, twice |
+| `d240908` | 3 | 2,691 | None |
+| `e5efdd7` | 4 | 2,676 | None; the first campaign with the longer partitions |
+| `c48ee97` | 5 | 2,681 | Finding 10, once |
+
+A build whose loop never discards a scan fails the check of `apply`'s arguments in its first loop. The simulator found
+all 29 of its mutations within 8,000 seeds of each kind.
 
 ## The run for version 0.1.0
 On the 17 machines, commit `b37073e` had no violation in 27 epochs: 363,733 successes, 640 `timeout`, 141 `rank-failed`
