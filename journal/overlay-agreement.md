@@ -173,3 +173,7 @@ The mean lockstep step of 4,096 ranks on 64 machines, in three alternating runs 
 
 The default is below the noise. Twenty times as many cost 7%, which suggests 0.35% for the default, and about 0.6% with the 20
 neighbors of 1,000 hosts if they had two cores too. It was not measured at that size.
+
+On one machine of 32 cores the noise hid the cost too. In five alternating runs, a step of 16 ranks on 16 virtual nodes took a median
+of 62.7 µs without heartbeats (55 to 67) and 63.0 µs with them (53 to 109). With 4,096 ranks on 64 it took 4.3 ms (2.9 to 5.9) and
+3.5 ms (2.7 to 7.1). The slow runs were those in which the hypervisor withheld the cores.
