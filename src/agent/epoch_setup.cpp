@@ -58,6 +58,7 @@ protocol::EpochConfig make_epoch_config(const protocol::Membership& membership, 
   settings.cipher = membership.cipher;
   settings.host = host;
   settings.host_count = static_cast<int>(membership.hosts.size());
+  settings.tie_breaker = membership.tie_breaker;
   settings.sender_count = plan::Topology{membership.endpoints}.get_rank_count() + settings.host_count;
   settings.timeout_ns = membership.settings.timeout_ns;
   settings.view_change_timeout_ns =

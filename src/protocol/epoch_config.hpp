@@ -54,7 +54,8 @@ struct EpochSettings {
   Cipher cipher = Cipher::kChaCha20Poly1305;
   int host = 0;  // This host's index among the communicator's hosts.
   int host_count = 1;
-  int sender_count = 1;                    // Ranks and agents. They share the limit on the bytes that one key encrypts.
+  int tie_breaker = 0;   // The membership's, so that the half that may take over is the half that decides.
+  int sender_count = 1;  // Ranks and agents. They share the limit on the bytes that one key encrypts.
   Nanoseconds timeout_ns = 2'000'000'000;  // Or kNever.
   // The end of the timeout that is reserved for the view change. A rank returns kNoQuorum by itself if its agent
   // publishes nothing within it.

@@ -140,11 +140,12 @@ void ViewChange::propose(Ballot ballot) {
                 .proposal = state.proposal ? *state.proposal : compose_proposal(epoch_, state.reports.value())});
 }
 
-// Any two quorums intersect. Exactly half of the job's hosts is one only with host 0. All hosts of a subgroup are one
-// too, because `voters` always contains the host that counts them, which is in the subgroup.
+// Any two quorums intersect. Exactly half of the job's hosts is one only with the tie-breaker. All hosts of a subgroup
+// are one too, because `voters` always contains the host that counts them, which is in the subgroup.
 bool ViewChange::is_quorum(const IndexSet& voters) const {
   const int host_count = overlay_.get_settings().host_count;
-  return 2 * voters.count_below(host_count) + (voters.contains(0) ? 1 : 0) > host_count ||
+  return 2 * voters.count_below(host_count) + (voters.contains(overlay_.get_settings().tie_breaker) ? 1 : 0) >
+             host_count ||
          (!epoch_.job_hosts.empty() && voters.includes(subgroup_hosts_));
 }
 

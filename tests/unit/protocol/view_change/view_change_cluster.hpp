@@ -51,9 +51,10 @@ class ViewChangeCluster {
     int received_count = 0;
   };
 
-  explicit ViewChangeCluster(int host_count, std::uint64_t seed = 0)
+  explicit ViewChangeCluster(int host_count, std::uint64_t seed = 0, int tie_breaker = 0)
       : hosts(host_count), endpoints_(make_endpoints(host_count, kRanksPerHost)), paths_(host_count), random_(seed) {
     settings_.host_count = host_count;
+    settings_.tie_breaker = tie_breaker;
     settings_.costs = {.latency_ns = kHopNs, .message_overhead_ns = kSendCostNs + kReceiveCostNs};
     settings_.view_change_timeout_ns = compute_view_change_timeout(settings_.timeout_ns, kHopNs);
     for (int index = 0; index < host_count; ++index) {

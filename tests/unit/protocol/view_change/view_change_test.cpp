@@ -56,6 +56,16 @@ TEST(ViewChange, HalfIsAQuorumOnlyWithHostZero) {
   EXPECT_GT(cluster.hosts[3].decision_times.at(ViewChangeCluster::kJob), cluster.get_view_change_timeout() * 9 / 10);
 }
 
+TEST(ViewChange, HalfWithAnInheritedTieBreakerIsTheQuorum) {
+  ViewChangeCluster cluster(4, 0, 3);
+  cluster.is_link_up = [](int source, int destination) { return source / 2 == destination / 2; };
+  cluster.start_all_hosts();
+  cluster.run_for(cluster.get_view_change_timeout());
+  for (const int host : {0, 1}) EXPECT_EQ(cluster.get_decision(host).code, StatusCode::kNoQuorum);
+  EXPECT_EQ(cluster.get_decision(2).code, StatusCode::kTimeout);
+  EXPECT_EQ(cluster.get_decision(2), cluster.get_decision(3));
+}
+
 TEST(ViewChange, MinorityTakesACommitOnlyFromAPeerThatItReaches) {
   ViewChangeCluster cluster(7);
   const auto get_side = [](int host) { return host / 3; };
