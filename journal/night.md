@@ -5,6 +5,21 @@ medians. Lockstep and sequential cases ran 200 to 1,000 steps, and the other slo
 lockstep run includes the planner's trials of other plans. Every default night had the digest `d61f836dbc6e0fa3`.
 [step-loop.md](step-loop.md) explains why the position limit is the best case of prediction, and feedback the worst.
 
+## 64 machines of 2 cores, 4,096 ranks
+The manual's table is of commit 94ef1e5. Against the targets:
+
+| Case | Runs | Result | Target |
+|---|---|---|---|
+| `--window 1` | 223.5, 218.4, 224.4 | 11.2 ms a step: 1.75x the raw star (6.37 ms, one run), 1.48x the butterfly; p99 2.8x the star's | 1.15x and 1.5x: **missed** |
+| Default | 3.18, 3.46, 3.02 | 70x; 19x the sequential replay (61.4, 55.5, 63.6) | 40x and 8x: met |
+| Batched MPICH | 4.23, 3.28, 4.51 | 1.33x, 0.95x, 1.49x | 2x: **missed** |
+| Position limit: 1%, 10%, every step | 4.57, 5.03, 4.87; 6.51, 7.29, 6.51; 16.7, 18.6, 15.9 | 46x, 34x, 13x | Met |
+| Feedback: lockstep, 1%, 10%, every step | 230, 238, 237; 11.4, 11.7, 11.0; 60.1, 54.3, 57.6; 233, 255, 240 | 21x, 4.1x, 1.01x the time | 5x at 10%: **missed** |
+| 64 books: lockstep, default | 261, 259, 259; 21.1, 21.9, 19.1 | 12x | 10x: met |
+| Disk to disk; the slowest `dd` | 12.97, 7.69, 6.89; 5.04, 7.84, 5.53 | 2.57x, 0.98x, 1.25x | 1.25x: **missed by the first run**, as on the earlier cluster |
+| The same, with one host stopped for good halfway and its output ignored | 14.51, 14.14 | 1.89x and 1.84x the median; in the second, the survivors' records had the checksums of a run without faults | 1.75x: **missed**. 4.4 s are the timeout and the takeover |
+| 20 faults | 12.99, 12.33, 12.33 | 13 recoveries each, which took 8.9, 8.1 and 8.5 s | |
+
 ## 64 machines of 2 cores, 3,000 ranks
 Virtual machines on a tunnelled network, whose speed varies between runs.
 
