@@ -62,7 +62,7 @@ MUTATIONS = [
              "false) completion"),
     Mutation("prepared-counts-as-confirmed", "engine/host_control.cpp", "std::max(confirmed, get_confirmed_step(",
              "std::max(get_prepared_step(lane), get_confirmed_step("),
-    Mutation("any-half-is-a-quorum", "view_change/view_change.cpp", "(voters.contains(0) ? 1 : 0)", "1"),
+    Mutation("any-half-is-a-quorum", "view_change/view_change.cpp", "tie_breaker) ? 1 : 0", "tie_breaker) ? 1 : 1"),
     Mutation("peer-commit-is-ignored", "view_change/view_change.cpp",
              "std::max(state.confirmed_step,", "std::max(Step{0},"),
     Mutation("accepted-proposal-ignored", "view_change/view_change.cpp", "? *state.proposal",
