@@ -123,10 +123,14 @@ from outside, and was written from the headers and the documents, not from the i
    other ranks had returned from `run` and exited. Its restarted ranks got "cannot assemble all ranks: rank 1 exited with
    status 0", so the launcher exited with 1. The output was complete. `cluster.md` allows this.
    The driver accepts it only if a rank has logged the loop's return, and then requires a resume to succeed.
-10. **The half that continued got `kNoQuorum`** (open). Host 0 of five was cut off, became a spare, and later took a lost
+10. **The half that continued got `kNoQuorum`** (fixed). Host 0 of five was cut off, became a spare, and later took a lost
     host's ranks. The four members were then partitioned in halves. The view change breaks a tie with the epoch's first
     host, so host 0's half agreed on a timeout. The membership had passed its tie-breaking vote on, so the other half,
     whose calls had returned `kNoQuorum`, took over. No result was wrong, and only one half continued.
+    Both now use the membership's tie-breaker, and the same sequence of faults passes on `176e214`.
+11. **Recomputing lost output shows no progress** (open). After the final run below, 24 of 37 ranks lacked output. For
+    140 s the replay recomputed it on 8 machines, and printed "step 300000/300000" and "ETA 0:00", after one message
+    about the recomputation. Much of that output was intact on machines that had returned as spares.
 
 A wrong guess in the checker: it expected every failed call to carry the sequence of the epoch's first failure.
 `status.hpp` promises each call's own, and the checker now demands that.
@@ -144,6 +148,38 @@ scenarios.
 
 A build whose loop never discards a scan fails the check of `apply`'s arguments in its first loop. The simulator found
 all 29 of its mutations within 8,000 seeds of each kind.
+
+## The run for version 0.2.0
+Commit `e6876d9` had no violation on 17 virtual machines and a spare, with 2 cores each and an MTU of 1,500. Four jobs
+of 37 ranks ran at once, at a median CPU load of 65 to 86%. Each recovered 15 times.
+
+| Fault | Result in the recorder |
+|---|---|
+| A pause of 0.3 s; 60 s of 3% loss, with reordering and duplication | No failure |
+| A pause of 6 s | The spare took over, and the paused host became a spare |
+| Three one-way partitions of 5 or 8 hosts, one under loss; a partition of 3 | One `timeout` on the majority |
+| Three sides | `no-quorum` everywhere, and no takeover |
+| Three power cuts, with a restart after 0.5 or 6 s | A replacement; or a takeover, and a return as a spare with the old disk |
+| A killed rank, a killed agent, a stopped rank | Restarted |
+| Node 0 destroyed, and later replaced | A spare took over. The new node 0 became a spare, and took the next lost host's ranks |
+| Another node destroyed, without a spare | The survivors took over |
+| Halves of 8 and 8 for 8 s | Only one half continued |
+
+Each of the 14 agreed failures named exactly the affected machines.
+
+| Job | Result |
+|---|---|
+| Recorder | 388,247 successes, 1,039 `timeout`, 245 `rank-failed` and 126 `no-quorum`; the longest wait was 1,907 ms |
+| Exact and rounding loops | 1,592,130 calls of `apply`, all with true arguments; the output equals the sequential program's |
+| Replay of 300,000 steps, with a position limit and local disks | The digest and all 5,058,650 records equal those of a verified fault-free run |
+
+Before that, a replay and a loop lost power on all machines. The replay resumed at step 23,382, the last one reported as
+saved, and both ended with the right output.
+
+Not covered: the fix of finding 10 came after this run, and was checked only in network namespaces. The logs of the
+destroyed machines lack their last 2 s. The loops were slowed to 12 and 24 ms a step, which limits their windows, so
+only the replay had large ones. The replay's first check came before it had finished (finding 11), and was repeated on
+the same job.
 
 ## The run for version 0.1.0
 On the 17 machines, commit `b37073e` had no violation in 27 epochs: 363,733 successes, 640 `timeout`, 141 `rank-failed`
