@@ -26,7 +26,7 @@ command: configure
 test:
 	@scripts/install-packages build bindings test
 	@$(MAKE) --no-print-directory build
-	ctest --preset release --parallel $(shell echo $$((($(JOBS) + 3) / 4)))
+	ctest --preset release --parallel $(shell echo $$((($(JOBS) + 1) / 2)))
 
 replay: command
 	$(RANKSCAN) replay -n $(RANKS) --virtual-nodes 4 --generate $(TRADES) --steps $(STEPS) --verify
