@@ -29,3 +29,6 @@ Its limits: it samples, so a call can pass although other operands rounded. It n
 runs only for types that can hold floating-point numbers, because its two applications would otherwise burden every
 integer operator; a type-erased operator can ask for it through `OperatorView::is_equal`. No complete check is cheap: it
 would need the value of every parenthesisation that some plan uses.
+
+On four cores or fewer the example gets the star, a sequential fold in which every triple of its operands happens to agree.
+Eight checks a step instead of one therefore found nothing more, and the test names the circulant plan.

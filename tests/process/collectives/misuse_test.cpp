@@ -85,7 +85,8 @@ TEST(Misuse, AFalseExactFlagFailsAllRanksOnceTheOperatorRounds) {
     EXPECT_EQ(total[0], 91);
     print_record(describe_status(status));
   };
-  expect_equal_records(run_on_ranks("-n 13 --flat --timeout 20s", body), 13);
+  // On few cores the default is the star, whose sequential fold gives these inputs no difference to detect.
+  expect_equal_records(run_on_ranks("-n 13 --flat --algorithm circulant --timeout 20s", body), 13);
 }
 
 TEST(Misuse, ACallEndsBeforeAnExceptionOfTheIdleCallbackReachesTheCaller) {
