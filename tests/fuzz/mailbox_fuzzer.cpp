@@ -63,17 +63,19 @@ void run_harness(FuzzInput input) {
   Mailbox mailbox(memory.data(), kSettings, loss_estimator);
 
   std::vector<ByteVector> accepted;
+  std::vector<ByteVector> wholly_accepted;  // They overlapped no earlier fragment.
   while (!input.is_empty()) {
     ByteVector datagram = input.take_datagram(fragments);
     const std::uint32_t added_bytes = store_datagram(mailbox, datagram);
     if (added_bytes == 0) continue;
     check_stored_fragment(mailbox, datagram);
-    if (added_bytes == datagram.size() - sizeof(FragmentHeader)) accepted.push_back(std::move(datagram));
+    if (added_bytes == datagram.size() - sizeof(FragmentHeader)) wholly_accepted.push_back(datagram);
+    accepted.push_back(std::move(datagram));
   }
   for (const ByteVector& datagram : accepted) {
     check_property(store_datagram(mailbox, datagram) == 0, "a replay is not stored");
   }
-  check_payloads(mailbox, accepted);
+  check_payloads(mailbox, wholly_accepted);
 }
 
 }  // namespace
