@@ -161,6 +161,29 @@ Three things went wrong or remain open:
   so four calls failed on all 948 hosts alike, each within 61 ms, and no host was taken over. Agreement routes around a broken
   link, but calls do not: one that stays broken stops the replay after ten timeouts.
 
+### A second cluster of 1,000 machines
+
+Commit `86f838d` with time stamps, one run each. It answers the first two points above.
+
+| | Host 500 is paused and then destroyed, with `--output` | The processes of 150 of 999 hosts are killed at once |
+|---|---|---|
+| Steps | 120,000 | 40,000 |
+| One failure on | 999 of 999 hosts, in 86 ms | 849 of 849, in 81 ms |
+| Longest time without progress (`max_us`) | 4.6 s | 4.2 s |
+| Until the first new step (`recovery_seconds`) | **5.5 s** | **5.6 s** |
+| The whole replay | 51.9 s | 21.0 s |
+| Digest | Right on all | Right on all |
+
+The block headers on the 999 remaining disks cover every step of every rank exactly once, with all 3,035,142,014 records. Their
+payloads were not read again.
+
+The first new step misses our target of the timeout plus 3 s by about 0.5 s. The next epoch began 3.9 s after the fault, of which
+1.44 s is the deadline and 2 s is `--takeover-after`. The other 1.6 s pass inside the step loop and were not profiled. The suspects are the
+window, which grows again from 1, the repeated steps, and the idle paths of the new plans. After the loss of 150 hosts a step
+took about 0.39 ms; the planner had estimated 0.32.
+
+`rankscan status` listed 1,000 running hosts in 0.12 and 0.17 s. It took 0.92 s around the takeover, and named the lost host.
+
 ## The cost of heartbeats
 
 The mean lockstep step of 4,096 ranks on 64 machines, in three alternating runs of 400 steps. The planner's choice varied too.
