@@ -94,3 +94,16 @@ and need aligned user buffers and slots that are not in shared memory. None was 
   far too low, because the traffic bound applies only with a core for each rank.
 - On virtual nodes the default is not always the best. With 24 ranks on 4 nodes at 64 KiB it took 0.60 ms, and
   `two-tree` 0.46. With 16 on 16 at 1 MiB it took 7.6 ms, and 32 KiB segments 6.3.
+
+## The sliced tree against MPICH
+
+Each row is from one run, so its ratio is approximate. MPICH runs over TCP, with one rank on each machine.
+
+| Machines | Call | Vector | rankscan | MPICH | The MPI calls |
+|---|---|---|---|---|---|
+| 64, MTU 60,000 | Deferred scan with total, 4,096 ranks | 32 KiB | 17 ms | 28 ms | Exscan, Bcast |
+| | | 128 KiB | 22 ms | 43 ms | |
+| | | 512 KiB | 46 ms | 130 ms | |
+| 32, MTU 1,500 | Exclusive scan of 64-bit sums, 32 ranks | 1 MiB | 57 ms | 154 ms | Exscan |
+
+Open MPI was not part of these runs. Expect its linear scan to be much closer at 1 MiB, as it is on one machine.

@@ -20,6 +20,8 @@ The manual's table is of commit 94ef1e5. Against the targets:
 | The same, with one host stopped for good halfway and its output ignored | 14.51, 14.14 | 1.89x and 1.84x the median; in the second, the survivors' records had the checksums of a run without faults | 1.75x: **missed**. 4.4 s are the timeout and the takeover |
 | 20 faults | 12.99, 12.33, 12.33 | 13 recoveries each, which took 8.9, 8.1 and 8.5 s | |
 
+One run with 3,000 ranks on this cluster took 238 s in lockstep and 3.04 s by default.
+
 ## 64 machines of 2 cores, 3,000 ranks
 Virtual machines on a tunnelled network, whose speed varies between runs.
 
