@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "operators/instruction_set.hpp"
+#include "base/instruction_set.hpp"
 #include "rankscan/builtin_operators.hpp"
 
 namespace rankscan::operators {

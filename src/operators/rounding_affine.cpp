@@ -47,8 +47,7 @@ RoundingAffineMap compose_maps(const RoundingAffineMap& lower, const RoundingAff
 void compose_rounding_maps(std::span<const RoundingAffineMap> lower, std::span<const RoundingAffineMap> upper,
                            std::span<RoundingAffineMap> result) noexcept {
 #if defined(__x86_64__)
-  static const bool has_avx512 = operators::detect_instruction_set() == operators::InstructionSet::kAvx512;
-  if (has_avx512) {
+  if (has_instruction_set(InstructionSet::kAvx512)) {
     operators::compose_rounding_avx512(lower.data(), upper.data(), result.data(), result.size());
     return;
   }

@@ -7,6 +7,7 @@
 
 #include <array>
 
+#include "base/instruction_set.hpp"
 #include "transport/sodium_support.hpp"
 
 // The header declares only the AVX2 forms of these exported functions. Its dispatcher, IMB_MGR, would link all
@@ -53,8 +54,8 @@ class VaesGcm final : public Aead {
 };
 
 bool has_vaes() {
-  // Only the compiler's test includes the kernel's support for the 512-bit registers.
-  return __builtin_cpu_supports("avx512f") &&
+  // Only the first test includes the kernel's support for the 512-bit registers.
+  return has_instruction_set(InstructionSet::kAvx512) &&
          (::imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2;
 }
 

@@ -3,10 +3,12 @@
 #include <array>
 #include <cstddef>
 
+#include "base/instruction_set.hpp"
+
 namespace rankscan::transport {
 
 #if defined(__x86_64__)
-bool has_avx512_state() { return static_cast<bool>(__builtin_cpu_supports("avx512f")); }
+bool has_avx512_state() { return has_instruction_set(InstructionSet::kAvx512); }
 
 // A caller that is compiled for AVX-512 must not know that this function appears to leave its registers intact.
 #if defined(__clang__)

@@ -94,9 +94,9 @@ std::byte* StagingBuffer::reserve(std::uint64_t byte_count) {
   if (byte_count <= capacity_) return memory_.get();
   memory_.reset();
   capacity_ = 0;
-  memory_.reset(
-      static_cast<std::byte*>(::operator new (byte_count, std::align_val_t{kMaxElementAlignment}, std::nothrow)));
-  if (!memory_) {
+  try {
+    memory_ = allocate_aligned(byte_count, kMaxElementAlignment);
+  } catch (const std::bad_alloc&) {
     throw Error(StatusCode::kResourceExhausted, fmt::format("cannot allocate {} bytes to stage a result", byte_count));
   }
   // Only a hint: it saves page faults in the first call, and TLB misses in all.

@@ -4,10 +4,10 @@
 #include <algorithm>
 #include <cstddef>
 #include <memory>
-#include <new>
 #include <optional>
 #include <string>
 
+#include "base/aligned_buffer.hpp"
 #include "protocol/decision.hpp"
 #include "rankscan/batch.hpp"
 #include "rankscan/call.hpp"
@@ -21,10 +21,7 @@ class StagingBuffer {
   std::byte* reserve(std::uint64_t byte_count);
 
  private:
-  struct Deleter {
-    void operator()(std::byte* memory) const { ::operator delete (memory, std::align_val_t{kMaxElementAlignment}); }
-  };
-  std::unique_ptr<std::byte, Deleter> memory_;
+  AlignedBuffer memory_;
   std::uint64_t capacity_ = 0;
 };
 
