@@ -10,7 +10,7 @@
 #include "cli/integer_range.hpp"
 #include "replay/event_source.hpp"
 #include "replay/input/conversion.hpp"
-#include "replay/input/shard_format.hpp"
+#include "replay/input/shards/shard_format.hpp"
 
 namespace rankscan::cli {
 namespace {

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "replay/hash.hpp"
-#include "replay/input/books_file.hpp"
-#include "replay/input/symbol_table.hpp"
+#include "replay/input/csv/books_file.hpp"
+#include "replay/input/csv/symbol_table.hpp"
 #include "replay/input/trade_input.hpp"
 
 namespace rankscan::replay {

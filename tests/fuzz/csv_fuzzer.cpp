@@ -5,10 +5,10 @@
 #include <cstdlib>
 #include <string>
 
-#include "replay/input/csv_reader.hpp"
+#include "replay/input/binary/trade_file.hpp"
+#include "replay/input/binary/trade_file_writer.hpp"
+#include "replay/input/csv/csv_reader.hpp"
 #include "replay/input/input_error.hpp"
-#include "replay/input/trade_file.hpp"
-#include "replay/input/trade_file_writer.hpp"
 #include "unit/replay/input/temporary_file.hpp"
 
 namespace rankscan::replay {

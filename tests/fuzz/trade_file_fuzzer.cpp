@@ -6,7 +6,7 @@
 
 #include "fuzz/fuzz_input.hpp"
 #include "fuzz/input_error_filter.hpp"
-#include "replay/input/trade_file.hpp"
+#include "replay/input/binary/trade_file.hpp"
 #include "unit/replay/input/temporary_file.hpp"
 
 namespace rankscan::replay {

@@ -1,6 +1,6 @@
 #include "replay/input/conversion.hpp"
 
-#include "replay/input/trade_file_writer.hpp"
+#include "replay/input/binary/trade_file_writer.hpp"
 
 namespace rankscan::replay {
 namespace {

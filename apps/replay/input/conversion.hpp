@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "replay/input/file.hpp"
-#include "replay/input/shard_writer.hpp"
+#include "replay/input/shards/shard_writer.hpp"
 #include "replay/input/trade_input.hpp"
 
 namespace rankscan::replay {

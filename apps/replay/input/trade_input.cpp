@@ -5,13 +5,13 @@
 #include <algorithm>
 #include <thread>
 
+#include "replay/input/binary/trade_file.hpp"
+#include "replay/input/binary/trade_file_writer.hpp"
 #include "replay/input/book_renumbering.hpp"
-#include "replay/input/chunk_reader.hpp"
-#include "replay/input/csv_reader.hpp"
+#include "replay/input/csv/chunk_reader.hpp"
+#include "replay/input/csv/csv_reader.hpp"
 #include "replay/input/input_error.hpp"
-#include "replay/input/shard_reader.hpp"
-#include "replay/input/trade_file.hpp"
-#include "replay/input/trade_file_writer.hpp"
+#include "replay/input/shards/shard_reader.hpp"
 
 namespace rankscan::replay {
 namespace {

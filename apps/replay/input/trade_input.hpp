@@ -10,7 +10,7 @@
 #include <string_view>
 #include <vector>
 
-#include "replay/input/csv_options.hpp"
+#include "replay/input/csv/csv_options.hpp"
 #include "replay/input/event_stream.hpp"
 
 namespace rankscan::replay {

@@ -1,4 +1,4 @@
-#include "replay/input/books_file.hpp"
+#include "replay/input/csv/books_file.hpp"
 
 #include <limits>
 

@@ -1,4 +1,4 @@
-#include "replay/input/chunk_reader.hpp"
+#include "replay/input/csv/chunk_reader.hpp"
 
 #include <gtest/gtest.h>
 

@@ -7,10 +7,10 @@
 
 #include <system_error>
 
-#include "replay/input/csv_tokenizer.hpp"
+#include "replay/input/binary/trade_file.hpp"
+#include "replay/input/binary/trade_file_writer.hpp"
+#include "replay/input/csv/csv_tokenizer.hpp"
 #include "replay/input/input_error.hpp"
-#include "replay/input/trade_file.hpp"
-#include "replay/input/trade_file_writer.hpp"
 #include "unit/replay/input/csv_conversion.hpp"
 
 namespace rankscan::replay {

@@ -8,9 +8,9 @@
 
 #include "base/rank_placement.hpp"
 #include "harness/subprocess.hpp"
+#include "replay/input/binary/trade_format.hpp"
 #include "replay/input/conversion.hpp"
-#include "replay/input/shard_reader.hpp"
-#include "replay/input/trade_format.hpp"
+#include "replay/input/shards/shard_reader.hpp"
 #include "unit/replay/input/csv_conversion.hpp"
 
 namespace rankscan::replay {

@@ -1,12 +1,12 @@
-#include "replay/input/trade_file.hpp"
+#include "replay/input/binary/trade_file.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <system_error>
 
+#include "replay/input/binary/trade_file_writer.hpp"
 #include "replay/input/input_error.hpp"
-#include "replay/input/trade_file_writer.hpp"
 #include "unit/replay/input/temporary_file.hpp"
 
 namespace rankscan::replay {

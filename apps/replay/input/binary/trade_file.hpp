@@ -1,0 +1,46 @@
+// Random access to a binary trade file, with bounded memory. docs/trade-files.md specifies the format.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <span>
+
+#include "replay/input/binary/event_buffer.hpp"
+#include "replay/input/binary/trade_format.hpp"
+#include "replay/input/event_stream.hpp"
+#include "replay/input/file.hpp"
+
+namespace rankscan::replay {
+
+class TradeFile final : public EventReader {
+ public:
+  // Checks the header, the file size and the symbol table. Each event is checked when it is read.
+  explicit TradeFile(const std::filesystem::path& path);
+
+  [[nodiscard]] const EventSummary& get_summary() const noexcept override { return summary_; }
+  void prepare_reads(const ReadPlan& plan) override;
+
+ private:
+  // A rank's part of a step may be a fraction of a page, but the parts of a host's ranks are adjacent. Those ranks take
+  // turns to request the host's whole part of a later step.
+  struct ReadAhead {
+    Partition partition;
+    std::uint64_t first_rank = 0;  // Of the host.
+    std::uint64_t local_rank_count = 1;
+    std::uint64_t distance_steps = 1;
+    std::uint64_t next_step = 0;  // That this rank requests.
+  };
+
+  [[nodiscard]] std::span<const Event> read_valid_range(EventRange range) override;
+  [[nodiscard]] TradeFileHeader read_header() const;
+  void prefetch_after(std::uint64_t event_index, ReadAhead& state) const;
+
+  File file_;
+  EventSummary summary_;
+  EventBuffer buffer_;
+  std::optional<ReadAhead> read_ahead_;
+};
+
+}  // namespace rankscan::replay

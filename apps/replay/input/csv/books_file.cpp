@@ -1,0 +1,224 @@
+#include "replay/input/csv/books_file.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <random>
+
+#include "replay/input/csv/chunk_reader.hpp"
+#include "replay/input/csv/csv_header.hpp"
+#include "replay/input/csv/csv_tokenizer.hpp"
+#include "replay/input/csv/number_reader.hpp"
+#include "replay/input/csv/symbol_table.hpp"
+#include "replay/input/event.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/input/text.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+constexpr std::string_view kHeader = "symbol,position,cash,fees";
+constexpr std::string_view kAccountHeader = "account,";
+
+std::size_t find_field(const CsvFields& names, std::string_view name) {
+  const auto entry = std::ranges::find(names, normalize_name(name), normalize_name);
+  return entry == names.end() ? kNoField : entry - names.begin();
+}
+
+std::size_t count_known_columns(const CsvFields& names) {
+  constexpr std::array kNames{"account", "symbol", "position", "cash", "fees"};
+  return std::ranges::count_if(kNames, [&](const char* name) { return find_field(names, name) != kNoField; });
+}
+
+class BookRowParser {
+ public:
+  BookRowParser(const TableStart& start, SymbolCase symbol_case, std::optional<char> decimal_separator)
+      : names_(start.fields),
+        account_field_(find_field(names_, "account")),
+        symbol_field_(find_field(names_, "symbol")),
+        numbers_(start.delimiter, decimal_separator),
+        symbols_(symbol_case) {
+    // Cash and fees may be left out, unless a column with another name might hold them.
+    const bool has_other_columns = names_.size() - std::ranges::count(names_, "") > count_known_columns(names_);
+    const auto require_column = [&](std::string_view name, bool is_required) {
+      const auto count = std::ranges::count(names_, normalize_name(name), normalize_name);
+      if (count > 1 || (count == 0 && is_required)) {
+        throw InputError(fmt::format("line {}: the header {} has {} columns named {}; expected [account,]{}",
+                                     start.line, quote_value(fmt::format("{}", fmt::join(names_, ", "))), count,
+                                     quote_value(name), kHeader));
+      }
+    };
+    require_column("symbol", true);
+    for (std::size_t index = 0; index < kStateSize; ++index) {
+      require_column(kStateNames[index], index == kPosition || has_other_columns);
+      value_fields_[index] = find_field(names_, kStateNames[index]);
+    }
+  }
+
+  void add_row(const CsvRow& row) {
+    if (std::ranges::equal(row.fields, names_, equals_ignoring_case)) {
+      return;
+    }
+    try {
+      add_book(row.fields);
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("line {}: {}", row.line, error.what()));
+    }
+    for (std::size_t index = 0; index < kStateSize; ++index) {
+      if (value_fields_[index] != kNoField) {
+        const auto read = index == kPosition ? &NumberReader::read_number<Int128> : &NumberReader::read_money<Int128>;
+        books_.back().state[index] =
+            (numbers_.*read)(row.fields[value_fields_[index]], kStateDecimals[index], kStateNames[index], row.line);
+      }
+    }
+  }
+
+  std::vector<NamedBook> finish() && {
+    numbers_.finish();
+    if (ends_with_totals()) {
+      throw InputError("the last row holds the totals of the others; remove it, or move it up if it is a book");
+    }
+    return std::move(books_);
+  }
+
+ private:
+  [[nodiscard]] bool ends_with_totals() const {
+    if (books_.size() < 2 || !is_total_label(split_book_name(books_.back().name).symbol)) {
+      return false;
+    }
+    // A spreadsheet rounds its sums.
+    double sum = 0;
+    double value = 0;
+    for (const NamedBook& book : books_) {
+      value = static_cast<double>(book.state[kPosition]) * kPriceScale + static_cast<double>(book.state[kCash]);
+      sum += &book == &books_.back() ? -value : value;
+    }
+    return std::abs(sum) < 1e-4 * std::abs(value);
+  }
+
+  void add_book(std::span<const std::string_view> fields) {
+    if (fields.size() != names_.size() || (names_.back().empty() && !fields.back().empty())) {
+      throw InputError(
+          fmt::format("the row has {} fields, but the header names {}; quote values that contain the delimiter",
+                      fields.size(), names_.size() - std::ranges::count(names_, "")));
+    }
+    const BookName name{account_field_ == kNoField ? "" : unescape_csv_text(fields[account_field_]),
+                        unescape_csv_text(fields[symbol_field_])};
+    if (!books_.empty() && name.account.empty() != split_book_name(books_.front().name).account.empty()) {
+      throw InputError("some rows have an account and others have none");
+    }
+    if (symbols_.find_or_add_book(name) != books_.size()) {
+      throw InputError(fmt::format("{} is in an earlier row too", describe_book(name)));
+    }
+    books_.push_back({symbols_.get_book_names().back()});
+  }
+
+  const CsvFields& names_;
+  std::size_t account_field_;
+  std::size_t symbol_field_;
+  std::array<std::size_t, kStateSize> value_fields_{};
+  NumberReader numbers_;
+  SymbolTable symbols_;
+  std::vector<NamedBook> books_;
+};
+
+// A pipe or a terminal is written directly.
+bool is_stream(const std::filesystem::path& path) {
+  return std::filesystem::is_fifo(path) || std::filesystem::is_character_file(path);
+}
+
+std::filesystem::path make_temporary_path(const std::filesystem::path& path) {
+  std::random_device random;
+  return fmt::format("{}.{:08x}{:08x}.tmp", path.string(), random(), random());
+}
+
+}  // namespace
+
+std::vector<NamedBook> read_books_file(const std::filesystem::path& path, SymbolCase symbol_case,
+                                       std::optional<char> decimal_separator) {
+  try {
+    ChunkReader chunks(path);
+    const std::optional<TableStart> start = find_table_start(chunks.peek_text(), count_known_columns);
+    if (!start) {
+      throw InputError(fmt::format("no header in the first {} lines; expected [account,]{}", kMaxHeaderLine, kHeader));
+    }
+    check_no_row_precedes(chunks.peek_text(), *start, "book", true, [&](const CsvFields& row) {
+      const std::size_t field = find_field(start->fields, "position");
+      return row.size() == start->fields.size() && field != kNoField && looks_like_number(row[field]) &&
+             !row.back().empty();
+    });
+    chunks.skip_bytes(start->offset);
+    // A closing file has decimal points, whatever the trade files of the same command have.
+    const bool is_closing_format = start->delimiter == ',' && decimal_separator == ',';
+    BookRowParser parser(*start, symbol_case, is_closing_format ? std::nullopt : decimal_separator);
+    CsvTokenizer tokenizer(start->delimiter, start->line, [&](const CsvRow& row) { parser.add_row(row); });
+    while (!chunks.peek_text().empty()) {
+      tokenizer.parse_text(chunks.take_chunk());
+    }
+    tokenizer.finish();
+    return std::move(parser).finish();
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", path.string(), error.what()));
+  }
+}
+
+std::string format_books_file(std::span<const NamedBook> books) {
+  const bool has_accounts = !books.empty() && !split_book_name(books.front().name).account.empty();
+  std::string text = fmt::format("{}{}\n", has_accounts ? kAccountHeader : "", kHeader);
+  for (const NamedBook& book : books) {
+    const BookName name = split_book_name(book.name);
+    if (has_accounts) {
+      text += format_csv_text(name.account) + ',';
+    }
+    text += format_csv_text(name.symbol);
+    for (std::size_t index = 0; index < kStateSize; ++index) {
+      text += ',';
+      append_decimal(text, book.state[index], kStateDecimals[index]);
+    }
+    text += '\n';
+  }
+  return text;
+}
+
+void check_books_file_destination(const std::filesystem::path& path) {
+  if (is_stream(path)) {
+    return;
+  }
+  if (std::filesystem::exists(path)) {
+    std::string start(kAccountHeader.size() + kHeader.size(), '\0');
+    start.resize(File::open_for_reading(path).read_at(0, std::as_writable_bytes(std::span(start))));
+    if (!start.empty() && start.find(kHeader) == std::string::npos) {
+      throw InputError(fmt::format("{} exists and is not a closing file, so it is not replaced", path.string()));
+    }
+  }
+  const std::filesystem::path temporary_path = make_temporary_path(std::filesystem::weakly_canonical(path));
+  std::ignore = File::create_new(temporary_path);
+  std::filesystem::remove(temporary_path);
+}
+
+void write_books_file(const std::filesystem::path& path, std::span<const NamedBook> books) {
+  const std::string text = format_books_file(books);
+  if (is_stream(path)) {
+    File::open_stream(path).write_next(std::as_bytes(std::span(text)));
+    return;
+  }
+  const std::filesystem::path target_path = std::filesystem::weakly_canonical(path);
+  const std::filesystem::path temporary_path = make_temporary_path(target_path);
+  File file = File::create_new(temporary_path);
+  try {
+    if (std::filesystem::exists(target_path)) {
+      std::filesystem::permissions(temporary_path, std::filesystem::status(target_path).permissions());
+    }
+    file.write_next(std::as_bytes(std::span(text)));
+    file.sync();
+    std::filesystem::rename(temporary_path, target_path);
+  } catch (...) {
+    std::error_code ignored;
+    std::filesystem::remove(temporary_path, ignored);
+    throw;
+  }
+  sync_parent_directory(target_path);
+}
+
+}  // namespace rankscan::replay

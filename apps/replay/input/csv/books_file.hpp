@@ -1,0 +1,40 @@
+// The CSV file of --opening and --closing: one row for each book. Throws InputError or std::system_error.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "rankscan/affine.hpp"
+#include "replay/input/csv/csv_options.hpp"
+#include "replay/input/event.hpp"
+
+namespace rankscan::replay {
+
+// In the order of AffineState.
+inline constexpr std::array<const char*, kStateSize> kStateNames{"position", "cash", "fees"};
+inline constexpr std::array<int, kStateSize> kStateDecimals{kQuantityDecimals, kMoneyDecimals, kMoneyDecimals};
+
+struct NamedBook {
+  std::string name;  // See book_name.hpp.
+  AffineState state{};
+
+  friend bool operator==(const NamedBook&, const NamedBook&) = default;
+};
+
+// The names are distinct. The formatting may vary as that of a trade file may.
+[[nodiscard]] std::vector<NamedBook> read_books_file(const std::filesystem::path& path,
+                                                     SymbolCase symbol_case = SymbolCase::kDistinct,
+                                                     std::optional<char> decimal_separator = std::nullopt);
+
+[[nodiscard]] std::string format_books_file(std::span<const NamedBook> books);
+
+// Fails unless write_books_file can create `path`, or would replace only an empty file or another file of books.
+void check_books_file_destination(const std::filesystem::path& path);
+
+// Replaces a regular file atomically and durably, so several hosts may write the same path.
+void write_books_file(const std::filesystem::path& path, std::span<const NamedBook> books);
+
+}  // namespace rankscan::replay

@@ -1,0 +1,63 @@
+// Decides what each column of a CSV file means. A column is taken by its name only if no other column could be meant.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "replay/input/csv/csv_options.hpp"
+
+namespace rankscan::replay {
+
+using CsvFields = std::vector<std::string>;
+
+inline constexpr std::size_t kNoField = SIZE_MAX;
+
+enum Column : std::size_t { kSymbolColumn, kSideColumn, kQuantityColumn, kPriceColumn, kColumnCount };
+
+struct FieldFilter {
+  std::size_t field = 0;
+  std::vector<std::string> included_values;  // Empty for all.
+  std::vector<std::string> excluded_values;
+};
+
+// A field is the index of a column in a row, or kNoField.
+struct CsvColumns {
+  CsvFields names;                                 // In a file without a header, the column numbers.
+  std::array<std::size_t, kColumnCount> fields{};  // Without a side field, the sign of the quantity is the side.
+  std::size_t account_field = kNoField;
+  std::size_t date_field = kNoField;
+  std::size_t time_field = kNoField;
+  std::vector<FieldFilter> filters;
+
+  // These do not enter an event, but can show that the four columns alone give wrong books.
+  std::vector<std::size_t> owner_fields;     // An account that is not selected. One value for each book.
+  std::vector<std::size_t> currency_fields;  // One value for each book.
+  std::vector<std::size_t> status_fields;    // Must say that the row was executed.
+  std::size_t multiplier_field = kNoField;   // Must be 1.
+  std::size_t total_field = kNoField;        // May hold the payment of a dividend whose price is 0.
+
+  [[nodiscard]] bool has_times() const noexcept { return date_field != kNoField || time_field != kNoField; }
+};
+
+// The number of the four event columns that `row` names, if it is the header.
+[[nodiscard]] std::size_t count_named_columns(const CsvFields& row, const CsvOptions& options);
+
+// The greatest column number in `options` if they select all event columns by number, and otherwise 0.
+[[nodiscard]] std::size_t get_greatest_column_number(const CsvOptions& options);
+
+// Whether the columns that `options` select by number have names in `row`, and not the values of an event.
+[[nodiscard]] bool is_header_row(const CsvFields& row, const CsvOptions& options);
+
+// `sample_rows` are the first rows after the header, each with names.size() fields.
+// Throws InputError if a column is missing or ambiguous.
+[[nodiscard]] CsvColumns resolve_columns(const CsvFields& names, std::span<const CsvFields> sample_rows,
+                                         const CsvOptions& options);
+
+// One line for the user, such as: symbol = "Ticker", side = "B/S", quantity = "Qty", price = "Px"; not used: "Note"
+[[nodiscard]] std::string describe_columns(const CsvColumns& columns);
+
+}  // namespace rankscan::replay

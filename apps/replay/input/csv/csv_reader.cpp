@@ -1,0 +1,119 @@
+#include "replay/input/csv/csv_reader.hpp"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "replay/input/input_error.hpp"
+#include "replay/input/text.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+std::vector<std::string> quote_time_columns(const CsvColumns& columns) {
+  std::vector<std::string> names;
+  for (const std::size_t field : {columns.date_field, columns.time_field}) {
+    if (field != kNoField) {
+      names.push_back(quote_value(columns.names[field]));
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+CsvReader::CsvReader(const std::string& file_name, const CsvHeader& header, const CsvOptions& options,
+                     InputContext& context, EventSink sink, std::size_t thread_count)
+    : header_(header),
+      context_(context),
+      sink_(std::move(sink)),
+      thread_count_(thread_count),
+      parser_(header, options, context.currency_sign),
+      tokenizer_(header.start.delimiter, header.start.line, [this](const CsvRow& row) { add_row(row); }) {
+  context.time_order.begin_file(file_name,
+                                fmt::format("column {}", fmt::join(quote_time_columns(header.columns), " with ")));
+}
+
+void CsvReader::add_row(const CsvRow& row) {
+  if (const std::optional<ParsedRow> parsed = parser_.parse_row(row, context_.symbols)) {
+    context_.time_order.check_row(parsed->event.book, parsed->time, row.line);
+    sink_({&parsed->event, 1});
+  }
+}
+
+void CsvReader::add_chunk(std::string text) {
+  // The first chunk usually settles all conventions.
+  if (std::exchange(is_first_chunk_, false) || thread_count_ <= 1) {
+    tokenizer_.parse_text(text);
+    return;
+  }
+  if (pending_chunks_.size() == thread_count_) {
+    retire_oldest_chunk();
+  }
+  PendingChunk& chunk = pending_chunks_.emplace_back(PendingChunk{.text = std::move(text)});
+  chunk.result = std::async(std::launch::async, &parse_speculatively, std::string_view(chunk.text), std::cref(header_),
+                            parser_, context_.symbols.get_symbol_case());
+}
+
+std::uint64_t CsvReader::finish() {
+  while (!pending_chunks_.empty()) {
+    retire_oldest_chunk();
+  }
+  tokenizer_.finish();
+  parser_.finish();
+  context_.time_order.finish_file();
+  context_.currency_sign = parser_.get_currency_sign();
+  return filtered_row_count_ + parser_.get_filtered_row_count();
+}
+
+std::optional<CsvReader::SpeculativeResult> CsvReader::parse_speculatively(std::string_view text,
+                                                                           const CsvHeader& header, RowParser parser,
+                                                                           SymbolCase symbol_case) {
+  const std::size_t initial_revision = parser.get_revision();
+  const std::uint64_t initial_filtered_row_count = parser.get_filtered_row_count();
+  const bool has_times = header.columns.has_times();
+  SpeculativeResult result{.symbols = SymbolTable(symbol_case)};
+  CsvTokenizer tokenizer(header.start.delimiter, 0, [&](const CsvRow& row) {
+    if (const std::optional<ParsedRow> parsed = parser.parse_row(row, result.symbols)) {
+      result.events.push_back(parsed->event);
+      if (has_times) {
+        result.times.emplace_back(parsed->time, row.line);
+      }
+    }
+  });
+  try {
+    tokenizer.parse_text(text);
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+  if (!tokenizer.is_between_rows() || parser.get_revision() != initial_revision) {
+    return std::nullopt;
+  }
+  result.line_count = tokenizer.get_line();
+  result.filtered_row_count = parser.get_filtered_row_count() - initial_filtered_row_count;
+  return result;
+}
+
+void CsvReader::retire_oldest_chunk() {
+  PendingChunk& chunk = pending_chunks_.front();
+  std::optional<SpeculativeResult> result = chunk.result.get();
+  const auto books =
+      result && tokenizer_.is_line_start(chunk.text) ? context_.symbols.merge_table(result->symbols) : std::nullopt;
+  if (books) {
+    for (Event& event : result->events) {
+      event.book = (*books)[event.book];
+    }
+    for (std::size_t index = 0; index < result->times.size(); ++index) {
+      const auto& [time, line] = result->times[index];
+      context_.time_order.check_row(result->events[index].book, time, tokenizer_.get_line() + line);
+    }
+    sink_(result->events);
+    filtered_row_count_ += result->filtered_row_count;
+    tokenizer_.skip_rows(chunk.text, result->line_count);
+  } else {
+    tokenizer_.parse_text(chunk.text);
+  }
+  pending_chunks_.pop_front();
+}
+
+}  // namespace rankscan::replay

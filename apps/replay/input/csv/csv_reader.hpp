@@ -1,0 +1,73 @@
+// Parses the chunks of a CSV file on several threads, with exactly the result and the errors of a sequential parse.
+//
+// A thread parses its chunk with a parser and a symbol table of its own. Its events are renumbered and used only if
+// the chunk turns out to begin and end between rows, and that parser neither failed nor settled a convention of the
+// file. Any other chunk is parsed again in order.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <future>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replay/input/csv/csv_header.hpp"
+#include "replay/input/csv/csv_tokenizer.hpp"
+#include "replay/input/csv/row_parser.hpp"
+#include "replay/input/csv/time_order.hpp"
+#include "replay/input/event_stream.hpp"
+
+namespace rankscan::replay {
+
+// What carries over from one file of an input to the next.
+struct InputContext {
+  explicit InputContext(const CsvOptions& options) : symbols(options.symbol_case), time_order(options.row_order) {}
+
+  SymbolTable symbols;
+  TimeOrderChecker time_order;
+  std::string_view currency_sign;
+};
+
+class CsvReader {
+ public:
+  // `header` and `context` outlive the reader. Up to `thread_count` chunks are in memory at once.
+  CsvReader(const std::string& file_name, const CsvHeader& header, const CsvOptions& options, InputContext& context,
+            EventSink sink, std::size_t thread_count);
+
+  // The first chunk begins with the table's first row. A chunk may end anywhere, but is fastest if it ends after a row.
+  void add_chunk(std::string text);
+  // Passes the remaining events to the sink. Returns the number of rows that the filters removed.
+  std::uint64_t finish();
+
+ private:
+  struct SpeculativeResult {
+    SymbolTable symbols;
+    std::vector<Event> events;                             // Their books are indices into `symbols`.
+    std::vector<std::pair<RowTime, std::uint64_t>> times;  // With the line in the chunk. Empty without a time column.
+    std::uint64_t line_count = 0;
+    std::uint64_t filtered_row_count = 0;
+  };
+  struct PendingChunk {
+    std::string text;
+    std::future<std::optional<SpeculativeResult>> result;  // Destroyed first, which joins the thread that reads `text`.
+  };
+
+  static std::optional<SpeculativeResult> parse_speculatively(std::string_view text, const CsvHeader& header,
+                                                              RowParser parser, SymbolCase symbol_case);
+  void add_row(const CsvRow& row);
+  void retire_oldest_chunk();
+
+  const CsvHeader& header_;
+  InputContext& context_;
+  EventSink sink_;
+  std::size_t thread_count_;
+  RowParser parser_;
+  CsvTokenizer tokenizer_;
+  bool is_first_chunk_ = true;
+  std::uint64_t filtered_row_count_ = 0;  // Of the chunks that parser_ has not seen.
+  std::deque<PendingChunk> pending_chunks_;
+};
+
+}  // namespace rankscan::replay

@@ -1,0 +1,56 @@
+// Numbers books in order of first appearance.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "replay/input/book_name.hpp"
+#include "replay/input/csv/csv_options.hpp"
+
+namespace rankscan::replay {
+
+// A value that all rows of a book must share.
+enum class BookProperty : std::uint8_t { kOwner, kCurrency };
+
+// Its methods throw InputError, without a line number.
+class SymbolTable {
+ public:
+  explicit SymbolTable(SymbolCase symbol_case) : symbol_case_(symbol_case) {}
+
+  // Returns the book index.
+  [[nodiscard]] std::uint32_t find_or_add_book(const BookName& name) { return find_or_add_book(name, std::nullopt); }
+  // Returns the index of each of `names`. They are distinct books even if they look alike, because an
+  // option has settled that when they were stored.
+  [[nodiscard]] std::vector<std::uint32_t> add_stored_books(const std::vector<std::string>& names);
+  // Records the first value of `column` for `book`, and fails if a later one differs.
+  void check_property(std::uint32_t book, BookProperty property, std::string_view column, std::string_view value);
+  // Adds the books and properties of `other`, and returns the index here of each of its books. Returns nullopt on a
+  // conflict; adding the same rows one by one then throws the error.
+  [[nodiscard]] std::optional<std::vector<std::uint32_t>> merge_table(const SymbolTable& other);
+
+  [[nodiscard]] const std::vector<std::string>& get_book_names() const noexcept { return names_; }
+  [[nodiscard]] SymbolCase get_symbol_case() const noexcept { return symbol_case_; }
+
+ private:
+  struct PropertyColumn {
+    BookProperty property;
+    std::string name;
+    std::vector<std::string> values;  // Of each book. Empty until a row has had one.
+  };
+
+  // A stored name may look like those of the books from `first_stored_book` on.
+  std::uint32_t find_or_add_book(const BookName& name, std::optional<std::size_t> first_stored_book);
+
+  SymbolCase symbol_case_;
+  std::vector<std::string> names_;
+  std::unordered_map<std::string, std::uint32_t> books_;
+  std::unordered_map<std::string, std::uint32_t> books_by_spelling_;  // Finds names that look alike.
+  std::vector<PropertyColumn> property_columns_;
+  std::string key_;  // Reused, so that a lookup does not allocate.
+};
+
+}  // namespace rankscan::replay
