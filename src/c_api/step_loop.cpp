@@ -4,7 +4,6 @@
 #include <memory>
 #include <stdexcept>
 
-#include "base/aligned_buffer.hpp"
 #include "c_api/handles.hpp"
 #include "rankscan/step_program.hpp"
 
@@ -17,8 +16,13 @@ struct rankscan_step_output {
 namespace rankscan::c_api {
 namespace {
 
-// Of the parameters and the carry that the callbacks get.
-constexpr std::size_t kCallbackAlignment = 64;
+struct alignas(64) CacheLine {
+  std::byte bytes[64];
+};
+
+std::unique_ptr<CacheLine[]> allocate_aligned(std::size_t byte_count) {
+  return std::make_unique<CacheLine[]>(byte_count / sizeof(CacheLine) + 1);
+}
 
 void throw_if_error(const char* error_message) {
   if (error_message != nullptr) throw std::runtime_error(error_message);
@@ -37,7 +41,7 @@ class CallbackProgram final : public StepProgram {
 
   Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry,
                             const Parameters& candidate) override {
-    if (scratch_ == nullptr) scratch_ = allocate_aligned(loop_.parameter_bytes, kCallbackAlignment);
+    if (scratch_ == nullptr) scratch_ = allocate_aligned(loop_.parameter_bytes);
     std::memset(scratch_.get(), 0, loop_.parameter_bytes);
     if (loop_.get_parameters != nullptr) {
       throw_if_error(loop_.get_parameters(loop_.context, step, carry.data(), scratch_.get()));
@@ -65,7 +69,7 @@ class CallbackProgram final : public StepProgram {
 
  private:
   const rankscan_step_loop& loop_;
-  std::shared_ptr<std::byte> scratch_;  // Reused for as long as the parameters equal the candidate.
+  std::shared_ptr<CacheLine[]> scratch_;  // Reused for as long as the parameters equal the candidate.
 };
 
 void require_pointer(bool is_present, const char* parameter_name) {
@@ -130,7 +134,7 @@ StepLoopOptions convert_loop_options(const rankscan_step_loop& loop) {
     if (loop.on_finish == nullptr) return;
     const rankscan_step_loop_summary converted = convert_summary(summary);
     // The loop's snapshot lacks the alignment of an element such as rankscan_affine_map.
-    const auto aligned_carry = allocate_aligned(carry.size(), kCallbackAlignment);
+    const auto aligned_carry = allocate_aligned(carry.size());
     std::memcpy(aligned_carry.get(), carry.data(), carry.size());
     throw_if_collective_error(loop.on_finish(loop.context, &converted, aligned_carry.get()));
   };

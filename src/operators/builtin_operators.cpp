@@ -169,7 +169,7 @@ std::optional<OperatorView> find_builtin_kernel(BuiltinOperator kind, DataType t
 namespace rankscan {
 
 std::optional<OperatorView> find_builtin_operator(BuiltinOperator kind, DataType type) noexcept {
-  static const operators::InstructionSet instruction_set = operators::detect_instruction_set();
+  static const InstructionSet instruction_set = detect_instruction_set();
   return operators::find_builtin_kernel(kind, type, instruction_set);
 }
 
