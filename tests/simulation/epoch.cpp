@@ -9,27 +9,26 @@
 namespace rankscan::simulation {
 
 History run_epoch(const Job& job, const EpochScript& script) {
-  Epoch epoch(job, script);
-  epoch.run();
+  constexpr int kTimeoutsPerEpoch = 60;  // Far beyond all pauses and timeouts together.
+  Epoch epoch(job, script, [](Epoch& owner, int rank) { return std::make_unique<RankProcess>(owner, rank); });
+  epoch.run(kTimeoutsPerEpoch);
   return std::move(epoch.history);
 }
 
-Epoch::Epoch(const Job& epoch_job, const EpochScript& epoch_script)
+Epoch::Epoch(const Job& epoch_job, const EpochScript& epoch_script, const RankFactory& create_rank)
     : job(epoch_job), script(epoch_script), random(script.seed), network(job, script, scheduler, random) {
   history.ranks.assign(job.get_rank_count(), {.calls = std::vector<CallRecord>(job.calls.size())});
   for (int host = 0; host < job.config.settings.host_count; ++host) {
     agents_.push_back(std::make_unique<AgentProcess>(*this, host));
   }
-  for (int rank = 0; rank < job.get_rank_count(); ++rank) ranks_.push_back(std::make_unique<RankProcess>(*this, rank));
+  for (int rank = 0; rank < job.get_rank_count(); ++rank) ranks_.push_back(create_rank(*this, rank));
 }
 
 Epoch::~Epoch() = default;
 
-void Epoch::run() {
-  // Far beyond all pauses and timeouts together; a rank that is still waiting then has hung.
-  constexpr Nanoseconds kTimeoutsPerEpoch = 60;
+void Epoch::run(int timeout_count) {
   for (const auto& rank : ranks_) scheduler.schedule_turn(*rank, kMillisecond + random.draw_index(100) * kMicrosecond);
-  scheduler.run(kTimeoutsPerEpoch * job.config.settings.timeout_ns);
+  scheduler.run(timeout_count * job.config.settings.timeout_ns);
 }
 
 void Epoch::pass_boundary(SimulatedProcess& process) {

@@ -12,19 +12,22 @@
 namespace rankscan::simulation {
 
 class AgentProcess;
-class RankProcess;
+class EngineProcess;
 class SimulatedProcess;
 
 History run_epoch(const Job& job, const EpochScript& script);
 
 class Epoch {
  public:
-  Epoch(const Job& epoch_job, const EpochScript& epoch_script);
+  using RankFactory = std::function<std::unique_ptr<EngineProcess>(Epoch& epoch, int rank)>;
+
+  Epoch(const Job& epoch_job, const EpochScript& epoch_script, const RankFactory& create_rank);
   Epoch(const Epoch&) = delete;
   Epoch& operator=(const Epoch&) = delete;
   ~Epoch();
 
-  void run();
+  // A rank that still runs after `timeout_count` timeouts has hung.
+  void run(int timeout_count);
   // Injects the faults that are due, and returns once `process` runs again.
   void pass_boundary(SimulatedProcess& process);
   void wait_on_word(const std::atomic<std::uint32_t>& word, Process& process, std::uint32_t chain_mask);
@@ -56,7 +59,7 @@ class Epoch {
   void pause_rank(int rank, Nanoseconds duration_ns);
 
   std::vector<std::unique_ptr<AgentProcess>> agents_;
-  std::vector<std::unique_ptr<RankProcess>> ranks_;
+  std::vector<std::unique_ptr<EngineProcess>> ranks_;
   std::map<int, Nanoseconds> stop_end_times_;  // By rank.
   std::map<const void*, std::vector<Waiter>> word_waiters_;
   std::size_t first_running_rank_ = 0;

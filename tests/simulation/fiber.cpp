@@ -1,5 +1,7 @@
 #include "simulation/fiber.hpp"
 
+#include <cxxabi.h>
+
 #include <utility>
 
 // Null without AddressSanitizer, which must be told of each stack switch to unwind exceptions correctly.
@@ -29,7 +31,8 @@ void finish_switch(void* fake_stack, const void** previous_stack, std::size_t* p
 
 }  // namespace
 
-Fiber::Fiber(std::function<void()> body) : body_(std::move(body)), stack_(new std::byte[kStackBytes]) {
+Fiber::Fiber(std::function<void()> body)
+    : body_(std::move(body)), stack_(new std::byte[kStackBytes]), resumed_stack_bytes_(kStackBytes) {
   getcontext(&context_);
   context_.uc_stack.ss_sp = stack_.get();
   context_.uc_stack.ss_size = kStackBytes;
@@ -39,9 +42,12 @@ Fiber::Fiber(std::function<void()> body) : body_(std::move(body)), stack_(new st
 void Fiber::resume() {
   resumed_fiber = this;
   void* fake_stack = nullptr;
-  start_switch(&fake_stack, stack_.get(), kStackBytes);
+  auto& thread_exceptions = *reinterpret_cast<ExceptionState*>(abi::__cxa_get_globals());
+  std::swap(thread_exceptions, exceptions_);
+  start_switch(&fake_stack, resumed_stack_, resumed_stack_bytes_);
   swapcontext(&caller_context_, &context_);
-  finish_switch(fake_stack, nullptr, nullptr);
+  finish_switch(fake_stack, &resumed_stack_, &resumed_stack_bytes_);
+  std::swap(thread_exceptions, exceptions_);
 }
 
 void Fiber::yield() {

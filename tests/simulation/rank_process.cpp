@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "simulation/agent_process.hpp"
-#include "system/polling.hpp"
 
 namespace rankscan::simulation {
 namespace {
@@ -28,25 +27,14 @@ Vector copy_elements(Bytes bytes) {
 }  // namespace
 
 RankProcess::RankProcess(Epoch& epoch, int rank)
-    : SimulatedProcess(epoch, epoch.job.find_host(rank), rank,
-                       plan::Topology{epoch.job.config.endpoints}.find_endpoint(rank)),
+    : EngineProcess(epoch, rank),
       history_(epoch.history.ranks[rank]),
       engine_(epoch.get_agent(get_host()).get_region(), rank, *this, *this, history_.statistics),
       calls_(epoch.job.calls.size()) {}
 
-void RankProcess::request_interrupt() {
-  is_interrupt_requested_ = true;
-  get_epoch().scheduler.schedule_turn(*this, 0);
-}
-
-void RankProcess::notify_agent() { get_epoch().get_agent(get_host()).post_cause({}); }
-
 void RankProcess::run_turn() {
   Epoch& epoch = get_epoch();
-  if (const protocol::Blocker blocker = std::exchange(sleep_blocker_, {}); blocker.chain_mask != 0) {
-    epoch.cancel_wait(blocker.word->value, *this);
-    if (blocker.word->value.load() != sleep_value_) wake_chain(blocker.word->value, blocker.chain_mask);
-  }
+  end_sleep();
   while (action_index_ < epoch.job.actions.size()) {
     const Action& action = epoch.job.actions[action_index_];
     if (action.call >= epoch.script.first_call && !execute_action(action)) return;
@@ -68,7 +56,7 @@ bool RankProcess::execute_action(const Action& action) {
   wait_start_time_ = start_time;
   auto goal = action.kind == ActionKind::kWait ? protocol::Goal::kOutcome : protocol::Goal::kValue;
   if (action.kind == ActionKind::kStart) goal = protocol::Goal::kInputWritten;
-  if (!poll_or_sleep(calls_[action.call].pending, goal) || get_epoch().scheduler.is_stopping()) return false;
+  if (!poll_or_sleep(engine_, calls_[action.call].pending, goal) || get_epoch().scheduler.is_stopping()) return false;
   wait_start_time_.reset();
   CallRecord& record = history_.calls[action.call];
   record.longest_wait_ns = std::max(record.longest_wait_ns, get_running_time() - start_time);
@@ -125,32 +113,6 @@ void RankProcess::start_batch(CallState& state, Call call) {
     std::memcpy(slot.data(), state.input.data(), slot.size());
   };
   engine_.start(state.pending, call, {state.spec.batch_concurrency, &state.write_input});
-}
-
-// The same sequence as runtime::RankEpoch::wait_until, so that a lost wake-up shows as a slow call.
-bool RankProcess::poll_or_sleep(protocol::PendingCall& pending, protocol::Goal goal) {
-  Epoch& epoch = get_epoch();
-  if (engine_.poll(pending, goal)) return true;
-  const protocol::Blocker blocker = engine_.get_blocker();
-  if (std::exchange(is_interrupt_requested_, false)) engine_.interrupt(pending, get_time());
-  // Each turn takes some time, so that a busy wait ends in a timeout and not in a hung simulator.
-  const Nanoseconds retry_time = get_time() + kMicrosecond;
-  Nanoseconds wake_time = std::max(engine_.run_timers(pending, get_time()), retry_time);
-  const std::uint64_t progress_count = engine_.get_progress_count();
-  if (blocker.word == nullptr) {
-    wait_until_readable();
-  } else {
-    pass_boundary();
-    const std::uint32_t expected = blocker.word->arm();
-    if (engine_.poll(pending, goal)) return true;
-    const bool is_unchanged = engine_.get_progress_count() == progress_count && engine_.get_blocker() == blocker;
-    if (!is_unchanged || blocker.word->value.load() != expected) wake_time = retry_time;
-    epoch.wait_on_word(blocker.word->value, *this, blocker.chain_mask);
-    sleep_blocker_ = blocker;
-    sleep_value_ = expected;
-  }
-  epoch.scheduler.schedule_turn(*this, is_interrupt_requested_ ? retry_time : wake_time);
-  return false;
 }
 
 void RankProcess::record_provisional_value(int index) {

@@ -1,23 +1,18 @@
-// A rank: it executes the job's actions on the production RankEngine, and sleeps as the runtime does.
+// A rank that executes the job's actions, and records their results.
 #pragma once
 
 #include <map>
 #include <vector>
 
-#include "protocol/engine/rank_engine.hpp"
-#include "simulation/simulated_process.hpp"
+#include "simulation/engine_process.hpp"
 
 namespace rankscan::simulation {
 
-class RankProcess final : public SimulatedProcess {
+class RankProcess final : public EngineProcess {
  public:
   RankProcess(Epoch& epoch, int rank);
 
-  // As if the idle callback returned false in the rank's current or next wait.
-  void request_interrupt();
-
   void run_turn() override;
-  void notify_agent() override;
 
  private:
   struct CallState {
@@ -36,7 +31,6 @@ class RankProcess final : public SimulatedProcess {
   bool execute_action(const Action& action);
   void start_call(int index);
   void start_batch(CallState& state, Call call);
-  bool poll_or_sleep(protocol::PendingCall& pending, protocol::Goal goal);
   void record_provisional_value(int index);
   void record_viewed_values();
   void record_outcome(int index);
@@ -50,9 +44,6 @@ class RankProcess final : public SimulatedProcess {
   std::map<int, Provisional> views_;
   std::size_t action_index_ = 0;
   std::optional<Nanoseconds> wait_start_time_;
-  protocol::Blocker sleep_blocker_;  // Without a word unless the rank sleeps on one, expecting this value.
-  std::uint32_t sleep_value_ = 0;
-  bool is_interrupt_requested_ = false;
 };
 
 }  // namespace rankscan::simulation

@@ -28,6 +28,7 @@ void Scheduler::suspend_if_paused(Process& process) {
   schedule_turn(process, now_);
   process.fiber_ = running_fiber_;
   running_fiber_->yield();
+  process.on_resume();
 }
 
 void Scheduler::begin_turn(Process& process) {

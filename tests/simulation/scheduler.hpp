@@ -22,6 +22,8 @@ class Process {
   virtual ~Process() = default;
   // Runs until the process would block. It schedules its own next turn.
   virtual void run_turn() = 0;
+  // A suspended turn continues.
+  virtual void on_resume() {}
 
   [[nodiscard]] bool is_dead() const { return paused_until_ == kNever; }
   [[nodiscard]] bool is_paused(Nanoseconds now) const { return paused_until_ > now; }

@@ -1,0 +1,202 @@
+#include "generated_loop/program.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <stdexcept>
+
+#include "rankscan/step_program.hpp"
+#include "simulation/random.hpp"
+
+namespace rankscan::generated {
+namespace {
+
+using simulation::Random;
+
+constexpr std::int64_t kMaxInputSum = 100;
+
+template <typename... Words>
+std::uint64_t hash_words(Words... words) {
+  std::uint64_t hash = sizeof...(words);
+  ((hash = simulation::mix_bits(hash * 3 + static_cast<std::uint64_t>(words))), ...);
+  return hash;
+}
+
+RangeValue combine_unchecked(const RangeValue& lower, const RangeValue& upper, bool is_exact) {
+  if (lower.begin == lower.end) return upper;
+  if (upper.begin == upper.end) return lower;
+  return {.begin = lower.begin,
+          .end = upper.end,
+          .scale = upper.scale * lower.scale,
+          .offset = upper.scale * lower.offset + upper.offset,
+          .sum = lower.sum + upper.sum,
+          .tree_hash = is_exact ? 0 : hash_words(lower.tree_hash, upper.tree_hash)};
+}
+
+StepInterval draw_interval(Random& random, std::uint64_t step_count, std::uint64_t length) {
+  const std::uint64_t begin = random.draw_between(step_count / 3, step_count);
+  return {begin, begin + length};
+}
+
+void draw_failures(Random& random, LoopSpec& spec) {
+  const std::uint64_t input_count = spec.step_count * spec.rank_count;
+  spec.fails_when_mispredicted = random.draw_percent(40);
+  if (random.draw_percent(25)) {
+    spec.operand_failure_period = 1 + input_count * spec.element_count / random.draw_one_of({1, 4, 30});
+  }
+  if (random.draw_percent(25)) {
+    // About the extreme of a random walk of that length, so that partial sums often exceed it where no state does.
+    const double deviation = std::sqrt(static_cast<double>(input_count));
+    spec.max_sum = kMaxInputSum + std::llround(deviation * random.draw_between(20, 150));
+  }
+  if (spec.step_count > 0 && random.draw_percent(12)) {
+    spec.failure = {random.draw_between<std::uint64_t>(0, spec.step_count - 1),
+                    random.draw_one_of({Function::kGetParameters, Function::kFold, Function::kApply}),
+                    random.draw_index(spec.rank_count)};
+  }
+}
+
+LoopSpec draw_loop(Random& random, int rank_count) {
+  LoopSpec spec{.seed = random.draw_bits(),
+                .rank_count = rank_count,
+                .step_count = random.draw_between<std::uint64_t>(0, random.draw_one_of({3, 12, 60, 400})),
+                .element_count = random.draw_one_of<std::size_t>({1, 1, 2, 3, 9, 30}),
+                .window = random.draw_one_of<std::uint64_t>({kAutoWindow, kAutoWindow, kAutoWindow, 1, 2, 7, 64}),
+                .is_blocking = random.draw_percent(20),
+                .is_exact = random.draw_percent(65),
+                .touched_percent = random.draw_one_of<std::uint64_t>({100, 100, 30, 3}),
+                .change_percent = random.draw_one_of<std::uint64_t>({0, 0, 2, 10, 50, 100}),
+                .has_feedback = random.draw_percent(50)};
+  draw_failures(random, spec);
+  if (random.draw_percent(20)) {
+    spec.costly_steps = draw_interval(random, spec.step_count, 60);
+    spec.costly_function = random.draw_one_of({Function::kFold, Function::kApply});
+    if (random.draw_percent(50)) spec.costly_rank = random.draw_index(rank_count);
+  }
+  if (random.draw_percent(20)) spec.long_output_steps = draw_interval(random, spec.step_count, 20);
+  return spec;
+}
+
+ExpectedLoop run_sequentially(const LoopSpec& spec, std::uint64_t previous_digest) {
+  ExpectedLoop loop{.spec = spec};
+  std::vector<RangeValue> state = spec.make_initial(previous_digest);
+  for (std::uint64_t step = 0; step < spec.step_count; ++step) {
+    const std::uint64_t parameters = loop.parameters.emplace_back(spec.get_parameters(state));
+    bool has_failed = spec.failure && spec.failure->step == step;
+    for (int rank = 0; rank < spec.rank_count; ++rank) {
+      loop.digest += loop.state_hashes.emplace_back(hash_state(state, parameters));
+      std::vector<RangeValue> input(state.size());
+      spec.fold_input(step, rank, parameters, input);
+      for (std::size_t index = 0; index < state.size(); ++index) {
+        state[index] = combine_unchecked(state[index], input[index], true);
+        has_failed = has_failed || std::abs(state[index].sum) > spec.max_sum;
+      }
+    }
+    if (has_failed && !loop.failed_step) loop.failed_step = step;
+  }
+  loop.carry_hash = hash_state(state);
+  return loop;
+}
+
+}  // namespace
+
+bool LoopSpec::has_failure(std::uint64_t step, Function function, int rank) const {
+  return failure && failure->step == step && failure->function == function &&
+         (failure->rank == rank || function == Function::kGetParameters);
+}
+
+RangeValue LoopSpec::combine_values(const RangeValue& lower, const RangeValue& upper) const {
+  const RangeValue result = combine_unchecked(lower, upper, is_exact);
+  if (std::abs(result.sum) > max_sum) throw std::overflow_error("the sum exceeds max_sum");
+  const bool has_identity = lower.begin == lower.end || upper.begin == upper.end;
+  const bool is_sequential = lower.begin == 0 && upper.end - upper.begin == 1;
+  if (operand_failure_period != 0 && !has_identity && !is_sequential &&
+      hash_words(lower.offset, upper.offset) % operand_failure_period == 0) {
+    throw std::domain_error("the operands were chosen to fail");
+  }
+  return result;
+}
+
+std::vector<RangeValue> LoopSpec::make_initial(std::uint64_t previous_digest) const {
+  return std::vector<RangeValue>(element_count, {.begin = 0, .end = 1, .scale = 3, .offset = previous_digest});
+}
+
+std::uint64_t LoopSpec::get_parameters(std::span<const RangeValue> carry) const {
+  const std::uint64_t hash = hash_words(carry[0].offset);
+  return hash % 100 < change_percent ? hash : 0;
+}
+
+void LoopSpec::fold_input(std::uint64_t step, int rank, std::uint64_t parameters, std::span<RangeValue> input) const {
+  const std::uint64_t position = 1 + step * rank_count + rank;
+  for (std::size_t index = 0; index < input.size(); ++index) {
+    const std::uint64_t hash = hash_words(seed, position, index, index > 0 || has_feedback ? parameters : 0);
+    if (hash % 100 >= touched_percent) continue;
+    const std::uint64_t offset = hash_words(hash);
+    input[index] = {position, position + 1, hash | 1U, offset,
+                    static_cast<std::int64_t>(offset % (2 * kMaxInputSum + 1)) - kMaxInputSum};
+  }
+}
+
+std::size_t LoopSpec::count_records(std::uint64_t step, std::uint64_t state_hash) const {
+  return state_hash % 3 + (long_output_steps.contains(step) ? 20'000 : 0);
+}
+
+std::uint64_t hash_state(std::span<const RangeValue> state, std::uint64_t parameters) {
+  std::uint64_t hash = parameters;
+  for (const RangeValue& value : state) {
+    hash = hash_words(hash, value.begin, value.end, value.scale, value.offset, value.sum);
+  }
+  return hash;
+}
+
+std::uint64_t hash_trees(std::span<const RangeValue> state) {
+  std::uint64_t hash = 0;
+  for (const RangeValue& value : state) hash = hash_words(hash, value.tree_hash);
+  return hash;
+}
+
+std::vector<std::uint64_t> ExpectedLoop::list_records(std::uint64_t step_count) const {
+  std::vector<std::uint64_t> records;
+  for (std::size_t index = 0; index < step_count * spec.rank_count; ++index) {
+    const std::uint64_t hash = state_hashes.at(index);
+    records.insert(records.end(), spec.count_records(index / spec.rank_count, hash), hash);
+  }
+  return records;
+}
+
+std::vector<ExpectedLoop> generate_program(std::uint64_t seed, int rank_count) {
+  Random random(seed);
+  std::vector<ExpectedLoop> program{run_sequentially(draw_loop(random, rank_count), 0)};
+  for (int count = random.draw_one_of({0, 0, 1, 2}); count > 0; --count) {
+    // Loops with equal options are the hardest to tell apart after a restart.
+    LoopSpec spec = random.draw_percent(50) ? program.back().spec : draw_loop(random, rank_count);
+    spec.seed = random.draw_bits();
+    program.push_back(run_sequentially(spec, program.back().digest));
+  }
+  return program;
+}
+
+std::string describe_program(std::span<const ExpectedLoop> program) {
+  std::string text;
+  for (const ExpectedLoop& loop : program) {
+    const LoopSpec& spec = loop.spec;
+    text += fmt::format(
+        "  loop: {} steps, {} elements ({}% touched), window {}, is_blocking {}, is_exact {}, change_percent {}, "
+        "has_feedback {}, fails_when_mispredicted {}, operand_failure_period {}, max_sum {}, costly steps {}..{} in "
+        "function {} on rank {}, long output in steps {}..{}",
+        spec.step_count, spec.element_count, spec.touched_percent, spec.window, spec.is_blocking, spec.is_exact,
+        spec.change_percent, spec.has_feedback, spec.fails_when_mispredicted, spec.operand_failure_period, spec.max_sum,
+        spec.costly_steps.begin, spec.costly_steps.end, static_cast<int>(spec.costly_function),
+        spec.costly_rank.value_or(-1), spec.long_output_steps.begin, spec.long_output_steps.end);
+    if (spec.failure) {
+      text += fmt::format(", function {} throws in step {} on rank {}", static_cast<int>(spec.failure->function),
+                          spec.failure->step, spec.failure->rank);
+    }
+    if (loop.failed_step) text += fmt::format(", the sequential program fails in step {}", *loop.failed_step);
+    text += '\n';
+  }
+  return text;
+}
+
+}  // namespace rankscan::generated

@@ -1,0 +1,96 @@
+// A seeded program of consecutive step loops, and the sequential computation that defines its results.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace rankscan::generated {
+
+// The combination of the inputs at the positions from `begin` to `end`. The initial carry has position 0, and the
+// inputs follow in the order of steps and ranks. An empty range is the identity.
+struct RangeValue {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+  std::uint64_t scale = 1;  // With `offset`, an affine map modulo 2^64, which does not commute.
+  std::uint64_t offset = 0;
+  std::int64_t sum = 0;
+  std::uint64_t tree_hash = 0;  // Of the parenthesisation, which stands for rounding. 0 if the operator is exact.
+
+  bool operator==(const RangeValue&) const = default;
+};
+
+enum class Function : std::uint8_t { kGetParameters, kFold, kApply };
+
+struct InjectedFailure {
+  std::uint64_t step = 0;
+  Function function = Function::kFold;
+  int rank = 0;
+};
+
+struct StepInterval {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+
+  [[nodiscard]] bool contains(std::uint64_t step) const { return begin <= step && step < end; }
+};
+
+struct LoopSpec {
+  std::uint64_t seed = 0;
+  int rank_count = 1;
+  std::uint64_t step_count = 0;
+  std::size_t element_count = 1;
+  std::uint64_t window = 1;
+  bool is_blocking = false;
+  bool is_exact = true;
+  std::uint64_t touched_percent = 100;  // Of a rank's elements; the others stay the identity.
+  std::uint64_t change_percent = 0;     // Of the steps, whose parameters are not 0.
+  bool has_feedback = false;            // The parameters affect the element from which later parameters are derived.
+  bool fails_when_mispredicted = false;
+  // If nonzero, the operator throws for one in this many operand pairs, but for none of the sequential program.
+  std::uint64_t operand_failure_period = 0;
+  std::int64_t max_sum = INT64_MAX;  // The operator throws if the magnitude of its result's sum is greater.
+  std::optional<InjectedFailure> failure;
+  StepInterval costly_steps;
+  Function costly_function = Function::kFold;
+  std::optional<int> costly_rank;  // All ranks if absent.
+  StepInterval long_output_steps;
+
+  [[nodiscard]] bool can_operator_fail() const { return operand_failure_period != 0 || max_sum != INT64_MAX; }
+  [[nodiscard]] bool has_failure(std::uint64_t step, Function function, int rank) const;
+
+  // The operator.
+  [[nodiscard]] RangeValue combine_values(const RangeValue& lower, const RangeValue& upper) const;
+  // The remaining functions never throw. A loop's initial carry depends on the digest of the previous loop.
+  [[nodiscard]] std::vector<RangeValue> make_initial(std::uint64_t previous_digest) const;
+  [[nodiscard]] std::uint64_t get_parameters(std::span<const RangeValue> carry) const;
+  void fold_input(std::uint64_t step, int rank, std::uint64_t parameters, std::span<RangeValue> input) const;
+  // The output of `apply` is this many copies of `state_hash`.
+  [[nodiscard]] std::size_t count_records(std::uint64_t step, std::uint64_t state_hash) const;
+};
+
+// Covers every field except `tree_hash`.
+std::uint64_t hash_state(std::span<const RangeValue> state, std::uint64_t parameters = 0);
+std::uint64_t hash_trees(std::span<const RangeValue> state);
+
+// The values continue beyond a failure, as if nothing had thrown.
+struct ExpectedLoop {
+  LoopSpec spec;
+  std::vector<std::uint64_t> parameters;    // By step.
+  std::vector<std::uint64_t> state_hashes;  // Of the arguments of `apply`, by step and then by rank.
+  std::uint64_t carry_hash = 0;
+  std::uint64_t digest = 0;
+  std::optional<std::uint64_t> failed_step;
+
+  // Of all ranks, in order.
+  [[nodiscard]] std::vector<std::uint64_t> list_records(std::uint64_t step_count) const;
+};
+
+// Draws one to three loops, and runs them rank after rank, without the library.
+std::vector<ExpectedLoop> generate_program(std::uint64_t seed, int rank_count);
+
+std::string describe_program(std::span<const ExpectedLoop> program);
+
+}  // namespace rankscan::generated

@@ -1,0 +1,124 @@
+#include "generated_loop/runner.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+#include <stdexcept>
+
+namespace rankscan::generated {
+namespace {
+
+class CheckedLoop {
+ public:
+  CheckedLoop(const ExpectedLoop& expected, std::size_t loop_index, int rank, RankEnvironment& environment)
+      : expected_(expected), spec_(expected.spec), loop_index_(loop_index), rank_(rank), environment_(environment) {}
+
+  StepLoopResult<RangeValue> run_steps(Communicator& communicator, std::uint64_t previous_digest) {
+    StepLoop loop(communicator,
+                  make_operator("range-value", RangeValue{}, std::bind_front(&LoopSpec::combine_values, &spec_),
+                                {.is_exact = spec_.is_exact}),
+                  {.step_count = spec_.step_count,
+                   .window = spec_.window,
+                   .output = environment_.get_output_options(loop_index_),
+                   .commit = spec_.is_blocking ? Commit::kBlocking : Commit::kDeferred});
+    auto result =
+        loop.run(spec_.make_initial(previous_digest), std::bind_front(&CheckedLoop::get_parameters, this),
+                 std::bind_front(&CheckedLoop::fold_input, this), std::bind_front(&CheckedLoop::apply_state, this));
+    if (expected_.failed_step) report_violation("it succeeded, although the sequential program fails");
+    if (result.is_stopped || result.step_count != spec_.step_count) report_violation("it returned before its end");
+    if (hash_state(result.carry) != expected_.carry_hash) report_violation("wrong carry");
+    if (result.digest != expected_.digest) report_violation("wrong digest");
+    environment_.on_trees(loop_index_, spec_.step_count, hash_trees(result.carry));
+    return result;
+  }
+
+  void check_operator_failure(const std::string& message) {
+    constexpr std::string_view kPrefix = "step ";
+    std::uint64_t step = UINT64_MAX;
+    if (message.starts_with(kPrefix)) std::from_chars(&message[kPrefix.size()], &message[message.size()], step);
+    const bool may_fail_earlier = spec_.can_operator_fail();
+    const bool is_earlier = step < expected_.failed_step.value_or(spec_.step_count);
+    if (step != expected_.failed_step && !(may_fail_earlier && is_earlier)) {
+      report_violation("the sequential program does not have this failure: " + message);
+    }
+  }
+
+ private:
+  std::uint64_t get_parameters(std::uint64_t step, std::span<const RangeValue> carry) {
+    const std::uint64_t parameters = spec_.get_parameters(carry);
+    begin_call(step, Function::kGetParameters);
+    const bool is_true = hash_state(carry, parameters) == expected_.state_hashes.at(step * spec_.rank_count);
+    if (spec_.fails_when_mispredicted && !is_true && step % 7 == 0) throw std::runtime_error("a predicted carry");
+    return parameters;
+  }
+
+  void fold_input(std::uint64_t step, std::uint64_t parameters, std::span<RangeValue> input) {
+    begin_call(step, Function::kFold);
+    if (std::ranges::count(input, RangeValue{}) != std::ssize(input)) report_violation("input is not the identity");
+    spec_.fold_input(step, rank_, parameters, input);
+    if (!spec_.fails_when_mispredicted || parameters == expected_.parameters.at(step)) return;
+    if ((step + rank_) % 5 == 0) throw std::runtime_error("predicted parameters");
+    if (spec_.max_sum != INT64_MAX) input.back().sum = spec_.max_sum;
+  }
+
+  void apply_state(std::uint64_t step, std::uint64_t parameters, std::span<RangeValue> state, StepOutput& output) {
+    begin_call(step, Function::kApply);
+    const std::uint64_t hash = hash_state(state, parameters);
+    if (hash != expected_.state_hashes.at(step * spec_.rank_count + rank_)) {
+      report_violation(fmt::format("apply got wrong arguments in step {}", step));
+    }
+    environment_.on_trees(loop_index_, step, hash_trees(state));
+    output.add_to_digest(hash);
+    if (output.is_stored()) {
+      const std::vector records(spec_.count_records(step, hash), hash);
+      output.append_bytes(std::as_bytes(std::span(records)));
+    }
+    std::ranges::fill(state, RangeValue{.end = 1, .offset = hash});  // The contract lets `apply` overwrite it.
+  }
+
+  void begin_call(std::uint64_t step, Function function) {
+    environment_.on_call(spec_.costly_steps.contains(step) && function == spec_.costly_function &&
+                         spec_.costly_rank.value_or(rank_) == rank_);
+    if (spec_.has_failure(step, function, rank_)) throw std::runtime_error("an injected failure");
+  }
+
+  void report_violation(const std::string& description) {
+    environment_.report_violation(fmt::format("loop {} on rank {}: {}", loop_index_, rank_, description));
+  }
+
+  const ExpectedLoop& expected_;
+  const LoopSpec& spec_;
+  std::size_t loop_index_;
+  int rank_;
+  RankEnvironment& environment_;
+};
+
+}  // namespace
+
+std::string ProgramOutcome::describe() const {
+  return fmt::format("{} loops with tree hash {:x}, then {}: {}", completed_loop_count, tree_hash,
+                     get_code_name(status.code()), status.message());
+}
+
+ProgramOutcome run_program(Communicator& communicator, std::span<const ExpectedLoop> program,
+                           RankEnvironment& environment) {
+  ProgramOutcome outcome;
+  std::uint64_t digest = 0;
+  for (const ExpectedLoop& expected : program) {
+    CheckedLoop loop(expected, outcome.completed_loop_count, communicator.rank(), environment);
+    try {
+      const auto result = loop.run_steps(communicator, digest);
+      digest = result.digest;
+      outcome.tree_hash += hash_trees(result.carry);
+      ++outcome.completed_loop_count;
+    } catch (const Error& error) {
+      outcome.status = error.status();
+      if (outcome.status.code() == StatusCode::kOperatorFailed) loop.check_operator_failure(outcome.status.message());
+      break;
+    }
+  }
+  return outcome;
+}
+
+}  // namespace rankscan::generated

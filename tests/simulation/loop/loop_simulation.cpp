@@ -1,0 +1,189 @@
+#include "simulation/loop/loop_simulation.hpp"
+
+#include <fmt/format.h>
+
+#include <deque>
+
+#include "generated_loop/runner.hpp"
+#include "protocol/view_change/timing.hpp"
+#include "simulation/agent_process.hpp"
+#include "simulation/checker.hpp"
+#include "simulation/loop/simulated_rank.hpp"
+
+namespace rankscan::simulation {
+namespace {
+
+using generated::ExpectedLoop;
+using generated::ProgramOutcome;
+
+constexpr Nanoseconds kTimeoutNs = 2000 * kMillisecond;
+constexpr Nanoseconds kCostlyCallNs = kTimeoutNs / 10;
+constexpr int kTimeoutsPerEpoch = 1000;
+constexpr std::size_t kMaxEpochCount = 60;
+
+// By loop, step and rank. A rounding operator's bits depend neither on the window nor on faults.
+using TreeHashes = std::map<std::tuple<std::size_t, std::uint64_t, int>, std::uint64_t>;
+
+struct FaultBudget {
+  std::size_t epoch_count = 0;
+  std::int64_t boundary_count = 0;  // Of a run without faults.
+};
+
+Job draw_loop_job(std::uint64_t seed) {
+  Job job = draw_job(kFirstBatchSeed + seed, 0);
+  protocol::EpochSettings& settings = job.config.settings;
+  settings.timeout_ns = kTimeoutNs;
+  settings.view_change_timeout_ns =
+      protocol::compute_view_change_timeout(kTimeoutNs, static_cast<Nanoseconds>(settings.costs.latency_ns));
+  settings.max_segment_bytes = protocol::EpochSettings{}.max_segment_bytes;
+  return job;
+}
+
+// One execution of the program, from its start to the exit of its ranks.
+class ProgramRun final : private generated::RankEnvironment {
+ public:
+  ProgramRun(const Job& job, std::span<const ExpectedLoop> program, TreeHashes& tree_hashes, Coverage& coverage)
+      : job_(job),
+        program_(program),
+        tree_hashes_(tree_hashes),
+        coverage_(coverage),
+        outcomes_(job.get_rank_count()),
+        ranks_(job.get_rank_count()) {}
+
+  // Returns the number of boundaries.
+  std::int64_t run_to_exit(Random& random, const FaultBudget& budget) {
+    std::int64_t boundary_count = 0;
+    while (std::ranges::none_of(outcomes_, &std::optional<ProgramOutcome>::has_value)) {
+      if (epochs_.size() == kMaxEpochCount) throw_violation("progress: the job keeps recovering");
+      EpochScript script = epochs_.size() < budget.epoch_count
+                               ? draw_faulty_script(random, job_, budget.boundary_count >> random.draw_index(4))
+                               : draw_fault_free_script(random, job_);
+      std::erase_if(script.faults, [](const Fault& fault) { return fault.kind == FaultKind::kInterrupt; });
+      boundary_count += run_epoch(std::move(script)).boundary_count;
+    }
+    check_outcomes();
+    if (budget.epoch_count == 0 && epochs_.size() > 1) ++coverage_["runs that recovered without a fault"];
+    return boundary_count;
+  }
+
+ private:
+  struct EpochRun {
+    Job job;
+    EpochScript script;
+    std::unique_ptr<Epoch> epoch;
+  };
+
+  const History& run_epoch(EpochScript script) {
+    EpochRun& run = epochs_.emplace_back(EpochRun{job_, std::move(script)});
+    run.job.config.settings.epoch_id = epochs_.size();
+    run.job.config.settings.recovery_count = epochs_.size() - 1;
+    run.epoch = std::make_unique<Epoch>(run.job, run.script, [this](Epoch& epoch, int rank) {
+      if (!ranks_[rank]) ranks_[rank] = std::make_unique<SimulatedRank>([this] { run_rank(); });
+      return ranks_[rank]->join_epoch(epoch, rank, elapsed_ns_);
+    });
+    Epoch& epoch = *run.epoch;
+    epoch.run(kTimeoutsPerEpoch);
+    elapsed_ns_ += epoch.scheduler.get_time();
+    ++coverage_["epochs"];
+    coverage_["faults"] += std::ssize(epoch.history.faults);
+    if (!violation_.empty()) throw_violation(violation_);
+    for (int rank = 0; rank < job_.get_rank_count(); ++rank) {
+      if (epoch.history.ranks[rank].is_dead || epoch.get_agent(job_.find_host(rank)).is_dead()) {
+        ranks_[rank].reset();
+        ++coverage_[latest_loop_index_ == 0 ? "ranks killed in the first loop" : "ranks killed in a later loop"];
+      } else if (ranks_[rank]->get_state() == SimulatedRank::State::kRunning) {
+        throw_violation(fmt::format("progress: rank {} hangs", rank));
+      }
+    }
+    return epoch.history;
+  }
+
+  void run_rank() {
+    const SimulatedRank& rank = SimulatedRank::get_current();
+    Communicator communicator = Communicator::connect();
+    const ProgramOutcome outcome = generated::run_program(communicator, program_, *this);
+    if (!rank.is_killed()) outcomes_[rank.get_rank()] = outcome;
+  }
+
+  // A fault in the last call can leave some ranks without the outcome with which the others have exited.
+  void check_outcomes() {
+    const EpochRun& last = epochs_.back();
+    const bool has_fault = !last.epoch->history.faults.empty() || last.script.loss_percent > 0;
+    const ProgramOutcome& first = **std::ranges::find_if(outcomes_, &std::optional<ProgramOutcome>::has_value);
+    if (!first.status.ok() && first.status.code() != StatusCode::kOperatorFailed) {
+      throw_violation("progress: the job ended with " + first.describe());
+    }
+    for (const std::optional<ProgramOutcome>& outcome : outcomes_) {
+      if (outcome ? outcome->describe() != first.describe() : !has_fault) {
+        throw_violation(fmt::format("one outcome: '{}' and '{}'", first.describe(),
+                                    outcome ? outcome->describe() : "waits in recover()"));
+      }
+    }
+    coverage_["completed loops"] += static_cast<std::int64_t>(first.completed_loop_count);
+    if (first.status.ok()) return;
+    ++coverage_[program_[first.completed_loop_count].failed_step ? "failures of the sequential program"
+                                                                 : "failures in a partial result only"];
+  }
+
+  void on_call(bool is_costly) override { SimulatedRank::get_current().compute_for(is_costly ? kCostlyCallNs : 0); }
+
+  void on_trees(std::size_t loop_index, std::uint64_t step, std::uint64_t tree_hash) override {
+    const SimulatedRank& rank = SimulatedRank::get_current();
+    if (rank.is_killed()) return;
+    latest_loop_index_ = loop_index;
+    if (tree_hashes_.try_emplace({loop_index, step, rank.get_rank()}, tree_hash).first->second != tree_hash) {
+      report_violation(fmt::format("loop {} on rank {}: other bits in step {}", loop_index, rank.get_rank(), step));
+    }
+  }
+
+  void report_violation(const std::string& description) override {
+    if (violation_.empty() && !SimulatedRank::get_current().is_killed()) violation_ = "exact: " + description;
+  }
+
+  [[nodiscard]] OutputOptions get_output_options(std::size_t /*loop_index*/) const override { return {}; }
+
+  [[noreturn]] void throw_violation(const std::string& description) const {
+    Job layout = job_;
+    layout.calls.clear();
+    layout.actions.clear();
+    std::string text = fmt::format("{}\nseed {}, epoch {}: {}\n{}", description, job_.seed - kFirstBatchSeed,
+                                   epochs_.size() - 1, describe_job(layout), describe_program(program_));
+    for (const EpochRun& run : epochs_) {
+      for (const FaultRecord& record : run.epoch->history.faults) {
+        text += fmt::format("  epoch {}: fault {} at {} ns for {} ns: rank {}, hosts [{}]\n",
+                            run.job.config.settings.recovery_count, static_cast<int>(record.fault.kind), record.time,
+                            record.fault.duration_ns, record.rank, fmt::join(record.hosts, " "));
+      }
+    }
+    throw Violation(text);
+  }
+
+  const Job& job_;
+  std::span<const ExpectedLoop> program_;
+  TreeHashes& tree_hashes_;
+  Coverage& coverage_;
+  std::string violation_;
+  Nanoseconds elapsed_ns_ = 0;
+  std::size_t latest_loop_index_ = 0;
+  std::vector<std::optional<ProgramOutcome>> outcomes_;
+  std::deque<EpochRun> epochs_;
+  std::vector<std::unique_ptr<SimulatedRank>>
+      ranks_;  // Destroyed first, because their programs then run to their ends.
+};
+
+}  // namespace
+
+void simulate_loop_seed(std::uint64_t seed, Coverage& coverage) {
+  const Job job = draw_loop_job(seed);
+  const std::vector<ExpectedLoop> program = generated::generate_program(seed, job.get_rank_count());
+  std::vector<ExpectedLoop> lockstep_program = program;
+  for (ExpectedLoop& loop : lockstep_program) loop.spec.window = 1;
+  TreeHashes tree_hashes;
+  Random random(~seed);
+  ProgramRun(job, lockstep_program, tree_hashes, coverage).run_to_exit(random, {});
+  const std::int64_t boundary_count = ProgramRun(job, program, tree_hashes, coverage).run_to_exit(random, {});
+  ProgramRun(job, program, tree_hashes, coverage)
+      .run_to_exit(random, {random.draw_between<std::size_t>(1, 4), boundary_count});
+}
+
+}  // namespace rankscan::simulation
