@@ -38,6 +38,8 @@ class Formation {
   [[nodiscard]] MembershipVersion get_version() const {
     return membership_ ? membership_->version : MembershipVersion{};
   }
+  // The host identifier changes if the host resumes a job under its stored one, or loses its node rank to a duplicate.
+  [[nodiscard]] const Peer& get_self() const { return options_.self; }
   [[nodiscard]] bool is_member() const { return membership_ && membership_->find_member(options_.self); }
   [[nodiscard]] bool is_spare() const { return membership_ && !membership_->find_host(options_.self.host_id); }
   // This host was replaced, or has other settings than the job. It stays silent.

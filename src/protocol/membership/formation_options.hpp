@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "base/backoff_timer.hpp"
-#include "protocol/membership/formation_messages.hpp"
+#include "protocol/membership/durable_state.hpp"
 
 namespace rankscan::protocol {
 
@@ -32,6 +32,14 @@ struct FormationOptions {
   std::function<std::shared_ptr<const Membership>(Membership)> store_membership = [](Membership membership) {
     return std::make_shared<const Membership>(std::move(membership));
   };
+
+  // The next four apply to the job's communicator only.
+  DurableState durable_state;     // The last that an earlier agent of this host passed to store_state.
+  std::uint64_t launcher_id = 0;  // Random, and equal for all agents that one launcher starts for this host.
+  bool force_new_job = false;
+  // Called before any message that depends on the state is sent. Returns true if no later agent can load an older
+  // state, which also holds for a host without a state file. While it returns false, the host does not vote.
+  std::function<bool(const DurableState&)> store_state;
 
   [[nodiscard]] int get_scale() const { return std::max(host_count, estimated_host_count); }
 

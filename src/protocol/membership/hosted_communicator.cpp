@@ -111,6 +111,13 @@ void HostedCommunicator::finish(Nanoseconds now) {
   linger_start_time_ = std::min(linger_start_time_, now);
 }
 
+void HostedCommunicator::finish(Nanoseconds now, const JobOutcome& local_result) {
+  if (!local_result_) local_result_ = local_result;
+  finish(now);
+}
+
+void HostedCommunicator::declare_outcome(const JobOutcome& outcome) { declared_outcome_ = outcome; }
+
 void HostedCommunicator::on_tick(Nanoseconds now) {
   adopt_membership(now);
   if (now >= add_duration(resume_time_, get_linger_time()) && epoch_membership_ && !driver_->is_frozen()) {
@@ -294,6 +301,22 @@ std::optional<TerminationReason> HostedCommunicator::get_termination() const {
   std::optional<TerminationReason> reason = formation_.get_termination();
   merge_termination(reason, termination_);
   return reason;
+}
+
+std::optional<JobOutcome> HostedCommunicator::get_outcome() const {
+  if (!formation_.is_released()) return std::nullopt;
+  if (declared_outcome_) return declared_outcome_;
+  const std::optional<TerminationReason> reason = get_termination();
+  if (reason && reason->exit_status != 0) return JobOutcome{OutcomeKind::kFailed, reason->message, reason->exit_status};
+  return local_result_;
+}
+
+JobOutcome HostedCommunicator::get_exit_outcome() const {
+  if (std::optional<JobOutcome> outcome = get_outcome()) return std::move(*outcome);
+  if (local_result_ && local_result_->kind == OutcomeKind::kStopped) return *local_result_;
+  const std::optional<TerminationReason> reason = get_termination();
+  if (reason && reason->exit_status != 0) return {OutcomeKind::kFailed, reason->message, reason->exit_status};
+  return {.message = "the hosts have not agreed on the outcome of the job"};
 }
 
 Nanoseconds HostedCommunicator::get_linger_time() const {

@@ -36,6 +36,11 @@ class HostedCommunicator {
   void on_agent_resumed(Nanoseconds now);
   // No member will use the communicator again.
   void finish(Nanoseconds now);
+  // The same for the job's communicator under a launcher, whose hosts then agree on the outcome. `local_result` is
+  // complete only if each rank of this host has exited with status 0, which holds for a host without ranks.
+  void finish(Nanoseconds now, const JobOutcome& local_result);
+  // A rank states that the work of the whole job is complete or stopped. That overrides the result of every host.
+  void declare_outcome(const JobOutcome& outcome);
   void on_tick(Nanoseconds now);
 
   [[nodiscard]] Nanoseconds get_next_deadline() const;
@@ -50,6 +55,10 @@ class HostedCommunicator {
   // The host has no ranks, but may get some.
   [[nodiscard]] bool is_awaiting_ranks() const;
   [[nodiscard]] std::optional<TerminationReason> get_termination() const;
+  // The outcome on which the hosts have agreed, once this host has learned it.
+  [[nodiscard]] std::optional<JobOutcome> get_outcome() const;
+  // What the launcher exits with: the agreed outcome, or else a local one that is never complete.
+  [[nodiscard]] JobOutcome get_exit_outcome() const;
   // Finished, and either no host needs this one or the linger time has passed.
   [[nodiscard]] bool is_disposable(Nanoseconds now) const;
   // Null without an epoch.
@@ -103,6 +112,8 @@ class HostedCommunicator {
   bool has_assigned_members_ = false;
   bool is_finished_ = false;
   std::optional<TerminationReason> termination_;
+  std::optional<JobOutcome> local_result_;
+  std::optional<JobOutcome> declared_outcome_;
   std::string wait_error_;  // Why the latest wait for an epoch timed out. Other hosts get it with the termination.
   Nanoseconds wait_start_time_ = kNever;
   Nanoseconds linger_start_time_ = kNever;

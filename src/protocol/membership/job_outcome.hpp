@@ -1,0 +1,36 @@
+// How a job ends.
+#pragma once
+
+#include <cstdint>
+#include <cstdlib>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+namespace rankscan::protocol {
+
+enum class OutcomeKind : std::uint8_t { kFailed, kStopped, kComplete };
+
+// The result of one host's ranks, or of the whole job.
+struct JobOutcome {
+  OutcomeKind kind = OutcomeKind::kFailed;
+  std::string message;
+  int exit_status = EXIT_FAILURE;  // 0 if and only if `kind` is kComplete.
+
+  [[nodiscard]] bool is_complete() const { return kind == OutcomeKind::kComplete; }
+  bool operator==(const JobOutcome&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.kind, self.message, self.exit_status); }
+};
+
+// A job that has no further membership.
+struct EndedJob {
+  std::uint64_t job_id = 0;
+  std::optional<JobOutcome> outcome;  // Absent if a new job has superseded it.
+  // Agents that reported before the outcome was proposed, although the last membership does not list them.
+  std::vector<std::uint64_t> unlisted_incarnations;
+
+  static auto get_fields(auto& self) { return std::tie(self.job_id, self.outcome, self.unlisted_incarnations); }
+};
+
+}  // namespace rankscan::protocol
