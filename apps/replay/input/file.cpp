@@ -13,14 +13,13 @@
 #include <system_error>
 #include <utility>
 
+#include "system/file_io.hpp"
+
 namespace rankscan::replay {
 namespace {
 
-constexpr mode_t kCreationMode = 0666;
-
-[[noreturn]] void throw_file_error(const char* action, const std::string& name) {
-  const int error = errno;
-  throw std::system_error(error, std::generic_category(), fmt::format("cannot {} {}", action, name));
+[[noreturn]] void throw_file_error(const char* action, const std::string& name, std::int64_t error = errno) {
+  throw std::system_error(static_cast<int>(error), std::generic_category(), fmt::format("cannot {} {}", action, name));
 }
 
 // Repeats transfer(byte count so far) until `size` bytes are transferred or it returns 0.
@@ -28,15 +27,14 @@ template <typename Transfer>
 std::size_t transfer_all(std::size_t size, const char* action, const std::string& name, const Transfer& transfer) {
   std::size_t done = 0;
   while (done < size) {
-    const ssize_t count = transfer(done);
+    const file_io::Result count = transfer(done);
     if (count == 0) {
       break;
     }
-    if (count > 0) {
-      done += static_cast<std::size_t>(count);
-    } else if (errno != EINTR) {
-      throw_file_error(action, name);
+    if (count < 0) {
+      throw_file_error(action, name, -count);
     }
+    done += static_cast<std::size_t>(count);
   }
   return done;
 }
@@ -44,8 +42,7 @@ std::size_t transfer_all(std::size_t size, const char* action, const std::string
 template <typename Transfer>
 void write_all(std::size_t size, const std::string& name, const Transfer& transfer) {
   if (transfer_all(size, "write", name, transfer) < size) {
-    errno = ENOSPC;
-    throw_file_error("write", name);
+    throw_file_error("write", name, ENOSPC);
   }
 }
 
@@ -53,28 +50,10 @@ void write_all(std::size_t size, const std::string& name, const Transfer& transf
 
 File::File(int descriptor, std::string name) : descriptor_(descriptor), name_(std::move(name)) {}
 
-File::File(File&& other) noexcept
-    : descriptor_(std::exchange(other.descriptor_, -1)),
-      name_(std::move(other.name_)),
-      read_alignment_(other.read_alignment_) {}
-
-File& File::operator=(File&& other) noexcept {
-  std::swap(descriptor_, other.descriptor_);
-  std::swap(name_, other.name_);
-  std::swap(read_alignment_, other.read_alignment_);
-  return *this;
-}
-
-File::~File() {
-  if (descriptor_ >= 0) {
-    ::close(descriptor_);
-  }
-}
-
 File File::open_with_flags(const std::filesystem::path& path, int flags) {
-  const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, kCreationMode);
+  const auto descriptor = static_cast<int>(file_io::open_file(path.c_str(), flags));
   if (descriptor < 0) {
-    throw_file_error((flags & O_EXCL) != 0 ? "create" : "open", path.native());
+    throw_file_error((flags & O_EXCL) != 0 ? "create" : "open", path.native(), -descriptor);
   }
   return {descriptor, path.string()};
 }
@@ -101,64 +80,63 @@ File File::create_unnamed(const std::filesystem::path& directory) {
 
 std::uint64_t File::get_size() const {
   struct stat status {};
-  if (::fstat(descriptor_, &status) != 0) {
+  if (::fstat(descriptor_.get(), &status) != 0) {
     throw_file_error("get the size of", name_);
   }
   return static_cast<std::uint64_t>(status.st_size);
 }
 
 std::filesystem::path File::get_descriptor_path() const {
-  return fmt::format("/proc/{}/fd/{}", ::getpid(), descriptor_);
+  return fmt::format("/proc/{}/fd/{}", ::getpid(), descriptor_.get());
 }
 
 std::size_t File::read_next(std::span<std::byte> buffer) {
   return transfer_all(buffer.size(), "read", name_,
-                      [&](std::size_t done) { return ::read(descriptor_, &buffer[done], buffer.size() - done); });
+                      [&](std::size_t done) { return file_io::read_next(descriptor_.get(), buffer.subspan(done)); });
 }
 
 std::size_t File::read_at(std::uint64_t offset, std::span<std::byte> buffer) const {
-  return transfer_all(buffer.size(), "read", name_, [&](std::size_t done) -> ssize_t {
+  return transfer_all(buffer.size(), "read", name_, [&](std::size_t done) -> file_io::Result {
     if (done % read_alignment_ != 0) {
       return 0;  // A direct read ends unaligned only at the end of the file.
     }
-    return ::pread(descriptor_, &buffer[done], buffer.size() - done, static_cast<off_t>(offset + done));
+    return file_io::read_at(descriptor_.get(), offset + done, buffer.subspan(done));
   });
 }
 
 bool File::is_cached(std::uint64_t offset) const noexcept {
   std::byte byte{};
   const iovec vector{&byte, 1};
-  ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_RANDOM);  // A miss must not start read-ahead.
-  const bool is_read = ::preadv2(descriptor_, &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT) == 1;
-  ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_NORMAL);
+  ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);  // A miss must not start read-ahead.
+  const bool is_read = ::preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT) == 1;
+  ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_NORMAL);
   return is_read;
 }
 
 void File::try_direct_reads() noexcept {
-  const int flags = ::fcntl(descriptor_, F_GETFL);
+  const int flags = ::fcntl(descriptor_.get(), F_GETFL);
   // A file system may accept the flag and need a larger alignment.
   alignas(kDirectIoAlignment) std::array<std::byte, kDirectIoAlignment> block;
-  if (::fcntl(descriptor_, F_SETFL, flags | O_DIRECT) == 0 &&
-      ::pread(descriptor_, block.data(), block.size(), kDirectIoAlignment) >= 0) {
+  if (::fcntl(descriptor_.get(), F_SETFL, flags | O_DIRECT) == 0 &&
+      file_io::read_at(descriptor_.get(), kDirectIoAlignment, block) >= 0) {
     read_alignment_ = kDirectIoAlignment;
   } else {
-    ::fcntl(descriptor_, F_SETFL, flags);
+    ::fcntl(descriptor_.get(), F_SETFL, flags);
   }
 }
 
 void File::write_at(std::uint64_t offset, std::span<const std::byte> bytes) {
-  write_all(bytes.size(), name_, [&](std::size_t done) {
-    return ::pwrite(descriptor_, &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done));
-  });
+  write_all(bytes.size(), name_,
+            [&](std::size_t done) { return file_io::write_at(descriptor_.get(), offset + done, bytes.subspan(done)); });
 }
 
 void File::write_next(std::span<const std::byte> bytes) {
   write_all(bytes.size(), name_,
-            [&](std::size_t done) { return ::write(descriptor_, &bytes[done], bytes.size() - done); });
+            [&](std::size_t done) { return file_io::write_next(descriptor_.get(), bytes.subspan(done)); });
 }
 
 void File::reserve_space(std::uint64_t size) {
-  if (::fallocate(descriptor_, 0, 0, static_cast<off_t>(size)) != 0 &&
+  if (::fallocate(descriptor_.get(), 0, 0, static_cast<off_t>(size)) != 0 &&
       (errno == ENOSPC || errno == EDQUOT || errno == EFBIG)) {
     throw_file_error("allocate", name_);
   }
@@ -168,24 +146,24 @@ void File::prefetch_range(std::uint64_t offset, std::uint64_t size) const noexce
   // Linux shortens one hint to the larger of the device's request size and its read-ahead size.
   constexpr std::uint64_t kMaxHintBytes = 1 << 20;
   for (std::uint64_t done = 0; done < size; done += kMaxHintBytes) {
-    ::posix_fadvise(descriptor_, static_cast<off_t>(offset + done),
+    ::posix_fadvise(descriptor_.get(), static_cast<off_t>(offset + done),
                     static_cast<off_t>(std::min(size - done, kMaxHintBytes)), POSIX_FADV_WILLNEED);
   }
 }
 
 void File::start_writeback(std::uint64_t offset, std::uint64_t size) const noexcept {
-  ::sync_file_range(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size), SYNC_FILE_RANGE_WRITE);
+  file_io::start_writeback(descriptor_.get(), offset, size);
 }
 
 void File::truncate(std::uint64_t size) {
-  if (::ftruncate(descriptor_, static_cast<off_t>(size)) != 0) {
+  if (::ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0) {
     throw_file_error("truncate", name_);
   }
 }
 
 void File::sync() const {
-  if (::fsync(descriptor_) != 0) {
-    throw_file_error("synchronise", name_);
+  if (const file_io::Result result = file_io::sync_file(descriptor_.get()); result < 0) {
+    throw_file_error("synchronise", name_, -result);
   }
 }
 

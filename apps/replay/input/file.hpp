@@ -7,6 +7,8 @@
 #include <span>
 #include <string>
 
+#include "system/file_descriptor.hpp"
+
 namespace rankscan::replay {
 
 // Of the address, the offset and the size of a direct read.
@@ -23,12 +25,6 @@ class File {
   [[nodiscard]] static File open_stream(const std::filesystem::path& path);
   // Fails if `path` exists.
   [[nodiscard]] static File create_new(const std::filesystem::path& path);
-
-  File(File&& other) noexcept;
-  File& operator=(File&& other) noexcept;
-  File(const File&) = delete;
-  File& operator=(const File&) = delete;
-  ~File();
 
   [[nodiscard]] const std::string& get_name() const noexcept { return name_; }
   [[nodiscard]] std::uint64_t get_size() const;
@@ -59,7 +55,7 @@ class File {
   File(int descriptor, std::string name);
   [[nodiscard]] static File open_with_flags(const std::filesystem::path& path, int flags);
 
-  int descriptor_ = -1;
+  FileDescriptor descriptor_;
   std::string name_;
   std::size_t read_alignment_ = 1;
 };
