@@ -14,6 +14,8 @@ ReplayRules::ReplayRules(const ReplayConfig& config, int rank, int rank_count)
 StepLoopSummary ReplayRules::run_loop(Communicator& communicator, StepLoopOptions options) {
   std::vector<AffineMap> initial;
   load_initial_value({.books = get_source().get_opening_books()}, initial);
+  // A map's coefficients have 64 bits, so a rank's map can overflow although its books do not.
+  options.is_in_place = true;
   StepLoop loop(communicator, make_affine_operator(), std::move(options));
   return loop.run(
       std::move(initial),

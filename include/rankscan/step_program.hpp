@@ -25,6 +25,7 @@ struct SpeculationStatistics {
   std::uint64_t rollback_count = 0;          // Batches whose totals revealed at least one misprediction.
   std::uint64_t discarded_step_count = 0;    // Scanned steps that had to be folded and scanned again.
   std::uint64_t parameter_change_count = 0;  // Steps whose parameters differ from those of the previous step.
+  std::uint64_t sequential_step_count = 0;   // Steps that ran rank after rank, because a partial result failed.
 
   [[nodiscard]] double get_mean_window() const noexcept {
     return scanned_step_count == 0 ? 0 : static_cast<double>(window_sum) / static_cast<double>(scanned_step_count);
@@ -44,8 +45,8 @@ struct StepLoopSummary {
   SpeculationStatistics statistics{};
 };
 
-// step_count, window, commit, output.identity and whether output.directory is empty must be equal on all ranks.
-// Callbacks are optional, and run on the loop's thread. An exception in one fails the loop on all ranks.
+// step_count, window, commit, is_in_place, output.identity and whether output.directory is empty must be equal on all
+// ranks. Callbacks are optional, and run on the loop's thread. An exception in one fails the loop on all ranks.
 struct StepLoopOptions {
   std::uint64_t step_count = 0;
   // The most steps in flight; 1 is lockstep. Memory and the timeout can lower it. kAutoWindow also adapts it to the
@@ -54,6 +55,10 @@ struct StepLoopOptions {
   OutputOptions output{};
   // With kBlocking each batch runs its own agreement, and batches do not overlap.
   Commit commit = Commit::kDeferred;
+  // Promises that `fold` replaces any vector v with v·input, and that `apply` does the same to its state. With an
+  // exact operator, a step then succeeds even if `fold` throws on the identity, unless it throws on the rank's state
+  // too.
+  bool is_in_place = false;
 
   // Polled once for each batch. Once it returns true on any rank, all ranks save a checkpoint and return.
   std::function<bool()> is_stop_requested{};
@@ -97,7 +102,7 @@ class StepProgram {
   virtual Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry,
                                     const Parameters& candidate) = 0;
   virtual bool are_equal(const void* first_parameters, const void* second_parameters) = 0;
-  // `input` holds identity elements, or zeros if the operator has no identity.
+  // `input` holds identity elements, or zeros if the operator has no identity; with is_in_place it can be a state.
   virtual void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) = 0;
   // `state` is carry·prefix, and may be overwritten.
   virtual void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) = 0;

@@ -28,10 +28,9 @@ WindowLimits get_window_limits(const LoopContext& context, const BatchScanner& s
           .timeout = context.communicator.get_timeout()};
 }
 
-struct RankResult {
-  std::uint64_t digest = 0;
-  StepFailure failure;
-};
+bool is_in_place(const LoopContext& context) {
+  return context.options.is_in_place && context.operation.get_vector_operator().is_exact;
+}
 
 }  // namespace
 
@@ -42,11 +41,24 @@ BatchPipeline::BatchPipeline(LoopContext& context, const Snapshot& start, std::u
       scanner_(context.communicator, context.operation),
       limits_(get_window_limits(context, scanner_)),
       applier_(context.program, context.operation, context.store.get(), context.communicator.rank(), start),
-      speculator_(context.program, context.operation, applier_, statistics_, end_step, limits_.max_window),
+      speculator_(context.program, context.operation, applier_, statistics_, end_step, limits_.max_window,
+                  is_in_place(context)),
       policy_(limits_) {}
 
-[[gnu::hot]] Snapshot BatchPipeline::run_steps() {
-  while (!must_halt_ && !speculator_.is_finished()) {
+Snapshot BatchPipeline::run_steps() {
+  while (true) {
+    run_batches();
+    Snapshot snapshot = settle_steps();
+    if (must_halt_ || speculator_.is_finished()) {
+      return snapshot;
+    }
+    context_.history.add_snapshot(std::move(snapshot));
+    speculator_.validate_scanned_steps();
+  }
+}
+
+[[gnu::hot]] void BatchPipeline::run_batches() {
+  while (!must_halt_ && !needs_verdict_ && !speculator_.is_blocked() && !speculator_.is_finished()) {
     if (must_pause_ && finished_count_ == started_count_) {
       context_.store->wait_for_disks();
       commit_batches(started_count_);
@@ -54,13 +66,10 @@ BatchPipeline::BatchPipeline(LoopContext& context, const Snapshot& start, std::u
     }
     while (!must_pause_ && start_batch()) {
     }
-    applier_.apply_pending_step();  // After the next batch has been sent, so that it overlaps the network.
+    applier_.apply_pending_steps();  // After the next batch has been sent, so that it overlaps the network.
     report_progress();
     finish_batch();
   }
-  applier_.apply_pending_step();
-  report_progress();
-  return agree_on_result();
 }
 
 [[gnu::hot]] bool BatchPipeline::start_batch() {
@@ -100,7 +109,8 @@ BatchPipeline::BatchPipeline(LoopContext& context, const Snapshot& start, std::u
           .digest = applier_.get_digest(),
           .storage_signals = context_.store ? context_.store->get_signals() : 0,
           .output_bytes = applier_.get_output_bytes(),
-          .must_halt = applier_.get_failure().has_failed() || (is_stop_requested && is_stop_requested())};
+          .must_halt = is_stop_requested && is_stop_requested(),
+          .needs_verdict = applier_.has_backlog()};
 }
 
 [[gnu::hot]] void BatchPipeline::finish_batch() {
@@ -110,8 +120,8 @@ BatchPipeline::BatchPipeline(LoopContext& context, const Snapshot& start, std::u
   prefetch_working_set(batch, result);
   const BatchSignals signals = get_header(result.totals).signals;
   speculator_.validate_steps(batch.steps, result.prefixes, result.totals);
-  if (signals.must_halt) {
-    batch.snapshot.reset();  // A rank whose `apply` has failed lacks the digest and the output of earlier steps.
+  if (signals.needs_verdict) {
+    batch.snapshot.reset();  // A rank with a backlog lacks the digest and the output of earlier steps.
   } else if (batch.snapshot) {
     batch.snapshot->digest += signals.digest;
     // A provisional total is exact, and shows that every rank has applied those steps. Only a checkpoint awaits the
@@ -119,14 +129,15 @@ BatchPipeline::BatchPipeline(LoopContext& context, const Snapshot& start, std::u
     context_.history.add_snapshot(*batch.snapshot);
   }
   if (context_.options.commit == Commit::kBlocking || !scanner_.is_fused()) {
-    applier_.apply_pending_step();
+    applier_.apply_pending_steps();
     commit_batches(finished_count_);
   } else {
     // This batch carried the agreement of those that had to finish before it started, so these waits send nothing.
     commit_batches(finished_count_ - std::min<std::uint64_t>(batch.concurrency, finished_count_));
   }
 
-  must_halt_ = signals.must_halt;
+  must_halt_ = must_halt_ || signals.must_halt;
+  needs_verdict_ = needs_verdict_ || signals.needs_verdict;
   batch.sample.time = std::chrono::nanoseconds(signals.time_ns);
   batch.sample.output_bytes = signals.output_bytes;
   policy_.add_sample(batch.sample);
@@ -192,30 +203,22 @@ Snapshot BatchPipeline::take_snapshot() const {
   return {applier_.get_applied_step_count(), start_digest_, statistics_, applier_.copy_applied_carry()};
 }
 
-// The all-reduce also commits every batch. The steps of those that are still in flight are dropped.
-Snapshot BatchPipeline::agree_on_result() {
-  for (; finished_count_ < started_count_; ++finished_count_) {
-    PendingBatch& batch = get_batch(finished_count_);
-    const BatchResult dropped = scanner_.wait_for_result(batch.request);
-    batch.snapshot.reset();
-    if (context_.store) {
-      handle_storage_signals(get_header(dropped.totals).signals.storage_signals);
-    }
+// Finishes and commits all batches. Returns the state after all accepted steps, or throws the agreed failure of one.
+Snapshot BatchPipeline::settle_steps() {
+  while (finished_count_ < started_count_) {
+    finish_batch();
   }
-  const auto operation = make_operator(
-      "step-result", RankResult{},
-      [](const RankResult& lower, const RankResult& upper) noexcept {
-        return RankResult{lower.digest + upper.digest, select_earlier_failure(lower.failure, upper.failure)};
-      },
-      {.is_exact = true});
-  RankResult result{applier_.get_digest(), applier_.get_failure()};
-  context_.communicator.all_reduce({&result, 1}, {&result, 1}, operation).throw_if_failed();
-  if (result.failure.has_failed()) {
-    throw Error(convert_to_status(result.failure));
-  }
+  const StepEnvironment environment{context_.communicator, context_.program, context_.operation, is_in_place(context_),
+                                    scanner_.is_fused()};
+  const StepVerdict verdict = agree_on_verdict(environment, applier_, [this] {
+    applier_.apply_pending_steps();
+    report_progress();
+  });
+  needs_verdict_ = false;
+  statistics_.sequential_step_count += verdict.sequential_step_count;
   commit_batches(started_count_);
   Snapshot snapshot = take_snapshot();
-  snapshot.digest += result.digest;
+  snapshot.digest += verdict.digest;
   return snapshot;
 }
 

@@ -11,6 +11,7 @@
 #include "loop/snapshot.hpp"
 #include "loop/speculator.hpp"
 #include "loop/step_applier.hpp"
+#include "loop/step_verdict.hpp"
 #include "loop/window_policy.hpp"
 
 namespace rankscan::loop {
@@ -46,6 +47,7 @@ class BatchPipeline {
   };
 
   PendingBatch& get_batch(std::uint64_t index) noexcept { return batches_[index % batches_.size()]; }
+  void run_batches();
   bool start_batch();
   [[nodiscard]] BatchSignals collect_signals() const;
   void finish_batch();
@@ -54,15 +56,16 @@ class BatchPipeline {
   void handle_storage_signals(std::uint64_t signals);
   void report_progress();
   [[nodiscard]] Snapshot take_snapshot() const;
-  Snapshot agree_on_result();
+  Snapshot settle_steps();
 
   LoopContext& context_;
   // Batches are numbered from 0. committed_count_ <= finished_count_ <= started_count_.
   std::uint64_t started_count_ = 0;
   std::uint64_t finished_count_ = 0;
   std::uint64_t committed_count_ = 0;
-  // All four are equal on all ranks.
+  // All five are equal on all ranks.
   bool must_halt_ = false;
+  bool needs_verdict_ = false;
   bool must_pause_ = false;
   bool must_checkpoint_ = false;
   bool must_snapshot_ = false;

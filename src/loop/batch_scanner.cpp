@@ -1,6 +1,6 @@
 #include "loop/batch_scanner.hpp"
 
-#include "loop/step_failure.hpp"
+#include <cstring>
 
 namespace rankscan::loop {
 
@@ -34,26 +34,47 @@ BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& oper
   return {value.prefix.empty() ? value.total.data() : value.prefix.data(), value.total.data()};
 }
 
+// The headers are combined after the vectors, so that all ranks learn of an exception in any partial result.
 void BatchScanner::scan_long_block(const InputWriter& write_input) {
   std::byte* const input = long_blocks_.get();
   std::byte* const total = input + operation_.get_block_bytes();
   write_input({input, operation_.get_block_bytes()});
   BlockHeader& header = *new (total) BlockHeader(get_header(input));
+  if (!header.has_vector()) {
+    operation_.initialize_block(header.step, input);
+  }
+  OperatorView view = operation_.get_vector_operator();
+  if (view.can_fail) {
+    view.apply = &combine_segments;
+    view.context = this;
+    view.is_equal = nullptr;  // After an exception, the results do depend on the parenthesisation.
+  }
+  communicator_
+      .run({.collective = Collective::kExclusiveScanWithTotal,
+            .count = operation_.get_element_count(),
+            .input = operation_.get_vector(input),
+            .prefix = operation_.get_vector(input),
+            .total = operation_.get_vector(total),
+            .operation = view})
+      .throw_if_failed();
   const auto header_operator = make_operator("step-header", BlockHeader{}, &BlockOperator::combine_headers);
   communicator_.all_reduce({&header, 1}, {&header, 1}, header_operator).throw_if_failed();
-  if (!header.has_vector()) {
-    return;
+}
+
+// A segment has no header, so an exception sets the flag of this rank's total. The scan continues with valid elements
+// in place of the result, and all its results are then discarded.
+void BatchScanner::combine_segments(const void* context, const void* lower, const void* upper, void* result,
+                                    std::size_t element_count) {
+  const auto& self = *static_cast<const BatchScanner*>(context);
+  const OperatorView& view = self.operation_.get_vector_operator();
+  try {
+    view.apply(view.context, lower, upper, result, element_count);
+  } catch (...) {
+    BlockHeader& header = get_header(self.long_blocks_.get() + self.operation_.get_block_bytes());
+    header.has_operator_failed = true;
+    self.operation_.record_current_exception(header.step);
+    std::memcpy(result, lower, element_count * view.element_bytes);
   }
-  const Status status = communicator_.run({.collective = Collective::kExclusiveScanWithTotal,
-                                           .count = operation_.get_element_count(),
-                                           .input = operation_.get_vector(input),
-                                           .prefix = operation_.get_vector(input),
-                                           .total = operation_.get_vector(total),
-                                           .operation = operation_.get_vector_operator()});
-  if (status.code() == StatusCode::kOperatorFailed) {
-    throw Error(convert_to_status(make_step_failure(header.step, StepPhase::kScan, 0, status)));
-  }
-  status.throw_if_failed();
 }
 
 }  // namespace rankscan::loop

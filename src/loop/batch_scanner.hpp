@@ -30,6 +30,8 @@ class BatchScanner {
 
  private:
   void scan_long_block(const InputWriter& write_input);
+  static void combine_segments(const void* context, const void* lower, const void* upper, void* result,
+                               std::size_t element_count);
 
   Communicator& communicator_;
   const BlockOperator& operation_;

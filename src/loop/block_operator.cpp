@@ -28,7 +28,7 @@ OperatorView BlockOperator::get_view() const noexcept {
           .context = this,
           .element_bytes = block_bytes_,
           .element_alignment = alignment_,
-          .can_fail = false,
+          .can_fail = operation_.can_fail,  // All ranks then compute the total of a batch alike.
           .is_exact = operation_.is_exact,
           .is_element_wise = true};
 }
@@ -81,12 +81,21 @@ OperatorView BlockOperator::get_view() const noexcept {
       self.combine_vectors(self.get_vector(lower_block), self.get_vector(upper_block), self.get_vector(result_block));
     } catch (...) {
       header->has_operator_failed = true;
-      Status error = convert_current_exception(StatusCode::kOperatorFailed);
-      if (self.first_error_.ok()) {
-        self.first_error_ = std::move(error);
-      }
+      self.record_current_exception(header->step);
     }
   }
+}
+
+void BlockOperator::record_current_exception(std::uint64_t step) const {
+  const Status error = convert_current_exception(StatusCode::kOperatorFailed);
+  // Another rank may compute the same total and succeed.
+  if (error.code() == StatusCode::kResourceExhausted) throw Error(error);
+  if (!operation_.is_exact) errors_.try_emplace(step, error);
+}
+
+Status BlockOperator::find_error(std::uint64_t step) const {
+  const auto position = errors_.find(step);
+  return position == errors_.end() ? Status() : position->second;
 }
 
 }  // namespace rankscan::loop

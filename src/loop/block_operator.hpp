@@ -4,11 +4,10 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <utility>
-#include <vector>
+#include <map>
 
+#include "base/aligned_buffer.hpp"
 #include "base/prefetch.hpp"
-#include "loop/aligned_buffer.hpp"
 #include "rankscan/operator.hpp"
 #include "rankscan/status.hpp"
 
@@ -20,16 +19,19 @@ struct BatchSignals {
   std::uint64_t digest = 0;           // The sum.
   std::uint64_t storage_signals = 0;  // The sum.
   std::uint64_t output_bytes = 0;     // The maximum.
-  bool must_halt = false;             // The disjunction. Set for a stop request, or after `apply` has thrown.
+  bool must_halt = false;             // The disjunction. Set for a stop request.
+  bool needs_verdict = false;         // The disjunction. Set by a rank that has a backlog.
 };
 
 struct BlockHeader {
   std::uint64_t step = 0;
-  // The vector is undefined if any of these three is set.
+  // The vector is undefined if any of these three is set. In a total they are equal on all ranks, but a prefix can have
+  // has_operator_failed on one rank alone.
   bool has_fold_failed = false;
   bool has_operator_failed = false;
   bool has_step_mismatch = false;
-  BatchSignals signals;  // Used in the first block of a batch.
+  bool is_state = false;   // In a sequential step: the vector includes the carry and the inputs of all lower ranks.
+  BatchSignals signals{};  // Used in the first block of a batch.
 
   [[nodiscard]] bool has_vector() const noexcept {
     return !has_fold_failed && !has_operator_failed && !has_step_mismatch;
@@ -43,8 +45,8 @@ struct BlockHeader {
   return *reinterpret_cast<BlockHeader*>(block);
 }
 
-// Lifts the user's operator to blocks. It never throws: an exception in a speculated step must not fail the call, so
-// it becomes a flag of that step's header.
+// Lifts the user's operator to blocks. An exception in a speculated step must not fail the call, so it becomes a flag
+// of that step's header. Only a lack of resources fails the call.
 class BlockOperator {
  public:
   BlockOperator(const OperatorView& operation, std::size_t vector_bytes);
@@ -82,8 +84,13 @@ class BlockOperator {
   }
   [[nodiscard]] static BlockHeader combine_headers(const BlockHeader& lower, const BlockHeader& upper) noexcept;
 
-  // Returns the first exception that a scan has caught in this process since the previous call, or an ok status.
-  Status take_error() noexcept { return std::exchange(first_error_, {}); }
+  // Call it in a catch block, for the operator's exception in the scan of `step`. Throws Error for a lack of resources.
+  void record_current_exception(std::uint64_t step) const;
+  // A rounding operator's first recorded exception in this process since clear_error(step), or an ok status.
+  [[nodiscard]] Status find_error(std::uint64_t step) const;
+  void clear_error(std::uint64_t step) {
+    if (!operation_.is_exact && !errors_.empty()) errors_.erase(step);
+  }
 
  private:
   static void combine_blocks(const void* context, const void* lower, const void* upper, void* result,
@@ -94,7 +101,7 @@ class BlockOperator {
   std::size_t vector_bytes_;
   std::size_t alignment_;  // Also the offset of the vector in its block.
   std::size_t block_bytes_;
-  mutable Status first_error_;
+  mutable std::map<std::uint64_t, Status> errors_;  // By step.
 };
 
 }  // namespace rankscan::loop

@@ -18,6 +18,7 @@ RunIdentity list_settings(std::size_t carry_bytes, const StepLoopOptions& option
                                    {"carry size in bytes", std::to_string(carry_bytes)},
                                    {"window", options.window == kAutoWindow ? "auto" : std::to_string(options.window)},
                                    {"commit mode", options.commit == Commit::kBlocking ? "blocking" : "deferred"},
+                                   {"is_in_place option", options.is_in_place ? "set" : "not set"},
                                    {"output directory", options.output.directory.empty() ? "not set" : "set"},
                                    {"resume option", options.output.resume ? "set" : "not set"}});
   return settings;

@@ -28,4 +28,10 @@ Status convert_current_exception(StatusCode default_code) {
   }
 }
 
+Status convert_repeatable_exception() {
+  Status status = convert_current_exception(StatusCode::kOperatorFailed);
+  if (status.code() == StatusCode::kResourceExhausted) throw;
+  return status;
+}
+
 }  // namespace rankscan::loop

@@ -9,4 +9,19 @@ namespace rankscan::loop {
 // otherwise `default_code`. The unwinding of a cancelled thread is rethrown.
 Status convert_current_exception(StatusCode default_code);
 
+// The same, for a function that several ranks evaluate alike, and whose exception they all act on without a message.
+// A lack of resources is particular to this rank, so such an exception is rethrown, and fails the loop at once.
+Status convert_repeatable_exception();
+
+// Returns the exception of one of the program's functions, or an ok status.
+template <typename Function>
+Status catch_exception(Function&& function) {
+  try {
+    function();
+    return {};
+  } catch (...) {
+    return convert_current_exception(StatusCode::kOperatorFailed);
+  }
+}
+
 }  // namespace rankscan::loop

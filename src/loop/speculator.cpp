@@ -22,21 +22,20 @@ std::uint64_t round_batch_length(std::uint64_t step_count) {
 }  // namespace
 
 Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepApplier& applier,
-                       SpeculationStatistics& statistics, std::uint64_t end_step, std::uint64_t max_window)
+                       SpeculationStatistics& statistics, std::uint64_t end_step, std::uint64_t max_window,
+                       bool is_in_place)
     : program_(program),
       operation_(operation),
       applier_(applier),
       statistics_(statistics),
       end_step_(end_step),
       next_new_step_(applier.get_next_step()),
+      is_in_place_(is_in_place),
       entries_(std::bit_ceil(max_window)) {}
 
 [[gnu::hot]] void Speculator::select_steps(std::uint64_t window, std::uint64_t max_count,
                                            std::vector<std::uint64_t>& steps) {
-  RANKSCAN_ASSERT(window <= entries_.size());
-  if (is_confirming_failure_) {
-    max_count = scanning_count_ == 0 ? 1 : 0;
-  }
+  RANKSCAN_ASSERT(window <= entries_.size() && !is_blocked());
   const std::uint64_t first_step = applier_.get_next_step();
   const std::uint64_t new_count = std::max(std::min(first_step + window, end_step_), next_new_step_) - next_new_step_;
   const std::uint64_t available_count = discarded_count_ + new_count;
@@ -61,19 +60,16 @@ Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepAppli
     entry.total = nullptr;
     steps.push_back(step);
   }
-  scanning_count_ += count;
   statistics_.batch_count += count > 0 ? 1 : 0;
   statistics_.scanned_step_count += count;
   statistics_.window_sum += count * (next_new_step_ - first_step);
 }
 
 [[gnu::hot]] void Speculator::fold_steps(std::span<const std::uint64_t> steps, std::byte* blocks) {
-  if (is_confirming_failure_) {
-    std::ignore = operation_.take_error();
-  }
   for (const std::uint64_t step : steps) {
     Entry& entry = get_entry(step);
     operation_.initialize_block(step, blocks);
+    operation_.clear_error(step);
     entry.fold_error = {};
     try {
       if (entry.parameters != nullptr) {
@@ -91,6 +87,7 @@ Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepAppli
                                              const std::byte* totals) {
   for (std::size_t index = 0; index < steps.size(); ++index) {
     Entry& entry = get_entry(steps[index]);
+    RANKSCAN_ASSERT(entry.state == StepState::kScanning);
     entry.state = StepState::kScanned;
     entry.prefix = prefixes + index * operation_.get_block_bytes();
     entry.total = totals + index * operation_.get_block_bytes();
@@ -100,24 +97,29 @@ Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepAppli
                               get_header(entry.total).step));
     }
   }
-  scanning_count_ -= steps.size();
-  const std::uint64_t previous_discard_count = statistics_.discarded_step_count;
-  while (applier_.get_next_step() < next_new_step_ && validate_next_step()) {
-  }
   // The estimate stands unless this batch has replaced one of its totals.
-  if (steps.front() < estimated_step_ || estimated_step_ <= applier_.get_next_step()) {
-    estimated_carry_ = nullptr;
-    estimated_step_ = applier_.get_next_step();
+  if (steps.front() < estimated_step_) {
+    estimated_step_ = 0;
   }
-  if (has_failed_) {
-    return;
-  }
+  validate_scanned_steps();
   for (const std::uint64_t step : steps) {
     if (step >= applier_.get_next_step()) {
       retain_blocks(get_entry(step));
     }
   }
-  update_predictions();
+}
+
+[[gnu::hot]] void Speculator::validate_scanned_steps() {
+  const std::uint64_t previous_discard_count = statistics_.discarded_step_count;
+  while (applier_.get_next_step() < next_new_step_ && !is_blocked() && validate_next_step()) {
+  }
+  if (estimated_step_ <= applier_.get_next_step()) {
+    estimated_carry_ = nullptr;
+    estimated_step_ = applier_.get_next_step();
+  }
+  if (!is_blocked()) {
+    update_predictions();
+  }
   statistics_.rollback_count += statistics_.discarded_step_count > previous_discard_count ? 1 : 0;
 }
 
@@ -128,7 +130,7 @@ Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepAppli
   try {
     return program_.get_parameters(step, {carry, operation_.get_vector_bytes()}, candidate);
   } catch (...) {
-    Status status = convert_current_exception(StatusCode::kOperatorFailed);
+    Status status = convert_repeatable_exception();
     if (error != nullptr) {
       *error = std::move(status);
     }
@@ -170,11 +172,10 @@ void Speculator::discard_scan(Entry& entry) {
   if (entry.state != StepState::kScanned) {
     return false;
   }
-  if (!get_header(entry.total).has_vector()) {
-    handle_failed_scan(step, entry);
-    return false;
+  // An in-place `fold` may yet succeed on the rank's state.
+  if (get_header(entry.total).has_fold_failed && !entry.fold_error.ok() && !is_in_place_) {
+    applier_.record_failure(step, StepPhase::kFold, entry.fold_error);
   }
-  is_confirming_failure_ = false;
   if (const Entry& next = get_entry(step + 1); step + 1 < next_new_step_ && next.state == StepState::kScanned) {
     operation_.prefetch_block(next.prefix);  // With many ranks on a core, it has left the caches since the scan.
   }
@@ -182,25 +183,11 @@ void Speculator::discard_scan(Entry& entry) {
   if (previous_parameters != nullptr && !are_equal(previous_parameters, entry.parameters)) {
     ++statistics_.parameter_change_count;
   }
-  has_failed_ =
-      !applier_.accept_step(entry.parameters, operation_.get_vector(entry.prefix), operation_.get_vector(entry.total));
+  applier_.accept_step(entry.parameters, entry.prefix, entry.total);
   if (entry.retained_blocks != nullptr) {
     free_blocks_.push_back(std::move(entry.retained_blocks));
   }
-  return !has_failed_;
-}
-
-// The step's parameters are the true ones. Only the ranks that caught the exception know its message.
-void Speculator::handle_failed_scan(std::uint64_t step, Entry& entry) {
-  const bool has_fold_failed = get_header(entry.total).has_fold_failed;
-  if (!has_fold_failed && !std::exchange(is_confirming_failure_, true)) {
-    discard_scan(entry);
-    return;
-  }
-  has_failed_ = true;
-  if (const Status error = has_fold_failed ? entry.fold_error : operation_.take_error(); !error.ok()) {
-    applier_.record_failure(step, has_fold_failed ? StepPhase::kFold : StepPhase::kScan, error);
-  }
+  return true;
 }
 
 void Speculator::retain_blocks(Entry& entry) {
@@ -240,7 +227,7 @@ void Speculator::retain_blocks(Entry& entry) {
     try {
       operation_.combine_vectors(carry, operation_.get_vector(entry.total), buffer.get());
     } catch (...) {
-      std::ignore = convert_current_exception(StatusCode::kOperatorFailed);
+      std::ignore = convert_repeatable_exception();
       return;
     }
     estimated_carry_ = buffer.get();

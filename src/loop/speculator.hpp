@@ -4,7 +4,8 @@
 // the steps whose own parameters were wrong. Their stale totals still give an estimate of the later carries, from which
 // the later parameters are predicted again, so one batch can correct many steps.
 //
-// Every decision depends on agreed totals alone, so all ranks select the same steps without a message.
+// Every decision depends on agreed totals alone, so all ranks select the same steps without a message. That
+// includes the flags of a total, but never those of a prefix.
 #pragma once
 
 #include <array>
@@ -21,7 +22,7 @@ namespace rankscan::loop {
 class Speculator {
  public:
   Speculator(StepProgram& program, BlockOperator& operation, StepApplier& applier, SpeculationStatistics& statistics,
-             std::uint64_t end_step, std::uint64_t max_window);
+             std::uint64_t end_step, std::uint64_t max_window, bool is_in_place = false);
 
   // Replaces `steps` with those of the next batch, in ascending order: discarded steps, then new ones within `window`.
   // It is empty if nothing can start before a batch in flight ends.
@@ -31,11 +32,14 @@ class Speculator {
   // Takes the result of the oldest batch in flight, and passes every step that is now validated to the applier.
   // It does not use `prefixes` and `totals` after it returns.
   void validate_steps(std::span<const std::uint64_t> steps, const std::byte* prefixes, const std::byte* totals);
+  // Does that for the results that it has already. Call it after a verdict has completed the step that blocked them.
+  void validate_scanned_steps();
 
   void prefetch_next_step() noexcept { prefetch<true>(&get_entry(applier_.get_next_step()), sizeof(Entry)); }
 
-  // True, on all ranks, once the end step is reached or a validated step has failed.
-  [[nodiscard]] bool is_finished() const noexcept { return has_failed_ || applier_.get_next_step() == end_step_; }
+  // Both are equal on all ranks. While it is blocked, no batch can start before the ranks have agreed on a verdict.
+  [[nodiscard]] bool is_blocked() const noexcept { return has_failed_ || !applier_.has_carry(); }
+  [[nodiscard]] bool is_finished() const noexcept { return applier_.get_next_step() == end_step_; }
 
  private:
   enum class StepState : std::uint8_t { kScanning, kScanned, kDiscarded };
@@ -61,7 +65,6 @@ class Speculator {
   void set_parameters(Entry& entry, StepProgram::Parameters parameters);
   void discard_scan(Entry& entry);
   bool validate_next_step();
-  void handle_failed_scan(std::uint64_t step, Entry& entry);
   void retain_blocks(Entry& entry);
   void update_predictions();
 
@@ -71,11 +74,9 @@ class Speculator {
   SpeculationStatistics& statistics_;
   std::uint64_t end_step_;
   std::uint64_t next_new_step_;  // The steps in flight are those from applier_.get_next_step() up to this one.
-  std::uint64_t scanning_count_ = 0;
   std::uint64_t discarded_count_ = 0;
-  bool has_failed_ = false;
-  // The operator failed in the scan of the next step. That step is scanned again alone, with the plan of lockstep.
-  bool is_confirming_failure_ = false;
+  bool has_failed_ = false;  // get_parameters has thrown on the true carry.
+  bool is_in_place_;
   std::vector<Entry> entries_;                  // A ring whose size is a power of two.
   const std::byte* estimated_carry_ = nullptr;  // After the last step that has a total. Null for the true carry.
   std::uint64_t estimated_step_ = 0;            // The step that follows estimated_carry_.

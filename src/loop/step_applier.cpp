@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/assert.hpp"
 #include "loop/exception_status.hpp"
 
 namespace rankscan::loop {
@@ -15,64 +16,91 @@ StepApplier::StepApplier(StepProgram& program, const BlockOperator& operation, s
       rank_(rank),
       next_step_(start.step),
       carry_(operation.allocate_vector()),
-      previous_carry_(operation.allocate_vector()),
-      state_(operation.allocate_vector()) {
+      latest_{.carry = operation.allocate_vector(), .state = operation.allocate_vector()} {
+  RANKSCAN_ASSERT(start.carry.size() == operation.get_vector_bytes());
   std::ranges::copy(start.carry, carry_.get());
 }
 
-template <typename Function>
-bool StepApplier::run_phase(std::uint64_t step, StepPhase phase, Function&& function) {
-  try {
-    function();
-    return true;
-  } catch (...) {
-    record_failure(step, phase, convert_current_exception(StatusCode::kOperatorFailed));
-    return false;
-  }
-}
-
-[[gnu::hot]] bool StepApplier::accept_step(const StepProgram::Parameters& parameters, const std::byte* prefix,
+[[gnu::hot]] void StepApplier::accept_step(const StepProgram::Parameters& parameters, const std::byte* prefix,
                                            const std::byte* total) {
-  apply_pending_step();
-  const bool has_new_parameters = parameters_ != parameters;
-  parameters_ = parameters;
-  if (rank_ == 0) {
-    std::copy_n(carry_.get(), operation_.get_vector_bytes(), state_.get());
+  RANKSCAN_ASSERT(has_carry_ && parameters != nullptr && get_header(total).step == next_step_);
+  apply_pending_steps();
+  latest_.step = next_step_;
+  latest_.has_new_parameters = latest_.parameters != parameters;
+  latest_.parameters = parameters;
+  const bool has_total = get_header(total).has_vector();
+  if (!has_total || (rank_ != 0 && !get_header(prefix).has_vector())) [[unlikely]] {
+    latest_.has_state = false;
+    latest_.failed_phase = StepPhase::kScan;
+  } else if (rank_ == 0) {
+    std::copy_n(carry_.get(), operation_.get_vector_bytes(), latest_.state.get());
+    latest_.has_state = true;
   } else {
-    run_phase(next_step_, StepPhase::kPrefix, [&] { operation_.combine_vectors(carry_.get(), prefix, state_.get()); });
+    latest_.has_state = combine_with_carry(StepPhase::kPrefix, prefix, latest_.state.get());
+    latest_.failed_phase = StepPhase::kPrefix;
   }
-  if (store_ != nullptr && store_->has_state_log() && !failure_.has_failed()) {
-    store_->log_state({state_.get(), operation_.get_vector_bytes()}, {carry_.get(), operation_.get_vector_bytes()},
-                      has_new_parameters);
+  has_carry_ = has_total && combine_with_carry(StepPhase::kCarry, total, latest_.carry.get());
+  if (!has_carry_) [[unlikely]] {
+    std::copy_n(carry_.get(), operation_.get_vector_bytes(), latest_.carry.get());
   }
-  if (!run_phase(next_step_, StepPhase::kCarry,
-                 [&] { operation_.combine_vectors(carry_.get(), total, previous_carry_.get()); })) {
-    apply_step(next_step_);  // An exception of `apply` precedes that of the carry.
-    return false;
-  }
-  std::swap(carry_, previous_carry_);
+  std::swap(carry_, latest_.carry);
   ++next_step_;
   is_pending_ = true;
-  return true;
 }
 
-[[gnu::hot]] void StepApplier::apply_pending_step() {
-  if (std::exchange(is_pending_, false)) {
-    apply_step(next_step_ - 1);
-    if (store_ != nullptr && failure_.step >= next_step_) {
-      store_->end_step();
+// Returns false if the operator throws. That is final only for a rounding operator, which has one parenthesisation.
+[[gnu::hot]] bool StepApplier::combine_with_carry(StepPhase phase, const std::byte* block, std::byte* result) {
+  try {
+    operation_.combine_vectors(carry_.get(), operation_.get_vector(block), result);
+    return true;
+  } catch (...) {
+    const Status error = convert_repeatable_exception();
+    if (!operation_.get_vector_operator().is_exact) {
+      record_failure(next_step_, phase, error);
     }
+    return false;
   }
 }
 
-[[gnu::hot]] void StepApplier::apply_step(std::uint64_t step) {
-  if (std::pair(failure_.step, failure_.phase) < std::pair(step, StepPhase::kApply)) {
-    return;
+[[gnu::hot]] void StepApplier::apply_pending_steps() {
+  while (has_backlog() && try_apply(backlog_.front())) {
+    backlog_.pop_front();
   }
-  is_stored_ = store_ != nullptr && store_->needs_output(step);
-  run_phase(step, StepPhase::kApply, [&] {
-    program_.apply(step, parameters_.get(), {state_.get(), operation_.get_vector_bytes()}, *this);
-  });
+  if (is_pending_ && (has_backlog() || !try_apply(latest_))) {
+    move_to_backlog();
+  }
+  is_pending_ = false;
+}
+
+[[gnu::cold]] void StepApplier::move_to_backlog() {
+  backlog_.push_back(std::exchange(latest_, {.parameters = latest_.parameters,
+                                             .carry = operation_.allocate_vector(),
+                                             .state = operation_.allocate_vector()}));
+}
+
+[[gnu::hot]] bool StepApplier::can_apply(const AcceptedStep& accepted) const noexcept {
+  return accepted.has_state && (!failure_.has_failed() || follows_apply(failure_, accepted.step, rank_));
+}
+
+[[gnu::hot]] bool StepApplier::try_apply(AcceptedStep& accepted) {
+  if (!can_apply(accepted) || (may_apply_ && !may_apply_())) {
+    return false;
+  }
+  const std::span state(accepted.state.get(), operation_.get_vector_bytes());
+  if (store_ != nullptr && store_->has_state_log()) {
+    store_->log_state(state, {accepted.carry.get(), state.size()}, accepted.has_new_parameters);
+  }
+  is_stored_ = store_ != nullptr && store_->needs_output(accepted.step);
+  try {
+    program_.apply(accepted.step, accepted.parameters.get(), state, *this);
+  } catch (...) {
+    record_failure(accepted.step, StepPhase::kApply, convert_current_exception(StatusCode::kOperatorFailed));
+    return false;
+  }
+  if (store_ != nullptr) {
+    store_->end_step();
+  }
+  return true;
 }
 
 [[gnu::hot]] void StepApplier::append_bytes(std::span<const std::byte> bytes) {
@@ -83,12 +111,45 @@ bool StepApplier::run_phase(std::uint64_t step, StepPhase phase, Function&& func
 }
 
 std::vector<std::byte> StepApplier::copy_applied_carry() const {
-  const std::byte* carry = is_pending_ ? previous_carry_.get() : carry_.get();
+  const std::byte* carry = is_pending_ ? latest_.carry.get() : carry_.get();
+  if (has_backlog()) {
+    carry = backlog_.front().carry.get();
+  }
   return {carry, carry + operation_.get_vector_bytes()};
 }
 
+void StepApplier::record_failure(const StepFailure& failure) noexcept {
+  RANKSCAN_ASSERT(failure.has_failed() && !failure.is_provisional);
+  failure_ = select_earlier_failure(failure_, failure);
+}
+
 void StepApplier::record_failure(std::uint64_t step, StepPhase phase, const Status& cause) {
-  failure_ = select_earlier_failure(failure_, make_step_failure(step, phase, rank_, cause));
+  record_failure(make_step_failure(step, phase, rank_, cause));
+}
+
+StepFailure StepApplier::find_first_failure() const {
+  RANKSCAN_ASSERT(!is_pending_ && !can_apply_backlog());
+  if (!has_backlog() && has_carry_) {
+    return failure_;
+  }
+  const StepFailure provisional{.step = has_backlog() ? backlog_.front().step : next_step_ - 1,
+                                .rank = rank_,
+                                .code = StatusCode::kOperatorFailed,
+                                .phase = has_backlog() ? backlog_.front().failed_phase : StepPhase::kCarry,
+                                .is_provisional = true};
+  return provisional.step < failure_.step ? provisional : failure_;
+}
+
+void StepApplier::complete_step(std::uint64_t step, const std::byte* state, const std::byte* next_carry) {
+  RANKSCAN_ASSERT(!is_pending_ && get_applied_step_count() >= step);
+  if (state != nullptr && has_backlog() && backlog_.front().step == step) {
+    std::copy_n(state, operation_.get_vector_bytes(), backlog_.front().state.get());
+    backlog_.front().has_state = true;
+  }
+  if (next_carry != nullptr && !has_carry_ && step + 1 == next_step_) {
+    std::copy_n(next_carry, operation_.get_vector_bytes(), carry_.get());
+    has_carry_ = true;
+  }
 }
 
 }  // namespace rankscan::loop

@@ -4,10 +4,24 @@
 
 #include <tuple>
 
+#include "base/assert.hpp"
+
 namespace rankscan::loop {
+namespace {
+
+bool is_ordered_by_rank(StepPhase phase) { return phase >= StepPhase::kPrefix && phase <= StepPhase::kInPlaceFold; }
+
+auto make_sort_key(std::uint64_t step, StepPhase phase, int rank) {
+  return std::tuple(step, is_ordered_by_rank(phase) ? StepPhase::kApply : phase, rank, phase);
+}
+
+auto make_sort_key(const StepFailure& failure) { return make_sort_key(failure.step, failure.phase, failure.rank); }
+
+}  // namespace
 
 StepFailure make_step_failure(std::uint64_t step, StepPhase phase, int rank, const Status& cause) {
-  StepFailure failure{.step = step, .phase = phase, .rank = rank, .code = cause.code()};
+  RANKSCAN_ASSERT(!cause.ok());
+  StepFailure failure{.step = step, .rank = rank, .code = cause.code(), .phase = phase};
   const std::string& message = cause.message();
   std::size_t length = std::min(message.size(), failure.message.size() - 1);
   // A truncated message must not end inside a UTF-8 sequence.
@@ -19,23 +33,20 @@ StepFailure make_step_failure(std::uint64_t step, StepPhase phase, int rank, con
 }
 
 const StepFailure& select_earlier_failure(const StepFailure& first, const StepFailure& second) noexcept {
-  const auto get_key = [](const StepFailure& failure) {
-    return std::tuple(failure.step, failure.phase == StepPhase::kPrefix ? StepPhase::kApply : failure.phase,
-                      failure.rank);
-  };
-  return get_key(second) < get_key(first) ? second : first;
+  return make_sort_key(second) < make_sort_key(first) ? second : first;
+}
+
+bool follows_apply(const StepFailure& failure, std::uint64_t step, int rank) noexcept {
+  return make_sort_key(step, StepPhase::kApply, rank) < make_sort_key(failure);
 }
 
 Status convert_to_status(const StepFailure& failure) {
-  constexpr std::array kPhaseNames{"get_parameters",
-                                   "fold",
-                                   "the operator of the scan",
-                                   "the operator on carry and prefix",
-                                   "apply",
-                                   "the operator on carry and total"};
+  RANKSCAN_ASSERT(failure.has_failed() && !failure.is_provisional);
+  constexpr std::array kPhaseNames{
+      "get_parameters", "fold", "the operator of the scan",       "the operator on carry and prefix",
+      "apply",          "fold", "the operator on carry and total"};
   // The other phases fail on all ranks, or on a rank that depends on the plan.
-  const bool has_rank =
-      failure.phase == StepPhase::kFold || failure.phase == StepPhase::kPrefix || failure.phase == StepPhase::kApply;
+  const bool has_rank = failure.phase == StepPhase::kFold || is_ordered_by_rank(failure.phase);
   return {failure.code,
           fmt::format("step {}: {} failed{}: {}", failure.step, kPhaseNames.at(static_cast<std::size_t>(failure.phase)),
                       has_rank ? fmt::format(" on rank {}", failure.rank) : "", failure.message.data()),

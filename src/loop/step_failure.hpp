@@ -4,29 +4,36 @@
 
 #include <array>
 #include <cstdint>
+#include <type_traits>
 
 #include "rankscan/status.hpp"
 
 namespace rankscan::loop {
 
-// In the order of the sequential loop.
-enum class StepPhase : std::uint32_t { kGetParameters, kFold, kScan, kPrefix, kApply, kCarry };
+// In the order of the sequential loop. kInPlaceFold is a `fold` onto a rank's state, which yields the next rank's.
+enum class StepPhase : std::uint8_t { kGetParameters, kFold, kScan, kPrefix, kApply, kInPlaceFold, kCarry };
 
-// Trivially copyable and without padding, for an all-reduce. The default value means no failure.
+// The default value means no failure.
 struct StepFailure {
   std::uint64_t step = UINT64_MAX;
-  StepPhase phase = StepPhase::kGetParameters;
   std::int32_t rank = 0;
   StatusCode code = StatusCode::kOk;
-  std::array<char, 492> message{};  // Null-terminated.
+  StepPhase phase = StepPhase::kGetParameters;
+  // `rank` lacks a result of the step, which the ranks may yet compute in another way. There is no message.
+  bool is_provisional = false;
+  std::array<char, 494> message{};  // Null-terminated.
 
   [[nodiscard]] bool has_failed() const noexcept { return code != StatusCode::kOk; }
 };
+static_assert(std::has_unique_object_representations_v<StepFailure>, "it is sent as bytes");
 
+// `cause` is not ok.
 [[nodiscard]] StepFailure make_step_failure(std::uint64_t step, StepPhase phase, int rank, const Status& cause);
-// Orders by step, then by phase, then by rank. kPrefix and kApply count as one phase, so a rank whose `apply` overflows
-// precedes the higher ranks, which inherit that overflow.
+// Orders by step, then by phase, then by rank. kPrefix, kApply and kInPlaceFold are ordered by rank first, so a rank
+// whose `apply` overflows precedes the higher ranks, which inherit that overflow.
 [[nodiscard]] const StepFailure& select_earlier_failure(const StepFailure& first, const StepFailure& second) noexcept;
+// True if, in that order, the `apply` of `step` on `rank` returns before `failure` occurs.
+[[nodiscard]] bool follows_apply(const StepFailure& failure, std::uint64_t step, int rank) noexcept;
 Status convert_to_status(const StepFailure& failure);
 
 }  // namespace rankscan::loop

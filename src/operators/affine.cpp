@@ -98,7 +98,7 @@ AffineKernel select_affine_kernel([[maybe_unused]] InstructionSet instruction_se
     throw std::invalid_argument(fmt::format("compose_maps needs equal sizes, but lower has {}, upper {} and result {}",
                                             lower.size(), upper.size(), result.size()));
   }
-  static const operators::AffineKernel kernel = operators::select_affine_kernel(operators::detect_instruction_set());
+  static const operators::AffineKernel kernel = operators::select_affine_kernel(detect_instruction_set());
   operators::compose_with_kernel(kernel, lower, upper, result);
 }
 

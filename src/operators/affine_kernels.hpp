@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <span>
 
-#include "operators/instruction_set.hpp"
+#include "base/instruction_set.hpp"
 #include "rankscan/affine.hpp"
 #include "rankscan/rounding_affine.hpp"
 

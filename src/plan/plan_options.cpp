@@ -96,8 +96,8 @@ std::vector<PatternCounts> list_compute_patterns(const PlanSettings& settings, c
                                                  PatternGeometry& geometry) {
   const int member_count = geometry.get_member_count();
   // Each endpoint of the circulant graph parenthesises the total differently.
-  const bool excludes_circulant =
-      !shape.is_exact && plan.payload == Payload::kCombined && has_total(plan.collective) && member_count > 1;
+  const bool excludes_circulant = shape.needs_uniform_total() && plan.payload == Payload::kCombined &&
+                                  has_total(plan.collective) && member_count > 1;
   const std::vector<int> radices = list_radices(member_count, settings.radix);
   std::vector<PatternCounts> patterns;
   for (const Algorithm algorithm : list_algorithms(settings, plan)) {

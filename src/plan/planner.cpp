@@ -58,8 +58,10 @@ std::vector<Payload> list_payloads(const PlanSettings& settings, const CallShape
   if (settings.parenthesisation == Parenthesisation::kCanonical || settings.lane_shape == LaneShape::kFenwick) {
     return {Payload::kCanonical};
   }
-  if (shape.is_exact) return {Payload::kCombined};
-  if (settings.parenthesisation != Parenthesisation::kLayout || shape.is_batch) return {Payload::kCanonical};
+  if (!shape.needs_uniform_total()) return {Payload::kCombined};
+  if (!shape.is_exact && (settings.parenthesisation != Parenthesisation::kLayout || shape.is_batch)) {
+    return {Payload::kCanonical};
+  }
   // The circulant graph gives all ranks one total only in its canonical form.
   return {Payload::kCombined, Payload::kCanonical};
 }

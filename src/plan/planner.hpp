@@ -96,7 +96,7 @@ struct CallShape {
   std::uint64_t element_bytes = 1;
   std::uint64_t element_alignment = 1;
   bool can_fail = false;
-  bool is_exact = true;  // If false, the parenthesisation depends on no measured cost, and all totals share one.
+  bool is_exact = true;  // If false, the parenthesisation depends on no measured cost.
   bool is_element_wise = true;
   double application_ns = 0;  // One application on the whole vector as the ranks agreed it, or 0 before they have.
   // The same, extrapolated from applications on slices, or 0. It is greater if part of the cost is per call.
@@ -105,6 +105,10 @@ struct CallShape {
   // canonical tree, so that no bit depends on the batch size.
   bool is_batch = false;
   int concurrency = 1;  // Calls of this shape in flight. The planner minimises the interval between their ends.
+
+  // If true, all ranks parenthesise the total alike. The operator of a batch can then mark a failure in its result,
+  // and all ranks find the same mark in the total.
+  [[nodiscard]] bool needs_uniform_total() const noexcept { return !is_exact || (is_batch && can_fail); }
 };
 
 // Trivially copyable: the agent reads it from shared memory and regenerates a program to retransmit a message.

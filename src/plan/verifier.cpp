@@ -176,8 +176,8 @@ Verification verify_slice(const Topology& topology, const Plan& plan, const Prog
     count_lane(plan, lane, verification.counts);
   }
   const std::vector<std::uint64_t>& totals = verification.total_hashes;
-  check_rule(shape.is_exact || std::ranges::adjacent_find(totals, std::not_equal_to<>()) == totals.end(),
-             "the operator is inexact, but the totals do not share one parenthesisation");
+  check_rule(!shape.needs_uniform_total() || std::ranges::adjacent_find(totals, std::not_equal_to<>()) == totals.end(),
+             "the totals do not share one parenthesisation");
   return verification;
 }
 

@@ -168,7 +168,7 @@ void StepKernel::apply_events(EventRange range, std::span<const FeeRate> fee_rat
                                                         std::span<AffineMap> maps) {
   RecordCounter counter;
   apply_events(range, fee_rates, maps, counter);
-  maps[kRecordCounter].counter = counter.record_count;
+  maps[kRecordCounter].counter += counter.record_count;
 }
 
 [[gnu::hot, gnu::flatten]] std::uint64_t StepKernel::replay_events(EventRange range, std::span<const FeeRate> fee_rates,
@@ -178,6 +178,7 @@ void StepKernel::apply_events(EventRange range, std::span<const FeeRate> fee_rat
   RecordHasher hasher{reinterpret_cast<Record*>(buffer.data()), records,
                       static_cast<std::uint64_t>(state[kRecordCounter].counter)};
   apply_events(range, fee_rates, state, hasher);
+  state[kRecordCounter].counter = static_cast<std::int64_t>(hasher.offset);
   return hasher.digest;
 }
 

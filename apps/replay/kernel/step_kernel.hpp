@@ -32,12 +32,12 @@ class StepKernel {
   [[nodiscard]] const EventSource& get_source() const noexcept { return source_; }
   [[nodiscard]] EventSource& get_source() noexcept { return source_; }
 
-  // Folds the events into `maps`, which are identities, and sets kRecordCounter to the number of their records.
+  // Composes the events onto `maps`, and adds the number of their records to kRecordCounter.
   // `fee_rates` has one rate for each book.
   void fold_events(EventRange range, std::span<const FeeRate> fee_rates, std::span<AffineMap> maps);
 
   // Applies the events to the translations of the constant maps `state`, whose kRecordCounter is the offset of the
-  // first record. Returns the digest of the records, and appends them to `records` unless it is null.
+  // next record. Returns the digest of the records, and appends them to `records` unless it is null.
   std::uint64_t replay_events(EventRange range, std::span<const FeeRate> fee_rates, std::span<AffineMap> state,
                               std::vector<Record>* records);
 

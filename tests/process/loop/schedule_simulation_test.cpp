@@ -16,7 +16,8 @@ namespace rankscan::test {
 namespace {
 
 constexpr std::uint64_t kMaxWindow = 32;
-const auto kOperation = make_operator("loaded", LoadedMap{}, &combine_maps, {.is_exact = true});
+// It is not declared exact, so an exception in a scan is final. A sequential step would need a communicator.
+const auto kOperation = make_operator("loaded", LoadedMap{}, &combine_maps);
 
 template <auto kMethod>
 using BoundMethod = decltype(std::bind_front(kMethod, std::declval<ModelRules>()));
@@ -30,6 +31,8 @@ struct SimulatedRank {
         applier(program, operation, nullptr, rules.rank, start),
         speculator(program, operation, applier, statistics, rules.program.step_count, kMaxWindow) {}
 
+  [[nodiscard]] bool has_ended() const { return speculator.is_finished() || speculator.is_blocked(); }
+
   BoundMethod<&ModelRules::predict_parameters> predict;
   BoundMethod<&ModelRules::fold_input> fold;
   BoundMethod<&ModelRules::apply_state> apply;
@@ -42,7 +45,7 @@ struct SimulatedRank {
 
 struct SimulatedBatch {
   std::vector<std::uint64_t> steps;
-  std::vector<loop::AlignedBuffer> inclusive_prefixes;  // By rank.
+  std::vector<AlignedBuffer> inclusive_prefixes;  // By rank.
 };
 
 SimulatedBatch scan_batch(std::deque<SimulatedRank>& ranks, std::uint64_t window, std::uint64_t max_count) {
@@ -50,13 +53,13 @@ SimulatedBatch scan_batch(std::deque<SimulatedRank>& ranks, std::uint64_t window
   for (SimulatedRank& rank : ranks) {
     std::vector<std::uint64_t> steps;
     rank.speculator.select_steps(window, max_count, steps);
-    loop::AlignedBuffer blocks = rank.operation.allocate_blocks(kMaxWindow);
+    AlignedBuffer blocks = rank.operation.allocate_blocks(kMaxWindow);
     if (!steps.empty()) rank.speculator.fold_steps(steps, blocks.get());
     if (batch.inclusive_prefixes.empty()) {
       batch.steps = steps;
     } else {
       EXPECT_EQ(steps, batch.steps);
-      const loop::AlignedBuffer input = std::exchange(blocks, rank.operation.allocate_blocks(kMaxWindow));
+      const AlignedBuffer input = std::exchange(blocks, rank.operation.allocate_blocks(kMaxWindow));
       const OperatorView view = rank.operation.get_view();
       view.apply(view.context, batch.inclusive_prefixes.back().get(), input.get(), blocks.get(), steps.size());
     }
@@ -68,7 +71,7 @@ SimulatedBatch scan_batch(std::deque<SimulatedRank>& ranks, std::uint64_t window
 // Returns false if the epoch fails before the loop ends.
 bool simulate_epoch(std::mt19937_64& random, std::deque<SimulatedRank>& ranks) {
   std::deque<SimulatedBatch> batches;
-  while (!ranks.front().speculator.is_finished()) {
+  while (!ranks.front().has_ended()) {
     if (random() % 50 == 0) return false;
     if (batches.empty() || (batches.size() < 4 && random() % 2 == 0)) {
       const std::uint64_t window = 1 + random() % kMaxWindow;
@@ -77,15 +80,25 @@ bool simulate_epoch(std::mt19937_64& random, std::deque<SimulatedRank>& ranks) {
       if (!batch.steps.empty()) batches.push_back(std::move(batch));
       continue;
     }
-    const std::vector<loop::AlignedBuffer>& prefixes = batches.front().inclusive_prefixes;
+    const std::vector<AlignedBuffer>& prefixes = batches.front().inclusive_prefixes;
     for (std::size_t rank = 0; rank < ranks.size(); ++rank) {
       ranks[rank].speculator.validate_steps(batches.front().steps, prefixes[std::max<std::size_t>(rank, 1) - 1].get(),
                                             prefixes.back().get());
-      EXPECT_EQ(ranks[rank].speculator.is_finished(), ranks.front().speculator.is_finished());
+      EXPECT_EQ(ranks[rank].has_ended(), ranks.front().has_ended());
     }
     batches.pop_front();
   }
   return true;
+}
+
+std::string describe_failure(const loop::StepFailure& failure, const std::deque<SimulatedRank>& ranks) {
+  if (!failure.is_provisional) return loop::convert_to_status(failure).message();
+  for (const SimulatedRank& rank : ranks) {
+    if (const Status error = rank.operation.find_error(failure.step); !error.ok()) {
+      return loop::convert_to_status(loop::make_step_failure(failure.step, failure.phase, 0, error)).message();
+    }
+  }
+  return "no rank has the exception";
 }
 
 ModelResult simulate_loop(std::mt19937_64& random, const ModelProgram& program, const SequentialRun& expected,
@@ -100,14 +113,14 @@ ModelResult simulate_loop(std::mt19937_64& random, const ModelProgram& program, 
     loop::StepFailure failure;
     std::uint64_t digest = snapshot.digest;
     for (SimulatedRank& rank : ranks) {
-      rank.applier.apply_pending_step();
-      failure = loop::select_earlier_failure(failure, rank.applier.get_failure());
+      rank.applier.apply_pending_steps();
+      failure = loop::select_earlier_failure(failure, rank.applier.find_first_failure());
       digest += rank.applier.get_digest();
     }
     if (!failure.has_failed()) {
       snapshot = {ranks.back().applier.get_applied_step_count(), digest, {}, ranks.back().applier.copy_applied_carry()};
     } else if (is_finished) {
-      return {loop::convert_to_status(failure).message()};
+      return {describe_failure(failure, ranks)};
     }
   }
   std::ranges::copy(snapshot.carry, carry_bytes.begin());

@@ -1,0 +1,167 @@
+// A call for each rank would take minutes on thousands of ranks, so scans skip ahead. In each round one rank, the base,
+// computes the successor of its state. A scan that starts from this successor gives the later ranks their states,
+// unless the operator throws. The rank before the first one that still lacks its state is the next base.
+#include "loop/sequential_step.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/assert.hpp"
+#include "loop/exception_status.hpp"
+
+namespace rankscan::loop {
+namespace {
+
+struct RoundResult {
+  StepFailure failure;
+  std::int64_t next_base = INT64_MAX;
+};
+
+RoundResult combine_round_results(const RoundResult& lower, const RoundResult& upper) noexcept {
+  return {select_earlier_failure(lower.failure, upper.failure), std::min(lower.next_base, upper.next_base)};
+}
+
+// The operator of a segmented scan of one block: an upper operand that is a state already includes the lower one.
+void combine_from_state(const void* context, const void* lower, const void* upper, void* result, std::size_t count) {
+  RANKSCAN_ASSERT(count == 1);
+  const OperatorView view = static_cast<const BlockOperator*>(context)->get_view();
+  const auto* const upper_block = static_cast<const std::byte*>(upper);
+  auto* const result_block = static_cast<std::byte*>(result);
+  if (get_header(upper_block).is_state) {
+    std::copy_n(upper_block, view.element_bytes, result_block);
+  } else {
+    view.apply(view.context, lower, upper, result, count);
+    get_header(result_block).is_state = get_header(static_cast<const std::byte*>(lower)).is_state;
+  }
+}
+
+class SequentialStep {
+ public:
+  SequentialStep(const StepEnvironment& environment, const StepFailure& cause, std::span<const std::byte> carry)
+      : environment_(environment),
+        communicator_(environment.communicator),
+        operation_(environment.operation),
+        cause_(cause),
+        rank_(communicator_.rank()),
+        last_rank_(communicator_.size() - 1),
+        block_(operation_.allocate_blocks(1)) {
+    AlignedBuffer aligned_carry = copy_vector(carry.data());
+    parameters_ = environment.program.get_parameters(cause.step, get_span(aligned_carry.get()), nullptr);
+    if (rank_ == 0) {
+      state_ = std::move(aligned_carry);
+    }
+    operation_.initialize_block(cause.step, block_.get());
+    if (rank_ != 0 || !environment.is_in_place) {
+      fold_error_ = fold_onto(operation_.get_vector(block_.get()));
+      get_header(block_.get()).has_fold_failed = !fold_error_.ok();
+    }
+  }
+
+  SequentialResult run_rounds() {
+    const auto operation = make_operator("sequential-round", RoundResult{}, &combine_round_results, {.is_exact = true});
+    for (int base = 0;;) {
+      RoundResult round{.failure = rank_ == base ? compute_successor() : StepFailure()};
+      if (base < last_rank_ && environment_.can_scan_blocks) {
+        scan_states();
+      } else if (base < last_rank_) {
+        AlignedBuffer successor = broadcast_successor(base);
+        if (rank_ == base + 1) state_ = std::move(successor);
+      }
+      round.next_base = state_ == nullptr ? rank_ - 1 : last_rank_;
+      communicator_.all_reduce({&round, 1}, {&round, 1}, operation).throw_if_failed();
+      if (round.failure.has_failed()) {
+        return {.state = rank_ <= base ? std::move(state_) : nullptr, .failure = round.failure};
+      }
+      if (base == last_rank_) {
+        return {.state = std::move(state_), .next_carry = broadcast_successor(base)};
+      }
+      RANKSCAN_ASSERT(round.next_base > base);
+      base = static_cast<int>(round.next_base);
+    }
+  }
+
+ private:
+  [[nodiscard]] std::span<std::byte> get_span(std::byte* vector) const {
+    return {vector, operation_.get_vector_bytes()};
+  }
+
+  [[nodiscard]] AlignedBuffer copy_vector(const std::byte* vector) const {
+    AlignedBuffer copy = operation_.allocate_vector();
+    std::copy_n(vector, operation_.get_vector_bytes(), copy.get());
+    return copy;
+  }
+
+  Status fold_onto(std::byte* vector) {
+    return catch_exception([&] { environment_.program.fold(cause_.step, parameters_.get(), get_span(vector)); });
+  }
+
+  // Replaces this rank's input with the state of the next rank.
+  StepFailure compute_successor() {
+    RANKSCAN_ASSERT(state_ != nullptr);
+    std::byte* const vector = operation_.get_vector(block_.get());
+    Status error = fold_error_;
+    if (environment_.is_in_place) {
+      std::copy_n(state_.get(), operation_.get_vector_bytes(), vector);
+      error = fold_onto(vector);
+    } else if (error.ok()) {
+      const AlignedBuffer input = copy_vector(vector);
+      error = catch_exception([&] { operation_.combine_vectors(state_.get(), input.get(), vector); });
+    }
+    get_header(block_.get()) = {.step = cause_.step, .has_operator_failed = !error.ok(), .is_state = true};
+    return error.ok() ? StepFailure() : describe_failure(error);
+  }
+
+  // Names the phase of the documented loop that lacks a value because of `error`.
+  [[nodiscard]] StepFailure describe_failure(const Status& error) const {
+    if (environment_.is_in_place) return make_step_failure(cause_.step, StepPhase::kInPlaceFold, rank_, error);
+    if (!fold_error_.ok()) return make_step_failure(cause_.step, StepPhase::kFold, rank_, error);
+    if (cause_.phase == StepPhase::kScan) return make_step_failure(cause_.step, StepPhase::kScan, rank_, error);
+    if (rank_ == last_rank_) return make_step_failure(cause_.step, StepPhase::kCarry, rank_, error);
+    return make_step_failure(cause_.step, StepPhase::kPrefix, rank_ + 1, error);
+  }
+
+  void scan_states() {
+    OperatorView view = operation_.get_view();
+    view.name = "sequential-step";
+    view.apply = &combine_from_state;
+    const AlignedBuffer prefix = operation_.allocate_blocks(1);
+    communicator_
+        .run({.collective = Collective::kExclusiveScan,
+              .count = 1,
+              .input = block_.get(),
+              .prefix = prefix.get(),
+              .operation = view})
+        .throw_if_failed();
+    if (state_ == nullptr && get_header(prefix.get()).has_vector()) {
+      RANKSCAN_ASSERT(get_header(prefix.get()).is_state);
+      state_ = copy_vector(operation_.get_vector(prefix.get()));
+    }
+  }
+
+  AlignedBuffer broadcast_successor(int base) {
+    AlignedBuffer successor = copy_vector(operation_.get_vector(block_.get()));
+    communicator_.broadcast(get_span(successor.get()), base).throw_if_failed();
+    return successor;
+  }
+
+  const StepEnvironment& environment_;
+  Communicator& communicator_;
+  const BlockOperator& operation_;
+  const StepFailure& cause_;
+  int rank_;
+  int last_rank_;
+  StepProgram::Parameters parameters_;
+  AlignedBuffer block_;  // This rank's input, or its successor state once it has been the base.
+  AlignedBuffer state_;  // Null while it is unknown.
+  Status fold_error_;
+};
+
+}  // namespace
+
+SequentialResult run_sequential_step(const StepEnvironment& environment, const StepFailure& cause,
+                                     std::span<const std::byte> carry) {
+  RANKSCAN_ASSERT(cause.is_provisional && environment.operation.get_vector_operator().is_exact);
+  return SequentialStep(environment, cause, carry).run_rounds();
+}
+
+}  // namespace rankscan::loop

@@ -1,0 +1,25 @@
+// Turns what only some ranks know about the accepted steps into one verdict of all ranks.
+// journal/step-verdict.md has the argument.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "loop/sequential_step.hpp"
+#include "loop/step_applier.hpp"
+
+namespace rankscan::loop {
+
+struct StepVerdict {
+  std::uint64_t digest = 0;  // The sum of all ranks' StepApplier::get_digest().
+  std::uint64_t sequential_step_count = 0;
+};
+
+// Collective, with no batch in flight; its first call commits all batches. Returns once every rank has the carry and
+// has applied every accepted step. Otherwise it throws Error on all ranks: the first failure in the order of the
+// sequential loop, or that of a call. `apply_steps` calls StepApplier::apply_pending_steps. All ranks call it equally
+// often, so it may be collective.
+StepVerdict agree_on_verdict(const StepEnvironment& environment, StepApplier& applier,
+                             const std::function<void()>& apply_steps);
+
+}  // namespace rankscan::loop
