@@ -44,7 +44,7 @@ replay::EventSummary convert_generated_events(const ConvertOptions& options, con
   const auto produce_events = [&](const replay::EventSink& sink) {
     const auto reader = open_reader();
     reader->copy_events({0, options.generated.event_count}, sink);
-    return reader->get_summary().book_names;
+    return replay::BookTable{reader->get_summary().book_names};
   };
   return replay::write_trade_file(produce_events, output_path);
 }

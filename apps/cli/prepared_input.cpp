@@ -117,6 +117,7 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
     replay::check_event_count(input.event_count, options.files.expected_event_count);
   } else {
     input.trade_file = trade_file_.emplace(options.files).get_path().string();
+    input.input_id = trade_file_->get_input_id();
   }
   if (!options.opening_path.empty()) {
     prepare_opening_books(options, input);

@@ -17,6 +17,7 @@ struct InputConfig {
   FeeRate fee_rate;
   std::string opening_file;      // The books before event 0. If empty, all are zero.
   std::uint32_t host_count = 1;  // Affects only how far ranks read ahead.
+  std::uint64_t input_id = 0;    // Of trade_file when the launcher checked it, or 0 for any.
 };
 
 struct ReplayConfig {

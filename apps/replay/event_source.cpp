@@ -43,7 +43,14 @@ class GeneratedEvents final : public EventReader {
 }  // namespace
 
 std::unique_ptr<EventReader> open_event_reader(const InputConfig& config) {
-  return config.trade_file.empty() ? std::make_unique<GeneratedEvents>(config) : open_stored_events(config.trade_file);
+  if (config.trade_file.empty()) {
+    return std::make_unique<GeneratedEvents>(config);
+  }
+  std::unique_ptr<EventReader> reader = open_stored_events(config.trade_file);
+  if (config.input_id != 0) {
+    check_same_input(config.trade_file, reader->get_summary(), config.input_id);
+  }
+  return reader;
 }
 
 EventSource::EventSource(const InputConfig& config)

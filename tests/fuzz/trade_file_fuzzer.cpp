@@ -7,6 +7,7 @@
 #include "fuzz/fuzz_input.hpp"
 #include "fuzz/input_error_filter.hpp"
 #include "replay/input/binary/trade_file.hpp"
+#include "replay/input/binary/trade_file_writer.hpp"
 #include "unit/replay/input/temporary_file.hpp"
 
 namespace rankscan::replay {
@@ -23,12 +24,24 @@ File make_checksummed_file(std::string_view bytes, std::size_t event_count) {
     encode_events({&event, 1}, index, {&stored, 1});
     file.write_at(sizeof(TradeFileHeader) + index * sizeof(stored), std::as_bytes(std::span(&stored, 1)));
   }
-  TradeFileHeader header{.symbol_table_bytes = static_cast<std::uint32_t>(bytes.size()),
+  TradeFileHeader header{.version = 2,
+                         .symbol_table_bytes = static_cast<std::uint32_t>(bytes.size()),
                          .event_count = event_count,
                          .symbol_table_checksum = compute_symbol_table_checksum(bytes)};
   header.header_checksum = compute_header_checksum(header);
   file.write_at(0, std::as_bytes(std::span(&header, 1)));
   file.write_at(file.get_size(), std::as_bytes(std::span(bytes)));
+  return file;
+}
+
+// A valid file of the current version, with `bytes` written over it at the offset that the first of them gives.
+File make_overwritten_file(std::string_view bytes) {
+  File file = make_temporary_file("");
+  TradeFileWriter writer(&file);
+  writer.append_events(std::array{Event{1, 2}, Event{3, 4}});
+  writer.finish({"A"});
+  file.write_at(bytes.empty() ? 0 : static_cast<unsigned char>(bytes[0]) % file.get_size(),
+                std::as_bytes(std::span(bytes.substr(0, bytes.size() % 8))));
   return file;
 }
 
@@ -53,5 +66,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::string bytes(data, data + size);
   replay::check_events(replay::make_temporary_file(bytes));
   replay::check_events(replay::make_checksummed_file(bytes, size / 32));
+  replay::check_events(replay::make_overwritten_file(bytes));
   return 0;
 }

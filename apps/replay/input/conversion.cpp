@@ -7,7 +7,8 @@ namespace {
 
 EventSummary write_events(const EventProducer& produce_events, File& output) {
   TradeFileWriter writer(&output);
-  return writer.finish(produce_events([&](std::span<const Event> events) { writer.append_events(events); }));
+  BookTable books = produce_events([&](std::span<const Event> events) { writer.append_events(events); });
+  return writer.finish(std::move(books.names), std::move(books.time_ranges));
 }
 
 }  // namespace
@@ -33,17 +34,22 @@ EventSummary convert_to_shards(const TradeInput& input, const ShardOptions& opti
                                  directory);
   }
   const PreparedTradeFile prepared(input);
-  return write_shards([&] { return open_stored_events(prepared.get_path()); }, options, directory);
+  const auto open_reader = [&] {
+    std::unique_ptr<EventReader> reader = open_stored_events(prepared.get_path());
+    check_same_input(prepared.get_path().native(), reader->get_summary(), prepared.get_input_id());
+    return reader;
+  };
+  return write_shards(open_reader, options, directory);
 }
 
 PreparedTradeFile::PreparedTradeFile(const TradeInput& input) {
   if (is_stored_input(input)) {
-    check_stored_input(input);  // Fails once here, and not in every rank.
+    input_id_ = replay::get_input_id(check_stored_input(input));  // Fails once here, and not in every rank.
     path_ = std::filesystem::canonical(input.paths.front());
     return;
   }
   File& file = converted_file_.emplace(File::create_unnamed(std::filesystem::temp_directory_path()));
-  write_events(std::bind_front(read_trade_input, input), file);
+  input_id_ = replay::get_input_id(write_events(std::bind_front(read_trade_input, input), file));
   path_ = file.get_descriptor_path();
 }
 

@@ -27,10 +27,13 @@ class PreparedTradeFile {
 
   // The path that the ranks of this host pass to open_stored_events. Valid while this object exists.
   [[nodiscard]] const std::filesystem::path& get_path() const noexcept { return path_; }
+  // Of the input that was checked. Whoever opens the path passes it to check_same_input.
+  [[nodiscard]] std::uint64_t get_input_id() const noexcept { return input_id_; }
 
  private:
   std::optional<File> converted_file_;
   std::filesystem::path path_;
+  std::uint64_t input_id_ = 0;
 };
 
 }  // namespace rankscan::replay

@@ -4,14 +4,26 @@
 
 #include <stdexcept>
 
+#include "base/assert.hpp"
+#include "replay/input/input_error.hpp"
+
 namespace rankscan::replay {
+
+void check_same_input(std::string_view name, const EventSummary& summary, std::uint64_t input_id) {
+  if (get_input_id(summary) != input_id) {
+    throw InputError(fmt::format("{} was replaced after this command started; its fingerprint is now {:016x}", name,
+                                 summary.fingerprint));
+  }
+}
 
 std::span<const Event> EventReader::read_events(EventRange range) {
   const std::uint64_t event_count = get_summary().event_count;
   if (range.begin >= range.end || range.end > event_count) {
     throw std::out_of_range(fmt::format("events [{}, {}) are not within [0, {})", range.begin, range.end, event_count));
   }
-  return read_valid_range(range);
+  const std::span<const Event> events = read_valid_range(range);
+  RANKSCAN_ASSERT(!events.empty() && events.size() <= range.end - range.begin);
+  return events;
 }
 
 void EventReader::copy_events(EventRange range, const EventSink& sink) {

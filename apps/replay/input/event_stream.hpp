@@ -6,23 +6,34 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
+#include "replay/input/book_table.hpp"
 #include "replay/input/event.hpp"
 #include "replay/input/partition.hpp"
 
 namespace rankscan::replay {
 
 using EventSink = std::function<void(std::span<const Event>)>;
-// Passes all events to the sink, and returns the names of their books.
-using EventProducer = std::function<std::vector<std::string>(const EventSink&)>;
+// Passes all events to the sink, and returns their books.
+using EventProducer = std::function<BookTable(const EventSink&)>;
 
 struct EventSummary {
   std::uint64_t event_count = 0;
   // A hash of the events and book names. CSV files that differ only in formatting have the same fingerprint.
   std::uint64_t fingerprint = 0;
   std::vector<std::string> book_names;  // In order of first appearance.
+  std::vector<TimeRange> time_ranges;   // As in BookTable. The fingerprint does not cover them.
 };
+
+// The fingerprint of generated events does not cover their book count, so an input is identified by both.
+[[nodiscard]] inline std::uint64_t get_input_id(const EventSummary& summary) noexcept {
+  return summary.fingerprint + summary.book_names.size();
+}
+
+// For an input that is opened more than once. Throws an InputError that calls it `name` unless it still has `input_id`.
+void check_same_input(std::string_view name, const EventSummary& summary, std::uint64_t input_id);
 
 // The events that one rank is going to read, step by step.
 struct ReadPlan {

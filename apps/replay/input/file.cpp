@@ -46,6 +46,19 @@ void write_all(std::size_t size, const std::string& name, const Transfer& transf
   }
 }
 
+struct stat read_status(int descriptor, const std::string& name) {
+  struct stat status {};
+  if (::fstat(descriptor, &status) != 0) {
+    throw_file_error("get the status of", name);
+  }
+  return status;
+}
+
+std::int64_t convert_to_ns(const timespec& time) {
+  // Unsigned, because a file may have any time, and the result is only compared for equality.
+  return static_cast<std::int64_t>(static_cast<std::uint64_t>(time.tv_sec) * 1'000'000'000 + time.tv_nsec);
+}
+
 }  // namespace
 
 File::File(int descriptor, std::string name) : descriptor_(descriptor), name_(std::move(name)) {}
@@ -79,11 +92,12 @@ File File::create_unnamed(const std::filesystem::path& directory) {
 }
 
 std::uint64_t File::get_size() const {
-  struct stat status {};
-  if (::fstat(descriptor_.get(), &status) != 0) {
-    throw_file_error("get the size of", name_);
-  }
-  return static_cast<std::uint64_t>(status.st_size);
+  return static_cast<std::uint64_t>(read_status(descriptor_.get(), name_).st_size);
+}
+
+FileTimes File::get_times() const {
+  const struct stat status = read_status(descriptor_.get(), name_);
+  return {convert_to_ns(status.st_mtim), convert_to_ns(status.st_ctim)};
 }
 
 std::filesystem::path File::get_descriptor_path() const {

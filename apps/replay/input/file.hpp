@@ -14,6 +14,11 @@ namespace rankscan::replay {
 // Of the address, the offset and the size of a direct read.
 inline constexpr std::size_t kDirectIoAlignment = 4096;
 
+struct FileTimes {
+  std::int64_t modification_ns = 0;  // Of the contents. A program can set it.
+  std::int64_t change_ns = 0;        // Of the contents, the attributes or the link count.
+};
+
 class File {
  public:
   [[nodiscard]] static File open_for_reading(const std::filesystem::path& path);
@@ -28,6 +33,7 @@ class File {
 
   [[nodiscard]] const std::string& get_name() const noexcept { return name_; }
   [[nodiscard]] std::uint64_t get_size() const;
+  [[nodiscard]] FileTimes get_times() const;
   // A path by which this user's other processes on this host can open the file while this object exists.
   [[nodiscard]] std::filesystem::path get_descriptor_path() const;
 

@@ -59,12 +59,12 @@ class FileSequenceReader {
     check_accounts(path, context_.symbols.get_book_names(), !input_.csv.account_column.empty());
   }
 
-  std::vector<std::string> finish() {
+  BookTable finish() {
     if (event_count_ == 0 && filtered_row_count_ > 0) {
       throw InputError(fmt::format("--where and --where-not leave none of the {} rows", filtered_row_count_));
     }
     check_event_count(event_count_, input_.expected_event_count);
-    return context_.symbols.get_book_names();
+    return {context_.symbols.get_book_names(), context_.time_order.get_time_ranges()};
   }
 
  private:
@@ -124,7 +124,15 @@ class FileSequenceReader {
     try {
       const std::unique_ptr<EventReader> reader = open_stored_events(path);
       const EventSummary& summary = reader->get_summary();
-      BookRenumbering renumbering(context_.symbols.add_stored_books(summary.book_names));
+      const std::vector<std::uint32_t> books = context_.symbols.add_stored_books(summary.book_names);
+      if (input_.csv.row_order != RowOrder::kFile) {
+        context_.time_order.begin_file(name, "");
+        for (std::size_t book = 0; book < summary.time_ranges.size(); ++book) {
+          context_.time_order.check_range(books[book], summary.time_ranges[book]);
+        }
+        context_.time_order.finish_file();
+      }
+      BookRenumbering renumbering(books);
       reader->copy_events({0, summary.event_count},
                           [&](std::span<const Event> events) { emit_events(renumbering.renumber_events(events)); });
     } catch (const InputError& error) {
@@ -140,8 +148,7 @@ class FileSequenceReader {
   std::uint64_t filtered_row_count_ = 0;
 };
 
-std::vector<std::string> read_files(const TradeInput& input, const std::vector<std::string>& paths,
-                                    const EventSink& sink) {
+BookTable read_files(const TradeInput& input, const std::vector<std::string>& paths, const EventSink& sink) {
   FileSequenceReader reader(input, sink);
   for (const std::string& path : paths) {
     reader.read_file(path);
@@ -151,16 +158,17 @@ std::vector<std::string> read_files(const TradeInput& input, const std::vector<s
 
 // Stores all rows from the newest to the oldest, and reads them backwards. Books are numbered again, so that the result
 // equals that of files in ascending order.
-std::vector<std::string> read_reversed_files(const TradeInput& input, const EventSink& sink) {
+BookTable read_reversed_files(const TradeInput& input, const EventSink& sink) {
   File file = File::create_unnamed(std::filesystem::temp_directory_path());
   TradeFileWriter writer(&file);
-  const EventSummary summary =
-      writer.finish(read_files(input, {input.paths.rbegin(), input.paths.rend()},
-                               [&](std::span<const Event> events) { writer.append_events(events); }));
+  BookTable reversed = read_files(input, {input.paths.rbegin(), input.paths.rend()},
+                                  [&](std::span<const Event> events) { writer.append_events(events); });
+  reversed.time_ranges.resize(reversed.names.size());
+  const EventSummary summary = writer.finish(std::move(reversed.names));
   TradeFile reader(file.get_descriptor_path());
   constexpr std::uint32_t kUnnumbered = UINT32_MAX;
   std::vector<std::uint32_t> books(summary.book_names.size(), kUnnumbered);
-  std::vector<std::string> book_names;
+  BookTable table;
   std::vector<Event> block;
   for (std::uint64_t end = summary.event_count; end > 0; end -= block.size()) {
     block.clear();
@@ -169,19 +177,20 @@ std::vector<std::string> read_reversed_files(const TradeInput& input, const Even
     std::reverse(block.begin(), block.end());
     for (Event& event : block) {
       if (books[event.book] == kUnnumbered) {
-        books[event.book] = static_cast<std::uint32_t>(book_names.size());
-        book_names.push_back(summary.book_names[event.book]);
+        books[event.book] = static_cast<std::uint32_t>(table.names.size());
+        table.names.push_back(summary.book_names[event.book]);
+        table.time_ranges.push_back(reversed.time_ranges[event.book]);
       }
       event.book = books[event.book];
     }
     sink(block);
   }
-  return book_names;
+  return table;
 }
 
 }  // namespace
 
-std::vector<std::string> read_trade_input(const TradeInput& input, const EventSink& sink) {
+BookTable read_trade_input(const TradeInput& input, const EventSink& sink) {
   return input.csv.row_order == RowOrder::kReverse ? read_reversed_files(input, sink)
                                                    : read_files(input, input.paths, sink);
 }
@@ -198,12 +207,13 @@ bool is_stored_input(const TradeInput& input) {
   return is_binary_trade_file(start) || std::filesystem::is_directory(path);
 }
 
-void check_stored_input(const TradeInput& input) {
+EventSummary check_stored_input(const TradeInput& input) {
   const std::string& path = input.paths.front();
   check_no_csv_option(path, input.csv);
   const std::unique_ptr<EventReader> reader = open_stored_events(path);
   check_accounts(path, reader->get_summary().book_names, !input.csv.account_column.empty());
   check_event_count(reader->get_summary().event_count, input.expected_event_count);
+  return reader->get_summary();
 }
 
 std::unique_ptr<EventReader> open_stored_events(const std::filesystem::path& path) {

@@ -23,13 +23,13 @@ struct TradeInput {
   std::function<void(std::string_view)> on_notice = [](std::string_view) {};
 };
 
-// Passes all events to `sink`, and returns the names of their books. It reads each file once, so a file may be a pipe.
-[[nodiscard]] std::vector<std::string> read_trade_input(const TradeInput& input, const EventSink& sink);
+// Passes all events to `sink`, and returns their books. It reads each file once, so a file may be a pipe.
+[[nodiscard]] BookTable read_trade_input(const TradeInput& input, const EventSink& sink);
 
 // Whether the input is one uncompressed binary trade file or one directory, which can be read without a conversion.
 [[nodiscard]] bool is_stored_input(const TradeInput& input);
 // Fails if such an input is invalid, has another event count, or has an option that only a CSV file can obey.
-void check_stored_input(const TradeInput& input);
+[[nodiscard]] EventSummary check_stored_input(const TradeInput& input);
 
 // Opens a binary trade file or a directory of shards.
 [[nodiscard]] std::unique_ptr<EventReader> open_stored_events(const std::filesystem::path& path);

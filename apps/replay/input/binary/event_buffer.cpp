@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/assert.hpp"
 #include "replay/input/binary/trade_format.hpp"
 #include "replay/input/book_name.hpp"
 #include "replay/input/input_error.hpp"
@@ -51,27 +52,27 @@ std::vector<std::string> read_symbol_table(const File& file, std::uint64_t offse
 }
 
 void EventBuffer::load_events(const EventArray& array, EventRange range) {
+  RANKSCAN_ASSERT(range.begin < range.end);
   const std::size_t count = range.end - range.begin;
   const std::size_t byte_count = count * sizeof(StoredEvent);
   const auto round_up = [&](std::size_t alignment) { return (byte_count + alignment - 1) / alignment * alignment; };
   range_ = {};
-  if (!events_ || capacity_bytes_ < byte_count) {
+  if (!memory_ || capacity_bytes_ < byte_count) {
+    memory_ = allocate_aligned(round_up(kDirectIoAlignment), kDirectIoAlignment);
     capacity_bytes_ = round_up(kDirectIoAlignment);
-    events_.reset(static_cast<Event*>(std::aligned_alloc(kDirectIoAlignment, capacity_bytes_)));
-    if (!events_) {
-      throw std::bad_alloc();
-    }
   }
-  const std::span<Event> events(events_.get(), count);
+  const std::span<Event> events(get_data(), count);
   const std::uint64_t offset = array.byte_offset + range.begin * sizeof(StoredEvent);
   const std::span request(std::as_writable_bytes(events).data(), round_up(array.file.get_read_alignment()));
   if (array.file.read_at(offset, request) < byte_count) {
     throw_truncated(array.file, offset + byte_count);
   }
-  const std::size_t valid_count = decode_events_in_place(events, array.checksum_seed + range.begin, array.book_count);
+  const std::size_t valid_count =
+      decode_events_in_place(events, array.checksum_seed + range.begin, array.key, array.book_count);
   if (valid_count < count) {
     throw_corrupt(array.file,
-                  fmt::format("event {} is invalid or does not match its checksum", range.begin + valid_count));
+                  fmt::format("event {} is invalid or does not match its checksum, as after the file is overwritten",
+                              range.begin + valid_count));
   }
   range_ = range;
 }

@@ -3,13 +3,13 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <cstdlib>
-#include <memory>
 #include <span>
 #include <string_view>
 #include <vector>
 
+#include "base/aligned_buffer.hpp"
 #include "rankscan/affine.hpp"
+#include "replay/input/binary/trade_format.hpp"
 #include "replay/input/event.hpp"
 #include "replay/input/file.hpp"
 #include "replay/input/partition.hpp"
@@ -29,6 +29,7 @@ struct EventArray {
   std::uint64_t byte_offset = 0;
   std::uint64_t checksum_seed = 0;  // Of element 0.
   std::size_t book_count = 0;
+  BlockKey key = 0;  // Of the elements that are read.
 };
 
 // Consecutive events, read with one request.
@@ -42,15 +43,13 @@ class EventBuffer {
   }
   // The part of `range` that the buffer has. Requires contains_event(range.begin).
   [[nodiscard]] std::span<const Event> get_events(EventRange range) const noexcept {
-    return {&events_[range.begin - range_.begin], std::min(range.end, range_.end) - range.begin};
+    return {get_data() + (range.begin - range_.begin), std::min(range.end, range_.end) - range.begin};
   }
 
  private:
-  struct FreeMemory {
-    void operator()(Event* events) const noexcept { std::free(events); }
-  };
+  [[nodiscard]] Event* get_data() const noexcept { return reinterpret_cast<Event*>(memory_.get()); }
 
-  std::unique_ptr<Event[], FreeMemory> events_;  // Aligned for direct reads.
+  AlignedBuffer memory_;  // Aligned for direct reads.
   std::size_t capacity_bytes_ = 0;
   EventRange range_;
 };

@@ -3,25 +3,35 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/rank_placement.hpp"
+#include "replay/input/binary/time_table.hpp"
 #include "replay/input/input_error.hpp"
 
 namespace rankscan::replay {
 namespace {
 
 constexpr std::uint64_t kMaxReadCount = 4096;
+constexpr std::uint64_t kMaxCachedKeyCount = 1024;
 constexpr std::uint64_t kHostReadAheadBytes = 32 << 20;
 
 std::uint64_t get_event_offset(std::uint64_t index) { return sizeof(TradeFileHeader) + index * sizeof(StoredEvent); }
 
 }  // namespace
 
-TradeFile::TradeFile(const std::filesystem::path& path) : file_(File::open_for_reading(path)) {
-  const TradeFileHeader header = read_header();
-  summary_ = {header.event_count, header.fingerprint,
-              read_symbol_table(file_, get_event_offset(header.event_count), header.symbol_table_bytes,
-                                header.symbol_table_checksum)};
+TradeFile::TradeFile(const std::filesystem::path& path)
+    : file_(File::open_for_reading(path)), times_(file_.get_times()), header_(read_header()) {
+  std::uint64_t offset = get_event_offset(header_.event_count);
+  summary_ = {header_.event_count, header_.fingerprint,
+              read_symbol_table(file_, offset, header_.symbol_table_bytes, header_.symbol_table_checksum)};
+  offset += header_.symbol_table_bytes;
+  if (has_keys()) {
+    summary_.time_ranges = read_time_table(file_, offset, summary_.book_names.size());
+    key_table_offset_ = offset + get_time_table_bytes(summary_.book_names.size());
+    offset = key_table_offset_ + count_blocks() * sizeof(BlockKey);
+  }
+  check_file_size(file_, offset);
 }
 
 TradeFileHeader TradeFile::read_header() const {
@@ -40,11 +50,42 @@ TradeFileHeader TradeFile::read_header() const {
         "{} is incomplete: its conversion has not finished; if it was interrupted, delete the file and convert again",
         file_.get_name()));
   }
-  if (header.header_checksum != compute_header_checksum(header) || header.symbol_table_bytes > kMaxSymbolTableBytes) {
+  if (header.header_checksum != compute_header_checksum(header) || header.symbol_table_bytes > kMaxSymbolTableBytes ||
+      header.event_count > kMaxEventCount) {
     throw_corrupt(file_, "the header is invalid");
   }
-  check_file_size(file_, sizeof(header) + Int128{header.event_count} * sizeof(StoredEvent) + header.symbol_table_bytes);
   return header;
+}
+
+std::uint64_t TradeFile::count_blocks() const noexcept {
+  return (header_.event_count + kBlockEventCount - 1) / kBlockEventCount;
+}
+
+BlockKey TradeFile::read_key(std::uint64_t block) {
+  if (block - first_cached_block_ >= cached_keys_.size()) {
+    const std::uint64_t first_block = block - block % kMaxCachedKeyCount;
+    std::vector<BlockKey> keys(std::min(kMaxCachedKeyCount, count_blocks() - first_block));
+    read_exactly(file_, key_table_offset_ + first_block * sizeof(BlockKey), std::as_writable_bytes(std::span(keys)));
+    first_cached_block_ = first_block;
+    cached_keys_ = std::move(keys);
+  }
+  return cached_keys_[block - first_cached_block_] ^ static_cast<BlockKey>(header_.fingerprint);
+}
+
+// Without keys, the events of another file have valid checksums. A write updates the file's times before its contents,
+// so times that are unchanged after a read show that it has returned the original events.
+void TradeFile::check_not_modified() {
+  const FileTimes times = file_.get_times();
+  if (times.change_ns == times_.change_ns && times.modification_ns == times_.modification_ns) {
+    return;
+  }
+  EventBuffer unverified_buffer = std::exchange(buffer_, {});
+  // A new link or owner is harmless, but a copy may also have restored the modification time.
+  if (times.modification_ns != times_.modification_ns || read_header().fingerprint != header_.fingerprint) {
+    throw InputError(fmt::format("{} was modified while it was being read", file_.get_name()));
+  }
+  times_ = times;
+  buffer_ = std::move(unverified_buffer);
 }
 
 // One pread is cheaper than the page fault that a mapping would take at each step: see journal/trade-file.md.
@@ -53,8 +94,13 @@ std::span<const Event> TradeFile::read_valid_range(EventRange range) {
     if (read_ahead_) {
       prefetch_after(range.begin, *read_ahead_);
     }
-    buffer_.load_events({file_, get_event_offset(0), 0, summary_.book_names.size()},
-                        {range.begin, std::min(range.end, range.begin + kMaxReadCount)});
+    const std::uint64_t block = range.begin / kBlockEventCount;
+    buffer_.load_events(
+        {file_, get_event_offset(0), 0, summary_.book_names.size(), has_keys() ? read_key(block) : 0},
+        {range.begin, std::min({range.end, range.begin + kMaxReadCount, (block + 1) * kBlockEventCount})});
+    if (!has_keys()) {
+      check_not_modified();
+    }
   }
   return buffer_.get_events(range);
 }

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "replay/input/binary/event_buffer.hpp"
 #include "replay/input/binary/trade_format.hpp"
@@ -16,7 +17,8 @@ namespace rankscan::replay {
 
 class TradeFile final : public EventReader {
  public:
-  // Checks the header, the file size and the symbol table. Each event is checked when it is read.
+  // Checks the header, the file size and the tables. Each event is checked when it is read, so the events that are
+  // returned are those of the file as it was opened.
   explicit TradeFile(const std::filesystem::path& path);
 
   [[nodiscard]] const EventSummary& get_summary() const noexcept override { return summary_; }
@@ -35,9 +37,18 @@ class TradeFile final : public EventReader {
 
   [[nodiscard]] std::span<const Event> read_valid_range(EventRange range) override;
   [[nodiscard]] TradeFileHeader read_header() const;
+  [[nodiscard]] bool has_keys() const noexcept { return header_.version >= 3; }
+  [[nodiscard]] std::uint64_t count_blocks() const noexcept;
+  [[nodiscard]] BlockKey read_key(std::uint64_t block);
+  void check_not_modified();
   void prefetch_after(std::uint64_t event_index, ReadAhead& state) const;
 
   File file_;
+  FileTimes times_;  // Read before the header.
+  TradeFileHeader header_;
+  std::uint64_t key_table_offset_ = 0;
+  std::uint64_t first_cached_block_ = 0;
+  std::vector<BlockKey> cached_keys_;  // A part of the key table.
   EventSummary summary_;
   EventBuffer buffer_;
   std::optional<ReadAhead> read_ahead_;

@@ -4,15 +4,11 @@
 
 #include <algorithm>
 
+#include "base/assert.hpp"
+#include "replay/input/binary/time_table.hpp"
 #include "replay/input/book_name.hpp"
 
 namespace rankscan::replay {
-namespace {
-
-// Part of the format: the fingerprint is chained over blocks of this size.
-constexpr std::size_t kBlockEventCount = 16'384;
-
-}  // namespace
 
 TradeFileWriter::TradeFileWriter(File* file) : file_(file), block_(kBlockEventCount) {
   write_bytes(0, std::as_bytes(std::span(&header_, 1)));
@@ -27,7 +23,22 @@ void TradeFileWriter::write_bytes(std::uint64_t offset, std::span<const std::byt
 void TradeFileWriter::append_bytes(std::span<const std::byte> bytes) {
   write_bytes(offset_, bytes);
   offset_ += bytes.size();
+}
+
+void TradeFileWriter::extend_fingerprint(std::span<const std::byte> bytes) {
   header_.fingerprint = XXH3_64bits_withSeed(bytes.data(), bytes.size(), header_.fingerprint);
+}
+
+void TradeFileWriter::append_block(std::span<StoredEvent> block) {
+  extend_fingerprint(std::as_bytes(block));
+  if (block.empty() || file_ == nullptr) {
+    return;
+  }
+  const BlockKey key = keys_.emplace_back(static_cast<BlockKey>(header_.fingerprint));
+  for (StoredEvent& event : block) {
+    event.checksum ^= key;
+  }
+  append_bytes(std::as_bytes(block));
 }
 
 void TradeFileWriter::append_events(std::span<const Event> events) {
@@ -38,20 +49,27 @@ void TradeFileWriter::append_events(std::span<const Event> events) {
     header_.event_count += count;
     events = events.subspan(count);
     if (count == free_space.size()) {
-      append_bytes(std::as_bytes(std::span(block_)));
+      append_block(block_);
     }
   }
 }
 
-EventSummary TradeFileWriter::finish(std::vector<std::string> book_names) {
-  append_bytes(std::as_bytes(std::span(block_).first(header_.event_count % kBlockEventCount)));
+EventSummary TradeFileWriter::finish(std::vector<std::string> book_names, std::vector<TimeRange> time_ranges) {
+  RANKSCAN_ASSERT(book_names.size() <= kMaxBookCount);
+  append_block(std::span(block_).first(header_.event_count % kBlockEventCount));
   const std::string table = encode_book_names(book_names);
+  extend_fingerprint(std::as_bytes(std::span(table)));
   append_bytes(std::as_bytes(std::span(table)));
+  append_bytes(encode_time_table(time_ranges, book_names.size()));
+  for (BlockKey& key : keys_) {
+    key ^= static_cast<BlockKey>(header_.fingerprint);
+  }
+  append_bytes(std::as_bytes(std::span(keys_)));
   header_.symbol_table_bytes = static_cast<std::uint32_t>(table.size());
   header_.symbol_table_checksum = compute_symbol_table_checksum(table);
   header_.header_checksum = compute_header_checksum(header_);
   write_bytes(0, std::as_bytes(std::span(&header_, 1)));
-  return {header_.event_count, header_.fingerprint, std::move(book_names)};
+  return {header_.event_count, header_.fingerprint, std::move(book_names), std::move(time_ranges)};
 }
 
 }  // namespace rankscan::replay

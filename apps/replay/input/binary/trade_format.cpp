@@ -5,6 +5,8 @@
 
 #include <cstring>
 
+#include "base/assert.hpp"
+
 namespace rankscan::replay {
 namespace {
 
@@ -53,6 +55,7 @@ std::uint64_t compute_symbol_table_checksum(std::string_view symbol_table) noexc
 }
 
 void encode_events(std::span<const Event> events, std::uint64_t first_seed, std::span<StoredEvent> stored) noexcept {
+  RANKSCAN_ASSERT(events.size() == stored.size());
   for (std::size_t index = 0; index < events.size(); ++index) {
     const Event& event = events[index];
     stored[index] = {.quantity = event.quantity,
@@ -65,12 +68,14 @@ void encode_events(std::span<const Event> events, std::uint64_t first_seed, std:
   }
 }
 
-std::size_t decode_events_in_place(std::span<Event> events, std::uint64_t first_seed, std::size_t book_count) noexcept {
+std::size_t decode_events_in_place(std::span<Event> events, std::uint64_t first_seed, BlockKey key,
+                                   std::size_t book_count) noexcept {
   for (std::size_t index = 0; index < events.size(); ++index) {
     static_assert(sizeof(StoredEvent) == sizeof(Event));
     StoredEvent event;
     std::memcpy(static_cast<void*>(&event), &events[index], sizeof(event));
-    if (event.checksum != compute_event_checksum(&events[index], first_seed + index) || !is_valid(event, book_count)) {
+    if ((event.checksum ^ key) != compute_event_checksum(&events[index], first_seed + index) ||
+        !is_valid(event, book_count)) {
       return index;
     }
     events[index] = {event.quantity, event.price, event.book, static_cast<EventKind>(event.kind)};

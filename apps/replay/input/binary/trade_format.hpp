@@ -1,4 +1,5 @@
-// The layout of a binary trade file: the header, the events, then the symbol table. Integers are little-endian.
+// The layout of a binary trade file: the header, the events, the symbol table, the time table and the key table.
+// Integers are little-endian.
 #pragma once
 
 #include <array>
@@ -16,9 +17,16 @@ static_assert(std::endian::native == std::endian::little, "the structures are st
 
 // The first byte is not text, and the line end detects a transfer in text mode.
 inline constexpr std::array<char, 8> kTradeFileMagic{'\x89', 'R', 'S', 'T', 'R', 'D', '\r', '\n'};
-// Version 2 added accounts and dividends with a quantity. Every file of version 1 is also valid as version 2.
-inline constexpr std::uint32_t kTradeFileVersion = 2;
+// Version 2 added accounts and dividends with a quantity, and version 3 the time table and the key table.
+inline constexpr std::uint32_t kTradeFileVersion = 3;
 inline constexpr std::size_t kMaxSymbolTableBytes = kMaxBookCount * (1 + kMaxSymbolBytes);
+
+// The fingerprint is chained over blocks of this many events.
+inline constexpr std::size_t kBlockEventCount = 16'384;
+
+// The low half of the chained hash after a block. The checksums of the block's events are stored XOR this key, and the
+// key XOR the low half of the fingerprint. An event is therefore valid only under the header of its own file.
+using BlockKey = std::uint32_t;
 
 struct TradeFileHeader {
   std::array<char, 8> magic = kTradeFileMagic;
@@ -49,7 +57,7 @@ void encode_events(std::span<const Event> events, std::uint64_t first_seed, std:
 
 // Each element of `events` holds the bytes of a StoredEvent. Returns the number of events decoded, which is less than
 // events.size() if the next one is corrupt or invalid.
-[[nodiscard]] std::size_t decode_events_in_place(std::span<Event> events, std::uint64_t first_seed,
+[[nodiscard]] std::size_t decode_events_in_place(std::span<Event> events, std::uint64_t first_seed, BlockKey key,
                                                  std::size_t book_count) noexcept;
 
 }  // namespace rankscan::replay

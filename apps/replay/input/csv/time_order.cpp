@@ -5,6 +5,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/assert.hpp"
 #include "replay/input/input_error.hpp"
 
 namespace rankscan::replay {
@@ -29,8 +30,12 @@ void TimeOrderChecker::check_row(std::uint32_t book, const RowTime& time, std::u
   }
   if (book >= latest_rows_.size()) {
     latest_rows_.resize(book + 1);
+    first_times_.resize(book + 1);
   }
   const LatestRow previous = std::exchange(latest_rows_[book], {time, {file_names_.size() - 1, line}});
+  if (previous.time.scale == RowTime::Scale::kNone) {
+    first_times_[book] = time;
+  }
   const RowTime& applied_first = is_reversed_ ? time : previous.time;
   const RowTime& applied_second = is_reversed_ ? previous.time : time;
   const Violation* violation = nullptr;
@@ -41,7 +46,7 @@ void TimeOrderChecker::check_row(std::uint32_t book, const RowTime& time, std::u
     if (previous.time.scale == time.scale) {
       reading.has_advanced = reading.has_advanced || is_earlier(applied_first, applied_second, order);
       if (!reading.first_violation && is_earlier(applied_second, applied_first, order)) {
-        reading.first_violation = {line, previous.location};
+        reading.first_violation = {line, previous.location, time.scale == RowTime::Scale::kTimeOfDay};
       }
     }
     if (!reading.first_violation) {
@@ -53,6 +58,33 @@ void TimeOrderChecker::check_row(std::uint32_t book, const RowTime& time, std::u
   if (violation != nullptr && !has_ordered_reading) {
     throw_violation(*violation, "");
   }
+}
+
+void TimeOrderChecker::check_range(std::uint32_t book, const TimeRange& range) {
+  RANKSCAN_ASSERT(!is_reversed_);
+  if (range.first.scale == RowTime::Scale::kNone) {
+    return;
+  }
+  for (std::size_t order = 0; order < kDateOrderCount; ++order) {
+    Reading& reading = readings_[order];
+    reading.is_possible = reading.is_possible && !std::isnan(range.last.values[order]);
+    if (range.first.scale == range.last.scale) {
+      reading.is_possible = reading.is_possible && !is_earlier(range.last, range.first, order);
+      reading.has_advanced = reading.has_advanced || is_earlier(range.first, range.last, order);
+    }
+  }
+  check_row(book, range.first, 0);
+  latest_rows_[book].time = range.last;
+}
+
+std::vector<TimeRange> TimeOrderChecker::get_time_ranges() const {
+  std::vector<TimeRange> ranges;
+  for (std::size_t book = 0; book < first_times_.size(); ++book) {
+    const RowTime& latest_time = latest_rows_[book].time;
+    ranges.push_back(is_reversed_ ? TimeRange{latest_time, first_times_[book]}
+                                  : TimeRange{first_times_[book], latest_time});
+  }
+  return ranges;
 }
 
 void TimeOrderChecker::finish_file() const {
@@ -67,16 +99,26 @@ void TimeOrderChecker::finish_file() const {
 
 void TimeOrderChecker::throw_violation(const Violation& violation, std::string_view condition) const {
   const bool is_same_file = violation.previous.file_index + 1 == file_names_.size();
-  const char* advice = "give the files from the oldest to the newest";
-  if (is_same_file) {
+  const std::string& previous_file = file_names_[violation.previous.file_index];
+  const char* advice = "give the files from the oldest to the newest, without an overlap";
+  if (violation.lacks_date) {
+    advice =
+        "the times have no date, so if the input spans several days, name the column of the date \"date\"; if the "
+        "newest row is first, pass --row-order reverse";
+  } else if (is_same_file) {
     advice = is_reversed_ ? "--row-order reverse needs the newest row first, so sort the rows"
                           : "pass --row-order reverse if the newest row is first, or sort the rows";
   }
+  const std::string subject =
+      violation.line == 0 ? "the first time of a book" : fmt::format("line {}: {}", violation.line, column_names_);
+  const std::string previous =
+      violation.previous.line == 0 ? "the last time" : fmt::format("in line {}", violation.previous.line);
+  // For files that overlap, --row-order file would apply their common trades twice.
+  const bool may_be_in_order = is_same_file || violation.lacks_date || !condition.empty();
   throw InputError(fmt::format(
-      "line {}: {} is {} than in line {}{} of the same book{}; {}, or pass --row-order file if the events really "
-      "happened in the given order",
-      violation.line, column_names_, is_reversed_ ? "later" : "earlier", violation.previous.line,
-      is_same_file ? "" : fmt::format(" ({})", file_names_[violation.previous.file_index]), condition, advice));
+      "{} is {} than {}{} of the same book{}; {}{}", subject, is_reversed_ ? "later" : "earlier", previous,
+      is_same_file ? "" : fmt::format(" ({})", previous_file), condition, advice,
+      may_be_in_order ? ", or pass --row-order file if the events really happened in the given order" : ""));
 }
 
 }  // namespace rankscan::replay

@@ -20,13 +20,17 @@ class TimeOrderChecker {
   // `column_names` are for messages.
   void begin_file(std::string file_name, std::string column_names);
   void check_row(std::uint32_t book, const RowTime& time, std::uint64_t line);
+  // For a converted file, whose own rows were checked when it was converted.
+  void check_range(std::uint32_t book, const TimeRange& range);
   // Fails if the file is in order under one reading of its dates, and in the opposite order under the other.
   void finish_file() const;
+  // By book, in the order in which the events are applied.
+  [[nodiscard]] std::vector<TimeRange> get_time_ranges() const;
 
  private:
   struct Location {
     std::size_t file_index = 0;
-    std::uint64_t line = 0;
+    std::uint64_t line = 0;  // 0 in a converted file.
   };
   struct LatestRow {
     RowTime time;
@@ -35,6 +39,7 @@ class TimeOrderChecker {
   struct Violation {
     std::uint64_t line = 0;
     Location previous;
+    bool lacks_date = false;
   };
   // What the current file has shown under one DateOrder.
   struct Reading {
@@ -49,6 +54,7 @@ class TimeOrderChecker {
   std::vector<std::string> file_names_;
   std::string column_names_;
   std::vector<LatestRow> latest_rows_;  // Of each book.
+  std::vector<RowTime> first_times_;    // Of each book.
   std::array<Reading, kDateOrderCount> readings_;
 };
 

@@ -3,13 +3,17 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/assert.hpp"
+
 namespace rankscan::replay {
 
 ShardBuffer::ShardBuffer(std::uint64_t event_count, const ShardBufferSizes& sizes, Loader load_events)
     : event_count_(event_count),
       sizes_(sizes),
       load_events_(std::move(load_events)),
-      chunks_(sizes.ahead_chunk_count + 1) {}
+      chunks_(sizes.ahead_chunk_count + 1) {
+  RANKSCAN_ASSERT(sizes.chunk_event_count > 0 && sizes.ahead_chunk_count < sizes.max_chunk_count);
+}
 
 EventRange ShardBuffer::get_chunk_range(std::uint64_t index) const noexcept {
   return {index * sizes_.chunk_event_count, std::min(event_count_, (index + 1) * sizes_.chunk_event_count)};
@@ -18,6 +22,7 @@ EventRange ShardBuffer::get_chunk_range(std::uint64_t index) const noexcept {
 std::span<const Event> ShardBuffer::read_events(EventRange range) {
   const std::uint64_t index = range.begin / sizes_.chunk_event_count;
   cover_chunk(index);
+  RANKSCAN_ASSERT(index >= first_index_ && index + sizes_.ahead_chunk_count < first_index_ + chunks_.size());
   for (std::uint64_t next = index + 1; next <= index + sizes_.ahead_chunk_count; ++next) {
     Chunk& chunk = chunks_[next - first_index_];
     const EventRange next_range = get_chunk_range(next);

@@ -7,6 +7,7 @@
 #include "base/rank_placement.hpp"
 #include "replay/hash.hpp"
 #include "replay/input/binary/event_buffer.hpp"
+#include "replay/input/binary/time_table.hpp"
 #include "replay/input/binary/trade_format.hpp"
 #include "replay/input/book_name.hpp"
 #include "replay/input/input_error.hpp"
@@ -14,10 +15,10 @@
 namespace rankscan::replay {
 namespace {
 
-// The symbol table follows it.
+// The symbol table and the time table follow it.
 struct ManifestHeader {
   std::array<char, 8> magic = kManifestMagic;
-  std::uint32_t version = kShardFormatVersion;
+  std::uint32_t version = kManifestFormatVersion;
   std::uint32_t symbol_table_bytes = 0;
   ShardLayout layout;
   std::uint64_t fingerprint = 0;
@@ -42,9 +43,9 @@ template <typename Header>
 Header read_header(const File& file) {
   Header header;
   read_exactly(file, 0, std::as_writable_bytes(std::span(&header, 1)));
-  if (header.magic == Header().magic && header.version != kShardFormatVersion) {
-    throw InputError(fmt::format("{} has format version {}, expected {}; convert it again", file.get_name(),
-                                 header.version, kShardFormatVersion));
+  if (header.magic == Header().magic && (header.version == 0 || header.version > Header().version)) {
+    throw InputError(fmt::format("{} has format version {}, expected 1 to {}; convert it again", file.get_name(),
+                                 header.version, Header().version));
   }
   if (header.magic != Header().magic || header.header_checksum != hash_header(header)) {
     throw_corrupt(file, "the header is invalid");
@@ -149,6 +150,8 @@ void write_manifest(const std::filesystem::path& directory, const ShardManifest&
   const std::string table = encode_book_names(manifest.summary.book_names);
   File file = File::create_new(get_manifest_path(directory));
   file.write_at(sizeof(ManifestHeader), std::as_bytes(std::span(table)));
+  file.write_at(sizeof(ManifestHeader) + table.size(),
+                encode_time_table(manifest.summary.time_ranges, manifest.summary.book_names.size()));
   write_header(file, ManifestHeader{.symbol_table_bytes = static_cast<std::uint32_t>(table.size()),
                                     .layout = manifest.layout,
                                     .fingerprint = manifest.summary.fingerprint,
@@ -173,11 +176,16 @@ ShardManifest read_manifest(const std::filesystem::path& directory) {
       header.selection.host >= header.selection.host_count || header.symbol_table_bytes > kMaxSymbolTableBytes) {
     throw_corrupt(file, "a count in the header is out of range");
   }
-  check_file_size(file, sizeof(header) + header.symbol_table_bytes);
-  return {layout,
-          header.selection,
-          {layout.event_count, header.fingerprint,
-           read_symbol_table(file, sizeof(header), header.symbol_table_bytes, header.symbol_table_checksum)}};
+  EventSummary summary{
+      layout.event_count, header.fingerprint,
+      read_symbol_table(file, sizeof(header), header.symbol_table_bytes, header.symbol_table_checksum)};
+  std::uint64_t offset = sizeof(header) + header.symbol_table_bytes;
+  if (header.version >= 2) {
+    summary.time_ranges = read_time_table(file, offset, summary.book_names.size());
+    offset += get_time_table_bytes(summary.book_names.size());
+  }
+  check_file_size(file, offset);
+  return {layout, header.selection, std::move(summary)};
 }
 
 }  // namespace rankscan::replay

@@ -1,5 +1,5 @@
 // A directory of shards: a manifest, and for each rank one file with that rank's events of all steps, in order.
-// docs/trade-files.md specifies the format. The functions throw InputError or std::system_error.
+// docs/shards.md specifies the format. The functions throw InputError or std::system_error.
 #pragma once
 
 #include <array>
@@ -17,6 +17,7 @@ namespace rankscan::replay {
 inline constexpr std::array<char, 8> kManifestMagic{'\x89', 'R', 'S', 'M', 'A', 'N', '\r', '\n'};
 inline constexpr std::array<char, 8> kShardMagic{'\x89', 'R', 'S', 'S', 'H', 'D', '\r', '\n'};
 inline constexpr std::uint32_t kShardFormatVersion = 1;
+inline constexpr std::uint32_t kManifestFormatVersion = 2;  // Version 2 added the time table.
 inline constexpr std::uint32_t kMaxShardCount = 1 << 20;
 
 struct ShardLocation {
@@ -74,11 +75,6 @@ struct ShardHeader {
   std::uint64_t header_checksum = 0;  // Of the preceding fields.
 };
 static_assert(sizeof(ShardHeader) == 64);
-
-// The fingerprint of generated events does not cover their book count, so shards are identified by both.
-[[nodiscard]] inline std::uint64_t get_input_id(const EventSummary& summary) noexcept {
-  return summary.fingerprint + summary.book_names.size();
-}
 
 // Whether a file that begins with `start` is a shard or a manifest.
 [[nodiscard]] bool is_shard_file(std::string_view start) noexcept;

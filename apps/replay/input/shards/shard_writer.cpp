@@ -8,6 +8,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/assert.hpp"
 #include "replay/input/binary/trade_file_writer.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/shards/shard_format.hpp"
@@ -48,8 +49,9 @@ class ShardFileWriter {
   void write_header(std::uint64_t input_id) {
     header_.input_id = input_id;
     File file = File::open_for_writing(path_);
-    write_shard_header(file, header_);
     flush_buffer();
+    RANKSCAN_ASSERT(written_count_ == header_.layout.count_events(header_.shard));
+    write_shard_header(file, header_);
   }
 
   void sync_file() const { File::open_for_writing(path_).sync(); }
@@ -92,6 +94,7 @@ class ShardGroupWriter {
     const std::uint64_t end_index = first_index + events.size();
     while (step_ < partition_.step_count && part_.begin < end_index) {
       if (const std::uint64_t count = std::min(part_.end, end_index) - part_.begin; count > 0) {
+        RANKSCAN_ASSERT(part_.begin >= first_index);
         writers_[writer_index_].append_events(events.subspan(part_.begin - first_index, count));
         part_.begin += count;
       }
@@ -233,11 +236,13 @@ EventSummary write_shards_in_order(const EventProducer& produce_events, std::uin
     ShardGroupWriter writer(directory, layout, shards, shards.size());
     TradeFileWriter fingerprinter(nullptr);
     std::uint64_t index = 0;
-    EventSummary summary = fingerprinter.finish(produce_events([&](std::span<const Event> events) {
+    BookTable books = produce_events([&](std::span<const Event> events) {
       fingerprinter.append_events(events);
       writer.append_events(index, events);
       index += events.size();
-    }));
+    });
+    RANKSCAN_ASSERT(index == event_count);
+    EventSummary summary = fingerprinter.finish(std::move(books.names), std::move(books.time_ranges));
     writer.finish(get_input_id(summary));
     return summary;
   });

@@ -24,7 +24,8 @@ struct ShardOptions {
   std::optional<std::uint32_t> host;
 };
 
-// Several threads each open a reader, and read only the events of the selected shards.
+// Several threads each open a reader, and read only the events of the selected shards. All readers must have the same
+// events.
 EventSummary write_shards(const std::function<std::unique_ptr<EventReader>()>& open_reader, const ShardOptions& options,
                           const std::filesystem::path& directory);
 

@@ -26,8 +26,8 @@ inline ConvertedInput convert_texts(const std::vector<std::string>& texts, const
     input.paths.push_back(files.emplace_back(make_temporary_file(text)).get_descriptor_path());
   }
   result.book_names = read_trade_input(input, [&](std::span<const Event> events) {
-    result.events.insert(result.events.end(), events.begin(), events.end());
-  });
+                        result.events.insert(result.events.end(), events.begin(), events.end());
+                      }).names;
   return result;
 }
 

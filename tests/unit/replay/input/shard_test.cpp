@@ -141,13 +141,14 @@ TEST_F(ShardTest, ReadsAShardThatIsNotInThePageCacheAndReportsItsDamageWhenItIsR
 
 TEST_F(ShardTest, TheBufferGrowsUntilEachChunkIsLoadedOnceAndStaysCorrectAtItsLimit) {
   constexpr std::uint64_t kEventCount = 3000;
-  const PreparedTradeFile prepared({{make_temporary_file(make_csv_text(kEventCount)).get_descriptor_path()}, {}});
-  const File file = File::open_for_reading(prepared.get_path());
+  const std::filesystem::path directory = write_directory(make_csv_text(kEventCount), {1, 1});
+  const File file = File::open_for_reading(get_shard_path(directory, 0));
+  const std::uint64_t checksum_seed = read_shard_header(file, read_manifest(directory), 0).checksum_seed;
   for (const std::uint64_t distance : {0, 45, 200}) {
     std::atomic<int> load_count = 0;
     ShardBuffer buffer(kEventCount, {10, 9, 2}, [&](EventRange range, EventBuffer& chunk) {
       ++load_count;
-      chunk.load_events({file, sizeof(TradeFileHeader), 0, 3}, range);
+      chunk.load_events({file, kShardHeaderBytes, checksum_seed, 3}, range);
     });
     for (std::uint64_t folded = distance; folded < kEventCount; folded += 7) {
       for (const std::uint64_t index : {folded, folded - distance}) {

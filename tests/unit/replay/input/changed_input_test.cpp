@@ -1,0 +1,152 @@
+// A reader returns the events of the input that it opened, or fails, whatever happens to the files meanwhile.
+#include <fmt/format.h>
+
+#include <chrono>
+
+#include "harness/subprocess.hpp"
+#include "replay/event_source.hpp"
+#include "replay/input/binary/trade_file.hpp"
+#include "replay/input/conversion.hpp"
+#include "replay/input/shards/shard_reader.hpp"
+#include "unit/replay/input/csv_conversion.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+constexpr std::uint64_t kEventCount = 2 * kBlockEventCount + 5;
+
+void read_all_events(EventReader& reader) {
+  reader.copy_events({0, reader.get_summary().event_count}, [](std::span<const Event> /*events*/) {});
+}
+
+// Copies the bytes from `offset` on, without truncating the target.
+void overwrite_file(const std::filesystem::path& target, const std::filesystem::path& source, std::size_t offset) {
+  const std::string bytes = test::read_file(source);
+  File::open_for_writing(target).write_at(offset, std::as_bytes(std::span(bytes)).subspan(offset));
+}
+
+class ChangedInputTest : public testing::Test {
+ protected:
+  [[nodiscard]] std::filesystem::path make_path() { return directory_.get_path() / std::to_string(path_count_++); }
+
+  std::filesystem::path write_file(std::int64_t quantity) {
+    std::filesystem::path path = make_path();
+    const auto produce_events = [&](const EventSink& sink) {
+      sink(std::vector(kEventCount, make_trade(quantity, 1)));
+      return BookTable{{"A"}};
+    };
+    write_trade_file(produce_events, path);
+    return path;
+  }
+
+  std::filesystem::path write_directory(std::int64_t quantity, std::uint32_t shard_count) {
+    std::filesystem::path path = make_path();
+    convert_to_shards({{write_file(quantity)}}, {shard_count, 4}, path);
+    return path;
+  }
+
+  // Its modification time is in the past, as that of a file from an earlier release is.
+  std::filesystem::path write_version_2_file(std::int64_t quantity) {
+    std::filesystem::path path = make_path();
+    const std::string symbols = "\1A";
+    TradeFileHeader header{.version = 2,
+                           .symbol_table_bytes = 2,
+                           .event_count = 1,
+                           .fingerprint = static_cast<std::uint64_t>(quantity),
+                           .symbol_table_checksum = compute_symbol_table_checksum(symbols)};
+    header.header_checksum = compute_header_checksum(header);
+    std::array<StoredEvent, 1> events;
+    encode_events(std::array{make_trade(quantity, 1)}, 0, events);
+    File file = File::create_new(path);
+    file.write_next(std::as_bytes(std::span(&header, 1)));
+    file.write_next(std::as_bytes(std::span(events)));
+    file.write_next(std::as_bytes(std::span(symbols)));
+    std::filesystem::last_write_time(path, old_time_);
+    return path;
+  }
+
+ private:
+  test::TemporaryDirectory directory_;
+  int path_count_ = 0;
+  std::filesystem::file_time_type old_time_ = std::chrono::file_clock::now() - std::chrono::hours(1);
+};
+
+TEST_F(ChangedInputTest, EventsOfAnotherFileAreInvalidWhereverTheOverwriteBegins) {
+  for (const std::size_t offset :
+       {std::size_t{0}, sizeof(TradeFileHeader), sizeof(TradeFileHeader) + (kEventCount - 1) * sizeof(StoredEvent)}) {
+    const std::filesystem::path path = write_file(1);
+    TradeFile unused_reader(path);
+    TradeFile used_reader(path);
+    EXPECT_EQ(used_reader.read_events({0, 1}).front(), make_trade(1, 1));
+    overwrite_file(path, write_file(2), offset);
+    EXPECT_THAT([&] { read_all_events(unused_reader); }, throws_input_error("overwritten")) << offset;
+    EXPECT_THAT([&] { read_all_events(used_reader); }, throws_input_error("overwritten")) << offset;
+  }
+}
+
+TEST_F(ChangedInputTest, AnInterruptedOverwriteLeavesAnInvalidFile) {
+  const std::filesystem::path path = write_file(2);
+  overwrite_file(path, write_file(1), sizeof(TradeFileHeader) + kBlockEventCount * sizeof(StoredEvent));
+  TradeFile reader(path);
+  EXPECT_THAT(
+      [&] {
+        std::ignore = reader.read_events({kBlockEventCount, kEventCount});
+      },
+      throws_input_error("is corrupt"));
+}
+
+TEST_F(ChangedInputTest, AnOverwriteOfAVersion2FileIsDetected) {
+  const std::filesystem::path path = write_version_2_file(1);
+  TradeFile reader(path);
+  overwrite_file(path, write_version_2_file(2), sizeof(TradeFileHeader));
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_THAT([&] { read_all_events(reader); }, throws_input_error("was modified while it was being read"));
+  }
+}
+
+TEST_F(ChangedInputTest, AnOverwriteThatRestoresTheModificationTimeIsDetected) {
+  const std::filesystem::path path = write_version_2_file(1);
+  const auto modification_time = std::filesystem::last_write_time(path);
+  const File file = File::open_for_reading(path);
+  const std::int64_t change_ns = file.get_times().change_ns;
+  TradeFile reader(path);
+  overwrite_file(path, write_version_2_file(2), 0);
+  ASSERT_TRUE(test::wait_until([&] {
+    std::filesystem::last_write_time(path, modification_time);
+    return file.get_times().change_ns != change_ns;
+  }));
+  EXPECT_THAT([&] { read_all_events(reader); }, throws_input_error("was modified while it was being read"));
+}
+
+TEST_F(ChangedInputTest, AnOpenFileSurvivesItsReplacementButIsNotOpenedAgain) {
+  for (const std::filesystem::path& path : {write_file(1), write_version_2_file(1)}) {
+    const InputConfig config{.trade_file = path, .input_id = PreparedTradeFile({{path}}).get_input_id()};
+    const std::unique_ptr<EventReader> reader = open_event_reader(config);
+    std::filesystem::rename(write_file(2), path);
+    EXPECT_EQ(reader->read_events({0, 1}).front(), make_trade(1, 1));
+    EXPECT_THAT([&] { return open_event_reader(config); },
+                throws_input_error("was replaced after this command started"));
+  }
+}
+
+// With many shards the reader opens a shard again for each read.
+TEST_F(ChangedInputTest, AShardThatIsOverwrittenOrTruncatedAfterTheFirstReadIsAnError) {
+  for (const std::uint32_t shard_count : {1U, 40U}) {
+    for (const bool is_truncated : {false, true}) {
+      const std::filesystem::path directory = write_directory(1, shard_count);
+      ShardReader reader(directory);
+      reader.prepare_reads({{kEventCount, 4, 1}, 0});
+      EXPECT_EQ(reader.read_events({0, 1}).front(), make_trade(1, 1));
+      const std::filesystem::path path = get_shard_path(directory, shard_count - 1);
+      if (is_truncated) {
+        std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
+      } else {
+        overwrite_file(path, get_shard_path(write_directory(2, shard_count), shard_count - 1), 0);
+      }
+      EXPECT_THAT([&] { read_all_events(reader); }, throws_input_error(path));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace rankscan::replay
