@@ -11,6 +11,7 @@
 #include "rankscan/batch.hpp"
 #include "rankscan/call.hpp"
 #include "rankscan/export.h"
+#include "rankscan/job_request.hpp"
 #include "rankscan/options.hpp"
 #include "rankscan/request.hpp"
 #include "rankscan/statistics.hpp"
@@ -48,6 +49,14 @@ class RANKSCAN_EXPORT Communicator {
   void report_progress(std::uint64_t completed_step_count, std::uint64_t step_count) noexcept;
   // The algorithm of the latest call, as `--algorithm` spells it.
   [[nodiscard]] std::string get_algorithm_name() const;
+
+  // Returns the launchers' request, or kNone on a subgroup. It does not communicate, so ranks see a request at
+  // different times and must agree on it. A program that has called it since connect() or recover() gets time to answer
+  // kDrain; any other gets a transient failure. StepLoop calls it.
+  [[nodiscard]] JobRequest poll_job_request() noexcept;
+  // States that the work of all ranks is complete and saved. The launchers then exit with status 0 even if a rank or a
+  // host fails afterwards. One rank's call suffices. Call it after the last collective call: no recovery can follow.
+  void declare_job_complete() noexcept;
 
   // Waits until all ranks are present again; it pairs with connect() in restarted ranks. Incomplete requests get
   // their outcome first.

@@ -200,6 +200,12 @@ void Agent::on_message(int job_rank, const CloseNotice& notice) {
   core_.on_close(get_monotonic_time(), job_rank, notice.communicator_id);
 }
 
+void Agent::on_message(int job_rank, const CompletionNotice& /*notice*/) {
+  if (is_foreign()) return;
+  core_.get_job().declare_outcome(
+      {protocol::OutcomeKind::kComplete, fmt::format("rank {} declared the job complete", job_rank), EXIT_SUCCESS});
+}
+
 void Agent::on_disconnect(int job_rank, pid_t process) {
   const protocol::HostedCommunicator& job = core_.get_job();
   const bool has_closed = job.has_closed(job_rank);

@@ -68,6 +68,7 @@ class Agent final : private protocol::AgentPlatform {
   void on_message(int job_rank, const CancelRequest& request);
   void on_message(int job_rank, const FailureNotice& notice);
   void on_message(int job_rank, const CloseNotice& notice);
+  void on_message(int job_rank, const CompletionNotice& notice);
   void on_control_message(const protocol::Address& source, const ControlMessage& message);
   void on_disconnect(int job_rank, pid_t process);
   void on_tick();

@@ -13,7 +13,7 @@
 namespace rankscan::runtime {
 
 // Covers these packets and the layout of the shared memory.
-inline constexpr std::uint32_t kAgentProtocolVersion = 3;
+inline constexpr std::uint32_t kAgentProtocolVersion = 4;
 
 // The first packet of a connection. Its first fields are the same in every version.
 struct Hello {
@@ -54,7 +54,12 @@ struct CloseNotice {
   std::uint64_t communicator_id = 0;
 };
 
-using RankMessage = std::variant<Hello, AttachRequest, CancelRequest, FailureNotice, CloseNotice>;
+// The work of the whole job is complete.
+struct CompletionNotice {
+  static auto get_fields(auto& /*self*/) { return std::tie(); }
+};
+
+using RankMessage = std::variant<Hello, AttachRequest, CancelRequest, FailureNotice, CloseNotice, CompletionNotice>;
 
 inline constexpr std::uint64_t kAnyRequest = 0;  // In the reply by which the agent refuses a connection.
 inline constexpr int kNoCore = -1;

@@ -54,6 +54,15 @@ std::string Communicator::get_algorithm_name() const {
   return std::string(plan::get_algorithm_name(state_->get_epoch().get_engine().get_latest_algorithm()));
 }
 
+[[gnu::hot]] JobRequest Communicator::poll_job_request() noexcept {
+  protocol::JobRequestWord& word = state_->get_epoch().get_region().get_job_request();
+  // An unconditional store would move the cache line between the cores in each batch.
+  if (!word.is_polled.load(std::memory_order_relaxed)) word.is_polled.store(true, std::memory_order_relaxed);
+  return word.request.load(std::memory_order_relaxed);
+}
+
+void Communicator::declare_job_complete() noexcept { state_->declare_job_complete(); }
+
 Status Communicator::recover() { return state_->recover(); }
 
 [[gnu::hot]] Status Communicator::run(const Call& call) {

@@ -42,6 +42,7 @@ class CommunicatorState {
   void end_group();
 
   Status recover();
+  void declare_job_complete() noexcept { session_->declare_job_complete(); }
 
   // Attaches to a new communicator of `members`, which are ranks of this one. It reads no mutable state.
   [[nodiscard]] std::shared_ptr<CommunicatorState> create_child(std::span<const int> members, std::uint64_t tag) const;

@@ -38,6 +38,7 @@ class AgentSession final : public Session {
   void notify_failure(std::uint64_t communicator_id, std::uint64_t epoch_id) noexcept override {
     send_message(FailureNotice{communicator_id, epoch_id});
   }
+  void declare_job_complete() noexcept override { send_message(CompletionNotice{}); }
   void close(std::uint64_t communicator_id) noexcept override { send_message(CloseNotice{communicator_id}); }
 
  private:

@@ -42,6 +42,8 @@ class Session {
   // Asks the agent to start a view change, if `epoch_id` is still the communicator's epoch. Does not block.
   virtual void notify_failure(std::uint64_t communicator_id, std::uint64_t epoch_id) noexcept = 0;
 
+  virtual void declare_job_complete() noexcept = 0;
+
   // After this, the exit of the process does not fail the communicator.
   virtual void close(std::uint64_t communicator_id) noexcept = 0;
 };

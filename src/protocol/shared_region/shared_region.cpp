@@ -67,6 +67,7 @@ struct SharedRegion::Header {
   int endpoint_count;
   TableOffsets offsets;
   std::atomic<std::uint32_t> send_limit;
+  JobRequestWord job_request;
   std::atomic<int> cause_rank_end;  // One more than the rank whose record has the cause, or 0.
   std::atomic<bool> has_timeout;
   Step commit_index;
@@ -181,6 +182,8 @@ std::atomic<PathLimits>& SharedRegion::get_path_limits(int receiver_endpoint) co
 }
 
 std::atomic<std::uint32_t>& SharedRegion::get_send_limit() const { return header_->send_limit; }
+
+[[gnu::hot]] JobRequestWord& SharedRegion::get_job_request() const { return header_->job_request; }
 
 LaneView SharedRegion::get_lane(int endpoint, int lane) const {
   const plan::EndpointLayout& layout = get_topology().endpoints[endpoint];

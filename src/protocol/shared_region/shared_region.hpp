@@ -80,6 +80,7 @@ class SharedRegion {
   // The agent writes both. The send limit bounds the bytes in flight from this host to all others.
   [[nodiscard]] std::atomic<PathLimits>& get_path_limits(int receiver_endpoint) const;
   [[nodiscard]] std::atomic<std::uint32_t>& get_send_limit() const;
+  [[nodiscard]] JobRequestWord& get_job_request() const;
   // `endpoint` is local.
   [[nodiscard]] LaneView get_lane(int endpoint, int lane) const;
   [[nodiscard]] LaneView find_lane(int rank) const;

@@ -11,6 +11,7 @@
 #include "protocol/platform.hpp"
 #include "protocol/signature.hpp"
 #include "rankscan/batch.hpp"
+#include "rankscan/job_request.hpp"
 
 namespace rankscan::protocol {
 
@@ -52,6 +53,11 @@ struct alignas(kCacheLineBytes) PublishedProgress {
   std::atomic<std::uint64_t> call_count;
   std::atomic<std::uint64_t> completed_step_count;
   std::atomic<std::uint64_t> step_count;
+};
+
+struct JobRequestWord {
+  std::atomic<JobRequest> request;  // Written by the agent.
+  std::atomic<bool> is_polled;      // A rank of this host has read `request` in this epoch.
 };
 
 struct LaneControl {
