@@ -8,38 +8,29 @@
 #include <cerrno>
 #include <cstdio>
 
+#include "system/file_io.hpp"
+
 namespace rankscan::storage {
 namespace {
 
-template <typename SystemCall>
-FileSystem::Result retry_on_interrupt(SystemCall&& call) {
-  while (true) {
-    const FileSystem::Result result = call();
-    if (result >= 0) return result;
-    if (errno != EINTR) return -errno;
-  }
-}
+using file_io::retry_on_interrupt;
 
 class KernelFileSystem final : public FileSystem {
  public:
-  Result open_for_reading(const std::string& path) override {
-    return retry_on_interrupt([&] { return ::open(path.c_str(), O_RDONLY | O_CLOEXEC); });
-  }
+  Result open_for_reading(const std::string& path) override { return file_io::open_file(path.c_str(), O_RDONLY); }
 
   Result create_file(const std::string& path) override {
-    return retry_on_interrupt(
-        [&] { return ::open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_EXCL | O_CLOEXEC, 0666); });
+    return file_io::open_file(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_EXCL);
   }
 
   void close_file(int descriptor) noexcept override { ::close(descriptor); }
 
   Result read_at(int descriptor, std::uint64_t offset, std::span<std::byte> buffer) override {
-    return retry_on_interrupt(
-        [&] { return ::pread(descriptor, buffer.data(), buffer.size(), static_cast<off_t>(offset)); });
+    return file_io::read_at(descriptor, offset, buffer);
   }
 
   Result append(int descriptor, std::span<const std::byte> bytes) override {
-    return retry_on_interrupt([&] { return ::write(descriptor, bytes.data(), bytes.size()); });
+    return file_io::write_next(descriptor, bytes);
   }
 
   Result set_direct_io(int descriptor, bool is_enabled) override {
@@ -47,16 +38,10 @@ class KernelFileSystem final : public FileSystem {
   }
 
   Result start_writeback(int descriptor, std::uint64_t offset, std::uint64_t byte_count) override {
-    // Without a WAIT flag the call does not consume a write-back error, so the next fsync still reports it.
-    return retry_on_interrupt([&] {
-      return ::sync_file_range(descriptor, static_cast<off_t>(offset), static_cast<off_t>(byte_count),
-                               SYNC_FILE_RANGE_WRITE);
-    });
+    return file_io::start_writeback(descriptor, offset, byte_count);
   }
 
-  Result sync_file(int descriptor) override {
-    return retry_on_interrupt([&] { return ::fsync(descriptor); });
-  }
+  Result sync_file(int descriptor) override { return file_io::sync_file(descriptor); }
 
   Result read_status(const std::string& path, FileStatus& status) override {
     struct stat fields {};
