@@ -39,6 +39,9 @@ struct OutputOptions {
   std::chrono::nanoseconds io_timeout = std::chrono::seconds(60);
   // Internal: lets `rankscan replay` migrate its directories of format version 1.
   std::shared_ptr<const storage::Version1Converter> version_1_converter;
+  // Parameters that an earlier version of the program omitted from `identity`. They are stored and compared in the same
+  // way, except that a directory that lacks one is accepted.
+  RunIdentity added_identity;
 };
 
 // Reads the saved output as one stream of bytes: step by step, and within a step in rank order. It returns only bytes

@@ -14,6 +14,7 @@ namespace {
 
 RunIdentity list_settings(std::size_t carry_bytes, const StepLoopOptions& options) {
   RunIdentity settings = options.output.identity;
+  settings.insert(settings.end(), options.output.added_identity.begin(), options.output.added_identity.end());
   settings.insert(settings.end(), {{"step count", std::to_string(options.step_count)},
                                    {"carry size in bytes", std::to_string(carry_bytes)},
                                    {"window", options.window == kAutoWindow ? "auto" : std::to_string(options.window)},

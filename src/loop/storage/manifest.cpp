@@ -58,6 +58,8 @@ Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, i
     manifest.run_id +=
         compute_checksum(std::as_bytes(std::span(value)), compute_checksum(std::as_bytes(std::span(name))));
   }
+  manifest.identity.insert(manifest.identity.end(), options.added_identity.begin(), options.added_identity.end());
+  manifest.added_identity = options.added_identity;
   return manifest;
 }
 
@@ -75,7 +77,14 @@ void check_same_identity(const RunIdentity& found, const RunIdentity& expected, 
 }
 
 void check_same_run(const Manifest& found, const Manifest& expected, std::string_view origin) {
-  if (found.run_id == expected.run_id) return;
+  if (found.run_id == expected.run_id) {
+    // The id does not cover OutputOptions::added_identity.
+    for (const auto& parameter : found.identity) {
+      const auto other = std::ranges::find(expected.added_identity, parameter.first, &RunIdentity::value_type::first);
+      if (other != expected.added_identity.end()) check_same_identity({parameter}, {*other}, origin);
+    }
+    return;
+  }
   check_same_identity(found.identity, expected.identity, origin);
   throw std::runtime_error(fmt::format("{} belongs to another run", origin));
 }

@@ -31,6 +31,7 @@ struct Manifest {
   std::vector<std::uint64_t> launch_ids;
   std::uint64_t directory_id = 0;  // Random, so that hosts find out whether they share the directory.
   std::optional<Version1Parts> version_1_parts;
+  RunIdentity added_identity;  // Of the options that made this manifest. It is stored as a part of `identity`.
 };
 
 // Adds the step count to the identity, and the rank count unless the options allow another.

@@ -66,7 +66,10 @@ struct OutputStore::Files {
   Files(const StoreEnvironment& environment, const RankGroup& group, const OutputOptions& options, const Manifest& run)
       : watchdog(std::make_shared<IoWatchdog>(options.io_timeout)),
         directory(*environment.file_system, options.directory, watchdog),
-        manifest{.run_id = run.run_id, .identity = run.identity, .step_count = run.step_count},
+        manifest{.run_id = run.run_id,
+                 .identity = run.identity,
+                 .step_count = run.step_count,
+                 .added_identity = run.added_identity},
         parts(directory, PartKind::kOutput, group.get_rank(), group.get_rank_count()),
         logs(directory, PartKind::kStateLog, group.get_rank(), group.get_rank_count()),
         checkpoint_writer(directory, run.run_id, run.step_count) {}
