@@ -4,25 +4,12 @@
 // Paxos messages of all hosts in `voters`. spec/view_change.pml is the model.
 #pragma once
 
-#include <compare>
 #include <optional>
 
+#include "protocol/quorum.hpp"
 #include "protocol/view_change/proposal.hpp"
 
 namespace rankscan::protocol {
-
-struct Ballot {
-  // The hosts that have entered the round are counted, as in Raft's pre-vote.
-  static constexpr int kNoCoordinator = -2;
-  // In round 0 only: the lowest ballot with a proposal, so it needs no promises. Its proposal is composed from the
-  // reports of all hosts, so every host that proposes in it proposes the same value.
-  static constexpr int kAnyCoordinator = -1;
-
-  std::uint32_t round = 0;
-  int coordinator = kNoCoordinator;  // A host of the job.
-
-  auto operator<=>(const Ballot&) const = default;  // NOLINT(modernize-use-nullptr): a false positive.
-};
 
 struct ConsensusState {
   Ballot ballot;

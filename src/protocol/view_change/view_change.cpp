@@ -140,12 +140,11 @@ void ViewChange::propose(Ballot ballot) {
                 .proposal = state.proposal ? *state.proposal : compose_proposal(epoch_, state.reports.value())});
 }
 
-// Any two quorums intersect. Exactly half of the job's hosts is one only with the tie-breaker. All hosts of a subgroup
-// are one too, because `voters` always contains the host that counts them, which is in the subgroup.
+// All hosts of a subgroup are a quorum too: they intersect every majority, because `voters` always contains the host
+// that counts them, which is in the subgroup.
 bool ViewChange::is_quorum(const IndexSet& voters) const {
-  const int host_count = overlay_.get_settings().host_count;
-  return 2 * voters.count_below(host_count) + (voters.contains(overlay_.get_settings().tie_breaker) ? 1 : 0) >
-             host_count ||
+  const EpochSettings& job = overlay_.get_settings();
+  return is_majority(voters.count_below(job.host_count), job.host_count, voters.contains(job.tie_breaker)) ||
          (!epoch_.job_hosts.empty() && voters.includes(subgroup_hosts_));
 }
 
