@@ -1,0 +1,65 @@
+// Tests the paths that the calls of a failed epoch used. A state machine without I/O or clocks.
+//
+// A probe travels like a call's data, between two endpoints' sockets, and its reply like a retransmission request, from
+// an endpoint's socket to the agent's. The agents send both while all ranks wait for the next epoch, so the result does
+// not depend on the speed of any rank. All hosts are indexes in the epoch.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+
+namespace rankscan::protocol {
+
+// A link is broken after this many unanswered probes. With 30% loss in each direction, that has a probability of 1e-14.
+inline constexpr int kLinkProbeCount = 50;
+
+struct LinkProbe {
+  int sender = 0;
+  int receiver = 0;
+  bool is_reply = false;
+};
+
+// A probe has the size of the datagrams that every path must carry, so a path that passes only short ones is broken.
+std::vector<std::byte> encode_link_probe(const LinkProbe& probe);
+// Returns nullopt for any other datagram of an epoch.
+std::optional<LinkProbe> decode_link_probe(Bytes datagram);
+
+class LinkProber {
+ public:
+  struct Failure {
+    int host = 0;
+    bool is_received = false;  // See UnreachablePeer.
+  };
+
+  // `peers` are the hosts to which `own_host` sends in calls.
+  LinkProber(int own_host, int host_count, const std::set<int>& peers, Nanoseconds interval_ns);
+
+  void on_probe(const LinkProbe& probe);
+  // Returns the probes and the replies to send.
+  std::vector<LinkProbe> on_tick(Nanoseconds now);
+
+  [[nodiscard]] Nanoseconds get_next_deadline() const { return send_time_; }
+  // Absent until each probed host has replied, or has had all its probes. A late reply still removes a host.
+  [[nodiscard]] std::optional<std::vector<Failure>> list_failures() const;
+
+ private:
+  void add_target(int host);
+  void add_sampled_targets();
+
+  int own_host_;
+  int host_count_;
+  Nanoseconds interval_ns_;
+  Nanoseconds send_time_ = 0;
+  std::map<int, int> unanswered_counts_;  // By host, until it replies.
+  std::set<int> reachable_hosts_;
+  std::set<int> received_hosts_;
+  std::set<int> reply_hosts_;  // Whose probes have arrived since the last tick.
+  bool has_sampled_ = false;
+};
+
+}  // namespace rankscan::protocol

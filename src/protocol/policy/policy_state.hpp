@@ -1,0 +1,80 @@
+// What the placement policy keeps in the membership, so that every later coordinator has it.
+//
+// Hosts have no common clock. So each duration counts from the adoption of the membership, and a coordinator subtracts
+// the time that has passed on its own clock before it proposes the next membership.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/field_codec.hpp"
+#include "base/time.hpp"
+
+namespace rankscan::protocol {
+
+// A host's crashes count until it has run for this long without one.
+inline constexpr Nanoseconds kCrashExpiryNs = 60'000'000'000;
+// It doubles with each further quarantine of a host.
+inline constexpr Nanoseconds kFirstQuarantineNs = 30'000'000'000;
+inline constexpr Nanoseconds kMaxQuarantineNs = 3'600'000'000'000;
+
+// Why ranks have left a host that was running.
+enum class EvictionReason : std::uint8_t { kDrain, kBrokenLink, kCrashLoop };
+
+struct Eviction {
+  int host_id = 0;
+  EvictionReason reason = EvictionReason::kDrain;
+
+  bool operator==(const Eviction&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.host_id, self.reason); }
+};
+
+struct BrokenLink {
+  int source_id = 0;  // The lower identifier, unless is_one_way.
+  int destination_id = 0;
+  bool is_one_way = false;
+
+  bool operator==(const BrokenLink&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.source_id, self.destination_id, self.is_one_way); }
+};
+
+struct HostRecord {
+  int host_id = 0;
+  int crash_count = 0;  // Restarts and losses of the host's agent.
+  Nanoseconds crash_expiry_ns = 0;
+  int quarantine_count = 0;
+  Nanoseconds quarantine_ns = 0;  // Until then the host gets no ranks.
+  EvictionReason quarantine_reason = EvictionReason::kCrashLoop;
+
+  bool operator==(const HostRecord&) const = default;
+  static auto get_fields(auto& self) {
+    return std::tie(self.host_id, self.crash_count, self.crash_expiry_ns, self.quarantine_count, self.quarantine_ns,
+                    self.quarantine_reason);
+  }
+};
+
+struct PolicyState {
+  std::vector<HostRecord> records;  // By ascending identifier, for the hosts with a crash or a quarantine.
+  // These two describe the recovery that led to this membership.
+  std::vector<Eviction> evictions;
+  std::vector<BrokenLink> broken_links;
+
+  // The state for a membership that is proposed `elapsed_ns` after the adoption of this one.
+  [[nodiscard]] PolicyState make_successor(Nanoseconds elapsed_ns) const;
+  void add_crashes(int host_id, int crash_count);
+  // Quarantines the host, unless it was drained.
+  void add_eviction(const Eviction& eviction);
+  // A record of zeros if the host has none.
+  [[nodiscard]] HostRecord get_record(int host_id) const;
+
+  bool operator==(const PolicyState&) const = default;
+  static auto get_fields(auto& self) {
+    return std::tuple(Packed(self.records), Packed(self.evictions), Packed(self.broken_links));
+  }
+};
+
+// For example "the link from host 3 to host 4", or "the link between host 0 and host 1".
+std::string describe_links(const std::vector<BrokenLink>& links);
+
+}  // namespace rankscan::protocol
