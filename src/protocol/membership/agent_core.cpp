@@ -2,7 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "protocol/membership/rank_assignment.hpp"
+#include "base/index_ranges.hpp"
+#include "protocol/policy/policy_events.hpp"
 
 namespace rankscan::protocol {
 namespace {
@@ -53,6 +54,7 @@ HostedCommunicator* AgentCore::create_sub_communicator(Nanoseconds now, std::uin
   if (!job || least_rank < 0 || greatest_rank >= job_options_.rank_count) return nullptr;
   FormationOptions options = job_options_;
   options.communicator_id = communicator_id;
+  options.self = get_job().get_formation().get_self();
   options.rank_count = static_cast<int>(job_ranks.size());
   options.host_count = 0;
   options.estimated_host_count = static_cast<int>(std::min(job_ranks.size(), job->hosts.size()));
@@ -92,8 +94,12 @@ void AgentCore::on_message(Nanoseconds now, const Address& source, const Formati
   Formation& formation = receiver->get_formation();
   const MembershipVersion previous_version = formation.get_version();
   formation.on_message(now, source, message);
+  if (message.communicator_id == 0) tracker_.record_message(message, formation);
   // The epoch must exist before the next datagram, which may belong to it.
-  if (formation.get_version() != previous_version) receiver->on_tick(now);
+  if (formation.get_version() != previous_version) {
+    apply_policy(now);
+    receiver->on_tick(now);
+  }
   for (const int host_id : formation.take_replaced_hosts()) {
     for (const auto& [id, communicator] : communicators_) {
       if (message.communicator_id != 0 && communicator.get() != receiver) continue;
@@ -105,6 +111,7 @@ void AgentCore::on_message(Nanoseconds now, const Address& source, const Formati
 void AgentCore::on_tick(Nanoseconds now) {
   if (now >= add_duration(expected_tick_time_, kLeastPauseNs)) get_job().on_agent_resumed(now);
   if (now >= split_check_time_) detect_loss_during_split(now);
+  apply_policy(now);
   bool is_split_pending = false;
   for (const auto& [id, communicator] : communicators_) {
     if (id != 0) update_sub_communicator(now, *communicator);
@@ -119,8 +126,24 @@ void AgentCore::on_tick(Nanoseconds now) {
   }
   std::erase_if(communicators_,
                 [now](const auto& entry) { return entry.first != 0 && entry.second->is_disposable(now); });
+  apply_policy(now);
   observe_job_membership();
   expected_tick_time_ = std::max(now, get_job().get_next_deadline());
+}
+
+void AgentCore::apply_policy(Nanoseconds now) {
+  for (const auto& [id, communicator] : communicators_) {
+    if (id != 0) tracker_.observe_epoch(*communicator);
+  }
+  tracker_.on_tick(now, get_job());
+  if (!tracker_.should_fail_epochs()) return;
+  const std::vector<int>& host_ids = get_job().get_formation().get_directive().draining_host_ids;
+  const Cause cause{StatusCode::kRankFailed, fmt::format("{} {} draining", format_index_list("host", host_ids),
+                                                         host_ids.size() == 1 ? "is" : "are")};
+  for (const auto& [id, communicator] : communicators_) {
+    const EpochDriver* const epoch = communicator->get_epoch();
+    if (epoch != nullptr && !epoch->is_frozen()) communicator->start_view_change(now, cause);
+  }
 }
 
 void AgentCore::update_sub_communicator(Nanoseconds now, HostedCommunicator& communicator) const {
@@ -157,11 +180,11 @@ void AgentCore::observe_job_membership() {
   const Formation& formation = get_job().get_formation();
   if (observed_membership_ == formation.get_membership()) return;
   const auto previous = std::exchange(observed_membership_, formation.get_membership());
-  if (const auto description = previous ? describe_takeover(*previous, *observed_membership_) : std::nullopt) {
+  if (const auto description = previous ? describe_membership_change(*previous, *observed_membership_) : std::nullopt) {
     context_.platform.report_event(observed_membership_->version.id, *description);
   }
   std::vector<int> ranks = get_job().list_job_ranks();
-  const int host_id = job_options_.self.host_id;
+  const int host_id = formation.get_self().host_id;
   if (formation.is_spare() && !formation.is_excluded() && (!previous || previous->find_host(host_id))) {
     context_.platform.report_event(observed_membership_->version.id + job_options_.self.incarnation,
                                    fmt::format("the job runs without host {}, which waits as a spare", host_id));
@@ -175,7 +198,7 @@ std::optional<std::vector<int>> AgentCore::take_rank_change() {
 }
 
 Nanoseconds AgentCore::get_next_deadline() const {
-  Nanoseconds deadline = split_check_time_;
+  Nanoseconds deadline = std::min(split_check_time_, tracker_.get_next_deadline());
   for (const auto& [id, communicator] : communicators_)
     deadline = std::min(deadline, communicator->get_next_deadline());
   return deadline;

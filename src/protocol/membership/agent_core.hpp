@@ -6,6 +6,7 @@
 #pragma once
 
 #include "protocol/membership/hosted_communicator.hpp"
+#include "protocol/policy/condition_tracker.hpp"
 
 namespace rankscan::protocol {
 
@@ -33,11 +34,23 @@ class AgentCore {
                  const std::string& description);
   void on_close(Nanoseconds now, int job_rank, std::uint64_t communicator_id);
   void on_rank_lost(Nanoseconds now, int job_rank, const std::string& description);
+  // The rank has failed, and is about to be restarted. A host on which that keeps happening is quarantined.
+  void record_crash(Nanoseconds now, int job_rank) { tracker_.record_crash(now, job_rank); }
+  // This host is terminating. It keeps running and restarting its ranks until is_drained() or the action is kStop.
+  void request_drain(Nanoseconds now) { tracker_.request_drain(now); }
+  // Makes the action kStop on all hosts.
+  void request_stop(Nanoseconds now) { tracker_.request_stop(now); }
   void on_message(Nanoseconds now, const Address& source, const FormationMessage& message);
   void on_tick(Nanoseconds now);
 
   // The ranks that this host must run, if they have changed since the last call.
   std::optional<std::vector<int>> take_rank_change();
+  // On kStop the caller terminates its ranks, and starts no more. A host that has made a request also gets kStop,
+  // alone, if the job has not formed, has ended or has no quorum.
+  [[nodiscard]] JobAction get_job_action() const { return tracker_.get_action(); }
+  // After request_drain: the host has no ranks, and may exit.
+  [[nodiscard]] bool is_drained() const { return tracker_.is_drained(); }
+  [[nodiscard]] const HostCondition& get_condition() const { return tracker_.get_condition(); }
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   [[nodiscard]] HostedCommunicator& get_job() const { return *communicators_.at(0); }
   // Null if no communicator's current epoch has this identifier.
@@ -48,11 +61,13 @@ class AgentCore {
                                               const std::vector<int>& job_ranks);
   void update_sub_communicator(Nanoseconds now, HostedCommunicator& communicator) const;
   void detect_loss_during_split(Nanoseconds now);
+  void apply_policy(Nanoseconds now);
   void observe_job_membership();
   [[nodiscard]] HostedCommunicator* find_communicator(std::uint64_t communicator_id) const;
 
   FormationOptions job_options_;
   HostContext context_;
+  ConditionTracker tracker_{job_options_};
   std::map<std::uint64_t, std::unique_ptr<HostedCommunicator>> communicators_;
   std::shared_ptr<const Membership> observed_membership_;
   std::vector<int> local_ranks_;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "protocol/membership/formation_messages.hpp"
+#include "protocol/policy/link_prober.hpp"
 
 namespace rankscan::protocol {
 
@@ -33,6 +34,17 @@ class EpochDriver {
   [[nodiscard]] virtual const std::optional<Decision>& get_decision() const = 0;
   // The indexes of the overlay neighbors whose heartbeats are overdue.
   [[nodiscard]] virtual std::vector<int> list_suspected_hosts() const = 0;
+
+  // Shows `action` to the ranks.
+  virtual void publish_action(JobAction /*action*/) {}
+  // A rank of this host has asked for the action in this epoch, so the ranks leave the epoch by themselves in a drain.
+  [[nodiscard]] virtual bool is_action_polled() const { return false; }
+
+  // The indexes of the hosts to which this one sends in short calls, and in the latest steps.
+  [[nodiscard]] virtual std::set<int> list_data_peers() const { return {}; }
+  // These two use the endpoints' sockets, so all ranks of the job must have left the epoch. See LinkProber.
+  virtual void send_probe(const LinkProbe& /*probe*/) {}
+  virtual std::vector<LinkProbe> receive_probes() { return {}; }
 };
 
 struct NetworkProblem {

@@ -22,6 +22,7 @@ class HostLoads {
     const bool is_initial = host_id >= 0 && host_id < std::ssize(initial_rank_counts_);
     loads_[host_id] += 1 / (is_initial ? initial_rank_counts_[host_id] : mean_share_);
   }
+  [[nodiscard]] bool is_empty() const { return loads_.empty(); }
   [[nodiscard]] bool contains(int host_id) const { return loads_.contains(host_id); }
   [[nodiscard]] int find_least_loaded_host() const {
     return std::ranges::min_element(loads_, {}, [](const auto& entry) { return entry.second; })->first;
@@ -33,12 +34,14 @@ class HostLoads {
   std::map<int, double> loads_;
 };
 
-void move_ranks_to_survivors(const std::vector<int>& initial_rank_counts, const std::set<int>& lost_ids,
+void move_ranks_to_survivors(const std::vector<int>& initial_rank_counts, const LostHosts& lost_hosts,
                              const std::set<int>& spare_ids, std::vector<int>& rank_hosts) {
+  const std::set<int>& lost_ids = lost_hosts.for_survivors;
   HostLoads loads(initial_rank_counts, static_cast<int>(rank_hosts.size()));
   for (const int host_id : rank_hosts) {
-    if (!lost_ids.contains(host_id)) loads.add_rank(host_id);
+    if (!lost_ids.contains(host_id) && !lost_hosts.unavailable_ids.contains(host_id)) loads.add_rank(host_id);
   }
+  if (loads.is_empty()) return;
   const auto is_available = [&](int host_id) { return loads.contains(host_id) || spare_ids.contains(host_id); };
   const auto host_count = static_cast<int>(initial_rank_counts.size());
   auto rank_host = rank_hosts.begin();
@@ -115,9 +118,7 @@ std::optional<Membership> reassign_ranks(const Membership& current, const LostHo
     if (spare->capacity.has_partial_input || lost_id == lost_hosts.for_spares.end()) continue;
     std::ranges::replace(rank_hosts, *lost_id++, spare->peer.host_id);
   }
-  const auto is_lost = [&](int host_id) { return lost_hosts.for_survivors.contains(host_id); };
-  if (std::ranges::all_of(rank_hosts, is_lost)) return std::nullopt;
-  move_ranks_to_survivors(current.initial_rank_counts, lost_hosts.for_survivors, spare_ids, rank_hosts);
+  move_ranks_to_survivors(current.initial_rank_counts, lost_hosts, spare_ids, rank_hosts);
   if (rank_hosts == current.list_rank_hosts()) return std::nullopt;
 
   Membership next = current;
@@ -137,23 +138,20 @@ std::optional<Membership> reassign_ranks(const Membership& current, const LostHo
   return next;
 }
 
-std::optional<std::string> describe_takeover(const Membership& previous, const Membership& current) {
-  std::vector<int> ranks;
-  std::vector<int> source_ids;
-  std::vector<int> target_ids;
-  for (const plan::EndpointLayout& endpoint : previous.endpoints) {
-    const int host_id = previous.hosts[endpoint.host].host_id;
-    if (!std::ranges::binary_search(current.former_hosts, host_id, {}, &Peer::host_id)) continue;
-    source_ids.push_back(host_id);
-    append_range(ranks, {endpoint.first_rank, endpoint.rank_count});
+std::set<int> list_hosts_with_foreign_ranks(const Membership& current, const Membership& next) {
+  const std::vector<int> current_hosts = current.list_rank_hosts();
+  const std::vector<int> next_hosts = next.list_rank_hosts();
+  const auto host_count = static_cast<int>(current.initial_rank_counts.size());
+  std::set<int> host_ids;
+  std::size_t rank = 0;
+  for (int home = 0; home < host_count; ++home) {
+    for (int local_rank = 0; local_rank < current.initial_rank_counts[home]; ++local_rank, ++rank) {
+      const int backup = get_backup_host(host_count, home, current.initial_rank_counts[home], local_rank);
+      const int host_id = next_hosts[rank];
+      if (host_id != current_hosts[rank] && host_id != home && host_id != backup) host_ids.insert(host_id);
+    }
   }
-  if (ranks.empty()) return std::nullopt;
-  std::ranges::transform(ranks, std::back_inserter(target_ids), [&current](int rank) {
-    return current.hosts[current.endpoints[plan::Topology{current.endpoints}.find_endpoint(rank)].host].host_id;
-  });
-  return fmt::format("takeover: moving {} from lost {} to {}", format_index_list("rank", ranks),
-                     format_index_list("host", normalize_indices(source_ids)),
-                     format_index_list("host", normalize_indices(target_ids)));
+  return host_ids;
 }
 
 }  // namespace rankscan::protocol

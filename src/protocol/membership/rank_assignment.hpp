@@ -20,8 +20,9 @@ void inherit_lanes(const std::vector<plan::EndpointLayout>& previous, std::vecto
 
 // The hosts whose ranks may move.
 struct LostHosts {
-  std::set<int> for_spares;     // Identifiers of the hosts that a spare may replace.
-  std::set<int> for_survivors;  // The subset whose ranks survivors may take too.
+  std::set<int> for_spares;       // Identifiers of the hosts that a spare may replace.
+  std::set<int> for_survivors;    // The subset whose ranks survivors may take too.
+  std::set<int> unavailable_ids;  // Hosts that must get no further rank.
 };
 
 // Returns the placement without the hosts whose ranks have moved, or nullopt if none has. Its version is unchanged.
@@ -30,7 +31,7 @@ struct LostHosts {
 std::optional<Membership> reassign_ranks(const Membership& current, const LostHosts& lost_hosts,
                                          const StatusList& spares);
 
-// For example "takeover: moving ranks 2-3 from lost host 1 to hosts 0, 2". Returns nullopt if no rank moves.
-std::optional<std::string> describe_takeover(const Membership& previous, const Membership& current);
+// The hosts to which `next` moves a rank whose initial host or backup host they are not.
+std::set<int> list_hosts_with_foreign_ranks(const Membership& current, const Membership& next);
 
 }  // namespace rankscan::protocol

@@ -22,15 +22,16 @@ struct UnreachablePeer {
 struct HostCondition {
   bool is_draining = false;  // The host is terminating. It must get no ranks, and its own must move.
   bool is_stop_requested = false;
-  int crash_count = 0;    // The recent epochs and recoveries in which a rank of this agent has crashed.
-  int timeout_count = 0;  // The consecutive epochs, up to the latest that failed, in which a call timed out.
+  int crash_count = 0;                // The recent epochs and recoveries in which a rank of this agent has crashed.
+  bool is_epoch_running = false;      // The host has an epoch with the current placement, which has not failed.
+  bool has_repeated_timeout = false;  // A call timed out in that epoch, and in the one before.
   std::optional<std::vector<UnreachablePeer>> unreachable_peers;  // Absent until a directed probe is complete.
 
   [[nodiscard]] bool needs_coordinator() const { return is_draining || is_stop_requested; }
   bool operator==(const HostCondition&) const = default;
   static auto get_fields(auto& self) {
-    return std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.timeout_count,
-                    self.unreachable_peers);
+    return std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running,
+                    self.has_repeated_timeout, self.unreachable_peers);
   }
 };
 

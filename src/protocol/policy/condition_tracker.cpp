@@ -1,0 +1,149 @@
+#include "protocol/policy/condition_tracker.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+// If no coordinator with a quorum acknowledges a request for this long, the host stops its own ranks. To the other
+// hosts it is then lost.
+constexpr Nanoseconds kAcknowledgementTimeoutNs = 5'000'000'000;
+// For ranks that poll the directive: the time to reach a batch boundary and to save a checkpoint.
+constexpr Nanoseconds kDrainGraceNs = 10'000'000'000;
+// A drained host may be the only one that has the new membership. It stays at most this long to pass it on.
+constexpr Nanoseconds kDepartureTimeoutNs = 2'000'000'000;
+
+}  // namespace
+
+void ConditionTracker::request_drain(Nanoseconds now) {
+  condition_.is_draining = true;
+  acknowledgement_time_ = std::min(acknowledgement_time_, now);
+  deadline_ = now;
+}
+
+void ConditionTracker::request_stop(Nanoseconds now) {
+  condition_.is_stop_requested = true;
+  acknowledgement_time_ = std::min(acknowledgement_time_, now);
+  deadline_ = now;
+}
+
+// One cause, such as a lack of memory, may kill many ranks at once. That counts as one crash.
+void ConditionTracker::record_crash(Nanoseconds now, int job_rank) {
+  if (crashed_ranks_.contains(job_rank)) crashed_ranks_.clear();
+  if (crashed_ranks_.empty()) ++condition_.crash_count;
+  crashed_ranks_.insert(job_rank);
+  crash_time_ = now;
+  deadline_ = now;
+}
+
+void ConditionTracker::record_message(const FormationMessage& message, const Formation& job) {
+  if (condition_.is_draining && message.view && message.get_version() == job.get_version() &&
+      !job.get_membership()->list_ranks(message.sender_host_id).empty()) {
+    confirmed_version_ = message.get_version();
+  }
+}
+
+void ConditionTracker::observe_epoch(const HostedCommunicator& communicator) {
+  const EpochDriver* const epoch = communicator.get_epoch();
+  if (has_timed_out_ || epoch == nullptr || !epoch->get_decision()) return;
+  const StatusCode code = epoch->get_decision()->code;
+  const Membership& membership = *communicator.get_epoch_membership();
+  if ((code != StatusCode::kTimeout && code != StatusCode::kNoQuorum) || membership.get_job_epoch_id() != epoch_id_) {
+    return;
+  }
+  has_timed_out_ = true;
+  for (const int host : epoch->list_data_peers()) peer_ids_.insert(membership.hosts[host].host_id);
+}
+
+void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
+  now_ = now;
+  deadline_ = kNever;
+  observe_membership(job);
+  observe_epoch(job);
+  condition_.is_epoch_running = is_epoch_current_ && !job.get_epoch()->is_frozen();
+  condition_.has_repeated_timeout = is_epoch_current_ && has_timed_out_ && has_previous_epoch_timed_out_;
+  if (has_reached(add_duration(crash_time_, kCrashExpiryNs))) {
+    condition_.crash_count = 0;
+    crash_time_ = kNever;
+  }
+  update_action(job);
+  update_departure(job);
+  probe_links(job);
+  job.set_condition(condition_);
+  if (action_ == JobAction::kStop && job.is_waiting() && job.has_open_members()) {
+    job.fail_waiting_members("the job is stopping");
+  }
+}
+
+bool ConditionTracker::has_reached(Nanoseconds time) {
+  if (time > now_) deadline_ = std::min(deadline_, time);
+  return time <= now_;
+}
+
+void ConditionTracker::observe_membership(const HostedCommunicator& job) {
+  const Formation& formation = job.get_formation();
+  const Membership* const epoch = job.get_epoch_membership();
+  const std::uint64_t epoch_id = epoch == nullptr ? 0 : epoch->version.id;
+  if (version_ == formation.get_version() && epoch_id_ == epoch_id) return;
+  version_ = formation.get_version();
+  is_epoch_current_ = epoch != nullptr && epoch->hosts == formation.get_membership()->hosts;
+  prober_.reset();
+  if (acknowledgement_time_ != kNever) acknowledgement_time_ = now_;  // A quorum has chosen the membership.
+  if (std::exchange(epoch_id_, epoch_id) == epoch_id) return;
+  has_previous_epoch_timed_out_ = std::exchange(has_timed_out_, false);
+  if (!has_previous_epoch_timed_out_) peer_ids_.clear();
+  crashed_ranks_.clear();
+}
+
+void ConditionTracker::update_action(const HostedCommunicator& job) {
+  const Formation& formation = job.get_formation();
+  const JobDirective& directive = formation.get_directive();
+  // The coordinator may be lost before the directive has reached all hosts.
+  condition_.is_stop_requested |= directive.action == JobAction::kStop;
+  if (std::ranges::binary_search(directive.draining_host_ids, formation.get_self().host_id))
+    acknowledgement_time_ = now_;
+  const bool is_unanswerable =
+      condition_.needs_coordinator() && (!formation.get_membership() || job.get_termination() ||
+                                         has_reached(add_duration(acknowledgement_time_, kAcknowledgementTimeoutNs)));
+  if (action_ != JobAction::kStop) action_ = is_unanswerable ? JobAction::kStop : directive.action;
+
+  drain_time_ = action_ == JobAction::kDrain ? std::min(drain_time_, now_) : kNever;
+  EpochDriver* const epoch = job.get_epoch();
+  if (epoch != nullptr && action_ != JobAction::kNone) epoch->publish_action(action_);
+  should_fail_epochs_ = drain_time_ != kNever && epoch != nullptr &&
+                        (!epoch->is_action_polled() || has_reached(drain_time_ + kDrainGraceNs));
+}
+
+void ConditionTracker::update_departure(const HostedCommunicator& job) {
+  if (!condition_.is_draining || is_drained_) return;
+  const Membership* const membership = job.get_formation().get_membership().get();
+  const bool is_vacant =
+      membership != nullptr && membership->list_ranks(job.get_formation().get_self().host_id).empty();
+  vacancy_time_ = is_vacant ? std::min(vacancy_time_, now_) : kNever;
+  is_drained_ = is_vacant && (confirmed_version_ == version_ || has_reached(vacancy_time_ + kDepartureTimeoutNs));
+}
+
+void ConditionTracker::probe_links(const HostedCommunicator& job) {
+  const Membership* const membership = job.get_epoch_membership();
+  condition_.unreachable_peers.reset();
+  if (!job.get_formation().get_directive().should_probe_links || !is_epoch_current_) {
+    prober_.reset();
+    return;
+  }
+  EpochDriver& epoch = *job.get_epoch();
+  if (!prober_) {
+    std::set<int> peers = epoch.list_data_peers();
+    for (const int host_id : peer_ids_) {
+      if (const std::optional<int> host = membership->find_host(host_id)) peers.insert(*host);
+    }
+    prober_.emplace(membership->find_host(options_.self.host_id).value(), static_cast<int>(membership->hosts.size()),
+                    peers, options_.retransmission_interval_ns);
+  }
+  for (const LinkProbe& probe : epoch.receive_probes()) prober_->on_probe(probe);
+  for (const LinkProbe& probe : prober_->on_tick(now_)) epoch.send_probe(probe);
+  deadline_ = std::min(deadline_, prober_->get_next_deadline());
+  if (const auto failures = prober_->list_failures()) {
+    std::vector<UnreachablePeer>& peers = condition_.unreachable_peers.emplace();
+    for (const auto& [host, is_received] : *failures) peers.push_back({membership->hosts[host].host_id, is_received});
+  }
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,63 @@
+// One host's side of the placement policy: it derives the host's condition from local events, and carries out the
+// coordinator's directive. A state machine without I/O or clocks.
+#pragma once
+
+#include "protocol/membership/hosted_communicator.hpp"
+
+namespace rankscan::protocol {
+
+class ConditionTracker {
+ public:
+  // `options` are those of the job's communicator, and outlive this object.
+  explicit ConditionTracker(const FormationOptions& options) : options_(options) {}
+
+  void request_drain(Nanoseconds now);
+  void request_stop(Nanoseconds now);
+  void record_crash(Nanoseconds now, int job_rank);
+  void record_message(const FormationMessage& message, const Formation& job);
+  // For each subgroup, before on_tick.
+  void observe_epoch(const HostedCommunicator& communicator);
+  // Before and after each tick of `job`, so that no status has the condition of an earlier membership.
+  void on_tick(Nanoseconds now, HostedCommunicator& job);
+
+  [[nodiscard]] Nanoseconds get_next_deadline() const { return deadline_; }
+  [[nodiscard]] const HostCondition& get_condition() const { return condition_; }
+  [[nodiscard]] JobAction get_action() const { return action_; }
+  // True once the ranks' time to leave the epoch by themselves has passed.
+  [[nodiscard]] bool should_fail_epochs() const { return should_fail_epochs_; }
+  [[nodiscard]] bool is_drained() const { return is_drained_; }
+
+ private:
+  void observe_membership(const HostedCommunicator& job);
+  void update_action(const HostedCommunicator& job);
+  void update_departure(const HostedCommunicator& job);
+  void probe_links(const HostedCommunicator& job);
+  // Also makes a later `time` a deadline.
+  bool has_reached(Nanoseconds time);
+
+  const FormationOptions& options_;
+  HostCondition condition_;
+  MembershipVersion version_;
+  bool is_epoch_current_ = false;  // The job's epoch has the hosts of the latest membership.
+  Nanoseconds now_ = 0;
+  Nanoseconds deadline_ = kNever;
+
+  JobAction action_ = JobAction::kNone;
+  Nanoseconds acknowledgement_time_ = kNever;  // Of this host's request, or the time of the request itself.
+  Nanoseconds drain_time_ = kNever;            // Since when the directive is kDrain.
+  bool should_fail_epochs_ = false;
+  Nanoseconds vacancy_time_ = kNever;    // Since when this host is draining and has no ranks.
+  MembershipVersion confirmed_version_;  // The newest that another host with ranks is known to have.
+  bool is_drained_ = false;
+
+  std::set<int> crashed_ranks_;  // Of the crash that was counted last.
+  Nanoseconds crash_time_ = kNever;
+
+  std::uint64_t epoch_id_ = 0;  // Of the job's current epoch.
+  bool has_previous_epoch_timed_out_ = false;
+  bool has_timed_out_ = false;  // In the job's current epoch, or in one of its subgroups.
+  std::set<int> peer_ids_;      // The hosts to which this one sent in the calls that timed out.
+  std::optional<LinkProber> prober_;
+};
+
+}  // namespace rankscan::protocol

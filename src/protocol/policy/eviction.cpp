@@ -1,0 +1,71 @@
+#include "protocol/policy/eviction.hpp"
+
+#include "protocol/quorum.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+bool has_all_input(const Membership& current, const Membership& next, const HostSurvey& survey) {
+  std::set<int> partial_ids;
+  for (const StatusList* statuses : {&survey.hosts, &survey.spares}) {
+    for (const HostStatus* status : *statuses) {
+      if (status->capacity.has_partial_input) partial_ids.insert(status->peer.host_id);
+    }
+  }
+  return std::ranges::none_of(list_hosts_with_foreign_ranks(current, next),
+                              [&](int host_id) { return partial_ids.contains(host_id); });
+}
+
+bool keeps_majority(const Membership& current, const Membership& next, const HostSurvey& survey,
+                    EvictionReason reason) {
+  const std::vector<int> rank_hosts = next.list_rank_hosts();
+  std::set<int> remaining_ids(rank_hosts.begin(), rank_hosts.end());
+  std::erase_if(remaining_ids, [&](int host_id) { return survey.silent_hosts.contains(host_id); });
+  if (reason == EvictionReason::kDrain) {
+    return remaining_ids.size() >= survey.hosts.size() ||
+           is_majority(std::ssize(remaining_ids), std::ssize(current.initial_rank_counts), false);
+  }
+  return is_majority(std::ssize(remaining_ids), std::ssize(survey.hosts) + std::ssize(survey.silent_hosts),
+                     remaining_ids.contains(current.hosts[current.tie_breaker].host_id));
+}
+
+}  // namespace
+
+std::optional<Membership> move_ranks(const Membership& current, const PolicyState& state, const HostSurvey& survey,
+                                     LostHosts lost_hosts) {
+  if (current.initial_rank_counts.empty()) return std::nullopt;
+  StatusList spares = survey.spares;
+  std::erase_if(spares, [&](const HostStatus* spare) {
+    return spare->state.termination || spare->state.condition.is_draining ||
+           state.get_record(spare->peer.host_id).quarantine_ns > 0;
+  });
+  for (const auto& [host_id, response_time] : survey.silent_hosts) lost_hosts.unavailable_ids.insert(host_id);
+  for (const HostStatus* status : survey.hosts) {
+    if (status->state.condition.is_draining) lost_hosts.unavailable_ids.insert(status->peer.host_id);
+  }
+  std::optional<Membership> next = reassign_ranks(current, lost_hosts, spares);
+  if (next) next->policy = state;
+  return next;
+}
+
+std::optional<Membership> vacate_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
+                                       const std::set<int>& host_ids) {
+  LostHosts lost_hosts{.for_spares = host_ids};
+  if (current.settings.takeover_after_ns != kNever) lost_hosts.for_survivors = host_ids;
+  std::optional<Membership> next = move_ranks(current, state, survey, std::move(lost_hosts));
+  const auto is_vacated = [&](int host_id) { return host_ids.contains(host_id); };
+  if (!next || std::ranges::any_of(next->list_rank_hosts(), is_vacated) || !has_all_input(current, *next, survey)) {
+    return std::nullopt;
+  }
+  return next;
+}
+
+std::optional<Membership> evict_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
+                                      const std::set<int>& host_ids, EvictionReason reason) {
+  std::optional<Membership> next = vacate_hosts(current, state, survey, host_ids);
+  if (!next || !keeps_majority(current, *next, survey, reason)) return std::nullopt;
+  for (const int host_id : host_ids) next->policy.add_eviction({host_id, reason});
+  return next;
+}
+
+}  // namespace rankscan::protocol

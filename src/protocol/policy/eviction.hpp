@@ -1,0 +1,33 @@
+// Whether the job can continue without some of its running hosts, and with which placement. Pure functions.
+#pragma once
+
+#include "protocol/membership/rank_assignment.hpp"
+
+namespace rankscan::protocol {
+
+// What the coordinator knows of the hosts at one instant.
+struct HostSurvey {
+  StatusList hosts;  // The hosts with ranks that have responded recently.
+  // The other hosts with ranks, by identifier: when each last responded, or when the coordinator began to wait.
+  std::map<int, Nanoseconds> silent_hosts;
+  StatusList spares;                 // The hosts without ranks that have responded recently, voters or not.
+  Nanoseconds quorum_time = kNever;  // Since when a quorum that may move ranks has responded. kNever without one.
+  bool is_terminated = false;        // No further epoch can form.
+};
+
+// reassign_ranks, but no rank moves to a host that is silent, draining or quarantined. The result has `state`.
+std::optional<Membership> move_ranks(const Membership& current, const PolicyState& state, const HostSurvey& survey,
+                                     LostHosts lost_hosts);
+
+// Moves all ranks of `host_ids`, or returns nullopt: if no spare and no survivor may take a rank, or its new host lacks
+// its input. A takeover has nothing to lose by such a move, but a job that still runs has.
+std::optional<Membership> vacate_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
+                                       const std::set<int>& host_ids);
+
+// The same, and records the evictions. Returns nullopt too unless a majority remains. After a drain that is more than
+// half of --nodes, unless spares replace all drained hosts. Otherwise it is a majority of the current hosts, because
+// the alternative is a failure and not a stop.
+std::optional<Membership> evict_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
+                                      const std::set<int>& host_ids, EvictionReason reason);
+
+}  // namespace rankscan::protocol

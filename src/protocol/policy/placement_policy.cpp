@@ -1,0 +1,192 @@
+#include "protocol/policy/placement_policy.hpp"
+
+#include "base/assert.hpp"
+#include "protocol/policy/link_cover.hpp"
+#include "protocol/policy/link_prober.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+// A spare replaces a host that has been silent for this long, or for --takeover-after if that is shorter.
+constexpr Nanoseconds kSpareDelayNs = 1'000'000'000;
+// Drain requests are decided together once none has arrived for this long, and no later than the maximum.
+constexpr Nanoseconds kCoalescingIntervalNs = 500'000'000;
+constexpr Nanoseconds kMaxCoalescingNs = 3'000'000'000;
+// A rank that is still in the epoch may need a draining host's shared memory to finish its committed steps.
+constexpr Nanoseconds kEpochExitTimeoutNs = 2'000'000'000;
+// A checkpoint needs an epoch, so a stop waits this long for a recovery to make progress.
+constexpr Nanoseconds kStopRecoveryTimeoutNs = 4'000'000'000;
+// In units of the time that the probes of one broken link take.
+constexpr int kProbeTimeoutFactor = 5;
+// Above the median of the hosts, so that a job whose ranks crash everywhere quarantines nobody.
+constexpr int kQuarantineCrashCount = 3;
+
+bool is_any_host_waiting(const HostSurvey& survey) {
+  return std::ranges::any_of(survey.hosts, [](const HostStatus* status) { return status->state.is_waiting; });
+}
+
+bool have_all_offers(const HostSurvey& survey) {
+  return std::ranges::all_of(survey.hosts, [](const HostStatus* status) { return status->state.offer.has_value(); });
+}
+
+}  // namespace
+
+PolicyDecision PlacementPolicy::make_decision(Nanoseconds now, const HostSurvey& survey) {
+  now_ = now;
+  deadline_ = kNever;
+  observe_hosts(survey);
+  PolicyDecision decision;
+  // A minority must not stop the job: its directive would reach the majority when the partition heals.
+  const bool has_quorum = survey.quorum_time != kNever;
+  bool is_epoch_deferred = has_quorum && decide_drain(survey, decision);
+  const Nanoseconds probe_time = std::exchange(probe_time_, kNever);
+  if (stop_time_ != kNever) {
+    is_epoch_deferred = decide_stop(survey, decision);
+  } else if (has_quorum && !survey.is_terminated && !decision.placement && is_any_host_waiting(survey)) {
+    if (!survey.silent_hosts.empty()) {
+      decision.placement = build_takeover(survey, membership_.settings.takeover_after_ns);
+    } else if (!is_epoch_deferred) {
+      probe_time_ = probe_time;
+      is_epoch_deferred = decide_quarantine(survey, decision) || decide_links(survey, decision);
+    }
+  }
+  RANKSCAN_ASSERT(!decision.placement || (has_quorum && !survey.is_terminated));
+  if (!is_epoch_deferred && !decision.placement && survey.silent_hosts.empty()) decision.epoch_state = state_;
+  return decision;
+}
+
+bool PlacementPolicy::has_reached(Nanoseconds time) {
+  if (time > now_) deadline_ = std::min(deadline_, time);
+  return time <= now_;
+}
+
+void PlacementPolicy::observe_hosts(const HostSurvey& survey) {
+  std::set<int> draining_ids;
+  for (const HostStatus* status : survey.hosts) {
+    const Peer& peer = status->peer;
+    if (!membership_.find_member(peer)) new_incarnations_[peer.host_id].insert(peer.incarnation);
+    if (status->state.condition.is_draining) draining_ids.insert(peer.host_id);
+  }
+  if (!std::ranges::includes(draining_ids_, draining_ids)) last_request_time_ = now_;
+  first_request_time_ = draining_ids.empty() ? kNever : std::min(first_request_time_, now_);
+  draining_ids_ = std::move(draining_ids);
+
+  const auto requests_stop = [](const HostStatus* status) { return status->state.condition.is_stop_requested; };
+  if (std::ranges::any_of(survey.hosts, requests_stop) || std::ranges::any_of(survey.spares, requests_stop)) {
+    stop_time_ = std::min(stop_time_, now_);
+  }
+  state_ = membership_.policy.make_successor(std::max<Nanoseconds>(now_ - adoption_time_, 0));
+  for (const auto& [host_id, incarnations] : new_incarnations_) {
+    state_.add_crashes(host_id, static_cast<int>(incarnations.size()));
+  }
+}
+
+bool PlacementPolicy::decide_drain(const HostSurvey& survey, PolicyDecision& decision) {
+  decision.directive.draining_host_ids.assign(draining_ids_.begin(), draining_ids_.end());
+  if (draining_ids_.empty() || stop_time_ != kNever) return false;
+  const bool is_stop_certain = survey.is_terminated || membership_.initial_rank_counts.empty() ||
+                               draining_ids_.size() == survey.hosts.size() + survey.silent_hosts.size();
+  // The wait also lets the statuses of spares and of the hosts beyond the first quorum arrive.
+  const Nanoseconds decision_time =
+      std::max(std::min(last_request_time_ + kCoalescingIntervalNs, first_request_time_ + kMaxCoalescingNs),
+               survey.quorum_time + kCoalescingIntervalNs);
+  if (!is_stop_certain && !has_reached(decision_time)) return true;
+
+  std::optional<Membership> placement;
+  if (!is_stop_certain) placement = evict_hosts(membership_, state_, survey, draining_ids_, EvictionReason::kDrain);
+  if (!placement) {
+    stop_time_ = now_;
+    return false;
+  }
+  decision.directive.action = JobAction::kDrain;
+  if (is_any_host_waiting(survey)) drain_wait_time_ = std::min(drain_wait_time_, now_);
+  if (have_all_offers(survey) || has_reached(add_duration(drain_wait_time_, kEpochExitTimeoutNs))) {
+    decision.placement = std::move(placement);
+  }
+  return true;
+}
+
+// After the directive no rank is started. So a recovery that can complete comes first, and the coordinator of its
+// membership decides the stop again.
+bool PlacementPolicy::decide_stop(const HostSurvey& survey, PolicyDecision& decision) {
+  std::set<int> silent_ids;
+  for (const auto& [host_id, response_time] : survey.silent_hosts) silent_ids.insert(host_id);
+  const bool is_running = silent_ids.empty() && std::ranges::all_of(survey.hosts, [](const HostStatus* status) {
+                            return status->state.condition.is_epoch_running;
+                          });
+  if (is_running || survey.is_terminated || has_reached(stop_time_ + kStopRecoveryTimeoutNs) ||
+      (!silent_ids.empty() && !vacate_hosts(membership_, state_, survey, silent_ids) &&
+       has_reached(stop_time_ + options_.get_max_poll_interval()))) {
+    decision.directive.action = JobAction::kStop;
+    return true;
+  }
+  const Nanoseconds takeover_after_ns = membership_.settings.takeover_after_ns;
+  decision.placement =
+      build_takeover(survey, takeover_after_ns == kNever ? kNever : std::min(takeover_after_ns, kSpareDelayNs));
+  return false;
+}
+
+std::optional<Membership> PlacementPolicy::build_takeover(const HostSurvey& survey, Nanoseconds takeover_after_ns) {
+  // When a partition heals, the first hosts to answer must not take over from those that answer a moment later.
+  const Nanoseconds earliest_time = add_duration(survey.quorum_time, options_.get_silence_timeout());
+  LostHosts lost_hosts;
+  for (const auto& host : survey.silent_hosts) {
+    const auto has_elapsed = [&](Nanoseconds delay_ns) {
+      return has_reached(std::max(earliest_time, add_duration(host.second, delay_ns)));
+    };
+    if (!survey.spares.empty() && has_elapsed(std::min(kSpareDelayNs, takeover_after_ns))) {
+      lost_hosts.for_spares.insert(host.first);
+    }
+    if (has_elapsed(takeover_after_ns)) lost_hosts.for_survivors.insert(host.first);
+  }
+  if (lost_hosts.for_spares.empty() && lost_hosts.for_survivors.empty()) return std::nullopt;
+  return move_ranks(membership_, state_, survey, std::move(lost_hosts));
+}
+
+bool PlacementPolicy::decide_quarantine(const HostSurvey& survey, PolicyDecision& decision) const {
+  std::vector<std::pair<std::int64_t, int>> crash_counts;  // With the host identifier.
+  for (const HostStatus* status : survey.hosts) {
+    const std::int64_t restart_count = state_.get_record(status->peer.host_id).crash_count;
+    crash_counts.emplace_back(restart_count + status->state.condition.crash_count, status->peer.host_id);
+  }
+  const auto [greatest_count, host_id] = std::ranges::max(crash_counts);
+  const auto median = crash_counts.begin() + (std::ssize(crash_counts) - 1) / 2;
+  std::ranges::nth_element(crash_counts, median);
+  if (greatest_count < median->first + kQuarantineCrashCount) return false;
+  decision.placement = evict_hosts(membership_, state_, survey, {host_id}, EvictionReason::kCrashLoop);
+  return decision.placement.has_value();
+}
+
+bool PlacementPolicy::decide_links(const HostSurvey& survey, PolicyDecision& decision) {
+  const bool is_timeout_repeated = std::ranges::any_of(
+      survey.hosts, [](const HostStatus* status) { return status->state.condition.has_repeated_timeout; });
+  // Only the agents of the failed epoch have its sockets.
+  if (!is_timeout_repeated || survey.hosts.size() < 2 || !new_incarnations_.empty() || !have_all_offers(survey)) {
+    probe_time_ = kNever;
+    return false;
+  }
+  probe_time_ = std::min(probe_time_, now_);
+  decision.directive.should_probe_links = true;
+  std::map<int, std::vector<UnreachablePeer>> reports;
+  for (const HostStatus* status : survey.hosts) {
+    if (const auto& peers = status->state.condition.unreachable_peers) reports[status->peer.host_id] = *peers;
+  }
+  const Nanoseconds duration_ns = kLinkProbeCount * options_.retransmission_interval_ns;
+  if (reports.size() < survey.hosts.size() && !has_reached(probe_time_ + kProbeTimeoutFactor * duration_ns))
+    return true;
+  state_.broken_links = collect_broken_links(reports);
+  if (state_.broken_links.empty()) return false;
+  // An earlier report may be from a probe during which a host was paused.
+  if (!has_reached(probe_time_ + duration_ns)) return true;
+
+  // Of two ends of a link, the one that has been quarantined before leaves. The tie-breaker and low node ranks stay.
+  const auto get_cost = [this](int host_id) -> std::int64_t {
+    if (host_id == membership_.hosts[membership_.tie_breaker].host_id) return 1;
+    return -std::int64_t{state_.get_record(host_id).quarantine_count} * INT32_MAX - host_id;
+  };
+  const std::set<int> cover = find_link_cover(state_.broken_links, get_cost);
+  decision.placement = evict_hosts(membership_, state_, survey, cover, EvictionReason::kBrokenLink);
+  return decision.placement.has_value();
+}
+
+}  // namespace rankscan::protocol

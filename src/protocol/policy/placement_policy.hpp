@@ -1,0 +1,53 @@
+// The coordinator's decisions about hosts: which ones lose their ranks, where those go, and whether the job stops.
+// A state machine without I/O or clocks, for one ballot. It knows nothing of votes: Paxos makes any placement safe.
+#pragma once
+
+#include "protocol/membership/formation_options.hpp"
+#include "protocol/policy/eviction.hpp"
+
+namespace rankscan::protocol {
+
+struct PolicyDecision {
+  JobDirective directive;
+  std::optional<Membership> placement;  // To propose. It has no epoch, and the version of the current membership.
+  // If present, an epoch may be proposed once all hosts have offers, with this as its Membership::policy.
+  std::optional<PolicyState> epoch_state;
+};
+
+class PlacementPolicy {
+ public:
+  // `options` and `membership` outlive this object. This host adopted `membership` at `adoption_time`.
+  PlacementPolicy(const FormationOptions& options, const Membership& membership, Nanoseconds adoption_time)
+      : options_(options), membership_(membership), adoption_time_(adoption_time) {}
+
+  // Call it after each new status, and at get_next_deadline().
+  PolicyDecision make_decision(Nanoseconds now, const HostSurvey& survey);
+  [[nodiscard]] Nanoseconds get_next_deadline() const { return deadline_; }
+
+ private:
+  void observe_hosts(const HostSurvey& survey);
+  // Each of these four returns true if no epoch may begin yet.
+  bool decide_drain(const HostSurvey& survey, PolicyDecision& decision);
+  bool decide_stop(const HostSurvey& survey, PolicyDecision& decision);
+  bool decide_quarantine(const HostSurvey& survey, PolicyDecision& decision) const;
+  bool decide_links(const HostSurvey& survey, PolicyDecision& decision);
+  std::optional<Membership> build_takeover(const HostSurvey& survey, Nanoseconds takeover_after_ns);
+  // Also makes a later `time` a deadline.
+  bool has_reached(Nanoseconds time);
+
+  const FormationOptions& options_;
+  const Membership& membership_;
+  Nanoseconds adoption_time_;
+  Nanoseconds now_ = 0;
+  Nanoseconds deadline_ = kNever;
+  PolicyState state_;                                        // For a membership that is proposed at now_.
+  std::map<int, std::set<std::uint64_t>> new_incarnations_;  // By host identifier: those that the membership lacks.
+  std::set<int> draining_ids_;
+  Nanoseconds first_request_time_ = kNever;  // Of the current drain requests.
+  Nanoseconds last_request_time_ = kNever;
+  Nanoseconds drain_wait_time_ = kNever;  // When the first rank left the epoch for the drain.
+  Nanoseconds stop_time_ = kNever;        // When the stop was decided.
+  Nanoseconds probe_time_ = kNever;       // Since when the links are being probed.
+};
+
+}  // namespace rankscan::protocol
