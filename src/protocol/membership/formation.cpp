@@ -12,7 +12,8 @@ constexpr unsigned kJobGenerationShift = 32;
 
 // The list of missing ranks is left out: it changes with each attachment, and travels with the next status.
 auto get_reported_fields(const HostState& state) {
-  return std::tuple(state.settings, state.is_waiting, state.offer.has_value(), state.termination, state.is_finished);
+  return std::tuple(state.settings, state.is_waiting, state.offer.has_value(), state.termination, state.is_finished,
+                    state.condition);
 }
 
 template <typename... Bodies>
@@ -87,6 +88,7 @@ void Formation::exclude_host(std::string reason) {
 void Formation::merge_summary(const StatusSummary& summary) {
   summary_.is_waiting = summary.is_waiting;
   summary_.missing_hosts = summary.missing_hosts;
+  summary_.directive = summary.directive;
   summary_.is_released |= summary.is_released && state_.is_finished;
   merge_termination(summary_.termination, summary.termination);
 }

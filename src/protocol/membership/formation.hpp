@@ -53,6 +53,7 @@ class Formation {
   // The identifiers of listed hosts of which another incarnation has appeared since the last call.
   std::vector<int> take_replaced_hosts() { return std::exchange(replaced_hosts_, {}); }
   [[nodiscard]] const std::optional<TerminationReason>& get_termination() const { return summary_.termination; }
+  [[nodiscard]] const JobDirective& get_directive() const { return summary_.directive; }
   [[nodiscard]] bool is_any_host_waiting() const { return state_.is_waiting || summary_.is_waiting; }
   [[nodiscard]] std::string describe_missing_hosts() const;
   // When the latest message for this agent arrived.

@@ -3,23 +3,17 @@
 #include <fmt/format.h>
 
 #include "protocol/membership/membership_builder.hpp"
-#include "protocol/membership/rank_assignment.hpp"
 
 namespace rankscan::protocol {
-namespace {
-
-// A spare replaces a host that has been silent for this long, or for --takeover-after if that is shorter.
-constexpr Nanoseconds kSpareDelayNs = 1'000'000'000;
-
-}  // namespace
 
 FormationCoordinator::FormationCoordinator(Nanoseconds now, Nanoseconds start_time, const FormationOptions& options,
-                                           const Membership& membership)
+                                           const Membership& membership, Nanoseconds adoption_time)
     : options_(options),
       membership_(membership),
       start_time_(start_time),
       hosts_(membership.hosts.size()),
-      poll_timer_(options.get_poll_interval(), options.get_max_poll_interval()) {
+      poll_timer_(options.get_poll_interval(), options.get_max_poll_interval()),
+      policy_(options, membership, adoption_time) {
   poll_timer_.restart(now);
 }
 
@@ -77,16 +71,17 @@ std::optional<Poll> FormationCoordinator::on_tick(Nanoseconds now, const std::op
   const bool was_running = now - poll_timer_.get_deadline() < options_.get_max_poll_interval();
   const bool is_quorum_recent = has_quorum([&](const Entry& entry) { return is_recent(now, entry); });
   quorum_time_ = is_quorum_recent && was_running ? std::min(quorum_time_, now) : kNever;
-  takeover_time_ = kNever;
 
   const RecentStatuses statuses = list_recent_statuses(now);
   const bool had_proposal = proposal_.has_value();
-  const bool has_summary_changed = update_summary(summary_, statuses.hosts, statuses.silent_host_ids);
+  bool has_summary_changed = update_summary(summary_, statuses.hosts, statuses.silent_host_ids);
+  PolicyDecision decision = policy_.make_decision(now, make_survey(now, statuses));
+  has_summary_changed |= std::exchange(summary_.directive, decision.directive) != decision.directive;
   if (has_summary_changed) poll_timer_.restart(now);
   if (summary_.is_waiting && !is_quorum_recent && membership_.settings.takeover_after_ns != kNever) {
     summary_.missing_hosts += fmt::format("; a takeover needs a majority of the last {} hosts", hosts_.size());
   }
-  if (!proposal_) try_propose(now, statuses, accepted);
+  if (!proposal_) try_propose(now, statuses, accepted, std::move(decision));
   is_chosen_ = proposal_ && has_quorum([](const Entry& entry) { return entry.status.has_accepted; });
   if (is_chosen_ || !poll_timer_.consume_expiry(now)) return std::nullopt;
   const bool is_repeated = !has_summary_changed && had_proposal == proposal_.has_value();
@@ -96,7 +91,7 @@ std::optional<Poll> FormationCoordinator::on_tick(Nanoseconds now, const std::op
 }
 
 void FormationCoordinator::try_propose(Nanoseconds now, const RecentStatuses& statuses,
-                                       const std::optional<AcceptedMembership>& accepted) {
+                                       const std::optional<AcceptedMembership>& accepted, PolicyDecision decision) {
   const auto has_promised = [](const Entry&) { return true; };
   if (!has_quorum(has_promised)) return;
   // If the replaced majority had time for a takeover, wait for a query from any host that remains of that membership.
@@ -107,10 +102,10 @@ void FormationCoordinator::try_propose(Nanoseconds now, const RecentStatuses& st
   if (accepted) {
     proposal_ = accepted->update;
   } else {
-    if (summary_.termination || !summary_.is_waiting) return;
-    std::optional<Membership> next =
-        statuses.silent_host_ids.empty() ? build_epoch(statuses) : build_takeover(now, statuses.silent_host_ids);
+    if (summary_.termination) return;
+    std::optional<Membership> next = decision.epoch_state ? build_epoch(statuses) : std::move(decision.placement);
     if (!next) return;
+    if (decision.epoch_state) next->policy = std::move(*decision.epoch_state);
     advance_version(options_, *next);
     proposal_ = make_membership_update(membership_, *next);
   }
@@ -137,32 +132,19 @@ bool FormationCoordinator::is_paused_half(Nanoseconds now) const {
   return 2 * member_count <= hosts_.size();
 }
 
-std::optional<Membership> FormationCoordinator::build_takeover(Nanoseconds now,
-                                                               const std::vector<int>& silent_host_ids) {
-  if (membership_.initial_rank_counts.empty() || is_paused_half(now)) return std::nullopt;
-  StatusList spares;
-  for (const auto& [host_id, entry] : spares_) {
-    if (is_recent(now, entry) && !entry.status.state.termination) spares.push_back(&entry.status);
-  }
-  // When a partition heals, the first hosts to answer must not take over from those that answer a moment later.
-  const Nanoseconds earliest_time = add_duration(quorum_time_, options_.get_silence_timeout());
-  const Nanoseconds takeover_after_ns = membership_.settings.takeover_after_ns;
-  LostHosts lost_hosts;
-  for (const int host_id : silent_host_ids) {
+HostSurvey FormationCoordinator::make_survey(Nanoseconds now, const RecentStatuses& statuses) const {
+  HostSurvey survey{.hosts = statuses.hosts,
+                    .quorum_time = is_paused_half(now) ? kNever : quorum_time_,
+                    .is_terminated = summary_.termination.has_value()};
+  for (const int host_id : statuses.silent_host_ids) {
     const HostEntries& host = hosts_[membership_.find_host(host_id).value()];
-    const Nanoseconds last_time = std::max({start_time_, host.member ? host.member->arrival_time : 0,
-                                            host.replacement ? host.replacement->arrival_time : 0});
-    const auto has_elapsed = [&](Nanoseconds delay_ns) {
-      const Nanoseconds time = std::max(earliest_time, add_duration(last_time, delay_ns));
-      if (time > now) takeover_time_ = std::min(takeover_time_, time);
-      return time <= now;
-    };
-    if (!spares.empty() && has_elapsed(std::min(kSpareDelayNs, takeover_after_ns)))
-      lost_hosts.for_spares.insert(host_id);
-    if (has_elapsed(takeover_after_ns)) lost_hosts.for_survivors.insert(host_id);
+    survey.silent_hosts[host_id] = std::max({start_time_, host.member ? host.member->arrival_time : 0,
+                                             host.replacement ? host.replacement->arrival_time : 0});
   }
-  if (lost_hosts.for_spares.empty() && lost_hosts.for_survivors.empty()) return std::nullopt;
-  return reassign_ranks(membership_, lost_hosts, spares);
+  for (const auto& [host_id, entry] : spares_) {
+    if (is_recent(now, entry)) survey.spares.push_back(&entry.status);
+  }
+  return survey;
 }
 
 Poll FormationCoordinator::make_poll(const RecentStatuses& statuses) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "protocol/membership/formation_options.hpp"
+#include "protocol/policy/placement_policy.hpp"
 
 namespace rankscan::protocol {
 
@@ -13,13 +14,15 @@ class FormationCoordinator {
  public:
   // `options` and `membership` outlive this object. A host that never answers counts as silent from `start_time`.
   FormationCoordinator(Nanoseconds now, Nanoseconds start_time, const FormationOptions& options,
-                       const Membership& membership);
+                       const Membership& membership, Nanoseconds adoption_time);
 
   void on_status(Nanoseconds now, const HostStatus& status);
   // `accepted` is the proposal with the greatest earlier ballot among all statuses. Returns a poll to flood.
   std::optional<Poll> on_tick(Nanoseconds now, const std::optional<AcceptedMembership>& accepted);
 
-  [[nodiscard]] Nanoseconds get_next_deadline() const { return std::min(poll_timer_.get_deadline(), takeover_time_); }
+  [[nodiscard]] Nanoseconds get_next_deadline() const {
+    return std::min(poll_timer_.get_deadline(), policy_.get_next_deadline());
+  }
   // The proposal, once a quorum has accepted it; otherwise null.
   [[nodiscard]] const MembershipUpdate* get_chosen_update() const { return is_chosen_ ? &*proposal_ : nullptr; }
 
@@ -46,8 +49,9 @@ class FormationCoordinator {
   [[nodiscard]] bool is_paused_half(Nanoseconds now) const;
   [[nodiscard]] RecentStatuses list_recent_statuses(Nanoseconds now) const;
   [[nodiscard]] std::optional<Membership> build_epoch(const RecentStatuses& statuses) const;
-  std::optional<Membership> build_takeover(Nanoseconds now, const std::vector<int>& silent_host_ids);
-  void try_propose(Nanoseconds now, const RecentStatuses& statuses, const std::optional<AcceptedMembership>& accepted);
+  [[nodiscard]] HostSurvey make_survey(Nanoseconds now, const RecentStatuses& statuses) const;
+  void try_propose(Nanoseconds now, const RecentStatuses& statuses, const std::optional<AcceptedMembership>& accepted,
+                   PolicyDecision decision);
   Poll make_poll(const RecentStatuses& statuses);
 
   const FormationOptions& options_;
@@ -60,7 +64,7 @@ class FormationCoordinator {
   BackoffTimer poll_timer_;
   std::uint32_t poll_count_ = 0;
   Nanoseconds quorum_time_ = kNever;  // Since when a quorum has answered, and this host has run, without interruption.
-  Nanoseconds takeover_time_ = kNever;
+  PlacementPolicy policy_;
   std::optional<MembershipUpdate> proposal_;
   bool is_chosen_ = false;
 };

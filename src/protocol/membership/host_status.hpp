@@ -6,6 +6,7 @@
 
 #include "protocol/membership/membership.hpp"
 #include "protocol/membership/termination_reason.hpp"
+#include "protocol/policy/host_condition.hpp"
 
 namespace rankscan::protocol {
 
@@ -33,11 +34,15 @@ struct HostState {
   bool is_finished = false;  // No rank needs anything from another host again.
   // The epoch failed across a pause of this agent, so the other hosts may have replaced it and ended the job.
   bool was_paused = false;
+  HostCondition condition;
 
-  [[nodiscard]] bool needs_coordinator() const { return is_waiting || termination || is_finished; }
+  [[nodiscard]] bool needs_coordinator() const {
+    return is_waiting || termination || is_finished || condition.needs_coordinator();
+  }
   static auto get_fields(auto& self) {
-    return std::tie(self.settings, self.is_waiting, self.missing_ranks, self.offer, self.termination, self.is_finished,
-                    self.was_paused);
+    return std::tuple_cat(std::tie(self.settings, self.is_waiting, self.missing_ranks, self.offer, self.termination,
+                                   self.is_finished, self.was_paused),
+                          std::tuple(OmittedIfDefault(self.condition)));
   }
 };
 
@@ -70,9 +75,11 @@ struct StatusSummary {
   std::string missing_hosts;
   std::optional<TerminationReason> termination;
   bool is_released = false;  // Every host is finished.
+  JobDirective directive;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.is_waiting, self.missing_hosts, self.termination, self.is_released);
+    return std::tuple_cat(std::tie(self.is_waiting, self.missing_hosts, self.termination, self.is_released),
+                          std::tuple(OmittedIfDefault(self.directive)));
   }
 };
 

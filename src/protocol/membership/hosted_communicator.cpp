@@ -146,7 +146,8 @@ void HostedCommunicator::update_host_state(Nanoseconds now) {
                   .is_waiting = missing_ranks.size() < members_.size() || is_awaiting_ranks(),
                   .termination = termination_,
                   .is_finished = is_finished_,
-                  .was_paused = resume_time_ != kNever};
+                  .was_paused = resume_time_ != kNever,
+                  .condition = condition_};
   if (unknown_count > 0) {
     state.missing_ranks = fmt::format("{} of {} ranks", unknown_count + std::ssize(missing_ranks), member_count_);
   } else if (!missing_ranks.empty()) {

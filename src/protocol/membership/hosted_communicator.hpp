@@ -33,7 +33,11 @@ class HostedCommunicator {
   void follow_job(Nanoseconds now, const Membership& job);
   // Fails the members that wait for the first epoch. It has no effect once there has been one.
   void abort_first_formation(Nanoseconds now, StatusCode code, const std::string& message);
+  void fail_waiting_members(const std::string& message, StatusCode code = StatusCode::kUnavailable);
   void on_agent_resumed(Nanoseconds now);
+  void set_condition(const HostCondition& condition) {
+    has_changed_ |= std::exchange(condition_, condition) != condition;
+  }
   // No member will use the communicator again.
   void finish(Nanoseconds now);
   // The same for the job's communicator under a launcher, whose hosts then agree on the outcome. `local_result` is
@@ -89,7 +93,6 @@ class HostedCommunicator {
   void attach_assigned_members();
   void check_wait(Nanoseconds now);
   void fail_wait(const std::string& message);
-  void fail_waiting_members(const std::string& message, StatusCode code = StatusCode::kUnavailable);
   void record_local_error(const Error& error);
   [[nodiscard]] bool has_state(int job_rank, MemberState state) const;
   [[nodiscard]] bool is_job_communicator() const { return job_ranks_.empty(); }
@@ -114,6 +117,7 @@ class HostedCommunicator {
   std::optional<TerminationReason> termination_;
   std::optional<JobOutcome> local_result_;
   std::optional<JobOutcome> declared_outcome_;
+  HostCondition condition_;
   std::string wait_error_;  // Why the latest wait for an epoch timed out. Other hosts get it with the termination.
   Nanoseconds wait_start_time_ = kNever;
   Nanoseconds linger_start_time_ = kNever;

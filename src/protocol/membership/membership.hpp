@@ -9,7 +9,9 @@
 #include <vector>
 
 #include "base/field_codec.hpp"
+#include "base/omitted_if_default.hpp"
 #include "protocol/membership/job_settings.hpp"
+#include "protocol/policy/policy_state.hpp"
 
 namespace rankscan::protocol {
 
@@ -60,6 +62,7 @@ struct Membership {
   std::vector<std::uint16_t> ports;      // One for each endpoint, or none without an epoch.
   std::vector<int> initial_rank_counts;  // By node rank. Empty if ranks cannot move.
   std::vector<Peer> former_hosts;        // Lost hosts, which may return at these addresses.
+  PolicyState policy;
 
   [[nodiscard]] bool has_epoch() const { return !ports.empty(); }
   // The job's latest epoch. Its hosts vote in the view change of this membership's epoch.
@@ -78,7 +81,7 @@ struct Membership {
         std::tie(self.job_id, self.rendezvous_hash, self.version, self.job_epoch_id, self.epoch_count, self.key_salt,
                  self.settings, self.costs, self.cipher, self.max_payload_bytes, self.proposer, self.tie_breaker),
         std::tuple(Packed(self.hosts), Packed(self.endpoints), Packed(self.ports), Packed(self.initial_rank_counts),
-                   Packed(self.former_hosts)));
+                   Packed(self.former_hosts), OmittedIfDefault(self.policy)));
   }
 };
 

@@ -15,6 +15,7 @@ Reconfiguration::Reconfiguration(Nanoseconds now, const FormationOptions& option
       membership_(membership),
       outbox_(outbox),
       make_status_(std::move(make_status)),
+      adoption_time_(now),
       host_index_(membership.find_host(options.self.host_id)),
       is_member_(membership.find_member(options.self).has_value()),
       is_participating_(is_member_ || !host_index_),
@@ -142,7 +143,7 @@ void Reconfiguration::run_election(Nanoseconds now) {
   if (!own_address_) return;
   promise_ballot({ballot_.round + 1, options_.self.host_id, options_.self.incarnation});
   // An earlier coordinator may have heard from any host until now.
-  coordinator_.emplace(now, has_followed_coordinator_ ? now : demand_time_, options_, membership_);
+  coordinator_.emplace(now, has_followed_coordinator_ ? now : demand_time_, options_, membership_, adoption_time_);
   direct_poll_time_ = now + options_.get_max_poll_interval();
   should_report_ = true;
 }

@@ -47,6 +47,7 @@ class Reconfiguration {
   const Membership& membership_;
   Outbox& outbox_;
   std::function<HostStatus()> make_status_;
+  Nanoseconds adoption_time_;
   std::optional<int> host_index_;  // Absent on a spare.
   bool is_member_;
   // A replacement stays silent until a rank has connected, whose settings may yet exclude it.
