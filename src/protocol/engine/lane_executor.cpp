@@ -265,7 +265,7 @@ WakeWord& LaneExecutor::get_signal_word(const StepRun& run) const { return get_a
 
 std::optional<Cause> LaneExecutor::find_mismatch(const StepRun& run) const {
   const LaneView& other = get_awaited_lane(run);
-  const auto descriptor = other.read_descriptor(run.entry, run.step);
+  const auto descriptor = other.find_descriptor(run.step);
   if (!descriptor || descriptor->hash == run.cached->hash) return std::nullopt;
   return describe_mismatch(run.step, rank_, run.cached->signature, other.first_rank, descriptor->signature);
 }

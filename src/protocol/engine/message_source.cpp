@@ -8,6 +8,16 @@
 #include "protocol/engine/messenger.hpp"
 
 namespace rankscan::protocol {
+namespace {
+
+std::optional<Cause> find_mismatch(const LaneView& sender, int receiver_rank, const Grant& grant) {
+  if (!grant.signature) return std::nullopt;
+  const auto descriptor = sender.find_descriptor(grant.key.step);
+  if (!descriptor || descriptor->hash == grant.key.hash) return std::nullopt;
+  return describe_mismatch(grant.key.step, sender.first_rank, descriptor->signature, receiver_rank, *grant.signature);
+}
+
+}  // namespace
 
 bool MessageSource::is_well_formed(const TransferRequest& request) const {
   const int endpoint_count = region_.get_topology().get_endpoint_count();
@@ -40,9 +50,8 @@ std::optional<Cause> MessageSource::on_datagram(Nanoseconds now, Bytes datagram)
       message = find_endpoint_inputs(key.step);
     } else if (descriptor && descriptor->hash == key.hash) {
       message = find_sent_message(grant, *descriptor);
-    } else if (descriptor && grant.signature && !cause) {
-      cause = describe_mismatch(key.step, lane.first_rank, descriptor->signature,
-                                region_.get_topology().endpoints[receiver].first_rank, *grant.signature);
+    } else if (!cause) {
+      cause = find_mismatch(lane, region_.get_topology().endpoints[receiver].first_rank, grant);
     }
     if (!message) continue;
     message->destination = destination;

@@ -43,14 +43,14 @@ StepWindow::StepWindow(const SharedRegion& region, const LaneView& lane, int ran
     lane_.records[rank_index_].signatures[index] = cached.signature;
   }
   // One addition counts the rank and sums the hashes, so the last rank checks all signatures without reading them.
-  EntryControl& entry = lane_.entries[run.entry];
+  std::atomic<std::uint64_t>& counter = lane_.control->arrivals[run.step % plan::kMaxWindow];
   const std::uint64_t increment = ((cached.hash + run.step) << kArrivalCountBits) + 1;
-  const std::uint64_t arrivals = entry.arrivals.fetch_add(increment, std::memory_order_acq_rel) + increment;
+  const std::uint64_t arrivals = counter.fetch_add(increment, std::memory_order_acq_rel) + increment;
   if (is_leader()) run.wait_reason = WaitReason::kInputs;
   if ((arrivals & kArrivalCountMask) != static_cast<std::uint64_t>(lane_.rank_count)) return std::nullopt;
   if (arrivals != increment * lane_.rank_count) return describe_lane_mismatch(run);
-  entry.arrivals.store(0, std::memory_order_relaxed);
-  entry.gathered_step.store(run.step);
+  counter.store(0, std::memory_order_relaxed);
+  lane_.entries[run.entry].gathered_step.store(run.step);
   lane_.control->signalled.notify(platform_);
   return std::nullopt;
 }

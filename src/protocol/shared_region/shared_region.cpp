@@ -118,6 +118,13 @@ std::optional<StepDescriptor> LaneView::read_descriptor(int entry, Step step) co
   return descriptor;
 }
 
+std::optional<StepDescriptor> LaneView::find_descriptor(Step step) const {
+  for (int entry = 0; entry < kEntryCount; ++entry) {
+    if (auto descriptor = read_descriptor(entry, step)) return descriptor;
+  }
+  return std::nullopt;
+}
+
 std::size_t get_shared_region_bytes(const EpochConfig& config) { return compute_endpoint_bases(config).back(); }
 
 std::uint64_t get_mailbox_bytes(const EpochSettings& settings) {

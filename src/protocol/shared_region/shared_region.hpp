@@ -63,6 +63,8 @@ struct LaneView {
 
   // Returns nullopt unless the lane has started `step` in `entry` and has not reused the entry.
   [[nodiscard]] std::optional<StepDescriptor> read_descriptor(int entry, Step step) const;
+  // Searches all entries, because mismatched calls can choose different ones.
+  [[nodiscard]] std::optional<StepDescriptor> find_descriptor(Step step) const;
 };
 
 // A view of initialized shared memory. Copies refer to the same memory.

@@ -71,6 +71,9 @@ struct LaneControl {
   std::atomic<bool> has_migrated_ranks;         // Set by the agent: ranks of other lanes may need this lane's core.
   alignas(kCacheLineBytes) WakeWord signalled;  // Leaders sleep here until this lane signals, or has all its inputs.
   PublishedProgress progress;
+  // The sum of 1 + ((hash + step) << 20) over the ranks that have entered a step. The index is the step modulo the
+  // size, and not its entry, because mismatched calls can choose different entries.
+  alignas(kCacheLineBytes) std::array<std::atomic<std::uint64_t>, plan::kMaxWindow> arrivals;
 };
 
 // The latest step that a leader has finished in an entry, and how.
@@ -85,9 +88,8 @@ static_assert(std::atomic<FinishedStep>::is_always_lock_free);
 // One lane's state of the step that uses an entry.
 struct EntryControl {
   // Used inside the lane, and by the agent.
-  alignas(kCacheLineBytes) std::atomic<std::uint64_t> arrivals;  // The sum of 1 + ((hash + step) << 20) over ranks.
-  std::atomic<Step> gathered_step;                               // All inputs are present.
-  std::atomic<Step> started_step;                                // 0 while the descriptor is being rewritten.
+  alignas(kCacheLineBytes) std::atomic<Step> gathered_step;  // All inputs are present.
+  std::atomic<Step> started_step;                            // 0 while the descriptor is being rewritten.
   std::atomic<FinishedStep> finished_step;
   std::atomic<std::uint32_t> sent_instruction_count;   // Every kSend below this index has been executed.
   std::atomic<std::uint32_t> ready_instruction_count;  // Every kSend below this index has its values in their slots.
