@@ -125,10 +125,6 @@ class OutcomeChecker {
     if (history_.faults.empty() && script_.defect && call >= script_.defect->call) {
       const bool is_invalid = script_.defect->kind == DefectKind::kInvalidArgument;
       expected = is_invalid ? StatusCode::kInvalidArgument : StatusCode::kMismatch;
-      // An overlapping batch and another kind of call can use different entries, in which they never meet.
-      const bool may_time_out =
-          script_.defect->kind == DefectKind::kCollective && job_.calls[script_.defect->call].batch_concurrency > 1;
-      if (may_time_out && status.code() == StatusCode::kTimeout) expected = StatusCode::kTimeout;
     } else if (history_.faults.empty() && history_.has_operator_failed && !status.ok()) {
       expected = StatusCode::kOperatorFailed;
     } else if (const int killed_rank = find_only_faulty_rank(kNever); killed_rank >= 0 && !status.ok()) {
