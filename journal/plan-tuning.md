@@ -22,7 +22,7 @@ One plan differs from itself by up to 19% over 150 calls. Half an hour later, th
 in the model would be right for long. With one rank a machine the library equals the raw pattern. With 64 it is at 1.3 to
 1.6 times, whatever the plan: the rest is the time to schedule those ranks.
 
-## Decision
+## The first decision: a tuner
 A repeated call times up to four plans in turns of 6 calls, and drops the one with the greatest median every 144 calls.
 
 - Only rank 0 decides. Its proposal travels in the field that agrees the operator's cost, as a minimum, so it costs no
@@ -33,6 +33,13 @@ A repeated call times up to four plans in turns of 6 calls, and drops the one wi
 
 In the later launch it tried the butterflies of radix 8 and 4, the star and the circulant graph, and kept the star. Its 640
 calls, trials included, took 12.1 ms each. Its value is that it removes a bad choice; between equals it picks at random.
+
+## The second decision: no tuner
+No measurement showed that the tuner removed a bad choice. In the only launch that ran it, its calls took 12.1 ms, the star
+12.1 and the butterfly 12.2. The best plan gains 0 to 15%, and one plan differs from itself by up to 19% over 150 calls,
+which is more calls than a stage gave a candidate. The step loop's overlapping batches and jobs of over 128 hosts never used
+it. It cost a state machine that all ranks had to run alike, and a job's rounds changed at its 65th call. So it was deleted,
+without a new measurement. It had no option; `--algorithm star` selects the plan that it tended to keep.
 
 ## The plan cache
 With 64 entries and least-recently-used eviction, a cycle of 65 lengths missed on every call. More entries would only move

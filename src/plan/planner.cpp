@@ -21,12 +21,6 @@ constexpr CostParameters kLayoutCosts{.receive_buffer_bytes = std::uint64_t{1} <
 constexpr CostParameters kSlowNetworkCosts{
     .latency_ns = 1.5e6, .message_overhead_ns = 1.5e5, .byte_ns = 16, .receive_buffer_bytes = std::uint64_t{1} << 23U};
 constexpr double kMaxBatchSlowdown = 1.1;
-constexpr std::size_t kMaxTrialCount = 4;
-// The model does not overlap a receiver's messages with the skew of their senders, so it overestimates the star most.
-constexpr double kMaxTrialSlowdown = 1.5;
-constexpr double kMaxStarTrialSlowdown = 3;
-// In a larger job, the first message on a path can be delayed by seconds, and only the paths of default plans are warm.
-constexpr int kMaxTrialGatewayCount = 128;
 
 template <typename... Arguments>
 void check_argument(bool is_valid, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -170,13 +164,6 @@ CallShape normalize_shape(CallShape shape) {
   return shape;
 }
 
-bool is_worth_a_trial(const Candidate& candidate, const Candidate& best) {
-  const double max_slowdown = candidate.plan.algorithm == Algorithm::kStar ? kMaxStarTrialSlowdown : kMaxTrialSlowdown;
-  return !candidate.plan.is_pipelined && candidate.excess_rounds <= best.excess_rounds &&
-         candidate.excess_applications <= best.excess_applications &&
-         candidate.estimated_ns <= max_slowdown * best.estimated_ns;
-}
-
 }  // namespace
 
 std::uint64_t round_up_count(const PlanSettings& settings, const CallShape& shape) {
@@ -205,27 +192,6 @@ std::vector<Candidate> rank_candidates(const PlanningContext& context, const Cal
 
 Plan choose_plan(const PlanningContext& context, const CallShape& shape) {
   return rank_candidates(context, shape).front().plan;
-}
-
-std::vector<Plan> list_trial_plans(const PlanningContext& context, const CallShape& shape) {
-  const Candidate best = rank_candidates(context, shape).front();
-  std::vector<Plan> plans{best.plan};
-  const bool determines_bits = !shape.is_exact && best.plan.payload == Payload::kCombined;
-  const bool is_forced = context.settings.algorithm != Algorithm::kAuto || context.settings.radix != 0;
-  if (determines_bits || is_forced || best.plan.is_pipelined || context.costs.load_factor == 1 ||
-      std::ssize(context.topology.list_gateways()) > kMaxTrialGatewayCount) {
-    return plans;
-  }
-  std::vector<Candidate> candidates = find_candidates(context, normalize_shape(shape));
-  std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
-    return std::pair(candidate.plan.algorithm != Algorithm::kStar, candidate.estimated_ns);
-  });
-  const auto get_pattern = [](const Plan& plan) { return std::pair(plan.algorithm, plan.radix); };
-  for (const Candidate& candidate : candidates) {
-    const bool is_new = std::ranges::find(plans, get_pattern(candidate.plan), get_pattern) == plans.end();
-    if (plans.size() < kMaxTrialCount && is_new && is_worth_a_trial(candidate, best)) plans.push_back(candidate.plan);
-  }
-  return plans;
 }
 
 std::uint64_t find_max_batch_elements(const PlanningContext& context, CallShape shape) {

@@ -196,10 +196,6 @@ struct Candidate {
 // The best candidate of each algorithm, unpipelined and pipelined, in order of preference. choose_plan takes the first.
 std::vector<Candidate> rank_candidates(const PlanningContext& context, const CallShape& shape);
 
-// The plans that are worth timing against each other: that of choose_plan, then up to three that give the same bits and
-// meet the same bounds. There are no others unless the costs were measured and the settings force no pattern.
-std::vector<Plan> list_trial_plans(const PlanningContext& context, const CallShape& shape);
-
 // kPrepare, then a confirm barrier. It commits deferred and pipelined calls, and provides flow control.
 Plan choose_commit_plan(const PlanningContext& context);
 

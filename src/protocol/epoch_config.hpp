@@ -36,13 +36,6 @@ struct LinkEmulation {
 enum class Cipher : std::uint8_t { kChaCha20Poly1305, kAes256Gcm };
 using Key = std::array<std::uint8_t, 32>;
 
-// When calls of one shape try other plans. The simulator shortens it; production keeps it.
-struct TuningSchedule {
-  std::uint32_t warmup_step_count = 64;  // A shape with fewer calls could not repay the trials.
-  std::uint32_t block_step_count = 6;    // Consecutive steps of one candidate.
-  std::uint32_t stage_step_count = 144;  // Each stage removes one candidate.
-};
-
 // The plaintext that fits the least MTU of IPv6, 1,280 bytes. Every path must carry it.
 inline constexpr std::uint32_t kBaseDatagramBytes = 1184;
 
@@ -64,7 +57,6 @@ struct EpochSettings {
   bool has_exclusive_cores = false;         // Each lane of this host has a core of its own.
   plan::PlanSettings plan;
   plan::CostParameters costs;
-  TuningSchedule tuning;
   LinkEmulation link;
   // The simulator lowers this, to shrink the shared memory. Production keeps it.
   std::uint64_t max_segment_bytes = kMaxSegmentBytes;

@@ -100,11 +100,7 @@ void draw_calls(Random& random, Job& job) {
     job.calls.push_back(is_repeat ? job.calls.back() : draw_call(random, job));
     if (is_series) job.calls.back().count = std::min<std::uint64_t>(job.calls.back().count, 2);
   }
-  if (is_series) {
-    // Measured costs make the engine time other plans, and this schedule ends the trials within the series.
-    job.config.settings.costs.load_factor = 2;
-    job.config.settings.tuning = {.warmup_step_count = 1, .block_step_count = 2, .stage_step_count = 8};
-  }
+  if (is_series) job.config.settings.costs.load_factor = 2;  // As between machines.
   // One wait can span all steps of the job, and must fit the timeout without faults.
   if (is_series || count_forced_segments(job) > kMaxShortSegmentCount) set_timeout(job.config.settings, kLongTimeoutNs);
 }

@@ -66,7 +66,7 @@ void LaneExecutor::start(StepRun& run) {
   entry.ready_instruction_count.store(0, std::memory_order_relaxed);
   entry.started_step.store(run.step, std::memory_order_release);
   // Fixed before the first signal, so that the minimum over all lanes is the same wherever the step ends.
-  run.application_ns = cached.get_proposal();
+  run.application_ns = cached.measured_application_ns;
   run.is_started = true;
 }
 

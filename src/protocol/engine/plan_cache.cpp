@@ -52,12 +52,11 @@ plan::CallShape make_planned_shape(const CachedPlan& cached) {
 
 }  // namespace
 
-PlanCache::PlanCache(const plan::PlanningContext& context, int rank, const TuningSchedule& tuning)
+PlanCache::PlanCache(const plan::PlanningContext& context, int rank)
     : context_(context),
       rank_(rank),
       endpoint_(context.topology.find_endpoint(rank)),
-      lane_(context.topology.endpoints[endpoint_].find_lane(rank)),
-      tuning_(tuning) {}
+      lane_(context.topology.endpoints[endpoint_].find_lane(rank)) {}
 
 [[gnu::hot]] CachedPlan& PlanCache::find_plan(const Call& call, int batch_concurrency) {
   if (latest_plan_ == nullptr || !matches(*latest_plan_, call, batch_concurrency))
@@ -97,8 +96,8 @@ std::unique_ptr<CachedPlan> PlanCache::create_plan(const Signature& signature, c
   cached->operator_name = call.operation.name;
   install_plan(*cached, plan::choose_plan(context_, make_planned_shape(*cached)));
   // Adapting replaces the plan, which an overlapping batch could be executing.
-  cached->is_adapting = cached->is_calibrating = signature.batch_concurrency <= 1 && uses_operator(call.collective) &&
-                                                 call.count != 0 && can_calibrate(cached->plan);
+  cached->is_calibrating = signature.batch_concurrency <= 1 && uses_operator(call.collective) && call.count != 0 &&
+                           can_calibrate(cached->plan);
   return cached;
 }
 
@@ -112,19 +111,8 @@ CachedPlan& PlanCache::get_commit_plan() {
   return *commit_plan_;
 }
 
-void PlanCache::record_use(CachedPlan& cached, std::uint32_t agreed_value, Nanoseconds now) {
-  ++cached.use_count;
-  if (cached.trials) {
-    record_trial(cached, agreed_value, now);
-  } else if (cached.is_calibrating) {
-    record_calibration(cached, agreed_value);
-    cached.is_adapting = can_calibrate(cached.plan);
-  } else if (cached.use_count >= tuning_.warmup_step_count) {
-    start_trials(cached);
-  }
-}
-
 void PlanCache::record_calibration(CachedPlan& cached, std::uint32_t agreed_application_ns) const {
+  ++cached.use_count;
   if (cached.use_count >= kMinCalibrationUses && agreed_application_ns != kUnknownCost) {
     const bool was_sliced = cached.plan.slice_elements != 0;
     cached.application_ns = std::max(agreed_application_ns, 1U);
@@ -137,32 +125,6 @@ void PlanCache::record_calibration(CachedPlan& cached, std::uint32_t agreed_appl
     }
   }
   if (cached.use_count >= kMaxCalibrationUses) cached.is_calibrating = false;
-}
-
-void PlanCache::start_trials(CachedPlan& cached) const {
-  std::vector<plan::Plan> plans = plan::list_trial_plans(context_, make_planned_shape(cached));
-  cached.is_adapting = plans.size() > 1;
-  if (!cached.is_adapting) return;
-  std::vector<std::vector<plan::LaneProgram>> programs(plans.size());
-  for (std::size_t index = 1; index < plans.size(); ++index) programs[index] = build_programs(plans[index]);
-  install_plan(cached, plans.front());
-  PlanTuner tuner(tuning_, static_cast<int>(plans.size()));
-  cached.trials = std::make_unique<PlanTrials>(PlanTrials{std::move(tuner), std::move(plans), std::move(programs)});
-}
-
-void PlanCache::record_trial(CachedPlan& cached, std::uint32_t agreed_proposal, Nanoseconds now) const {
-  PlanTrials& trials = *cached.trials;
-  trials.tuner.record_step(now, agreed_proposal);
-  if (const int next = trials.tuner.get_candidate(); next != cached.candidate) {
-    trials.programs[cached.candidate] = std::exchange(cached.programs, std::move(trials.programs[next]));
-    cached.candidate = next;
-    cached.plan = trials.plans[next];
-    update_derived_fields(cached);
-  }
-  cached.is_calibrating = trials.tuner.needs_proposal();
-  trials.proposal = cached.is_calibrating && rank_ == 0 ? trials.tuner.find_slowest_candidate() : kUnknownCost;
-  cached.is_adapting = !trials.tuner.is_finished();
-  if (!cached.is_adapting) cached.trials.reset();
 }
 
 OutputSlots PlanCache::get_output_slots(const CachedPlan& cached, int variant) const {
@@ -207,8 +169,7 @@ void PlanCache::install_plan(CachedPlan& cached, const plan::Plan& chosen) const
 
 void PlanCache::update_derived_fields(CachedPlan& cached) const {
   const Signature& signature = cached.signature;
-  const std::uint64_t seed = (static_cast<std::uint64_t>(cached.candidate) << 32U) + cached.application_ns;
-  cached.hash = XXH3_64bits_withSeed(&signature, sizeof signature, seed);
+  cached.hash = XXH3_64bits_withSeed(&signature, sizeof signature, cached.application_ns);
   cached.segment_elements = cached.plan.is_pipelined ? cached.plan.segment_elements : signature.count;
   cached.stride = round_up(cached.segment_elements * signature.element_bytes,
                            std::max<std::uint64_t>(kCacheLineBytes, signature.element_alignment));

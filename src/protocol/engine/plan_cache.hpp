@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "plan/planner.hpp"
-#include "protocol/engine/plan_tuner.hpp"
 #include "protocol/shared_region/shared_state.hpp"
 #include "protocol/signature.hpp"
 
@@ -21,38 +20,24 @@ struct OutputSlots {
   int total = plan::ValueRef::kAbsent;
 };
 
-// The plans that a shape is trying, with their programs.
-struct PlanTrials {
-  PlanTuner tuner;
-  std::vector<plan::Plan> plans;
-  std::vector<std::vector<plan::LaneProgram>> programs;  // Those of the current candidate are in its CachedPlan.
-  std::uint32_t proposal = kUnknownCost;
-};
-
 struct CachedPlan {
-  std::uint64_t hash = 0;  // Of the signature, of the operator cost that the plan was chosen for, and of the candidate.
+  std::uint64_t hash = 0;  // Of the signature, and of the operator cost that the plan was chosen for.
   std::uint64_t stride = 0;
   std::uint64_t segment_elements = 0;
   OutputSlots first_outputs;  // Of variant 0, here so that a rank that is not the leader reads no program.
   bool is_in_place = false;   // Likewise.
   // The operator's cost is measured in the first calls, agreed through their messages, and then used to plan again.
-  // Later calls may time other plans. Until both are over, each finished step is passed to record_use().
-  bool is_adapting = false;
-  bool is_calibrating = false;  // The next plan depends on the least get_proposal() of all lanes in this step.
+  bool is_calibrating = false;
   std::uint32_t use_count = 0;
   std::uint32_t measured_application_ns = kUnknownCost;  // The least that this rank has measured.
   // If slices proved costly, the cost that they agreed. A second calibration then measures whole vectors.
   std::uint32_t sliced_application_ns = 0;
   std::uint32_t application_ns = 0;
-  int candidate = 0;
-  std::unique_ptr<PlanTrials> trials;
   std::uint64_t planned_count = 0;  // The plan serves every count that plan::round_up_count() takes to this one.
   std::string operator_name;
   Signature signature;  // Of the latest lookup.
   plan::Plan plan;
   std::vector<plan::LaneProgram> programs;  // One for each variant.
-
-  [[nodiscard]] std::uint32_t get_proposal() const { return trials ? trials->proposal : measured_application_ns; }
 };
 
 plan::CallShape make_call_shape(const Signature& signature);
@@ -61,14 +46,14 @@ class PlanCache {
  public:
   static constexpr int kMaxPlanCount = 128;
 
-  PlanCache(const plan::PlanningContext& context, int rank, const TuningSchedule& tuning = {});
+  PlanCache(const plan::PlanningContext& context, int rank);
 
   // The results of the latest kMaxBatchConcurrency lookups are valid. Throws Error if no plan can serve the call.
   CachedPlan& find_plan(const Call& call, int batch_concurrency = 0);
   CachedPlan& get_commit_plan();
 
-  // Call it when a step of `cached` has finished, with the value that the step's messages agreed.
-  void record_use(CachedPlan& cached, std::uint32_t agreed_value, Nanoseconds now);
+  // Call it when a calibrating step of `cached` has finished, with the least cost that any lane had measured.
+  void record_calibration(CachedPlan& cached, std::uint32_t agreed_application_ns) const;
 
   [[nodiscard]] OutputSlots get_output_slots(const CachedPlan& cached, int variant) const;
 
@@ -80,9 +65,6 @@ class PlanCache {
 
   CachedPlan& find_other_plan(const Call& call, int batch_concurrency);
   std::unique_ptr<CachedPlan> create_plan(const Signature& signature, const Call& call) const;
-  void record_calibration(CachedPlan& cached, std::uint32_t agreed_application_ns) const;
-  void start_trials(CachedPlan& cached) const;
-  void record_trial(CachedPlan& cached, std::uint32_t agreed_proposal, Nanoseconds now) const;
   [[nodiscard]] std::vector<plan::LaneProgram> build_programs(const plan::Plan& chosen) const;
   void install_plan(CachedPlan& cached, const plan::Plan& chosen) const;
   // Sets the fields that follow from the signature, the plan and the programs.
@@ -93,7 +75,6 @@ class PlanCache {
   int rank_;
   int endpoint_;
   int lane_;
-  TuningSchedule tuning_;
   std::minstd_rand eviction_random_;  // The same sequence on all ranks.
   std::vector<Entry> plans_;          // The most recently used is first.
   std::unique_ptr<CachedPlan> commit_plan_;

@@ -13,13 +13,11 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
                        Statistics& statistics)
     : rank_(rank),
       rank_count_(region.get_topology().get_rank_count()),
-      platform_(platform),
       statistics_(statistics),
       lane_(region.find_lane(rank)),
       values_(lane_, rank, statistics),
       failure_(region, *lane_.control, rank, platform),
-      plans_({region.get_topology(), region.get_settings().plan, region.get_settings().costs}, rank,
-             region.get_settings().tuning),
+      plans_({region.get_topology(), region.get_settings().plan, region.get_settings().costs}, rank),
       region_(region),
       window_(region, lane_, rank, platform, network, statistics) {}
 
@@ -256,9 +254,9 @@ void RankEngine::enter_barrier(PendingCall* pending) {
   }
   finished_step_ = run.step;
   if (run.is_last_of_call()) calls_.mark_finished(*run.pending);
-  if (cached.is_adapting) {
+  if (cached.is_calibrating) {
     RANKSCAN_ASSERT(window_.get_size() == 1);  // No other step executes the programs that this replaces.
-    plans_.record_use(cached, run.application_ns, platform_.get_time());
+    plans_.record_calibration(cached, run.application_ns);
   }
 }
 

@@ -88,7 +88,6 @@ class RankEngine {
   plan::Algorithm latest_algorithm_ = plan::Algorithm::kAuto;
   // A step has failed on this rank. It enters no further step, and its window has only the earlier ones.
   bool is_halted_ = false;
-  Platform& platform_;
   Statistics& statistics_;
   LaneView lane_;
   StepSequencer sequencer_;

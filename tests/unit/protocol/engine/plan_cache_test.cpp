@@ -1,4 +1,4 @@
-// The plan caches of several ranks, driven with the step times and agreed values that the engine would give them.
+// The plan caches of several ranks, driven with the agreed operator costs that the engine would give them.
 #include "protocol/engine/plan_cache.hpp"
 
 #include <gtest/gtest.h>
@@ -13,6 +13,7 @@ namespace {
 
 constexpr plan::CostParameters kMachineCosts{
     .latency_ns = 1.2e6, .message_overhead_ns = 1.6e5, .byte_ns = 3, .load_factor = 2, .receive_buffer_bytes = 8 << 20};
+constexpr std::uint32_t kCostlyApplicationNs = 10'000'000;
 
 class PlanCacheTest : public ::testing::Test {
  protected:
@@ -27,28 +28,23 @@ class PlanCacheTest : public ::testing::Test {
             .operation = sum_.get_view()};
   }
 
-  // Returns the algorithm of each step. Rank 0 finds `fastest` the fastest, and the other rank finds it the slowest.
-  std::vector<plan::Algorithm> run_steps(const plan::PlanSettings& settings, plan::Algorithm fastest) {
+  // Returns the plan of each step. Rank 0 measures `application_ns`, and another rank a greater cost.
+  std::vector<plan::Plan> run_steps(const plan::PlanSettings& settings, std::uint32_t application_ns) {
     PlanCache first_cache(make_context(settings), 0);
     PlanCache other_cache(make_context(settings), 1000);
-    std::vector<plan::Algorithm> algorithms;
-    Nanoseconds first_time = 0;
-    Nanoseconds other_time = 0;
+    std::vector<plan::Plan> plans;
     for (int step = 0; step < 1000; ++step) {
       CachedPlan& first = first_cache.find_plan(make_call(128));
       CachedPlan& other = other_cache.find_plan(make_call(128));
       EXPECT_TRUE(first.plan == other.plan && first.hash == other.hash) << "step " << step;
-      algorithms.push_back(first.plan.algorithm);
-      first.measured_application_ns = other.measured_application_ns = 2;
-      const std::uint32_t agreed_value = std::min(first.get_proposal(), other.get_proposal());
-      // Every 13th step is an outlier.
-      first_time += (first.plan.algorithm == fastest ? 90 : 100) * (step % 13 == 0 ? 1000 : 1);
-      other_time += first.plan.algorithm == fastest ? 500 : 100;
-      if (first.is_adapting) first_cache.record_use(first, agreed_value, first_time);
-      if (other.is_adapting) other_cache.record_use(other, agreed_value, other_time);
+      plans.push_back(first.plan);
+      first.measured_application_ns = application_ns;
+      other.measured_application_ns = 100 * application_ns;
+      if (first.is_calibrating) first_cache.record_calibration(first, application_ns);
+      if (other.is_calibrating) other_cache.record_calibration(other, application_ns);
     }
-    EXPECT_FALSE(first_cache.find_plan(make_call(128)).is_adapting);
-    return algorithms;
+    EXPECT_FALSE(first_cache.find_plan(make_call(128)).is_calibrating);
+    return plans;
   }
 
  private:
@@ -56,17 +52,17 @@ class PlanCacheTest : public ::testing::Test {
   decltype(make_sum_operator<double>()) sum_ = make_sum_operator<double>();
 };
 
-TEST_F(PlanCacheTest, AllRanksKeepThePlanThatRankZeroMeasuresAsTheFastest) {
-  for (const plan::Algorithm fastest : {plan::Algorithm::kStar, plan::Algorithm::kButterfly}) {
-    EXPECT_EQ(run_steps({}, fastest).back(), fastest);
-  }
+TEST_F(PlanCacheTest, AllRanksChooseOneNewPlanForTheAgreedOperatorCost) {
+  const std::vector<plan::Plan> plans = run_steps({}, kCostlyApplicationNs);
+  EXPECT_NE(plans.front(), plans.back());
 }
 
 TEST_F(PlanCacheTest, TimingChangesNoPlanThatIsForcedOrDeterminesBits) {
   for (const plan::PlanSettings& settings : {plan::PlanSettings{.algorithm = plan::Algorithm::kTree},
                                              plan::PlanSettings{.parenthesisation = Parenthesisation::kLayout}}) {
-    const std::vector<plan::Algorithm> algorithms = run_steps(settings, plan::Algorithm::kStar);
-    EXPECT_EQ(std::set(algorithms.begin(), algorithms.end()).size(), 1U);
+    std::set<plan::Algorithm> algorithms;
+    for (const plan::Plan& chosen : run_steps(settings, kCostlyApplicationNs)) algorithms.insert(chosen.algorithm);
+    EXPECT_EQ(algorithms.size(), 1U);
   }
 }
 
