@@ -30,5 +30,24 @@ runs only for types that can hold floating-point numbers, because its two applic
 integer operator; a type-erased operator can ask for it through `OperatorView::is_equal`. No complete check is cheap: it
 would need the value of every parenthesisation that some plan uses.
 
-On four cores or fewer the example gets the star, a sequential fold in which every triple of its operands happens to agree.
-Eight checks a step instead of one therefore found nothing more, and the test names the circulant plan.
+### One triple was too few
+Most triples of a floating-point sum agree. The check missed the example on 14 of 18 layouts with default plans, and the test
+passed only because it named the circulant plan. Eight checks a step found nothing more in the star: all triples
+(prefix, x, next x) of its sequential fold happen to agree.
+
+- Repeating operands, as in (a·b)·b, would work in every plan. But an operator may assert that its operands are adjacent.
+- The processor's inexact flag alone is no proof: the greatest gap between timestamps rounds, and is associative.
+- Chosen: the flag only triggers a search. The lane compares the result with the right fold of all the operands that it
+  came from, and checks each triple of that fold. A budget of 64 applications for each shape bounds the cost for a correct
+  operator that rounds, and one that never rounds still pays two.
+
+The example is now found on all 18 layouts. Of 30 calls with one random element on 13 ranks, these many failed at once:
+
+| Layout, on 2 cores | Before | After |
+|---|---|---|
+| One lane, or `--flat` | 10 | 26 |
+| Two lanes, or 2 hosts | 18 | 30 |
+| 3 or 4 hosts | 22 | 30 |
+| 7 hosts | 7 | 14 |
+
+A forced Sklansky tree still misses the example (and finds 30 of 30). A chain has no lane with three operands, and finds none.

@@ -11,59 +11,122 @@ namespace rankscan::protocol {
 namespace {
 
 constexpr std::uint64_t kMaxCheckedElementCount = 16;
-enum CopyIndex : std::uint8_t { kLower, kUpper, kResult, kInnerResult, kOuterResult, kCopyCount };
+constexpr int kMaxNodeCount = 32;
+constexpr int kSuffixCount = 3;  // The scratch values below this index hold the latest results of a right fold.
+enum ScratchIndex : std::uint8_t { kInnerResult = kSuffixCount, kOuterResult, kScratchCount };
 
-void compare_results(const OperatorView& operation, const std::byte* first, const std::byte* second,
-                     std::uint64_t element_count) {
-  for (std::uint64_t index = 0; index < element_count; ++index) {
-    if (operation.is_equal(first + index * operation.element_bytes, second + index * operation.element_bytes)) continue;
+}  // namespace
+
+std::uint32_t ExactnessCheck::check_application(Step step, const OperatorView& operation,
+                                                const Application& application, std::uint32_t& search_budget) {
+  if (step <= checked_step_ && !application.needs_search) return 0;
+  if (step != step_ || application.element_count != element_count_ || nodes_.size() + 3 > kMaxNodeCount) {
+    clear_nodes(step, operation, application.element_count);
+  }
+  const int lower = find_or_add_node(application.lower);
+  const int upper = find_or_add_node(application.upper);
+  const std::uint32_t leaf_count = nodes_[lower].leaf_count + nodes_[upper].leaf_count;
+  const int index = add_node({application.result, lower, upper, leaf_count});
+  // A search takes one application, and three for each leaf after the second.
+  const bool is_searched = application.needs_search && 3 * (leaf_count - 2) < search_budget;
+  if (leaf_count < 3 || (step <= checked_step_ && !is_searched)) return 0;
+
+  checked_step_ = std::max(checked_step_, step);
+  application_count_ = 0;
+  bool is_consistent = false;
+  try {
+    is_consistent = is_searched ? equals_right_fold(index) : equals_rotated_tree(index);
+  } catch (...) {
+    is_consistent = true;  // An overflow in a value that the call does not need is no error.
+  }
+  if (!is_consistent) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("operator \"{}\" has is_exact = true, but its result depends on the parenthesisation of "
                             "its operands; an operator that rounds needs is_exact = false",
                             operation.name));
   }
+  if (is_searched) search_budget -= application_count_;
+  return application_count_;
 }
 
-}  // namespace
+void ExactnessCheck::clear_nodes(Step step, const OperatorView& operation, std::uint64_t element_count) {
+  copied_count_ = operation.is_element_wise ? std::min(element_count, kMaxCheckedElementCount) : element_count;
+  stride_ = round_up(copied_count_ * operation.element_bytes, std::max(kCacheLineBytes, operation.element_alignment));
+  copies_ = memory_.reserve((kMaxNodeCount + kScratchCount) * stride_);
+  step_ = step;
+  operation_ = &operation;
+  element_count_ = element_count;
+  nodes_.clear();
+}
 
-std::uint32_t ExactnessCheck::check_application(Step step, const OperatorView& operation,
-                                                const Application& application) {
-  if (step <= checked_step_) return 0;
-  const std::uint64_t count = operation.is_element_wise ? std::min(application.element_count, kMaxCheckedElementCount)
-                                                        : application.element_count;
-  const std::uint64_t byte_count = count * operation.element_bytes;
-  const std::uint64_t stride = round_up(byte_count, std::max(kCacheLineBytes, operation.element_alignment));
-  std::byte* memory = copies_.reserve(kCopyCount * stride);
-  const auto get_copy = [&](CopyIndex index) { return memory + index * stride; };
+int ExactnessCheck::add_node(const Node& node) {
+  const auto index = static_cast<int>(nodes_.size());
+  std::memcpy(get_copy(index), node.address, copied_count_ * operation_->element_bytes);
+  nodes_.push_back(node);
+  return index;
+}
+
+int ExactnessCheck::find_or_add_node(const std::byte* address) {
+  auto index = static_cast<int>(nodes_.size()) - 1;
+  while (index >= 0 && nodes_[index].address != address) --index;
   // A copy or a message may have overwritten the slot since.
-  const auto is_previous_result = [&](const std::byte* operand) {
-    return step == previous_step_ && operand == previous_.result &&
-           application.element_count == previous_.element_count &&
-           std::memcmp(operand, get_copy(kResult), byte_count) == 0;
-  };
-  const bool is_left_nested = is_previous_result(application.lower);
-  if (!is_left_nested && !is_previous_result(application.upper)) {
-    std::memcpy(get_copy(kLower), application.lower, byte_count);
-    std::memcpy(get_copy(kUpper), application.upper, byte_count);
-    std::memcpy(get_copy(kResult), application.result, byte_count);
-    previous_step_ = step;
-    previous_ = application;
-    return 0;
+  const bool is_current =
+      index >= 0 && std::memcmp(address, get_copy(index), copied_count_ * operation_->element_bytes) == 0;
+  return is_current ? index : add_node({address});
+}
+
+void ExactnessCheck::list_leaves(int index, std::vector<const std::byte*>& leaves) const {
+  const Node& node = nodes_[index];
+  if (node.leaf_count == 1) {
+    leaves.push_back(get_copy(index));
+    return;
   }
-  checked_step_ = step;
-  try {
-    if (is_left_nested) {
-      operation.apply(operation.context, get_copy(kUpper), application.upper, get_copy(kInnerResult), count);
-      operation.apply(operation.context, get_copy(kLower), get_copy(kInnerResult), get_copy(kOuterResult), count);
-    } else {
-      operation.apply(operation.context, application.lower, get_copy(kLower), get_copy(kInnerResult), count);
-      operation.apply(operation.context, get_copy(kInnerResult), get_copy(kUpper), get_copy(kOuterResult), count);
+  list_leaves(node.lower, leaves);
+  list_leaves(node.upper, leaves);
+}
+
+const std::byte* ExactnessCheck::combine_values(const std::byte* lower, const std::byte* upper, int scratch_index) {
+  std::byte* result = get_copy(kMaxNodeCount + scratch_index);
+  ++application_count_;
+  operation_->apply(operation_->context, lower, upper, result, copied_count_);
+  return result;
+}
+
+bool ExactnessCheck::are_equal(const std::byte* first, const std::byte* second) const {
+  for (std::uint64_t index = 0; index < copied_count_; ++index) {
+    const std::uint64_t offset = index * operation_->element_bytes;
+    if (!operation_->is_equal(first + offset, second + offset)) return false;
+  }
+  return true;
+}
+
+// Compares (a·b)·c with a·(b·c). The lane has computed one of them.
+bool ExactnessCheck::equals_rotated_tree(int index) {
+  const Node& root = nodes_[index];
+  if (const Node& lower = nodes_[root.lower]; lower.leaf_count > 1) {
+    const std::byte* inner = combine_values(get_copy(lower.upper), get_copy(root.upper), kInnerResult);
+    return are_equal(get_copy(index), combine_values(get_copy(lower.lower), inner, kOuterResult));
+  }
+  const Node& upper = nodes_[root.upper];
+  const std::byte* inner = combine_values(get_copy(root.lower), get_copy(upper.lower), kInnerResult);
+  return are_equal(get_copy(index), combine_values(inner, get_copy(upper.upper), kOuterResult));
+}
+
+bool ExactnessCheck::equals_right_fold(int index) {
+  std::vector<const std::byte*> leaves;
+  list_leaves(index, leaves);
+  const std::byte* suffix = leaves.back();
+  const std::byte* shorter_suffix = nullptr;
+  for (auto first = static_cast<int>(leaves.size()) - 2; first >= 0; --first) {
+    const std::byte* longer_suffix = combine_values(leaves[first], suffix, first % kSuffixCount);
+    if (shorter_suffix != nullptr) {
+      const std::byte* pair = combine_values(leaves[first], leaves[first + 1], kInnerResult);
+      if (!are_equal(longer_suffix, combine_values(pair, shorter_suffix, kOuterResult))) return false;
     }
-  } catch (...) {
-    return 2;  // An overflow in a value that the call does not need is no error.
+    shorter_suffix = suffix;
+    suffix = longer_suffix;
   }
-  compare_results(operation, application.result, get_copy(kOuterResult), count);
-  return 2;
+  return are_equal(get_copy(index), suffix);
 }
 
 }  // namespace rankscan::protocol

@@ -21,6 +21,12 @@ int find_lane(const plan::Topology& topology, int rank) {
 
 void raise_maximum(std::uint64_t& maximum, std::uint64_t value) { maximum = std::max(maximum, value); }
 
+// The applications of a search must not make the call of a correct operator time out.
+bool can_afford_search(const CachedPlan& cached) {
+  constexpr std::uint32_t kMaxApplicationNs = 1'000'000;
+  return cached.measured_application_ns == kUnknownCost || cached.measured_application_ns <= kMaxApplicationNs;
+}
+
 }  // namespace
 
 LaneExecutor::LaneExecutor(const SharedRegion& region, int rank, Platform& platform, Network& network,
@@ -38,8 +44,9 @@ void LaneExecutor::advance(StepRun& run, Step commit_index) {
   const std::vector<plan::Instruction>& instructions = run.get_program().instructions;
   const std::uint32_t previous_signal_count = run.signal_count;
   run.wait_reason = WaitReason::kNone;
+  RoundingDetector rounding;
   while (run.wait_reason == WaitReason::kNone && run.instruction_index < instructions.size()) {
-    run.wait_reason = execute(run, instructions[run.instruction_index], commit_index);
+    run.wait_reason = execute(run, instructions[run.instruction_index], commit_index, rounding);
   }
   if (run.signal_count != previous_signal_count) {
     // signal() omits the store-load fence, so it can miss a lane that was just going to sleep. The fence is here,
@@ -70,7 +77,8 @@ void LaneExecutor::start(StepRun& run) {
   run.is_started = true;
 }
 
-WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruction, Step commit_index) {
+WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruction, Step commit_index,
+                                 RoundingDetector& rounding) {
   // The decision replaces the confirm barrier. The lane then sends no further confirmation either: a peer that has not
   // seen the decision would conclude that all lanes have prepared the step, and reuse entries that some still need.
   const bool is_confirmed = run.is_prepared && run.can_skip_confirm(commit_index);
@@ -82,7 +90,7 @@ WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruct
   }
   switch (instruction.opcode) {
     case plan::Opcode::kCombine:
-      combine(run, instruction);
+      combine(run, instruction, rounding);
       break;
     case plan::Opcode::kCopy:
       copy(run, instruction);
@@ -117,27 +125,31 @@ void LaneExecutor::copy(const StepRun& run, const plan::Instruction& instruction
               extent.byte_count);
 }
 
-void LaneExecutor::combine(StepRun& run, const plan::Instruction& instruction) {
+void LaneExecutor::combine(StepRun& run, const plan::Instruction& instruction, RoundingDetector& rounding) {
   const plan::Extent extent = run.get_extent(instruction);
   if (extent.element_count == 0) return;
   CachedPlan& cached = *run.cached;
   const bool is_timed = cached.is_calibrating || observer_ != nullptr;
-  const Nanoseconds start_time = is_timed ? platform_.get_time() : 0;
   const std::byte* lower = get_value(run, instruction.lower) + extent.offset;
   const std::byte* upper = get_value(run, instruction.upper) + extent.offset;
   std::byte* result = get_value(run, instruction.result) + extent.offset;
+  const bool is_checked = run.operation->is_equal != nullptr;
+  if (is_checked) rounding.clear_flag();
+  const Nanoseconds start_time = is_timed ? platform_.get_time() : 0;
   run.operation->apply(run.operation->context, lower, upper, result, extent.element_count);
+  const bool has_rounded = is_checked && RoundingDetector::has_rounded();
   ++run.application_count;
-  if (run.operation->is_equal != nullptr) {
-    run.application_count +=
-        exactness_check_.check_application(run.step, *run.operation, {lower, upper, result, extent.element_count});
+  if (is_timed) {
+    const Nanoseconds end_time = platform_.get_time();
+    if (observer_ != nullptr) observer_->on_application(start_time, end_time);
+    const std::uint64_t whole_vector_ns = (end_time - start_time) * run.element_count / extent.element_count;
+    cached.measured_application_ns =
+        static_cast<std::uint32_t>(std::min<std::uint64_t>(cached.measured_application_ns, whole_vector_ns));
   }
-  if (!is_timed) return;
-  const Nanoseconds end_time = platform_.get_time();
-  if (observer_ != nullptr) observer_->on_application(start_time, end_time);
-  const std::uint64_t whole_vector_ns = (end_time - start_time) * run.element_count / extent.element_count;
-  cached.measured_application_ns =
-      static_cast<std::uint32_t>(std::min<std::uint64_t>(cached.measured_application_ns, whole_vector_ns));
+  if (!is_checked) return;
+  run.application_count += exactness_check_.check_application(
+      run.step, *run.operation, {lower, upper, result, extent.element_count, has_rounded && can_afford_search(cached)},
+      cached.exactness_search_budget);
 }
 
 // Only batches, because an operator may have a high cost for each invocation.

@@ -6,6 +6,7 @@
 
 #include "protocol/engine/exactness_check.hpp"
 #include "protocol/engine/messenger.hpp"
+#include "protocol/engine/rounding_detector.hpp"
 #include "protocol/engine/step_run.hpp"
 #include "protocol/engine/tiled_loop.hpp"
 #include "protocol/shared_region/shared_region.hpp"
@@ -45,11 +46,11 @@ class LaneExecutor {
 
   void start(StepRun& run);
   // Executes the instruction at the run's position, or a batch of them, and moves past what it has executed.
-  WaitReason execute(StepRun& run, const plan::Instruction& instruction, Step commit_index);
+  WaitReason execute(StepRun& run, const plan::Instruction& instruction, Step commit_index, RoundingDetector& rounding);
   void prefetch_operands(const StepRun& run) const;
   void prefetch_results(const StepRun& run) const;
   void copy(const StepRun& run, const plan::Instruction& instruction) const;
-  void combine(StepRun& run, const plan::Instruction& instruction);
+  void combine(StepRun& run, const plan::Instruction& instruction, RoundingDetector& rounding);
   [[nodiscard]] bool can_tile(const StepRun& run, const plan::Instruction& instruction) const;
   void execute_tiled(StepRun& run);
   void signal(StepRun& run);

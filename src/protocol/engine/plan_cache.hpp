@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "plan/planner.hpp"
+#include "protocol/engine/exactness_check.hpp"
 #include "protocol/shared_region/shared_state.hpp"
 #include "protocol/signature.hpp"
 
@@ -33,6 +34,7 @@ struct CachedPlan {
   // If slices proved costly, the cost that they agreed. A second calibration then measures whole vectors.
   std::uint32_t sliced_application_ns = 0;
   std::uint32_t application_ns = 0;
+  std::uint32_t exactness_search_budget = ExactnessCheck::kSearchBudget;  // What this rank has left.
   std::uint64_t planned_count = 0;  // The plan serves every count that plan::round_up_count() takes to this one.
   std::string operator_name;
   Signature signature;  // Of the latest lookup.
