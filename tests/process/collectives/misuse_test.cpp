@@ -1,6 +1,7 @@
 // Mistakes in the use of the C++ API give an error, or do not compile. None gives a wrong value or a memory error.
 #include <gmock/gmock.h>
 
+#include <cfenv>
 #include <cmath>
 #include <thread>
 
@@ -69,7 +70,14 @@ TEST(Misuse, AViewOfAnotherTypeThrowsAndNamesBothTypes) {
   });
 }
 
-TEST(Misuse, AFalseExactFlagFailsAllRanksOnceTheOperatorRounds) {
+using ExactFlag = LayoutTest;
+INSTANTIATE_TEST_SUITE_P(Layouts, ExactFlag,
+                         ::testing::Values("", "--cores 1", "--cores 2", "--flat", "--virtual-nodes 2",
+                                           "--virtual-nodes 3", "--virtual-nodes 4", "--virtual-nodes 13",
+                                           "--flat --algorithm star", "--flat --algorithm circulant"),
+                         make_layout_name);
+
+TEST_P(ExactFlag, AFalseFlagFailsAllRanksOnceTheOperatorRounds) {
   const auto body = [](Communicator& world) {
     const auto add = make_operator<double>("add", 0, [](double lower, double upper) noexcept { return lower + upper; },
                                            {.is_exact = true});
@@ -85,8 +93,45 @@ TEST(Misuse, AFalseExactFlagFailsAllRanksOnceTheOperatorRounds) {
     EXPECT_EQ(total[0], 91);
     print_record(describe_status(status));
   };
-  // On few cores the default is the star, whose sequential fold gives these inputs no difference to detect.
-  expect_equal_records(run_on_ranks("-n 13 --flat --algorithm circulant --timeout 20s", body), 13);
+  expect_equal_records(run_on_ranks("-n 13 --timeout 20s " + GetParam(), body), 13);
+}
+
+struct Interval {
+  double first = 0;
+  double last = 0;
+  double max_gap = 0;  // Between consecutive ranks' values, divided by 3.
+
+  bool operator==(const Interval&) const = default;
+};
+
+TEST_P(ExactFlag, ATrueFlagPassesAlthoughTheOperatorRoundsAndRequiresAdjacentOperands) {
+  run_on_ranks("-n 13 --timeout 20s " + GetParam(), [](Communicator& world) {
+    const auto join_intervals = [](const Interval& lower, const Interval& upper) {
+      EXPECT_EQ(upper.first, lower.last + 1);
+      return Interval{lower.first, upper.last,
+                      std::max({lower.max_gap, upper.max_gap, (upper.first - lower.last) / 3})};
+    };
+    const auto join = make_operator<Interval>("join", {}, join_intervals, {.is_exact = true});
+    const auto rank = static_cast<double>(world.rank());
+    for (int call = 0; call < 20; ++call) {
+      std::array buffer{Interval{rank, rank}};
+      world.all_reduce(buffer, buffer, join).throw_if_failed();
+      EXPECT_EQ(buffer[0], (Interval{0, 12, 1.0 / 3}));
+    }
+  });
+}
+
+TEST(Misuse, TheExactnessCheckTakesTwoApplicationsWithoutRoundingAndKeepsTheInexactFlag) {
+  run_on_ranks("-n 13 --cores 1 --timeout 20s", [](Communicator& world) {
+    const auto add = make_operator<double>("add", 0, std::plus<double>(), {.is_exact = true});
+    for (int call = 0; call < 20; ++call) {
+      std::array buffer{1.0};
+      std::feraiseexcept(FE_INEXACT);
+      world.all_reduce(buffer, buffer, add).throw_if_failed();
+      EXPECT_NE(std::fetestexcept(FE_INEXACT), 0);
+    }
+    EXPECT_EQ(world.get_statistics().max_applications, world.rank() == 0 ? 12U + 2 : 0);
+  });
 }
 
 TEST(Misuse, ACallEndsBeforeAnExceptionOfTheIdleCallbackReachesTheCaller) {
