@@ -1,10 +1,13 @@
 // The HTTP endpoint of --metrics. It has its own thread, so that no client can delay the agent.
 #pragma once
 
+#include <chrono>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <thread>
 
+#include "launcher/metrics_connection.hpp"
 #include "protocol/status/status_messages.hpp"
 #include "system/file_descriptor.hpp"
 
@@ -19,8 +22,12 @@ FileDescriptor listen_for_metrics(const std::string& address);
 
 class MetricsServer {
  public:
+  // A further connection closes the oldest, so idle clients neither exhaust the agent's descriptors nor block a scrape.
+  static constexpr std::size_t kMaxConnectionCount = 32;
+
   // `listener` outlives the server. Throws Error.
-  MetricsServer(int listener, protocol::JobReport report);
+  MetricsServer(int listener, protocol::JobReport report,
+                std::chrono::milliseconds connection_lifetime = std::chrono::seconds(10));
   MetricsServer(const MetricsServer&) = delete;
   MetricsServer& operator=(const MetricsServer&) = delete;
   ~MetricsServer();
@@ -28,13 +35,16 @@ class MetricsServer {
   void set_report(protocol::JobReport report);
 
  private:
+  bufferevent* add_connection();
   void answer_request(evhttp_request* request);
 
   std::mutex mutex_;
   protocol::JobReport report_;
+  std::chrono::milliseconds connection_lifetime_;
   FileDescriptor stop_event_;
   std::unique_ptr<event_base, void (*)(event_base*)> events_;
   std::unique_ptr<evhttp, void (*)(evhttp*)> server_;
+  std::list<MetricsConnection> connections_;  // The oldest is first.
   std::thread thread_;
 };
 
