@@ -24,9 +24,23 @@ these runs whatever the linking, because pinned lanes waited for cores that othe
 ## Costs
 - The command's code is not at a random address, and a security update of a library needs a rebuild.
   `-DRANKSCAN_STATIC_COMMAND=OFF` links it dynamically. `librankscan.so` still links libsodium dynamically.
-- The linker warns about `getaddrinfo`. Static glibc 2.36 has the `files` and `dns` sources built in; any other source in
-  `nsswitch.conf` is loaded at run time and must come from the same glibc version.
+- The command cannot load NSS modules; see below.
 - Debian has no static fmt, so `cmake/fmt_library.cpp` compiles it from its headers. That leaves out `<fmt/os.h>`, which
   broke the link once.
 
 In return the command needs no shared library, so copying one file to a host installs it.
+
+## Host names
+Static glibc 2.36 has the sources `files` and `dns` built in, and loads any other module of `nsswitch.conf` together with a
+second C library. We had assumed that this works if the versions match. `libnss_myhostname` crashed the command, and so does a
+test module of 25 lines that has thread-local data.
+
+| Option | Result |
+|---|---|
+| Only `files` and `dns` | No crash, but names from `myhostname`, `resolve`, mDNS or LDAP are lost |
+| Link libc dynamically | The second row above: 304 KiB a rank and a slower start, and the file depends on the host's glibc |
+| **Run `getent ahosts`** | The system's own answer, for one process a lookup. Ranks resolve nothing |
+
+Numeric addresses need no process, and a system without `getent` gets `files` and `dns`. `getent` does not say why a lookup
+failed, so a name server's timeout reads "Name or service not known"; both are retried. It also omits the addresses of an IP
+version that the host has not configured.

@@ -32,3 +32,11 @@ if(RANKSCAN_PYTHON)
                              RANKSCAN_EXAMPLE_DIRECTORY="${PROJECT_SOURCE_DIR}/examples")
 endif()
 add_subdirectory(simulation/membership)
+
+add_library(nss_rankscan_test SHARED process/network/nss/test_module.cpp)
+# The system's getent loads it, so it has no sanitizer.
+target_compile_options(nss_rankscan_test PRIVATE -fno-sanitize=all)
+set_target_properties(nss_rankscan_test PROPERTIES SOVERSION 2 LIBRARY_OUTPUT_DIRECTORY nss LINK_OPTIONS "")
+add_dependencies(network_process_tests nss_rankscan_test)
+target_compile_definitions(network_process_tests
+                           PRIVATE RANKSCAN_NSS_MODULE_DIRECTORY="$<TARGET_FILE_DIR:nss_rankscan_test>")

@@ -2,16 +2,15 @@
 
 #include <arpa/inet.h>
 #include <fmt/core.h>
-#include <netdb.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
 #include <charconv>
 #include <cstring>
-#include <memory>
 
 #include "rankscan/status.hpp"
+#include "transport/name_lookup.hpp"
 
 namespace rankscan::transport {
 namespace {
@@ -47,20 +46,14 @@ bool is_ipv4(const protocol::Address& address) {
 std::uint32_t get_link_local_interface() { return link_local_interface; }
 
 protocol::Address resolve_address(const std::string& host, std::uint16_t port) {
-  const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
-  addrinfo* first = nullptr;
-  if (const int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &first); error != 0) {
-    throw Error(StatusCode::kUnavailable, fmt::format("cannot resolve host '{}': {}", host, ::gai_strerror(error)));
-  }
-  const std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> owner(first, &::freeaddrinfo);
+  std::vector<SocketAddress> addresses = look_up_host(host);
 
   // The resolver's order depends on the local interfaces, but all hosts of a job must choose the same IP version.
-  const addrinfo* chosen = first;
-  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
-  if (chosen == nullptr) chosen = first;
+  auto chosen = std::ranges::find(addresses, AF_INET, &SocketAddress::get_family);
+  if (chosen == addresses.end()) chosen = addresses.begin();
 
-  if (const auto* ipv6 = reinterpret_cast<const sockaddr_in6*>(chosen->ai_addr);
-      chosen->ai_family == AF_INET6 && IN6_IS_ADDR_LINKLOCAL(&ipv6->sin6_addr)) {
+  if (const auto* ipv6 = reinterpret_cast<const sockaddr_in6*>(chosen->get_pointer());
+      chosen->get_family() == AF_INET6 && IN6_IS_ADDR_LINKLOCAL(&ipv6->sin6_addr)) {
     if (ipv6->sin6_scope_id == 0) {
       throw Error(
           StatusCode::kInvalidArgument,
@@ -69,9 +62,7 @@ protocol::Address resolve_address(const std::string& host, std::uint16_t port) {
     }
     link_local_interface = ipv6->sin6_scope_id;
   }
-  SocketAddress socket_address;
-  std::memcpy(socket_address.get_pointer(), chosen->ai_addr, chosen->ai_addrlen);
-  return {socket_address.to_address().ip, port};
+  return {chosen->to_address().ip, port};
 }
 
 protocol::Address resolve_host_and_port(std::string_view text) {
