@@ -84,6 +84,15 @@ CLI::Option* add_real_node_options(CLI::App& command, LaunchOptions& options) {
       ->transform(make_integer_range(1, kMaxRankCount))
       ->needs(nodes)
       ->excludes(spare);
+  command
+      .add_option("--state-directory", options.state_directory,
+                  "Where this machine keeps its membership state (default: ~/.local/state/rankscan)")
+      ->type_name("DIRECTORY")
+      ->needs(nodes);
+  command
+      .add_flag("--force-new-job", options.is_new_job_forced,
+                "Start although an earlier job might still run on machines that cannot be reached")
+      ->needs(nodes);
   return nodes;
 }
 
@@ -164,7 +173,7 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
                   "never (default: {})",
                   options.takeover_after_ns == kNever ? "never" : format_duration(options.takeover_after_ns)));
   add_duration_option(command, "--grace-period", options.grace_period_ns,
-                      "Time from a forwarded SIGTERM to SIGKILL (default: 25s)");
+                      "Time limit of a drain or a stop, after which ranks are killed (default: 25s)");
   command.add_option("--cores", options.core_count, "Cores that each host uses (default: its affinity mask)")
       ->transform(make_integer_range(1, kMaxRankCount));
   command.add_flag("--no-pin", options.is_pinning_disabled, "Do not bind ranks to cores");

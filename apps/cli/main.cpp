@@ -18,6 +18,8 @@
 #include "cli/run_command.hpp"
 #include "cli/status_command.hpp"
 #include "job/rank_messages.hpp"
+#include "launcher/signal_source.hpp"
+#include "system/process_info.hpp"
 #include "transport/wire_format.hpp"
 
 namespace rankscan::cli {
@@ -48,6 +50,17 @@ void reject_empty_values(CLI::App& command) {
 void flush_standard_output() {
   if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+  }
+}
+
+// The kernel discards a signal to the first process of a container unless that process handles or blocks it. The
+// launcher blocks these signals only while its agents run.
+void handle_termination_as_init() {
+  if (::getpid() != 1) return;
+  for (int signal = 1; signal < NSIG; ++signal) {
+    if (!runtime::is_termination_signal(signal)) continue;
+    const auto exit_process = [](int signal_number) { ::_exit(kSignalStatusOffset + signal_number); };
+    if (std::signal(signal, exit_process) == SIG_IGN) std::signal(signal, SIG_IGN);
   }
 }
 
@@ -82,6 +95,7 @@ int run_command(int argc, char** argv) {
 }  // namespace rankscan::cli
 
 int main(int argc, char** argv) {
+  rankscan::cli::handle_termination_as_init();
   try {
     return rankscan::cli::run_command(argc, argv);
   } catch (const std::exception& error) {

@@ -16,6 +16,7 @@
 #include "replay/worker/replay_monitor.hpp"
 #include "replay/worker/replay_report.hpp"
 #include "system/diagnostic.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -53,9 +54,6 @@ void verify_result(const replay::ReplayConfig& config, nlohmann::ordered_json& r
 }
 
 int report_result(const ReplayOptions& options, nlohmann::ordered_json result) {
-  if (result.contains("error")) {
-    throw std::runtime_error(result.at("error").get<std::string>());
-  }
   if (options.is_verified) {
     verify_result(options.config, result);
   }
@@ -65,6 +63,28 @@ int report_result(const ReplayOptions& options, nlohmann::ordered_json result) {
   }
   write_closing_books(options.input, result.at("books"));
   return EXIT_SUCCESS;
+}
+
+int report_missing_result(const ReplayOptions& options, const replay::ReplayMonitor& monitor, int job_status) {
+  if (job_status == EXIT_SUCCESS && options.launch.node_count > 0) {
+    print_diagnostic("the job ended while this host was a spare; the hosts with ranks have its result");
+    return EXIT_SUCCESS;
+  }
+  const bool is_terminated = job_status == kSignalStatusOffset + SIGTERM;
+  const std::string steps =
+      fmt::format("{} of {} steps", monitor.get_progress().step_count.load(), options.config.step_count);
+  if (monitor.get_progress().is_stopped) {
+    print_diagnostic(
+        fmt::format("SIGTERM stopped the replay after {}{}", steps,
+                    options.config.output_directory.empty() ? "" : ", which are saved; continue it with --resume"));
+    return kSignalStatusOffset + SIGTERM;
+  }
+  if (const std::string error = monitor.read_error(); !error.empty()) {
+    print_diagnostic("error: " + error);
+    return is_terminated ? job_status : EXIT_FAILURE;
+  }
+  if (!is_terminated) print_diagnostic("error: the replay stopped after " + steps);
+  return job_status == EXIT_SUCCESS ? EXIT_FAILURE : job_status;
 }
 
 int run_replay(ReplayOptions options) {
@@ -77,23 +97,8 @@ int run_replay(ReplayOptions options) {
   const int job_status =
       launch_replay_workers(options.launch, {config, monitor.get_path(), options.launch.node_count > 0});
   // A result is written only when the replay is complete and saved, so a later failure of a rank does not void it.
-  const std::string result = monitor.read_result();
-  if (monitor.get_progress().is_stopped) {
-    print_diagnostic(fmt::format(
-        "SIGTERM stopped the replay after {} of {} steps{}", monitor.get_progress().step_count.load(),
-        config.step_count, config.output_directory.empty() ? "" : ", which are saved; continue it with --resume"));
-    return 128 + SIGTERM;
-  }
-  if (result.empty() && job_status == EXIT_SUCCESS && options.launch.node_count > 0) {
-    print_diagnostic("the job ended while this host was a spare; the hosts with ranks have its result");
-    return EXIT_SUCCESS;
-  }
-  if (result.empty()) {
-    print_diagnostic(fmt::format("error: the replay stopped after {} of {} steps",
-                                 monitor.get_progress().step_count.load(), config.step_count));
-    return job_status == EXIT_SUCCESS ? EXIT_FAILURE : job_status;
-  }
-  return report_result(options, nlohmann::ordered_json::parse(result));
+  if (monitor.has_result()) return report_result(options, nlohmann::ordered_json::parse(monitor.read_result()));
+  return report_missing_result(options, monitor, job_status);
 }
 
 void add_speculation_options(CLI::App& command, ReplayOptions& options) {

@@ -22,6 +22,7 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--fee-rate", config.input.fee_rate.numerator);
   visit("--opening", config.input.opening_file);
   visit("--hosts", config.input.host_count);
+  visit("--input-id", config.input.input_id);
   visit("--steps", config.step_count);
   visit("--blocking", config.is_blocking);
   visit("--window", config.window);
@@ -49,10 +50,8 @@ int launch_replay_workers(const runtime::LaunchOptions& launch, const replay::Re
 
 void add_replay_worker_command(CLI::App& app, int& exit_status) {
   auto options = std::make_shared<replay::ReplayWorkerOptions>();
-  CLI::App* const command = add_worker_command(app, kCommandName, exit_status, [options] {
-    replay::run_replay_worker(*options);
-    return EXIT_SUCCESS;
-  });
+  CLI::App* const command =
+      add_worker_command(app, kCommandName, exit_status, [options] { return replay::run_replay_worker(*options); });
   visit_fields(*options, [&](const char* name, auto& field) { command->add_option(name, field); });
 }
 

@@ -53,6 +53,10 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
       .contacts = network.contacts,
       .generate_random_id = transport::generate_random_id,
       .get_max_payload_bytes = get_max_payload_bytes};
+  formation.durable_state = options.durable_state;
+  formation.launcher_id = options.launcher_id;
+  formation.force_new_job = job.is_new_job_forced;
+  if (options.store_state) formation.store_state = options.store_state;
   formation.retransmission_interval_ns += 2 * (job.link.delay_ns + job.link.jitter_ns);
   if (network.spans_machines) formation.start_timeout_ns += formation.get_scale() * kStartTimeoutPerHostNs;
   // On one machine fixed costs apply, so that `rankscan plan` predicts the plans.
@@ -90,6 +94,7 @@ Agent::Agent(AgentOptions options)
                          [this](const auto& source, const auto& message) { on_control_message(source, message); }}),
       resources_{options_, server_, assign_host_cores(get_allowed_cores(), options_.local_rank_count)},
       core_(make_core_options(options_, resources_.cores), *this) {
+  options_.host_id = get_host_id();
   for (const int job_rank : options_.local_ranks) core_.add_rank(job_rank);
 }
 
@@ -121,6 +126,7 @@ void Agent::on_tick() {
     core_.get_job().get_formation().set_contacts(now, {*contact});
   }
   core_.on_tick(now);
+  options_.host_id = get_host_id();
   resources_.overlays.on_tick(now);
   status_.on_tick(now);
   report_long_wait(now);
@@ -147,8 +153,10 @@ void Agent::report_long_wait(Nanoseconds now) {
 
 void Agent::on_control_message(const protocol::Address& source, const ControlMessage& message) {
   const Nanoseconds now = get_monotonic_time();
-  if (const auto* const formation = std::get_if<protocol::FormationMessage>(&message))
+  if (const auto* const formation = std::get_if<protocol::FormationMessage>(&message)) {
     core_.on_message(now, source, *formation);
+    options_.host_id = get_host_id();
+  }
   if (const auto* const status = std::get_if<protocol::StatusMessage>(&message)) status_.on_message(now, *status);
   if (const auto* const request = std::get_if<protocol::StatusRequest>(&message))
     status_.on_request(now, source, *request);
@@ -200,10 +208,8 @@ void Agent::on_message(int job_rank, const CloseNotice& notice) {
   core_.on_close(get_monotonic_time(), job_rank, notice.communicator_id);
 }
 
-void Agent::on_message(int job_rank, const CompletionNotice& /*notice*/) {
-  if (is_foreign()) return;
-  core_.get_job().declare_outcome(
-      {protocol::OutcomeKind::kComplete, fmt::format("rank {} declared the job complete", job_rank), EXIT_SUCCESS});
+void Agent::on_message(int /*job_rank*/, const CompletionNotice& /*notice*/) {
+  if (!is_foreign()) declare_job_complete();
 }
 
 void Agent::on_disconnect(int job_rank, pid_t process) {
@@ -222,7 +228,7 @@ void Agent::on_disconnect(int job_rank, pid_t process) {
   if (exit) description += fmt::format(" (it {})", exit->description);
   core_.on_rank_lost(get_monotonic_time(), job_rank, description);
   record_termination({fmt::format("rank {} {}", job_rank, description), has_closed ? EXIT_SUCCESS : EXIT_FAILURE});
-  if (!server_.has_connections()) finish();
+  if (!server_.has_connections()) core_.get_job().finish(get_monotonic_time());
 }
 
 std::optional<std::vector<int>> Agent::take_rank_change() {
@@ -253,7 +259,14 @@ void Agent::record_termination(const protocol::TerminationReason& termination) {
   core_.get_job().record_termination(termination);
 }
 
-void Agent::finish() { core_.get_job().finish(get_monotonic_time()); }
+void Agent::finish(const protocol::JobOutcome& local_result) {
+  core_.get_job().finish(get_monotonic_time(), local_result);
+}
+
+void Agent::declare_job_complete() {
+  if (options_.on_job_declared_complete) options_.on_job_declared_complete();
+  core_.get_job().declare_outcome({protocol::OutcomeKind::kComplete, "the job is complete", EXIT_SUCCESS});
+}
 
 std::optional<protocol::TerminationReason> Agent::get_termination() const { return core_.get_job().get_termination(); }
 

@@ -30,7 +30,18 @@ class Agent final : private protocol::AgentPlatform {
   // A rank will not return, so no further epoch can form.
   void record_termination(const protocol::TerminationReason& termination);
   // All ranks of this host have ended.
-  void finish();
+  void finish(const protocol::JobOutcome& local_result);
+  void declare_job_complete();
+  // The next six are those of protocol::AgentCore and protocol::HostedCommunicator.
+  void record_crash(int job_rank) { core_.record_crash(get_monotonic_time(), job_rank); }
+  void request_drain() { core_.request_drain(get_monotonic_time()); }
+  void request_stop() { core_.request_stop(get_monotonic_time()); }
+  [[nodiscard]] bool is_drained() const { return core_.is_drained(); }
+  [[nodiscard]] std::optional<protocol::JobOutcome> get_outcome() const { return core_.get_job().get_outcome(); }
+  [[nodiscard]] protocol::JobOutcome get_exit_outcome() const { return core_.get_job().get_exit_outcome(); }
+  // The caller must terminate the ranks.
+  [[nodiscard]] bool is_job_stopping() const { return core_.get_job_action() == protocol::JobAction::kStop; }
+  [[nodiscard]] int get_host_id() const { return core_.get_job().get_formation().get_self().host_id; }
   // The ranks that this host must run, if they have changed. The caller kills the others, and calls forget_rank.
   std::optional<std::vector<int>> take_rank_change();
   void forget_rank(int job_rank);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "job/job_options.hpp"
+#include "protocol/membership/durable_state.hpp"
 #include "transport/udp_socket.hpp"
 
 namespace rankscan::runtime {
@@ -28,7 +29,7 @@ HostNetwork bind_cluster_network(const std::string& rendezvous, const protocol::
 
 struct AgentOptions {
   LaunchOptions job;
-  int host_id = 0;
+  int host_id = 0;               // The agent updates it if the host takes another identifier.
   int host_count = 0;            // 0 under a foreign launcher.
   int local_rank_count = 1;      // At the start. 0 if the host waits to be given ranks.
   std::vector<int> local_ranks;  // Ascending. Empty under a foreign launcher, whose ranks are known once they connect.
@@ -36,10 +37,16 @@ struct AgentOptions {
   HostNetwork network;
   FileDescriptor listener;  // From listen_on_unix_socket.
 
+  // See protocol::FormationOptions. Under a foreign launcher no agent is restarted, so all three are unset.
+  protocol::DurableState durable_state;
+  std::uint64_t launcher_id = 0;
+  std::function<bool(const protocol::DurableState& state)> store_state;
+
   // Decides whether a process of the same user may connect as a rank. If empty, any may.
   std::function<bool(int job_rank, pid_t process)> is_rank_process;
   // Receives each failure that this host learns. All hosts give the same `identifier` for the same failure.
   std::function<void(std::uint64_t identifier, const std::string& message)> report_failure;
+  std::function<void()> on_job_declared_complete;
 };
 
 }  // namespace rankscan::runtime

@@ -27,7 +27,7 @@ struct LaunchOptions {
   bool has_agreement = false;     // The user chose plan.settings.agreement, so ConnectOptions::agreement is ignored.
   int max_restarts = 0;           // Of each rank, and of each virtual node's agent.
   Nanoseconds kill_after_ns = 0;  // 0 waits for a hung process until the recovery would otherwise fail.
-  Nanoseconds grace_period_ns = 25'000'000'000;  // From a forwarded SIGTERM to SIGKILL.
+  Nanoseconds grace_period_ns = 25'000'000'000;  // From SIGTERM or a stop to SIGKILL.
   Nanoseconds takeover_after_ns = kNever;        // From the start of a recovery until a silent host loses its ranks.
 
   int virtual_node_count = 0;  // 0 unless --virtual-nodes is given.
@@ -41,6 +41,8 @@ struct LaunchOptions {
   bool has_partial_input = false;
   std::string rendezvous;  // HOST:PORT
   std::string key_file;
+  std::string state_directory;  // Empty for the default.
+  bool is_new_job_forced = false;
 
   std::string trace_file;
   std::string metrics_address;  // HOST:PORT, or empty.

@@ -1,35 +1,61 @@
 #include "launcher/job_status.hpp"
 
-#include <sys/mman.h>
-
+#include "base/assert.hpp"
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
-#include "system/system_error.hpp"
+#include "system/shared_memory.hpp"
 
 namespace rankscan::runtime {
+namespace {
+
+// Returns true if `word` was 0.
+bool store_first_value(std::atomic<int>& word, int value) {
+  int expected = 0;
+  return word.compare_exchange_strong(expected, value);
+}
+
+}  // namespace
 
 std::shared_ptr<JobStatus> JobStatus::create() {
-  void* const memory = ::mmap(nullptr, sizeof(JobStatus), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) check_system_call(-1, "map the launcher's shared memory");
-  return {new (memory) JobStatus, [](JobStatus* job_status) { ::munmap(job_status, sizeof(JobStatus)); }};
+  const std::shared_ptr<std::byte> memory = map_inherited_memory(sizeof(JobStatus));
+  return {memory, new (memory.get()) JobStatus};
 }
 
 void JobStatus::report_once(std::uint64_t identifier, std::string_view message) {
-  if (filter_.record_report(identifier) && !is_terminating_) print_diagnostic(message);
+  if (filter_.record_report(identifier) && termination_signal_ == 0) print_diagnostic(message);
 }
 
 void JobStatus::record_termination(const protocol::TerminationReason& termination) {
-  int expected_status = 0;
-  if (termination.exit_status != 0 && exit_status_.compare_exchange_strong(expected_status, termination.exit_status) &&
-      !is_terminating_) {
+  if (termination.exit_status != 0 && agreed_status_ != EXIT_SUCCESS &&
+      store_first_value(failure_status_, termination.exit_status) && termination_signal_ == 0) {
     print_diagnostic("the job failed: " + termination.message);
   }
 }
+
+void JobStatus::record_output_loss(const std::string& message) {
+  store_first_value(failure_status_, EXIT_FAILURE);
+  if (!is_output_lost_.exchange(true)) print_diagnostic("the job failed: " + message);
+}
+
+void JobStatus::record_agreed_outcome(const protocol::JobOutcome& outcome) {
+  RANKSCAN_ASSERT(outcome.is_complete() == (outcome.exit_status == EXIT_SUCCESS));
+  if (outcome.kind == protocol::OutcomeKind::kFailed) record_termination({outcome.message, outcome.exit_status});
+  const int previous_status = agreed_status_.exchange(outcome.exit_status);
+  RANKSCAN_ASSERT(previous_status == kNoOutcome || previous_status == outcome.exit_status);
+}
+
+void JobStatus::record_termination_signal(int signal) { store_first_value(termination_signal_, signal); }
 
 AgentActivity JobStatus::take_agent_activity(int agent_index) {
   AgentActivity activity = AgentActivity::kRunning;
   agent_activities_.at(agent_index).compare_exchange_strong(activity, AgentActivity::kNone);
   return activity;
+}
+
+int JobStatus::get_exit_status() const {
+  if (has_agreed_outcome() && !(agreed_status_ == EXIT_SUCCESS && is_output_lost_)) return agreed_status_;
+  if (termination_signal_ != 0) return kSignalStatusOffset + termination_signal_;
+  return has_failure() ? failure_status_.load() : EXIT_FAILURE;
 }
 
 }  // namespace rankscan::runtime

@@ -1,5 +1,5 @@
-// Memory that the launcher shares with the agents of its machine, so that they report each failure once and the
-// launcher can tell that they run.
+// Memory that the launcher shares with the agents of its machine, so that they report each failure once, and the
+// launcher can tell that they run and how the job has ended.
 #pragma once
 
 #include <atomic>
@@ -9,6 +9,7 @@
 
 #include "job/job_options.hpp"
 #include "launcher/report_filter.hpp"
+#include "protocol/membership/job_outcome.hpp"
 #include "protocol/membership/termination_reason.hpp"
 
 namespace rankscan::runtime {
@@ -26,9 +27,13 @@ class JobStatus {
 
   // Prints `message` unless `identifier` has been reported recently.
   void report_once(std::uint64_t identifier, std::string_view message);
-  // The first termination with a nonzero status is printed and gives the job's exit status.
+  // The first termination with a nonzero status is printed.
   void record_termination(const protocol::TerminationReason& termination);
-  void set_terminating() { is_terminating_ = true; }
+  // This machine has lost output of its ranks, so its launcher fails even if the job is complete.
+  void record_output_loss(const std::string& message);
+  void record_agreed_outcome(const protocol::JobOutcome& outcome);
+  // A signal, or a stop of the job, is ending all agents of this machine. Later failures are not printed.
+  void record_termination_signal(int signal);
 
   void record_agent_activity(int agent_index, AgentActivity activity) { agent_activities_.at(agent_index) = activity; }
   // Resets kRunning, so that the next call shows whether the agent has run since this one.
@@ -38,14 +43,23 @@ class JobStatus {
   void dismiss_agent(int agent_index) { dismissed_agents_.at(agent_index) = true; }
   [[nodiscard]] bool is_agent_dismissed(std::size_t agent_index) const { return dismissed_agents_.at(agent_index); }
 
-  [[nodiscard]] int get_exit_status() const { return exit_status_; }
+  [[nodiscard]] bool has_failure() const { return failure_status_ != 0; }
+  [[nodiscard]] bool has_agreed_outcome() const { return agreed_status_ != kNoOutcome; }
+  // The first that was recorded, or 0.
+  [[nodiscard]] int get_termination_signal() const { return termination_signal_; }
+  // It is 0 only if the hosts have agreed that the job is complete.
+  [[nodiscard]] int get_exit_status() const;
 
  private:
+  static constexpr int kNoOutcome = -1;
+
   ReportFilter filter_;
   std::array<std::atomic<AgentActivity>, kMaxHostCount> agent_activities_{};
   std::array<std::atomic<bool>, kMaxHostCount> dismissed_agents_{};
-  std::atomic<int> exit_status_ = 0;
-  std::atomic<bool> is_terminating_ = false;  // The user has signalled the job, so its failures are not reported.
+  std::atomic<int> agreed_status_ = kNoOutcome;
+  std::atomic<int> failure_status_ = 0;
+  std::atomic<int> termination_signal_ = 0;
+  std::atomic<bool> is_output_lost_ = false;
 };
 
 }  // namespace rankscan::runtime

@@ -11,6 +11,7 @@
 
 #include "base/rank_placement.hpp"
 #include "job/trace_writer.hpp"
+#include "launcher/state_file.hpp"
 #include "launcher/supervisor.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
@@ -103,12 +104,15 @@ class Launcher {
     int restart_count = 0;
     int hung_sample_count = 0;
     std::optional<protocol::TerminationReason> termination;  // Set once no restart remains.
+    std::vector<int> completed_ranks;                        // See LauncherContext.
   };
 
   void bind_networks();
   void start_agent(std::size_t index);
   void run_agent(std::size_t index, pid_t launcher);
   void reap_agents();
+  void reap_ranks(std::size_t index, pid_t agent);
+  [[nodiscard]] bool has_completed_rank(std::size_t index) const;
   void kill_hung_agents();
   void on_agent_exit(std::size_t index, ProcessExit exit);
   void on_signal(int signal);
@@ -123,13 +127,16 @@ class Launcher {
                                               ? resolve_rendezvous(options_.rendezvous,
                                                                    get_recover_timeout(options_, true))
                                               : protocol::Address{};
+  std::uint64_t launcher_id_ = transport::generate_random_id() | 1U;
+  std::optional<StateFile> state_file_;  // Only with --nodes.
+  std::vector<HostMemory> memories_ = HostMemory::create(options_, std::max(options_.virtual_node_count, 1));
   std::shared_ptr<JobStatus> job_status_ = JobStatus::create();
   std::optional<TraceFile> trace_;
   FileDescriptor metrics_listener_;
   SignalSource signals_;
   std::vector<Host> hosts_;
   std::map<pid_t, std::size_t> hosts_by_process_;
-  int termination_signal_ = 0;
+  bool is_terminating_ = false;  // The agents have been sent a termination signal.
   Nanoseconds kill_time_ = kNever;
 };
 
@@ -138,14 +145,18 @@ Launcher::Launcher(LaunchOptions options, RankCommand command)
       command_(std::move(command)),
       key_(options_.node_count > 0 ? transport::read_key_file(options_.key_file) : transport::generate_key()) {
   command_.on_output_error = [this](int error_number) {
-    job_status_->record_termination(
-        {"cannot write the ranks' output: " + std::generic_category().message(error_number), EXIT_FAILURE});
+    job_status_->record_output_loss("cannot write the ranks' output: " + std::generic_category().message(error_number));
   };
   ::getrlimit(RLIMIT_NOFILE, &command_.descriptor_limit);
   raise_descriptor_limit(count_required_descriptors(options_), fmt::format("{} ranks", options_.rank_count));
+  // The lock comes first: once a killed predecessor has released it, its agent no longer uses the port.
+  if (options_.node_count > 0) {
+    state_file_.emplace(find_state_directory(options_, get_process_variable), options_, key_);
+    memories_.front().store_state(encode_fields(state_file_->load_state()));
+  }
   bind_networks();
   if (!options_.metrics_address.empty()) metrics_listener_ = listen_for_metrics(options_.metrics_address);
-  command_.environment.push_back(fmt::format("RANKSCAN_LAUNCH_ID={:016x}", transport::generate_random_id()));
+  command_.environment.push_back(fmt::format("RANKSCAN_LAUNCH_ID={:016x}", launcher_id_));
   if (!options_.trace_file.empty()) {
     // Machines have their own clocks and may share a file system, so each writes its own file.
     const std::string suffix = options_.node_rank == 0 ? "" : fmt::format(".{}", options_.node_rank);
@@ -177,13 +188,19 @@ int Launcher::run() {
   while (!hosts_by_process_.empty()) {
     wait_until_readable(signals_.get_descriptor(), std::min(kill_time_, hang_policy_.get_next_sample_time()));
     while (const std::optional<int> signal = signals_.read_signal()) on_signal(*signal);
+    // One agent has ended its ranks for a signal or a stop, which the others may not know.
+    if (const int signal = job_status_->get_termination_signal(); signal != 0 && !is_terminating_) on_signal(signal);
     if (hang_policy_.begin_sample(get_monotonic_time())) kill_hung_agents();
     if (get_monotonic_time() >= kill_time_) {
       signal_agents(SIGKILL);
       kill_time_ = kNever;
     }
   }
-  return termination_signal_ != 0 ? kSignalStatusOffset + termination_signal_ : job_status_->get_exit_status();
+  const int exit_status = job_status_->get_exit_status();
+  if (exit_status == EXIT_SUCCESS && job_status_->has_failure()) {
+    print_diagnostic("the hosts have agreed that the job is complete despite that failure");
+  }
+  return exit_status;
 }
 
 void Launcher::start_agent(std::size_t index) {
@@ -228,6 +245,13 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
        "RANKSCAN_AGENT=" + socket_name,
        "RANKSCAN_RECOVER_TIMEOUT=" + format_duration(get_recover_timeout(options_, host.network.spans_machines))});
 
+  // The file comes first, so that the next agent never has a state that a reboot would lose.
+  const auto store_state = [this, index](const protocol::DurableState& state) {
+    const std::vector<std::byte> encoded_state = encode_fields(state);
+    const bool is_stored = !state_file_ || state_file_->store_state(encoded_state);
+    if (is_stored) memories_[index].store_state(encoded_state);
+    return is_stored;
+  };
   Supervisor supervisor({.job = options_,
                          .host_id = host.host_id,
                          .host_count = options_.get_host_count(),
@@ -235,8 +259,12 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
                          .local_ranks = ranks,
                          .key = key_,
                          .network = std::move(host.network),
-                         .listener = listen_on_unix_socket(socket_name)},
-                        std::move(command_), *job_status_, signals_, launcher, host.restart_count);
+                         .listener = listen_on_unix_socket(socket_name),
+                         .durable_state = memories_[index].load_state(),
+                         .launcher_id = launcher_id_,
+                         .store_state = store_state},
+                        std::move(command_),
+                        {launcher, *job_status_, signals_, memories_[index], host.restart_count, host.completed_ranks});
   if (host.termination) supervisor.abandon_host(*host.termination);
   if (index == 0 && metrics_listener_.is_open()) supervisor.serve_metrics(metrics_listener_.get());
   supervisor.run();
@@ -255,8 +283,8 @@ void Launcher::on_signal(int signal) {
     return;
   }
   if (is_termination_signal(signal)) {
-    job_status_->set_terminating();
-    if (termination_signal_ == 0) termination_signal_ = signal;
+    job_status_->record_termination_signal(signal);
+    is_terminating_ = true;
     kill_time_ = std::min(kill_time_, add_duration(get_kill_time(options_, signal), kTerminationGraceNs));
   }
   for (const auto& [process, index] : hosts_by_process_) ::kill(process, signal);
@@ -264,15 +292,29 @@ void Launcher::on_signal(int signal) {
 
 void Launcher::reap_agents() {
   siginfo_t child{};
-  // The child stays a zombie until its group is killed, so that no other process can have taken the identifier.
+  // An agent stays a zombie until its group is killed, so that no other process can have taken the identifier.
   while (child.si_pid = 0, ::waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0 && child.si_pid != 0) {
     const auto node = hosts_by_process_.extract(child.si_pid);
     if (!node.empty()) ::kill(-child.si_pid, SIGKILL);
     int wait_status = 0;
     ::waitpid(child.si_pid, &wait_status, 0);
     if (node.empty()) continue;
-    while (::waitpid(-child.si_pid, nullptr, 0) > 0) continue;
+    reap_ranks(node.mapped(), child.si_pid);
     on_agent_exit(node.mapped(), decode_wait_status(wait_status));
+  }
+}
+
+// The agent may have been killed after a rank had exited, and before it could record that.
+void Launcher::reap_ranks(std::size_t index, pid_t agent) {
+  std::vector<pid_t> succeeded_processes;
+  int wait_status = 0;
+  for (pid_t process = 0; (process = ::waitpid(-agent, &wait_status, 0)) > 0;) {
+    if (wait_status == 0) succeeded_processes.push_back(process);
+  }
+  if (succeeded_processes.empty() || memories_[index].get_signal_flag()) return;
+  const std::map<pid_t, int> ranks = memories_[index].list_started_ranks();
+  for (const pid_t process : succeeded_processes) {
+    if (ranks.contains(process)) memories_[index].record_rank_success(ranks.at(process));
   }
 }
 
@@ -287,19 +329,41 @@ void Launcher::kill_hung_agents() {
     int& sample_count = hosts_[index].hung_sample_count;
     sample_count = is_hung ? sample_count + 1 : 0;
     const bool is_unneeded = job_status_->is_agent_dismissed(index) && activity != AgentActivity::kFlushingOutput;
-    if (is_unneeded || hang_policy_.should_kill(sample_count)) ::kill(-process, SIGKILL);
+    if (!is_unneeded && !hang_policy_.should_kill(sample_count)) continue;
+    // Only this agent can relay the last output of a rank that has completed, and a restart would run the rank again.
+    const bool should_resume = !is_unneeded && is_process_stopped(process) && has_completed_rank(index);
+    ::kill(-process, should_resume ? SIGCONT : SIGKILL);
   }
+}
+
+// A stopped agent does not reap its ranks.
+bool Launcher::has_completed_rank(std::size_t index) const {
+  return std::ranges::any_of(memories_[index].list_started_ranks(), [](const auto& entry) {
+    return has_process_exited(entry.first) && ::kill(entry.first, 0) == 0 && !find_failed_exit(entry.first);
+  });
 }
 
 void Launcher::on_agent_exit(std::size_t index, ProcessExit exit) {
   Host& host = hosts_[index];
   const bool was_hung = hang_policy_.should_kill(std::exchange(host.hung_sample_count, 0));
   if (was_hung) exit.description = hang_policy_.describe_kill();
-  if (exit.exit_status == 0 || termination_signal_ != 0 || host.termination || job_status_->is_agent_dismissed(index))
-    return;
+  if (exit.exit_status == 0 || job_status_->is_agent_dismissed(index)) return;
   const std::string message = fmt::format("the agent of host {} {}", host.host_id, exit.description);
+  const HostMemory& memory = memories_[index];
+  // The other hosts may already have this host's result, so no rank can run again and repeat its output.
+  const bool is_result_final =
+      job_status_->has_agreed_outcome() || memory.get_completion_flag() || memory.have_all_ranks_succeeded();
+  if (memory.get_open_pipe_count().exchange(0) != 0 && is_result_final) {
+    job_status_->record_output_loss(message + " before it had relayed all output of its ranks");
+  }
+  if (job_status_->get_termination_signal() != 0 || host.termination || job_status_->has_agreed_outcome()) return;
+  host.completed_ranks = memory.collect_completed_ranks();
   const bool is_restartable = was_hung ? hang_policy_.should_restart() : exit.is_signal;
-  if (!is_restartable || host.restart_count >= options_.max_restarts || job_status_->get_exit_status() != 0) {
+  // An agent that only reports the result starts no rank, so it may exceed --max-restarts once.
+  const bool should_abandon =
+      is_result_final ? host.restart_count > options_.max_restarts
+                      : !is_restartable || host.restart_count >= options_.max_restarts || job_status_->has_failure();
+  if (should_abandon) {
     host.termination = {message, exit.exit_status};
     job_status_->record_termination(*host.termination);
   } else if (was_hung) {

@@ -9,7 +9,8 @@
 namespace rankscan::runtime {
 
 // Runs `arguments` (the program, then its arguments) as this machine's ranks. The caller must have no other thread.
-// Returns the job's exit status: that of the first rank that failed permanently, 128 + N after signal N, or 0.
+// Returns 0 only if the hosts have agreed that the job is complete. Otherwise it returns the status of the first rank
+// that failed permanently, 143 after a stop or a drain, 128 + N after signal N, or 1.
 // Throws Error if the job cannot start.
 int run_launcher(const LaunchOptions& options, const std::vector<std::string>& arguments);
 

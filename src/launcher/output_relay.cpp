@@ -48,8 +48,9 @@ bool write_lines(int destination, const std::string& label, std::string& text) {
 
 }  // namespace
 
-OutputRelay::OutputRelay(ErrorHandler on_error)
+OutputRelay::OutputRelay(ErrorHandler on_error, std::atomic<int>& open_pipe_count)
     : on_error_(std::move(on_error)),
+      open_pipe_count_(open_pipe_count),
       poller_(check_system_call(::epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")),
       stop_event_(check_system_call(::eventfd(0, EFD_CLOEXEC), "create an eventfd")) {
   watch_descriptor(poller_.get(), stop_event_.get());
@@ -61,7 +62,9 @@ OutputRelay::~OutputRelay() {
   thread_.join();
   while (!streams_.empty()) {
     Stream& stream = streams_.begin()->second;
-    relay_available_text(stream);
+    // A child of the rank may write forever, so the pipe's capacity bounds the reads.
+    int remaining_bytes = ::fcntl(stream.pipe.get(), F_GETPIPE_SZ);
+    while (remaining_bytes > 0 && relay_available_text(stream)) remaining_bytes -= static_cast<int>(kReadBytes);
     close_stream(stream);
   }
 }
@@ -73,6 +76,7 @@ FileDescriptor OutputRelay::create_pipe(int rank, int destination) {
   ::fcntl(ends[0], F_SETFL, O_NONBLOCK);
   const std::scoped_lock lock(mutex_);
   streams_[ends[0]] = {FileDescriptor(ends[0]), destination, fmt::format("[{}] ", rank)};
+  ++open_pipe_count_;
   watch_descriptor(poller_.get(), ends[0]);
   return write_end;
 }
@@ -115,6 +119,7 @@ void OutputRelay::close_stream(Stream& stream) {
   const std::scoped_lock lock(mutex_);
   ::epoll_ctl(poller_.get(), EPOLL_CTL_DEL, stream.pipe.get(), nullptr);
   streams_.erase(stream.pipe.get());
+  --open_pipe_count_;
 }
 
 }  // namespace rankscan::runtime

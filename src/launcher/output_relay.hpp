@@ -2,6 +2,7 @@
 // slow reader blocks the ranks' writes and never the agent.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <string>
@@ -17,7 +18,8 @@ class OutputRelay {
   // Called with errno if a destination fails for another reason than a closed pipe, such as a full disk.
   using ErrorHandler = std::function<void(int error_number)>;
 
-  explicit OutputRelay(ErrorHandler on_error);
+  // `open_pipe_count` outlives the relay, and counts the pipes that have not been copied to their end.
+  OutputRelay(ErrorHandler on_error, std::atomic<int>& open_pipe_count);
   OutputRelay(const OutputRelay&) = delete;
   OutputRelay& operator=(const OutputRelay&) = delete;
   // Copies what has been written so far.
@@ -40,6 +42,7 @@ class OutputRelay {
   void close_stream(Stream& stream);
 
   ErrorHandler on_error_;
+  std::atomic<int>& open_pipe_count_;
   FileDescriptor poller_;
   FileDescriptor stop_event_;
   std::mutex mutex_;  // Guards the map. Only the thread uses or erases an element.

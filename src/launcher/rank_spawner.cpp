@@ -53,14 +53,14 @@ struct RankSpawner::ChildSetup {
   std::vector<char*> environment;
 };
 
-RankSpawner::RankSpawner(RankCommand command)
+RankSpawner::RankSpawner(RankCommand command, std::atomic<int>& open_pipe_count)
     : command_(std::move(command)),
       failure_message_(fmt::format("rankscan: cannot execute {}\n", command_.executable)),
       inherited_descriptors_(list_inheritable_descriptors()),
       null_input_(check_system_call(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null")) {
   append_pointers(command_.arguments, arguments_);
   arguments_.push_back(nullptr);
-  if (command_.is_output_labelled) relay_.emplace(command_.on_output_error);
+  if (command_.is_output_labelled) relay_.emplace(command_.on_output_error, open_pipe_count);
 }
 
 std::vector<pid_t> RankSpawner::spawn(std::span<const RankLaunch> launches) {

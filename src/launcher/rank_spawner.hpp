@@ -36,7 +36,8 @@ inline constexpr std::size_t kMaxSpawnBatchSize = 512;
 
 class RankSpawner {
  public:
-  explicit RankSpawner(RankCommand command);
+  // `open_pipe_count` is for the OutputRelay.
+  RankSpawner(RankCommand command, std::atomic<int>& open_pipe_count);
 
   // Returns each rank's process, or a negated errno. The processes are children of the calling thread, and are killed
   // when it exits. Throws Error(kResourceExhausted), before any process has started.

@@ -7,6 +7,7 @@
 
 #include "agent/agent.hpp"
 #include "launcher/hang_policy.hpp"
+#include "launcher/host_memory.hpp"
 #include "launcher/job_status.hpp"
 #include "launcher/rank_spawner.hpp"
 #include "launcher/signal_source.hpp"
@@ -24,59 +25,94 @@ inline Nanoseconds get_kill_time(const LaunchOptions& options, int forwarded_sig
                       forwarded_signal == SIGTERM ? options.grace_period_ns : kTerminationGraceNs);
 }
 
+// What an agent inherits from its launcher.
+struct LauncherContext {
+  pid_t launcher;
+  JobStatus& job_status;
+  const SignalSource& signals;
+  HostMemory memory;
+  int host_restart_count;            // The earlier agents of this host under the same launcher.
+  std::vector<int> completed_ranks;  // If not empty, all ranks of the host, which succeeded under an earlier agent.
+};
+
 class Supervisor {
  public:
-  // `host_restart_count` counts the earlier agents of this host under the same launcher.
-  Supervisor(AgentOptions options, RankCommand command, JobStatus& job_status, const SignalSource& signals,
-             pid_t launcher, int host_restart_count);
+  Supervisor(AgentOptions options, RankCommand command, LauncherContext context);
 
   // Starts no rank, and only tells the other hosts that this one has failed permanently.
   void abandon_host(const protocol::TerminationReason& termination);
   void serve_metrics(int listener) { status_reporter_.serve_metrics(listener); }
-  // Returns once all ranks have ended and no other host needs the agent.
+  // Returns once all ranks have ended and no other host needs the agent. The JobStatus then has the result.
   void run();
 
  private:
+  // It only increases.
+  enum class Phase : std::uint8_t {
+    kRunning,
+    kDraining,     // After SIGTERM. The ranks run until they have moved, or the job stops.
+    kStopping,     // The ranks have received SIGTERM.
+    kInterrupted,  // By another termination signal. The other hosts treat this one as lost.
+  };
   struct Rank {
     pid_t process = 0;
-    int restart_count = 0;
+    int restart_count = 0;            // Against --max-restarts.
+    int uncounted_restart_count = 0;  // After a takeover or during a drain.
     int hung_sample_count = 0;
-    bool is_taken_over = false;  // From a lost host. That counts as a restart, but not against --max-restarts.
+    bool has_succeeded = false;
+  };
+  struct DeferredExit {
+    ProcessExit exit;
+    Agent::RankState state;
+    Nanoseconds deadline = 0;
   };
 
   AgentOptions add_callbacks(AgentOptions options);
   void assign_ranks(const std::vector<int>& ranks);
   void spawn_pending_ranks();
+  void disable_rank_starts();
+  void kill_rank(int rank, pid_t process) const;
+  void kill_hung_ranks();
   void reap_ranks();
   void on_rank_exit(int rank, const ProcessExit& exit);
-  void on_signal(int signal);
-  void check_job_failure();
-  void kill_hung_ranks();
+  void resolve_deferred_exits();
+  void resolve_rank_exit(int rank, const ProcessExit& exit, const Agent::RankState& state);
   // Returns the empty string if the rank may be restarted.
   [[nodiscard]] std::string explain_no_restart(int rank, const ProcessExit& exit, const Agent::RankState& state) const;
   void record_termination(const protocol::TerminationReason& termination);
-  [[nodiscard]] bool has_ranks() const { return !ranks_by_process_.empty() || !pending_ranks_.empty(); }
 
-  JobStatus& job_status_;
-  const SignalSource& signals_;
-  pid_t launcher_;
+  void on_signal(int signal);
+  void terminate_ranks(Phase phase, int signal);
+  void follow_job();
+  void run_termination_timers();
+  // Reports the host's result once it has no ranks. Returns true if the agent may exit.
+  bool try_finish();
+  [[nodiscard]] protocol::JobOutcome make_local_result() const;
+  void record_exit_reason();
+  [[nodiscard]] bool has_ranks() const {
+    return !ranks_by_process_.empty() || !pending_ranks_.empty() || !deferred_exits_.empty();
+  }
+
+  LauncherContext context_;
+  JobStatus& job_status_ = context_.job_status;
   LaunchOptions job_;
   HangPolicy hang_policy_{job_};
   int agent_index_;  // Among the agents of the launcher.
-  int host_restart_count_;
   std::deque<int> pending_ranks_;
   std::vector<int> assigned_ranks_;  // Ascending.
   std::map<int, Rank> ranks_;
   std::map<pid_t, int> ranks_by_process_;
+  std::map<int, DeferredExit> deferred_exits_;  // By rank.
   RankSpawner spawner_;
   Agent agent_;
   StatusReporter status_reporter_{job_status_};
-  bool is_terminating_ = false;  // By a signal to the launcher. The other hosts then wait for a replacement.
-  bool is_abandoned_ = false;
+  Phase phase_ = Phase::kRunning;
+  int signal_ = 0;  // The termination signal that this agent has received, or 0.
+  bool may_start_ranks_ = true;
   bool has_job_failed_ = false;
   bool was_job_running_ = true;  // At the previous sample.
   Nanoseconds terminate_time_ = kNever;
   Nanoseconds kill_time_ = kNever;
+  Nanoseconds exit_time_ = kNever;  // Of a stopping host, with or without an agreed outcome.
 };
 
 }  // namespace rankscan::runtime

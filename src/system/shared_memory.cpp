@@ -59,6 +59,13 @@ void allocate_shared_pages(const FileDescriptor& memory, std::uint64_t offset, s
   }
 }
 
+std::shared_ptr<std::byte> map_inherited_memory(std::size_t byte_count) {
+  void* const memory =
+      ::mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory == MAP_FAILED) check_system_call(-1, "map the launcher's shared memory");
+  return {static_cast<std::byte*>(memory), [byte_count](std::byte* address) { ::munmap(address, byte_count); }};
+}
+
 SharedMapping::SharedMapping(const FileDescriptor& memory) {
   struct stat file_status {};
   if (::fstat(memory.get(), &file_status) != 0) throw_memory_error("fstat", 0);

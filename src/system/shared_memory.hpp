@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 
 #include "system/file_descriptor.hpp"
 
@@ -14,6 +15,9 @@ FileDescriptor create_shared_memory(std::size_t byte_count);
 // Allocates the pages of a range. If the kernel cannot allocate any other page at its first access, it kills the
 // process. Throws Error(kResourceExhausted).
 void allocate_shared_pages(const FileDescriptor& memory, std::uint64_t offset, std::uint64_t byte_count);
+
+// Sparse zero bytes, which children that are forked afterwards share. Throws Error(kResourceExhausted).
+std::shared_ptr<std::byte> map_inherited_memory(std::size_t byte_count);
 
 // A mapping of a whole memfd. It is excluded from core dumps and from children.
 class SharedMapping {

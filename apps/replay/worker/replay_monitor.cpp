@@ -7,12 +7,12 @@
 namespace rankscan::replay {
 namespace {
 
-// The memory is sparse. The result, which follows the progress, fits 65,536 books with symbols of 255 bytes.
+// The memory is sparse. Each slot, after the progress, fits 65,536 books with symbols of 255 bytes.
 constexpr std::size_t kMaxResultBytes = std::size_t{48} << 20U;
 
 }  // namespace
 
-ReplayMonitor::ReplayMonitor() : memory_(sizeof(ReplayProgress) + kMaxResultBytes) {}
+ReplayMonitor::ReplayMonitor() : memory_(sizeof(ReplayProgress) + 2 * kMaxResultBytes) {}
 
 ReplayMonitor::ReplayMonitor(const std::string& path) : memory_(path) {}
 
@@ -27,19 +27,23 @@ void ReplayMonitor::write_result(const std::string& text) {
   if (text.size() > kMaxResultBytes) {
     throw std::length_error(fmt::format("the result has {} bytes; the limit is {}", text.size(), kMaxResultBytes));
   }
-  progress_.result_bytes = 0;
-  text.copy(reinterpret_cast<char*>(&progress_ + 1), text.size());
-  progress_.result_bytes = text.size();
-}
-
-void ReplayMonitor::write_error(const std::string& text) {
-  if (!progress_.has_error.exchange(true) && progress_.result_bytes == 0) {
-    write_result(text);
-  }
+  const std::uint32_t slot = 1 - progress_.result.load().slot;
+  text.copy(get_result_slot(slot), text.size());
+  progress_.result = {slot, static_cast<std::uint32_t>(text.size())};
 }
 
 std::string ReplayMonitor::read_result() const {
-  return {reinterpret_cast<const char*>(&progress_ + 1), progress_.result_bytes};
+  const ResultLocation location = progress_.result;
+  return {get_result_slot(location.slot), location.byte_count};
+}
+
+char* ReplayMonitor::get_result_slot(std::uint32_t slot) const noexcept {
+  return reinterpret_cast<char*>(&progress_ + 1) + slot * kMaxResultBytes;
+}
+
+void ReplayMonitor::write_error(const std::string& message) {
+  if (progress_.has_error.exchange(true)) return;
+  progress_.error_bytes = message.copy(progress_.error.data(), progress_.error.size());
 }
 
 void ReplayMonitor::on_start(std::uint64_t step) {

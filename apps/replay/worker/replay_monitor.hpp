@@ -2,6 +2,7 @@
 // restart of that rank.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <string>
@@ -11,6 +12,12 @@
 #include "rankscan/step_program.hpp"
 
 namespace rankscan::replay {
+
+// Results alternate between two slots, so that a rank that is killed while it replaces one leaves it intact.
+struct alignas(8) ResultLocation {
+  std::uint32_t slot;
+  std::uint32_t byte_count;
+};
 
 // Zero bytes are its initial value. Times are seconds since the launch.
 struct ReplayProgress {
@@ -23,10 +30,12 @@ struct ReplayProgress {
   std::atomic<std::uint64_t> furthest_step_count;
   std::atomic<double> furthest_seconds;
   std::atomic<bool> is_recovering;
-  std::atomic<bool> is_stopped;  // By SIGTERM.
+  std::atomic<bool> is_stopped;  // By SIGTERM or `rankscan stop`.
   std::atomic<bool> has_error;
   std::atomic<double> claimed_attempt_id;
-  std::atomic<std::uint64_t> result_bytes;
+  std::atomic<ResultLocation> result;
+  std::atomic<std::size_t> error_bytes;
+  std::array<char, 8192> error;
 };
 
 class ReplayMonitor {
@@ -43,10 +52,12 @@ class ReplayMonitor {
   [[nodiscard]] double get_recovery_seconds() const noexcept;
 
   void write_result(const std::string& text);
-  // Any number of ranks may call it. The first one writes `text` as the result, unless there is one.
-  void write_error(const std::string& text);
+  [[nodiscard]] bool has_result() const noexcept { return progress_.result.load().byte_count != 0; }
   // Empty until write_result has returned.
   [[nodiscard]] std::string read_result() const;
+  // Any number of ranks may call it. The first message is kept.
+  void write_error(const std::string& message);
+  [[nodiscard]] std::string read_error() const { return {progress_.error.data(), progress_.error_bytes}; }
 
   // Returns true for one of the ranks that call it with the same nonzero `attempt_id`.
   [[nodiscard]] bool claim_attempt(double attempt_id) noexcept {
@@ -59,6 +70,8 @@ class ReplayMonitor {
   void on_stop() noexcept { progress_.is_stopped = true; }
 
  private:
+  [[nodiscard]] char* get_result_slot(std::uint32_t slot) const noexcept;
+
   apps::WorkerMemory memory_;
   ReplayProgress& progress_ = *reinterpret_cast<ReplayProgress*>(memory_.get_address());
   double launch_seconds_ = apps::get_monotonic_seconds() - apps::get_seconds_since_launch();  // On the monotonic clock.

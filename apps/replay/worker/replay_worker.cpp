@@ -1,5 +1,7 @@
 #include "replay/worker/replay_worker.hpp"
 
+#include <unistd.h>
+
 #include <array>
 #include <atomic>
 #include <csignal>
@@ -17,18 +19,29 @@
 #include "replay/worker/replay_monitor.hpp"
 #include "replay/worker/replay_progress_bar.hpp"
 #include "replay/worker/replay_report.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-std::atomic<bool> has_received_sigterm = false;
+std::atomic<bool> is_stop_requested = false;
+
+// Only the agent's SIGTERM stops the job. Any other is meant for the host, as when a scheduler signals all its
+// processes.
+void on_sigterm(int signal, siginfo_t* information, void* /*context*/) {
+  if (information->si_pid == ::getppid()) {
+    is_stop_requested = true;
+  } else {
+    ::kill(::getppid(), signal);
+  }
+}
 
 class ReplayWorker {
  public:
   explicit ReplayWorker(const ReplayWorkerOptions& options) : options_(options), timer_(options.config.step_count) {}
 
-  // The launcher reports a failure, once. Exiting with an error status as well would only get this rank restarted.
-  void run() {
+  // The launcher prints a failure, once. The communicator is closed before the exit, so the rank is not restarted.
+  int run() {
     try {
       StepLoopOptions loop_options;
       run_with_recovery(communicator_, [&] {
@@ -37,8 +50,14 @@ class ReplayWorker {
       }).throw_if_failed();
       rules_->run_loop(communicator_, std::move(loop_options));
     } catch (const Error& error) {
-      get_monitor().write_error(dump_json({{"error", error.status().message()}}));
+      get_monitor().write_error(error.status().message());
+      if (!get_monitor().has_result()) return EXIT_FAILURE;
+      is_complete_ = true;
     }
+    if (!is_complete_) return kSignalStatusOffset + SIGTERM;
+    // No recovery can follow the declaration, so it waits until a launcher has the result.
+    communicator_.declare_job_complete();
+    return EXIT_SUCCESS;
   }
 
  private:
@@ -48,7 +67,7 @@ class ReplayWorker {
             .window = config.window,
             .output = make_output_options(config, rules_->get_source()),
             .commit = config.is_blocking ? Commit::kBlocking : Commit::kDeferred,
-            .is_stop_requested = [] { return has_received_sigterm.load(std::memory_order_relaxed); },
+            .is_stop_requested = [] { return is_stop_requested.load(std::memory_order_relaxed); },
             .on_start = std::bind_front(&ReplayWorker::on_start, this),
             .on_progress = [this](const StepLoopProgress& progress) { on_progress(progress); },
             .on_finish = std::bind_front(&ReplayWorker::on_finish, this)};
@@ -96,6 +115,7 @@ class ReplayWorker {
   }
 
   void on_finish(const StepLoopSummary& summary, std::span<const std::byte> carry) {
+    is_complete_ = !summary.is_stopped;
     if (summary.is_stopped) {
       if (is_reporter()) monitor_->on_stop();
       return;
@@ -139,6 +159,7 @@ class ReplayWorker {
   std::optional<ReplayRules> rules_;
   apps::StepTimer timer_;
   bool is_timer_started_ = false;
+  bool is_complete_ = false;
   std::optional<apps::CallSummary> step_calls_;  // Of the steps since the latest recovery; set after the last step.
   std::optional<ReplayMonitor> monitor_;
   std::optional<ReplayProgressBar> progress_bar_;  // Only a reporting rank has one.
@@ -146,11 +167,14 @@ class ReplayWorker {
 
 }  // namespace
 
-void run_replay_worker(const ReplayWorkerOptions& options) {
+int run_replay_worker(const ReplayWorkerOptions& options) {
   // A write past the file size limit then fails with an error, instead of killing the rank in every attempt.
   std::signal(SIGXFSZ, SIG_IGN);
-  std::signal(SIGTERM, [](int /*signal_number*/) { has_received_sigterm = true; });
-  ReplayWorker(options).run();
+  struct sigaction action {};
+  action.sa_sigaction = on_sigterm;
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  ::sigaction(SIGTERM, &action, nullptr);
+  return ReplayWorker(options).run();
 }
 
 }  // namespace rankscan::replay

@@ -14,6 +14,7 @@ struct ReplayWorkerOptions {
   bool reports_on_each_host = false;
 };
 
-void run_replay_worker(const ReplayWorkerOptions& options);
+// Returns the rank's exit status, which is 0 only if the replay is complete.
+int run_replay_worker(const ReplayWorkerOptions& options);
 
 }  // namespace rankscan::replay

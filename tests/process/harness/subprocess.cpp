@@ -52,6 +52,12 @@ std::ostream& operator<<(std::ostream& stream, const ProcessResult& result) {
 }
 
 Subprocess::Subprocess(std::vector<std::string> arguments, std::vector<std::string> environment) {
+  // Launchers keep their state there, and not in the user's home directory.
+  static const TemporaryDirectory state_home;
+  const auto is_state_home = [](const std::string& entry) { return entry.starts_with("XDG_STATE_HOME="); };
+  if (std::ranges::none_of(environment, is_state_home)) {
+    environment.push_back("XDG_STATE_HOME=" + state_home.get_path().string());
+  }
   // Of duplicate names getenv takes the first and a shell the last, so an overridden entry is left out.
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view prefix(*entry, std::string_view(*entry).find('=') + 1);

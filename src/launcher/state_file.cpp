@@ -1,0 +1,227 @@
+#include "launcher/state_file.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include <fstream>
+#include <sstream>
+#include <thread>
+
+#include "system/clock.hpp"
+#include "system/diagnostic.hpp"
+#include "system/file_io.hpp"
+#include "transport/sodium_support.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Increase it with each change to StoredState, or to the encoding of protocol::DurableState.
+constexpr std::uint64_t kFormatVersion = 1;
+// The agent of a killed launcher holds the lock until it has exited too.
+constexpr Nanoseconds kLockTimeoutNs = 1'000'000'000;
+constexpr std::chrono::milliseconds kLockRetryInterval(10);
+
+// The same in all versions.
+struct FileHeader {
+  std::array<char, 8> magic = {'R', 'S', 'C', 'N', 'H', 'O', 'S', 'T'};
+  std::uint64_t version = kFormatVersion;
+  std::uint64_t checksum = 0;  // Of the rest of the file, with `version` as the seed.
+};
+
+// A rename and a reboot preserve it, and a copy does not.
+struct FileIdentity {
+  std::uint64_t inode = 0;
+  std::int64_t birth_time_ns = 0;  // 0 if the file system has none.
+
+  bool operator==(const FileIdentity&) const = default;
+};
+
+struct StoredState {
+  FileIdentity identity;
+  protocol::DurableState state;
+
+  static auto get_fields(auto& self) { return std::tie(self.identity, self.state); }
+};
+
+int check_result(file_io::Result result, std::string_view operation, const fs::path& path) {
+  if (result >= 0) return static_cast<int>(result);
+  throw std::system_error(static_cast<int>(-result), std::generic_category(),
+                          fmt::format("cannot {} '{}'", operation, path.string()));
+}
+
+FileDescriptor open_file(const fs::path& path, int flags) {
+  return FileDescriptor(check_result(
+      file_io::retry_on_interrupt([&] { return ::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR); }), "open",
+      path));
+}
+
+void sync_directory(const fs::path& path) {
+  check_result(file_io::sync_file(open_file(path, O_RDONLY | O_DIRECTORY).get()), "synchronize", path);
+}
+
+// A file is durable only if the entries of all its ancestors are.
+void create_durable_directory(const fs::path& path) {
+  if (std::error_code error; fs::is_directory(path, error)) return;
+  create_durable_directory(path.parent_path());
+  if (::mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) check_result(-errno, "create", path);
+  sync_directory(path.parent_path());
+}
+
+FileIdentity read_identity(const fs::path& path) {
+  struct statx status {};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) check_result(-errno, "examine", path);
+  const bool has_birth_time = (status.stx_mask & STATX_BTIME) != 0;
+  return {status.stx_ino, has_birth_time ? status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec : 0};
+}
+
+// A keyed hash, which reveals nothing about the key. Within a --state-directory it omits the rendezvous, because a host
+// may rejoin its job through any running host.
+std::string make_job_name(const LaunchOptions& options, const protocol::Key& key) {
+  const std::string job = fmt::format("rankscan state file {} {}", options.node_count,
+                                      options.state_directory.empty() ? options.rendezvous : "");
+  std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
+  transport::initialize_sodium();
+  ::crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(job.data()), job.size(),
+                       key.data(), key.size());
+  return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
+// Returns a closed descriptor if another process holds the lock until `deadline`.
+FileDescriptor try_lock_file(const fs::path& path, Nanoseconds deadline) {
+  FileDescriptor file = open_file(path, O_RDWR | O_CREAT | O_NOFOLLOW);
+  while (::flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) check_result(-errno, "lock", path);
+    if (get_monotonic_time() >= deadline) return {};
+    std::this_thread::sleep_for(kLockRetryInterval);
+  }
+  return file;
+}
+
+fs::path replace_extension(fs::path path, const char* extension) { return path.replace_extension(extension); }
+
+}  // namespace
+
+fs::path find_state_directory(const LaunchOptions& options, const Environment& environment) {
+  if (!options.state_directory.empty()) return fs::absolute(options.state_directory);
+  // The XDG Base Directory Specification says to ignore a relative path.
+  if (const fs::path base = environment("XDG_STATE_HOME").value_or(""); base.is_absolute()) return base / "rankscan";
+  const fs::path home = environment("HOME").value_or("");
+  return home.is_absolute() ? home / ".local/state/rankscan" : fs::path();
+}
+
+StateFile::StateFile(const fs::path& directory, const LaunchOptions& options, const protocol::Key& key)
+    : is_new_job_forced_(options.is_new_job_forced) {
+  if (directory.empty()) {
+    warn_once("neither XDG_STATE_HOME nor HOME is set");
+    return;
+  }
+  const std::string role = options.is_spare ? "spare" : fmt::format("node-{}", options.node_rank);
+  try {
+    create_durable_directory(directory);
+    lock_free_file(directory / fmt::format("{}-{}", make_job_name(options, key), role), options);
+  } catch (const std::system_error& error) {
+    warn_once(error.what());
+  }
+}
+
+// Each file is a voter of its own, so it does not matter which launcher gets which.
+void StateFile::lock_free_file(const std::string& path_prefix, const LaunchOptions& options) {
+  const Nanoseconds deadline = get_monotonic_time() + kLockTimeoutNs;
+  for (int index = 0;; ++index) {
+    path_ = index == 0 ? path_prefix + ".state" : fmt::format("{}.{}.state", path_prefix, index);
+    lock_ = try_lock_file(replace_extension(path_, "lock"), deadline);
+    if (lock_.is_open()) return;
+    if (!options.is_spare && !options.state_directory.empty()) {
+      throw Error(StatusCode::kUnavailable,
+                  fmt::format("--state-directory '{}' is locked by another launcher with --node-rank {} of this job",
+                              options.state_directory, options.node_rank));
+    }
+  }
+}
+
+protocol::DurableState StateFile::load_state() const {
+  if (std::error_code error; !fs::exists(path_, error)) return {};
+  std::ostringstream contents;
+  contents << std::ifstream(path_, std::ios::binary).rdbuf();
+  FieldReader reader(std::as_bytes(std::span(contents.view())));
+  FileHeader header;
+  const bool has_header = reader.read(header) && header.magic == FileHeader().magic;
+  const Bytes body = reader.get_remaining_bytes();
+  const bool is_intact =
+      has_header && header.checksum == XXH3_64bits_withSeed(body.data(), body.size(), header.version);
+  if (is_intact && header.version != kFormatVersion) {
+    if (is_new_job_forced_) return {};
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("the state file '{}' has format version {}, expected {}; use the rankscan that wrote it, "
+                            "or --force-new-job if its job no longer runs",
+                            path_.string(), header.version, kFormatVersion));
+  }
+  std::optional<StoredState> stored = is_intact ? decode_fields<StoredState>(body) : std::nullopt;
+  if (!stored) {
+    print_diagnostic(fmt::format(
+        "warning: the state file '{}' is damaged or unreadable, so this host starts without it", path_.string()));
+    return {};
+  }
+  const bool is_copy = stored->identity != read_identity(path_);
+  if (is_copy) {
+    print_diagnostic(
+        fmt::format("warning: the state file '{}' is a copy, so this host has no vote until a majority of "
+                    "the job's hosts admits it",
+                    path_.string()));
+  }
+  if (is_copy || !lock_.is_open()) stored->state.revoke_votes();
+  return std::move(stored->state);
+}
+
+bool StateFile::store_state(Bytes encoded_state) {
+  if (!lock_.is_open()) return true;
+  try {
+    replace_file(encoded_state);
+    return true;
+  } catch (const std::system_error& error) {
+    warn_once(error.what());
+  }
+  return remove_file();
+}
+
+void StateFile::replace_file(Bytes encoded_state) const {
+  const fs::path temporary_path = replace_extension(path_, "tmp");
+  ::unlink(temporary_path.c_str());
+  const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL);
+  std::vector<std::byte> body = encode_fields(read_identity(temporary_path));
+  body.insert(body.end(), encoded_state.begin(), encoded_state.end());
+  std::vector<std::byte> contents =
+      encode_fields(FileHeader{.checksum = XXH3_64bits_withSeed(body.data(), body.size(), kFormatVersion)});
+  contents.insert(contents.end(), body.begin(), body.end());
+  for (Bytes remaining = contents; !remaining.empty();) {
+    remaining = remaining.subspan(check_result(file_io::write_next(file.get(), remaining), "write", temporary_path));
+  }
+  check_result(file_io::sync_file(file.get()), "synchronize", temporary_path);
+  if (::rename(temporary_path.c_str(), path_.c_str()) != 0) check_result(-errno, "replace", path_);
+  sync_directory(path_.parent_path());
+}
+
+bool StateFile::remove_file() const {
+  try {
+    if (!fs::exists(path_.parent_path())) return true;
+    if (fs::exists(path_)) fs::remove(path_);
+    sync_directory(path_.parent_path());
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+void StateFile::warn_once(std::string_view reason) {
+  if (std::exchange(has_warned_, true)) return;
+  print_diagnostic(fmt::format(
+      "warning: {}; this host keeps its membership state in memory only, unless --state-directory is writable",
+      reason));
+}
+
+}  // namespace rankscan::runtime
