@@ -90,7 +90,7 @@ TEST_F(HostNames, NodeZeroMayReturnAtAnotherAddress) {
   if (!can_isolate(setup + " && " + block)) GTEST_SKIP() << "cannot add routing rules in a user namespace";
   expect_finished(run_script(setup, "recoveries=1", R"(
     echo 127.0.2.1 beta >/etc/hosts; start_node 1; start_node 2; start_node 0; wait_for connected 3
-    kill -TERM $!; wait $!; )" + block + R"(
+    kill -HUP $!; wait $!; )" + block + R"(
     echo 127.0.2.2 beta >/etc/hosts; start_node 0; wait)"),
                   3, 1);
 }
