@@ -17,6 +17,7 @@
 #include "cli/replay_command.hpp"
 #include "cli/run_command.hpp"
 #include "cli/status_command.hpp"
+#include "cli/stop_command.hpp"
 #include "job/rank_messages.hpp"
 #include "launcher/signal_source.hpp"
 #include "system/process_info.hpp"
@@ -76,6 +77,7 @@ int run_command(int argc, char** argv) {
   add_bench_command(app, exit_status);
   add_replay_command(app, exit_status);
   add_status_command(app);
+  add_stop_command(app);
   add_convert_command(app);
   add_records_command(app);
   add_plan_command(app);

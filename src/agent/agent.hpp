@@ -106,7 +106,7 @@ class Agent final : private protocol::AgentPlatform {
   HostResources resources_;
   RendezvousResolver resolver_{options_.job.rendezvous};
   protocol::AgentCore core_;
-  StatusService status_{options_, socket_, core_.get_job()};
+  StatusService status_{options_, socket_, core_};
   // Ranks whose connection has ended, with the time until which their exit status may still arrive.
   std::map<int, DisconnectedRank> disconnected_ranks_;
   std::map<int, std::vector<int>> foreign_rank_cores_;

@@ -17,9 +17,11 @@ void StatusService::observe_host(Nanoseconds now) {
     activity = resources->describe_activity();
     progress = resources->get_epoch()->get_control().read_job_progress();
   }
-  activity.host_id = options_.host_id;
-  if (job_.get_termination()) {
+  activity.host_id = job_.get_formation().get_self().host_id;
+  if (job_.get_termination() || core_.get_job_action() == protocol::JobAction::kStop) {
     activity.phase = HostPhase::kEnding;
+  } else if (core_.get_condition().is_draining) {
+    activity.phase = HostPhase::kDraining;
   } else if (resources != nullptr && !resources->is_frozen()) {
     activity.phase = HostPhase::kRunning;
   } else {
@@ -35,7 +37,13 @@ void StatusService::on_request(Nanoseconds now, const protocol::Address& source,
   ::crypto_shorthash(reinterpret_cast<unsigned char*>(&response.token), reinterpret_cast<const unsigned char*>(&source),
                      sizeof source, token_key_.data());
   observe_host(now);
-  if (request.token == response.token) response.report = node_.collect_report(now);
+  // The token key is this agent's own, so a recorded request cannot stop a later job.
+  if (request.token == response.token && request.should_stop) {
+    core_.request_stop(now);
+    response.report = node_.make_local_report(now);
+  } else if (request.token == response.token) {
+    response.report = node_.collect_report(now);
+  }
   if (response.report) response.report->rank_count = options_.job.rank_count;
   socket_.send(source, response);
 }

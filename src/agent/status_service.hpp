@@ -1,8 +1,8 @@
-// Connects protocol::StatusNode to the agent's socket, and answers `rankscan status`.
+// Connects protocol::StatusNode to the agent's socket, and answers `rankscan status` and `rankscan stop`.
 #pragma once
 
 #include "agent/agent_socket.hpp"
-#include "protocol/membership/hosted_communicator.hpp"
+#include "protocol/membership/agent_core.hpp"
 #include "protocol/status/status_node.hpp"
 #include "transport/keys.hpp"
 
@@ -11,8 +11,8 @@ namespace rankscan::runtime {
 class StatusService {
  public:
   // The arguments outlive the service.
-  StatusService(const AgentOptions& options, AgentSocket& socket, const protocol::HostedCommunicator& job)
-      : options_(options), socket_(socket), job_(job) {}
+  StatusService(const AgentOptions& options, AgentSocket& socket, protocol::AgentCore& core)
+      : options_(options), socket_(socket), core_(core), job_(core.get_job()) {}
 
   void on_message(Nanoseconds now, const protocol::StatusMessage& message) { node_.on_message(now, message); }
   void on_request(Nanoseconds now, const protocol::Address& source, const protocol::StatusRequest& request);
@@ -26,6 +26,7 @@ class StatusService {
 
   const AgentOptions& options_;
   AgentSocket& socket_;
+  protocol::AgentCore& core_;
   const protocol::HostedCommunicator& job_;
   protocol::Key token_key_ = transport::generate_key();
   protocol::StatusNode node_;

@@ -16,7 +16,8 @@ using protocol::HostActivity;
 using protocol::JobReport;
 
 std::string_view get_phase_name(protocol::HostPhase phase) {
-  constexpr std::array<std::string_view, 5> kNames = {"silent", "starting", "running", "recovering", "ending"};
+  constexpr std::array<std::string_view, 6> kNames = {"silent",     "starting", "running",
+                                                      "recovering", "ending",   "draining"};
   return kNames.at(static_cast<std::size_t>(phase));
 }
 
@@ -52,6 +53,26 @@ Json describe_hosts(const JobReport& report) {
                      {"rank_ranges", rank_ranges},
                      {"busy_percent", activity.busy_percent},
                      {"round_trip_us", activity.round_trip_us}});
+  }
+  return hosts;
+}
+
+Json list_draining_hosts(const JobReport& report) {
+  std::vector<int> host_ids;
+  for (const HostActivity& activity : report.activities) {
+    if (activity.phase == protocol::HostPhase::kDraining) host_ids.push_back(activity.host_id);
+  }
+  return normalize_indices(host_ids);
+}
+
+Json describe_quarantined_hosts(const JobReport& report) {
+  Json hosts = Json::array();
+  for (const protocol::HostRecord& record : report.membership.policy.records) {
+    if (record.quarantine_ns <= 0) continue;
+    const bool has_broken_link = record.quarantine_reason == protocol::EvictionReason::kBrokenLink;
+    hosts.push_back({{"host", record.host_id},
+                     {"cause", has_broken_link ? "broken link" : "crash loop"},
+                     {"remaining_seconds", static_cast<double>(record.quarantine_ns) / 1e9}});
   }
   return hosts;
 }
@@ -93,6 +114,8 @@ Json convert_to_json(const JobReport& report) {
           {"slow_hosts", slow_hosts},
           {"late_ranks", describe_late_ranks(report.activities)},
           {"lost_hosts", lost_hosts},
+          {"draining_hosts", list_draining_hosts(report)},
+          {"quarantined_hosts", describe_quarantined_hosts(report)},
           {"hosts", describe_hosts(report)}};
 }
 
@@ -113,6 +136,7 @@ std::string format_metrics(const JobReport& report) {
   add_metric("ranks", report.rank_count, "Ranks of the job.");
   add_metric("hosts", report.membership.hosts.size(), "Hosts that run ranks.");
   add_metric("lost_hosts", report.membership.former_hosts.size(), "Hosts whose ranks were taken over.");
+  add_metric("quarantined_hosts", describe_quarantined_hosts(report).size(), "Hosts that may get no ranks yet.");
   add_metric("calls_total", progress.call_count, "Committed calls of the job's communicator.");
   add_metric("recoveries_total", count_recoveries(report), "Completed recoveries.");
   add_metric("steps", progress.step_count, "Steps of the run, or 0 if the program reports none.");

@@ -6,7 +6,7 @@
 
 namespace rankscan::protocol {
 
-enum class HostPhase : std::uint8_t { kSilent, kStarting, kRunning, kRecovering, kEnding };
+enum class HostPhase : std::uint8_t { kSilent, kStarting, kRunning, kRecovering, kEnding, kDraining };
 
 // What a host has measured about itself.
 struct HostActivity {
@@ -77,11 +77,15 @@ struct StatusMessage {
 struct StatusRequest {
   std::uint64_t request_id = 0;
   std::uint64_t token = 0;
+  bool should_stop = false;  // `rankscan stop`. A response with a report acknowledges it.
+
+  static auto get_fields(auto& self) { return std::tie(self.request_id, self.token, self.should_stop); }
 };
 
 struct JobReport {
   int rank_count = 0;
-  Membership membership;  // Without its key salt, and without hosts before the rendezvous.
+  // Without its key salt, and without hosts before the rendezvous. The durations of its policy count from the report.
+  Membership membership;
   JobProgress progress;
   std::vector<HostActivity> activities;  // The answering host's is the first.
   std::vector<SlowHost> slow_hosts;

@@ -14,6 +14,7 @@ void StatusNode::observe_host(Nanoseconds now, const std::shared_ptr<const Membe
                               const HostActivity& activity, const JobProgress& progress) {
   if (membership != membership_) {
     membership_ = membership;
+    adoption_time_ = now;
     earlier_call_count_ = progress_.call_count;
     messages_.clear();
     member_.reset();
@@ -79,6 +80,7 @@ JobReport StatusNode::make_local_report(Nanoseconds now) const {
   JobReport report{.progress = progress_, .activities = {activity_}};
   if (membership_) report.membership = *membership_;
   report.membership.key_salt = {};
+  report.membership.policy = report.membership.policy.make_successor(now - adoption_time_);
   if (member_) report.slow_hosts = member_->detector.list_slow_hosts(now);
   if (progress_history_.empty() || now <= progress_history_.front().first) return report;
   const auto compute_rate = [&](std::uint64_t JobProgress::*count) {

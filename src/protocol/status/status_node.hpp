@@ -40,6 +40,7 @@ class StatusNode {
   void send_probe(Nanoseconds now, int host, ActivityProbe probe);
 
   std::shared_ptr<const Membership> membership_;
+  Nanoseconds adoption_time_ = 0;
   std::optional<Member> member_;  // Absent on a spare.
   HostActivity activity_;
   JobProgress progress_;

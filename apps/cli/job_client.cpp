@@ -1,0 +1,58 @@
+#include "cli/job_client.hpp"
+
+#include <fmt/format.h>
+
+#include "agent/agent_socket.hpp"
+#include "cli/launch_options.hpp"
+#include "system/clock.hpp"
+#include "system/polling.hpp"
+#include "transport/keys.hpp"
+
+namespace rankscan::cli {
+namespace {
+
+constexpr Nanoseconds kRequestIntervalNs = 100'000'000;
+
+}  // namespace
+
+void add_job_client_options(CLI::App& command, JobClientOptions& options) {
+  command.add_option("--rendezvous", options.rendezvous, "HOST:PORT of any host of the job")->required();
+  command.add_option("--key-file", options.key_file, "The job key")->required();
+  add_duration_option(command, "--timeout", options.timeout_ns, "Time to wait for the answer (default: 15s)");
+}
+
+protocol::JobReport request_report(const JobClientOptions& options) {
+  const protocol::Address agent = transport::resolve_host_and_port(options.rendezvous);
+  runtime::AgentOptions client;
+  client.key = transport::read_key_file(options.key_file);
+  client.network.socket = transport::bind_udp_socket(transport::find_route(agent).local);
+  protocol::StatusRequest request{.request_id = transport::generate_random_id(), .should_stop = options.should_stop};
+  std::optional<protocol::JobReport> report;
+  Nanoseconds request_time = 0;
+  const auto on_message = [&](const protocol::Address& /*source*/, const runtime::ControlMessage& message) {
+    const auto* const response = std::get_if<protocol::StatusResponse>(&message);
+    if (response == nullptr || response->request_id != request.request_id) return;
+    if (std::exchange(request.token, response->token) != response->token) request_time = 0;
+    if (response->report) report = response->report;
+  };
+  runtime::AgentSocket socket(client, {[](std::uint64_t /*epoch_id*/) { return nullptr; }, on_message});
+  const Nanoseconds deadline = add_duration(get_monotonic_time(), options.timeout_ns);
+  while (!report) {
+    const Nanoseconds now = get_monotonic_time();
+    if (socket.is_rejected()) throw Error(StatusCode::kUnavailable, socket.describe_mismatch().value());
+    if (now >= deadline) {
+      throw Error(StatusCode::kUnavailable, fmt::format("no {} from {} within {}: no job runs there, or UDP is blocked",
+                                                        options.should_stop ? "answer" : "status", options.rendezvous,
+                                                        format_duration(options.timeout_ns)));
+    }
+    if (now >= request_time) {
+      socket.send(agent, request);
+      request_time = now + kRequestIntervalNs;
+    }
+    wait_until_readable(client.network.socket.get(), request_time);
+    socket.receive();
+  }
+  return *report;
+}
+
+}  // namespace rankscan::cli

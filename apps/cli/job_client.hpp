@@ -1,0 +1,22 @@
+// Sends a request to an agent of a running job, for `rankscan status` and `rankscan stop`.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "protocol/status/status_messages.hpp"
+
+namespace rankscan::cli {
+
+struct JobClientOptions {
+  std::string rendezvous;
+  std::string key_file;
+  Nanoseconds timeout_ns = 15'000'000'000;
+  bool should_stop = false;
+};
+
+void add_job_client_options(CLI::App& command, JobClientOptions& options);
+
+// Throws Error(kUnavailable) if the key is wrong, or if no report arrives within the timeout.
+protocol::JobReport request_report(const JobClientOptions& options);
+
+}  // namespace rankscan::cli
