@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "agent/epoch_setup.hpp"
+#include "protocol/policy/policy_events.hpp"
+#include "protocol/policy/step_peers.hpp"
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 
@@ -24,10 +26,9 @@ void EpochResources::bind_endpoint_sockets(std::size_t count) {
   }
 }
 
-protocol::EpochConfig EpochResources::make_config(const protocol::Membership& membership) const {
+protocol::EpochConfig EpochResources::make_config(const protocol::Membership& membership, int host) const {
   const AgentOptions& options = host_.options;
-  protocol::EpochConfig config =
-      make_epoch_config(membership, membership.find_host(options.host_id).value(), options.key, options.job.link);
+  protocol::EpochConfig config = make_epoch_config(membership, host, options.key, options.job.link);
   // Ranks are pinned by their lanes in the job's communicator, so other communicators' lanes may share cores.
   const bool has_own_cores =
       host_.cores.should_pin && is_job_communicator_ && compute_lanes_per_core(host_.cores, local_endpoints_) <= 1;
@@ -41,10 +42,11 @@ std::set<int> EpochResources::begin_epoch(Nanoseconds now, const protocol::Membe
   end_epoch();
   if (job_ranks != job_ranks_) monitor_.reset();
   job_ranks_ = std::move(job_ranks);
+  const int host =
+      membership.endpoints[plan::Topology{membership.endpoints}.find_endpoint(job_ranks_.begin()->first)].host;
   local_endpoints_.clear();
-  std::ranges::copy_if(membership.endpoints, std::back_inserter(local_endpoints_), [&](const auto& endpoint) {
-    return membership.hosts[endpoint.host].host_id == options.host_id;
-  });
+  std::ranges::copy_if(membership.endpoints, std::back_inserter(local_endpoints_),
+                       [&](const auto& endpoint) { return endpoint.host == host; });
   const std::size_t socket_count = membership.endpoints.size() > 1 ? local_endpoints_.size() : 0;
   bind_endpoint_sockets(socket_count);
   offered_sockets_.resize(socket_count);
@@ -57,13 +59,14 @@ std::set<int> EpochResources::begin_epoch(Nanoseconds now, const protocol::Membe
     const auto process = job_ranks_.contains(rank) ? host_.server.get_process(job_ranks_.at(rank)) : std::nullopt;
     return process && is_process_stopped(*process);
   };
-  protocol::EpochConfig config = make_config(membership);
+  protocol::EpochConfig config = make_config(membership, host);
   const int socket = options.network.socket.get();
   std::shared_ptr<JobOverlay> overlay = is_job_communicator_
                                             ? host_.overlays.add_overlay(now, config, socket)
                                             : host_.overlays.get_overlay(membership.get_job_epoch_id());
   epoch_ = std::make_unique<HostEpoch>(std::move(config), std::move(overlay), socket,
-                                       std::exchange(offered_sockets_, {}), std::move(host_names), is_rank_stopped);
+                                       std::exchange(offered_sockets_, {}), std::move(host_names), is_rank_stopped,
+                                       protocol::describe_remaining_links(membership));
   if (is_job_communicator_ && !monitor_) {
     monitor_.emplace(epoch_->get_config(), static_cast<int>(job_ranks_.size()), host_.cores, host_.server);
   }
@@ -105,11 +108,28 @@ void EpochResources::on_tick(Nanoseconds now) {
   const auto cause = closure_monitor_ ? closure_monitor_->find_cause(now, epoch_->get_control()) : std::nullopt;
   if (cause) start_view_change(now, *cause);
   const std::optional<protocol::Decision> decision = epoch_->on_tick(now);
-  if (decision && host_.options.report_failure && !is_caused_by_closure(*decision)) {
+  if (decision && host_.options.report_failure && !is_caused_by_closure(*decision) && !is_caused_by_drain(*decision)) {
     host_.options.report_failure(epoch_->get_config().settings.epoch_id + static_cast<int>(decision->code),
                                  fmt::format("{}: {}", get_code_name(decision->code), decision->message));
   }
   if (is_monitored()) monitor_->on_tick(now, *epoch_);
+}
+
+// The ranks leave the epoch in a drain by calling recover(), which is no failure.
+bool EpochResources::is_caused_by_drain(const protocol::Decision& decision) const {
+  return epoch_->get_region().get_job_request().request == JobRequest::kDrain &&
+         decision.message.find("called recover()") != std::string::npos;
+}
+
+void EpochResources::publish_action(protocol::JobAction action) {
+  epoch_->get_region().get_job_request().request =
+      action == protocol::JobAction::kStop ? JobRequest::kStop : JobRequest::kDrain;
+}
+
+std::set<int> EpochResources::list_data_peers() const {
+  std::set<int> hosts = list_peer_hosts(epoch_->get_config());
+  hosts.merge(protocol::list_step_peers(epoch_->get_region()));
+  return hosts;
 }
 
 Nanoseconds EpochResources::get_next_deadline() const {

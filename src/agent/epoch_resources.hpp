@@ -40,6 +40,11 @@ class EpochResources final : public protocol::EpochDriver {
     return epoch_->get_decision();
   }
   [[nodiscard]] std::vector<int> list_suspected_hosts() const override { return epoch_->list_silent_hosts(); }
+  void publish_action(protocol::JobAction action) override;
+  [[nodiscard]] bool is_action_polled() const override { return epoch_->get_region().get_job_request().is_polled; }
+  [[nodiscard]] std::set<int> list_data_peers() const override;
+  void send_probe(const protocol::LinkProbe& probe) override { epoch_->send_probe(probe); }
+  std::vector<protocol::LinkProbe> receive_probes() override { return epoch_->receive_probes(); }
 
   [[nodiscard]] protocol::HostActivity describe_activity() const {
     return monitor_ ? monitor_->describe_activity() : protocol::HostActivity();
@@ -48,7 +53,8 @@ class EpochResources final : public protocol::EpochDriver {
   [[nodiscard]] HostEpoch* get_epoch() const { return epoch_.get(); }
 
  private:
-  [[nodiscard]] protocol::EpochConfig make_config(const protocol::Membership& membership) const;
+  [[nodiscard]] protocol::EpochConfig make_config(const protocol::Membership& membership, int host) const;
+  [[nodiscard]] bool is_caused_by_drain(const protocol::Decision& decision) const;
   void bind_endpoint_sockets(std::size_t count);
   [[nodiscard]] bool is_monitored() const { return monitor_ && !epoch_->is_frozen(); }
 

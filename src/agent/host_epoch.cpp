@@ -22,11 +22,12 @@ FileDescriptor create_region_memory(const protocol::EpochConfig& config) {
 
 HostEpoch::HostEpoch(protocol::EpochConfig config, std::shared_ptr<JobOverlay> overlay, int agent_socket,
                      std::vector<FileDescriptor> endpoint_sockets, std::vector<std::string> host_names,
-                     std::function<bool(int)> is_rank_stopped)
+                     std::function<bool(int)> is_rank_stopped, std::string known_fault)
     : config_(std::move(config)),
       overlay_(std::move(overlay)),
       job_hosts_(overlay_->find_job_hosts(config_)),
       host_names_(std::move(host_names)),
+      known_fault_(std::move(known_fault)),
       endpoint_sockets_(std::move(endpoint_sockets)),
       is_rank_stopped_(std::move(is_rank_stopped)),
       memory_(create_region_memory(config_)),
@@ -34,7 +35,7 @@ HostEpoch::HostEpoch(protocol::EpochConfig config, std::shared_ptr<JobOverlay> o
       link_(endpoint_sockets_.empty() ? agent_socket : endpoint_sockets_.front().get(), config_.settings,
             transport::get_agent_sender_id(config_.settings.host), 0),
       control_(mapping_.get_address(), config_, *this, link_),
-      view_change_({config_.settings, config_.endpoints, config_.host_ids, host_names_, job_hosts_},
+      view_change_({config_.settings, config_.endpoints, config_.host_ids, host_names_, job_hosts_, known_fault_},
                    overlay_->get_node(),
                    {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_step(); }}) {}
 
@@ -47,7 +48,30 @@ protocol::HostReport HostEpoch::freeze_host() {
 void HostEpoch::start_view_change(Nanoseconds now, const protocol::Cause& cause) { view_change_.start(now, cause); }
 
 void HostEpoch::on_datagram(Nanoseconds now, Bytes plaintext) {
-  if (const std::optional<protocol::Cause> cause = control_.on_datagram(plaintext)) view_change_.start(now, *cause);
+  if (const std::optional<protocol::LinkProbe> reply = protocol::decode_link_probe(plaintext)) {
+    probe_replies_.push_back(*reply);
+  } else if (const std::optional<protocol::Cause> cause = control_.on_datagram(plaintext)) {
+    view_change_.start(now, *cause);
+  }
+}
+
+// Each host uses the socket of its first endpoint, as for retransmissions.
+void HostEpoch::send_probe(const protocol::LinkProbe& probe) {
+  const auto endpoint = std::ranges::find(config_.endpoints, probe.receiver, &plan::EndpointLayout::host);
+  const protocol::Address& destination = probe.is_reply
+                                             ? config_.agent_addresses.at(probe.receiver)
+                                             : config_.endpoint_addresses.at(endpoint - config_.endpoints.begin());
+  link_.send(destination, std::array{Bytes(protocol::encode_link_probe(probe))});
+  link_.flush();
+}
+
+std::vector<protocol::LinkProbe> HostEpoch::receive_probes() {
+  std::vector<protocol::LinkProbe> probes = std::exchange(probe_replies_, {});
+  if (endpoint_sockets_.empty()) return probes;
+  while (const std::optional<protocol::Datagram> datagram = link_.receive()) {
+    if (const auto probe = protocol::decode_link_probe(datagram->bytes)) probes.push_back(*probe);
+  }
+  return probes;
 }
 
 std::optional<protocol::Decision> HostEpoch::on_tick(Nanoseconds now) {

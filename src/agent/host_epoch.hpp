@@ -7,6 +7,7 @@
 
 #include "agent/job_overlay.hpp"
 #include "protocol/engine/host_control.hpp"
+#include "protocol/policy/link_prober.hpp"
 #include "protocol/view_change/view_change.hpp"
 #include "system/clock.hpp"
 #include "system/futex.hpp"
@@ -18,16 +19,20 @@ namespace rankscan::runtime {
 class HostEpoch final : public EpochReceiver, private protocol::Platform {
  public:
   // `endpoint_sockets` has one socket for each endpoint of this host, or none if the epoch has one endpoint.
-  // `is_rank_stopped` takes a rank of the communicator. Throws Error.
+  // `is_rank_stopped` takes a rank of the communicator. See EpochHosts for `known_fault`. Throws Error.
   HostEpoch(protocol::EpochConfig config, std::shared_ptr<JobOverlay> overlay, int agent_socket,
             std::vector<FileDescriptor> endpoint_sockets, std::vector<std::string> host_names,
-            std::function<bool(int)> is_rank_stopped);
+            std::function<bool(int)> is_rank_stopped, std::string known_fault = "");
 
   void start_view_change(Nanoseconds now, const protocol::Cause& cause);
   std::optional<protocol::Datagram> open(Bytes sealed) override { return link_.open(sealed); }
   void on_datagram(Nanoseconds now, Bytes plaintext) override;
   // Runs timers and publishes the decision. Returns the decision the first time that there is one.
   std::optional<protocol::Decision> on_tick(Nanoseconds now);
+
+  // See EpochDriver.
+  void send_probe(const protocol::LinkProbe& probe);
+  std::vector<protocol::LinkProbe> receive_probes();
 
   [[nodiscard]] Nanoseconds get_next_deadline() const {
     return std::min(view_change_.get_next_deadline(), control_.get_next_deadline());
@@ -36,6 +41,7 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   [[nodiscard]] const std::optional<protocol::Decision>& get_decision() const { return view_change_.get_decision(); }
   [[nodiscard]] const protocol::EpochConfig& get_config() const { return config_; }
   [[nodiscard]] const protocol::HostControl& get_control() const { return control_; }
+  [[nodiscard]] protocol::SharedRegion get_region() const { return protocol::SharedRegion(mapping_.get_address()); }
   // The ranks can do nothing until a message from another host arrives.
   [[nodiscard]] bool is_waiting_for_peers() const;
   // The overlay neighbors whose heartbeats are overdue, as hosts of the job.
@@ -53,6 +59,7 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   std::shared_ptr<JobOverlay> overlay_;
   std::vector<int> job_hosts_;
   std::vector<std::string> host_names_;
+  std::string known_fault_;
   std::vector<FileDescriptor> endpoint_sockets_;
   std::function<bool(int)> is_rank_stopped_;
   FileDescriptor memory_;
@@ -61,6 +68,7 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   transport::EpochLink link_;
   protocol::HostControl control_;
   protocol::ViewChange view_change_;
+  std::vector<protocol::LinkProbe> probe_replies_;  // They arrive at the agent's socket.
   bool is_published_ = false;
 };
 

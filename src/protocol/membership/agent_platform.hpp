@@ -35,7 +35,7 @@ class EpochDriver {
   // The indexes of the overlay neighbors whose heartbeats are overdue.
   [[nodiscard]] virtual std::vector<int> list_suspected_hosts() const = 0;
 
-  // Shows `action` to the ranks.
+  // Shows `action`, which is not kNone, to the ranks.
   virtual void publish_action(JobAction /*action*/) {}
   // A rank of this host has asked for the action in this epoch, so the ranks leave the epoch by themselves in a drain.
   [[nodiscard]] virtual bool is_action_polled() const { return false; }

@@ -3,6 +3,7 @@
 
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "protocol/epoch_config.hpp"
 
@@ -15,6 +16,7 @@ struct EpochHosts {
   std::span<const int> host_ids;            // The number by which messages name the host; by default its index.
   std::span<const std::string> host_names;  // Shown in messages.
   std::span<const int> job_hosts;           // For a subgroup: the host's index in the job's epoch.
+  std::string_view known_fault;  // If not empty, a clause for the message of a timeout. It is equal on all hosts.
 
   [[nodiscard]] int get_rank_count() const { return plan::Topology{endpoints}.get_rank_count(); }
   [[nodiscard]] int get_job_host(int host) const { return job_hosts.empty() ? host : job_hosts[host]; }

@@ -98,6 +98,8 @@ class ProposalComposer {
       describe_suspects(reports_.leader_ranks, "did not finish the call: the operator is slow or messages are lost");
     }
     if (clauses_.empty()) clauses_.emplace_back("all hosts answered and no rank was late, so messages were lost");
+    // The fault may have been repaired since, so it replaces no other explanation.
+    if (!epoch_.known_fault.empty()) clauses_.emplace_back(epoch_.known_fault);
     const bool has_timeout = has_member_timed_out && epoch_.settings.timeout_ns != kNever;
     clauses_.front().insert(0, has_timeout ? "timeout of " + format_duration(epoch_.settings.timeout_ns) + ": "
                                            : "a host aborted the call: ");
