@@ -134,8 +134,8 @@ void ConditionTracker::probe_links(const HostedCommunicator& job) {
     for (const int host_id : peer_ids_) {
       if (const std::optional<int> host = membership->find_host(host_id)) peers.insert(*host);
     }
-    prober_.emplace(membership->find_host(options_.self.host_id).value(), static_cast<int>(membership->hosts.size()),
-                    peers, options_.retransmission_interval_ns);
+    prober_.emplace(membership->find_host(job.get_formation().get_self().host_id).value(),
+                    static_cast<int>(membership->hosts.size()), peers, options_.retransmission_interval_ns);
   }
   for (const LinkProbe& probe : epoch.receive_probes()) prober_->on_probe(probe);
   for (const LinkProbe& probe : prober_->on_tick(now_)) epoch.send_probe(probe);
