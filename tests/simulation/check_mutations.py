@@ -1,124 +1,152 @@
 #!/usr/bin/env python3
-"""Applies one mutation at a time to a copy of the sources, and checks that the simulator finds each."""
+"""Links a simulator for each mutation of mutations.py, and checks that it reports a violation.
+
+Only the objects that depend on the mutated file are compiled, in a temporary directory. All others come from the build
+directory, which is first brought up to date.
+"""
 
 import argparse
+import json
+import os
 import re
-import shutil
+import shlex
 import subprocess
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, Optional
+
+from mutations import CALL_MUTATIONS, MEMBERSHIP_MUTATIONS, Mutation
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
-FIRST_BATCH_SEED = 1_000_000_000
-SEEDS_PER_RUN = 500
+SOURCE_DIRECTORY = PROJECT_DIRECTORY / "src"
+RUN_TIMEOUT_S = 300
 
 
-class Mutation(NamedTuple):
-    name: str
-    file_name: str  # Relative to src/protocol.
-    original: str
-    replacement: str
+class Simulator(NamedTuple):
+    target: str
+    mutations: list[Mutation]
+    first_seeds: tuple[int, ...]  # One for each kind of scenario.
+    seeds_per_run: int
+    violation_pattern: str
 
 
-MUTATIONS = [
-    Mutation("prepare-after-freeze", "engine/lane_executor.cpp", "(expected & LaneControl::kFrozen) != 0", "false"),
-    Mutation("initial-value-is-appended", "engine/pending_call.cpp", "operands, operands + stride,",
-             "operands + stride, operands,"),
-    Mutation("fragment-fills-earlier-gap", "../base/fragments.cpp", "!lower.is_empty())", "lower.is_empty() && false)"),
-    Mutation("entry-reused-early", "engine/step_sequencer.hpp", "get_released_step(plan, position)", "position.step"),
-    Mutation("deferred-call-commits-at-once", "engine/commit_rule.hpp", "plan.has_confirm ? position.step",
-             "true ? position.step"),
-    Mutation("batch-commits-the-previous-step", "engine/commit_rule.hpp", ": get_released_step(plan, position)",
-             ": position.step - 1"),
-    Mutation("batches-are-prepared-out-of-order", "engine/lane_executor.cpp", "run.depth > 1 &&", "false &&"),
-    Mutation("batch-area-reused-early", "engine/value_transfer.cpp", "step <= run.get_predecessor()",
-             "step <= run.get_predecessor() + 1"),
-    Mutation("view-is-overwritten", "engine/rank_engine.cpp", "&& calls_.get_first_unentered() != nullptr", "&& false"),
-    Mutation("failed-call-writes-outputs", "engine/rank_engine.cpp", "failure_.record_returned_failure(call_count_);",
-             "pending.write_outputs();"),
-    Mutation("committed-wait-skips-barrier", "engine/rank_engine.cpp", "&& !pending.is_commit_requested)",
-             "&& !pending.is_commit_requested && !has_reached_goal())"),
-    Mutation("step-beyond-commit-index-reuses-entry", "engine/rank_engine.cpp",
-             "sequencer_.get_last_step() >= failure_.get_commit_index()", "false"),
-    Mutation("deadline-ignores-view-change-timeout", "engine/failure_tracker.cpp",
-             "settings.timeout_ns - settings.view_change_timeout_ns -", "settings.timeout_ns -"),
-    Mutation("commit-index-commits-unprepared-step", "engine/step_window.cpp", "kStepMask) >= run.step",
-             "kStepMask) + 1 >= run.step"),
-    Mutation("publish-wakes-only-if-armed", "engine/host_control.cpp", "notify_unconditionally(", "notify("),
-    Mutation("waiting-leader-is-not-reported", "engine/host_control.cpp", "lane.entered_steps[0].load() >", "0 >"),
-    Mutation("stopped-ranks-are-ignored", "view_change/proposal.cpp", "reports_.stopped_ranks", "IndexSet()"),
-    Mutation("no-retransmission", "engine/message_source.cpp", "if (sent_count == 0)", "if (true)"),
-    Mutation("rounding-operator-is-exact", "engine/plan_cache.cpp",
-             ".is_exact = signature.is_exact != 0", ".is_exact = true"),
-    Mutation("round-bound-ignored", "../plan/planner.cpp", "is_pipelined ? 0 : candidate.excess_rounds", "0"),
-    Mutation("commit-index-is-the-greatest", "view_change/report_summary.cpp",
-             "other.least_prepared > summary.least_prepared", "other.least_prepared < summary.least_prepared"),
-    Mutation("commit-index-ignores-committed-step", "view_change/proposal.cpp",
-             "std::max(least_prepared, greatest_committed)",
-             "least_prepared"),
-    Mutation("commit-index-is-not-recomputed", "engine/rank_engine.cpp", "failure_.is_catching_up()) completion",
-             "false) completion"),
-    Mutation("prepared-counts-as-confirmed", "engine/host_control.cpp", "std::max(confirmed, get_confirmed_step(",
-             "std::max(get_prepared_step(lane), get_confirmed_step("),
-    Mutation("any-half-is-a-quorum", "view_change/view_change.cpp", "tie_breaker) ? 1 : 0", "tie_breaker) ? 1 : 1"),
-    Mutation("peer-commit-is-ignored", "view_change/view_change.cpp",
-             "std::max(state.confirmed_step,", "std::max(Step{0},"),
-    Mutation("accepted-proposal-ignored", "view_change/view_change.cpp", "? *state.proposal",
-             "? compose_proposal(epoch_, summarize_report(epoch_.settings.host, freeze()))"),
-    Mutation("proposal-needs-no-votes", "view_change/view_change.cpp",
-             "state.is_accepting() && is_quorum(state.voters)",
-             "state.is_accepting()"),
-    Mutation("quorum-needs-no-coordinator", "view_change/view_change.cpp",
-             "Ballot{} && report_count_ == epoch_.settings.host_count", "Ballot{} && is_quorum(state.voters)"),
+SIMULATORS = [
+    Simulator("rankscan_simulator", CALL_MUTATIONS, (0, 1_000_000_000), 100,
+              r"violation of (?P<property>\w+):.*\nseed (?P<seed>\d+)"),
+    Simulator("membership_simulator", MEMBERSHIP_MUTATIONS, (1,), 20,
+              r"seed (?P<seed>\d+): violated: (?P<property>.*)"),
 ]
 
 
-def build_simulator(source_directory: Path, job_count: int) -> Path:
-    build_directory = source_directory / "build" / "release"
-    subprocess.run(["cmake", "--build", build_directory, "-j", str(job_count), "--target", "rankscan_simulator"],
-                   check=True, stdout=subprocess.DEVNULL)
-    return build_directory / "bin" / "rankscan_simulator"
+def get_source_path(mutation: Mutation) -> Path:
+    return (SOURCE_DIRECTORY / "protocol" / mutation.file_name).resolve()
 
 
-def find_violation(mutation: Mutation, source_directory: Path, seed_count: int, job_count: int) -> str | None:
-    """Returns the violated property and the first seed that shows it."""
-    path = source_directory / "src" / "protocol" / mutation.file_name
-    text = path.read_text()
-    if mutation.original not in text:
-        raise SystemExit(f"{mutation.name}: {mutation.file_name} no longer contains {mutation.original!r}")
-    path.write_text(text.replace(mutation.original, mutation.replacement))
-    simulator = build_simulator(source_directory, job_count)
-    path.write_text(text)
-    for offset in range(0, seed_count, SEEDS_PER_RUN):
-        for first_seed in (offset, FIRST_BATCH_SEED + offset):
-            command = [str(simulator), "--first-seed", str(first_seed), "--seeds", str(SEEDS_PER_RUN)]
-            result = subprocess.run(command, capture_output=True, text=True, check=False)
-            if match := re.match(r"violation of (\w+):.*\nseed (\d+)", result.stdout):
-                return f"{match[1]}, seed {match[2]}"
-            if "assertion" in result.stderr:
-                return f"assertion, seeds from {first_seed}"
-    return None
+def is_applicable(mutation: Mutation) -> bool:
+    path = get_source_path(mutation)
+    return path.exists() and mutation.original in path.read_text()
+
+
+class MutationChecker:
+    """Every compiler, linker and simulator runs in `executor`, which therefore limits the parallelism."""
+
+    def __init__(self, build_directory: Path, executor: ThreadPoolExecutor, seed_count: int) -> None:
+        self._build_directory = build_directory
+        self._executor = executor
+        self._seed_count = seed_count
+        self._compile_commands = {Path(entry["file"]).resolve(): shlex.split(entry["command"])
+                                  for entry in json.loads((build_directory / "compile_commands.json").read_text())}
+
+    def find_violation(self, simulator: Simulator, mutation: Mutation) -> Optional[str]:
+        """Returns the violated property and the first seed that shows it."""
+        first_seeds = [first_seed + offset for offset in range(0, self._seed_count, simulator.seeds_per_run)
+                       for first_seed in simulator.first_seeds]
+        with tempfile.TemporaryDirectory(prefix="rankscan-mutation-") as directory:
+            program = self._build_mutant(simulator, mutation, Path(directory))
+            start = 0
+            # Most mutations fail in the first run. The others get more cores the longer they last.
+            while seeds := first_seeds[start:start + 1 + start // 2]:
+                start += len(seeds)
+                violations = list(self._executor.map(lambda seed: run_seeds(simulator, program, seed), seeds))
+                for first_seed, violation in zip(seeds, violations):
+                    if violation:
+                        self._check_original(simulator, first_seed)
+                        return violation
+        return None
+
+    def _check_original(self, simulator: Simulator, first_seed: int) -> None:
+        program = self._build_directory / "bin" / simulator.target
+        if violation := self._executor.submit(run_seeds, simulator, program, first_seed).result():
+            raise RuntimeError(f"{simulator.target} fails without a mutation: {violation}")
+
+    def _build_mutant(self, simulator: Simulator, mutation: Mutation, directory: Path) -> Path:
+        path = get_source_path(mutation)
+        mutated_path = directory / path.relative_to(SOURCE_DIRECTORY)
+        mutated_path.parent.mkdir(parents=True)
+        mutated_path.write_text(path.read_text().replace(mutation.original, mutation.replacement))
+        commands = {}
+        for index, source in enumerate(self._list_dependent_sources(path)):
+            compiler, *arguments = self._compile_commands[source]
+            object_path = str(directory / f"{index}.o")
+            commands[object_path] = [compiler, f"-I{directory}", *arguments[:arguments.index("-o")], "-w", "-O1",
+                                     "-o", object_path, "-c", str(mutated_path if source == path else source)]
+        list(self._executor.map(self._run_command, commands.values()))
+        link_line = self._run_command(["ninja", "-t", "commands", "-s", f"bin/{simulator.target}"])
+        linker, *arguments = shlex.split(link_line.split("&&")[1])
+        program = directory / simulator.target
+        arguments[arguments.index("-o") + 1] = str(program)
+        # The linker takes no member from an archive if earlier objects define all its symbols.
+        self._executor.submit(self._run_command, [linker, *commands, *arguments]).result()
+        return program
+
+    def _list_dependent_sources(self, path: Path) -> list[Path]:
+        """Returns `path` itself or, for a header, the sources of its layer that include it."""
+        if path in self._compile_commands:
+            return [path]
+        header = path.relative_to(SOURCE_DIRECTORY)
+        return [source for source, command in self._compile_commands.items()
+                if source.is_relative_to(SOURCE_DIRECTORY / header.parts[0])
+                and f"/{header}\n" in self._run_command(["ninja", "-t", "deps", command[command.index("-o") + 1]])]
+
+    def _run_command(self, command: list[str]) -> str:
+        return subprocess.run(command, cwd=self._build_directory, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def run_seeds(simulator: Simulator, program: Path, first_seed: int) -> Optional[str]:
+    """Returns the first violation. A crash is none, because the checker did not find it."""
+    command = [str(program), "--first-seed", str(first_seed), "--seeds", str(simulator.seeds_per_run)]
+    result = subprocess.run(command, capture_output=True, text=True, check=False, timeout=RUN_TIMEOUT_S)
+    if match := re.search(simulator.violation_pattern, result.stdout):
+        return f"{match['property']}, seed {match['seed']}"
+    return f"assertion, seeds from {first_seed}" if "assertion" in result.stderr else None
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="the mutations to apply; default: all")
-    parser.add_argument("--seeds", type=int, default=50_000, help="the most seeds of each kind for each mutation")
-    parser.add_argument("--jobs", type=int, default=4, help="parallel compiler processes")
+    parser.add_argument("names", nargs="*", help="mutations, or the names of simulators; default: all")
+    parser.add_argument("--seeds", type=int, default=20_000, help="the most seeds of each kind for each mutation")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="parallel processes")
+    parser.add_argument("--build-directory", type=Path, default=PROJECT_DIRECTORY / "build/release")
+    parser.add_argument("--patterns-only", action="store_true", help="only check that each mutation can be applied")
     arguments = parser.parse_args()
-    if unknown_names := set(arguments.names) - {mutation.name for mutation in MUTATIONS}:
+    cases = [(simulator, mutation) for simulator in SIMULATORS for mutation in simulator.mutations
+             if not arguments.names or {simulator.target, mutation.name} & set(arguments.names)]
+    targets = {simulator.target for simulator, _ in cases}
+    if unknown_names := set(arguments.names) - targets - {mutation.name for _, mutation in cases}:
         parser.error(f"unknown mutations: {', '.join(sorted(unknown_names))}")
+    if stale_mutations := [mutation for _, mutation in cases if not is_applicable(mutation)]:
+        sys.exit("\n".join(f"{mutation.name}: {mutation.file_name} no longer contains {mutation.original!r}"
+                           for mutation in stale_mutations))
+    if arguments.patterns_only:
+        return 0
+    subprocess.run(["ninja", "-C", arguments.build_directory, "-j", str(arguments.jobs), *targets], check=True)
     missed_count = 0
-    with tempfile.TemporaryDirectory() as directory:
-        source_directory = Path(directory) / "source"
-        shutil.copytree(PROJECT_DIRECTORY, source_directory, ignore=shutil.ignore_patterns("build", ".git"))
-        subprocess.run(["cmake", "--preset", "release"], cwd=source_directory, check=True, stdout=subprocess.DEVNULL)
-        for mutation in MUTATIONS:
-            if arguments.names and mutation.name not in arguments.names:
-                continue
-            violation = find_violation(mutation, source_directory, arguments.seeds, arguments.jobs)
+    with ThreadPoolExecutor(arguments.jobs) as executor, ThreadPoolExecutor(len(cases)) as case_executor:
+        checker = MutationChecker(arguments.build_directory.resolve(), executor, arguments.seeds)
+        violations = case_executor.map(lambda case: checker.find_violation(*case), cases)
+        for (_, mutation), violation in zip(cases, violations):
             print(f"{mutation.name}: {violation or 'NOT FOUND'}", flush=True)
             missed_count += violation is None
     return 1 if missed_count else 0

@@ -1,0 +1,72 @@
+"""Deliberate defects of the production code. check_mutations.py requires that a simulator finds each."""
+
+from typing import NamedTuple
+
+
+class Mutation(NamedTuple):
+    name: str
+    file_name: str  # Relative to src/protocol.
+    original: str  # Every occurrence is replaced.
+    replacement: str
+
+
+# For rankscan_simulator.
+CALL_MUTATIONS = [
+    Mutation("prepare-after-freeze", "engine/lane_executor.cpp", "(expected & LaneControl::kFrozen) != 0", "false"),
+    Mutation("initial-value-is-appended", "engine/pending_call.cpp", "operands, operands + stride,",
+             "operands + stride, operands,"),
+    Mutation("fragment-fills-earlier-gap", "../base/fragments.cpp", "!lower.is_empty())", "lower.is_empty() && false)"),
+    Mutation("entry-reused-early", "engine/step_sequencer.hpp", "get_released_step(plan, position)", "position.step"),
+    Mutation("deferred-call-commits-at-once", "engine/commit_rule.hpp", "plan.has_confirm ? position.step",
+             "true ? position.step"),
+    Mutation("batch-commits-the-previous-step", "engine/commit_rule.hpp", ": get_released_step(plan, position)",
+             ": position.step - 1"),
+    Mutation("batches-are-prepared-out-of-order", "engine/lane_executor.cpp", "run.depth > 1 &&", "false &&"),
+    Mutation("batch-area-reused-early", "engine/value_transfer.cpp", "step <= run.get_predecessor()",
+             "step <= run.get_predecessor() + 1"),
+    Mutation("view-is-overwritten", "engine/rank_engine.cpp", "&& calls_.get_first_unentered() != nullptr", "&& false"),
+    Mutation("failed-call-writes-outputs", "engine/rank_engine.cpp", "failure_.record_returned_failure(call_count_);",
+             "pending.write_outputs();"),
+    Mutation("committed-wait-skips-barrier", "engine/rank_engine.cpp", "&& !pending.is_commit_requested)",
+             "&& !pending.is_commit_requested && !has_reached_goal())"),
+    Mutation("step-beyond-commit-index-reuses-entry", "engine/rank_engine.cpp",
+             "sequencer_.get_last_step() >= failure_.get_commit_index()", "false"),
+    Mutation("deadline-ignores-view-change-timeout", "engine/failure_tracker.cpp",
+             "settings.timeout_ns - settings.view_change_timeout_ns -", "settings.timeout_ns -"),
+    Mutation("commit-index-commits-unprepared-step", "engine/step_window.cpp", "kStepMask) >= run.step",
+             "kStepMask) + 1 >= run.step"),
+    Mutation("publish-wakes-only-if-armed", "engine/host_control.cpp", "notify_unconditionally(", "notify("),
+    Mutation("waiting-leader-is-not-reported", "engine/host_control.cpp", "lane.entered_steps[0].load() >", "0 >"),
+    Mutation("stopped-ranks-are-ignored", "view_change/proposal.cpp", "reports_.stopped_ranks", "IndexSet()"),
+    Mutation("no-retransmission", "engine/message_source.cpp", "if (sent_count == 0)", "if (true)"),
+    Mutation("rounding-operator-is-exact", "engine/plan_cache.cpp",
+             ".is_exact = signature.is_exact != 0", ".is_exact = true"),
+    Mutation("round-bound-ignored", "../plan/planner.cpp", "is_pipelined ? 0 : candidate.excess_rounds", "0"),
+    Mutation("commit-index-is-the-greatest", "view_change/report_summary.cpp",
+             "other.least_prepared > summary.least_prepared", "other.least_prepared < summary.least_prepared"),
+    Mutation("commit-index-ignores-committed-step", "view_change/proposal.cpp",
+             "std::max(least_prepared, greatest_committed)",
+             "least_prepared"),
+    Mutation("commit-index-is-not-recomputed", "engine/rank_engine.cpp", "failure_.is_catching_up()) completion",
+             "false) completion"),
+    Mutation("prepared-counts-as-confirmed", "engine/host_control.cpp", "std::max(confirmed, get_confirmed_step(",
+             "std::max(get_prepared_step(lane), get_confirmed_step("),
+    Mutation("any-half-is-a-quorum", "view_change/view_change.cpp", "tie_breaker) ? 1 : 0", "tie_breaker) ? 1 : 1"),
+    Mutation("peer-commit-is-ignored", "view_change/view_change.cpp",
+             "std::max(state.confirmed_step,", "std::max(Step{0},"),
+    Mutation("accepted-proposal-ignored", "view_change/view_change.cpp", "? *state.proposal",
+             "? compose_proposal(epoch_, summarize_report(epoch_.settings.host, freeze()))"),
+    Mutation("proposal-needs-no-votes", "view_change/view_change.cpp",
+             "state.is_accepting() && is_quorum(state.voters)",
+             "state.is_accepting()"),
+    Mutation("quorum-needs-no-coordinator", "view_change/view_change.cpp",
+             "Ballot{} && report_count_ == epoch_.settings.host_count", "Ballot{} && is_quorum(state.voters)"),
+]
+
+# For membership_simulator.
+MEMBERSHIP_MUTATIONS = [
+    Mutation("any-half-chooses-a-membership", "membership/formation_coordinator.cpp", "tie_breaker]) ? 1 : 0",
+             "tie_breaker]) ? 1 : 1"),
+    Mutation("restarted-agent-is-a-member", "membership/membership.cpp",
+             "hosts[*host].incarnation == peer.incarnation", "true"),
+]
