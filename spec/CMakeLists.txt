@@ -8,6 +8,7 @@ function(add_model_test model)
 endfunction()
 
 add_model_test(view_change HOSTS=3 STEPS=2 DELAYED=0)
+add_model_test(view_change HOSTS=3 ROUNDS=2 DELAYED=0)
 add_model_test(view_change HOSTS=3 GROUP=6)
 add_model_test(view_change HOSTS=2 ROUNDS=2 STEPS=2)
 add_model_test(view_change HOSTS=2 MUTATION_ANY_HALF_IS_A_QUORUM)
@@ -31,13 +32,19 @@ endforeach()
 
 add_model_test(membership)
 add_model_test(membership HOSTS=2 BALLOTS=3)
-foreach(mutation ANY_HALF_IS_A_QUORUM ALL_VOTERS_RESTART)
-  add_model_test(membership HOSTS=2 MUTATION_${mutation})
-endforeach()
-foreach(mutation RESTARTED_AGENT_COUNTS_AS_A_MEMBER ACCEPT_BELOW_PROMISE IGNORE_ACCEPTED_PROPOSAL
-                 RUN_THE_EPOCH_OF_A_PREDECESSOR)
+add_model_test(membership HOSTS=2 MUTATION_ANY_HALF_IS_A_QUORUM)
+foreach(mutation LEARNER_VOTES OLD_COPY_VOTES PROMISE_IS_NOT_STORED PROPOSAL_IS_NOT_STORED ACCEPT_BELOW_PROMISE
+                 IGNORE_ACCEPTED_PROPOSAL OUTCOME_NEEDS_NO_VOTES RUN_THE_EPOCH_OF_A_PREDECESSOR)
   add_model_test(membership MUTATION_${mutation})
 endforeach()
 foreach(mutation VOTE_BEFORE_CATCHING_UP MAJORITY_OF_THE_FIRST_MEMBERSHIP_SUFFICES)
   add_model_test(membership BALLOTS=3 RESTARTS=0 MUTATION_${mutation})
+endforeach()
+
+# The start of a new job.
+add_model_test(membership BALLOTS=1 JOINS=2)
+add_model_test(membership HOSTS=2 JOINS=2)
+foreach(mutation RETIRED_HOST_VOTES RETIRED_HOST_RUNS_THE_EPOCH IDLE_HOSTS_END_A_JOB NEW_JOB_IGNORES_PROPOSAL
+                 NEW_JOB_WITHOUT_STATE)
+  add_model_test(membership BALLOTS=1 RESTARTS=0 JOINS=2 MUTATION_${mutation})
 endforeach()

@@ -1,14 +1,17 @@
-/* The sequence of memberships (src/protocol/membership): the agents of each membership choose the next one by
- * single-decree Paxos. The next one may drop hosts, add spares, and list restarted agents.
+/* The life of a job (src/protocol/membership). The voters of each membership choose one value by single-decree Paxos:
+ * the next membership, or the job's outcome. Restarted hosts may retire from the job, and then start a new one.
  *
  * Each message is one atomic step of its receiver, at any later time or never. That covers loss, delay and every
- * partition. A coordinator may propose any membership, which covers every outcome of the timers.
+ * partition, and a host that does not vote because it cannot store its state. A coordinator may propose any value,
+ * which covers every timer and placement policy. Machines without state may stand in for any hosts in the new job.
  *
- * Checked: each generation has one membership, so two sets of hosts never both continue; and an agent runs the epoch
- * only of a membership that was chosen with its incarnation.
+ * Checked:
+ * - Each generation has one value, so the job has one sequence of memberships and at most one outcome.
+ * - An agent runs only an epoch that was chosen with its own incarnation.
+ * - Once a new job has started, the old one cannot complete a call.
  *
- * A quorum that has every host may count restarted agents. That is safe while one agent remembers each chosen value,
- * so an agent restarts only if that stays true. MUTATION_ALL_VOTERS_RESTART shows that this assumption is needed.
+ * MUTATION_OLD_COPY_VOTES and MUTATION_NEW_JOB_WITHOUT_STATE show the protocol's two limits: a rollback of the state
+ * that the host cannot detect, and a new job of which no host remembers the old one.
  */
 #ifndef HOSTS
 #define HOSTS 3
@@ -17,7 +20,10 @@
 #define BALLOTS 2 /* In all generations together. */
 #endif
 #ifndef RESTARTS
-#define RESTARTS 1
+#define RESTARTS 1 /* With the stored state, an old copy of it, or none. */
+#endif
+#ifndef JOINS
+#define JOINS 0 /* Reports of restarted hosts to the rendezvous of a new job. */
 #endif
 
 #define BIT(host) (1 << (host))
@@ -26,48 +32,59 @@
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
 #define FIRST(set) ((set) & -(set))
 
-/* A membership is named by the ballot that created it. Membership 0 is the first. */
-byte hosts[BALLOTS + 1];
-byte members[BALLOTS + 1]; /* The listed hosts whose current agent is the listed incarnation. */
+/* A value is named by the ballot that created it. Value 0 is the first membership. An outcome has no voters. */
 byte generation[BALLOTS + 1];
-byte chosen[BALLOTS + 1]; /* By generation. */
+byte voters[BALLOTS + 1];
+byte rank_hosts[BALLOTS + 1];
+byte tie_breaker[BALLOTS + 1];
+byte listed_states[BALLOTS + 1]; /* The hosts whose stored incarnations include the listed one. */
+byte listed_agents[BALLOTS + 1]; /* The hosts whose running agent is the listed incarnation. */
+byte chosen[BALLOTS + 1];        /* By generation. */
+byte last_chosen;
 
-/* Agents. A restarted one fetches any chosen membership, which may be an old one. */
+/* DurableState. */
 byte known[HOSTS];
 byte promised[HOSTS];
 byte accepted[HOSTS];
+byte retired_count[HOSTS]; /* The host has retired from this many generations. */
 byte restart_count;
 
 /* Ballots. */
 byte ballot_count;
 byte base[BALLOTS + 1];
 byte proposal[BALLOTS + 1];
-byte voters[BALLOTS + 1]; /* In the current phase. */
-byte member_voters[BALLOTS + 1];
-byte restarted_voters[BALLOTS + 1];
+byte votes[BALLOTS + 1];       /* In the current phase. */
 byte coordinator[BALLOTS + 1]; /* Its host plus 1, or 0 once it has ended. */
 byte greatest_accepted[BALLOTS + 1];
 
-#ifdef MUTATION_MAJORITY_OF_THE_FIRST_MEMBERSHIP_SUFFICES
-#define IS_OTHER_QUORUM(b) (2 * COUNT(voters[b]) > HOSTS && restart_count == 0)
-#define MAY_VOTE(b, h) true
-#else
-#define IS_OTHER_QUORUM(b) false
-#define MAY_VOTE(b, h) HAS(hosts[base[b]], h)
-#endif
+/* The rendezvous of the new job. A host may return to the old job after its report. */
+byte join_count;
+byte reported_membership;
+byte reported_ballot;
+byte retired_voters[BALLOTS + 1];
+bool has_new_job;
 
 #ifdef MUTATION_ANY_HALF_IS_A_QUORUM
-#define TIE_BREAK(b) 1
+#define IS_QUORUM(set, m) (2 * COUNT(set) >= COUNT(voters[m]))
+#elif defined(MUTATION_MAJORITY_OF_THE_FIRST_MEMBERSHIP_SUFFICES)
+#define IS_QUORUM(set, m) (2 * COUNT((set) & voters[m]) > COUNT(voters[m]) || 2 * COUNT(set) > HOSTS)
 #else
-#define TIE_BREAK(b) ((member_voters[b] & FIRST(hosts[base[b]])) != 0)
+#define IS_QUORUM(set, m) (2 * COUNT(set) + (((set) & tie_breaker[m]) != 0) > COUNT(voters[m]))
 #endif
-#define HAS_QUORUM(b) \
-  (2 * COUNT(member_voters[b]) + TIE_BREAK(b) > COUNT(hosts[base[b]]) || voters[b] == hosts[base[b]] || IS_OTHER_QUORUM(b))
 
-#ifdef MUTATION_RESTARTED_AGENT_COUNTS_AS_A_MEMBER
-#define IS_MEMBER(m, h) HAS(hosts[m], h)
+#ifdef MUTATION_LEARNER_VOTES
+#define IS_LISTED_VOTER(m, h) HAS(voters[m], h)
+#elif defined(MUTATION_MAJORITY_OF_THE_FIRST_MEMBERSHIP_SUFFICES)
+#define IS_LISTED_VOTER(m, h) true
 #else
-#define IS_MEMBER(m, h) HAS(members[m], h)
+#define IS_LISTED_VOTER(m, h) HAS(voters[m] & listed_states[m], h)
+#endif
+
+#define HAS_RETIRED(m, h) (retired_count[h] > generation[m])
+#ifdef MUTATION_RETIRED_HOST_VOTES
+#define IS_VOTER(m, h) IS_LISTED_VOTER(m, h)
+#else
+#define IS_VOTER(m, h) (IS_LISTED_VOTER(m, h) && !HAS_RETIRED(m, h))
 #endif
 
 #ifdef MUTATION_VOTE_BEFORE_CATCHING_UP
@@ -89,112 +106,179 @@ byte greatest_accepted[BALLOTS + 1];
 #endif
 
 #ifdef MUTATION_RUN_THE_EPOCH_OF_A_PREDECESSOR
-#define RUNS_EPOCH(m, h) HAS(hosts[m], h)
+#define IS_MEMBER(m, h) HAS(rank_hosts[m] & listed_states[m], h)
 #else
-#define RUNS_EPOCH(m, h) HAS(members[m], h)
+#define IS_MEMBER(m, h) HAS(rank_hosts[m] & listed_agents[m], h)
 #endif
 
-/* For the check only: the agents that restarted after a membership was created, and so have none of its state. */
-byte younger_agents[BALLOTS + 1];
+#ifdef MUTATION_RETIRED_HOST_RUNS_THE_EPOCH
+#define RUNS_EPOCH(m, h) IS_MEMBER(m, h)
+#else
+#define RUNS_EPOCH(m, h) (IS_MEMBER(m, h) && !HAS_RETIRED(m, h))
+#endif
 
-/* An agent stops coordinating when it promises a greater ballot, adopts a membership or dies. */
+#ifdef MUTATION_IDLE_HOSTS_END_A_JOB
+#define IS_FENCED(m) IS_QUORUM(retired_voters[m], m)
+#else
+#define IS_FENCED(m) (IS_QUORUM(retired_voters[m], m) && (retired_voters[m] & rank_hosts[m]) != 0)
+#endif
+
+#ifdef MUTATION_NEW_JOB_IGNORES_PROPOSAL
+#define IS_PROPOSAL_FENCED true
+#else
+#define IS_PROPOSAL_FENCED \
+  (reported_ballot == 0 || voters[proposal[reported_ballot]] == 0 || IS_FENCED(proposal[reported_ballot]))
+#endif
+
+#ifdef MUTATION_NEW_JOB_WITHOUT_STATE
+#define MAY_START_NEW_JOB (join_count == 0)
+#else
+#define MAY_START_NEW_JOB (IS_FENCED(reported_membership) && IS_PROPOSAL_FENCED)
+#endif
+
+/* An agent stops coordinating when it promises a greater ballot, learns a value or dies. */
 inline end_ballots_below(limit) {
-  for (i : 1 .. limit - 1) { coordinator[i] = (coordinator[i] == h + 1 -> 0 : coordinator[i]) }
+  for (i : 1 .. limit - 1) {
+    if
+    :: coordinator[i] == h + 1 -> coordinator[i] = 0; votes[i] = 0; greatest_accepted[i] = 0
+    :: else
+    fi
+  }
 }
 
-inline adopt_membership() {
-  if
-  :: known[h] != chosen[b] -> known[h] = chosen[b];
-     promised[h] = 0; accepted[h] = 0; end_ballots_below(BALLOTS + 1)
-  :: else
-  fi;
-  assert(!(RUNS_EPOCH(known[h], h) && HAS(younger_agents[known[h]], h)))
+inline learn_value(value) {
+  known[h] = value; promised[h] = 0; accepted[h] = 0;
+  end_ballots_below(BALLOTS + 1)
+}
+
+inline choose_value(value) {
+  assert(chosen[generation[value]] == 0 || chosen[generation[value]] == value);
+  chosen[generation[value]] = value;
+  last_chosen = (generation[value] > generation[last_chosen] -> value : last_chosen)
 }
 
 inline answer_poll() {
   end_ballots_below(b);
   promised[h] = (promised[h] > b -> promised[h] : b);
-  voters[b] = voters[b] | BIT(h);
-  member_voters[b] = member_voters[b] | (IS_MEMBER(base[b], h) -> BIT(h) : 0);
+  votes[b] = votes[b] | (IS_VOTER(base[b], h) -> BIT(h) : 0);
   if
   :: proposal[b] != 0 -> accepted[h] = b
   :: else -> greatest_accepted[b] = (accepted[h] > greatest_accepted[b] -> accepted[h] : greatest_accepted[b])
   fi;
   if
-  :: proposal[b] != 0 && HAS_QUORUM(b) ->
-     assert(chosen[generation[proposal[b]]] == 0 || chosen[generation[proposal[b]]] == proposal[b]);
-     chosen[generation[proposal[b]]] = proposal[b]
+  :: proposal[b] != 0 && IS_QUORUM(votes[b], base[b]) -> choose_value(proposal[b])
   :: else
   fi
 }
 
-inline propose_membership() {
+inline count_retirement(value, host) {
+  retired_voters[value] =
+      retired_voters[value] | (IS_LISTED_VOTER(value, host) && HAS_RETIRED(value, host) -> BIT(host) : 0)
+}
+
+/* The tie-breaker keeps its role while it has ranks. The role then passes to the first host that keeps its ranks. */
+inline create_membership() {
+  select (i : 1 .. ALL_HOSTS);
+  rank_hosts[b] = i | ((i & rank_hosts[base[b]]) == 0 -> BIT(h) : 0);
+  select (i : 0 .. ALL_HOSTS);
+  voters[b] = rank_hosts[b] | i;
+  listed_states[b] = voters[b];
+  listed_agents[b] = rank_hosts[b];
+  for (i : 0 .. HOSTS - 1) { count_retirement(b, i) }
+  i = rank_hosts[b] & rank_hosts[base[b]];
+  tie_breaker[b] = ((i & tie_breaker[base[b]]) != 0 -> tie_breaker[base[b]] : FIRST(i))
+}
+
+inline propose_value() {
   if
   :: MUST_REPEAT(b) -> proposal[b] = proposal[greatest_accepted[b]]
   :: else ->
-     /* The hosts of a membership matter only if a ballot remains for its successor. */
+     proposal[b] = b; generation[b] = generation[base[b]] + 1;
      if
-     :: ballot_count < BALLOTS -> select (i : 1 .. ALL_HOSTS)
-     :: else -> i = ALL_HOSTS
-     fi;
-     proposal[b] = b; hosts[b] = i; members[b] = i; generation[b] = generation[base[b]] + 1
-  fi;
-  voters[b] = 0; member_voters[b] = 0; greatest_accepted[b] = 0
-}
-
-/* Sets `is_remembered` unless agent h is the last that has accepted some proposal. */
-inline check_memory() {
-  is_remembered = true;
-#ifndef MUTATION_ALL_VOTERS_RESTART
-  for (i : 1 .. BALLOTS) {
-    if
-    :: proposal[i] != 0 && HAS(voters[i], h) && (voters[i] & ~restarted_voters[i] & ~BIT(h)) == 0 -> is_remembered = false
-    :: else
-    fi
-  }
+     :: ballot_count < BALLOTS || JOINS > 0 -> create_membership() /* Otherwise its hosts do not matter. */
+     :: skip /* An outcome. */
+#ifdef MUTATION_OUTCOME_NEEDS_NO_VOTES
+        ; choose_value(b)
 #endif
+     fi
+  fi;
+  votes[b] = 0; greatest_accepted[b] = 0
 }
 
 inline restart_agent() {
-  restart_count++;
-  for (i : 0 .. ballot_count) {
-    if
-    :: i == 0 || proposal[i] == i -> members[i] = members[i] & ~BIT(h); younger_agents[i] = younger_agents[i] | BIT(h)
-    :: else
-    fi;
-    restarted_voters[i] = restarted_voters[i] | (proposal[i] != 0 -> (voters[i] & BIT(h)) : 0)
-  }
-  promised[h] = 0; accepted[h] = 0; end_ballots_below(BALLOTS + 1);
+  for (i : 0 .. BALLOTS) { listed_agents[i] = listed_agents[i] & ~BIT(h) }
+  end_ballots_below(BALLOTS + 1);
+#ifdef MUTATION_PROMISE_IS_NOT_STORED
+  promised[h] = accepted[h];
+#elif defined(MUTATION_PROPOSAL_IS_NOT_STORED)
+  accepted[h] = 0;
+#endif
+  assert(!RUNS_EPOCH(known[h], h))
+}
+
+/* An empty state, or a copy of any earlier one. The host detects the copy, and revokes its votes. */
+inline roll_back_state() {
+  select (i : 0 .. generation[known[h]]);
+  learn_value(chosen[i]);
+#ifndef MUTATION_OLD_COPY_VOTES
+  for (i : 0 .. BALLOTS) { listed_states[i] = listed_states[i] & ~BIT(h) }
+#endif
+  retired_count[h] = 0
+}
+
+/* The host retires from its membership and, if b is 2, from that membership's successor. */
+inline report_to_rendezvous() {
+  join_count++;
+  b = generation[known[h]] + b;
+  retired_count[h] = (b > retired_count[h] -> b : retired_count[h]);
+  for (i : 0 .. BALLOTS) { count_retirement(i, h) }
   if
-  :: b = 0
-  :: chosen[b] != 0
-  fi;
-  adopt_membership()
+  :: generation[known[h]] > generation[reported_membership] -> reported_membership = known[h]; reported_ballot = accepted[h]
+  :: known[h] == reported_membership && accepted[h] > reported_ballot -> reported_ballot = accepted[h]
+  :: else
+  fi
+}
+
+/* A call needs every host with ranks. A host with ranks has left each earlier epoch, or its successor shares it. */
+inline check_old_job() {
+  b = 0;
+  for (i : 0 .. HOSTS - 1) { b = b | (RUNS_EPOCH(last_chosen, i) -> BIT(i) : 0) }
+  has_new_job = has_new_job || MAY_START_NEW_JOB;
+  assert(!(has_new_job && b != 0 && b == rank_hosts[last_chosen]))
 }
 
 active proctype job() {
   byte b, h, i;
-  bool is_remembered;
-  hosts[0] = ALL_HOSTS; members[0] = ALL_HOSTS;
+  voters[0] = ALL_HOSTS; rank_hosts[0] = ALL_HOSTS; tie_breaker[0] = BIT(0);
+  listed_states[0] = ALL_HOSTS; listed_agents[0] = ALL_HOSTS;
   do
   :: atomic {
        select (h : 0 .. HOSTS - 1);
        select (b : 1 .. BALLOTS);
        if
-       :: b == ballot_count + 1 && HAS(hosts[known[h]], h) ->
+       :: b == ballot_count + 1 && HAS(rank_hosts[known[h]], h) ->
           ballot_count = b; base[b] = known[h]; coordinator[b] = h + 1; answer_poll()
-       :: coordinator[b] != 0 && IS_CURRENT(b, h) && MAY_VOTE(b, h) && MAY_ANSWER(b, h) -> answer_poll()
-       :: coordinator[b] == h + 1 && proposal[b] == 0 && HAS_QUORUM(b) -> propose_membership()
-       :: chosen[b] != 0 && b > generation[known[h]] -> adopt_membership()
-       :: restart_count < RESTARTS ->
-          check_memory();
+       :: coordinator[b] != 0 && IS_CURRENT(b, h) && MAY_ANSWER(b, h) -> answer_poll()
+       :: coordinator[b] == h + 1 && proposal[b] == 0 && IS_QUORUM(votes[b], base[b]) -> propose_value()
+       :: chosen[b] != 0 && b > generation[known[h]] -> learn_value(chosen[b])
+       :: b == 1 && restart_count < RESTARTS ->
+          restart_count++;
+          restart_agent();
           if
-          :: is_remembered -> restart_agent()
-          :: else
+          :: roll_back_state()
+          :: skip
           fi
-       :: skip
+       :: b == 1 && join_count < JOINS && voters[known[h]] != 0 ->
+          if
+          :: retired_count[h] == 0 -> restart_agent()
+          :: else
+          fi;
+          select (b : 1 .. 2);
+          report_to_rendezvous()
+       :: else
        fi;
-       b = 0; h = 0; i = 0; is_remembered = false
+       check_old_job();
+       b = 0; h = 0; i = 0
      }
   od
 }
