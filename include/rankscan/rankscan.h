@@ -130,11 +130,31 @@ RANKSCAN_EXPORT rankscan_code rankscan_split(rankscan_communicator* communicator
 RANKSCAN_EXPORT int rankscan_get_rank(const rankscan_communicator* communicator);
 RANKSCAN_EXPORT int rankscan_get_size(const rankscan_communicator* communicator);
 RANKSCAN_EXPORT uint64_t rankscan_get_recovery_count(const rankscan_communicator* communicator);
+/* The index of this rank's host, and the number of hosts. A recovery can change both. */
+RANKSCAN_EXPORT int rankscan_get_host_index(const rankscan_communicator* communicator);
+RANKSCAN_EXPORT int rankscan_get_host_count(const rankscan_communicator* communicator);
 RANKSCAN_EXPORT rankscan_code rankscan_get_statistics(const rankscan_communicator* communicator,
                                                       rankscan_statistics* statistics);
 /* For `rankscan status` and --metrics. Call it on every rank; it does not communicate. The step loop calls it. */
 RANKSCAN_EXPORT rankscan_code rankscan_report_progress(rankscan_communicator* communicator,
                                                        uint64_t completed_step_count, uint64_t step_count);
+/* Replaces this rank's next call, which then fails on all ranks with `message`. The code is RANKSCAN_RESOURCE_EXHAUSTED
+ * if `code` is, else RANKSCAN_INVALID_ARGUMENT. Returns the agreed failure, which is another one if that came first. */
+RANKSCAN_EXPORT rankscan_code rankscan_fail_call(rankscan_communicator* communicator, rankscan_code code,
+                                                 const char* message);
+
+enum {
+  RANKSCAN_JOB_REQUEST_NONE = 0,
+  RANKSCAN_JOB_REQUEST_DRAIN = 1, /* A host is leaving. Save the state, and call rankscan_recover on all ranks. */
+  RANKSCAN_JOB_REQUEST_STOP = 2   /* The job is stopping. Save the state, and exit. */
+};
+
+/* Returns the launchers' request. It does not communicate, so ranks see a request at different times and must agree on
+ * it. The step loop calls it. */
+RANKSCAN_EXPORT int rankscan_poll_job_request(rankscan_communicator* communicator);
+/* States that the work of all ranks is complete and saved, so the launchers exit with status 0 even after a later
+ * fault. One rank's call suffices. Call it after the last collective call: no recovery can follow. */
+RANKSCAN_EXPORT rankscan_code rankscan_declare_job_complete(rankscan_communicator* communicator);
 
 /* Blocking collectives. An output may be the input buffer itself, and is written only on success. */
 

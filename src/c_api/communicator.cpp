@@ -8,6 +8,9 @@
 namespace rankscan::c_api {
 namespace {
 
+static_assert(RANKSCAN_JOB_REQUEST_DRAIN == static_cast<int>(JobRequest::kDrain));
+static_assert(RANKSCAN_JOB_REQUEST_STOP == static_cast<int>(JobRequest::kStop));
+
 std::optional<Agreement> convert_agreement(std::int32_t agreement) {
   switch (agreement) {
     case 0:
@@ -75,6 +78,35 @@ int rankscan_get_size(const rankscan_communicator* communicator) { return commun
 
 uint64_t rankscan_get_recovery_count(const rankscan_communicator* communicator) {
   return is_inherited(communicator) ? 0 : communicator->communicator.get_recovery_count();
+}
+
+int rankscan_get_host_index(const rankscan_communicator* communicator) {
+  return is_inherited(communicator) ? 0 : communicator->communicator.get_host_index();
+}
+
+int rankscan_get_host_count(const rankscan_communicator* communicator) {
+  return is_inherited(communicator) ? 0 : communicator->communicator.get_host_count();
+}
+
+rankscan_code rankscan_fail_call(rankscan_communicator* communicator, rankscan_code code, const char* message) {
+  return invoke_guarded([&] {
+    const Status cause(
+        code == RANKSCAN_RESOURCE_EXHAUSTED ? StatusCode::kResourceExhausted : StatusCode::kInvalidArgument,
+        message == nullptr ? "message is NULL" : message);
+    return dereference_handle(communicator, "communicator").communicator.fail_call(cause);
+  });
+}
+
+int rankscan_poll_job_request(rankscan_communicator* communicator) {
+  return static_cast<int>(is_inherited(communicator) ? JobRequest::kNone
+                                                     : communicator->communicator.poll_job_request());
+}
+
+rankscan_code rankscan_declare_job_complete(rankscan_communicator* communicator) {
+  return invoke_guarded([&] {
+    dereference_handle(communicator, "communicator").communicator.declare_job_complete();
+    return Status();
+  });
 }
 
 rankscan_code rankscan_report_progress(rankscan_communicator* communicator, uint64_t completed_step_count,

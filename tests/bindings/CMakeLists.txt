@@ -11,7 +11,7 @@ add_binding_test(c_api.step_loop COMMAND $<TARGET_FILE:rankscan_cli> run -n 5 --
                  --max-restarts 1 -- $<TARGET_FILE:c_step_loop_test>)
 foreach(host_count IN ITEMS 1 3)
   add_binding_test(c_api.hosts_${host_count} COMMAND $<TARGET_FILE:rankscan_cli> run -n 5 --timeout 30s
-                   --virtual-nodes ${host_count} -- $<TARGET_FILE:c_api_test>)
+                   --virtual-nodes ${host_count} -- $<TARGET_FILE:c_api_test> ${host_count})
 endforeach()
 add_binding_test(c_api.exported_symbols COMMAND ${CMAKE_COMMAND} -DNM=${CMAKE_NM} -DLIBRARY=$<TARGET_FILE:rankscan>
                  -DINCLUDE_DIRECTORY=${PROJECT_SOURCE_DIR}/include/rankscan

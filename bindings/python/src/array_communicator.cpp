@@ -146,8 +146,8 @@ void ArrayCommunicator::end_group() {
   });
 }
 
-void ArrayCommunicator::fail_call(const std::string& message) {
-  const Status cause(StatusCode::kInvalidArgument, message);
+void ArrayCommunicator::fail_call(const std::string& message, bool is_resource_exhausted) {
+  const Status cause(is_resource_exhausted ? StatusCode::kResourceExhausted : StatusCode::kInvalidArgument, message);
   run_exclusively([&](Communicator& communicator) { return communicator.fail_call(cause); });
   throw Error(cause);
 }

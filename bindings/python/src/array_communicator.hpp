@@ -46,8 +46,8 @@ class ArrayCommunicator : public std::enable_shared_from_this<ArrayCommunicator>
   py::object wait_provisional(StartedCall& call);
   void begin_group() { get_communicator().begin_group(); }
   void end_group();
-  // Fails the next call of all ranks with an invalid argument, and throws the agreed failure.
-  [[noreturn]] void fail_call(const std::string& message);
+  // Fails the next call of all ranks, and throws the agreed failure.
+  [[noreturn]] void fail_call(const std::string& message, bool is_resource_exhausted = false);
   StepLoopSummary run_loop(const OperatorView& operation, StepProgram& program, std::span<std::byte> carry,
                            const StepLoopOptions& options);
   // Inside run_loop: lets `callback` make collective calls. If one of them has a transient failure, throws that as an

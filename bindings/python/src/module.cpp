@@ -114,6 +114,22 @@ void define_collectives(CommunicatorClass& type) {
   define_collective(type, "barrier", "Wait for all ranks.", &describe_barrier);
 }
 
+py::object poll_job_request(ArrayCommunicator& self) {
+  const JobRequest request = self.get_communicator().poll_job_request();
+  if (request == JobRequest::kNone) return py::none();
+  return py::str(request == JobRequest::kDrain ? "drain" : "stop");
+}
+
+void define_job_methods(CommunicatorClass& type) {
+  type.def("get_host_index", [](ArrayCommunicator& self) { return self.get_communicator().get_host_index(); })
+      .def("get_host_count", [](ArrayCommunicator& self) { return self.get_communicator().get_host_count(); })
+      .def("poll_job_request", &poll_job_request,
+           "Return the launchers' request: 'drain', 'stop' or None. Does not communicate.")
+      .def(
+          "declare_job_complete", [](ArrayCommunicator& self) { self.get_communicator().declare_job_complete(); },
+          "State that the work of all ranks is complete and saved, so that no later fault fails the job.");
+}
+
 void define_communicator(py::module_& module) {
   py::class_<ArrayRequest>(module, "Request", "A call in flight. Its arrays belong to it until it completes.")
       .def(
@@ -149,6 +165,9 @@ void define_communicator(py::module_& module) {
       .def(
           "group_calls", [](const CommunicatorPointer& self) { return CallGroup{self}; },
           "Return a context manager that calls begin_group and end_group.")
+      .def("fail_call", &ArrayCommunicator::fail_call, CallGuard(), "message"_a, py::kw_only(),
+           "is_resource_exhausted"_a = false,
+           "Fail the next call of all other ranks with message, and raise the agreed failure.")
       .def("recover", &ArrayCommunicator::recover, CallGuard(),
            "Wait until all ranks are present again after a failure.")
       .def("split", &ArrayCommunicator::split, CallGuard(), "color"_a, "key"_a = 0,
@@ -158,6 +177,7 @@ void define_communicator(py::module_& module) {
       .def(
           "__exit__", [](ArrayCommunicator& self, const py::args&) { self.close(); }, CallGuard());
   define_collectives(type);
+  define_job_methods(type);
 
   module.def("connect", &connect_job, CallGuard(), py::kw_only(), "timeout"_a = py::none(), "agreement"_a = py::none(),
              "Join the job that the launcher's environment describes, or a job of one rank.");

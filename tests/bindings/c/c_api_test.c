@@ -1,4 +1,5 @@
-/* One rank of the C API's test. It is compiled as C99, linked to the shared library, and run with at least 3 ranks. */
+/* One rank of the C API's test. It is compiled as C99, linked to the shared library, and run with at least 3 ranks.
+ * Its argument is the number of hosts. */
 #define _POSIX_C_SOURCE 200809L
 #include <rankscan/rankscan.h>
 #include <string.h>
@@ -157,6 +158,22 @@ static void test_null_result_pointer_fails_the_call_on_all_ranks(void) {
   CHECK(rankscan_recover(world) == RANKSCAN_OK);
 }
 
+static void test_fail_call_reaches_all_ranks(void) {
+  check_failure(
+      rank == 1 ? rankscan_fail_call(world, RANKSCAN_RESOURCE_EXHAUSTED, "disk is full") : rankscan_barrier(world),
+      RANKSCAN_RESOURCE_EXHAUSTED, "disk is full");
+  CHECK(rankscan_recover(world) == RANKSCAN_OK);
+  check_failure(rank == 1 ? rankscan_fail_call(world, RANKSCAN_OK, NULL) : rankscan_barrier(world),
+                RANKSCAN_INVALID_ARGUMENT, "message is NULL");
+  CHECK(rankscan_recover(world) == RANKSCAN_OK);
+}
+
+static void test_host_indices_ascend_with_the_ranks(int host_count) {
+  CHECK(rankscan_get_host_count(world) == host_count);
+  CHECK(rank != 0 || rankscan_get_host_index(world) == 0);
+  CHECK(rank != size - 1 || rankscan_get_host_index(world) == host_count - 1);
+}
+
 static void test_forked_child_cannot_use_but_may_destroy_inherited_handles(void) {
   const rankscan_call barrier = {.struct_size = sizeof(barrier), .collective = RANKSCAN_BARRIER};
   rankscan_request* request = NULL;
@@ -175,7 +192,8 @@ static void test_forked_child_cannot_use_but_may_destroy_inherited_handles(void)
   rankscan_destroy_request(request);
 }
 
-int main(void) {
+int main(int argument_count, char** arguments) {
+  CHECK(argument_count == 2);
   static char error_message[] = "scale is zero";
   CHECK(rankscan_connect(NULL, &world) == RANKSCAN_OK);
   CHECK(rankscan_create_operator("compose", apply_compose, error_message, &kIdentity, sizeof(DigitMap),
@@ -191,12 +209,16 @@ int main(void) {
   test_grouped_calls_are_sent_as_one();
   test_affine_map_has_the_library_layout();
   test_split_orders_by_key();
+  test_host_indices_ascend_with_the_ranks((int)strtol(arguments[1], NULL, 10));
   test_failures_reach_all_ranks_and_leave_the_output();
   test_null_result_pointer_fails_the_call_on_all_ranks();
+  test_fail_call_reaches_all_ranks();
   test_forked_child_cannot_use_but_may_destroy_inherited_handles();
   test_collectives_equal_the_sequential_fold(1);
   test_invalid_local_arguments_are_refused();
 
+  CHECK(rankscan_poll_job_request(world) == RANKSCAN_JOB_REQUEST_NONE);
+  CHECK(rankscan_declare_job_complete(NULL) == RANKSCAN_INVALID_ARGUMENT);
   rankscan_destroy_operator(compose);
   rankscan_close(world);
   return EXIT_SUCCESS;

@@ -235,6 +235,22 @@ def check_interrupt(world):
         world.barrier()
 
 
+def check_host_of_each_rank(world):
+    assert (world.get_host_index(), world.get_host_count()) == (min(world.rank, 1), 2)
+    assert world.poll_job_request() is None
+
+
+def check_fail_call(world):
+    for error_class in (rankscan.InvalidArgumentError, rankscan.ResourceExhaustedError):
+        with pytest.raises(error_class, match="no input") as raised:
+            if world.rank == 1:
+                world.fail_call("no input", is_resource_exhausted=error_class is rankscan.ResourceExhaustedError)
+            else:
+                world.barrier()
+        assert raised.value.failed_ranks == (1,)
+        world.recover()
+
+
 def check_restart(world):
     if world.get_recovery_count() == 0:
         if world.rank == 1:

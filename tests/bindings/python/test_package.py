@@ -34,7 +34,8 @@ def run_command(*arguments, **options):
     ("interrupt", ""), ("restart", "--max-restarts 1"), ("mismatched_arrays", ""),
     ("mismatched_arrays", "--virtual-nodes 3"), ("lossy_arguments", ""), ("forked_child", ""),
     ("exit_during_daemon_calls", ""), ("exit_during_daemon_calls", "--virtual-nodes 3"),
-    ("exit_during_daemon_operator", ""), ("group", "--virtual-nodes 2"),
+    ("exit_during_daemon_operator", ""), ("group", "--virtual-nodes 2"), ("fail_call", ""),
+    ("host_of_each_rank", "--virtual-nodes 2"),
 ])
 def test_three_ranks(name, launch_options):
     run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", *launch_options.split(), "--",
