@@ -2,6 +2,7 @@ find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
+add_subdirectory(architectures)
 add_subdirectory(fuzz)
 add_subdirectory(bindings)
 add_subdirectory(history)

@@ -32,6 +32,17 @@ constexpr std::array<std::array<std::string_view, 10>, 10> kNames{{
 }};
 #undef RANKSCAN_NAME_EACH_TYPE
 
+// IEEE 754 leaves the bits of a NaN result to the processor and to the compiler's order of the operands. Here, it is
+// the first NaN operand or, if there is none, the negative NaN of x86-64.
+template <std::floating_point T, typename Function>
+T combine_with_portable_nan(T lower, T upper) {
+  const T result = Function{}(lower, std::isnan(lower) ? T{0} : upper);
+#if !defined(__x86_64__)
+  if (std::isnan(result) && !std::isunordered(lower, upper)) return -std::numeric_limits<T>::quiet_NaN();
+#endif
+  return result;
+}
+
 // Integers are combined as unsigned values that are not promoted to int, so that overflow wraps.
 template <typename T, typename Function, int kIdentityValue>
 struct Arithmetic {
@@ -43,7 +54,7 @@ struct Arithmetic {
       using Unsigned = std::make_unsigned_t<decltype(lower + upper)>;
       return static_cast<T>(Function{}(static_cast<Unsigned>(lower), static_cast<Unsigned>(upper)));
     } else {
-      return Function{}(lower, upper);
+      return combine_with_portable_nan<T, Function>(lower, upper);
     }
   }
 };

@@ -2,12 +2,15 @@
 #include "plan/planner.hpp"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <tuple>
 #include <utility>
 
+#include "base/rounding_mode.hpp"
 #include "plan/collective_traits.hpp"
 #include "plan/limits.hpp"
 #include "plan/pattern_counts.hpp"
@@ -164,7 +167,20 @@ CallShape normalize_shape(CallShape shape) {
   return shape;
 }
 
+std::uint64_t hash_fields(const auto&... fields) {
+  const std::array words{static_cast<std::uint64_t>(fields)...};
+  return XXH3_64bits(words.data(), sizeof words);
+}
+
 }  // namespace
+
+std::uint64_t hash_plan(const Plan& plan) {
+  return hash_fields(plan.algorithm, plan.collective, plan.root, plan.is_synchronizing, plan.has_confirm,
+                     plan.is_pipelined, plan.segment_count, plan.segment_elements, plan.window, plan.variant_count,
+                     plan.agreement, plan.payload, plan.has_compute, plan.synchronizes_compute, plan.uses_gateways,
+                     plan.radix, plan.lane_shape, plan.lane_radix, plan.slice_elements, plan.endpoint_slice_count,
+                     plan.confirm_algorithm, plan.confirm_radix, plan.confirm_lane_shape);
+}
 
 std::uint64_t round_up_count(const PlanSettings& settings, const CallShape& shape) {
   if (shape.is_batch || settings.segment_bytes != 0 || shape.count >= kMinPipelinedBytes) return shape.count;
@@ -174,6 +190,7 @@ std::uint64_t round_up_count(const PlanSettings& settings, const CallShape& shap
 }
 
 std::vector<Candidate> rank_candidates(const PlanningContext& context, const CallShape& shape) {
+  const ScopedRoundToNearest rounding;
   CallShape planned_shape = normalize_shape(shape);
   validate_arguments(context, planned_shape);
   const std::uint64_t count = std::exchange(planned_shape.count, round_up_count(context.settings, planned_shape));
@@ -195,6 +212,7 @@ Plan choose_plan(const PlanningContext& context, const CallShape& shape) {
 }
 
 std::uint64_t find_max_batch_elements(const PlanningContext& context, CallShape shape) {
+  const ScopedRoundToNearest rounding;
   shape.is_batch = true;
   shape.commit = Commit::kDeferred;
   for (shape.count = kMaxSegmentBytes / shape.element_bytes; shape.count > 1; shape.count /= 2) {
@@ -216,6 +234,7 @@ std::uint64_t find_max_batch_elements(const PlanningContext& context, CallShape 
 }
 
 Plan choose_commit_plan(const PlanningContext& context) {
+  const ScopedRoundToNearest rounding;
   Plan plan{.has_compute = false, .uses_gateways = list_gateway_uses(context, context.settings.agreement).front()};
   add_fastest_confirm(context, plan);
   plan.algorithm = plan.confirm_algorithm;

@@ -146,6 +146,9 @@ struct Plan {
   bool operator==(const Plan&) const = default;
 };
 
+// Covers every field.
+std::uint64_t hash_plan(const Plan& plan);
+
 // The part of each of its vectors that an instruction touches.
 struct Extent {
   std::uint64_t offset = 0;

@@ -169,7 +169,9 @@ void PlanCache::install_plan(CachedPlan& cached, const plan::Plan& chosen) const
 
 void PlanCache::update_derived_fields(CachedPlan& cached) const {
   const Signature& signature = cached.signature;
-  cached.hash = XXH3_64bits_withSeed(&signature, sizeof signature, cached.application_ns);
+  // Ranks with different plans would misread each other's values, so they must mismatch.
+  cached.hash =
+      XXH3_64bits_withSeed(&signature, sizeof signature, plan::hash_plan(cached.plan) + cached.application_ns);
   cached.segment_elements = cached.plan.is_pipelined ? cached.plan.segment_elements : signature.count;
   cached.stride = round_up(cached.segment_elements * signature.element_bytes,
                            std::max<std::uint64_t>(kCacheLineBytes, signature.element_alignment));

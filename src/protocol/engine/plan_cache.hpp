@@ -22,7 +22,7 @@ struct OutputSlots {
 };
 
 struct CachedPlan {
-  std::uint64_t hash = 0;  // Of the signature, and of the operator cost that the plan was chosen for.
+  std::uint64_t hash = 0;  // Of the signature, the plan, and the operator cost that it was chosen for.
   std::uint64_t stride = 0;
   std::uint64_t segment_elements = 0;
   OutputSlots first_outputs;  // Of variant 0, here so that a rank that is not the leader reads no program.

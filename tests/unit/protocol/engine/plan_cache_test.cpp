@@ -66,6 +66,12 @@ TEST_F(PlanCacheTest, TimingChangesNoPlanThatIsForcedOrDeterminesBits) {
   }
 }
 
+TEST_F(PlanCacheTest, EqualCallsWithDifferentPlansMismatch) {
+  PlanCache tree_cache(make_context({.algorithm = plan::Algorithm::kTree}), 0);
+  PlanCache butterfly_cache(make_context({.algorithm = plan::Algorithm::kButterfly}), 0);
+  EXPECT_NE(tree_cache.find_plan(make_call(1)).hash, butterfly_cache.find_plan(make_call(1)).hash);
+}
+
 TEST_F(PlanCacheTest, ThousandsOfLengthsShareFewPlans) {
   PlanCache cache(make_context(), 0);
   std::set<std::uint64_t> hashes;
