@@ -1,8 +1,11 @@
 #include "replay/output/output_options.hpp"
 
+#include <algorithm>
+
 #include "loop/storage/io_thread.hpp"
 #include "replay/input/decimal.hpp"
 #include "replay/output/metadata.hpp"
+#include "replay/output/step_division.hpp"
 #include "replay/output/version_1.hpp"
 
 namespace rankscan::replay {
@@ -27,6 +30,31 @@ std::shared_ptr<const storage::Version1Converter> make_version_1_converter(const
   return std::make_shared<storage::Version1Converter>(storage::Version1Converter{check_identity, convert_state});
 }
 
+// Passes on what the task throws, and throws if one of its file operations blocks for longer than --io-timeout. Returns
+// false if the task has not finished after `timeout`. In these cases it may outlive the call.
+bool inspect_output_directory(const ReplayConfig& config, std::optional<std::chrono::nanoseconds> timeout,
+                              std::function<void(const storage::Directory&)> task) {
+  const std::chrono::nanoseconds io_timeout(config.io_timeout_ns);
+  const auto watchdog = std::make_shared<storage::IoWatchdog>(io_timeout);
+  storage::IoThread io_thread(watchdog);
+  const storage::IoThread::Ticket ticket =
+      io_thread.submit_task([watchdog, task = std::move(task), path = config.output_directory] {
+        task(storage::Directory(storage::get_kernel_file_system(), path, watchdog));
+      });
+  while (!io_thread.wait_for_task(ticket, timeout.value_or(io_timeout / 10))) {
+    if (timeout) return false;
+  }
+  return true;
+}
+
+std::optional<RunIdentity> read_stored_identity(const storage::Directory& directory) {
+  if (std::optional<storage::Manifest> manifest = storage::read_manifest(directory)) {
+    return std::move(manifest->identity);
+  }
+  const std::optional<storage::Version1Run> run = storage::read_version_1_run(directory);
+  return run ? std::optional(make_identity(decode_version_1_identity(run->identity))) : std::nullopt;
+}
+
 }  // namespace
 
 OutputOptions make_output_options(const ReplayConfig& config, const EventSource& source) {
@@ -39,7 +67,8 @@ OutputOptions make_output_options(const ReplayConfig& config, const EventSource&
     identity.emplace_back("--position-limit", format_decimal(config.surcharge.position_limit, kQuantityDecimals));
     identity.emplace_back("--surcharge-bps", format_decimal(config.surcharge.rate.numerator, kFeeBpsDecimals));
   }
-  if (config.output_directory.empty()) return {.identity = identity};
+  const RunIdentity added_identity{describe_step_division(source.is_generated())};
+  if (config.output_directory.empty()) return {.identity = identity, .added_identity = added_identity};
   return {.directory = config.output_directory,
           .resume = config.is_resumed,
           .identity = identity,
@@ -47,29 +76,44 @@ OutputOptions make_output_options(const ReplayConfig& config, const EventSource&
           .metadata = encode_metadata(source),
           .checkpoint_interval = std::chrono::nanoseconds(config.checkpoint_interval_ns),
           .io_timeout = std::chrono::nanoseconds(config.io_timeout_ns),
-          .version_1_converter = make_version_1_converter(identity)};
+          .version_1_converter = make_version_1_converter(identity),
+          .added_identity = added_identity};
 }
 
 std::optional<std::uint64_t> read_resumed_step_count(const ReplayConfig& config) {
   if (!config.is_resumed) return std::nullopt;
   const auto step_count = std::make_shared<std::optional<std::uint64_t>>();
-  const std::chrono::nanoseconds io_timeout(config.io_timeout_ns);
-  storage::IoThread io_thread(std::make_shared<storage::IoWatchdog>(io_timeout));
-  const storage::IoThread::Ticket ticket = io_thread.submit_task([step_count, path = config.output_directory] {
-    const storage::Directory directory(storage::get_kernel_file_system(), path);
+  const auto read_step_count = [step_count](const storage::Directory& directory) {
     if (const std::optional<storage::Manifest> manifest = storage::read_manifest(directory)) {
       *step_count = manifest->step_count;
     } else if (const std::optional<storage::Version1Run> run = storage::read_version_1_run(directory)) {
       *step_count = decode_version_1_identity(run->identity).step_count;
     }
-  });
+  };
   try {
     const bool is_valid =
-        io_thread.wait_for_task(ticket, io_timeout / 10) && *step_count > 0U && *step_count <= kMaxStepCount;
+        inspect_output_directory(config, std::chrono::nanoseconds(config.io_timeout_ns / 10), read_step_count) &&
+        *step_count > 0U && *step_count <= kMaxStepCount;
     return is_valid ? *step_count : std::nullopt;
   } catch (const std::runtime_error&) {
     return std::nullopt;
   }
+}
+
+void check_resumed_step_division(const ReplayConfig& config, const EventSource& source) {
+  if (!config.is_resumed) return;
+  const Partition partition{source.get_event_count(), config.step_count, 1, source.is_generated()};
+  const auto check_division =
+      [partition, expected = make_output_options(config, source).identity](const storage::Directory& directory) {
+        const std::optional<RunIdentity> stored = read_stored_identity(directory);
+        const auto is_stored = [&](const auto& parameter) { return std::ranges::count(*stored, parameter) != 0; };
+        // The ranks name any other parameter that differs.
+        if (!stored || (std::ranges::all_of(expected, is_stored) && !is_stored(describe_step_division(false)) &&
+                        !is_stored(describe_step_division(true)))) {
+          check_stored_step_division(directory, partition);
+        }
+      };
+  inspect_output_directory(config, std::nullopt, check_division);
 }
 
 }  // namespace rankscan::replay

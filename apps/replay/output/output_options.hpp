@@ -15,4 +15,8 @@ namespace rankscan::replay {
 // unreadable or blocks, which the ranks report.
 [[nodiscard]] std::optional<std::uint64_t> read_resumed_step_count(const ReplayConfig& config);
 
+// The ranks compare the identity of the run that `config` resumes. If an earlier release has stored it without the
+// division of its steps, this function compares that. Throws std::runtime_error.
+void check_resumed_step_division(const ReplayConfig& config, const EventSource& source);
+
 }  // namespace rankscan::replay

@@ -1,0 +1,18 @@
+// --generate divides a step unevenly among the ranks, and shards of the same events divide it evenly. Both have one
+// fingerprint, but a rank's stored records fit only the division that wrote them.
+#pragma once
+
+#include "loop/storage/directory.hpp"
+#include "rankscan/output.hpp"
+#include "replay/input/partition.hpp"
+
+namespace rankscan::replay {
+
+// The parameter of a run's identity.
+[[nodiscard]] RunIdentity::value_type describe_step_division(bool is_uneven);
+
+// For a directory whose manifest lacks that parameter. Throws std::runtime_error if, in a sample of the stored steps, a
+// rank has a record of an event that `partition` gives to another rank. The stored rank counts replace its own.
+void check_stored_step_division(const storage::Directory& directory, Partition partition);
+
+}  // namespace rankscan::replay

@@ -1,0 +1,100 @@
+// A replay never combines two inputs, or two divisions of one input among the ranks.
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "replay/replay_job.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+class ChangedInput : public testing::Test {
+ protected:
+  [[nodiscard]] std::string get_path(const std::string& name) const { return directory_.get_path() / name; }
+
+  [[nodiscard]] std::string convert_events(const std::string& name, const std::string& options) const {
+    EXPECT_EQ(run_rankscan("convert " + options, {get_path(name)}).exit_status, 0);
+    return get_path(name);
+  }
+
+  static std::string get_stored_path(const std::string& name) {
+    return std::filesystem::path(RANKSCAN_SOURCE_DIRECTORY) / "tests/process/replay/stored" / name;
+  }
+
+  void expect_refusal(const std::string& options) const {
+    const auto hashes = hash_files(get_path("output"));
+    const ProcessResult result = run_rankscan("replay --resume " + options, {"--output", get_path("output")});
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("its division of a step among the ranks is"));
+    EXPECT_EQ(hash_files(get_path("output")), hashes);
+  }
+
+  // With its link delay the job takes minutes, so it ends only by the error.
+  [[nodiscard]] std::vector<std::string> make_slow_command(const std::string& input_path) const {
+    return make_rankscan_command(
+        "replay -n 2 --virtual-nodes 2 --link-delay 2ms --window 1 --steps 50000 --checkpoint-interval 1ms",
+        {"--trades", input_path, "--output", get_path("output")});
+  }
+
+ private:
+  TemporaryDirectory directory_;
+};
+
+TEST_F(ChangedInput, GeneratedEventsAndTheirShardsDoNotResumeEachOther) {
+  const std::string generated = "-n 2 --steps 20 --generate 400";
+  const std::string shards = "-n 2 --fee-bps 2.5 --trades " + convert_events("shards", generated);
+  for (const auto& [first, second] : {std::pair(generated, shards), std::pair(shards, generated)}) {
+    std::filesystem::remove_all(get_path("output"));
+    run_replay(first, {"--output", get_path("output")});
+    expect_refusal(second);
+  }
+}
+
+TEST_F(ChangedInput, ARunOfAnEarlierReleaseResumesOnlyWithItsOwnDivision) {
+  const std::string generated = "-n 2 --steps 70 --generate 280 --seed 7 --books 3";
+  const std::string shards = "-n 2 --fee-bps 2.5 --trades " + get_stored_path("0.2.0/shards");
+  run_replay(generated, {"--output", get_path("expected")});
+  for (const auto& [name, same, other] :
+       {std::tuple("0.2.0/generated-run", generated, shards), std::tuple("0.2.0/shards-run", shards, generated)}) {
+    std::filesystem::remove_all(get_path("output"));
+    std::filesystem::copy(get_stored_path(name), get_path("output"));
+    expect_refusal(other);
+    const std::uint64_t saved_step = read_saved_step(get_path("output"));
+    EXPECT_EQ(run_replay(same + " --resume", {"--output", get_path("output")})["first_step"], saved_step);
+    EXPECT_EQ(describe_records(get_path("output")), describe_records(get_path("expected")));
+  }
+}
+
+TEST_F(ChangedInput, AGeneratedRunOfFormatVersion1DoesNotResumeFromShards) {
+  std::filesystem::copy(get_stored_path("0.1.0/generated-run"), get_path("output"));
+  expect_refusal("-n 2 --fee-bps 2.5 --trades " +
+                 convert_events("shards", "-n 2 --steps 70 --generate 70 --seed 7 --books 3"));
+}
+
+TEST_F(ChangedInput, AFileThatIsOverwrittenInPlaceStopsTheJob) {
+  const std::string path = convert_events("first.bin", "--generate 100000");
+  const std::string other_bytes = read_file(convert_events("second.bin", "--generate 100000 --seed 2"));
+  Subprocess launcher(make_slow_command(path));
+  wait_for_next_checkpoint(get_path("output"));
+  std::fstream(path, std::ios::in | std::ios::out) << other_bytes;
+  const ProcessResult result = launcher.wait();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("first.bin is corrupt"));
+}
+
+TEST_F(ChangedInput, ARestartedRankRefusesAReplacedFile) {
+  const std::string path = convert_events("first.bin", "--generate 100000");
+  Subprocess launcher(make_slow_command(path));
+  wait_for_next_checkpoint(get_path("output"));
+  std::filesystem::rename(convert_events("second.bin", "--generate 100000 --seed 2"), path);
+  signal_rank(launcher, 1, SIGKILL);
+  const ProcessResult result = launcher.wait();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("first.bin was replaced after this command started"));
+}
+
+}  // namespace
+}  // namespace rankscan::test
