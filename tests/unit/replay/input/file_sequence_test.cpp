@@ -128,9 +128,10 @@ TEST(FileSequenceTest, RefusesOptionsThatABinaryFileCannotObey) {
 }
 
 TEST(FileSequenceTest, KeepsStoredSymbolsThatDifferInCase) {
-  const std::string data =
-      convert_to_binary(kHeader + "a,buy,1,5\nA,buy,1,5\n", {.symbol_case = SymbolCase::kDistinct});
-  EXPECT_THAT(convert_texts({data, data}).book_names, ElementsAre("a", "A"));
+  const CsvOptions options{.symbol_case = SymbolCase::kDistinct};
+  const std::string first = convert_to_binary(kHeader + "a,buy,1,5\nA,buy,1,5\n", options);
+  const std::string second = convert_to_binary(kHeader + "a,buy,2,5\nA,buy,2,5\n", options);
+  EXPECT_THAT(convert_texts({first, second}).book_names, ElementsAre("a", "A"));
 }
 
 }  // namespace
