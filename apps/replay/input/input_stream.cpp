@@ -41,6 +41,15 @@ class GzipDecompressor final : public Decompressor {
   ~GzipDecompressor() override { inflateEnd(&stream_); }
 
   bool decompress_bytes(std::span<const std::byte>& input, std::span<std::byte>& output) override {
+    // A tape or a block device pads the file with zeros. Data after zeros would mean that a member was erased.
+    is_in_padding_ = is_in_padding_ || (stream_.total_in == 0 && !input.empty() && input.front() == std::byte{0});
+    if (is_in_padding_) {
+      if (std::ranges::any_of(input, [](std::byte byte) { return byte != std::byte{0}; })) {
+        throw InputError("the gzip data is corrupt: it continues after zero bytes");
+      }
+      input = {};
+      return true;
+    }
     stream_.next_in = reinterpret_cast<const Bytef*>(input.data());
     stream_.avail_in = static_cast<uInt>(input.size());
     stream_.next_out = reinterpret_cast<Bytef*>(output.data());
@@ -57,6 +66,7 @@ class GzipDecompressor final : public Decompressor {
 
  private:
   z_stream stream_{};
+  bool is_in_padding_ = false;
 };
 
 class ZstdDecompressor final : public Decompressor {
@@ -65,6 +75,8 @@ class ZstdDecompressor final : public Decompressor {
     if (context_ == nullptr) {
       throw std::bad_alloc();
     }
+    // The default refuses `zstd --long=28`. Memory is allocated only for the window that a frame declares.
+    ZSTD_DCtx_setParameter(context_, ZSTD_d_windowLogMax, ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound);
   }
   ~ZstdDecompressor() override { ZSTD_freeDCtx(context_); }
 

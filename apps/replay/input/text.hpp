@@ -19,6 +19,10 @@ inline bool looks_like_number(std::string_view text) noexcept {
   return std::ranges::any_of(text, is_digit) && std::ranges::none_of(text, is_letter);
 }
 
+inline bool has_nonzero_digit(std::string_view text) noexcept {
+  return std::ranges::any_of(text, [](char character) { return character >= '1' && character <= '9'; });
+}
+
 // Statements print a dash for a value that does not apply.
 constexpr bool is_empty_field(std::string_view text) noexcept {
   return text.empty() || text == "-" || text == "--" || text == "\u2013" || text == "\u2014";

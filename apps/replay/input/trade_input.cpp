@@ -36,6 +36,14 @@ void check_no_csv_option(const std::string& path, const CsvOptions& options) {
   check_option(options.row_order == RowOrder::kReverse, "--row-order reverse");
 }
 
+// A user may mistake --symbol for a filter.
+void check_symbol_option(const CsvOptions& options, bool is_used) {
+  if (!options.symbol.empty() && !is_used) {
+    throw InputError(
+        "--symbol applies to a file without a symbol column, but every file has its own symbols; omit the option");
+  }
+}
+
 void check_accounts(const std::string& path, const std::vector<std::string>& book_names, bool needs_accounts) {
   const auto has_account = [](const std::string& name) { return !split_book_name(name).account.empty(); };
   if ((needs_accounts || std::ranges::any_of(book_names, has_account)) &&
@@ -48,7 +56,10 @@ void check_accounts(const std::string& path, const std::vector<std::string>& boo
 class FileSequenceReader {
  public:
   FileSequenceReader(const TradeInput& input, const EventSink& sink)
-      : input_(input), sink_(sink), context_(input.csv) {}
+      : input_(input),
+        sink_(sink),
+        context_(
+            input.csv, [this](std::span<const Event> events) { emit_events(events); }, input.paths.size()) {}
 
   void read_file(const std::string& path) {
     if (std::filesystem::is_directory(path)) {
@@ -56,10 +67,20 @@ class FileSequenceReader {
     } else if (const std::optional<File> binary_file = read_csv_or_spool(path)) {
       read_stored_events(path, binary_file->get_descriptor_path());
     }
+    context_.repeated_files.finish_file(path);
     check_accounts(path, context_.symbols.get_book_names(), !input_.csv.account_column.empty());
   }
 
   BookTable finish() {
+    RecentEvents& recent_events = context_.recent_events;
+    recent_events.finish();
+    if (recent_events.get_cancellation_count() > 0) {
+      input_.on_notice(fmt::format("trades removed by a cancellation: {}", recent_events.get_cancellation_count()));
+    }
+    if (input_.csv.duplicate_policy == DuplicatePolicy::kSkip) {
+      input_.on_notice(fmt::format("rows skipped as duplicates: {}", recent_events.get_duplicate_count()));
+    }
+    check_symbol_option(input_.csv, has_used_symbol_option_);
     if (event_count_ == 0 && filtered_row_count_ > 0) {
       throw InputError(fmt::format("--where and --where-not leave none of the {} rows", filtered_row_count_));
     }
@@ -106,14 +127,18 @@ class FileSequenceReader {
       column_description_ = std::move(description);
     }
     chunks.skip_bytes(header.start.offset);
-    CsvReader reader(
-        chunks.get_name(), header, input_.csv, context_, [this](std::span<const Event> events) { emit_events(events); },
-        std::min(std::thread::hardware_concurrency(), kMaxThreadCount));
+    has_used_symbol_option_ = has_used_symbol_option_ || !header.columns.symbol.empty();
+    CsvReader reader(chunks.get_name(), header, input_.csv, context_,
+                     std::min(std::thread::hardware_concurrency(), kMaxThreadCount));
     while (!chunks.peek_text().empty()) {
       reader.add_chunk(chunks.take_chunk());
     }
     const std::uint64_t filtered_row_count = reader.finish();
     filtered_row_count_ += filtered_row_count;
+    if (reader.get_footer_line() != 0) {
+      input_.on_notice(fmt::format("{}: the text from line {} on is skipped as a footer", chunks.get_name(),
+                                   reader.get_footer_line()));
+    }
     if (!input_.csv.filters.empty()) {
       input_.on_notice(fmt::format("{}: rows skipped by the filters: {}", chunks.get_name(), filtered_row_count));
     }
@@ -133,8 +158,13 @@ class FileSequenceReader {
         context_.time_order.finish_file();
       }
       BookRenumbering renumbering(books);
-      reader->copy_events({0, summary.event_count},
-                          [&](std::span<const Event> events) { emit_events(renumbering.renumber_events(events)); });
+      reader->copy_events({0, summary.event_count}, [&](std::span<const Event> stored_events) {
+        const std::uint32_t book = stored_events.front().book;
+        const std::span<const Event> events = renumbering.renumber_events(stored_events);
+        context_.recent_events.add_events(events);
+        context_.repeated_files.add_events(
+            events, book < summary.time_ranges.size() ? summary.time_ranges[book].first : RowTime());
+      });
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}: {}", name, error.what()));
     }
@@ -146,9 +176,13 @@ class FileSequenceReader {
   std::string column_description_;
   std::uint64_t event_count_ = 0;
   std::uint64_t filtered_row_count_ = 0;
+  bool has_used_symbol_option_ = false;
 };
 
 BookTable read_files(const TradeInput& input, const std::vector<std::string>& paths, const EventSink& sink) {
+  if (input.csv.duplicate_policy == DuplicatePolicy::kRefuse) {
+    check_distinct_paths(paths);
+  }
   FileSequenceReader reader(input, sink);
   for (const std::string& path : paths) {
     reader.read_file(path);
@@ -210,6 +244,7 @@ bool is_stored_input(const TradeInput& input) {
 EventSummary check_stored_input(const TradeInput& input) {
   const std::string& path = input.paths.front();
   check_no_csv_option(path, input.csv);
+  check_symbol_option(input.csv, false);
   const std::unique_ptr<EventReader> reader = open_stored_events(path);
   check_accounts(path, reader->get_summary().book_names, !input.csv.account_column.empty());
   check_event_count(reader->get_summary().event_count, input.expected_event_count);

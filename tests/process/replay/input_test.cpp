@@ -71,6 +71,22 @@ TEST_F(ReplayInput, BothCommandsTakeTheCsvOptionsAndPrintTheColumns) {
   EXPECT_EQ(replay_input("-n 1 --trades @/trades.bin")["books"][0]["position"], "6");
 }
 
+TEST_F(ReplayInput, OptionsGiveTheSymbolTheSidesAndTheTreatmentOfDuplicates) {
+  write_file("trades.csv", "id,side,qty,price\n1,K,50,10\n2,V,20,11\n2,V,20,11\n");
+  const std::string command = "-n 1 --trades @/trades.csv --symbol XY --side-value K=buy --side-value ";
+  const nlohmann::json expected{{"symbol", "XY"}, {"position", "30"}, {"cash", "-280"}, {"fees", "0"}};
+  EXPECT_EQ(replay_input(command + "v=Sell --duplicates skip")["books"][0], expected);
+  expect_failure("replay " + command + "V=short", "expected VALUE=buy or VALUE=sell");
+  expect_failure("replay " + command + "k=sell", "is given as both buy and sell");
+}
+
+TEST_F(ReplayInput, SeveralColumnsIdentifyAnInstrumentAndACancelledTradePaysNoFee) {
+  write_file("trades.csv", "strike,status," + kHeader + ",,A,buy,2,50\n55,,A,buy,1,3\n55,Trade Cancel,A,buy,1,3\n");
+  expect_success("convert --symbol-column symbol --symbol-column strike @/trades.csv @/trades.bin");
+  expect_success("replay -n 2 --fee-bps 100 --trades @/trades.bin --closing @/books.csv");
+  EXPECT_EQ(read_file(get_path("books.csv")), "symbol,position,cash,fees\nA,2,-100,1\nA 55,0,0,0\n");
+}
+
 TEST_F(ReplayInput, AnotherEventCountFailsBeforeAnythingIsWritten) {
   write_file("trades.csv", kHeader + "A,buy,1,1\n");
   expect_success("convert @/trades.csv @/trades.bin --expect-events 1");

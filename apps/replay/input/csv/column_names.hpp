@@ -60,9 +60,10 @@ inline constexpr NamePattern kAnnotationNames{
 
 inline constexpr std::string_view kOtherTimeParts =
     "SETTL EXPIR MATUR VALUE UPDATE ORDER OPEN ACQUI DELIVER EXDATE RECORD FORCE ZONE FRAME DATED MANDATE";
-inline constexpr NamePattern kDateNames{"DAY DATUM FECHA", "DATE", kOtherTimeParts};
-inline constexpr NamePattern kTimeNames{"TS ZEIT UHRZEIT CREATEDAT EXECUTEDAT FILLEDAT TRADEDAT", "TIME",
+inline constexpr NamePattern kDateNames{"DAY TD DATUM FECHA", "DATE", kOtherTimeParts};
+inline constexpr NamePattern kTimeNames{"TS TSEVENT ZEIT UHRZEIT CREATEDAT EXECUTEDAT FILLEDAT TRADEDAT", "TIME",
                                         kOtherTimeParts};
+inline constexpr NamePattern kOtherTimeNames{"SD EXP", kOtherTimeParts};
 inline constexpr NamePattern kExecutionTimeNames{"", "TRADE EXEC FILL TRANSACT"};
 inline constexpr NamePattern kOwnerNames{"BOOK FUND CLIENT CLIENTID CUSTOMER CUSTOMERID KONTO DEPOT",
                                          "ACCOUNT ACCT PORTFOLIO",
@@ -71,7 +72,36 @@ inline constexpr NamePattern kCurrencyNames{"CURRENCY CCY CURRENCYCODE CURRENCYP
                                             "PRICECURRENCY CURRENCYPRICE"};
 inline constexpr NamePattern kStatusNames{
     "STATUS STATE ORDERSTATUS ORDERSTATE ORDSTATUS TRADESTATUS FILLSTATUS EXECTYPE UPDATETYPE"};
+// Columns that may mark a row as the cancellation or the correction of a trade.
+inline constexpr NamePattern kRowTypeNames{"ACTION EVENT ACTIVITY TRANSACTION KIND", "TYPE"};
+// A quantity that one execution has added to its order, and one that may be the sum of the order's executions.
+inline constexpr NamePattern kExecutionQuantityNames{"LASTQTY LASTSHARES FILLQTY"};
+inline constexpr NamePattern kCumulativeQuantityNames{"CUMQTY EXECQTY", "EXECUTED FILLED", "UNFILLED UNEXECUTED NOT"};
+// Taken as the quantity if no column has one of its other names.
+inline constexpr NamePattern kFilledQuantityNames{
+    "FILLED FILLEDQTY FILLEDQUANTITY FILLEDSIZE QTYFILLED QUANTITYFILLED EXECQTY EXECUTEDQTY EXECUTEDQUANTITY"};
+inline constexpr NamePattern kTradeIdNames{"TID TRADENO TRADENUMBER DEALID MATCHID",
+                                           "TRADEID EXECID EXECUTIONID FILLID",
+                                           "ORIG RELATED PARENT REF PREV OPEN FIRST LAST BLOCK"};
+inline constexpr NamePattern kExecutionIdNames{"", "EXEC FILL"};
+inline constexpr NamePattern kOrderIdNames{"ORDERID ORDERNO ORDERNUMBER"};
+// Identifiers that several trades may share.
+inline constexpr NamePattern kOtherIdNames{"ID TXID TRANSACTIONID"};
+// Columns that distinguish the contracts on one underlying symbol.
+inline constexpr NamePattern kStrikeNames{"", "STRIKE"};
+inline constexpr NamePattern kContractNames{
+    "CP PC RIGHT EXP EXPDATE", "STRIKE EXPIR MATURITY CALLPUT PUTCALL CALLORPUT PUTORCALL OPTIONTYPE CONTRACTMONTH",
+    "ORDER TIME DAYS"};
+inline constexpr NamePattern kPossibleSideNames{"", "BUY SELL SIDE"};
 inline constexpr NamePattern kMultiplierNames{"MULTIPLIER CONTRACTMULTIPLIER CONTRACTSIZE"};
 inline constexpr NamePattern kTotalNames{"", "AMOUNT TOTAL VALUE PROCEEDS CASH"};
+// The money that a trade is worth, and what can explain its difference from quantity times price.
+inline constexpr NamePattern kAmountNames{"NET GROSS COST NETCASH TRADEMONEY",
+                                          "AMOUNT TOTAL VALUE PROCEEDS NOTIONAL PRINCIPAL CONSIDERATION",
+                                          "FEE COMM TAX CHARGE DATE TIME CURRENCY CCY BALANCE QTY QUANTITY SHARES "
+                                          "UNITS VOLUME ORDER ACCOUNT PORTFOLIO POSITION "
+                                          "MARKET CUM RUNNING PROFIT GAIN PNL"};
+inline constexpr NamePattern kFeeNames{"", "FEE COMM TAX CHARGE DUTY"};
+inline constexpr NamePattern kExchangeRateNames{"FX RATE", "EXCHANGERATE FXRATE CONVERSIONRATE"};
 
 }  // namespace rankscan::replay

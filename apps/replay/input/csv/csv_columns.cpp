@@ -6,9 +6,12 @@
 #include <charconv>
 #include <cmath>
 #include <optional>
+#include <utility>
 
 #include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/number_reader.hpp"
+#include "replay/input/csv/row_selector.hpp"
+#include "replay/input/csv/row_time.hpp"
 #include "replay/input/csv/side.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
@@ -58,7 +61,13 @@ class ColumnResolver {
 
   CsvColumns resolve_all() && {
     columns_.fields.fill(kNoField);
+    columns_.side_values = options_.side_values;
     assign_selected_columns();
+    const EventColumnNames& symbol_names = kEventColumnNames[kSymbolColumn];
+    if (is_inferred(kSymbolColumn) && find_named_fields(symbol_names.certain).empty() &&
+        find_named_fields(symbol_names.possible).empty()) {
+      columns_.symbol = options_.symbol;
+    }
     for (const Column column : {kSymbolColumn, kSideColumn, kQuantityColumn, kPriceColumn}) {
       if (is_inferred(column)) {
         infer_event_column(column);
@@ -68,14 +77,17 @@ class ColumnResolver {
     check_side_values();
     check_quantity_values();
     resolve_filters();
+    infer_time_columns();
     infer_checked_columns();
+    infer_id_column();
     return std::move(columns_);
   }
 
  private:
   [[nodiscard]] bool is_inferred(Column column) const {
     return (options_.*kEventColumnNames[column].option).empty() &&
-           !(column == kSideColumn && options_.has_signed_quantities);
+           !(column == kSideColumn && options_.has_signed_quantities) &&
+           !(column == kSymbolColumn && !columns_.symbol.empty());
   }
 
   [[nodiscard]] std::string quote_name(std::size_t field) const { return quote_value(columns_.names[field]); }
@@ -122,6 +134,9 @@ class ColumnResolver {
       const EventColumnNames& names = kEventColumnNames[column];
       columns_.fields[column] = assign_field(options_.*names.option, names.role);
     }
+    for (const std::string& selector : options_.extra_symbol_columns) {
+      columns_.extra_symbol_fields.push_back(assign_field(selector, "symbol"));
+    }
     columns_.account_field = assign_field(options_.account_column, "account");
     columns_.time_field = assign_field(options_.time_column, "time");
     // Of several files, only some may have an ignored column.
@@ -161,15 +176,22 @@ class ColumnResolver {
     const EventColumnNames& names = kEventColumnNames[column];
     FieldList candidates = find_named_fields(names.certain);
     const auto add_candidates = [&](const NamePattern& pattern) {
-      std::ranges::copy(find_named_fields(pattern), std::back_inserter(candidates));
+      std::ranges::copy_if(find_named_fields(pattern), std::back_inserter(candidates),
+                           [&](std::size_t field) { return std::ranges::count(candidates, field) == 0; });
     };
     if (candidates.empty()) {
       add_candidates(names.possible);
+      if (candidates.empty() && column == kQuantityColumn) {
+        add_candidates(kFilledQuantityNames);
+      }
       if (candidates.empty() && column == kSideColumn) {
         return;
       }
       if (candidates.empty()) {
-        throw_missing(names.role, fmt::format("--{}-column NAME", names.role));
+        throw_missing(
+            names.role,
+            fmt::format("--{}-column NAME{}", names.role,
+                        column == kSymbolColumn ? ", or pass --symbol NAME if all rows have one symbol" : ""));
       }
       add_candidates(names.rival);
     }
@@ -200,18 +222,20 @@ class ColumnResolver {
     }
   }
 
-  void check_side_values() const {
+  void check_side_values() {
     if (!is_inferred(kSideColumn) || columns_.fields[kSideColumn] != kNoField) {
       return;
     }
-    const FieldList sides =
-        find_fields_by_value([](const CsvFields& row, std::size_t field) { return find_side(row[field]) != nullptr; });
+    const FieldList sides = find_fields_by_value([&](const CsvFields& row, std::size_t field) {
+      return find_side(row[field], options_.side_values) != nullptr;
+    });
     if (!sides.empty()) {
       throw InputError(
           fmt::format("no column is named \"side\", but {0} has the values of one; pass --side-column {0}, or "
                       "--signed-quantities if the sign of the quantity is the side",
                       quote_name(sides[0])));
     }
+    columns_.possible_side_field = find_best_field(kPossibleSideNames);
   }
 
   // "Amount" and "volume" name the notional as often as the quantity.
@@ -253,26 +277,76 @@ class ColumnResolver {
     return fields.empty() ? kNoField : fields[0];
   }
 
-  void infer_checked_columns() {
+  // Times of day need their dates, whatever the name of that column is.
+  [[nodiscard]] std::size_t find_date_by_value() const {
+    const auto has_scale = [](std::string_view text, RowTime::Scale scale) {
+      const std::optional<RowTime> time = parse_row_time({}, text);
+      return time && time->scale == scale;
+    };
+    const FieldList fields = find_fields_by_value([&](const CsvFields& row, std::size_t field) {
+      return !kOtherTimeNames.matches_name(columns_.names[field]) && has_scale(row[field], RowTime::Scale::kCalendar) &&
+             has_scale(row[columns_.time_field], RowTime::Scale::kTimeOfDay);
+    });
+    return fields.empty() ? kNoField : fields[0];
+  }
+
+  void infer_time_columns() {
     if (options_.row_order == RowOrder::kFile) {
       columns_.time_field = kNoField;
     } else if (columns_.time_field == kNoField) {
       columns_.time_field = find_best_field(kTimeNames, kExecutionTimeNames);
       const std::size_t date_field = find_best_field(kDateNames, kExecutionTimeNames);
       columns_.date_field = date_field == columns_.time_field ? kNoField : date_field;
+      if (date_field == kNoField && columns_.time_field != kNoField) {
+        columns_.date_field = find_date_by_value();
+      }
+    } else {
+      columns_.date_field = find_date_by_value();
     }
+  }
+
+  void infer_checked_columns() {
     if (columns_.account_field == kNoField) {
       columns_.owner_fields = find_named_fields(kOwnerNames);
     }
     columns_.currency_fields = find_named_fields(kCurrencyNames);
     columns_.multiplier_field = find_best_field(kMultiplierNames);
     columns_.total_field = find_best_field(kTotalNames);
-    // A user who selects rows by one status has said which rows are executions.
-    const auto selects_status = [&](const FieldFilter& filter) {
-      return !filter.included_values.empty() && kStatusNames.matches_name(columns_.names[filter.field]);
-    };
-    if (std::ranges::none_of(columns_.filters, selects_status)) {
-      columns_.status_fields = find_named_fields(kStatusNames);
+    columns_.contract_fields = find_named_fields(kContractNames);
+    if (!columns_.symbol.empty()) {
+      std::ranges::copy(find_named_fields(kEventColumnNames[kSymbolColumn].rival),
+                        std::back_inserter(columns_.contract_fields));
+    }
+    columns_.strike_field = find_best_field(kStrikeNames);
+    columns_.status_fields = find_named_fields(kStatusNames);
+    columns_.type_fields = find_unassigned_fields([&](std::size_t field) {
+      return kRowTypeNames.matches_name(columns_.names[field]) && !kStatusNames.matches_name(columns_.names[field]);
+    });
+    columns_.level_fields = find_unassigned_fields([&](std::size_t field) {
+      return std::ranges::any_of(
+          sample_rows_, [&](const CsvFields& row) { return find_detail_level(row[field]) != DetailLevel::kNone; });
+    });
+    columns_.amount_fields = find_named_fields(kAmountNames);
+    columns_.fee_fields = find_named_fields(kFeeNames);
+    columns_.exchange_rate_fields = find_named_fields(kExchangeRateNames);
+    const std::string& quantity_name = columns_.names[columns_.fields[kQuantityColumn]];
+    if (kExecutionQuantityNames.matches_name(quantity_name)) {
+      columns_.quantity_kind = QuantityKind::kExecution;
+    } else if (kCumulativeQuantityNames.matches_name(quantity_name)) {
+      columns_.quantity_kind = QuantityKind::kCumulative;
+    }
+  }
+
+  void infer_id_column() {
+    columns_.id_field = find_best_field(kTradeIdNames, kExecutionIdNames);
+    // In a list of orders, two rows of one order would count its executions twice.
+    if (columns_.id_field == kNoField && columns_.quantity_kind == QuantityKind::kCumulative &&
+        !columns_.status_fields.empty()) {
+      columns_.id_field = find_best_field(kOrderIdNames);
+    }
+    columns_.is_id_unique = columns_.id_field != kNoField;
+    if (!columns_.is_id_unique) {
+      columns_.id_field = find_best_field(kOtherIdNames);
     }
   }
 
@@ -300,7 +374,8 @@ std::size_t get_greatest_column_number(const CsvOptions& options) {
   for (std::size_t column = 0; column < kColumnCount; ++column) {
     const std::string& selector = options.*kEventColumnNames[column].option;
     const std::size_t number = parse_column_number(selector);
-    if (number == 0 && !(column == kSideColumn && selector.empty())) {
+    const bool is_optional = column == kSideColumn || (column == kSymbolColumn && !options.symbol.empty());
+    if (number == 0 && !(is_optional && selector.empty())) {
       return 0;
     }
     greatest_number = std::max(greatest_number, number);
@@ -315,7 +390,7 @@ bool is_header_row(const CsvFields& row, const CsvOptions& options) {
       return true;
     }
     const std::string& name = row[number - 1];
-    return !is_empty_field(name) && find_side(name) == nullptr && estimate_magnitude(name) == 0;
+    return !is_empty_field(name) && find_side(name, options.side_values) == nullptr && estimate_magnitude(name) == 0;
   });
 }
 
@@ -335,12 +410,20 @@ std::string describe_columns(const CsvColumns& columns) {
   add_role("account", columns.account_field);
   for (std::size_t column = 0; column < kColumnCount; ++column) {
     add_role(kEventColumnNames[column].role, columns.fields[column]);
-    if (columns.fields[column] == kNoField) {
+    if (column == kSymbolColumn) {
+      if (!columns.symbol.empty()) {
+        roles.push_back(fmt::format("symbol = {} in every row", quote_value(columns.symbol)));
+      }
+      for (const std::size_t field : columns.extra_symbol_fields) {
+        roles.back() += " + " + quote_value(std::exchange(unused_names[field], ""));
+      }
+    } else if (columns.fields[column] == kNoField) {
       roles.emplace_back("side = the sign of the quantity");
     }
   }
   add_role("date", columns.date_field);
   add_role("time", columns.time_field);
+  add_role("identifier", columns.id_field);
   for (const FieldFilter& filter : columns.filters) {
     add_role("filter", filter.field);
   }

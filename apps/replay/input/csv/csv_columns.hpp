@@ -24,21 +24,41 @@ struct FieldFilter {
   std::vector<std::string> excluded_values;
 };
 
+enum class QuantityKind : std::uint8_t {
+  kUnspecified,  // Ordered or executed.
+  kExecution,    // Executed by this row.
+  kCumulative,   // Executed by the row's order so far.
+};
+
 // A field is the index of a column in a row, or kNoField.
 struct CsvColumns {
   CsvFields names;                                 // In a file without a header, the column numbers.
   std::array<std::size_t, kColumnCount> fields{};  // Without a side field, the sign of the quantity is the side.
+  std::vector<std::size_t> extra_symbol_fields;
+  std::string symbol;  // Of all rows, if there is no symbol field.
+  std::vector<SideValue> side_values;
+  QuantityKind quantity_kind = QuantityKind::kUnspecified;
   std::size_t account_field = kNoField;
   std::size_t date_field = kNoField;
   std::size_t time_field = kNoField;
   std::vector<FieldFilter> filters;
 
   // These do not enter an event, but can show that the four columns alone give wrong books.
-  std::vector<std::size_t> owner_fields;     // An account that is not selected. One value for each book.
-  std::vector<std::size_t> currency_fields;  // One value for each book.
-  std::vector<std::size_t> status_fields;    // Must say that the row was executed.
-  std::size_t multiplier_field = kNoField;   // Must be 1.
-  std::size_t total_field = kNoField;        // May hold the payment of a dividend whose price is 0.
+  std::vector<std::size_t> owner_fields;          // An account that is not selected. One value for each book.
+  std::vector<std::size_t> currency_fields;       // One value for each book.
+  std::vector<std::size_t> contract_fields;       // One combination of values for each book.
+  std::size_t strike_field = kNoField;            // A row with a strike needs a symbol that names a contract.
+  std::vector<std::size_t> status_fields;         // Must say that the row was executed.
+  std::vector<std::size_t> type_fields;           // May say that the row cancels or corrects a trade.
+  std::vector<std::size_t> level_fields;          // Say whether a row is an execution or a sum of executions.
+  std::vector<std::size_t> amount_fields;         // Must not be a multiple of quantity times price,
+  std::vector<std::size_t> fee_fields;            // unless these
+  std::vector<std::size_t> exchange_rate_fields;  // or these explain it.
+  std::size_t id_field = kNoField;
+  bool is_id_unique = false;                   // If false, trades with different values may share an identifier.
+  std::size_t possible_side_field = kNoField;  // Only if there is no side field.
+  std::size_t multiplier_field = kNoField;     // Must be 1.
+  std::size_t total_field = kNoField;          // May hold the payment of a dividend whose price is 0.
 
   [[nodiscard]] bool has_times() const noexcept { return date_field != kNoField || time_field != kNoField; }
 };

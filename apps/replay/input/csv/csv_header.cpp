@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "replay/input/csv/csv_tokenizer.hpp"
+#include "replay/input/csv/foreign_format.hpp"
 #include "replay/input/csv/side.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
@@ -68,7 +69,8 @@ bool is_event_row(const CsvFields& row, const CsvHeader& header) {
     return looks_like_number(get_field(kQuantityColumn)) &&
            (!header.has_names || std::ranges::any_of(get_field(kPriceColumn), is_digit));
   }
-  return find_side(get_field(kSideColumn)) != nullptr && (!header.has_names || row.size() > std::ranges::max(fields));
+  return find_side(get_field(kSideColumn), header.columns.side_values) != nullptr &&
+         (!header.has_names || row.size() > std::ranges::max(fields));
 }
 
 }  // namespace
@@ -93,9 +95,7 @@ std::optional<TableStart> find_table_start(std::string_view text,
   if (text.empty()) {
     throw InputError("the file is empty");
   }
-  if (text.find('\0') != std::string_view::npos) {
-    throw InputError("the file has NUL bytes, as UTF-16, spreadsheet and zip files do; save it as CSV in UTF-8");
-  }
+  check_is_text(text);
   std::optional<TableStart> best;
   std::size_t best_score = 0;
   std::size_t offset = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;

@@ -23,21 +23,29 @@ std::vector<std::string> quote_time_columns(const CsvColumns& columns) {
 }  // namespace
 
 CsvReader::CsvReader(const std::string& file_name, const CsvHeader& header, const CsvOptions& options,
-                     InputContext& context, EventSink sink, std::size_t thread_count)
+                     InputContext& context, std::size_t thread_count)
     : header_(header),
       context_(context),
-      sink_(std::move(sink)),
       thread_count_(thread_count),
       parser_(header, options, context.currency_sign),
       tokenizer_(header.start.delimiter, header.start.line, [this](const CsvRow& row) { add_row(row); }) {
   context.time_order.begin_file(file_name,
                                 fmt::format("column {}", fmt::join(quote_time_columns(header.columns), " with ")));
+  const CsvColumns& columns = header.columns;
+  context.recent_events.begin_file(file_name, columns.id_field == kNoField ? "" : columns.names[columns.id_field]);
 }
 
 void CsvReader::add_row(const CsvRow& row) {
   if (const std::optional<ParsedRow> parsed = parser_.parse_row(row, context_.symbols)) {
-    context_.time_order.check_row(parsed->event.book, parsed->time, row.line);
-    sink_({&parsed->event, 1});
+    add_event(parsed->event, parsed->details);
+  }
+}
+
+// A duplicate or a cancellation may have the time of the earlier row.
+void CsvReader::add_event(const Event& event, const RowDetails& details) {
+  if (context_.recent_events.add_row(event, details)) {
+    context_.time_order.check_row(event.book, details.time, details.line);
+    context_.repeated_files.add_events({&event, 1}, details.time, details.id_hash);
   }
 }
 
@@ -71,13 +79,15 @@ std::optional<CsvReader::SpeculativeResult> CsvReader::parse_speculatively(std::
                                                                            SymbolCase symbol_case) {
   const std::size_t initial_revision = parser.get_revision();
   const std::uint64_t initial_filtered_row_count = parser.get_filtered_row_count();
-  const bool has_times = header.columns.has_times();
+  const CsvColumns& columns = header.columns;
+  const bool has_details = columns.has_times() || columns.id_field != kNoField || !columns.status_fields.empty() ||
+                           !columns.type_fields.empty();
   SpeculativeResult result{.symbols = SymbolTable(symbol_case)};
-  CsvTokenizer tokenizer(header.start.delimiter, 0, [&](const CsvRow& row) {
+  CsvTokenizer tokenizer(header.start.delimiter, 1, [&](const CsvRow& row) {
     if (const std::optional<ParsedRow> parsed = parser.parse_row(row, result.symbols)) {
       result.events.push_back(parsed->event);
-      if (has_times) {
-        result.times.emplace_back(parsed->time, row.line);
+      if (has_details) {
+        result.details.push_back(parsed->details);
       }
     }
   });
@@ -89,7 +99,8 @@ std::optional<CsvReader::SpeculativeResult> CsvReader::parse_speculatively(std::
   if (!tokenizer.is_between_rows() || parser.get_revision() != initial_revision) {
     return std::nullopt;
   }
-  result.line_count = tokenizer.get_line();
+  result.line_count = tokenizer.get_line() - 1;
+  result.ends_with_empty_row = tokenizer.is_after_empty_row();
   result.filtered_row_count = parser.get_filtered_row_count() - initial_filtered_row_count;
   return result;
 }
@@ -97,19 +108,24 @@ std::optional<CsvReader::SpeculativeResult> CsvReader::parse_speculatively(std::
 void CsvReader::retire_oldest_chunk() {
   PendingChunk& chunk = pending_chunks_.front();
   std::optional<SpeculativeResult> result = chunk.result.get();
-  const auto books =
-      result && tokenizer_.is_line_start(chunk.text) ? context_.symbols.merge_table(result->symbols) : std::nullopt;
+  const auto books = result && parser_.get_footer_line() == 0 && tokenizer_.is_line_start(chunk.text)
+                         ? context_.symbols.merge_table(result->symbols)
+                         : std::nullopt;
   if (books) {
     for (Event& event : result->events) {
       event.book = (*books)[event.book];
     }
-    for (std::size_t index = 0; index < result->times.size(); ++index) {
-      const auto& [time, line] = result->times[index];
-      context_.time_order.check_row(result->events[index].book, time, tokenizer_.get_line() + line);
+    if (result->details.empty()) {
+      context_.recent_events.add_events(result->events);
+      context_.repeated_files.add_events(result->events);
     }
-    sink_(result->events);
+    for (std::size_t index = 0; index < result->details.size(); ++index) {
+      RowDetails details = result->details[index];
+      details.line += tokenizer_.get_line() - 1;
+      add_event(result->events[index], details);
+    }
     filtered_row_count_ += result->filtered_row_count;
-    tokenizer_.skip_rows(chunk.text, result->line_count);
+    tokenizer_.skip_rows(chunk.text, result->line_count, result->ends_with_empty_row);
   } else {
     tokenizer_.parse_text(chunk.text);
   }

@@ -18,15 +18,23 @@
 #include "replay/input/csv/row_parser.hpp"
 #include "replay/input/csv/time_order.hpp"
 #include "replay/input/event_stream.hpp"
+#include "replay/input/repeated_files.hpp"
 
 namespace rankscan::replay {
 
 // What carries over from one file of an input to the next.
 struct InputContext {
-  explicit InputContext(const CsvOptions& options) : symbols(options.symbol_case), time_order(options.row_order) {}
+  // `sink` gets the events, the last of them in recent_events.finish().
+  InputContext(const CsvOptions& options, EventSink sink, std::size_t file_count = 1)
+      : symbols(options.symbol_case),
+        time_order(options.row_order),
+        recent_events(options.duplicate_policy, std::move(sink)),
+        repeated_files(file_count > 1 && options.duplicate_policy != DuplicatePolicy::kKeep) {}
 
   SymbolTable symbols;
   TimeOrderChecker time_order;
+  RecentEvents recent_events;
+  RepeatedFileChecker repeated_files;
   std::string_view currency_sign;
 };
 
@@ -34,20 +42,23 @@ class CsvReader {
  public:
   // `header` and `context` outlive the reader. Up to `thread_count` chunks are in memory at once.
   CsvReader(const std::string& file_name, const CsvHeader& header, const CsvOptions& options, InputContext& context,
-            EventSink sink, std::size_t thread_count);
+            std::size_t thread_count);
 
   // The first chunk begins with the table's first row. A chunk may end anywhere, but is fastest if it ends after a row.
   void add_chunk(std::string text);
-  // Passes the remaining events to the sink. Returns the number of rows that the filters removed.
+  // Passes the remaining events to the context. Returns the number of rows that the filters removed.
   std::uint64_t finish();
+  // The first line of the text that was skipped at the end of the file, or 0.
+  [[nodiscard]] std::uint64_t get_footer_line() const noexcept { return parser_.get_footer_line(); }
 
  private:
   struct SpeculativeResult {
     SymbolTable symbols;
-    std::vector<Event> events;                             // Their books are indices into `symbols`.
-    std::vector<std::pair<RowTime, std::uint64_t>> times;  // With the line in the chunk. Empty without a time column.
+    std::vector<Event> events;        // Their books are indices into `symbols`.
+    std::vector<RowDetails> details;  // With the line in the chunk. Empty if no column gives any.
     std::uint64_t line_count = 0;
     std::uint64_t filtered_row_count = 0;
+    bool ends_with_empty_row = false;
   };
   struct PendingChunk {
     std::string text;
@@ -57,11 +68,11 @@ class CsvReader {
   static std::optional<SpeculativeResult> parse_speculatively(std::string_view text, const CsvHeader& header,
                                                               RowParser parser, SymbolCase symbol_case);
   void add_row(const CsvRow& row);
+  void add_event(const Event& event, const RowDetails& details);
   void retire_oldest_chunk();
 
   const CsvHeader& header_;
   InputContext& context_;
-  EventSink sink_;
   std::size_t thread_count_;
   RowParser parser_;
   CsvTokenizer tokenizer_;

@@ -48,7 +48,8 @@ bool CsvTokenizer::is_line_start(std::string_view next_text) const noexcept {
   return is_between_rows_ && !may_complete_crlf;
 }
 
-void CsvTokenizer::skip_rows(std::string_view text, std::uint64_t line_count) noexcept {
+void CsvTokenizer::skip_rows(std::string_view text, std::uint64_t line_count, bool ends_with_empty_row) noexcept {
+  is_after_empty_row_ = ends_with_empty_row;
   line_ += line_count;
   follows_carriage_return_ = text.ends_with('\r');
 }
@@ -107,9 +108,11 @@ void CsvTokenizer::deliver_row(int terminator) {
   if (completes_crlf) {
     return;
   }
-  if (!std::ranges::all_of(fields_, &std::string_view::empty)) {
-    on_row_({.fields = fields_, .line = line_});
+  const bool is_empty = std::ranges::all_of(fields_, &std::string_view::empty);
+  if (!is_empty) {
+    on_row_({.fields = fields_, .line = line_, .follows_empty_row = is_after_empty_row_});
   }
+  is_after_empty_row_ = is_empty;
   ++line_;
   if (std::memchr(row_text_.get(), '\n', row_bytes_) != nullptr) {
     line_ += std::count(row_text_.get(), row_text_.get() + row_bytes_, '\n');

@@ -13,14 +13,11 @@
 #include <string_view>
 #include <vector>
 
+#include "replay/input/csv/csv_row.hpp"
+
 namespace rankscan::replay {
 
 inline constexpr std::size_t kMaxRowBytes = 1 << 20;
-
-struct CsvRow {
-  std::span<const std::string_view> fields;  // At least one is not empty.
-  std::uint64_t line = 0;                    // Where the row starts, from 1.
-};
 
 // Throws InputError for malformed text, and passes on what the handler throws. It is unusable afterwards.
 class CsvTokenizer {
@@ -41,8 +38,9 @@ class CsvTokenizer {
   // Whether a new tokenizer would find the same rows and lines in `next_text` as this one.
   [[nodiscard]] bool is_line_start(std::string_view next_text) const noexcept;
   [[nodiscard]] std::uint64_t get_line() const noexcept { return line_; }
+  [[nodiscard]] bool is_after_empty_row() const noexcept { return is_after_empty_row_; }
   // Accounts for `text`, whole rows of `line_count` lines that another tokenizer has parsed.
-  void skip_rows(std::string_view text, std::uint64_t line_count) noexcept;
+  void skip_rows(std::string_view text, std::uint64_t line_count, bool ends_with_empty_row) noexcept;
 
  private:
   static void on_field(void* data, std::size_t size, void* tokenizer) noexcept;
@@ -59,6 +57,7 @@ class CsvTokenizer {
   std::uint64_t line_;
   bool is_between_rows_ = false;
   bool follows_carriage_return_ = false;
+  bool is_after_empty_row_ = true;  // The text before the first row is unknown, and counts as empty.
 };
 
 }  // namespace rankscan::replay

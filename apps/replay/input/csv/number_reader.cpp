@@ -14,7 +14,12 @@ namespace {
 
 constexpr std::size_t kGroupDigits = 3;
 constexpr std::string_view kDigits = "0123456789";
-constexpr std::array<std::string_view, 11> kCurrencySigns{"US$", "HK$", "A$", "C$", "R$", "$", "€", "£", "¥", "₹", "₩"};
+// Not any three letters, because a spreadsheet may have turned a price into a date such as "12-DEC".
+constexpr auto kCurrencySigns = std::to_array<std::string_view>(
+    {"US$", "HK$", "A$",  "C$",  "R$",  "$",   "€",   "£",   "¥",   "₹",   "₩",   "USDT", "USDC", "USD",
+     "EUR", "GBP", "GBX", "JPY", "CHF", "CAD", "AUD", "NZD", "CNY", "CNH", "HKD", "SGD",  "TWD",  "KRW",
+     "INR", "IDR", "MYR", "THB", "PHP", "VND", "SEK", "NOK", "DKK", "ISK", "PLN", "CZK",  "HUF",  "RON",
+     "TRY", "RUB", "UAH", "ILS", "AED", "SAR", "ZAR", "NGN", "EGP", "BRL", "MXN", "ARS",  "CLP",  "COP"});
 
 char get_other_separator(char separator) { return separator == '.' ? ',' : '.'; }
 
@@ -71,7 +76,7 @@ struct MoneyText {
   std::string number;
 };
 
-// Accepts "$5", "-$5", "$-5", "($5)" and "5 $".
+// Accepts "$5", "-$5", "$-5", "($5)", "5 $" and "USD 5".
 std::optional<MoneyText> split_currency_sign(std::string_view text) {
   const std::optional<std::string_view> magnitude = remove_negation(text);
   text = magnitude.value_or(text);

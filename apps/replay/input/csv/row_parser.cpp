@@ -7,22 +7,15 @@
 #include <functional>
 #include <utility>
 
+#include "replay/hash.hpp"
+#include "replay/input/csv/amount_check.hpp"
+#include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/side.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 
 namespace rankscan::replay {
 namespace {
-
-template <typename... Arguments>
-[[noreturn]] void throw_row_error(const CsvRow& row, fmt::format_string<Arguments...> format,
-                                  Arguments&&... arguments) {
-  throw InputError(fmt::format("line {}: {}", row.line, fmt::format(format, std::forward<Arguments>(arguments)...)));
-}
-
-std::string_view get_field(const CsvRow& row, std::size_t field) {
-  return field < row.fields.size() && !is_empty_field(row.fields[field]) ? row.fields[field] : std::string_view();
-}
 
 // Sets `convention` if it is unset. Returns whether it equals `value`.
 bool follows_convention(std::optional<bool>& convention, bool value) {
@@ -38,27 +31,55 @@ RowParser::RowParser(const CsvHeader& header, const CsvOptions& options, std::st
     : header_(header),
       columns_(header.columns),
       numbers_(header.start.delimiter, options.decimal_separator, currency_sign),
+      selector_(columns_),
+      books_(columns_),
+      is_reversed_(options.row_order == RowOrder::kReverse),
       has_signed_quantities_(options.has_signed_quantities) {}
 
 std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& symbols) {
   if (is_repeated_header(row)) {
+    footer_line_ = 0;  // Another file begins.
+    return std::nullopt;
+  }
+  if (skip_footer(row)) {
     return std::nullopt;
   }
   check_field_count(row);
-  if (is_filtered(row)) {
+  if (selector_.is_filtered(row)) {
     ++filtered_row_count_;
     return std::nullopt;
   }
-  check_is_execution(row);
-  Event event = read_event(row);
-  event.book = read_book(row, symbols);
-  return ParsedRow{event, columns_.has_times() ? read_time(row) : RowTime()};
+  const RowMeaning meaning = selector_.classify_row(row);
+  if (meaning == RowMeaning::kUnexecutedOrder) {
+    return std::nullopt;
+  }
+  ParsedRow parsed = meaning == RowMeaning::kCancellation ? read_cancellation(row) : ParsedRow{read_event(row)};
+  const bool is_trade = parsed.event.kind == EventKind::kTrade;
+  parsed.event.book = books_.read_book(row, is_trade, symbols);
+  if (is_trade && meaning == RowMeaning::kEvent) {
+    selector_.check_detail_level(row);
+    if (!columns_.amount_fields.empty()) {
+      check_trade_amount(row, columns_, parsed.event);
+    }
+  }
+  if (columns_.has_times()) {
+    parsed.details.time = read_time(row);
+  }
+  parsed.details.id_hash = hash_identifier(row, parsed);
+  parsed.details.line = row.line;
+  return parsed;
 }
 
 void RowParser::finish() const {
   numbers_.finish();
   const bool has_rows = has_trailing_delimiter_.has_value();
   if (columns_.fields[kSideColumn] == kNoField && has_rows && !has_signed_quantities_) {
+    if (columns_.possible_side_field != kNoField) {
+      throw InputError(
+          fmt::format("no column is named \"side\" and no quantity is negative; if {0} holds the side, pass "
+                      "--side-column {0}, and --side-value VALUE=buy or --side-value VALUE=sell for each of its values",
+                      quote_value(columns_.names[columns_.possible_side_field])));
+    }
     throw InputError(
         "no column is named \"side\" and no quantity is negative; select the side with --side-column NAME, or pass "
         "--signed-quantities if every row is a purchase");
@@ -66,30 +87,50 @@ void RowParser::finish() const {
 }
 
 std::size_t RowParser::get_revision() const noexcept {
-  return numbers_.get_revision() + (has_trailing_delimiter_ ? 1 : 0) + (has_negative_sales_ ? 1 : 0) +
-         (has_signed_quantities_ ? 1 : 0);
+  return numbers_.get_revision() + selector_.get_revision() + footer_count_ + (has_trailing_delimiter_ ? 1 : 0) +
+         (has_negative_sales_ ? 1 : 0) + (has_signed_quantities_ ? 1 : 0);
 }
 
 std::string_view RowParser::get_value(const CsvRow& row, Column column) const {
   return get_field(row, columns_.fields[column]);
 }
 
-std::string RowParser::quote_filter(const CsvRow& row, std::size_t field) const {
-  return quote_value(fmt::format("{}={}", columns_.names[field], get_field(row, field)));
+const Side* RowParser::read_side(const CsvRow& row) const {
+  // A dash can be a side.
+  const std::size_t field = columns_.fields[kSideColumn];
+  return field < row.fields.size() ? find_side(row.fields[field], columns_.side_values) : nullptr;
 }
 
 bool RowParser::is_repeated_header(const CsvRow& row) const {
   return header_.has_names && std::ranges::equal(row.fields, columns_.names, equals_ignoring_case);
 }
 
-bool RowParser::is_filtered(const CsvRow& row) const {
-  return std::ranges::any_of(columns_.filters, [&](const FieldFilter& filter) {
-    const auto is_equal = [text = get_field(row, filter.field)](std::string_view value) {
-      return text.empty() ? is_empty_field(value) : equals_ignoring_case(text, value);
-    };
-    return std::ranges::any_of(filter.excluded_values, is_equal) ||
-           (!filter.included_values.empty() && std::ranges::none_of(filter.included_values, is_equal));
-  });
+// A sentence may contain the delimiter, but has neither a side, a quantity nor a price.
+bool RowParser::is_text_row(const CsvRow& row) const {
+  const bool has_one_value = std::ranges::all_of(row.fields.subspan(1), &std::string_view::empty);
+  return (has_one_value || row.fields.size() < columns_.names.size()) &&
+         std::ranges::any_of(row.fields[0], is_letter) && read_side(row) == nullptr &&
+         !looks_like_number(get_value(row, kQuantityColumn)) && !looks_like_number(get_value(row, kPriceColumn));
+}
+
+// A footer begins with several words after an empty row, which distinguishes it from the truncated last row of a table.
+bool RowParser::skip_footer(const CsvRow& row) {
+  if (footer_line_ != 0) {
+    if (!is_text_row(row) && !selector_.is_filtered(row)) {
+      throw_row_error(row,
+                      "the table continues after the text in line {}, which may begin a section with another meaning; "
+                      "remove that text or that section",
+                      footer_line_);
+    }
+    return true;
+  }
+  // A filter can remove the title of a section, if it has as many fields as the header.
+  if (row.follows_empty_row && row.fields[0].find(' ') != std::string_view::npos && is_text_row(row) &&
+      !(row.fields.size() >= columns_.names.size() && selector_.is_filtered(row))) {
+    footer_line_ = row.line;
+    ++footer_count_;
+  }
+  return footer_line_ != 0;
 }
 
 // An unquoted delimiter or a missing field shifts the columns. A row may therefore lack only unnamed fields at its end,
@@ -117,20 +158,25 @@ void RowParser::check_field_count(const CsvRow& row) {
   }
 }
 
-void RowParser::check_is_execution(const CsvRow& row) const {
-  for (const std::size_t field : columns_.status_fields) {
-    if (!is_executed_status(get_field(row, field))) {
-      std::vector<std::string> filters;
-      for (const std::size_t status_field : columns_.status_fields) {
-        filters.push_back(fmt::format("--where {}", quote_value(columns_.names[status_field] + "=VALUE")));
-      }
-      throw_row_error(row,
-                      "column {} is {}, so the row may be an order that was not executed in full; select the "
-                      "executions with {}",
-                      quote_value(columns_.names[field]), quote_value(get_field(row, field)),
-                      fmt::join(filters, " or "));
-    }
+// A filter is advised only for a row that has no value with which it could change a book.
+void RowParser::throw_unknown_side(const CsvRow& row) const {
+  const std::string_view side = get_value(row, kSideColumn);
+  const std::string_view symbol = columns_.symbol.empty() ? get_value(row, kSymbolColumn) : columns_.symbol;
+  const bool has_quantity = has_nonzero_digit(get_value(row, kQuantityColumn));
+  const bool has_price = has_nonzero_digit(get_value(row, kPriceColumn));
+  std::string advice = "the row may change a book, so write it as one of these";
+  if (symbol.empty() || is_total_label(symbol) ||
+      !(has_quantity || has_price || has_nonzero_digit(get_field(row, columns_.total_field)))) {
+    advice = fmt::format("correct it, or pass --where-not {} if such rows change no book",
+                         quote_filter(columns_.names[columns_.fields[kSideColumn]], side));
+  } else if (NamePattern{"", "CANCEL CORRECT BUST"}.matches_name(side)) {
+    advice = "the row may cancel or replace another row, so keep only the trades that stand";
+  } else if (has_quantity && has_price && !side.empty()) {
+    advice = fmt::format("if it is a trade, pass --side-value {} or --side-value {}", quote_filter(side, "buy"),
+                         quote_filter(side, "sell"));
   }
+  throw_row_error(row, "side {} is not one of buy, sell, financing, dividend, split, fee-settlement and close-out; {}",
+                  quote_value(side), advice);
 }
 
 std::int64_t RowParser::read_value(const CsvRow& row, Column column) {
@@ -152,17 +198,13 @@ Event RowParser::read_event(const CsvRow& row) {
     if (const std::string_view symbol = get_value(row, kSymbolColumn); is_total_label(symbol)) {
       throw_row_error(
           row, "symbol {} looks like a row of totals; pass --where-not {}, or add a side column if it is a trade",
-          quote_value(symbol), quote_filter(row, columns_.fields[kSymbolColumn]));
+          quote_value(symbol), quote_filter(columns_.names[columns_.fields[kSymbolColumn]], symbol));
     }
     return read_trade(row, std::nullopt);
   }
-  const Side* const side = find_side(get_value(row, kSideColumn));
+  const Side* const side = read_side(row);
   if (side == nullptr) {
-    throw_row_error(
-        row,
-        "side {} is not one of buy, sell, financing, dividend, split, fee-settlement and close-out; correct "
-        "it, or pass --where-not {} if such rows change no book",
-        quote_value(get_value(row, kSideColumn)), quote_filter(row, columns_.fields[kSideColumn]));
+    throw_unknown_side(row);
   }
   switch (side->kind) {
     case EventKind::kTrade:
@@ -219,7 +261,7 @@ Event RowParser::read_dividend(const CsvRow& row) {
   const std::int64_t quantity = get_value(row, kQuantityColumn).empty() ? 0 : read_value(row, kQuantityColumn);
   const bool has_price = !get_value(row, kPriceColumn).empty();
   const std::int64_t price = has_price ? read_value(row, kPriceColumn) : 0;
-  const bool has_total = get_field(row, columns_.total_field).find_first_of("123456789") != std::string_view::npos;
+  const bool has_total = has_nonzero_digit(get_field(row, columns_.total_field));
   if (price == 0 && (!has_price || quantity != 0 || has_total)) {
     throw_row_error(row,
                     "the dividend has no price; write a total payment as the price with quantity 1, and a dividend in "
@@ -243,24 +285,46 @@ Event RowParser::read_split(const CsvRow& row) {
   return {.quantity = ratio / kQuantityScale, .kind = EventKind::kSplit};
 }
 
-std::uint32_t RowParser::read_book(const CsvRow& row, SymbolTable& symbols) const {
-  const BookName name{get_field(row, columns_.account_field), get_value(row, kSymbolColumn)};
-  if (columns_.account_field != kNoField && name.account.empty()) {
-    throw_row_error(row, "column {} is empty; every row needs an account, so repeat a split or dividend for each",
-                    quote_value(columns_.names[columns_.account_field]));
+// Files repeat the values of the cancelled trade, or negate its quantity, or give the opposite side.
+ParsedRow RowParser::read_cancellation(const CsvRow& row) {
+  if (is_reversed_) {
+    throw_row_error(
+        row,
+        "the row cancels a trade, which --row-order reverse cannot apply; sort the rows from the oldest to the newest");
   }
-  try {
-    const std::uint32_t book = symbols.find_or_add_book(name);
-    for (const std::size_t field : columns_.owner_fields) {
-      symbols.check_property(book, BookProperty::kOwner, columns_.names[field], get_field(row, field));
-    }
-    for (const std::size_t field : columns_.currency_fields) {
-      symbols.check_property(book, BookProperty::kCurrency, columns_.names[field], get_field(row, field));
-    }
-    return book;
-  } catch (const InputError& error) {
-    throw_row_error(row, "{}", error.what());
+  ParsedRow parsed{{.quantity = read_value(row, kQuantityColumn), .price = read_value(row, kPriceColumn)},
+                   {.role = RowRole::kCancellation}};
+  if (columns_.fields[kSideColumn] == kNoField) {
+    return parsed;
   }
+  // A side with a remark, as in "Sell (cancelled)", is that of the trade.
+  const std::string_view text = get_value(row, kSideColumn);
+  const Side* const plain_side = read_side(row);
+  const Side* const side =
+      plain_side != nullptr ? plain_side : find_side(text.substr(0, text.find_first_of(" (")), columns_.side_values);
+  if (side == nullptr || side->kind != EventKind::kTrade) {
+    throw_row_error(
+        row, "the row cancels a trade, but its side {} is not buy or sell; remove it and the row that it cancels",
+        quote_value(text));
+  }
+  if (plain_side == nullptr || (!side->is_sale && parsed.event.quantity < 0)) {
+    parsed.details.role = RowRole::kSameSideCancellation;
+  }
+  parsed.event.quantity = side->is_sale ? -std::abs(parsed.event.quantity) : std::abs(parsed.event.quantity);
+  return parsed;
+}
+
+std::uint64_t RowParser::hash_identifier(const CsvRow& row, const ParsedRow& parsed) const {
+  const std::string_view text = get_field(row, columns_.id_field);
+  // Rows without an identifier have a placeholder, such as "0", "-1" or "N/A".
+  if (text.find_first_not_of('0') == std::string_view::npos || text == "-1" ||
+      (!has_nonzero_digit(text) && NamePattern{"NA NAN NONE NULL"}.matches_name(text))) {
+    return 0;
+  }
+  const std::uint64_t seed = columns_.is_id_unique ? 0
+                                                   : hash_object(std::array{parsed.event.quantity, parsed.event.price},
+                                                                 hash_object(parsed.details.time.values));
+  return std::max<std::uint64_t>(hash_bytes(std::as_bytes(std::span(text)), seed), 1);
 }
 
 RowTime RowParser::read_time(const CsvRow& row) const {

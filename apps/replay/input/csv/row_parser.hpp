@@ -5,11 +5,15 @@
 #include <string>
 #include <string_view>
 
+#include "replay/input/csv/book_reader.hpp"
 #include "replay/input/csv/csv_header.hpp"
 #include "replay/input/csv/csv_options.hpp"
 #include "replay/input/csv/csv_tokenizer.hpp"
 #include "replay/input/csv/number_reader.hpp"
+#include "replay/input/csv/recent_events.hpp"
+#include "replay/input/csv/row_selector.hpp"
 #include "replay/input/csv/row_time.hpp"
+#include "replay/input/csv/side.hpp"
 #include "replay/input/csv/symbol_table.hpp"
 #include "replay/input/event.hpp"
 
@@ -17,7 +21,7 @@ namespace rankscan::replay {
 
 struct ParsedRow {
   Event event;
-  RowTime time;
+  RowDetails details;
 };
 
 // A copy continues from the same state, and can parse a later chunk of the file with a symbol table of its own.
@@ -26,36 +30,46 @@ class RowParser {
   // `header` outlives the parser. `currency_sign` is that of the preceding files.
   RowParser(const CsvHeader& header, const CsvOptions& options, std::string_view currency_sign);
 
-  // Returns nullopt for a filtered row, and for the header and its repetitions, as in concatenated files.
+  // Returns nullopt for a filtered row, an unexecuted order, a footer, and the header and its repetitions, as in
+  // concatenated files.
   [[nodiscard]] std::optional<ParsedRow> parse_row(const CsvRow& row, SymbolTable& symbols);
   // Runs the checks that need the whole file.
   void finish() const;
 
   // Increases whenever a row settles a convention of the file, such as the decimal separator. A row that leaves it
-  // unchanged gives the same event in every later state.
+  // unchanged gives the same event in every later state without a footer.
   [[nodiscard]] std::size_t get_revision() const noexcept;
+  // The first line of the text below the table, or 0.
+  [[nodiscard]] std::uint64_t get_footer_line() const noexcept { return footer_line_; }
   [[nodiscard]] std::uint64_t get_filtered_row_count() const noexcept { return filtered_row_count_; }
   [[nodiscard]] std::string_view get_currency_sign() const noexcept { return numbers_.get_currency_sign(); }
 
  private:
   [[nodiscard]] std::string_view get_value(const CsvRow& row, Column column) const;
-  [[nodiscard]] std::string quote_filter(const CsvRow& row, std::size_t field) const;
+  [[nodiscard]] const Side* read_side(const CsvRow& row) const;
   [[nodiscard]] bool is_repeated_header(const CsvRow& row) const;
-  [[nodiscard]] bool is_filtered(const CsvRow& row) const;
+  [[nodiscard]] bool is_text_row(const CsvRow& row) const;
+  [[nodiscard]] bool skip_footer(const CsvRow& row);
   void check_field_count(const CsvRow& row);
-  void check_is_execution(const CsvRow& row) const;
+  [[noreturn]] void throw_unknown_side(const CsvRow& row) const;
   std::int64_t read_value(const CsvRow& row, Column column);
   void check_is_unused(const CsvRow& row, Column column, std::string_view advice);
   Event read_event(const CsvRow& row);
   Event read_trade(const CsvRow& row, std::optional<bool> is_sale);
   Event read_dividend(const CsvRow& row);
   Event read_split(const CsvRow& row);
-  [[nodiscard]] std::uint32_t read_book(const CsvRow& row, SymbolTable& symbols) const;
+  ParsedRow read_cancellation(const CsvRow& row);
+  [[nodiscard]] std::uint64_t hash_identifier(const CsvRow& row, const ParsedRow& parsed) const;
   [[nodiscard]] RowTime read_time(const CsvRow& row) const;
 
   const CsvHeader& header_;
   const CsvColumns& columns_;
   NumberReader numbers_;
+  RowSelector selector_;
+  BookReader books_;
+  bool is_reversed_;
+  std::uint64_t footer_line_ = 0;
+  std::size_t footer_count_ = 0;
   std::uint64_t filtered_row_count_ = 0;
   // The conventions of the file. Each is set once.
   std::optional<bool> has_trailing_delimiter_;

@@ -9,7 +9,7 @@
 namespace rankscan::replay {
 namespace {
 
-constexpr std::array<Side, 21> kSides{{
+constexpr std::array<Side, 26> kSides{{
     {"BUY", EventKind::kTrade},
     {"SELL", EventKind::kTrade, true},
     {"B", EventKind::kTrade},
@@ -20,6 +20,11 @@ constexpr std::array<Side, 21> kSides{{
     {"SOLD", EventKind::kTrade, true},
     {"BUYTOCOVER", EventKind::kTrade},
     {"SELLSHORT", EventKind::kTrade, true},
+    {"SHORTSELL", EventKind::kTrade, true},
+    {"BUYTOOPEN", EventKind::kTrade},
+    {"SELLTOOPEN", EventKind::kTrade, true},
+    {"BUYTOCLOSE", EventKind::kTrade},
+    {"SELLTOCLOSE", EventKind::kTrade, true},
     {"BUYMARKET", EventKind::kTrade},  // "Buy limit" is absent, because it names a pending order.
     {"SELLMARKET", EventKind::kTrade, true},
     {"FINANCING", EventKind::kFinancing},
@@ -35,10 +40,6 @@ constexpr std::array<Side, 21> kSides{{
 
 constexpr std::array<std::string_view, 4> kOrderTypes{"MARKET", "LIMIT", "STOPLIMIT", "STOP"};
 
-constexpr std::array<std::string_view, 17> kExecutedStatuses{
-    "",          "FILLED",  "FILL",    "FULLYFILLED", "EXECUTED",  "TRADE",  "TRADED",  "DONE", "COMPLETE",
-    "COMPLETED", "SETTLED", "CLEARED", "MATCHED",     "CONFIRMED", "BOOKED", "SUCCESS", "OK"};
-
 const Side* find_normalized_side(std::string_view name) {
   const auto* const side = std::ranges::find(kSides, name, &Side::name);
   return side == kSides.end() ? nullptr : side;
@@ -46,7 +47,18 @@ const Side* find_normalized_side(std::string_view name) {
 
 }  // namespace
 
-const Side* find_side(std::string_view text) {
+const Side* find_side(std::string_view text, std::span<const SideValue> side_values) {
+  for (const SideValue& side_value : side_values) {
+    if (equals_ignoring_case(text, side_value.value)) {
+      return find_normalized_side(side_value.is_sale ? "SELL" : "BUY");
+    }
+  }
+  // Nearly all rows have one of these, which need no normalisation.
+  for (const Side& side : std::span(kSides).first(4)) {
+    if (equals_ignoring_case(text, side.name)) {
+      return &side;
+    }
+  }
   const std::string name = normalize_name(text);
   if (const Side* const side = find_normalized_side(name)) {
     return side;
@@ -58,10 +70,6 @@ const Side* find_side(std::string_view text) {
     }
   }
   return nullptr;
-}
-
-bool is_executed_status(std::string_view text) {
-  return std::ranges::find(kExecutedStatuses, normalize_name(text)) != kExecutedStatuses.end();
 }
 
 }  // namespace rankscan::replay

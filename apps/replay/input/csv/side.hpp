@@ -1,8 +1,10 @@
-// The values of a CSV file's side and status columns.
+// The values of a CSV file's side column.
 #pragma once
 
+#include <span>
 #include <string_view>
 
+#include "replay/input/csv/csv_options.hpp"
 #include "replay/input/event.hpp"
 
 namespace rankscan::replay {
@@ -15,9 +17,6 @@ struct Side {
 
 // Ignores letter case, spaces, punctuation and a leading order type, as in "Market buy". Returns null if `text` is not
 // a side.
-[[nodiscard]] const Side* find_side(std::string_view text);
-
-// Whether a row with this status was executed in full. An empty status counts as executed.
-[[nodiscard]] bool is_executed_status(std::string_view text);
+[[nodiscard]] const Side* find_side(std::string_view text, std::span<const SideValue> side_values);
 
 }  // namespace rankscan::replay

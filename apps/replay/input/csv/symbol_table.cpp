@@ -25,20 +25,35 @@ std::string map_unicode(decltype(&utf8proc_NFC) mapping, const std::string& text
   return reinterpret_cast<const char*>(result.get());
 }
 
+// "55.50" becomes "55.5", and "55.00" becomes "55".
+std::string remove_fraction_zeros(std::string text) {
+  for (std::size_t point = text.find_first_of(".,", 1); point != std::string::npos;
+       point = text.find_first_of(".,", point + 1)) {
+    const std::size_t end = std::min(text.find_first_not_of("0123456789", point + 1), text.size());
+    if (is_digit(text[point - 1]) && end > point + 1) {
+      const std::size_t last = text.find_last_not_of('0', end - 1);
+      const std::size_t begin = last == point ? point : last + 1;
+      text.erase(begin, end - begin);
+    }
+  }
+  return text;
+}
+
 // Removes what varies when a name is typed again or passes through a spreadsheet: letter case, the Unicode form,
-// leading zeros and a final period.
+// leading zeros, zeros at the end of a fraction and a final period.
 std::string fold_spelling(std::string_view text) {
-  std::string spelling = map_unicode(utf8proc_NFKC_Casefold, std::string(text));
+  std::string spelling = remove_fraction_zeros(map_unicode(utf8proc_NFKC_Casefold, std::string(text)));
   spelling.erase(spelling.find_last_not_of('.') + 1);
   return spelling.erase(0, spelling.find_first_not_of('0'));
 }
 
 [[noreturn]] void throw_similar_names(std::string_view name, std::string_view earlier_name) {
-  throw InputError(fmt::format("{} differs from {} only in {} for one book, or pass --symbol-case distinct for two",
-                               describe_book(split_book_name(name)), describe_book(split_book_name(earlier_name)),
-                               equals_ignoring_case(name, earlier_name)
-                                   ? "letter case; read the CSV files with --symbol-case upper"
-                                   : "its Unicode form or case, leading zeros or a final period; spell both alike"));
+  throw InputError(
+      fmt::format("{} differs from {} only in {} for one book, or pass --symbol-case distinct for two",
+                  describe_book(split_book_name(name)), describe_book(split_book_name(earlier_name)),
+                  equals_ignoring_case(name, earlier_name)
+                      ? "letter case; read the CSV files with --symbol-case upper"
+                      : "its Unicode form or case, leading or trailing zeros or a final period; spell both alike"));
 }
 
 }  // namespace
@@ -73,6 +88,7 @@ std::uint32_t SymbolTable::find_or_add_book(const BookName& name, std::optional<
     }
   }
   names_.push_back(key_);
+  contracts_.emplace_back();
   return books_[key_] = book;
 }
 
@@ -113,6 +129,11 @@ void SymbolTable::check_property(std::uint32_t book, BookProperty property, std:
   }
 }
 
+std::string_view SymbolTable::record_contract(std::uint32_t book, std::string_view contract) {
+  std::optional<std::string>& first_contract = contracts_[book];
+  return first_contract ? *first_contract : first_contract.emplace(contract);
+}
+
 std::optional<std::vector<std::uint32_t>> SymbolTable::merge_table(const SymbolTable& other) {
   std::vector<std::uint32_t> books;
   books.reserve(other.names_.size());
@@ -127,6 +148,12 @@ std::optional<std::vector<std::uint32_t>> SymbolTable::merge_table(const SymbolT
     }
   } catch (const InputError&) {
     return std::nullopt;
+  }
+  for (std::size_t book = 0; book < books.size(); ++book) {
+    const std::optional<std::string>& contract = other.contracts_[book];
+    if (contract && !equals_ignoring_case(record_contract(books[book], *contract), *contract)) {
+      return std::nullopt;
+    }
   }
   return books;
 }

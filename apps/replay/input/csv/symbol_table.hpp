@@ -28,6 +28,8 @@ class SymbolTable {
   [[nodiscard]] std::vector<std::uint32_t> add_stored_books(const std::vector<std::string>& names);
   // Records the first value of `column` for `book`, and fails if a later one differs.
   void check_property(std::uint32_t book, BookProperty property, std::string_view column, std::string_view value);
+  // Returns the first `contract` that was passed for `book`: its strike, expiry and the like, or empty for none.
+  [[nodiscard]] std::string_view record_contract(std::uint32_t book, std::string_view contract);
   // Adds the books and properties of `other`, and returns the index here of each of its books. Returns nullopt on a
   // conflict; adding the same rows one by one then throws the error.
   [[nodiscard]] std::optional<std::vector<std::uint32_t>> merge_table(const SymbolTable& other);
@@ -50,7 +52,8 @@ class SymbolTable {
   std::unordered_map<std::string, std::uint32_t> books_;
   std::unordered_map<std::string, std::uint32_t> books_by_spelling_;  // Finds names that look alike.
   std::vector<PropertyColumn> property_columns_;
-  std::string key_;  // Reused, so that a lookup does not allocate.
+  std::vector<std::optional<std::string>> contracts_;  // Of each book.
+  std::string key_;                                    // Reused, so that a lookup does not allocate.
 };
 
 }  // namespace rankscan::replay

@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "harness/subprocess.hpp"
 #include "replay/input/conversion.hpp"
 #include "unit/replay/input/csv_conversion.hpp"
 
@@ -80,6 +81,96 @@ TEST(FileSequenceTest, DetectsEveryTruncationAndCorruptionOfACompressedFile) {
     }
     EXPECT_THROW(convert_text(data + "A,buy,1,5\n"), InputError);
   }
+}
+
+TEST(FileSequenceTest, GzipDataMayEndWithZerosButNotContinueAfterThem) {
+  const std::string padded = compress_gzip(kHeader + "A,buy,1,5\n") + std::string(300'000, '\0');
+  EXPECT_THAT(convert_text(padded), ElementsAre(make_trade(1, 5)));
+  expect_error(padded + compress_gzip("A,buy,2,5\n"), "continues after zero bytes");
+}
+
+TEST(FileSequenceTest, ReadsAZstdFrameWithALongWindow) {
+  const std::string text = kHeader + "A,buy,1,5\n";
+  // A header without a content size and with a window of 2^28 bytes, and one raw block.
+  const std::string frame{'\x28',
+                          '\xB5',
+                          '\x2F',
+                          '\xFD',
+                          0,
+                          static_cast<char>((28 - 10) << 3),
+                          static_cast<char>(text.size() << 3U | 1U),
+                          static_cast<char>(text.size() >> 5U),
+                          0};
+  EXPECT_THAT(convert_text(frame + text), ElementsAre(make_trade(1, 5)));
+}
+
+TEST(FileSequenceTest, NamesAForeignFormatAndACommandThatPipesItIn) {
+  const std::string rest(600, '\0');
+  for (const auto& [start, name, command] : std::vector<std::array<std::string, 3>>{
+           {"PAR1\x15", "a Parquet file", "<(duckdb "},
+           {"ARROW1", "an Arrow file", "ipc.open_file"},
+           {"\xFF\xFF\xFF\xFF", "an Arrow stream", "ipc.open_stream"},
+           {"PK\3\4", "a zip archive", "<(unzip -p FILE)"},
+           {"PK\3\4[Content_Types].xml", "a spreadsheet", "save it as CSV"},
+           {"\3757zXZ", "xz", "<(xz -dc FILE)"},
+           {"BZh91AY&SY", "bzip2", "<(bzip2 -dc FILE)"},
+           {std::string(257, 'x') + "ustar", "a tar archive", "<(tar -xOf FILE)"}}) {
+    expect_error(start + rest, name);
+    expect_error(compress_gzip(start + rest), command);
+  }
+}
+
+TEST(FileSequenceTest, ARepeatedFileIsRefusedInEveryFormat) {
+  const std::string text = kHeader + "A,buy,10,5\nA,sell,4,6\n";
+  const std::string other = kHeader + "B,buy,1,1\n";
+  for (const std::string& copy : {text, compress_zstd(text), convert_to_binary(text)}) {
+    EXPECT_THAT(
+        [&] {
+          convert_texts({other, text, kHeader, kHeader, copy});
+        },
+        throws_input_error("has the same events as"));
+    EXPECT_EQ(convert_texts({text, copy}, {.duplicate_policy = DuplicatePolicy::kKeep}).events.size(), 4U);
+  }
+  const File file = make_temporary_file(text);
+  const test::TemporaryDirectory directory;
+  const std::string path = directory.get_path() / "day.csv";
+  std::filesystem::copy_file(file.get_descriptor_path(), path);
+  const TradeInput input{{path, directory.get_path() / "." / "day.csv"}};
+  EXPECT_THAT([&] { return PreparedTradeFile(input); }, throws_input_error("is given twice"));
+}
+
+TEST(FileSequenceTest, FilesWithEqualEventsAreDistinctIfTheirTimesOrIdentifiersDiffer) {
+  for (const std::string column : {"time,", "trade id,"}) {
+    const std::string header = column + kHeader;
+    EXPECT_EQ(convert_texts({header + "1,A,buy,1,5\n", header + "2,A,buy,1,5\n"}).events.size(), 2U);
+  }
+  const std::string header = "time," + kHeader;
+  EXPECT_EQ(convert_texts({convert_to_binary(header + "1,A,buy,1,5\n"), convert_to_binary(header + "2,A,buy,1,5\n")})
+                .events.size(),
+            2U);
+}
+
+TEST(FileSequenceTest, ConvertedFilesMustNotOverlapInTime) {
+  const std::string header = "date," + kHeader;
+  const std::string early =
+      convert_to_binary(header + "2031-01-03,A,sell,1,6\n2031-01-01,A,buy,10,5\n2030-01-01,B,buy,0,1\n",
+                        {.row_order = RowOrder::kReverse});
+  const std::string overlapping = header + "2031-01-02,A,buy,2,5\n2031-01-04,A,buy,3,5\n";
+  const std::string late = convert_to_binary(header + "2031-01-02,B,buy,0,2\n2031-01-03,A,sell,3,6\n");
+  EXPECT_EQ(convert_texts({early, late}).events.size(), 5U);
+  for (const auto& texts : std::vector<std::vector<std::string>>{
+           {late, early},
+           {early, overlapping},
+           {overlapping, late},
+           {early, convert_to_binary(compress_gzip(convert_to_binary(overlapping)))}}) {
+    EXPECT_THAT([&] { convert_texts(texts); }, throws_input_error("from the oldest to the newest, without an overlap"));
+    EXPECT_NO_THROW(convert_texts(texts, {.row_order = RowOrder::kFile}));
+  }
+  const test::TemporaryDirectory shards;
+  convert_to_shards({{make_temporary_file(compress_gzip(late)).get_descriptor_path()}}, {2}, shards.get_path());
+  const File early_file = make_temporary_file(early);
+  const TradeInput input{{shards.get_path(), early_file.get_descriptor_path()}};
+  EXPECT_THAT([&] { return PreparedTradeFile(input); }, throws_input_error("is earlier than the last time"));
 }
 
 TEST(FileSequenceTest, ReadsABinaryFileFromAPipe) {

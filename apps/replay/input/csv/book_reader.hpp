@@ -1,0 +1,33 @@
+// Finds the book of a CSV row, and checks that all rows of a book belong together. Throws InputError.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "replay/input/csv/csv_columns.hpp"
+#include "replay/input/csv/csv_row.hpp"
+#include "replay/input/csv/symbol_table.hpp"
+
+namespace rankscan::replay {
+
+class BookReader {
+ public:
+  // `columns` outlives the reader.
+  explicit BookReader(const CsvColumns& columns) : columns_(columns) {}
+
+  // Returns the index in `symbols`.
+  [[nodiscard]] std::uint32_t read_book(const CsvRow& row, bool is_trade, SymbolTable& symbols);
+
+ private:
+  [[nodiscard]] std::string_view read_symbol(const CsvRow& row);
+  void check_contract(const CsvRow& row, const BookName& name, std::uint32_t book, SymbolTable& symbols);
+  [[nodiscard]] std::string get_contract_advice() const;
+
+  const CsvColumns& columns_;
+  // Both are reused, so that a row does not allocate.
+  std::string symbol_;
+  std::string contract_;
+};
+
+}  // namespace rankscan::replay

@@ -1,0 +1,201 @@
+#include "replay/input/csv/recent_events.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstdlib>
+
+#include "base/assert.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/input/text.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+constexpr std::size_t kBucketCount = 4 * RecentEvents::kMaxDistance;
+
+// An exchange may number the trades of each symbol separately.
+std::size_t get_bucket(std::uint64_t id_hash, std::uint32_t book) { return (id_hash + book) % kBucketCount; }
+
+std::uint32_t hash_time(const RowTime& time) {
+  const std::uint64_t bits =
+      std::bit_cast<std::uint64_t>(time.values[0]) * 3 + std::bit_cast<std::uint64_t>(time.values[1]) * 2;
+  return static_cast<std::uint32_t>(bits ^ (bits >> 32U));
+}
+
+}  // namespace
+
+void RecentEvents::begin_file(std::string file_name, std::string id_column) {
+  files_.push_back({row_count_, std::move(file_name)});
+  id_column_ = std::move(id_column);
+}
+
+bool RecentEvents::add_row(const Event& event, const RowDetails& details) {
+  if (details.id_hash != 0 && bucket_heads_.empty()) {
+    bucket_heads_.resize(kBucketCount);
+    identifiers_.resize(events_.size());
+  }
+  State state = State::kLive;
+  if (details.role != RowRole::kEvent) {
+    cancel_trade(event, details);
+    state = State::kCancelled;
+  } else if (details.id_hash != 0 && policy_ != DuplicatePolicy::kKeep) {
+    if (const std::optional<std::uint64_t> row = find_same_identifier(event, details.id_hash)) {
+      const std::size_t index = *row % kCapacity;
+      skip_duplicate(*row, details,
+                     events_[index] == event && identifiers_[index].time_hash == hash_time(details.time));
+      state = State::kDuplicate;
+    }
+  }
+  append_row(event, details, state);
+  return state == State::kLive;
+}
+
+void RecentEvents::append_row(const Event& event, const RowDetails& details, State state) {
+  if (row_count_ % kBlockRowCount == 0) {
+    begin_block();
+  }
+  const std::size_t index = row_count_ % kCapacity;
+  events_[index] = event;
+  states_[index] = state;
+  if (details.id_hash != 0) {
+    Identifier& identifier = identifiers_[index];
+    identifier = {details.id_hash, details.line, hash_time(details.time)};
+    if (state == State::kLive) {
+      identifier.previous_row =
+          std::exchange(bucket_heads_[get_bucket(details.id_hash, event.book)], static_cast<std::uint32_t>(row_count_));
+    }
+  }
+  ++row_count_;
+}
+
+void RecentEvents::add_events(std::span<const Event> events) {
+  while (!events.empty()) {
+    if (row_count_ % kBlockRowCount == 0) {
+      begin_block();
+    }
+    const std::size_t count = std::min<std::size_t>(events.size(), kBlockRowCount - row_count_ % kBlockRowCount);
+    std::ranges::copy(events.first(count), &events_[row_count_ % kCapacity]);
+    row_count_ += count;
+    events = events.subspan(count);
+  }
+}
+
+// Afterwards the block's rows are live and have no identifier.
+void RecentEvents::begin_block() {
+  emit_rows(row_count_ - get_max_distance());
+  const std::size_t index = row_count_ % kCapacity;
+  events_.resize(std::max(events_.size(), index + kBlockRowCount));
+  states_.resize(events_.size());
+  std::fill_n(&states_[index], kBlockRowCount, State::kLive);
+  if (!bucket_heads_.empty()) {
+    identifiers_.resize(events_.size());
+    std::fill_n(&identifiers_[index], kBlockRowCount, Identifier{});
+  }
+}
+
+void RecentEvents::finish() { emit_rows(row_count_); }
+
+void RecentEvents::emit_rows(std::uint64_t end_row) {
+  RANKSCAN_ASSERT(end_row <= row_count_ && row_count_ - emitted_row_count_ <= kCapacity);
+  while (emitted_row_count_ < end_row) {
+    const std::size_t index = emitted_row_count_ % kCapacity;
+    const std::span<const State> states =
+        std::span(states_).subspan(index, std::min<std::uint64_t>(end_row - emitted_row_count_, kCapacity - index));
+    const std::size_t live_count =
+        std::ranges::find_if(states, [](State state) { return state != State::kLive; }) - states.begin();
+    if (live_count > 0) {
+      sink_(std::span(events_).subspan(index, live_count));
+    }
+    emitted_row_count_ += std::max<std::size_t>(live_count, 1);
+  }
+}
+
+std::uint64_t RecentEvents::get_max_distance() const noexcept {
+  return std::min<std::uint64_t>(row_count_, kMaxDistance);
+}
+
+std::optional<std::uint64_t> RecentEvents::find_same_identifier(const Event& event, std::uint64_t id_hash) const {
+  std::uint32_t link = bucket_heads_[get_bucket(id_hash, event.book)];
+  // No link is ever removed. The chain ends where it leaves the recent rows, or where a stale link does not lead back.
+  for (std::uint32_t previous_distance = 0;;) {
+    const std::uint32_t distance = static_cast<std::uint32_t>(row_count_) - link;
+    if (distance <= previous_distance || distance > get_max_distance()) {
+      return std::nullopt;
+    }
+    const std::size_t index = link % kCapacity;
+    const Event& other = events_[index];
+    // The purchase and the sale of one trade share its identifier.
+    if (identifiers_[index].hash == id_hash && states_[index] == State::kLive && other.book == event.book &&
+        other.kind == event.kind && (other.quantity < 0) == (event.quantity < 0)) {
+      return row_count_ - distance;
+    }
+    link = identifiers_[index].previous_row;
+    previous_distance = distance;
+  }
+}
+
+void RecentEvents::skip_duplicate(std::uint64_t earlier_row, const RowDetails& details, bool has_same_values) {
+  if (has_same_values && policy_ == DuplicatePolicy::kSkip) {
+    ++duplicate_count_;
+    return;
+  }
+  const auto next_file = std::ranges::upper_bound(files_, earlier_row, {}, &FileStart::first_row);
+  RANKSCAN_ASSERT(next_file != files_.begin());
+  throw InputError(
+      fmt::format("line {}: column {} repeats the identifier of line {}{}, {}", std::uint64_t{details.line},
+                  quote_value(id_column_), identifiers_[earlier_row % kCapacity].line,
+                  next_file == files_.end() ? "" : fmt::format(" ({})", next_file[-1].name),
+                  has_same_values ? "with the same values; pass --duplicates skip to read such a trade once"
+                                  : fmt::format("with other values; remove the earlier row if this one corrects it, or "
+                                                "pass --ignore-column {} if they are two trades",
+                                                quote_value(id_column_))));
+}
+
+// Cancellations are rare, so a linear search costs less than an index of all trades.
+void RecentEvents::cancel_trade(const Event& event, const RowDetails& details) {
+  // Among the rows with the same values:
+  std::optional<std::uint64_t> id_row;         // a trade with the same identifier,
+  std::optional<std::uint64_t> cancelled_row;  // one that is already cancelled,
+  std::optional<std::uint64_t> trade_row;      // and the latest other trade.
+  bool has_both_sides = false;
+  for (std::uint64_t row = row_count_, first_row = row_count_ - get_max_distance(); row-- > first_row;) {
+    const std::size_t index = row % kCapacity;
+    const Event& other = events_[index];
+    if (other.price != event.price || other.book != event.book || other.kind != EventKind::kTrade ||
+        (other.quantity != event.quantity &&
+         (other.quantity != -event.quantity || details.role == RowRole::kSameSideCancellation))) {
+      continue;
+    }
+    const bool has_same_id = details.id_hash != 0 && identifiers_[index].hash == details.id_hash;
+    if (states_[index] != State::kLive) {
+      cancelled_row = has_same_id && !cancelled_row ? row : cancelled_row;
+    } else if (has_same_id) {
+      // If both sides of the trade are in the book, the row cancels its own side.
+      id_row = !id_row || other.quantity == event.quantity ? row : id_row;
+    } else {
+      trade_row = trade_row.value_or(row);
+      has_both_sides = has_both_sides || other.quantity != events_[*trade_row % kCapacity].quantity;
+    }
+  }
+  if (!id_row && cancelled_row) {
+    return skip_duplicate(*cancelled_row, details, true);
+  }
+  if (!id_row && !trade_row) {
+    throw InputError(
+        fmt::format("line {}: the row cancels a trade, but none of the {} rows before it has that trade; remove both "
+                    "rows or, if the trade is in the opening books, write the opposite trade",
+                    std::uint64_t{details.line}, get_max_distance()));
+  }
+  if (!id_row && has_both_sides) {
+    throw InputError(
+        fmt::format("line {}: the row may cancel a purchase or a sale with its quantity and price; remove it and the "
+                    "trade that it cancels",
+                    std::uint64_t{details.line}));
+  }
+  states_[(id_row ? *id_row : *trade_row) % kCapacity] = State::kCancelled;
+  ++cancellation_count_;
+}
+
+}  // namespace rankscan::replay

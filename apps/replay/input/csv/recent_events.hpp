@@ -1,0 +1,92 @@
+// Delays the events of an input by a fixed number of rows, so that a later row can cancel one or be found to repeat it.
+//
+// A row is compared only with the kMaxDistance rows before it, wherever the chunks and files begin. Those rows and
+// their states are all that the reader of one part of an input needs from the preceding part.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "replay/input/csv/csv_options.hpp"
+#include "replay/input/event_stream.hpp"
+
+namespace rankscan::replay {
+
+enum class RowRole : std::uint8_t {
+  kEvent,
+  kCancellation,          // Of a trade with the same book, price and quantity, which may have the opposite sign.
+  kSameSideCancellation,  // Of a trade with the same book, price and signed quantity.
+};
+
+// What a row says about its event.
+struct RowDetails {
+  RowTime time;
+  std::uint64_t id_hash = 0;  // Of the trade identifier; 0 without one.
+  std::uint64_t line = 0;
+  RowRole role = RowRole::kEvent;
+};
+
+// Its methods throw InputError.
+class RecentEvents {
+ public:
+  static constexpr std::size_t kMaxDistance = 1 << 16;
+
+  RecentEvents(DuplicatePolicy policy, EventSink sink) : policy_(policy), sink_(std::move(sink)) {}
+
+  // Both names are for messages.
+  void begin_file(std::string file_name, std::string id_column);
+  // Returns false if the row is no new event, but a skipped duplicate or a cancellation.
+  bool add_row(const Event& event, const RowDetails& details);
+  // For events without an identifier.
+  void add_events(std::span<const Event> events);
+  // Passes the remaining events to the sink.
+  void finish();
+
+  [[nodiscard]] std::uint64_t get_duplicate_count() const noexcept { return duplicate_count_; }
+  [[nodiscard]] std::uint64_t get_cancellation_count() const noexcept { return cancellation_count_; }
+
+ private:
+  // Row i is element i modulo kCapacity of the three rings. A block is passed to the sink before it is overwritten.
+  static constexpr std::size_t kCapacity = 2 * kMaxDistance;
+  static constexpr std::size_t kBlockRowCount = 4096;
+
+  enum class State : std::uint8_t { kLive, kDuplicate, kCancelled };  // A cancelling row is kCancelled too.
+  struct Identifier {
+    std::uint64_t hash = 0;
+    std::uint64_t line = 0;
+    std::uint32_t time_hash = 0;
+    std::uint32_t previous_row = 0;  // In the same bucket, modulo 2^32.
+  };
+  struct FileStart {
+    std::uint64_t first_row = 0;
+    std::string name;
+  };
+
+  void begin_block();
+  void emit_rows(std::uint64_t end_row);
+  void append_row(const Event& event, const RowDetails& details, State state);
+  [[nodiscard]] std::uint64_t get_max_distance() const noexcept;
+  [[nodiscard]] std::optional<std::uint64_t> find_same_identifier(const Event& event, std::uint64_t id_hash) const;
+  void skip_duplicate(std::uint64_t earlier_row, const RowDetails& details, bool has_same_values);
+  void cancel_trade(const Event& event, const RowDetails& details);
+
+  DuplicatePolicy policy_;
+  EventSink sink_;
+  std::vector<FileStart> files_;
+  std::string id_column_;
+  std::uint64_t row_count_ = 0;
+  std::uint64_t emitted_row_count_ = 0;
+  std::vector<Event> events_;
+  std::vector<State> states_;
+  std::vector<Identifier> identifiers_;      // Empty until a row has had one.
+  std::vector<std::uint32_t> bucket_heads_;  // The latest row of each bucket, modulo 2^32. It may be stale.
+  std::uint64_t duplicate_count_ = 0;
+  std::uint64_t cancellation_count_ = 0;
+};
+
+}  // namespace rankscan::replay
