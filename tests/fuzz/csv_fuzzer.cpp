@@ -104,6 +104,23 @@ std::string convert_text(std::string_view text, const CsvOptions& options, std::
   return std::to_string(trades.get_summary().fingerprint);
 }
 
+// Text that arrives byte by byte has no whole line, so libcsv parses all of it.
+std::string tokenize_text(std::string_view text, std::size_t slice_bytes) {
+  std::string rows;
+  CsvTokenizer tokenizer(',', 1, [&](const CsvRow& row) {
+    rows += fmt::format("{} {} {}\n", row.line, row.follows_empty_row, fmt::join(row.fields, "\x1F"));
+  });
+  try {
+    for (std::size_t offset = 0; offset < text.size(); offset += slice_bytes) {
+      tokenizer.parse_text(text.substr(offset, slice_bytes));
+    }
+    tokenizer.finish();
+  } catch (const InputError& error) {
+    rows += error.what();
+  }
+  return rows;
+}
+
 }  // namespace
 }  // namespace rankscan::replay
 
@@ -112,7 +129,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::string_view header = replay::kHeaders[size % replay::kHeaders.size()];
   const replay::CsvOptions options = replay::make_options(header, size == 0 ? 0 : data[size - 1]);
   const std::string text = replay::expand_tokens(header, {data, size == 0 ? 0 : size - 1});
-  if (replay::convert_text(text, options, 1) != replay::convert_text(text, options, 3)) {
+  if (replay::convert_text(text, options, 1) != replay::convert_text(text, options, 3) ||
+      replay::tokenize_text(text, 1) != replay::tokenize_text(text, text.size())) {
     std::abort();
   }
   return 0;

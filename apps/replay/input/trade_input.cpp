@@ -172,11 +172,11 @@ class FileSequenceReader {
 
   const TradeInput& input_;
   const EventSink& sink_;
-  InputContext context_;
   std::string column_description_;
   std::uint64_t event_count_ = 0;
   std::uint64_t filtered_row_count_ = 0;
   bool has_used_symbol_option_ = false;
+  InputContext context_;  // Destroyed first, which joins the thread that calls emit_events.
 };
 
 BookTable read_files(const TradeInput& input, const std::vector<std::string>& paths, const EventSink& sink) {

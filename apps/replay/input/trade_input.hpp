@@ -24,6 +24,7 @@ struct TradeInput {
 };
 
 // Passes all events to `sink`, and returns their books. It reads each file once, so a file may be a pipe.
+// The calls of `sink` do not overlap, but may come from other threads.
 [[nodiscard]] BookTable read_trade_input(const TradeInput& input, const EventSink& sink);
 
 // Whether the input is one uncompressed binary trade file or one directory, which can be read without a conversion.

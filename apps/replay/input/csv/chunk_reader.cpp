@@ -30,10 +30,19 @@ std::size_t find_last_row_end(std::string_view text) {
 ChunkReader::ChunkReader(const std::filesystem::path& path) : stream_(path) { fill_buffer(); }
 
 std::string ChunkReader::take_chunk() {
+  const bool is_first = !pending_chunk_.valid();
+  std::string chunk = is_first ? read_chunk() : std::move(next_chunk_);
+  next_chunk_ = is_first ? read_chunk() : pending_chunk_.get();
+  pending_chunk_ = std::async(next_chunk_.empty() ? std::launch::deferred : std::launch::async | std::launch::deferred,
+                              &ChunkReader::read_chunk, this);
+  return chunk;
+}
+
+std::string ChunkReader::read_chunk() {
+  fill_buffer();
   const std::size_t chunk_bytes = find_last_row_end(buffer_);
   std::string chunk = std::exchange(buffer_, buffer_.substr(chunk_bytes));
   chunk.resize(chunk_bytes);
-  fill_buffer();
   return chunk;
 }
 

@@ -120,6 +120,8 @@ void CsvReader::retire_oldest_chunk() {
       context_.repeated_files.add_events(result->events);
     }
     for (std::size_t index = 0; index < result->details.size(); ++index) {
+      context_.recent_events.prefetch_rows(std::span(result->events).subspan(index),
+                                           std::span(result->details).subspan(index));
       RowDetails details = result->details[index];
       details.line += tokenizer_.get_line() - 1;
       add_event(result->events[index], details);

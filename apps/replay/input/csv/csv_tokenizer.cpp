@@ -18,7 +18,10 @@ constexpr std::size_t kSliceBytes = 64 << 10;
 }  // namespace
 
 CsvTokenizer::CsvTokenizer(char delimiter, std::uint64_t first_line, RowHandler on_row)
-    : on_row_(std::move(on_row)), row_text_(std::make_unique_for_overwrite<char[]>(kMaxRowBytes)), line_(first_line) {
+    : delimiter_(delimiter),
+      on_row_(std::move(on_row)),
+      row_text_(std::make_unique_for_overwrite<char[]>(kMaxRowBytes)),
+      line_(first_line) {
   // In lenient mode, a stray quote in an ignored column would silently swallow the following rows.
   csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
   csv_set_delim(&parser_, static_cast<unsigned char>(delimiter));
@@ -28,6 +31,47 @@ CsvTokenizer::CsvTokenizer(char delimiter, std::uint64_t first_line, RowHandler 
 CsvTokenizer::~CsvTokenizer() { csv_free(&parser_); }
 
 void CsvTokenizer::parse_text(std::string_view text) {
+  for (std::size_t end = text.find('\n'); end != std::string_view::npos; end = text.find('\n')) {
+    if (!try_split_line(text.substr(0, end))) {
+      parse_with_libcsv(text.substr(0, end + 1));
+    }
+    text.remove_prefix(end + 1);
+  }
+  parse_with_libcsv(text);
+}
+
+// Delivers a line that is one row and whose quotes only enclose whole fields, without the copy that libcsv makes byte
+// by byte. A line feed follows `line`.
+bool CsvTokenizer::try_split_line(std::string_view line) {
+  line.remove_suffix(line.ends_with('\r') ? 1 : 0);
+  if (!is_between_rows_ || line.size() > kSliceBytes || line.find_first_not_of(" \t") == std::string_view::npos ||
+      line.find('\r') != std::string_view::npos) {
+    return false;
+  }
+  const bool has_quote = line.find('"') != std::string_view::npos;
+  while (true) {
+    const bool is_quoted = line.starts_with('"');
+    line.remove_prefix(is_quoted ? 1 : 0);
+    const std::size_t end = line.find(is_quoted ? '"' : delimiter_);
+    const std::string_view field = line.substr(0, end);
+    line.remove_prefix(std::min(line.size(), field.size() + (is_quoted ? 1 : 0)));
+    const bool is_simple = is_quoted ? end != std::string_view::npos && (line.empty() || line.front() == delimiter_)
+                                     : !has_quote || field.find('"') == std::string_view::npos;
+    if (!is_simple) {
+      fields_.clear();
+      return false;
+    }
+    fields_.push_back(trim_field(field));
+    if (line.empty()) {
+      break;
+    }
+    line.remove_prefix(1);
+  }
+  deliver_row('\n');
+  return true;
+}
+
+void CsvTokenizer::parse_with_libcsv(std::string_view text) {
   // The last byte is a slice of its own, which shows whether it ends a row.
   while (!text.empty()) {
     const std::size_t slice_bytes = std::clamp<std::size_t>(text.size() - 1, 1, kSliceBytes);

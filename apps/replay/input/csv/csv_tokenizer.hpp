@@ -1,4 +1,5 @@
-// Splits CSV text into rows of trimmed fields with libcsv, and tracks line numbers.
+// Splits CSV text into rows of trimmed fields, and tracks line numbers. libcsv parses all but plain lines without
+// quotes.
 #pragma once
 
 #include <csv.h>
@@ -45,10 +46,13 @@ class CsvTokenizer {
  private:
   static void on_field(void* data, std::size_t size, void* tokenizer) noexcept;
   static void on_row_end(int terminator, void* tokenizer) noexcept;
+  void parse_with_libcsv(std::string_view text);
+  [[nodiscard]] bool try_split_line(std::string_view line);
   void deliver_row(int terminator);
   void check_errors();
 
   csv_parser parser_{};
+  char delimiter_;
   RowHandler on_row_;
   std::exception_ptr exception_;      // Exceptions must not unwind through libcsv.
   std::unique_ptr<char[]> row_text_;  // Of fixed size, so that fields_ stay valid.

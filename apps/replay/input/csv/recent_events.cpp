@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdlib>
 
 #include "base/assert.hpp"
+#include "replay/hash.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 
@@ -16,7 +18,10 @@ namespace {
 constexpr std::size_t kBucketCount = 4 * RecentEvents::kMaxDistance;
 
 // An exchange may number the trades of each symbol separately.
-std::size_t get_bucket(std::uint64_t id_hash, std::uint32_t book) { return (id_hash + book) % kBucketCount; }
+std::size_t get_bucket(std::uint64_t key, std::uint32_t book) {
+  constexpr std::uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
+  return (key + book * kGoldenRatio) * kGoldenRatio >> static_cast<unsigned>(std::countl_zero(kBucketCount - 1));
+}
 
 std::uint32_t hash_time(const RowTime& time) {
   const std::uint64_t bits =
@@ -24,7 +29,17 @@ std::uint32_t hash_time(const RowTime& time) {
   return static_cast<std::uint32_t>(bits ^ (bits >> 32U));
 }
 
+std::uint64_t make_key(const Event& event, const RowDetails& details) {
+  if (details.is_id_unique) {
+    return details.id_hash;
+  }
+  return hash_object(std::array{event.quantity, event.price}, hash_object(details.id_hash, hash_time(details.time))) |
+         1U;
+}
+
 }  // namespace
+
+RecentEvents::RecentEvents(DuplicatePolicy policy, EventSink sink) : policy_(policy), sink_(std::move(sink)) {}
 
 void RecentEvents::begin_file(std::string file_name, std::string id_column) {
   files_.push_back({row_count_, std::move(file_name)});
@@ -41,7 +56,7 @@ bool RecentEvents::add_row(const Event& event, const RowDetails& details) {
     cancel_trade(event, details);
     state = State::kCancelled;
   } else if (details.id_hash != 0 && policy_ != DuplicatePolicy::kKeep) {
-    if (const std::optional<std::uint64_t> row = find_same_identifier(event, details.id_hash)) {
+    if (const std::optional<std::uint64_t> row = find_same_identifier(event, details)) {
       const std::size_t index = *row % kCapacity;
       skip_duplicate(*row, details,
                      events_[index] == event && identifiers_[index].time_hash == hash_time(details.time));
@@ -60,12 +75,7 @@ void RecentEvents::append_row(const Event& event, const RowDetails& details, Sta
   events_[index] = event;
   states_[index] = state;
   if (details.id_hash != 0) {
-    Identifier& identifier = identifiers_[index];
-    identifier = {details.id_hash, details.line, hash_time(details.time)};
-    if (state == State::kLive) {
-      identifier.previous_row =
-          std::exchange(bucket_heads_[get_bucket(details.id_hash, event.book)], static_cast<std::uint32_t>(row_count_));
-    }
+    identifiers_[index] = {make_key(event, details), details.line, hash_time(details.time)};
   }
   ++row_count_;
 }
@@ -84,10 +94,18 @@ void RecentEvents::add_events(std::span<const Event> events) {
 
 // Afterwards the block's rows are live and have no identifier.
 void RecentEvents::begin_block() {
-  emit_rows(row_count_ - get_max_distance());
   const std::size_t index = row_count_ % kCapacity;
-  events_.resize(std::max(events_.size(), index + kBlockRowCount));
-  states_.resize(events_.size());
+  if (events_.size() < kCapacity) {
+    events_.resize(row_count_ < kMaxDistance ? index + kBlockRowCount : kCapacity);
+    states_.resize(events_.size());
+  }
+  if (row_count_ - emitted_row_count_ == kMaxDistance + kBatchRowCount) {
+    wait_for_sink();
+    const EventRange rows{emitted_row_count_, emitted_row_count_ + kBatchRowCount};
+    pending_batch_ = std::async(std::launch::async | std::launch::deferred, &RecentEvents::emit_rows, this, rows);
+    emitted_row_count_ = rows.end;
+  }
+  RANKSCAN_ASSERT(row_count_ + kBlockRowCount - emitted_row_count_ <= kCapacity - kBatchRowCount);
   std::fill_n(&states_[index], kBlockRowCount, State::kLive);
   if (!bucket_heads_.empty()) {
     identifiers_.resize(events_.size());
@@ -95,20 +113,28 @@ void RecentEvents::begin_block() {
   }
 }
 
-void RecentEvents::finish() { emit_rows(row_count_); }
+void RecentEvents::wait_for_sink() {
+  if (pending_batch_.valid()) {
+    pending_batch_.get();
+  }
+}
 
-void RecentEvents::emit_rows(std::uint64_t end_row) {
-  RANKSCAN_ASSERT(end_row <= row_count_ && row_count_ - emitted_row_count_ <= kCapacity);
-  while (emitted_row_count_ < end_row) {
-    const std::size_t index = emitted_row_count_ % kCapacity;
+void RecentEvents::finish() {
+  wait_for_sink();
+  emit_rows({std::exchange(emitted_row_count_, row_count_), row_count_});
+}
+
+void RecentEvents::emit_rows(EventRange rows) const {
+  while (rows.begin < rows.end) {
+    const std::size_t index = rows.begin % kCapacity;
     const std::span<const State> states =
-        std::span(states_).subspan(index, std::min<std::uint64_t>(end_row - emitted_row_count_, kCapacity - index));
+        std::span(states_).subspan(index, std::min<std::uint64_t>(rows.end - rows.begin, kCapacity - index));
     const std::size_t live_count =
         std::ranges::find_if(states, [](State state) { return state != State::kLive; }) - states.begin();
     if (live_count > 0) {
       sink_(std::span(events_).subspan(index, live_count));
     }
-    emitted_row_count_ += std::max<std::size_t>(live_count, 1);
+    rows.begin += std::max<std::size_t>(live_count, 1);
   }
 }
 
@@ -116,8 +142,44 @@ std::uint64_t RecentEvents::get_max_distance() const noexcept {
   return std::min<std::uint64_t>(row_count_, kMaxDistance);
 }
 
-std::optional<std::uint64_t> RecentEvents::find_same_identifier(const Event& event, std::uint64_t id_hash) const {
-  std::uint32_t link = bucket_heads_[get_bucket(id_hash, event.book)];
+void RecentEvents::update_index() {
+  for (std::uint64_t row = std::max(indexed_row_count_, row_count_ - get_max_distance()); row < row_count_; ++row) {
+    const std::size_t index = row % kCapacity;
+    if (Identifier& identifier = identifiers_[index]; identifier.key != 0 && states_[index] == State::kLive) {
+      identifier.previous_row = std::exchange(bucket_heads_[get_bucket(identifier.key, events_[index].book)],
+                                              static_cast<std::uint32_t>(row));
+    }
+  }
+  indexed_row_count_ = row_count_;
+}
+
+void RecentEvents::prefetch_rows(std::span<const Event> events, std::span<const RowDetails> details) const noexcept {
+  constexpr std::size_t kBucketDistance = 32;
+  constexpr std::size_t kChainDistance = 16;
+  if (events.size() <= kBucketDistance || indexed_row_count_ + kChainDistance < row_count_ || bucket_heads_.empty()) {
+    return;
+  }
+  const auto get_head = [&](std::size_t index) {
+    return &bucket_heads_[get_bucket(make_key(events[index], details[index]), events[index].book)];
+  };
+  __builtin_prefetch(get_head(kBucketDistance));
+  const std::uint32_t link = *get_head(kChainDistance);
+  const bool is_recent = static_cast<std::uint32_t>(row_count_) - link <= kMaxDistance;
+  __builtin_prefetch(&identifiers_[is_recent ? link % kCapacity : 0]);
+}
+
+std::optional<std::uint64_t> RecentEvents::find_same_identifier(const Event& event, const RowDetails& details) {
+  // Most files number their trades in ascending order, and then never pay for the cache misses of the index.
+  if (event.book >= greatest_id_hashes_.size()) {
+    greatest_id_hashes_.resize(event.book + 1);
+  }
+  if (details.id_hash > greatest_id_hashes_[event.book]) {
+    greatest_id_hashes_[event.book] = details.id_hash;
+    return std::nullopt;
+  }
+  update_index();
+  const std::uint64_t key = make_key(event, details);
+  std::uint32_t link = bucket_heads_[get_bucket(key, event.book)];
   // No link is ever removed. The chain ends where it leaves the recent rows, or where a stale link does not lead back.
   for (std::uint32_t previous_distance = 0;;) {
     const std::uint32_t distance = static_cast<std::uint32_t>(row_count_) - link;
@@ -127,7 +189,7 @@ std::optional<std::uint64_t> RecentEvents::find_same_identifier(const Event& eve
     const std::size_t index = link % kCapacity;
     const Event& other = events_[index];
     // The purchase and the sale of one trade share its identifier.
-    if (identifiers_[index].hash == id_hash && states_[index] == State::kLive && other.book == event.book &&
+    if (identifiers_[index].key == key && states_[index] == State::kLive && other.book == event.book &&
         other.kind == event.kind && (other.quantity < 0) == (event.quantity < 0)) {
       return row_count_ - distance;
     }
@@ -168,7 +230,7 @@ void RecentEvents::cancel_trade(const Event& event, const RowDetails& details) {
          (other.quantity != -event.quantity || details.role == RowRole::kSameSideCancellation))) {
       continue;
     }
-    const bool has_same_id = details.id_hash != 0 && identifiers_[index].hash == details.id_hash;
+    const bool has_same_id = details.id_hash != 0 && identifiers_[index].key == make_key(event, details);
     if (states_[index] != State::kLive) {
       cancelled_row = has_same_id && !cancelled_row ? row : cancelled_row;
     } else if (has_same_id) {

@@ -6,6 +6,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <future>
 #include <optional>
 #include <span>
 #include <string>
@@ -26,8 +27,9 @@ enum class RowRole : std::uint8_t {
 // What a row says about its event.
 struct RowDetails {
   RowTime time;
-  std::uint64_t id_hash = 0;  // Of the trade identifier; 0 without one.
+  std::uint64_t id_hash = 0;  // Of the trade identifier, or its value if it is a number; 0 without one.
   std::uint64_t line = 0;
+  bool is_id_unique = true;  // If false, only a row with the same values and time is a repetition.
   RowRole role = RowRole::kEvent;
 };
 
@@ -36,12 +38,15 @@ class RecentEvents {
  public:
   static constexpr std::size_t kMaxDistance = 1 << 16;
 
-  RecentEvents(DuplicatePolicy policy, EventSink sink) : policy_(policy), sink_(std::move(sink)) {}
+  // Other threads call `sink`, one at a time, until finish() returns or this object is destroyed.
+  RecentEvents(DuplicatePolicy policy, EventSink sink);
 
   // Both names are for messages.
   void begin_file(std::string file_name, std::string id_column);
   // Returns false if the row is no new event, but a skipped duplicate or a cancellation.
   bool add_row(const Event& event, const RowDetails& details);
+  // Requests the memory that add_row is going to need for the rows that follow events[0].
+  void prefetch_rows(std::span<const Event> events, std::span<const RowDetails> details) const noexcept;
   // For events without an identifier.
   void add_events(std::span<const Event> events);
   // Passes the remaining events to the sink.
@@ -51,13 +56,15 @@ class RecentEvents {
   [[nodiscard]] std::uint64_t get_cancellation_count() const noexcept { return cancellation_count_; }
 
  private:
-  // Row i is element i modulo kCapacity of the three rings. A block is passed to the sink before it is overwritten.
-  static constexpr std::size_t kCapacity = 2 * kMaxDistance;
-  static constexpr std::size_t kBlockRowCount = 4096;
+  // Row i is element i modulo kCapacity of the three rings. Besides the recent rows they hold the batch that the sink
+  // is reading, and the one that is being overwritten.
+  static constexpr std::size_t kBatchRowCount = kMaxDistance / 2;
+  static constexpr std::size_t kCapacity = kMaxDistance + 2 * kBatchRowCount;
+  static constexpr std::size_t kBlockRowCount = 4096;  // That are initialised at once.
 
   enum class State : std::uint8_t { kLive, kDuplicate, kCancelled };  // A cancelling row is kCancelled too.
   struct Identifier {
-    std::uint64_t hash = 0;
+    std::uint64_t key = 0;  // 0 for none.
     std::uint64_t line = 0;
     std::uint32_t time_hash = 0;
     std::uint32_t previous_row = 0;  // In the same bucket, modulo 2^32.
@@ -68,10 +75,12 @@ class RecentEvents {
   };
 
   void begin_block();
-  void emit_rows(std::uint64_t end_row);
+  void wait_for_sink();
+  void emit_rows(EventRange rows) const;
   void append_row(const Event& event, const RowDetails& details, State state);
   [[nodiscard]] std::uint64_t get_max_distance() const noexcept;
-  [[nodiscard]] std::optional<std::uint64_t> find_same_identifier(const Event& event, std::uint64_t id_hash) const;
+  [[nodiscard]] std::optional<std::uint64_t> find_same_identifier(const Event& event, const RowDetails& details);
+  void update_index();
   void skip_duplicate(std::uint64_t earlier_row, const RowDetails& details, bool has_same_values);
   void cancel_trade(const Event& event, const RowDetails& details);
 
@@ -81,12 +90,15 @@ class RecentEvents {
   std::string id_column_;
   std::uint64_t row_count_ = 0;
   std::uint64_t emitted_row_count_ = 0;
-  std::vector<Event> events_;
+  std::vector<Event> events_;  // The rings grow until the sink gets its first batch.
   std::vector<State> states_;
-  std::vector<Identifier> identifiers_;      // Empty until a row has had one.
-  std::vector<std::uint32_t> bucket_heads_;  // The latest row of each bucket, modulo 2^32. It may be stale.
+  std::vector<Identifier> identifiers_;            // Empty until a row has had one.
+  std::vector<std::uint32_t> bucket_heads_;        // The latest row of each bucket, modulo 2^32. It may be stale.
+  std::uint64_t indexed_row_count_ = 0;            // Later rows are in no bucket yet.
+  std::vector<std::uint64_t> greatest_id_hashes_;  // Of each book.
   std::uint64_t duplicate_count_ = 0;
   std::uint64_t cancellation_count_ = 0;
+  std::future<void> pending_batch_;  // Destroyed first, which joins the thread that reads the rings.
 };
 
 }  // namespace rankscan::replay

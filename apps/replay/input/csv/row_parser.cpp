@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cstdlib>
 #include <functional>
 #include <utility>
@@ -65,7 +66,8 @@ std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& sy
   if (columns_.has_times()) {
     parsed.details.time = read_time(row);
   }
-  parsed.details.id_hash = hash_identifier(row, parsed);
+  parsed.details.id_hash = hash_identifier(row);
+  parsed.details.is_id_unique = columns_.is_id_unique;
   parsed.details.line = row.line;
   return parsed;
 }
@@ -314,17 +316,18 @@ ParsedRow RowParser::read_cancellation(const CsvRow& row) {
   return parsed;
 }
 
-std::uint64_t RowParser::hash_identifier(const CsvRow& row, const ParsedRow& parsed) const {
+std::uint64_t RowParser::hash_identifier(const CsvRow& row) const {
   const std::string_view text = get_field(row, columns_.id_field);
   // Rows without an identifier have a placeholder, such as "0", "-1" or "N/A".
   if (text.find_first_not_of('0') == std::string_view::npos || text == "-1" ||
       (!has_nonzero_digit(text) && NamePattern{"NA NAN NONE NULL"}.matches_name(text))) {
     return 0;
   }
-  const std::uint64_t seed = columns_.is_id_unique ? 0
-                                                   : hash_object(std::array{parsed.event.quantity, parsed.event.price},
-                                                                 hash_object(parsed.details.time.values));
-  return std::max<std::uint64_t>(hash_bytes(std::as_bytes(std::span(text)), seed), 1);
+  std::uint64_t number = 0;
+  if (std::from_chars(text.begin(), text.end(), number).ptr == text.end() && number != 0) {
+    return number;
+  }
+  return std::max<std::uint64_t>(hash_bytes(std::as_bytes(std::span(text))), 1);
 }
 
 RowTime RowParser::read_time(const CsvRow& row) const {

@@ -59,7 +59,7 @@ class RowParser {
   Event read_dividend(const CsvRow& row);
   Event read_split(const CsvRow& row);
   ParsedRow read_cancellation(const CsvRow& row);
-  [[nodiscard]] std::uint64_t hash_identifier(const CsvRow& row, const ParsedRow& parsed) const;
+  [[nodiscard]] std::uint64_t hash_identifier(const CsvRow& row) const;
   [[nodiscard]] RowTime read_time(const CsvRow& row) const;
 
   const CsvHeader& header_;

@@ -168,6 +168,22 @@ TEST(ConversionTest, NumbersBooksByFirstAppearanceAcrossChunksWithEveryLineEnd) 
   }
 }
 
+TEST(ConversionTest, PassesOnAFailureOfTheSinkInAnyCall) {
+  std::string text = kHeader;
+  for (int row = 0; row < 140'000; ++row) {
+    text += "A,buy,1,1\n";
+  }
+  const File file = make_temporary_file(text);
+  for (const std::size_t failing_index : {0, 40'000, 139'999}) {
+    std::size_t event_count = 0;
+    const auto sink = [&](std::span<const Event> events) {
+      const std::size_t first_index = std::exchange(event_count, event_count + events.size());
+      if (first_index <= failing_index && failing_index < event_count) throw std::length_error("the disk is full");
+    };
+    EXPECT_THROW(std::ignore = read_trade_input({{file.get_descriptor_path()}}, sink), std::length_error);
+  }
+}
+
 TEST(ConversionTest, NeverOverwritesOrLeavesAPartialOutput) {
   const std::filesystem::path output =
       std::filesystem::temp_directory_path() / fmt::format("rankscan-{}.trades", getpid());
