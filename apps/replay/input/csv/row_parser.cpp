@@ -18,6 +18,10 @@
 namespace rankscan::replay {
 namespace {
 
+std::string_view get_first_value(const CsvRow& row) {
+  return *std::ranges::find_if_not(row.fields, &std::string_view::empty);
+}
+
 // Sets `convention` if it is unset. Returns whether it equals `value`.
 bool follows_convention(std::optional<bool>& convention, bool value) {
   if (!convention) {
@@ -109,9 +113,9 @@ bool RowParser::is_repeated_header(const CsvRow& row) const {
 
 // A sentence may contain the delimiter, but has neither a side, a quantity nor a price.
 bool RowParser::is_text_row(const CsvRow& row) const {
-  const bool has_one_value = std::ranges::all_of(row.fields.subspan(1), &std::string_view::empty);
+  const bool has_one_value = std::ranges::count(row.fields, "") + 1 == std::ssize(row.fields);
   return (has_one_value || row.fields.size() < columns_.names.size()) &&
-         std::ranges::any_of(row.fields[0], is_letter) && read_side(row) == nullptr &&
+         std::ranges::any_of(get_first_value(row), is_letter) && read_side(row) == nullptr &&
          !looks_like_number(get_value(row, kQuantityColumn)) && !looks_like_number(get_value(row, kPriceColumn));
 }
 
@@ -127,7 +131,7 @@ bool RowParser::skip_footer(const CsvRow& row) {
     return true;
   }
   // A filter can remove the title of a section, if it has as many fields as the header.
-  if (row.follows_empty_row && row.fields[0].find(' ') != std::string_view::npos && is_text_row(row) &&
+  if (row.follows_empty_row && get_first_value(row).find(' ') != std::string_view::npos && is_text_row(row) &&
       !(row.fields.size() >= columns_.names.size() && selector_.is_filtered(row))) {
     footer_line_ = row.line;
     ++footer_count_;

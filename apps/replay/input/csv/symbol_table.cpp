@@ -47,6 +47,12 @@ std::string fold_spelling(std::string_view text) {
   return spelling.erase(0, spelling.find_first_not_of('0'));
 }
 
+// An accent that is composed in one row and decomposed in another is the same text.
+bool is_canonically_equal(const std::string& left, const std::string& right) {
+  return is_printable_utf8(left) && is_printable_utf8(right) &&
+         map_unicode(utf8proc_NFC, left) == map_unicode(utf8proc_NFC, right);
+}
+
 [[noreturn]] void throw_similar_names(std::string_view name, std::string_view earlier_name) {
   throw InputError(
       fmt::format("{} differs from {} only in {} for one book, or pass --symbol-case distinct for two",
@@ -78,7 +84,6 @@ std::uint32_t SymbolTable::find_or_add_book(const BookName& name, std::optional<
   if (symbol_case_ != SymbolCase::kDistinct) {
     std::string spelling = fold_spelling(name.account) + kAccountSeparator + fold_spelling(name.symbol);
     const std::uint32_t similar_book = books_by_spelling_.emplace(std::move(spelling), book).first->second;
-    // An accent that is composed in one row and decomposed in another is the same text.
     if (!first_stored_book && similar_book != book &&
         map_unicode(utf8proc_NFC, key_) == map_unicode(utf8proc_NFC, names_[similar_book])) {
       return books_[key_] = similar_book;
@@ -116,7 +121,7 @@ void SymbolTable::check_property(std::uint32_t book, BookProperty property, std:
   std::string& first_value = entry->values[book];
   if (first_value.empty()) {
     first_value = value;
-  } else if (!equals_ignoring_case(first_value, value)) {
+  } else if (!equals_ignoring_case(first_value, value) && !is_canonically_equal(first_value, std::string(value))) {
     const std::string advice =
         property == BookProperty::kOwner
             ? fmt::format("pass --account-column {0} for one book for each account, or --ignore-column {0} to net them",

@@ -209,7 +209,7 @@ TEST(DuplicateTest, ARowIsComparedWithExactlyTheDocumentedNumberOfRows) {
 
 TEST(FooterTest, TextAfterAnEmptyRowEndsTheTable) {
   const std::string table = kHeader + "A,buy,8,3\n";
-  for (const char* footer : {"\nCreated on 2032-01-05\n", ",,,\nEnd of report,,,\n",
+  for (const char* footer : {"\nCreated on 2032-01-05\n", ",,,\n,,End of report,\n",
                              "\r\n\"No advice, no warranty\"\nThanks, and goodbye"}) {
     const ConvertedInput result = convert_texts({table + footer});
     EXPECT_THAT(result.events, ElementsAre(make_trade(8, 3)));
@@ -231,6 +231,10 @@ TEST(StatementTest, APriceMayHaveACurrencyCode) {
   EXPECT_THAT(convert_text(text), ElementsAre(make_trade(1, 12), make_trade(1, 3), make_trade(1, -4)));
   expect_error(text + "A,buy,1,EUR 3\n", "is not in USD");
   expect_error(kHeader + "A,buy,1,12-DEC\n", "is not a decimal number");
+}
+
+TEST(StatementTest, ComposedAndDecomposedAccentsGiveOneAccount) {
+  EXPECT_THAT(convert_text("account," + kHeader + "Zoé,A,buy,1,1\nZoe\u0301,A,buy,1,1\n"), SizeIs(2));
 }
 
 TEST(StatementTest, TimesOfDayGetTheirDatesFromAColumnOfAnyName) {
