@@ -14,6 +14,8 @@ namespace rankscan {
 inline constexpr int kMaxBatchConcurrency = 4;
 
 // Equal on all ranks. The bits of an element depend on neither `count` nor `concurrency`.
+// Any exception of the operator fails the batch on all ranks. With operation.can_fail, all ranks also parenthesise the
+// total alike, so an operator that marks a failure in its result marks the same totals on all ranks.
 struct Batch {
   OperatorView operation{};  // Valid until the request completes.
   std::uint64_t count = 0;   // At most Communicator::find_max_batch_count().

@@ -11,14 +11,14 @@ namespace {
 
 // A step in flight takes one block of shared memory, and two private ones while an earlier step is scanned again.
 constexpr std::uint64_t kMaxWindowBytes = std::uint64_t{544} << 10U;
-constexpr std::uint64_t kMaxWindow = 1024;
+constexpr std::uint64_t kMaxStepsInFlight = 1024;
 // Bounds the work that a recovery repeats.
 constexpr std::chrono::milliseconds kSnapshotInterval{50};
 
 WindowLimits get_window_limits(const LoopContext& context, const BatchScanner& scanner) {
   const std::uint64_t memory_limit = std::max<std::uint64_t>(kMaxWindowBytes / context.operation.get_block_bytes(), 1);
-  const std::uint64_t limit =
-      std::bit_floor(std::min({memory_limit, kMaxWindow, scanner.is_fused() ? 2 * scanner.get_max_batch_length() : 1}));
+  const std::uint64_t limit = std::bit_floor(
+      std::min({memory_limit, kMaxStepsInFlight, scanner.is_fused() ? 2 * scanner.get_max_batch_length() : 1}));
   const bool is_automatic = context.options.window == kAutoWindow;
   const std::uint64_t max_window = is_automatic ? limit : std::min(context.options.window, limit);
   // After a recovery the window starts small, because its size may have caused a timeout.
@@ -26,6 +26,11 @@ WindowLimits get_window_limits(const LoopContext& context, const BatchScanner& s
           .max_window = max_window,
           .adapts_to_mispredictions = is_automatic,
           .timeout = context.communicator.get_timeout()};
+}
+
+// How long the other ranks wait for this one.
+std::chrono::nanoseconds get_peer_timeout(const Communicator& communicator) {
+  return communicator.size() == 1 ? kNoTimeout : communicator.get_timeout();
 }
 
 bool is_in_place(const LoopContext& context) {
@@ -38,14 +43,37 @@ BatchPipeline::BatchPipeline(LoopContext& context, const Snapshot& start, std::u
     : context_(context),
       start_digest_(start.digest),
       statistics_(start.statistics),
-      scanner_(context.communicator, context.operation),
+      budget_(context.options.window == 1 ? WorkBudget() : WorkBudget(get_peer_timeout(context.communicator))),
+      scanner_(context.communicator, context.operation, budget_),
       limits_(get_window_limits(context, scanner_)),
-      applier_(context.program, context.operation, context.store.get(), context.communicator.rank(), start),
-      speculator_(context.program, context.operation, applier_, statistics_, end_step, limits_.max_window,
+      applier_(context.program, context.operation, budget_, context.store.get(), context.communicator.rank(), start),
+      speculator_(context.program, context.operation, applier_, budget_, statistics_, end_step, limits_.max_window,
                   is_in_place(context)),
       policy_(limits_) {}
 
 Snapshot BatchPipeline::run_steps() {
+  try {
+    return run_until_halt();
+  } catch (const OverrunError& error) {
+    throw_failure(context_.communicator.fail_call({StatusCode::kTimeout, error.what()}));
+  } catch (const Error& error) {
+    throw_failure(error.status());
+  }
+}
+
+// The communicator has no transient failure that a rank can raise, so all ranks convert an overrun to one.
+void BatchPipeline::throw_failure(const Status& failure) {
+  if (failure.code() == StatusCode::kTimeout || budget_.has_overrun()) {
+    context_.timeouts.add_timeout(applier_.get_applied_step_count(), speculator_.get_next_new_step(),
+                                  budget_.has_overrun());
+  }
+  if (is_overrun(failure)) {
+    throw Error(StatusCode::kTimeout, failure.message());
+  }
+  throw Error(failure);
+}
+
+Snapshot BatchPipeline::run_until_halt() {
   while (true) {
     run_batches();
     Snapshot snapshot = settle_steps();
@@ -54,15 +82,17 @@ Snapshot BatchPipeline::run_steps() {
     }
     context_.history.add_snapshot(std::move(snapshot));
     speculator_.validate_scanned_steps();
+    needs_verdict_ = speculator_.is_blocked();
   }
 }
 
 [[gnu::hot]] void BatchPipeline::run_batches() {
-  while (!must_halt_ && !needs_verdict_ && !speculator_.is_blocked() && !speculator_.is_finished()) {
+  while (!must_halt_ && !needs_verdict_ && !speculator_.is_finished()) {
     if (must_pause_ && finished_count_ == started_count_) {
       context_.store->wait_for_disks();
       commit_batches(started_count_);
       must_pause_ = false;
+      budget_.restart_clock();
     }
     while (!must_pause_ && start_batch()) {
     }
@@ -85,6 +115,7 @@ Snapshot BatchPipeline::run_steps() {
     return false;
   }
   batch.concurrency = concurrency;
+  batch.is_lockstep = concurrency == 1 && speculator_.get_next_new_step() == applier_.get_next_step() + 1;
   batch.sample = {.window = window,
                   .validated_step_count = applier_.get_next_step(),
                   .discarded_step_count = statistics_.discarded_step_count,
@@ -94,10 +125,14 @@ Snapshot BatchPipeline::run_steps() {
   }
   // An exception inside start_batch would lose its status code.
   const std::pair input(&batch, collect_signals());
-  batch.request = scanner_.start_batch(batch.steps.size(), concurrency, [this, &input](std::span<std::byte> blocks) {
+  const InputWriter write_input = [this, &input](std::span<std::byte> blocks) {
     speculator_.fold_steps(input.first->steps, blocks.data());
     get_header(blocks.data()).signals = input.second;
-  });
+    get_header(blocks.data()).signals.window_limit =
+        std::min(budget_.take_window_limit(), context_.timeouts.get_window_limit(applier_.get_next_step()));
+  };
+  batch.request = batch.is_lockstep ? scanner_.start_lockstep_batch(write_input)
+                                    : scanner_.start_batch(batch.steps.size(), concurrency, write_input);
   ++started_count_;
   return true;
 }
@@ -110,7 +145,7 @@ Snapshot BatchPipeline::run_steps() {
           .storage_signals = context_.store ? context_.store->get_signals() : 0,
           .output_bytes = applier_.get_output_bytes(),
           .must_halt = is_stop_requested && is_stop_requested(),
-          .needs_verdict = applier_.has_backlog()};
+          .needs_verdict = applier_.has_backlog() || speculator_.is_blocked()};
 }
 
 [[gnu::hot]] void BatchPipeline::finish_batch() {
@@ -118,6 +153,7 @@ Snapshot BatchPipeline::run_steps() {
   PendingBatch& batch = get_batch(finished_count_++);
   const BatchResult result = scanner_.wait_for_result(batch.request);
   prefetch_working_set(batch, result);
+  budget_.start_period();
   const BatchSignals signals = get_header(result.totals).signals;
   speculator_.validate_steps(batch.steps, result.prefixes, result.totals);
   if (signals.needs_verdict) {
@@ -137,9 +173,13 @@ Snapshot BatchPipeline::run_steps() {
   }
 
   must_halt_ = must_halt_ || signals.must_halt;
-  needs_verdict_ = needs_verdict_ || signals.needs_verdict;
+  // A lockstep batch can block some ranks only. The lengths of the next batches do not depend on its result, so such a
+  // rank starts them like the others, and signals its request there.
+  const bool may_be_alone = batch.is_lockstep && !applier_.has_carry();
+  needs_verdict_ = needs_verdict_ || signals.needs_verdict || (speculator_.is_blocked() && !may_be_alone);
   batch.sample.time = std::chrono::nanoseconds(signals.time_ns);
   batch.sample.output_bytes = signals.output_bytes;
+  batch.sample.window_limit = signals.window_limit;
   policy_.add_sample(batch.sample);
   if (batch.sample.time - snapshot_time_ >= kSnapshotInterval) {
     snapshot_time_ = batch.sample.time;
@@ -211,10 +251,14 @@ Snapshot BatchPipeline::settle_steps() {
   const StepEnvironment environment{context_.communicator, context_.program, context_.operation, is_in_place(context_),
                                     scanner_.is_fused()};
   const StepVerdict verdict = agree_on_verdict(environment, applier_, [this] {
+    if (needs_verdict_ && context_.store) {
+      context_.store->wait_for_disks();
+    }
+    budget_.start_backlog_period();
     applier_.apply_pending_steps();
     report_progress();
   });
-  needs_verdict_ = false;
+  budget_.restart_clock();
   statistics_.sequential_step_count += verdict.sequential_step_count;
   commit_batches(started_count_);
   Snapshot snapshot = take_snapshot();

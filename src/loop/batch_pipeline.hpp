@@ -12,6 +12,7 @@
 #include "loop/speculator.hpp"
 #include "loop/step_applier.hpp"
 #include "loop/step_verdict.hpp"
+#include "loop/timeout_history.hpp"
 #include "loop/window_policy.hpp"
 
 namespace rankscan::loop {
@@ -25,6 +26,7 @@ struct LoopContext {
   std::unique_ptr<storage::OutputStore> store{};  // Null without an output directory.
   StepLoopProgress progress{};
   SnapshotHistory history{};
+  TimeoutHistory timeouts{};
 };
 
 // After an exception it must live until the communicator has failed: destroying its requests earlier runs a barrier
@@ -42,11 +44,13 @@ class BatchPipeline {
     Request request;
     std::vector<std::uint64_t> steps;
     int concurrency = 1;
+    bool is_lockstep = false;  // Its one step is the only step in flight.
     WindowSample sample;
     std::optional<Snapshot> snapshot;  // Of the start of the batch, whose signals complete the digest.
   };
 
   PendingBatch& get_batch(std::uint64_t index) noexcept { return batches_[index % batches_.size()]; }
+  Snapshot run_until_halt();
   void run_batches();
   bool start_batch();
   [[nodiscard]] BatchSignals collect_signals() const;
@@ -57,6 +61,7 @@ class BatchPipeline {
   void report_progress();
   [[nodiscard]] Snapshot take_snapshot() const;
   Snapshot settle_steps();
+  [[noreturn]] void throw_failure(const Status& failure);
 
   LoopContext& context_;
   // Batches are numbered from 0. committed_count_ <= finished_count_ <= started_count_.
@@ -73,6 +78,7 @@ class BatchPipeline {
   std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   std::uint64_t start_digest_;
   SpeculationStatistics statistics_;
+  WorkBudget budget_;
   BatchScanner scanner_;
   WindowLimits limits_;
   StepApplier applier_;

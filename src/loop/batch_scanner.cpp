@@ -1,14 +1,19 @@
 #include "loop/batch_scanner.hpp"
 
+#include <algorithm>
 #include <cstring>
+
+#include "base/assert.hpp"
 
 namespace rankscan::loop {
 
-BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& operation)
+BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& operation, WorkBudget& budget)
     : communicator_(communicator),
       operation_(operation),
-      batch_{.operation = operation.get_view(), .concurrency = 2},
-      max_batch_length_(communicator.find_max_batch_count(batch_)) {
+      budget_(budget),
+      lockstep_batch_{.operation = operation.get_view(), .count = 1},
+      max_batch_length_(communicator.find_max_batch_count({.operation = operation.get_view(), .concurrency = 2})) {
+  lockstep_batch_.operation.can_fail = false;
   if (!is_fused()) {
     long_blocks_ = operation.allocate_blocks(2);
   }
@@ -16,13 +21,34 @@ BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& oper
 
 [[gnu::hot]] Request BatchScanner::start_batch(std::uint64_t block_count, int concurrency,
                                                const InputWriter& write_input) {
+  RANKSCAN_ASSERT(is_fused());
+  Batch batch{.operation = operation_.get_view(), .count = block_count, .concurrency = concurrency};
+  batch.operation.apply = &combine_blocks;
+  batch.operation.context = this;
+  return communicator_.start_batch(batch, write_input);
+}
+
+[[gnu::hot]] Request BatchScanner::start_lockstep_batch(const InputWriter& write_input) {
   if (!is_fused()) {
     scan_long_block(write_input);
     return {};
   }
-  batch_.count = block_count;
-  batch_.concurrency = concurrency;
-  return communicator_.start_batch(batch_, write_input);
+  return communicator_.start_batch(lockstep_batch_, write_input);
+}
+
+// The block operator, with checks of the budget in between.
+[[gnu::hot]] void BatchScanner::combine_blocks(const void* context, const void* lower, const void* upper, void* result,
+                                               std::size_t block_count) {
+  const auto& self = *static_cast<const BatchScanner*>(context);
+  for (std::size_t index = 0; index < block_count; index += WorkBudget::kOperationsPerCheck) {
+    const std::size_t offset = index * self.operation_.get_block_bytes();
+    const auto count =
+        static_cast<std::uint32_t>(std::min<std::size_t>(block_count - index, WorkBudget::kOperationsPerCheck));
+    self.budget_.count_operations(count);
+    BlockOperator::combine_blocks(&self.operation_, static_cast<const std::byte*>(lower) + offset,
+                                  static_cast<const std::byte*>(upper) + offset,
+                                  static_cast<std::byte*>(result) + offset, count);
+  }
 }
 
 [[gnu::hot]] BatchResult BatchScanner::wait_for_result(Request& request) const {

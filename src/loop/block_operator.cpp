@@ -28,7 +28,7 @@ OperatorView BlockOperator::get_view() const noexcept {
           .context = this,
           .element_bytes = block_bytes_,
           .element_alignment = alignment_,
-          .can_fail = operation_.can_fail,  // All ranks then compute the total of a batch alike.
+          .can_fail = operation_.can_fail,
           .is_exact = operation_.is_exact,
           .is_element_wise = true};
 }
@@ -56,6 +56,7 @@ OperatorView BlockOperator::get_view() const noexcept {
 
 [[gnu::hot]] BlockHeader BlockOperator::combine_headers(const BlockHeader& lower, const BlockHeader& upper) noexcept {
   return {.step = lower.step,
+          .is_fold_skipped = lower.is_fold_skipped || upper.is_fold_skipped,
           .has_fold_failed = lower.has_fold_failed || upper.has_fold_failed,
           .has_operator_failed = lower.has_operator_failed || upper.has_operator_failed,
           .has_step_mismatch = lower.has_step_mismatch || upper.has_step_mismatch || lower.step != upper.step,
@@ -63,7 +64,9 @@ OperatorView BlockOperator::get_view() const noexcept {
                       .digest = lower.signals.digest + upper.signals.digest,
                       .storage_signals = lower.signals.storage_signals + upper.signals.storage_signals,
                       .output_bytes = std::max(lower.signals.output_bytes, upper.signals.output_bytes),
-                      .must_halt = lower.signals.must_halt || upper.signals.must_halt}};
+                      .window_limit = std::min(lower.signals.window_limit, upper.signals.window_limit),
+                      .must_halt = lower.signals.must_halt || upper.signals.must_halt,
+                      .needs_verdict = lower.signals.needs_verdict || upper.signals.needs_verdict}};
 }
 
 [[gnu::hot]] void BlockOperator::combine_blocks(const void* context, const void* lower, const void* upper, void* result,

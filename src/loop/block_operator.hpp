@@ -15,18 +15,20 @@ namespace rankscan::loop {
 
 // What the ranks tell each other with each batch. The comments say how two ranks' values are combined.
 struct BatchSignals {
-  std::int64_t time_ns = 0;           // The lower rank's, so the total has rank 0's clock.
-  std::uint64_t digest = 0;           // The sum.
-  std::uint64_t storage_signals = 0;  // The sum.
-  std::uint64_t output_bytes = 0;     // The maximum.
-  bool must_halt = false;             // The disjunction. Set for a stop request.
-  bool needs_verdict = false;         // The disjunction. Set by a rank that has a backlog.
+  std::int64_t time_ns = 0;                 // The lower rank's, so the total has rank 0's clock.
+  std::uint64_t digest = 0;                 // The sum.
+  std::uint64_t storage_signals = 0;        // The sum.
+  std::uint64_t output_bytes = 0;           // The maximum.
+  std::uint32_t window_limit = UINT32_MAX;  // The minimum.
+  bool must_halt = false;                   // The disjunction. Set for a stop request.
+  bool needs_verdict = false;               // The disjunction. Set by a rank that has a backlog, or is blocked.
 };
 
 struct BlockHeader {
   std::uint64_t step = 0;
-  // The vector is undefined if any of these three is set. In a total they are equal on all ranks, but a prefix can have
-  // has_operator_failed on one rank alone.
+  // The vector is undefined if any of these four is set. has_operator_failed depends on the parenthesisation, so it can
+  // differ between the totals of two ranks, unless the batch has a uniform total. The others cannot.
+  bool is_fold_skipped = false;  // A rank had no time for the step, or was blocked.
   bool has_fold_failed = false;
   bool has_operator_failed = false;
   bool has_step_mismatch = false;
@@ -34,7 +36,7 @@ struct BlockHeader {
   BatchSignals signals{};  // Used in the first block of a batch.
 
   [[nodiscard]] bool has_vector() const noexcept {
-    return !has_fold_failed && !has_operator_failed && !has_step_mismatch;
+    return !is_fold_skipped && !has_fold_failed && !has_operator_failed && !has_step_mismatch;
   }
 };
 
@@ -83,6 +85,9 @@ class BlockOperator {
     operation_.apply(operation_.context, lower, upper, result, element_count_);
   }
   [[nodiscard]] static BlockHeader combine_headers(const BlockHeader& lower, const BlockHeader& upper) noexcept;
+  // The function of get_view(). `context` is a BlockOperator.
+  static void combine_blocks(const void* context, const void* lower, const void* upper, void* result,
+                             std::size_t block_count);
 
   // Call it in a catch block, for the operator's exception in the scan of `step`. Throws Error for a lack of resources.
   void record_current_exception(std::uint64_t step) const;
@@ -93,9 +98,6 @@ class BlockOperator {
   }
 
  private:
-  static void combine_blocks(const void* context, const void* lower, const void* upper, void* result,
-                             std::size_t block_count);
-
   OperatorView operation_;
   std::size_t element_count_;
   std::size_t vector_bytes_;

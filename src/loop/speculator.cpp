@@ -21,12 +21,13 @@ std::uint64_t round_batch_length(std::uint64_t step_count) {
 
 }  // namespace
 
-Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepApplier& applier,
+Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepApplier& applier, WorkBudget& budget,
                        SpeculationStatistics& statistics, std::uint64_t end_step, std::uint64_t max_window,
                        bool is_in_place)
     : program_(program),
       operation_(operation),
       applier_(applier),
+      budget_(budget),
       statistics_(statistics),
       end_step_(end_step),
       next_new_step_(applier.get_next_step()),
@@ -35,7 +36,7 @@ Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepAppli
 
 [[gnu::hot]] void Speculator::select_steps(std::uint64_t window, std::uint64_t max_count,
                                            std::vector<std::uint64_t>& steps) {
-  RANKSCAN_ASSERT(window <= entries_.size() && !is_blocked());
+  RANKSCAN_ASSERT(window <= entries_.size());
   const std::uint64_t first_step = applier_.get_next_step();
   const std::uint64_t new_count = std::max(std::min(first_step + window, end_step_), next_new_step_) - next_new_step_;
   const std::uint64_t available_count = discarded_count_ + new_count;
@@ -45,18 +46,18 @@ Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepAppli
   for (std::uint64_t step = first_step; discarded_count_ > 0 && steps.size() < count; ++step) {
     if (Entry& entry = get_entry(step); entry.state == StepState::kDiscarded) {
       entry.state = StepState::kScanning;
+      if (entry.parameters == nullptr) {
+        predict_step(step, entry);
+      }
       --discarded_count_;
       steps.push_back(step);
     }
   }
-  const std::byte* carry = get_estimated_carry();
   while (steps.size() < count) {
     const std::uint64_t step = next_new_step_++;
     Entry& entry = get_entry(step);
-    entry.parameters = predict_parameters(
-        step, carry, step == first_step ? applier_.get_latest_parameters() : get_entry(step - 1).parameters);
+    predict_step(step, entry);
     entry.state = StepState::kScanning;
-    entry.has_true_parameters = step == first_step && entry.parameters != nullptr;
     entry.total = nullptr;
     steps.push_back(step);
   }
@@ -71,14 +72,18 @@ Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepAppli
     operation_.initialize_block(step, blocks);
     operation_.clear_error(step);
     entry.fold_error = {};
-    try {
-      if (entry.parameters != nullptr) {
+    if (is_blocked() || !budget_.try_reserve_fold()) [[unlikely]] {
+      get_header(blocks).is_fold_skipped = true;
+    } else if (entry.parameters == nullptr) [[unlikely]] {
+      get_header(blocks).has_fold_failed = true;
+    } else {
+      try {
         program_.fold(step, entry.parameters.get(), {operation_.get_vector(blocks), operation_.get_vector_bytes()});
+      } catch (...) {
+        entry.fold_error = convert_current_exception(StatusCode::kOperatorFailed);
+        get_header(blocks).has_fold_failed = true;
       }
-    } catch (...) {
-      entry.fold_error = convert_current_exception(StatusCode::kOperatorFailed);
     }
-    get_header(blocks).has_fold_failed = entry.parameters == nullptr || !entry.fold_error.ok();
     blocks += operation_.get_block_bytes();
   }
 }
@@ -96,6 +101,11 @@ Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepAppli
                   fmt::format("get_parameters returned different values on different ranks, at or before step {}",
                               get_header(entry.total).step));
     }
+    if (get_header(entry.total).is_fold_skipped) [[unlikely]] {
+      // A blocked rank has made no prediction, so all ranks make a new one.
+      entry = {.state = StepState::kDiscarded, .retained_blocks = std::move(entry.retained_blocks)};
+      ++discarded_count_;
+    }
   }
   // The estimate stands unless this batch has replaced one of its totals.
   if (steps.front() < estimated_step_) {
@@ -103,7 +113,7 @@ Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepAppli
   }
   validate_scanned_steps();
   for (const std::uint64_t step : steps) {
-    if (step >= applier_.get_next_step()) {
+    if (step >= applier_.get_next_step() && get_entry(step).total != nullptr) {
       retain_blocks(get_entry(step));
     }
   }
@@ -123,10 +133,20 @@ Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepAppli
   statistics_.rollback_count += statistics_.discarded_step_count > previous_discard_count ? 1 : 0;
 }
 
+[[gnu::hot]] void Speculator::predict_step(std::uint64_t step, Entry& entry) {
+  const bool is_next_step = step == applier_.get_next_step();
+  const StepProgram::Parameters& candidate =
+      is_next_step ? applier_.get_latest_parameters() : get_entry(step - 1).parameters;
+  entry.parameters = is_blocked() ? nullptr : predict_parameters(step, get_estimated_carry(), candidate);
+  entry.has_true_parameters = is_next_step && entry.parameters != nullptr;
+  RANKSCAN_ASSERT(!entry.has_true_parameters || estimated_carry_ == nullptr);
+}
+
 // Returns null if get_parameters throws.
 [[gnu::hot]] StepProgram::Parameters Speculator::predict_parameters(std::uint64_t step, const std::byte* carry,
                                                                     const StepProgram::Parameters& candidate,
                                                                     Status* error) {
+  budget_.count_operations();
   try {
     return program_.get_parameters(step, {carry, operation_.get_vector_bytes()}, candidate);
   } catch (...) {

@@ -21,13 +21,15 @@ namespace rankscan::loop {
 
 class Speculator {
  public:
-  Speculator(StepProgram& program, BlockOperator& operation, StepApplier& applier, SpeculationStatistics& statistics,
-             std::uint64_t end_step, std::uint64_t max_window, bool is_in_place = false);
+  Speculator(StepProgram& program, BlockOperator& operation, StepApplier& applier, WorkBudget& budget,
+             SpeculationStatistics& statistics, std::uint64_t end_step, std::uint64_t max_window,
+             bool is_in_place = false);
 
   // Replaces `steps` with those of the next batch, in ascending order: discarded steps, then new ones within `window`.
   // It is empty if nothing can start before a batch in flight ends.
   void select_steps(std::uint64_t window, std::uint64_t max_count, std::vector<std::uint64_t>& steps);
-  // Writes this rank's input, one block for each of the selected `steps`.
+  // Writes this rank's input, one block for each of the selected `steps`. It skips the steps that exceed the
+  // budget, or all while it is blocked, and all ranks then select those again.
   void fold_steps(std::span<const std::uint64_t> steps, std::byte* blocks);
   // Takes the result of the oldest batch in flight, and passes every step that is now validated to the applier.
   // It does not use `prefixes` and `totals` after it returns.
@@ -37,7 +39,9 @@ class Speculator {
 
   void prefetch_next_step() noexcept { prefetch<true>(&get_entry(applier_.get_next_step()), sizeof(Entry)); }
 
-  // Both are equal on all ranks. While it is blocked, no batch can start before the ranks have agreed on a verdict.
+  // The steps in flight are those from the applier's next step up to this one.
+  [[nodiscard]] std::uint64_t get_next_new_step() const noexcept { return next_new_step_; }
+  // True if no step can be validated before a verdict. It is equal on all ranks if the totals' flags were.
   [[nodiscard]] bool is_blocked() const noexcept { return has_failed_ || !applier_.has_carry(); }
   [[nodiscard]] bool is_finished() const noexcept { return applier_.get_next_step() == end_step_; }
 
@@ -45,20 +49,21 @@ class Speculator {
   enum class StepState : std::uint8_t { kScanning, kScanned, kDiscarded };
 
   struct Entry {
-    StepProgram::Parameters parameters;  // Null if get_parameters threw on the predicted carry.
+    StepProgram::Parameters parameters{};  // Null if get_parameters has thrown, or has yet to be called.
     StepState state = StepState::kScanning;
     bool has_true_parameters = false;
     // The blocks of the latest scan, or null. `total` remains as an estimate while the step is scanned again.
     const std::byte* prefix = nullptr;
     const std::byte* total = nullptr;
     AlignedBuffer retained_blocks;  // Holds both if the step was not validated as soon as they arrived.
-    Status fold_error;
+    Status fold_error{};
   };
 
   Entry& get_entry(std::uint64_t step) noexcept { return entries_[step & (entries_.size() - 1)]; }
   [[nodiscard]] const std::byte* get_estimated_carry() const noexcept {
     return estimated_carry_ != nullptr ? estimated_carry_ : applier_.get_carry();
   }
+  void predict_step(std::uint64_t step, Entry& entry);
   StepProgram::Parameters predict_parameters(std::uint64_t step, const std::byte* carry,
                                              const StepProgram::Parameters& candidate, Status* error = nullptr);
   bool are_equal(const StepProgram::Parameters& first, const StepProgram::Parameters& second);
@@ -71,9 +76,10 @@ class Speculator {
   StepProgram& program_;
   BlockOperator& operation_;
   StepApplier& applier_;
+  WorkBudget& budget_;
   SpeculationStatistics& statistics_;
   std::uint64_t end_step_;
-  std::uint64_t next_new_step_;  // The steps in flight are those from applier_.get_next_step() up to this one.
+  std::uint64_t next_new_step_;
   std::uint64_t discarded_count_ = 0;
   bool has_failed_ = false;  // get_parameters has thrown on the true carry.
   bool is_in_place_;

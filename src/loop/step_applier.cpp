@@ -8,10 +8,11 @@
 
 namespace rankscan::loop {
 
-StepApplier::StepApplier(StepProgram& program, const BlockOperator& operation, storage::OutputStore* store, int rank,
-                         const Snapshot& start)
+StepApplier::StepApplier(StepProgram& program, const BlockOperator& operation, WorkBudget& budget,
+                         storage::OutputStore* store, int rank, const Snapshot& start)
     : program_(program),
       operation_(operation),
+      budget_(budget),
       store_(store),
       rank_(rank),
       next_step_(start.step),
@@ -83,7 +84,7 @@ StepApplier::StepApplier(StepProgram& program, const BlockOperator& operation, s
 }
 
 [[gnu::hot]] bool StepApplier::try_apply(AcceptedStep& accepted) {
-  if (!can_apply(accepted) || (may_apply_ && !may_apply_())) {
+  if (!can_apply(accepted) || !budget_.try_reserve_apply(output_bytes_)) {
     return false;
   }
   const std::span state(accepted.state.get(), operation_.get_vector_bytes());

@@ -6,7 +6,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <list>
 #include <span>
 
@@ -14,6 +13,7 @@
 #include "loop/snapshot.hpp"
 #include "loop/step_failure.hpp"
 #include "loop/storage/output_store.hpp"
+#include "loop/work_budget.hpp"
 #include "rankscan/step_program.hpp"
 
 namespace rankscan::loop {
@@ -22,13 +22,10 @@ namespace rankscan::loop {
 class StepApplier final : private StepOutput {
  public:
   // `store` is null without an output directory.
-  StepApplier(StepProgram& program, const BlockOperator& operation, storage::OutputStore* store, int rank,
-              const Snapshot& start);
+  StepApplier(StepProgram& program, const BlockOperator& operation, WorkBudget& budget, storage::OutputStore* store,
+              int rank, const Snapshot& start);
 
-  // `may_apply` is called before each `apply`. If it returns false, the step waits in the backlog.
-  void set_apply_guard(std::function<bool()> may_apply) { may_apply_ = std::move(may_apply); }
-
-  // The first step that has not been accepted, and the true carry before it. All three are equal on all ranks.
+  // The first step that has not been accepted, and the true carry before it.
   [[nodiscard]] std::uint64_t get_next_step() const noexcept { return next_step_; }
   [[nodiscard]] bool has_carry() const noexcept { return has_carry_; }
   [[nodiscard]] const std::byte* get_carry() const noexcept { return carry_.get(); }
@@ -45,7 +42,7 @@ class StepApplier final : private StepOutput {
   }
 
   [[nodiscard]] bool has_backlog() const noexcept { return !backlog_.empty(); }
-  // True if only the guard has kept the backlog's first step from being applied.
+  // True if only the budget has kept the backlog's first step from being applied.
   [[nodiscard]] bool can_apply_backlog() const noexcept { return has_backlog() && can_apply(backlog_.front()); }
 
   // The first step that has not been applied, and the carry before it. They are equal on all ranks without a backlog.
@@ -90,6 +87,7 @@ class StepApplier final : private StepOutput {
 
   StepProgram& program_;
   const BlockOperator& operation_;
+  WorkBudget& budget_;
   storage::OutputStore* store_;
   int rank_;
   bool has_carry_ = true;  // If false, carry_ is still the carry before the latest step.
@@ -101,8 +99,7 @@ class StepApplier final : private StepOutput {
   AlignedBuffer carry_;
   AcceptedStep latest_;
   std::list<AcceptedStep> backlog_;  // Consecutive steps, which precede the pending one.
-  std::function<bool()> may_apply_;
-  StepFailure failure_;  // Never provisional.
+  StepFailure failure_;              // Never provisional.
 };
 
 }  // namespace rankscan::loop

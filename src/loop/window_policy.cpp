@@ -4,6 +4,8 @@
 #include <bit>
 #include <cmath>
 
+#include "loop/work_budget.hpp"
+
 namespace rankscan::loop {
 namespace {
 
@@ -25,10 +27,6 @@ constexpr double kMaxRoundTripFraction = 1.0 / 4;
 constexpr double kMaxAddedTimeFraction = 1.0 / 12;
 // A window shrinks only beyond this multiple of those limits, because shrinking stalls the pipeline for a batch.
 constexpr double kTimeHysteresis = 1.5;
-// A longer timeout would only delay progress reports, checkpoints and stop requests.
-constexpr Seconds kMaxEffectiveTimeout{8};
-// If a disk stalls, the output of the steps in flight stays in memory.
-constexpr double kMaxOutputBytes = 1536 << 10U;
 
 int get_level(std::uint64_t window) { return static_cast<int>(std::bit_width(window - 1)); }
 
@@ -39,6 +37,11 @@ WindowPolicy::WindowPolicy(const WindowLimits& limits) : limits_(limits) {
 }
 
 [[gnu::hot]] void WindowPolicy::add_sample(const WindowSample& sample) {
+  const int limit_level = static_cast<int>(std::bit_width(sample.window_limit)) - 1;
+  if (sample.window_limit < window_) {
+    is_slow_start_ = true;
+    set_level(limit_level);
+  }
   if (limits_.max_window == 1 || sample.window != window_) {
     return;
   }
@@ -67,8 +70,8 @@ WindowPolicy::WindowPolicy(const WindowLimits& limits) : limits_(limits) {
   const bool is_accurate = !limits_.adapts_to_mispredictions || discard_count <= kMaxDiscardedFraction * step_count;
   is_slow_start_ = is_slow_start_ && is_accurate;
 
-  const int max_level =
-      find_max_level(round_trip_seconds, get_increase(&WindowSample::output_bytes) / step_count * window);
+  const int max_level = std::min(
+      limit_level, find_max_level(round_trip_seconds, get_increase(&WindowSample::output_bytes) / step_count * window));
   if (is_slow_start_ || max_level < level_) {
     set_level(max_level);
   } else if (interval_batch_count_ >= kIntervalBatchCount) {
@@ -90,7 +93,7 @@ int WindowPolicy::find_max_level(double round_trip_seconds, double output_bytes)
                (round_trip_seconds - latency_seconds_) / (kMaxAddedTimeFraction * timeout_seconds));
   const auto is_within_limits = [&](int level) {
     const double load =
-        std::max(level > level_ ? time_load : time_load / kTimeHysteresis, output_bytes / kMaxOutputBytes);
+        std::max(level > level_ ? time_load : time_load / kTimeHysteresis, output_bytes / kMaxWindowOutputBytes);
     return std::ldexp(load, level - level_) <= 1;
   };
   int level = std::min(level_ + kMaxLevelIncrease, get_level(limits_.max_window));

@@ -15,7 +15,8 @@ struct WindowSample {
   std::uint64_t validated_step_count = 0;
   std::uint64_t discarded_step_count = 0;
   std::uint64_t parameter_change_count = 0;
-  std::uint64_t output_bytes = 0;  // Of the rank with the most.
+  std::uint64_t output_bytes = 0;           // Of the rank with the most.
+  std::uint64_t window_limit = UINT32_MAX;  // Positive. The least that any rank asks for.
 };
 
 struct WindowLimits {

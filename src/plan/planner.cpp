@@ -123,6 +123,12 @@ bool has_plan_within_round_bound(const std::vector<Candidate>& candidates) {
 std::vector<Candidate> find_candidates(const PlanningContext& context, const CallShape& shape) {
   std::vector<Candidate> candidates = search_payloads(context, shape, MemoryCheck::kUpperBound);
   if (!has_plan_within_round_bound(candidates)) candidates = search_payloads(context, shape, MemoryCheck::kExact);
+  if (!has_plan_within_round_bound(candidates) && shape.is_exact && shape.needs_uniform_total()) {
+    CallShape canonical_shape = shape;  // With few ports, only the circulant graph meets the round bound.
+    canonical_shape.is_exact = false;
+    std::vector<Candidate> canonical = search_payloads(context, canonical_shape, MemoryCheck::kExact);
+    if (has_plan_within_round_bound(canonical)) return canonical;
+  }
   if (!candidates.empty()) return candidates;
   const PlanSettings& settings = context.settings;
   throw Error(

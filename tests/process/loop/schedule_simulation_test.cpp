@@ -28,8 +28,8 @@ struct SimulatedRank {
         fold(std::bind_front(&ModelRules::fold_input, rules)),
         apply(std::bind_front(&ModelRules::apply_state, rules)),
         operation(kOperation.get_view(), start.carry.size()),
-        applier(program, operation, nullptr, rules.rank, start),
-        speculator(program, operation, applier, statistics, rules.program.step_count, kMaxWindow) {}
+        applier(program, operation, budget, nullptr, rules.rank, start),
+        speculator(program, operation, applier, budget, statistics, rules.program.step_count, kMaxWindow) {}
 
   [[nodiscard]] bool has_ended() const { return speculator.is_finished() || speculator.is_blocked(); }
 
@@ -39,6 +39,7 @@ struct SimulatedRank {
   detail::TypedStepProgram<LoadedMap, decltype(predict), decltype(fold), decltype(apply)> program{predict, fold, apply};
   SpeculationStatistics statistics;
   loop::BlockOperator operation;
+  loop::WorkBudget budget;
   loop::StepApplier applier;
   loop::Speculator speculator;
 };

@@ -6,6 +6,7 @@
 #include "rank/rank_epoch.hpp"
 #include "simulation/agent_process.hpp"
 #include "system/clock.hpp"
+#include "system/coarse_clock.hpp"
 
 namespace rankscan::simulation {
 namespace {
@@ -158,6 +159,7 @@ void runtime::RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Go
 }
 
 Nanoseconds get_monotonic_time() { return simulation::SimulatedRank::get_current().get_time(); }
+Nanoseconds get_coarse_time() { return get_monotonic_time(); }
 
 }  // namespace rankscan
 

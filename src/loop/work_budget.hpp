@@ -1,0 +1,89 @@
+// Bounds the time and the output of one rank between two waits for the other ranks, which is a period.
+//
+// The window is chosen from earlier steps, so it can hold far too many of the present ones. The first `fold` and the
+// first `apply` of a period are always granted: they are what lockstep would do, and they guarantee progress.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <stdexcept>
+#include <utility>
+
+#include "base/time.hpp"
+#include "rankscan/status.hpp"
+#include "system/coarse_clock.hpp"
+
+namespace rankscan::loop {
+
+// If a disk stalls, the output of the steps in flight stays in memory.
+inline constexpr std::uint64_t kMaxWindowOutputBytes = std::uint64_t{1536} << 10U;
+// A longer timeout would only delay progress reports, checkpoints and stop requests.
+inline constexpr std::chrono::nanoseconds kMaxEffectiveTimeout = std::chrono::seconds(8);
+inline constexpr std::uint32_t kNoWindowLimit = UINT32_MAX;
+
+class OverrunError : public std::runtime_error {
+ public:
+  OverrunError();
+};
+
+// True if `failure` is that of a call which an OverrunError has failed.
+[[nodiscard]] bool is_overrun(const Status& failure);
+
+class WorkBudget {
+ public:
+  // Without a limit on time. It reads no clock in a period of one step.
+  WorkBudget() = default;
+  explicit WorkBudget(std::chrono::nanoseconds timeout);
+
+  void start_period();
+  // Starts a period after a wait that says nothing about the cost of steps.
+  void restart_clock();
+  // Starts a period after the disks have caught up, and grants `apply` again.
+  void start_backlog_period();
+
+  [[nodiscard]] bool try_reserve_fold() { return try_reserve(fold_count_, true); }
+  // `output_bytes` is all of this rank's output so far. A refusal lasts until start_backlog_period().
+  [[nodiscard]] bool try_reserve_apply(std::uint64_t output_bytes) {
+    if (apply_count_ == 0) end_output_bytes_ = output_bytes + kMaxWindowOutputBytes;
+    may_apply_ = may_apply_ && try_reserve(apply_count_, output_bytes <= end_output_bytes_);
+    return may_apply_;
+  }
+  // Counts calls of the operator or of get_parameters. The other ranks rely on their results, so they cannot be
+  // refused. Throws OverrunError instead once the period is far longer than the timeout.
+  void count_operations(std::uint32_t operation_count = 1) {
+    operation_count_ += operation_count;
+    if (operation_count_ >= kOperationsPerCheck) check_overrun();
+  }
+  [[nodiscard]] bool has_overrun() const noexcept;
+
+  // The fewest steps that a period had room for, of the periods with a refusal since the previous call.
+  [[nodiscard]] std::uint32_t take_window_limit() noexcept { return std::exchange(window_limit_, kNoWindowLimit); }
+
+  static constexpr std::uint32_t kOperationsPerCheck = 8;
+
+ private:
+  bool try_reserve(std::uint32_t& count, bool has_space) {
+    if (count == 0 || (has_space && get_coarse_time() < deadline_)) [[likely]] {
+      ++count;
+      return true;
+    }
+    window_limit_ = std::min(window_limit_, count);
+    return false;
+  }
+  void check_overrun();
+
+  Nanoseconds timeout_ns_ = kNever;
+  Nanoseconds effective_timeout_ns_ = kNever;
+  Nanoseconds start_time_ = 0;
+  Nanoseconds deadline_ = kNever;
+  Nanoseconds check_time_ = 0;
+  Nanoseconds elapsed_ns_ = 0;  // Of this period, up to check_time_.
+  std::uint64_t end_output_bytes_ = 0;
+  std::uint32_t fold_count_ = 0;
+  std::uint32_t apply_count_ = 0;
+  std::uint32_t operation_count_ = 0;  // Since check_time_.
+  std::uint32_t window_limit_ = kNoWindowLimit;
+  bool may_apply_ = true;
+};
+
+}  // namespace rankscan::loop
