@@ -133,7 +133,7 @@ void AgentCore::on_tick(Nanoseconds now) {
 
 void AgentCore::apply_policy(Nanoseconds now) {
   for (const auto& [id, communicator] : communicators_) {
-    if (id != 0) tracker_.observe_epoch(*communicator);
+    if (id != 0) tracker_.observe_communicator(id, *communicator);
   }
   tracker_.on_tick(now, get_job());
   if (!tracker_.should_fail_epochs()) return;
@@ -172,7 +172,9 @@ void AgentCore::detect_loss_during_split(Nanoseconds now) {
   const std::vector<int> earlier_hosts = std::exchange(suspected_hosts_, job.get_epoch()->list_suspected_hosts());
   job.on_hosts_lost(now, [&](const Peer& peer) {
     const int host = job.get_epoch_membership()->find_host(peer.host_id).value();
-    return std::ranges::count(earlier_hosts, host) > 0 && std::ranges::count(suspected_hosts_, host) > 0;
+    const bool is_lost = std::ranges::count(earlier_hosts, host) > 0 && std::ranges::count(suspected_hosts_, host) > 0;
+    if (is_lost) tracker_.record_timeout();
+    return is_lost;
   });
 }
 

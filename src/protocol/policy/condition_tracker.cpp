@@ -1,5 +1,7 @@
 #include "protocol/policy/condition_tracker.hpp"
 
+#include "protocol/view_change/overlay.hpp"
+
 namespace rankscan::protocol {
 namespace {
 
@@ -41,23 +43,29 @@ void ConditionTracker::record_message(const FormationMessage& message, const For
   }
 }
 
-void ConditionTracker::observe_epoch(const HostedCommunicator& communicator) {
+// After a timeout in one communicator, the broken link may be one that only another one needs, even for its formation.
+void ConditionTracker::observe_communicator(std::uint64_t communicator_id, const HostedCommunicator& communicator) {
   const EpochDriver* const epoch = communicator.get_epoch();
-  if (has_timed_out_ || epoch == nullptr || !epoch->get_decision()) return;
-  const StatusCode code = epoch->get_decision()->code;
-  const Membership& membership = *communicator.get_epoch_membership();
-  if ((code != StatusCode::kTimeout && code != StatusCode::kNoQuorum) || membership.get_job_epoch_id() != epoch_id_) {
-    return;
+  const Membership* const membership =
+      epoch != nullptr ? communicator.get_epoch_membership() : communicator.get_formation().get_membership().get();
+  if (membership == nullptr || membership->get_job_epoch_id() != epoch_id_) return;
+  if (epoch != nullptr && epoch->get_decision()) {
+    const StatusCode code = epoch->get_decision()->code;
+    has_timed_out_ |= code == StatusCode::kTimeout || code == StatusCode::kNoQuorum;
   }
-  has_timed_out_ = true;
-  for (const int host : epoch->list_data_peers()) peer_ids_.insert(membership.hosts[host].host_id);
+  if (!has_timed_out_ || !observed_communicator_ids_.insert(communicator_id).second) return;
+  const std::optional<int> own_host = membership->find_host(communicator.get_formation().get_self().host_id);
+  if (!own_host) return;
+  std::set<int> hosts = epoch != nullptr ? epoch->list_data_peers() : std::set<int>();
+  for (const int host : list_neighbors(*own_host, static_cast<int>(membership->hosts.size()))) hosts.insert(host);
+  for (const int host : hosts) peer_ids_.insert(membership->hosts[host].host_id);
 }
 
 void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
   now_ = now;
   deadline_ = kNever;
   observe_membership(job);
-  observe_epoch(job);
+  observe_communicator(0, job);
   condition_.is_epoch_running = is_epoch_current_ && !job.get_epoch()->is_frozen();
   condition_.has_repeated_timeout = is_epoch_current_ && has_timed_out_ && has_previous_epoch_timed_out_;
   if (has_reached(add_duration(crash_time_, kCrashExpiryNs))) {
@@ -90,6 +98,7 @@ void ConditionTracker::observe_membership(const HostedCommunicator& job) {
   if (std::exchange(epoch_id_, epoch_id) == epoch_id) return;
   has_previous_epoch_timed_out_ = std::exchange(has_timed_out_, false);
   if (!has_previous_epoch_timed_out_) peer_ids_.clear();
+  observed_communicator_ids_.clear();
   crashed_ranks_.clear();
 }
 
@@ -100,10 +109,15 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
   condition_.is_stop_requested |= directive.action == JobAction::kStop;
   if (std::ranges::binary_search(directive.draining_host_ids, formation.get_self().host_id))
     acknowledgement_time_ = now_;
-  const bool is_unanswerable =
-      condition_.needs_coordinator() && (!formation.get_membership() || job.get_termination() ||
-                                         has_reached(add_duration(acknowledgement_time_, kAcknowledgementTimeoutNs)));
-  if (action_ != JobAction::kStop) action_ = is_unanswerable ? JobAction::kStop : directive.action;
+  if (action_ != JobAction::kStop) {
+    const bool has_request = condition_.needs_coordinator();
+    action_ = has_request && job.get_termination() ? JobAction::kStop : directive.action;
+    is_stopping_alone_ =
+        has_request &&
+        (!formation.get_membership() ||
+         (action_ != JobAction::kStop && has_reached(add_duration(acknowledgement_time_, kAcknowledgementTimeoutNs))));
+    if (is_stopping_alone_) action_ = JobAction::kStop;
+  }
 
   drain_time_ = action_ == JobAction::kDrain ? std::min(drain_time_, now_) : kNever;
   EpochDriver* const epoch = job.get_epoch();

@@ -14,15 +14,18 @@ class ConditionTracker {
   void request_drain(Nanoseconds now);
   void request_stop(Nanoseconds now);
   void record_crash(Nanoseconds now, int job_rank);
+  // For a failure of the epoch that stands for a timeout.
+  void record_timeout() { has_timed_out_ = true; }
   void record_message(const FormationMessage& message, const Formation& job);
   // For each subgroup, before on_tick.
-  void observe_epoch(const HostedCommunicator& communicator);
+  void observe_communicator(std::uint64_t communicator_id, const HostedCommunicator& communicator);
   // Before and after each tick of `job`, so that no status has the condition of an earlier membership.
   void on_tick(Nanoseconds now, HostedCommunicator& job);
 
   [[nodiscard]] Nanoseconds get_next_deadline() const { return deadline_; }
   [[nodiscard]] const HostCondition& get_condition() const { return condition_; }
   [[nodiscard]] JobAction get_action() const { return action_; }
+  [[nodiscard]] bool is_stopping_alone() const { return is_stopping_alone_; }
   // True once the ranks' time to leave the epoch by themselves has passed.
   [[nodiscard]] bool should_fail_epochs() const { return should_fail_epochs_; }
   [[nodiscard]] bool is_drained() const { return is_drained_; }
@@ -46,6 +49,7 @@ class ConditionTracker {
   Nanoseconds acknowledgement_time_ = kNever;  // Of this host's request, or the time of the request itself.
   Nanoseconds drain_time_ = kNever;            // Since when the directive is kDrain.
   bool should_fail_epochs_ = false;
+  bool is_stopping_alone_ = false;
   Nanoseconds vacancy_time_ = kNever;    // Since when this host is draining and has no ranks.
   MembershipVersion confirmed_version_;  // The newest that another host with ranks is known to have.
   bool is_drained_ = false;
@@ -55,8 +59,9 @@ class ConditionTracker {
 
   std::uint64_t epoch_id_ = 0;  // Of the job's current epoch.
   bool has_previous_epoch_timed_out_ = false;
-  bool has_timed_out_ = false;  // In the job's current epoch, or in one of its subgroups.
-  std::set<int> peer_ids_;      // The hosts to which this one sent in the calls that timed out.
+  bool has_timed_out_ = false;                         // In the job's current epoch, or in one of its subgroups.
+  std::set<int> peer_ids_;                             // The hosts to which this one sent in the calls that timed out.
+  std::set<std::uint64_t> observed_communicator_ids_;  // Those whose peers are in peer_ids_.
   std::optional<LinkProber> prober_;
 };
 
