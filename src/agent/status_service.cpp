@@ -9,7 +9,7 @@ namespace rankscan::runtime {
 using protocol::HostPhase;
 
 void StatusService::observe_host(Nanoseconds now) {
-  const auto& membership = job_.get_formation().get_membership();
+  const auto& membership = job_.get_formation().get_placement();
   const auto* const resources = static_cast<const EpochResources*>(job_.get_epoch());
   protocol::HostActivity activity;
   protocol::JobProgress progress;

@@ -6,11 +6,6 @@
 #include "protocol/policy/policy_events.hpp"
 
 namespace rankscan::protocol {
-namespace {
-
-constexpr Nanoseconds kLeastPauseNs = 1'000'000'000;
-
-}  // namespace
 
 AgentCore::AgentCore(AgentCoreOptions options, AgentPlatform& platform)
     : job_options_(std::move(options.formation)), context_{platform, options.recover_timeout_ns} {
@@ -109,7 +104,6 @@ void AgentCore::on_message(Nanoseconds now, const Address& source, const Formati
 }
 
 void AgentCore::on_tick(Nanoseconds now) {
-  if (now >= add_duration(expected_tick_time_, kLeastPauseNs)) get_job().on_agent_resumed(now);
   if (now >= split_check_time_) detect_loss_during_split(now);
   apply_policy(now);
   bool is_split_pending = false;
@@ -128,7 +122,6 @@ void AgentCore::on_tick(Nanoseconds now) {
                 [now](const auto& entry) { return entry.first != 0 && entry.second->is_disposable(now); });
   apply_policy(now);
   observe_job_membership();
-  expected_tick_time_ = std::max(now, get_job().get_next_deadline());
 }
 
 void AgentCore::apply_policy(Nanoseconds now) {

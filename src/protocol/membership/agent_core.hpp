@@ -76,7 +76,6 @@ class AgentCore {
   bool has_rank_change_ = false;
   Nanoseconds split_check_time_ = kNever;
   std::vector<int> suspected_hosts_;  // At the previous check.
-  Nanoseconds expected_tick_time_ = kNever;
 };
 
 }  // namespace rankscan::protocol

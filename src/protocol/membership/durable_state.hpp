@@ -10,12 +10,9 @@ namespace rankscan::protocol {
 struct StoredIncarnation {
   std::uint64_t incarnation = 0;
   std::uint64_t job_id = 0;  // The only job in which it may have voted, or 0.
-};
+  bool was_listed = false;   // By a membership of that job.
 
-// A promise never to vote in the memberships of a job up to and including `generation`.
-struct Retirement {
-  std::uint64_t job_id = 0;
-  std::uint64_t generation = 0;
+  static auto get_fields(auto& self) { return std::tie(self.incarnation, self.job_id, self.was_listed); }
 };
 
 struct DurableState {
@@ -29,7 +26,7 @@ struct DurableState {
   bool was_launcher_listed = false;      // A membership has listed an agent of that launcher.
   bool was_voter = false;                // In any membership.
   std::optional<Membership> membership;  // The newest. Absent once the job has ended.
-  FormationBallot promise;               // For the successor of `membership`, as is `accepted`.
+  Ballot promise;                        // For the successor of `membership`, as is `accepted`.
   std::optional<AcceptedMembership> accepted;
 
   // Both have a bounded length, and the newest entry last.

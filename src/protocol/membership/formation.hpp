@@ -2,14 +2,16 @@
 // A state machine without I/O or clocks.
 //
 // The rendezvous host builds a job's first membership, and the hosts of each membership choose the next. Relative to
-// its latest membership, an agent is a member if that lists its incarnation, a replacement if that lists another
+// its newest membership, an agent is a member if that lists its incarnation, a replacement if that lists another
 // incarnation of its host, and otherwise a spare. Only a member takes part in the epoch. A vote counts only if it names
-// the receiver's membership, so an agent that is behind must first fetch that from any other.
+// the receiver's membership, so an agent that is behind must first fetch that from any other. The last value that the
+// hosts choose is the job's outcome. docs/membership.md has the rules.
 //
 // After any number of inputs the caller calls on_tick and sends take_messages(). It calls on_tick again no later than
 // get_next_deadline().
 #pragma once
 
+#include "protocol/membership/end_announcer.hpp"
 #include "protocol/membership/join_client.hpp"
 #include "protocol/membership/reconfiguration.hpp"
 #include "protocol/membership/rendezvous.hpp"
@@ -25,16 +27,24 @@ class Formation {
 
   // For a sub-communicator, whose rank r is `job_ranks[r]`: its hosts follow from each membership of the job.
   void follow_job(Nanoseconds now, const Membership& job, const std::vector<int>& job_ranks);
+  // Adopts the stored membership or outcome, if this agent's launcher has joined that job. Only the first call has an
+  // effect, and on_message and on_tick imply it.
+  void resume_job(Nanoseconds now);
   void set_contacts(Nanoseconds now, std::vector<Address> contacts);
   // An offer's ports stay bound until an epoch is adopted, even if the offer is withdrawn. Adoption withdraws it.
   void set_state(Nanoseconds now, HostState state);
   void on_message(Nanoseconds now, const Address& source, const FormationMessage& message);
   void on_tick(Nanoseconds now);
+  // The messages that depend on no stored state. Sending them first keeps the disk's latency out of each hop of a tree.
+  std::vector<AddressedMessage> take_early_messages();
+  // Stores the durable state, and returns all other messages.
   std::vector<AddressedMessage> take_messages();
   [[nodiscard]] Nanoseconds get_next_deadline() const;
 
   // Null before the first.
   [[nodiscard]] const std::shared_ptr<const Membership>& get_membership() const { return membership_; }
+  // The newest membership that changed more than the idle hosts.
+  [[nodiscard]] const std::shared_ptr<const Membership>& get_placement() const { return placement_; }
   [[nodiscard]] MembershipVersion get_version() const {
     return membership_ ? membership_->version : MembershipVersion{};
   }
@@ -42,11 +52,15 @@ class Formation {
   [[nodiscard]] const Peer& get_self() const { return options_.self; }
   [[nodiscard]] bool is_member() const { return membership_ && membership_->find_member(options_.self); }
   [[nodiscard]] bool is_spare() const { return membership_ && !membership_->find_host(options_.self.host_id); }
-  // This host was replaced, or has other settings than the job. It stays silent.
+  [[nodiscard]] bool is_voter() const { return record_.is_voter(); }
+  // This host has other settings than the job, or was replaced and cannot become a spare. It stays silent.
   [[nodiscard]] bool is_excluded() const { return is_excluded_; }
 
   // For the epoch of the latest membership; see StartTree.
-  void warm_paths(Nanoseconds now, std::set<int> hosts) { tree_.value().warm_paths(now, std::move(hosts)); }
+  void warm_paths(Nanoseconds now, std::set<int> hosts) {
+    warm_hosts_ = std::move(hosts);
+    if (tree_) tree_->warm_paths(now, warm_hosts_);
+  }
   void start_epoch(Nanoseconds now);
   [[nodiscard]] bool is_started() const { return !tree_ || tree_->is_started(); }
 
@@ -59,50 +73,78 @@ class Formation {
   // When the latest message for this agent arrived.
   [[nodiscard]] const std::optional<Nanoseconds>& get_contact_time() const { return contact_time_; }
   // No host needs anything from this one any more.
-  [[nodiscard]] bool is_released() const { return is_excluded_ || summary_.is_released || is_spare(); }
+  [[nodiscard]] bool is_released() const;
+
+  [[nodiscard]] bool has_job_ended() const { return announcer_.has_value(); }
+  // Absent unless the job has ended with an outcome, and this host's launcher started before that was proposed.
+  [[nodiscard]] std::optional<JobOutcome> get_outcome() const;
+  [[nodiscard]] const std::optional<JobOutcome>& get_declared_outcome() const { return summary_.declared_outcome; }
+  // When this host first knew of a failure, a declaration or the end of the job.
+  [[nodiscard]] Nanoseconds get_conclusion_time() const { return conclusion_time_; }
+  // When this host last learned that all the hosts respond which the outcome needs.
+  [[nodiscard]] Nanoseconds get_response_time() const { return response_time_; }
 
  private:
+  void on_job_message(Nanoseconds now, const Peer& sender, const FormationMessage& message);
+  void on_job_end(Nanoseconds now, const Peer& sender, const JobEnd& end);
+  void on_progress(Nanoseconds now, const StatusSummary& summary, const std::vector<JobInquiry>& inquiries);
   void on_misaddressed_message(const Peer& sender, const FormationBody& body);
   bool handle_unversioned_message(Nanoseconds now, const Peer& sender, const FormationMessage& message);
   void on_older_message(Nanoseconds now, const Peer& sender, const FormationMessage& message);
-  void on_newer_message(Nanoseconds now, const Peer& sender, const FormationBody& body);
+  void on_newer_message(Nanoseconds now, const Peer& sender, const FormationMessage& message);
   void on_current_message(Nanoseconds now, const Peer& sender, const FormationMessage& message);
-  [[nodiscard]] bool may_join(const Peer& sender, const Membership& membership) const;
+  [[nodiscard]] bool may_join(const Peer& sender, JobPhase phase, const Membership& membership) const;
   void apply_update(Nanoseconds now, const Peer& sender, const MembershipUpdate& update);
   void adopt_membership(Nanoseconds now, const Peer& sender, Membership membership, const MembershipUpdate* update);
+  bool resolve_displacement(const Membership& membership);
   void set_membership(Nanoseconds now, Membership membership);
   void run_rendezvous(Nanoseconds now);
+  void run_reconfiguration(Nanoseconds now);
+  void end_job(Nanoseconds now, const EndedJob& job);
+  [[nodiscard]] std::vector<Peer> list_spares(std::size_t sender_count) const;
   void notify_spares();
   void merge_summary(const StatusSummary& summary);
+  [[nodiscard]] std::optional<std::string> find_settings_difference(const Membership& membership) const;
   void check_settings();
   void exclude_host(std::string reason);
   HostStatus make_status();
+  [[nodiscard]] JobPhase get_phase() const;
+  [[nodiscard]] std::string describe_awaited_hosts() const;
   void seal_messages();
+  bool store_state();
 
   FormationOptions options_;
+  DurableRecord record_{options_};
   Outbox outbox_;
   std::vector<AddressedMessage> messages_;
   HostState state_;
-  std::uint64_t sequence_ = 0;
-  std::uint64_t epoch_count_ = 0;
+  std::uint32_t sequence_ = 0;
+  std::uint32_t epoch_count_ = 0;
   StatusSummary summary_;
 
   JoinClient join_client_;
   std::optional<Rendezvous> rendezvous_;
+  std::vector<JobInquiry> inquiries_;
 
   std::shared_ptr<const Membership> membership_;
+  std::shared_ptr<const Membership> placement_;
   std::optional<Reconfiguration> reconfiguration_;
   WarmPaths warm_paths_;
+  std::set<int> warm_hosts_;  // Of the epoch of placement_.
   std::optional<StartTree> tree_;
+  std::optional<EndAnnouncer> announcer_;
+  Nanoseconds conclusion_time_ = kNever;
+  Nanoseconds response_time_ = 0;
 
   Peer newer_peer_;  // It has a newer membership, which this host requests at request_time_.
   Nanoseconds request_time_ = kNever;
   Nanoseconds earliest_request_time_ = 0;
   std::vector<int> replaced_hosts_;
+  std::map<std::uint64_t, MembershipVersion> replacement_versions_;  // By incarnation: when it first appeared.
   std::optional<Nanoseconds> contact_time_;
   std::map<int, Peer> spares_;  // That have sent to this host, by identifier.
   bool has_notified_spares_ = false;
-  bool was_member_ = false;
+  bool has_resumed_ = options_.communicator_id != 0;
   bool is_excluded_ = false;
 };
 

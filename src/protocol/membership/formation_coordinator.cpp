@@ -2,15 +2,25 @@
 
 #include <fmt/format.h>
 
+#include "base/assert.hpp"
+#include "base/index_ranges.hpp"
 #include "protocol/membership/membership_builder.hpp"
 
 namespace rankscan::protocol {
+namespace {
+
+// In silence timeouts. An idle host gets polls only after it has attached itself to a running member.
+constexpr int kIdleHostTimeoutFactor = 2;
+
+}  // namespace
 
 FormationCoordinator::FormationCoordinator(Nanoseconds now, Nanoseconds start_time, const FormationOptions& options,
                                            const Membership& membership, Nanoseconds adoption_time)
     : options_(options),
       membership_(membership),
       start_time_(start_time),
+      election_time_(now),
+      adoption_time_(adoption_time),
       hosts_(membership.hosts.size()),
       poll_timer_(options.get_poll_interval(), options.get_max_poll_interval()),
       policy_(options, membership, adoption_time) {
@@ -29,35 +39,32 @@ void FormationCoordinator::on_status(Nanoseconds now, const HostStatus& status) 
   if (entry->status.peer.incarnation == status.peer.incarnation && status.sequence <= entry->status.sequence) return;
   *entry = {status, now};
   has_new_status_ = true;
-}
-
-template <typename Predicate>
-bool FormationCoordinator::has_majority(Predicate has_voted) const {
-  const auto has_member_voted = [&](const HostEntries& host) { return host.member && has_voted(*host.member); };
-  return 2 * std::ranges::count_if(hosts_, has_member_voted) +
-             (has_member_voted(hosts_[membership_.tie_breaker]) ? 1 : 0) >
-         std::ssize(hosts_);
+  is_outcome_awaited_ |= status.state.result.has_value();
+  if (status.role != HostRole::kVoter) return;
+  Vote& vote = votes_[status.peer.host_id];
+  vote = {now, vote.has_accepted || status.has_accepted};
 }
 
 template <typename Predicate>
 bool FormationCoordinator::has_quorum(Predicate has_voted) const {
-  return has_majority(has_voted) || std::ranges::all_of(hosts_, [&](const HostEntries& host) {
-           return (host.member && has_voted(*host.member)) || (host.replacement && has_voted(*host.replacement));
-         });
+  return membership_.is_quorum([&](const Peer& voter) {
+    const auto vote = votes_.find(voter.host_id);
+    return vote != votes_.end() && has_voted(vote->second);
+  });
 }
 
 bool FormationCoordinator::is_recent(Nanoseconds now, const Entry& entry) const {
   return now - entry.arrival_time < options_.get_silence_timeout();
 }
 
-// A replacement takes precedence, because starting it declares its predecessor dead.
+// A replacement takes precedence, because starting it declares its predecessor dead. A member's result is final.
 FormationCoordinator::RecentStatuses FormationCoordinator::list_recent_statuses(Nanoseconds now) const {
   RecentStatuses statuses;
   for (std::size_t index = 0; index < hosts_.size(); ++index) {
     const HostEntries& host = hosts_[index];
     if (host.replacement && is_recent(now, *host.replacement)) {
       statuses.hosts.push_back(&host.replacement->status);
-    } else if (host.member && is_recent(now, *host.member)) {
+    } else if (host.member && (is_recent(now, *host.member) || host.member->status.state.result)) {
       statuses.hosts.push_back(&host.member->status);
     } else {
       statuses.silent_host_ids.push_back(membership_.hosts[index].host_id);
@@ -66,10 +73,12 @@ FormationCoordinator::RecentStatuses FormationCoordinator::list_recent_statuses(
   return statuses;
 }
 
-std::optional<Poll> FormationCoordinator::on_tick(Nanoseconds now, const std::optional<AcceptedMembership>& accepted) {
+std::optional<Poll> FormationCoordinator::on_tick(Nanoseconds now, const std::optional<AcceptedMembership>& accepted,
+                                                  const CoordinatorContext& context) {
   if (!std::exchange(has_new_status_, false) && now < get_next_deadline()) return std::nullopt;
   const bool was_running = now - poll_timer_.get_deadline() < options_.get_max_poll_interval();
-  const bool is_quorum_recent = has_quorum([&](const Entry& entry) { return is_recent(now, entry); });
+  const bool is_quorum_recent =
+      has_quorum([&](const Vote& vote) { return now - vote.arrival_time < options_.get_silence_timeout(); });
   quorum_time_ = is_quorum_recent && was_running ? std::min(quorum_time_, now) : kNever;
 
   const RecentStatuses statuses = list_recent_statuses(now);
@@ -78,38 +87,124 @@ std::optional<Poll> FormationCoordinator::on_tick(Nanoseconds now, const std::op
   PolicyDecision decision = policy_.make_decision(now, make_survey(now, statuses));
   has_summary_changed |= std::exchange(summary_.directive, decision.directive) != decision.directive;
   if (has_summary_changed) poll_timer_.restart(now);
-  if (summary_.is_waiting && !is_quorum_recent && membership_.settings.takeover_after_ns != kNever) {
-    summary_.missing_hosts += fmt::format("; a takeover needs a majority of the last {} hosts", hosts_.size());
+  if (!proposal_ && has_quorum([](const Vote&) { return true; })) {
+    proposal_ = accepted ? accepted->update : build_proposal(now, statuses, context, std::move(decision));
+    if (proposal_) poll_timer_.restart(now);
   }
-  if (!proposal_) try_propose(now, statuses, accepted, std::move(decision));
-  is_chosen_ = proposal_ && has_quorum([](const Entry& entry) { return entry.status.has_accepted; });
+  is_chosen_ = proposal_ && has_quorum([](const Vote& vote) { return vote.has_accepted; });
   if (is_chosen_ || !poll_timer_.consume_expiry(now)) return std::nullopt;
   const bool is_repeated = !has_summary_changed && had_proposal == proposal_.has_value();
-  Poll poll = make_poll(statuses);
+  if (!is_quorum_recent) describe_missing_quorum(statuses);
+  Poll poll = make_poll(now);
   poll.is_flooded = poll.number > 1 && (is_repeated || !statuses.silent_host_ids.empty() || summary_.is_released);
   return poll;
 }
 
-void FormationCoordinator::try_propose(Nanoseconds now, const RecentStatuses& statuses,
-                                       const std::optional<AcceptedMembership>& accepted, PolicyDecision decision) {
-  const auto has_promised = [](const Entry&) { return true; };
-  if (!has_quorum(has_promised)) return;
-  // If the replaced majority had time for a takeover, wait for a query from any host that remains of that membership.
-  const Nanoseconds silence_ns = options_.get_silence_timeout();
-  if (!has_majority(has_promised) && quorum_time_ - start_time_ >= silence_ns &&
-      now < add_duration(quorum_time_, silence_ns))
-    return;
-  if (accepted) {
-    proposal_ = accepted->update;
-  } else {
-    if (summary_.termination) return;
-    std::optional<Membership> next = decision.epoch_state ? build_epoch(statuses) : std::move(decision.placement);
-    if (!next) return;
-    if (decision.epoch_state) next->policy = std::move(*decision.epoch_state);
-    advance_version(options_, *next);
-    proposal_ = make_membership_update(membership_, *next);
+void FormationCoordinator::describe_missing_quorum(const RecentStatuses& statuses) {
+  const std::vector<Peer> voters = membership_.list_voters();
+  std::vector<int> learner_ids;
+  for (const HostStatus* status : statuses.hosts) {
+    if (!votes_.contains(status->peer.host_id)) learner_ids.push_back(status->peer.host_id);
   }
-  poll_timer_.restart(now);
+  if (std::exchange(summary_.have_all_responded, false)) {
+    summary_.missing_hosts = fmt::format("a majority of the last {} hosts", voters.size());
+  } else if (summary_.is_waiting && membership_.settings.takeover_after_ns != kNever) {
+    summary_.missing_hosts += fmt::format("; a takeover needs a majority of the last {} hosts", voters.size());
+  }
+  if (learner_ids.empty()) return;
+  summary_.missing_hosts += fmt::format(
+      "; {} cannot vote without the job's state directory; if a majority has lost it, restart all hosts with "
+      "--force-new-job",
+      format_index_list("host", learner_ids));
+}
+
+std::optional<MembershipUpdate> FormationCoordinator::build_proposal(Nanoseconds now, const RecentStatuses& statuses,
+                                                                     const CoordinatorContext& context,
+                                                                     PolicyDecision decision) {
+  if (std::optional<EndedJob> job = build_end(now, statuses, context.outcome_time)) {
+    return MembershipUpdate{.base_version = membership_.version, .ended_job = std::move(job)};
+  }
+  if (summary_.termination) return std::nullopt;
+  std::optional<Membership> next = decision.epoch_state ? build_epoch(statuses) : std::move(decision.placement);
+  if (next) {
+    if (decision.epoch_state) next->policy = std::move(*decision.epoch_state);
+    next->placement_version.reset();
+    // Learners become voters at once, because a placement may remove voters on which the quorum depends.
+    for (const HostStatus* status : statuses.hosts) {
+      if (const std::optional<int> host = next->find_host(status->peer.host_id)) next->hosts[*host] = status->peer;
+    }
+  } else if (context.is_started) {
+    next = build_idle_host_change(now, statuses);
+  }
+  if (!next) return std::nullopt;
+  next->idle_hosts = select_idle_hosts(now, *next);
+  advance_version(options_, *next);
+  RANKSCAN_ASSERT(next->job_id == membership_.job_id && next->version.generation == membership_.version.generation + 1);
+  return make_membership_update(membership_, *next);
+}
+
+// Hosts exit once they have the outcome, so it waits for the hosts that may still need their votes in a view change.
+std::optional<EndedJob> FormationCoordinator::build_end(Nanoseconds now, const RecentStatuses& statuses,
+                                                        Nanoseconds outcome_time) const {
+  if (!is_outcome_awaited_) return std::nullopt;
+  // When a partition heals, a host with a declaration may answer a moment after the first quorum.
+  if (!summary_.have_all_responded) {
+    outcome_time = std::max(outcome_time, add_duration(quorum_time_, options_.get_silence_timeout()));
+  }
+  if (now < outcome_time && !(summary_.have_all_responded && have_all_results(statuses.hosts))) return std::nullopt;
+  EndedJob job{membership_.job_id, derive_outcome(summary_, statuses.hosts)};
+  if (!job.outcome) return std::nullopt;
+  for (const HostEntries& host : hosts_) {
+    if (host.replacement) job.unlisted_incarnations.push_back(host.replacement->status.peer.incarnation);
+  }
+  for (const auto& [host_id, entry] : spares_) {
+    const Peer* const listed = membership_.find_listed_peer(host_id);
+    const std::uint64_t incarnation = entry.status.peer.incarnation;
+    if (listed == nullptr || listed->incarnation != incarnation) job.unlisted_incarnations.push_back(incarnation);
+  }
+  return job;
+}
+
+// Every host with ranks must have the current membership, because one that skipped it would miss its epoch.
+std::optional<Membership> FormationCoordinator::build_idle_host_change(Nanoseconds now,
+                                                                       const RecentStatuses& statuses) {
+  const auto is_idle = [this](const HostStatus* status) {
+    return membership_.find_member(status->peer) && !status->state.needs_coordinator();
+  };
+  const bool are_all_idle = options_.host_count > 0 && summary_.have_all_responded &&
+                            summary_.directive == JobDirective{} && std::ranges::all_of(statuses.hosts, is_idle);
+  idle_time_ = are_all_idle ? std::min(idle_time_, now) : kNever;
+  if (!are_all_idle) return std::nullopt;
+  // Without any change, the membership only ends the polls of an election that nobody needs any more.
+  if (select_idle_hosts(now, membership_) == membership_.idle_hosts &&
+      now < idle_time_ + 2 * kIdleHostTimeoutFactor * options_.get_silence_timeout()) {
+    return std::nullopt;
+  }
+  Membership next = membership_;
+  next.placement_version = membership_.get_placement_version();
+  next.ports.clear();
+  next.policy = membership_.policy.make_successor(now - adoption_time_);
+  return next;
+}
+
+std::vector<IdleHost> FormationCoordinator::select_idle_hosts(Nanoseconds now, const Membership& next) const {
+  const Nanoseconds timeout_ns = kIdleHostTimeoutFactor * options_.get_silence_timeout();
+  std::map<int, IdleHost> candidates;
+  if (now - election_time_ < timeout_ns) {
+    for (const IdleHost& host : membership_.idle_hosts) candidates[host.peer.host_id] = host;
+  }
+  for (const auto& [host_id, entry] : spares_) {
+    if (now - entry.arrival_time >= timeout_ns || entry.status.state.is_leaving()) {
+      candidates.erase(host_id);
+    } else {
+      candidates[host_id] = {entry.status.peer, entry.status.role != HostRole::kSpare};
+    }
+  }
+  std::vector<IdleHost> hosts;
+  for (const auto& [host_id, host] : candidates) {
+    if (!next.find_host(host_id)) hosts.push_back(host);
+  }
+  return hosts;
 }
 
 std::optional<Membership> FormationCoordinator::build_epoch(const RecentStatuses& statuses) const {
@@ -121,21 +216,9 @@ std::optional<Membership> FormationCoordinator::build_epoch(const RecentStatuses
   return next;
 }
 
-// The other half may have replaced a paused half and finished the job, which looks the same as being lost.
-bool FormationCoordinator::is_paused_half(Nanoseconds now) const {
-  std::size_t member_count = 0;
-  for (const HostEntries& host : hosts_) {
-    if (!host.member || !is_recent(now, *host.member)) continue;
-    if (!host.member->status.state.was_paused) return false;
-    ++member_count;
-  }
-  return 2 * member_count <= hosts_.size();
-}
-
 HostSurvey FormationCoordinator::make_survey(Nanoseconds now, const RecentStatuses& statuses) const {
-  HostSurvey survey{.hosts = statuses.hosts,
-                    .quorum_time = is_paused_half(now) ? kNever : quorum_time_,
-                    .is_terminated = summary_.termination.has_value()};
+  HostSurvey survey{
+      .hosts = statuses.hosts, .quorum_time = quorum_time_, .is_terminated = summary_.termination.has_value()};
   for (const int host_id : statuses.silent_host_ids) {
     const HostEntries& host = hosts_[membership_.find_host(host_id).value()];
     survey.silent_hosts[host_id] = std::max({start_time_, host.member ? host.member->arrival_time : 0,
@@ -147,10 +230,12 @@ HostSurvey FormationCoordinator::make_survey(Nanoseconds now, const RecentStatus
   return survey;
 }
 
-Poll FormationCoordinator::make_poll(const RecentStatuses& statuses) {
+Poll FormationCoordinator::make_poll(Nanoseconds now) {
   Poll poll{.number = ++poll_count_, .summary = summary_, .proposal = proposal_};
-  for (const HostStatus* status : statuses.hosts)
-    poll.set_answered(membership_.find_host(status->peer.host_id).value());
+  for (int host = 0; host < std::ssize(hosts_); ++host) {
+    const auto has_responded = [&](const std::optional<Entry>& entry) { return entry && is_recent(now, *entry); };
+    if (has_responded(hosts_[host].member) || has_responded(hosts_[host].replacement)) poll.set_responded(host);
+  }
   return poll;
 }
 

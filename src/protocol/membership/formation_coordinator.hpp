@@ -1,14 +1,19 @@
-// The proposer of one Paxos ballot for the next membership. It polls all hosts until it can propose an epoch or, if
-// hosts stay silent, a placement without them. spec/membership.pml is its model.
+// The proposer of one Paxos ballot for the successor of a membership. It polls all hosts until it can propose an epoch,
+// a placement, other idle hosts, or the outcome of the job. spec/membership.pml is its model.
 //
-// A quorum is a majority of the current membership's agents; exactly half suffices if it includes the tie breaker. An
-// agent that was restarted has forgotten its votes, so it counts only in a quorum that has every host.
+// A quorum is a majority of the current membership's voters. The status of a learner never counts.
 #pragma once
 
 #include "protocol/membership/formation_options.hpp"
 #include "protocol/policy/placement_policy.hpp"
 
 namespace rankscan::protocol {
+
+// What the coordinator's own host knows beyond its status.
+struct CoordinatorContext {
+  Nanoseconds outcome_time = kNever;  // From then on, a failure or a declaration ends the job without further results.
+  bool is_started = true;             // The start tree of the membership is complete.
+};
 
 class FormationCoordinator {
  public:
@@ -18,7 +23,8 @@ class FormationCoordinator {
 
   void on_status(Nanoseconds now, const HostStatus& status);
   // `accepted` is the proposal with the greatest earlier ballot among all statuses. Returns a poll to flood.
-  std::optional<Poll> on_tick(Nanoseconds now, const std::optional<AcceptedMembership>& accepted);
+  std::optional<Poll> on_tick(Nanoseconds now, const std::optional<AcceptedMembership>& accepted,
+                              const CoordinatorContext& context);
 
   [[nodiscard]] Nanoseconds get_next_deadline() const {
     return std::min(poll_timer_.get_deadline(), policy_.get_next_deadline());
@@ -36,34 +42,45 @@ class FormationCoordinator {
     std::optional<Entry> member;       // The one that the membership lists.
     std::optional<Entry> replacement;  // The other one that reported last.
   };
+  struct Vote {
+    Nanoseconds arrival_time = 0;
+    bool has_accepted = false;
+  };
   struct RecentStatuses {
     StatusList hosts;
     std::vector<int> silent_host_ids;
   };
 
   template <typename Predicate>
-  [[nodiscard]] bool has_majority(Predicate has_voted) const;
-  template <typename Predicate>
   [[nodiscard]] bool has_quorum(Predicate has_voted) const;
   [[nodiscard]] bool is_recent(Nanoseconds now, const Entry& entry) const;
-  [[nodiscard]] bool is_paused_half(Nanoseconds now) const;
   [[nodiscard]] RecentStatuses list_recent_statuses(Nanoseconds now) const;
   [[nodiscard]] std::optional<Membership> build_epoch(const RecentStatuses& statuses) const;
   [[nodiscard]] HostSurvey make_survey(Nanoseconds now, const RecentStatuses& statuses) const;
-  void try_propose(Nanoseconds now, const RecentStatuses& statuses, const std::optional<AcceptedMembership>& accepted,
-                   PolicyDecision decision);
-  Poll make_poll(const RecentStatuses& statuses);
+  [[nodiscard]] std::vector<IdleHost> select_idle_hosts(Nanoseconds now, const Membership& next) const;
+  [[nodiscard]] std::optional<EndedJob> build_end(Nanoseconds now, const RecentStatuses& statuses,
+                                                  Nanoseconds outcome_time) const;
+  std::optional<Membership> build_idle_host_change(Nanoseconds now, const RecentStatuses& statuses);
+  std::optional<MembershipUpdate> build_proposal(Nanoseconds now, const RecentStatuses& statuses,
+                                                 const CoordinatorContext& context, PolicyDecision decision);
+  void describe_missing_quorum(const RecentStatuses& statuses);
+  Poll make_poll(Nanoseconds now);
 
   const FormationOptions& options_;
   const Membership& membership_;
   Nanoseconds start_time_;
+  Nanoseconds election_time_;
+  Nanoseconds adoption_time_;
+  std::map<int, Vote> votes_;       // By host identifier.
   std::vector<HostEntries> hosts_;  // By host index.
   std::map<int, Entry> spares_;     // By host identifier.
   bool has_new_status_ = false;
+  bool is_outcome_awaited_ = false;  // A host has reported a result.
   StatusSummary summary_;
   BackoffTimer poll_timer_;
   std::uint32_t poll_count_ = 0;
   Nanoseconds quorum_time_ = kNever;  // Since when a quorum has answered, and this host has run, without interruption.
+  Nanoseconds idle_time_ = kNever;    // Since when all hosts with ranks respond, and none needs a coordinator.
   PlacementPolicy policy_;
   std::optional<MembershipUpdate> proposal_;
   bool is_chosen_ = false;

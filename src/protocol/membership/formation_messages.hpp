@@ -4,50 +4,83 @@
 #include <variant>
 
 #include "protocol/membership/host_status.hpp"
+#include "protocol/quorum.hpp"
 
 namespace rankscan::protocol {
 
-// A Paxos ballot for the membership that follows the current one. Within a round, the lowest host wins.
-struct FormationBallot {
-  std::uint32_t round = 0;
-  int host_id = 0;
-  std::uint64_t incarnation = 0;
-
-  bool operator==(const FormationBallot&) const = default;
-  bool operator<(const FormationBallot& other) const {
-    return std::tie(round, other.host_id, incarnation) < std::tie(other.round, host_id, other.incarnation);
-  }
-};
-
 struct AcceptedMembership {
-  FormationBallot ballot;
+  Ballot ballot;
   MembershipUpdate update;
 
   static auto get_fields(auto& self) { return std::tie(self.ballot, self.update); }
+};
+
+// A promise to take no part in the memberships of a job up to and including `generation`.
+struct Retirement {
+  std::uint64_t job_id = 0;
+  std::uint64_t generation = 0;
+};
+
+// How far a host has followed a job. Of two positions in one job, the greater is the newer.
+struct JobPosition {
+  std::uint64_t job_id = 0;
+  MembershipVersion version;
+  Ballot accepted_ballot;  // The least ballot if the host has accepted no successor.
+
+  auto operator<=>(const JobPosition&) const = default;  // NOLINT(modernize-use-nullptr): a false positive.
+};
+
+// What the rendezvous host needs to know of a host's durable state; see EarlierJobs.
+struct HostHistory {
+  bool force_new_job = false;
+  std::optional<JobPosition> position;  // In a job that has not ended, as far as the host knows.
+  std::vector<std::uint64_t> incarnations;
+  std::vector<Retirement> retirements;       // All are stored.
+  std::vector<std::uint64_t> ended_job_ids;  // Among those of the inquiries.
+  std::vector<Membership> memberships;  // On request: the stored one, and any successor that the host has accepted.
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.force_new_job, self.position, self.incarnations, self.retirements, self.ended_job_ids,
+                    self.memberships);
+  }
+};
+
+// From the rendezvous host, about an earlier job that may still be running.
+struct JobInquiry {
+  std::uint64_t job_id = 0;
+  std::uint64_t retirement_generation = 0;  // If nonzero, the receiver retires up to it.
+  int source_host_id = -1;                  // This host sends its memberships.
+
+  bool operator==(const JobInquiry&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.job_id, self.retirement_generation, self.source_host_id); }
 };
 
 // From a host that has no membership yet, to its contacts.
 struct Join {
   Address destination;  // The receiver's address as the sender knows it.
   HostStatus status;
+  std::optional<HostHistory> history;
 
-  static auto get_fields(auto& self) { return std::tie(self.destination, self.status); }
+  static auto get_fields(auto& self) { return std::tie(self.destination, self.status, self.history); }
 };
 
 // Answers a message that did not name the receiver's incarnation. The fields echo a Join, and are otherwise zero.
 struct Challenge {
   Address destination;
-  std::uint64_t sequence = 0;
+  std::uint32_t sequence = 0;
 
   static auto get_fields(auto& self) { return std::tie(self.destination, self.sequence); }
 };
 
 // The rendezvous host's answer to a Join, and a released host's answer to any request.
 struct Progress {
-  std::uint64_t sequence = 0;  // Of the receiver's latest status that the sender has.
+  std::uint32_t sequence = 0;  // Of the receiver's latest status that the sender has.
   StatusSummary summary;
+  std::vector<JobInquiry> inquiries;
 
-  static auto get_fields(auto& self) { return std::tie(self.sequence, self.summary); }
+  static auto get_fields(auto& self) {
+    return std::tuple_cat(std::tie(self.sequence, self.summary), std::tuple(OmittedIfDefault(self.inquiries)));
+  }
 };
 
 // Asks whether the receiver runs. The envelopes of both messages reveal a newer membership or ballot.
@@ -70,25 +103,25 @@ struct Poll {
   bool is_flooded = false;
   Address coordinator_address;
   StatusSummary summary;
-  std::vector<std::uint8_t> answered_hosts;  // A bit for each host index: the coordinator has a recent status.
+  std::vector<std::uint8_t> responded_hosts;  // A bit for each host index: the coordinator has a recent status.
   std::optional<MembershipUpdate> proposal;
 
-  void set_answered(int host) {
-    answered_hosts.resize(std::max<std::size_t>(answered_hosts.size(), host / 8 + 1));
-    answered_hosts[host / 8] |= static_cast<std::uint8_t>(1U << (host % 8));
+  void set_responded(int host) {
+    responded_hosts.resize(std::max<std::size_t>(responded_hosts.size(), host / 8 + 1));
+    responded_hosts[host / 8] |= static_cast<std::uint8_t>(1U << (host % 8));
   }
-  [[nodiscard]] bool has_answered(int host) const {
-    return host / 8 < std::ssize(answered_hosts) && (answered_hosts[host / 8] & (1U << (host % 8))) != 0;
+  [[nodiscard]] bool has_responded(int host) const {
+    return host / 8 < std::ssize(responded_hosts) && (responded_hosts[host / 8] & (1U << (host % 8))) != 0;
   }
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.number, self.is_flooded, self.coordinator_address, self.summary, self.proposal),
-                          std::make_tuple(Packed(self.answered_hosts)));
+                          std::make_tuple(Packed(self.responded_hosts)));
   }
 };
 
 // Statuses on their way to the coordinator: Paxos phases 1b and 2b.
 struct StatusBatch {
-  std::uint64_t batch_id = 0;
+  std::uint32_t batch_id = 0;
   std::vector<HostStatus> statuses;
   std::optional<AcceptedMembership> accepted;  // Of no lower ballot than what any of these hosts accepted earlier.
 
@@ -96,7 +129,7 @@ struct StatusBatch {
 };
 
 struct StatusAck {
-  std::uint64_t batch_id = 0;
+  std::uint32_t batch_id = 0;
 };
 
 struct MembershipRequest {
@@ -131,13 +164,31 @@ struct Pong {
   std::uint32_t round = 0;
 };
 
+// Announces the end of a job, or answers any message of a job that has ended. That fact is permanent, so any
+// incarnation accepts it.
+struct JobEnd {
+  EndedJob job;
+  bool needs_ack = false;  // The acknowledgement is another JobEnd.
+
+  static auto get_fields(auto& self) { return std::tie(self.job, self.needs_ack); }
+};
+
 using FormationBody = std::variant<Join, Challenge, Progress, Query, QueryAck, Poll, StatusBatch, StatusAck,
-                                   MembershipRequest, Membership, MembershipUpdate, TreeAck, Start, Ping, Pong>;
+                                   MembershipRequest, Membership, MembershipUpdate, TreeAck, Start, Ping, Pong, JobEnd>;
+
+enum class JobPhase : std::uint8_t {
+  kRunning,
+  kCompleting,  // A rank has exited with status 0, or has declared the job complete.
+  kAborting,    // The job is failing or stopping.
+};
 
 struct SenderView {
   std::uint64_t job_id = 0;
   MembershipVersion version;  // Of the sender's latest membership.
-  FormationBallot ballot;     // The greatest that the sender has promised.
+  Ballot ballot;              // The greatest that the sender has promised.
+  JobPhase phase = JobPhase::kRunning;
+
+  static auto get_fields(auto& self) { return std::tie(self.job_id, self.version, self.ballot, self.phase); }
 };
 
 struct FormationMessage {

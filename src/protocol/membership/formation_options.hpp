@@ -52,10 +52,12 @@ struct FormationOptions {
   // earlier retransmission only lengthens its queue. At the greatest, it receives at most 500 messages a second.
   [[nodiscard]] BackoffTimer make_join_timer() const {
     constexpr Nanoseconds kAnswerCostNs = 300'000;  // A receive and a send on a cloud virtual machine.
+    return {std::max(retransmission_interval_ns, get_scale() * kAnswerCostNs), get_max_join_interval()};
+  }
+  [[nodiscard]] Nanoseconds get_max_join_interval() const {
     constexpr Nanoseconds kLeastMaxIntervalNs = 250'000'000;
     constexpr Nanoseconds kIntervalPerHostNs = 2'000'000;
-    return {std::max(retransmission_interval_ns, get_scale() * kAnswerCostNs),
-            std::max(kLeastMaxIntervalNs, get_scale() * kIntervalPerHostNs)};
+    return std::max(kLeastMaxIntervalNs, get_scale() * kIntervalPerHostNs);
   }
 
   // Longer than a poll and its answers take without loss.

@@ -47,11 +47,35 @@ bool update_summary(StatusSummary& summary, const StatusList& statuses, const st
   summary.is_waiting = false;
   for (const HostStatus* status : statuses) {
     has_changed |= merge_termination(summary.termination, status->state.termination);
+    has_changed |= merge_declaration(summary.declared_outcome, status->state.declared_outcome);
     summary.is_waiting |= status->state.is_waiting;
-    are_all_finished &= status->state.is_finished;
+    are_all_finished &= status->state.is_finished && !status->state.result;
   }
-  if (summary.is_waiting) summary.missing_hosts = describe_missing_hosts(statuses, silent_host_ids);
+  summary.have_all_responded = silent_host_ids.empty();
+  if (summary.is_waiting || !summary.have_all_responded) {
+    summary.missing_hosts = describe_missing_hosts(statuses, silent_host_ids);
+  }
   return std::exchange(summary.is_released, are_all_finished) != are_all_finished || has_changed;
+}
+
+bool have_all_results(const StatusList& statuses) {
+  return std::ranges::all_of(statuses, [](const HostStatus* status) { return status->state.result.has_value(); });
+}
+
+std::optional<JobOutcome> derive_outcome(const StatusSummary& summary, const StatusList& statuses) {
+  if (summary.declared_outcome) return summary.declared_outcome;
+  std::optional<JobOutcome> worst;
+  for (const HostStatus* status : statuses) {
+    const std::optional<JobOutcome>& result = status->state.result;
+    if (result && (!worst || result->kind < worst->kind)) worst = result;
+  }
+  if (worst && worst->kind == OutcomeKind::kStopped) return worst;
+  // The first failure is the cause of the others.
+  if (const std::optional<TerminationReason>& reason = summary.termination; reason && reason->exit_status != 0) {
+    if (!reason->is_stop || !worst || worst->is_complete()) return make_outcome(*reason);
+  }
+  if (worst && worst->is_complete() && !(summary.have_all_responded && have_all_results(statuses))) return std::nullopt;
+  return worst;
 }
 
 }  // namespace rankscan::protocol

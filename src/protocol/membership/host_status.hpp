@@ -31,17 +31,18 @@ struct HostState {
   std::string missing_ranks;            // The ranks that do not wait.
   std::optional<HostOffer> offer;
   std::optional<TerminationReason> termination;
-  bool is_finished = false;  // No rank needs anything from another host again.
-  // The epoch failed across a pause of this agent, so the other hosts may have replaced it and ended the job.
-  bool was_paused = false;
+  bool is_finished = false;          // No rank needs anything from another host again.
+  std::optional<JobOutcome> result;  // Of all ranks of a finished host, under a launcher.
+  std::optional<JobOutcome> declared_outcome;
   HostCondition condition;
 
+  [[nodiscard]] bool is_leaving() const { return termination || condition.is_draining; }
   [[nodiscard]] bool needs_coordinator() const {
-    return is_waiting || termination || is_finished || condition.needs_coordinator();
+    return is_waiting || termination || is_finished || declared_outcome || condition.needs_coordinator();
   }
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.settings, self.is_waiting, self.missing_ranks, self.offer, self.termination,
-                                   self.is_finished, self.was_paused),
+                                   self.is_finished, self.result, self.declared_outcome),
                           std::tuple(OmittedIfDefault(self.condition)));
   }
 };
@@ -54,16 +55,24 @@ struct HostCapacity {
   static auto get_fields(auto& self) { return std::tie(self.requested_rank_count, self.has_partial_input); }
 };
 
+enum class HostRole : std::uint8_t {
+  kSpare,    // It has never had ranks in this job, and needs no vote.
+  kLearner,  // It does not vote in the current membership, but should in the next.
+  kVoter,    // Its status is a promise, and with has_accepted an acceptance.
+};
+
 struct HostStatus {
   Peer peer;
-  std::uint64_t sequence = 0;     // Orders the statuses of one incarnation.
-  std::uint64_t epoch_count = 0;  // The greatest that the host has seen.
+  std::uint32_t sequence = 0;     // Orders the statuses of one incarnation.
+  std::uint32_t epoch_count = 0;  // The greatest that the host has seen.
   bool has_accepted = false;      // The proposal of the message's ballot.
+  HostRole role = HostRole::kSpare;
   HostCapacity capacity;
   HostState state;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.peer, self.sequence, self.epoch_count, self.has_accepted, self.capacity, self.state);
+    return std::tie(self.peer, self.sequence, self.epoch_count, self.has_accepted, self.role, self.capacity,
+                    self.state);
   }
 };
 
@@ -74,16 +83,28 @@ struct StatusSummary {
   bool is_waiting = false;  // On any host.
   std::string missing_hosts;
   std::optional<TerminationReason> termination;
-  bool is_released = false;  // Every host is finished.
+  std::optional<JobOutcome> declared_outcome;
+  bool have_all_responded = false;
+  bool is_released = false;  // Every host is finished, and there is no outcome to agree on.
   JobDirective directive;
 
+  [[nodiscard]] bool has_failed() const { return termination && termination->exit_status != 0; }
   static auto get_fields(auto& self) {
-    return std::tuple_cat(std::tie(self.is_waiting, self.missing_hosts, self.termination, self.is_released),
+    return std::tuple_cat(std::tie(self.is_waiting, self.missing_hosts, self.termination, self.declared_outcome,
+                                   self.have_all_responded, self.is_released),
                           std::tuple(OmittedIfDefault(self.directive)));
   }
 };
 
-// Unequal settings terminate the communicator. Returns true if `termination` or `is_released` changed.
+// Unequal settings terminate the communicator. Returns true if `termination`, `declared_outcome` or `is_released`
+// changed.
 bool update_summary(StatusSummary& summary, const StatusList& statuses, const std::vector<int>& silent_host_ids);
+
+// Whether every host of `statuses` has a result.
+bool have_all_results(const StatusList& statuses);
+
+// The outcome that follows from the statuses of the hosts with ranks, or nullopt if that needs further results.
+// In order of precedence: a declaration, a failed host, a stopped host, any other failure, and all hosts complete.
+std::optional<JobOutcome> derive_outcome(const StatusSummary& summary, const StatusList& statuses);
 
 }  // namespace rankscan::protocol

@@ -2,14 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "base/assert.hpp"
 #include "base/duration.hpp"
 #include "base/index_ranges.hpp"
 
 namespace rankscan::protocol {
 namespace {
 
-constexpr Nanoseconds kLeastLingerNs = 5'000'000'000;
-constexpr Nanoseconds kMaxLingerNs = 60'000'000'000;
 // A host whose contact only ever rejects its datagrams waits this long, instead of the recover timeout.
 constexpr Nanoseconds kRejectionTimeoutNs = 5'000'000'000;
 
@@ -18,7 +17,6 @@ constexpr Nanoseconds kRejectionTimeoutNs = 5'000'000'000;
 HostedCommunicator::HostedCommunicator(HostContext& context, FormationOptions options, int member_count,
                                        std::vector<int> job_ranks)
     : context_(context),
-      host_id_(options.self.host_id),
       is_rendezvous_host_(options.is_rendezvous_host),
       member_count_(member_count),
       job_ranks_(std::move(job_ranks)),
@@ -71,7 +69,7 @@ void HostedCommunicator::record_termination(const TerminationReason& reason) {
 
 // The waiting ranks report it. An exception would end the agent, and with it the host's other communicators.
 void HostedCommunicator::record_local_error(const Error& error) {
-  record_termination({fmt::format("host {}: {}", host_id_, error.what()), EXIT_FAILURE});
+  record_termination({fmt::format("host {}: {}", formation_.get_self().host_id, error.what()), EXIT_FAILURE});
 }
 
 void HostedCommunicator::start_view_change(Nanoseconds now, const Cause& cause) {
@@ -100,11 +98,6 @@ void HostedCommunicator::abort_first_formation(Nanoseconds now, StatusCode code,
   finish(now);
 }
 
-void HostedCommunicator::on_agent_resumed(Nanoseconds now) {
-  resume_time_ = now;
-  has_changed_ = true;
-}
-
 void HostedCommunicator::finish(Nanoseconds now) {
   has_changed_ |= !std::exchange(is_finished_, true);
   driver_->on_finish();
@@ -112,16 +105,29 @@ void HostedCommunicator::finish(Nanoseconds now) {
 }
 
 void HostedCommunicator::finish(Nanoseconds now, const JobOutcome& local_result) {
-  if (!local_result_) local_result_ = local_result;
+  RANKSCAN_ASSERT(is_job_communicator());
   finish(now);
+  if (local_result_) return;
+  local_result_ = normalize_outcome(local_result);
+  result_time_ = now;
+  merge_termination(termination_, TerminationReason{local_result_->message, local_result_->exit_status,
+                                                    local_result_->kind == OutcomeKind::kStopped});
+  has_changed_ = true;
 }
 
-void HostedCommunicator::declare_outcome(const JobOutcome& outcome) { declared_outcome_ = outcome; }
+void HostedCommunicator::declare_outcome(const JobOutcome& outcome) {
+  RANKSCAN_ASSERT(is_job_communicator());
+  has_changed_ |= merge_declaration(declared_outcome_, normalize_outcome(outcome));
+}
 
 void HostedCommunicator::on_tick(Nanoseconds now) {
+  formation_.resume_job(now);
   adopt_membership(now);
-  if (now >= add_duration(resume_time_, get_linger_time()) && epoch_membership_ && !driver_->is_frozen()) {
-    resume_time_ = kNever;
+  if (now >= get_result_deadline()) {
+    record_termination(
+        {fmt::format("waited {} (--recover-timeout) at the end of the job for {}",
+                     rankscan::format_duration(context_.recover_timeout_ns), formation_.describe_missing_hosts()),
+         EXIT_FAILURE});
   }
   update_host_state(now);
   formation_.on_tick(now);
@@ -130,6 +136,7 @@ void HostedCommunicator::on_tick(Nanoseconds now) {
     driver_->on_tick(now);
     if (driver_->is_frozen()) formation_.start_epoch(now);
   }
+  for (const AddressedMessage& message : formation_.take_early_messages()) context_.platform.send_message(message);
   for (const AddressedMessage& message : formation_.take_messages()) context_.platform.send_message(message);
   if (formation_.is_started()) attach_assigned_members();
   // Whoever left first had completed or failed the last call, so the other hosts need answers for a bounded time only.
@@ -146,7 +153,8 @@ void HostedCommunicator::update_host_state(Nanoseconds now) {
                   .is_waiting = missing_ranks.size() < members_.size() || is_awaiting_ranks(),
                   .termination = termination_,
                   .is_finished = is_finished_,
-                  .was_paused = resume_time_ != kNever,
+                  .result = local_result_,
+                  .declared_outcome = declared_outcome_,
                   .condition = condition_};
   if (unknown_count > 0) {
     state.missing_ranks = fmt::format("{} of {} ranks", unknown_count + std::ssize(missing_ranks), member_count_);
@@ -171,10 +179,12 @@ HostOffer HostedCommunicator::make_offer() {
 }
 
 void HostedCommunicator::adopt_membership(Nanoseconds now) {
-  if (formation_.is_excluded() ||
-      std::exchange(adopted_version_, formation_.get_version()) == formation_.get_version()) {
+  if (formation_.is_excluded()) {
+    // The host continues in the job as a spare, without these ranks.
+    if (!is_job_communicator()) members_.clear();
     return;
   }
+  if (std::exchange(adopted_version_, formation_.get_version()) == formation_.get_version()) return;
   const Membership& membership = *formation_.get_membership();
   update_members(membership);
   attach_assigned_members();  // To the previous epoch, if it had not started. A rank that has moved away must not get
@@ -193,8 +203,13 @@ void HostedCommunicator::adopt_membership(Nanoseconds now) {
 
 void HostedCommunicator::update_members(const Membership& membership) {
   std::map<int, Member> members;
-  for (const int rank : membership.list_ranks(host_id_)) {
+  for (const int rank : membership.list_ranks(formation_.get_self().host_id)) {
     const int job_rank = is_job_communicator() ? rank : job_ranks_.at(rank);
+    // The result does not cover this rank.
+    if (!has_member(job_rank) && local_result_ && local_result_->is_complete()) {
+      local_result_.reset();
+      is_finished_ = false;
+    }
     members[job_rank] = has_member(job_rank) ? members_[job_rank] : Member{.rank = rank};
   }
   members_ = std::move(members);
@@ -225,7 +240,6 @@ void HostedCommunicator::begin_epoch(Nanoseconds now) {
   has_assigned_members_ = true;
   wait_error_.clear();
   wait_start_time_ = kNever;
-  resume_time_ = kNever;
   if (!is_finished_) linger_start_time_ = kNever;
 }
 
@@ -252,7 +266,7 @@ void HostedCommunicator::check_wait(Nanoseconds now) {
   if (const std::optional<TerminationReason>& reason = formation_.get_termination()) {
     fail_waiting_members(reason->message);
   } else if (is_rejected && now - wait_start_time_ >= kRejectionTimeoutNs) {
-    linger_start_time_ = std::min(linger_start_time_, wait_start_time_);
+    is_rejected_ = true;
     fail_wait(problem->description);
   } else if (now >= get_wait_deadline()) {
     fail_wait(fmt::format("waited {} (--recover-timeout) for {}{}",
@@ -304,29 +318,35 @@ std::optional<TerminationReason> HostedCommunicator::get_termination() const {
   return reason;
 }
 
-std::optional<JobOutcome> HostedCommunicator::get_outcome() const {
-  if (!formation_.is_released()) return std::nullopt;
-  if (declared_outcome_) return declared_outcome_;
-  const std::optional<TerminationReason> reason = get_termination();
-  if (reason && reason->exit_status != 0) return JobOutcome{OutcomeKind::kFailed, reason->message, reason->exit_status};
-  return local_result_;
-}
+std::optional<JobOutcome> HostedCommunicator::get_outcome() const { return formation_.get_outcome(); }
 
 JobOutcome HostedCommunicator::get_exit_outcome() const {
   if (std::optional<JobOutcome> outcome = get_outcome()) return std::move(*outcome);
   if (local_result_ && local_result_->kind == OutcomeKind::kStopped) return *local_result_;
   const std::optional<TerminationReason> reason = get_termination();
-  if (reason && reason->exit_status != 0) return {OutcomeKind::kFailed, reason->message, reason->exit_status};
+  if (reason && reason->exit_status != 0) return make_outcome(*reason);
   return {.message = "the hosts have not agreed on the outcome of the job"};
 }
 
-Nanoseconds HostedCommunicator::get_linger_time() const {
-  const Nanoseconds timeout_ns = context_.settings ? context_.settings->timeout_ns : 0;
-  return std::max(kLeastLingerNs, 2 * std::min(timeout_ns, kMaxLingerNs / 2));
+// The ranks of other hosts may compute for any time, so only a silent host ends the wait for their results.
+Nanoseconds HostedCommunicator::get_result_deadline() const {
+  if (!local_result_ || formation_.is_excluded() || formation_.get_conclusion_time() != kNever) return kNever;
+  return add_duration(std::max(result_time_, formation_.get_response_time()), context_.recover_timeout_ns);
 }
 
 Nanoseconds HostedCommunicator::get_linger_deadline() const {
-  return is_finished_ ? add_duration(linger_start_time_, get_linger_time()) : kNever;
+  if (!is_finished_ || formation_.has_job_ended()) return kNever;
+  if (is_rejected_) return linger_start_time_;
+  const Membership* const membership = formation_.get_membership().get();
+  const Nanoseconds linger_ns =
+      get_linger_time(membership != nullptr ? membership->settings : context_.settings.value_or(JobSettings{}));
+  if (!local_result_) return add_duration(linger_start_time_, linger_ns);
+  // A host that exits without the outcome fails, so a job whose work is complete waits longer for a quorum.
+  const std::optional<JobOutcome>& declared = formation_.get_declared_outcome();
+  const bool is_complete = declared && declared->is_complete();
+  return std::max(add_duration(add_duration(formation_.get_conclusion_time(), linger_ns),
+                               is_complete ? context_.recover_timeout_ns : 0),
+                  result_time_ + linger_ns / 4);
 }
 
 bool HostedCommunicator::is_disposable(Nanoseconds now) const {

@@ -34,14 +34,14 @@ class HostedCommunicator {
   // Fails the members that wait for the first epoch. It has no effect once there has been one.
   void abort_first_formation(Nanoseconds now, StatusCode code, const std::string& message);
   void fail_waiting_members(const std::string& message, StatusCode code = StatusCode::kUnavailable);
-  void on_agent_resumed(Nanoseconds now);
   void set_condition(const HostCondition& condition) {
     has_changed_ |= std::exchange(condition_, condition) != condition;
   }
   // No member will use the communicator again.
   void finish(Nanoseconds now);
   // The same for the job's communicator under a launcher, whose hosts then agree on the outcome. `local_result` is
-  // complete only if each rank of this host has exited with status 0, which holds for a host without ranks.
+  // complete only if each rank of this host has exited with status 0, which holds for a host without ranks. The first
+  // result counts, until a membership gives the host further ranks.
   void finish(Nanoseconds now, const JobOutcome& local_result);
   // A rank states that the work of the whole job is complete or stopped. That overrides the result of every host.
   void declare_outcome(const JobOutcome& outcome);
@@ -97,11 +97,10 @@ class HostedCommunicator {
   [[nodiscard]] bool has_state(int job_rank, MemberState state) const;
   [[nodiscard]] bool is_job_communicator() const { return job_ranks_.empty(); }
   [[nodiscard]] Nanoseconds get_wait_deadline() const;
-  [[nodiscard]] Nanoseconds get_linger_time() const;
+  [[nodiscard]] Nanoseconds get_result_deadline() const;
   [[nodiscard]] Nanoseconds get_linger_deadline() const;
 
   HostContext& context_;
-  int host_id_;
   bool is_rendezvous_host_;
   int member_count_;
   std::vector<int> job_ranks_;
@@ -121,7 +120,8 @@ class HostedCommunicator {
   std::string wait_error_;  // Why the latest wait for an epoch timed out. Other hosts get it with the termination.
   Nanoseconds wait_start_time_ = kNever;
   Nanoseconds linger_start_time_ = kNever;
-  Nanoseconds resume_time_ = kNever;  // Of a pause that the epoch has not been seen to survive.
+  Nanoseconds result_time_ = kNever;  // When local_result_ was set.
+  bool is_rejected_ = false;          // No other host accepts this host's datagrams.
 };
 
 }  // namespace rankscan::protocol

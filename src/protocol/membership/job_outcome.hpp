@@ -8,6 +8,8 @@
 #include <tuple>
 #include <vector>
 
+#include "protocol/membership/termination_reason.hpp"
+
 namespace rankscan::protocol {
 
 enum class OutcomeKind : std::uint8_t { kFailed, kStopped, kComplete };
@@ -22,6 +24,25 @@ struct JobOutcome {
   bool operator==(const JobOutcome&) const = default;
   static auto get_fields(auto& self) { return std::tie(self.kind, self.message, self.exit_status); }
 };
+
+// `reason` has a nonzero exit status.
+inline JobOutcome make_outcome(const TerminationReason& reason) {
+  return {reason.is_stop ? OutcomeKind::kStopped : OutcomeKind::kFailed, reason.message, reason.exit_status};
+}
+
+// Makes `exit_status` agree with `kind`. An inconsistent result is a failure.
+inline JobOutcome normalize_outcome(JobOutcome outcome) {
+  if (outcome.is_complete() && outcome.exit_status != 0) outcome.kind = OutcomeKind::kFailed;
+  if (!outcome.is_complete() && outcome.exit_status == 0) outcome.exit_status = EXIT_FAILURE;
+  return outcome;
+}
+
+// Keeps the first declaration, unless only the later one is complete. Returns true if `current` changed.
+inline bool merge_declaration(std::optional<JobOutcome>& current, const std::optional<JobOutcome>& candidate) {
+  if (!candidate || (current && current->kind >= candidate->kind)) return false;
+  current = candidate;
+  return true;
+}
 
 // A job that has no further membership.
 struct EndedJob {

@@ -30,6 +30,12 @@ std::vector<std::pair<std::string_view, std::string>> list_settings(const JobSet
 
 }  // namespace
 
+Nanoseconds get_linger_time(const JobSettings& settings) {
+  constexpr Nanoseconds kLeastLingerNs = 5'000'000'000;
+  constexpr Nanoseconds kMaxLingerNs = 60'000'000'000;
+  return 2 * std::clamp(settings.timeout_ns, kLeastLingerNs / 2, kMaxLingerNs / 2);
+}
+
 std::optional<std::string> describe_difference(const JobSettings& first, const std::string& first_owner,
                                                const JobSettings& second, const std::string& second_owner) {
   if (first == second) return std::nullopt;

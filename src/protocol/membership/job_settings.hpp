@@ -26,6 +26,9 @@ struct JobSettings {
   }
 };
 
+// How long a finished host stays for the others. It covers their last call's timeout, and the agreement on its failure.
+Nanoseconds get_linger_time(const JobSettings& settings);
+
 // Names the first setting that differs and both values, or returns nullopt.
 std::optional<std::string> describe_difference(const JobSettings& first, const std::string& first_owner,
                                                const JobSettings& second, const std::string& second_owner);

@@ -9,9 +9,13 @@ constexpr auto kGetAddress = [](const auto& contact) { return contact.peer.addre
 
 }  // namespace
 
-void JoinClient::restart(Nanoseconds now, std::uint64_t first_sequence) {
+void JoinClient::restart(Nanoseconds now, std::uint32_t first_sequence) {
   first_sequence_ = first_sequence;
   timer_.restart(now);
+}
+
+void JoinClient::start_timer(Nanoseconds now) {
+  if (timer_.get_deadline() == kNever) timer_.slow_down(now);
 }
 
 void JoinClient::on_challenge(Nanoseconds now, const Peer& sender, const Challenge& challenge) {
@@ -24,14 +28,21 @@ void JoinClient::on_challenge(Nanoseconds now, const Peer& sender, const Challen
   *contact = {{sender.host_id, sender.incarnation, challenge.destination}, challenge.sequence};
 }
 
-void JoinClient::on_progress(Nanoseconds now, std::uint64_t sequence) {
+void JoinClient::on_progress(Nanoseconds now, std::uint32_t sequence) {
   unanswered_count_ = 0;
   // Joins continue at a low rate, in case the rendezvous host is restarted.
   if (sequence >= first_sequence_) timer_.slow_down(now);
 }
 
-void JoinClient::send_status(const HostStatus& status) {
-  if (!status.state.needs_coordinator()) {
+void JoinClient::query_stored_host(Nanoseconds now, const Membership& membership) {
+  query_time_ = std::min(query_time_, now + options_.get_silence_timeout());
+  if (now < query_time_) return;
+  const std::vector<Peer> voters = membership.list_voters();
+  outbox_.emplace_back(voters[(options_.self.incarnation / 2 + query_count_++) % voters.size()], Query{});
+}
+
+void JoinClient::send_join(const HostStatus& status, const std::optional<HostHistory>& history) {
+  if (options_.host_count == 0 && !status.state.needs_coordinator()) {
     timer_.stop();
     // A withdrawn offer is sent once. If that is lost, the first epoch fails at once and the ranks recover.
     if (known_contacts_.empty()) return;
@@ -40,7 +51,7 @@ void JoinClient::send_status(const HostStatus& status) {
   for (const Address& address : options_.contacts) {
     const auto contact = std::ranges::find(known_contacts_, address, kGetAddress);
     outbox_.emplace_back(contact == known_contacts_.end() ? Peer{.address = address} : contact->peer,
-                         Join{address, status});
+                         Join{address, status, history});
   }
 }
 

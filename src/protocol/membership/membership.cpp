@@ -4,12 +4,15 @@
 #include <set>
 
 #include "base/index_ranges.hpp"
+#include "protocol/quorum.hpp"
 
 namespace rankscan::protocol {
 namespace {
 
 constexpr std::uint32_t kMinPayloadBytes = 512;
 constexpr std::int64_t kMaxDecodedRankCount = 1 << 24;
+
+int get_host_id(const IdleHost& host) { return host.peer.host_id; }
 
 }  // namespace
 
@@ -22,6 +25,35 @@ std::optional<int> Membership::find_host(int host_id) const {
 std::optional<int> Membership::find_member(const Peer& peer) const {
   const std::optional<int> host = find_host(peer.host_id);
   return host && hosts[*host].incarnation == peer.incarnation ? host : std::nullopt;
+}
+
+const IdleHost* Membership::find_idle_host(int host_id) const {
+  const auto match = std::ranges::lower_bound(idle_hosts, host_id, {}, get_host_id);
+  return match != idle_hosts.end() && match->peer.host_id == host_id ? &*match : nullptr;
+}
+
+const Peer* Membership::find_listed_peer(int host_id) const {
+  if (const std::optional<int> host = find_host(host_id)) return &hosts[*host];
+  const IdleHost* const idle_host = find_idle_host(host_id);
+  return idle_host != nullptr ? &idle_host->peer : nullptr;
+}
+
+bool Membership::is_voter(int host_id) const {
+  const IdleHost* const idle_host = find_idle_host(host_id);
+  return idle_host != nullptr ? idle_host->is_voter : find_host(host_id).has_value();
+}
+
+std::vector<Peer> Membership::list_voters() const {
+  std::vector<Peer> voters = hosts;
+  for (const IdleHost& host : idle_hosts) {
+    if (host.is_voter) voters.push_back(host.peer);
+  }
+  return voters;
+}
+
+bool Membership::is_quorum(const std::function<bool(const Peer&)>& is_included) const {
+  const std::vector<Peer> voters = list_voters();
+  return is_majority(std::ranges::count_if(voters, is_included), std::ssize(voters), is_included(hosts[tie_breaker]));
 }
 
 std::vector<int> Membership::list_ranks(int host_id) const {
@@ -53,6 +85,11 @@ bool Membership::is_well_formed() const {
   for (const int count : initial_rank_counts) {
     if (count < 1) return false;
     initial_rank_count += count;
+  }
+  if (std::ranges::any_of(
+          idle_hosts, [this](int host_id) { return find_host(host_id).has_value(); }, get_host_id) ||
+      std::ranges::adjacent_find(idle_hosts, std::greater_equal(), get_host_id) != idle_hosts.end()) {
+    return false;
   }
   return rank_count > 0 && rank_count <= kMaxDecodedRankCount &&
          (initial_rank_counts.empty() || initial_rank_count == rank_count) &&

@@ -5,11 +5,13 @@
 #pragma once
 
 #include <compare>
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "base/field_codec.hpp"
 #include "base/omitted_if_default.hpp"
+#include "protocol/membership/job_outcome.hpp"
 #include "protocol/membership/job_settings.hpp"
 #include "protocol/policy/policy_state.hpp"
 
@@ -39,29 +41,42 @@ struct MembershipVersion {
   auto operator<=>(const MembershipVersion&) const = default;  // NOLINT(modernize-use-nullptr): a false positive.
 };
 
+// A running host without ranks.
+struct IdleHost {
+  Peer peer;
+  bool is_voter = false;  // False for a spare that has never had ranks, so that the job never depends on it.
+
+  bool operator==(const IdleHost&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.peer, self.is_voter); }
+};
+
 using KeySalt = std::array<std::uint64_t, 2>;
 
 // A membership either begins an epoch, or only moves ranks. In that case the hosts start those ranks, and the next
-// membership begins the epoch.
+// membership begins the epoch. A third kind changes only the idle hosts, and the current epoch continues under it.
 struct Membership {
   std::uint64_t job_id = 0;  // Random, and equal in all memberships of a job.
   std::uint32_t rendezvous_hash = 0;
   MembershipVersion version;
+  // Present in the third kind: the version of the newest membership of the other two kinds.
+  std::optional<MembershipVersion> placement_version;
   std::optional<std::uint64_t> job_epoch_id;  // Absent if this membership begins an epoch of the job.
-  std::uint64_t epoch_count = 0;              // Including this membership's.
+  std::uint32_t epoch_count = 0;              // Including this membership's.
   KeySalt key_salt{};                         // Random.
   JobSettings settings;                       // Provisional while epoch_count is 0.
   plan::CostParameters costs;
   Cipher cipher = Cipher::kChaCha20Poly1305;
   std::uint32_t max_payload_bytes = 0;
   int proposer = 0;         // An index into `hosts`.
-  int tie_breaker = 0;      // The index of the host with which exactly half of the hosts are a majority.
-  std::vector<Peer> hosts;  // By ascending identifier.
+  int tie_breaker = 0;      // The index of the host with which exactly half of the voters are a majority.
+  std::vector<Peer> hosts;  // Those with ranks, by ascending identifier. All are voters.
   // In rank order. `host` is an index into `hosts`. Without an epoch, `lane_count` is 0 where it is not chosen yet.
   std::vector<plan::EndpointLayout> endpoints;
-  std::vector<std::uint16_t> ports;      // One for each endpoint, or none without an epoch.
-  std::vector<int> initial_rank_counts;  // By node rank. Empty if ranks cannot move.
-  std::vector<Peer> former_hosts;        // Lost hosts, which may return at these addresses.
+  std::vector<std::uint16_t> ports;               // One for each endpoint, or none without an epoch.
+  std::vector<int> initial_rank_counts;           // By node rank. Empty if ranks cannot move.
+  std::vector<Peer> former_hosts;                 // Lost hosts, which may return at these addresses.
+  std::vector<IdleHost> idle_hosts;               // By ascending identifier.
+  std::vector<std::uint64_t> superseded_job_ids;  // Earlier jobs of these hosts, which must not continue.
   PolicyState policy;
 
   [[nodiscard]] bool has_epoch() const { return !ports.empty(); }
@@ -71,6 +86,14 @@ struct Membership {
   [[nodiscard]] std::optional<int> find_host(int host_id) const;
   // The same, but the incarnation must match too.
   [[nodiscard]] std::optional<int> find_member(const Peer& peer) const;
+  // Among `hosts` and `idle_hosts`. Null if neither has the identifier.
+  [[nodiscard]] const Peer* find_listed_peer(int host_id) const;
+  [[nodiscard]] const IdleHost* find_idle_host(int host_id) const;
+  [[nodiscard]] bool is_voter(int host_id) const;
+  [[nodiscard]] std::vector<Peer> list_voters() const;
+  // Whether the voters for which `is_included` holds are a majority.
+  [[nodiscard]] bool is_quorum(const std::function<bool(const Peer&)>& is_included) const;
+  [[nodiscard]] MembershipVersion get_placement_version() const { return placement_version.value_or(version); }
   // Ascending. Empty if `host_id` is not listed.
   [[nodiscard]] std::vector<int> list_ranks(int host_id) const;
   // The host identifier of each rank.
@@ -79,9 +102,11 @@ struct Membership {
   static auto get_fields(auto& self) {
     return std::tuple_cat(
         std::tie(self.job_id, self.rendezvous_hash, self.version, self.job_epoch_id, self.epoch_count, self.key_salt,
-                 self.settings, self.costs, self.cipher, self.max_payload_bytes, self.proposer, self.tie_breaker),
+                 self.settings, self.costs, self.cipher, self.max_payload_bytes, self.proposer, self.tie_breaker,
+                 self.placement_version),
         std::tuple(Packed(self.hosts), Packed(self.endpoints), Packed(self.ports), Packed(self.initial_rank_counts),
-                   Packed(self.former_hosts), OmittedIfDefault(self.policy)));
+                   Packed(self.former_hosts), Packed(self.idle_hosts), OmittedIfDefault(self.superseded_job_ids),
+                   OmittedIfDefault(self.policy)));
   }
 };
 
@@ -91,8 +116,12 @@ struct MembershipUpdate {
   // Without the hosts whose entries equal those of the base, and without endpoints if all do.
   Membership changes;
   std::vector<int> removed_host_ids;
+  std::optional<EndedJob> ended_job;  // In a proposal only: the job ends instead, and `changes` is empty.
 
-  static auto get_fields(auto& self) { return std::tie(self.base_version, self.changes, self.removed_host_ids); }
+  static auto get_fields(auto& self) {
+    return std::tuple_cat(std::tie(self.base_version, self.changes, self.ended_job),
+                          std::tuple(OmittedIfDefault(self.removed_host_ids)));
+  }
 };
 
 MembershipUpdate make_membership_update(const Membership& base, const Membership& membership);

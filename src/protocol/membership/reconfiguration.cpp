@@ -10,9 +10,10 @@ constexpr std::uint32_t kMaxTimeoutFactor = 6;
 }  // namespace
 
 Reconfiguration::Reconfiguration(Nanoseconds now, const FormationOptions& options, const Membership& membership,
-                                 Outbox& outbox, std::function<HostStatus()> make_status)
+                                 DurableRecord& record, Outbox& outbox, std::function<HostStatus()> make_status)
     : options_(options),
       membership_(membership),
+      record_(record),
       outbox_(outbox),
       make_status_(std::move(make_status)),
       adoption_time_(now),
@@ -20,9 +21,15 @@ Reconfiguration::Reconfiguration(Nanoseconds now, const FormationOptions& option
       is_member_(membership.find_member(options.self).has_value()),
       is_participating_(is_member_ || !host_index_),
       neighbors_(now, options, membership, outbox),
+      idle_hosts_(now, options, membership, outbox),
       relay_(options, outbox),
+      earlier_proposal_(record.get_state().accepted),
       query_timer_(options.retransmission_interval_ns, get_election_timeout() / 3) {
-  if (is_member_) own_address_ = membership.hosts[*host_index_].address;
+  // A restarted agent has the socket of its predecessor, and may have no other host to ask for the address.
+  const Peer* const listed = membership.find_listed_peer(options.self.host_id);
+  if (listed != nullptr && record.is_own_agent(*listed) && record.get_state().was_launcher_listed) {
+    own_address_ = listed->address;
+  }
   postpone_election(now);
 }
 
@@ -32,30 +39,34 @@ Nanoseconds Reconfiguration::get_election_timeout() const {
 
 void Reconfiguration::on_state_changed(Nanoseconds now, const HostState& state) {
   should_report_ = true;
+  const IdleHost* const entry = membership_.find_idle_host(options_.self.host_id);
+  has_idle_request_ = state.is_leaving() ? entry != nullptr && record_.is_own_agent(entry->peer)
+                                         : entry == nullptr || entry->peer.incarnation != options_.self.incarnation;
+  has_idle_request_ |= state.condition.is_stop_requested;
   if (!state.needs_coordinator()) return;
   is_participating_ = true;
   demand_time_ = std::min(demand_time_, now);
 }
 
-void Reconfiguration::promise_ballot(const FormationBallot& ballot) {
-  if (poll_ && poll_->proposal) earlier_proposal_ = {ballot_, std::move(*poll_->proposal)};
-  ballot_ = ballot;
+void Reconfiguration::promise_ballot(const Ballot& ballot) {
+  if (poll_ && poll_->proposal) earlier_proposal_ = {get_promise(), std::move(*poll_->proposal)};
+  record_.set_promise(ballot);
   poll_.reset();
   coordinator_.reset();
   relay_.reset();
 }
 
-void Reconfiguration::on_message(Nanoseconds now, const Peer& sender, const FormationBallot& ballot,
-                                 const FormationBody& body) {
+void Reconfiguration::on_message(Nanoseconds now, const Peer& sender, const Ballot& ballot, const FormationBody& body) {
   neighbors_.record_message(now, sender);
+  idle_hosts_.record_message(sender);
   if (!is_participating_) return;
-  if (ballot_ < ballot) {
+  if (get_promise() < ballot) {
     promise_ballot(ballot);
     postpone_election(now + options_.get_poll_interval());
   }
   if (const auto* const query = std::get_if<Query>(&body)) on_query(now, sender, *query);
   if (const auto* const ack = std::get_if<QueryAck>(&body)) on_query_ack(now, sender, *ack);
-  if (ballot != ballot_) {
+  if (ballot != get_promise()) {
     if (std::holds_alternative<Poll>(body)) on_query(now, sender, {.needs_coordinator = true});
     return;
   }
@@ -83,16 +94,18 @@ void Reconfiguration::on_poll(Nanoseconds now, const Peer& sender, const Poll& p
   if (poll_ && poll.number == poll_->number) poll_senders_.insert(sender.incarnation);
   if (poll_ && poll.number <= poll_->number) return;
   // A coordinator that sends but does not receive must not keep the others from electing another.
-  const bool is_heard = host_index_ && poll.has_answered(*host_index_);
-  if (!poll_ || is_heard) {
-    postpone_election(now + options_.get_silence_timeout() * std::min(1 + ballot_.round / 3, kMaxTimeoutFactor));
+  const bool has_responded = host_index_ && poll.has_responded(*host_index_);
+  if (!poll_ || has_responded) {
+    postpone_election(now + options_.get_silence_timeout() * std::min(1 + get_promise().round / 3, kMaxTimeoutFactor));
   }
-  has_followed_coordinator_ |= is_heard;
+  has_followed_coordinator_ |= has_responded;
   poll_ = poll;
+  if (poll.proposal) record_.accept_proposal(*poll.proposal);
+  if (poll.summary.have_all_responded) response_time_ = now;
   poll_senders_ = {sender.incarnation};
   should_forward_poll_ = true;
   should_report_ = true;
-  relay_.set_route(sender, {ballot_.host_id, ballot_.incarnation, poll.coordinator_address});
+  relay_.set_route(sender, {get_promise().coordinator, get_promise().incarnation, poll.coordinator_address});
 }
 
 void Reconfiguration::on_status_batch(Nanoseconds now, const Peer& sender, const StatusBatch& batch) {
@@ -140,21 +153,22 @@ void Reconfiguration::run_election(Nanoseconds now) {
   }
   if (now < candidacy_time_) return;
   postpone_election(now + get_election_timeout());
-  if (!own_address_) return;
-  promise_ballot({ballot_.round + 1, options_.self.host_id, options_.self.incarnation});
+  if (!own_address_ || get_promise().round == UINT32_MAX) return;
+  promise_ballot({get_promise().round + 1, options_.self.host_id, options_.self.incarnation});
   // An earlier coordinator may have heard from any host until now.
   coordinator_.emplace(now, has_followed_coordinator_ ? now : demand_time_, options_, membership_, adoption_time_);
   direct_poll_time_ = now + options_.get_max_poll_interval();
   should_report_ = true;
 }
 
-std::optional<MembershipUpdate> Reconfiguration::on_tick(Nanoseconds now) {
+std::optional<MembershipUpdate> Reconfiguration::on_tick(Nanoseconds now, const CoordinatorContext& context) {
   if (!is_participating_) return std::nullopt;
-  neighbors_.on_tick(now, host_index_.has_value());
+  neighbors_.on_tick(now, host_index_ || has_idle_request_);
+  if (idle_hosts_.on_tick(now)) demand_time_ = std::min(demand_time_, now);
   if (is_electing()) run_election(now);
   report_status(now);
   while (coordinator_) {
-    std::optional<Poll> poll = coordinator_->on_tick(now, earlier_proposal_);
+    std::optional<Poll> poll = coordinator_->on_tick(now, earlier_proposal_, context);
     if (const MembershipUpdate* const update = coordinator_->get_chosen_update()) return *update;
     if (!poll) break;
     poll->coordinator_address = own_address_.value();
@@ -166,9 +180,14 @@ std::optional<MembershipUpdate> Reconfiguration::on_tick(Nanoseconds now) {
   return std::nullopt;
 }
 
+void Reconfiguration::withdraw_vote() {
+  coordinator_.reset();
+  relay_.reset();
+}
+
 void Reconfiguration::forward_poll(Nanoseconds now) {
-  const std::vector<Peer> receivers =
-      neighbors_.list_receivers(now, poll_->is_flooded ? std::nullopt : membership_.find_host(ballot_.host_id));
+  const std::vector<Peer> receivers = neighbors_.list_receivers(
+      now, poll_->is_flooded ? std::nullopt : membership_.find_host(get_promise().coordinator));
   // A released host exits before it could retransmit, so it sends two copies.
   for (int copy = poll_->summary.is_released ? 2 : 1; copy > 0; --copy) {
     for (const Peer& peer : receivers) {
@@ -184,7 +203,7 @@ void Reconfiguration::poll_silent_hosts(Nanoseconds now) {
   int poll_count = 0;
   for (std::size_t count = 0; count < membership_.hosts.size() && poll_count < kMaxDirectPollCount; ++count) {
     const std::size_t host = next_direct_host_++ % membership_.hosts.size();
-    if (poll_->has_answered(static_cast<int>(host))) continue;
+    if (poll_->has_responded(static_cast<int>(host))) continue;
     outbox_.emplace_back(membership_.hosts[host], *poll_);
     ++poll_count;
   }
@@ -193,7 +212,7 @@ void Reconfiguration::poll_silent_hosts(Nanoseconds now) {
 
 Nanoseconds Reconfiguration::get_next_deadline() const {
   if (!is_participating_) return kNever;
-  return std::min({neighbors_.get_next_deadline(), relay_.get_next_deadline(),
+  return std::min({neighbors_.get_next_deadline(), idle_hosts_.get_next_deadline(), relay_.get_next_deadline(),
                    is_electing() ? std::min(query_timer_.get_deadline(), candidacy_time_) : kNever,
                    coordinator_ ? coordinator_->get_next_deadline() : kNever});
 }

@@ -4,7 +4,9 @@
 
 #include <set>
 
+#include "protocol/membership/durable_record.hpp"
 #include "protocol/membership/formation_coordinator.hpp"
+#include "protocol/membership/idle_host_monitor.hpp"
 #include "protocol/membership/neighbor_table.hpp"
 #include "protocol/membership/status_relay.hpp"
 
@@ -12,24 +14,29 @@ namespace rankscan::protocol {
 
 class Reconfiguration {
  public:
-  // The references outlive this object. Each call of `make_status` returns a greater sequence.
-  Reconfiguration(Nanoseconds now, const FormationOptions& options, const Membership& membership, Outbox& outbox,
-                  std::function<HostStatus()> make_status);
+  // The references outlive this object. `record` has `membership`, and the caller stores it before it sends a
+  // StatusBatch or uses a chosen update. Each call of `make_status` returns a greater sequence.
+  Reconfiguration(Nanoseconds now, const FormationOptions& options, const Membership& membership, DurableRecord& record,
+                  Outbox& outbox, std::function<HostStatus()> make_status);
 
   void on_state_changed(Nanoseconds now, const HostState& state);
-  // `sender` has the same membership. The caller puts get_ballot() on the outbox's messages before the next call.
-  void on_message(Nanoseconds now, const Peer& sender, const FormationBallot& ballot, const FormationBody& body);
+  // `sender` has the same membership. The caller puts the record's promise on the outbox's messages before the next
+  // call.
+  void on_message(Nanoseconds now, const Peer& sender, const Ballot& ballot, const FormationBody& body);
   // Returns the next membership, if this host is the coordinator and a quorum has accepted it.
-  std::optional<MembershipUpdate> on_tick(Nanoseconds now);
+  std::optional<MembershipUpdate> on_tick(Nanoseconds now, const CoordinatorContext& context);
+  // Discards every status that this host holds, because its own vote could not be stored.
+  void withdraw_vote();
 
   [[nodiscard]] Nanoseconds get_next_deadline() const;
-  [[nodiscard]] const FormationBallot& get_ballot() const { return ballot_; }
   // The latest of the promised ballot.
   [[nodiscard]] const std::optional<Poll>& get_poll() const { return poll_; }
+  // When a poll last showed that all hosts with ranks, and a quorum, respond.
+  [[nodiscard]] Nanoseconds get_response_time() const { return response_time_; }
   [[nodiscard]] const NeighborTable& get_neighbors() const { return neighbors_; }
 
  private:
-  void promise_ballot(const FormationBallot& ballot);
+  void promise_ballot(const Ballot& ballot);
   void on_query(Nanoseconds now, const Peer& sender, const Query& query);
   void on_query_ack(Nanoseconds now, const Peer& sender, const QueryAck& ack);
   void on_poll(Nanoseconds now, const Peer& sender, const Poll& poll);
@@ -40,11 +47,13 @@ class Reconfiguration {
   void forward_status(Nanoseconds now, const HostStatus& status);
   void forward_poll(Nanoseconds now);
   void poll_silent_hosts(Nanoseconds now);
+  [[nodiscard]] const Ballot& get_promise() const { return record_.get_state().promise; }
   [[nodiscard]] bool is_electing() const { return demand_time_ != kNever && host_index_ && !coordinator_; }
   [[nodiscard]] Nanoseconds get_election_timeout() const;
 
   const FormationOptions& options_;
   const Membership& membership_;
+  DurableRecord& record_;
   Outbox& outbox_;
   std::function<HostStatus()> make_status_;
   Nanoseconds adoption_time_;
@@ -54,11 +63,13 @@ class Reconfiguration {
   bool is_participating_;
   std::optional<Address> own_address_;  // As other hosts see it.
   NeighborTable neighbors_;
+  IdleHostMonitor idle_hosts_;
   StatusRelay relay_;
+  bool has_idle_request_ = false;  // To enter or leave the idle hosts, or to stop the job.
 
-  FormationBallot ballot_;
+  Nanoseconds response_time_ = 0;
   std::optional<Poll> poll_;  // A proposal in it is accepted.
-  // Of the greatest ballot below ballot_ that this host, or one whose status it relays, has accepted.
+  // Of the greatest ballot that this host, or one whose status it relays, accepted before poll_.
   std::optional<AcceptedMembership> earlier_proposal_;
   std::set<std::uint64_t> poll_senders_;  // Incarnations that have poll_.
   bool should_forward_poll_ = false;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/index_ranges.hpp"
 #include "protocol/membership/membership_builder.hpp"
 #include "protocol/membership/rank_assignment.hpp"
 
@@ -10,6 +11,7 @@ namespace {
 
 // An agent that still sends this long after another has taken its identifier is no dead predecessor.
 constexpr Nanoseconds kDuplicateTimeoutNs = 3'000'000'000;
+constexpr int kMaxMissedJoinCount = 10;
 constexpr std::uint32_t kProvisionalPayloadBytes = 1232;
 
 bool has_requested_ranks(const StatusList& statuses) {
@@ -21,8 +23,9 @@ bool has_requested_ranks(const StatusList& statuses) {
 void Rendezvous::on_join(Nanoseconds now, const Join& join) {
   const Peer& sender = join.status.peer;
   if (options_.host_count > 0 && sender.host_id >= kFirstSpareHostId) {
-    spares_[sender.host_id] = sender;
-    outbox_.emplace_back(sender, Progress{join.status.sequence, summary_});
+    spares_[sender.host_id] = join;
+    has_new_status_ |= join.history.has_value();
+    send_progress(join);
     return;
   }
   JoinedHost& host = hosts_[sender.host_id];
@@ -33,6 +36,7 @@ void Rendezvous::on_join(Nanoseconds now, const Join& join) {
   const bool is_self = sender.incarnation == options_.self.incarnation;
   if (known.peer.incarnation == options_.self.incarnation && !is_self) return;
   host.join = join;
+  host.arrival_time = now;
   unanswered_host_ids_.push_back(sender.host_id);
 }
 
@@ -63,9 +67,11 @@ std::optional<Membership> Rendezvous::on_tick(Nanoseconds now) {
   has_new_status_ = false;
   StatusList statuses;
   for (const auto& [host_id, host] : hosts_) statuses.push_back(&host.join.status);
-  update_progress(statuses);
-  if (!summary_.termination && is_complete(statuses)) {
-    if (!options_.costs && !calibrator_ && hosts_.size() > 1) {
+  update_progress(now, statuses);
+  const bool are_hosts_ready = is_complete(statuses);
+  if (are_hosts_ready) check_earlier_jobs();
+  if (are_hosts_ready && verdict_.inquiries.empty()) {
+    if (!options_.costs && !calibrator_ && hosts_.size() > 1 && !summary_.termination) {
       std::vector<Peer> peers;
       for (const HostStatus* status : statuses) {
         if (status->peer.host_id != options_.self.host_id) peers.push_back(status->peer);
@@ -77,33 +83,60 @@ std::optional<Membership> Rendezvous::on_tick(Nanoseconds now) {
   }
   // This host may exit before it could retransmit a release, so it sends two copies.
   for (int copy = std::exchange(should_notify_all_, false) ? 2 : 0; copy > 0; --copy) {
-    for (const auto& [host_id, host] : hosts_) send_progress(host_id);
-    for (const auto& [host_id, spare] : spares_) outbox_.emplace_back(spare, Progress{.summary = summary_});
+    for (const auto& [host_id, host] : hosts_) send_progress(host.join);
+    for (const auto& [host_id, spare] : spares_) send_progress(spare);
   }
-  for (const int host_id : std::exchange(unanswered_host_ids_, {})) send_progress(host_id);
+  for (const int host_id : std::exchange(unanswered_host_ids_, {})) send_progress(hosts_.at(host_id).join);
   return std::nullopt;
 }
 
-void Rendezvous::send_progress(int host_id) {
-  const HostStatus& status = hosts_.at(host_id).join.status;
-  if (host_id != options_.self.host_id) outbox_.emplace_back(status.peer, Progress{status.sequence, summary_});
+void Rendezvous::send_progress(const Join& join) {
+  if (join.status.peer.host_id == options_.self.host_id) return;
+  outbox_.emplace_back(join.status.peer, Progress{join.status.sequence, summary_, verdict_.inquiries});
 }
 
-void Rendezvous::update_progress(const StatusList& statuses) {
+void Rendezvous::update_progress(Nanoseconds now, const StatusList& statuses) {
   std::vector<int> silent_host_ids;
+  const Nanoseconds timeout_ns = kMaxMissedJoinCount * options_.get_max_join_interval();
   for (int host_id = 0; host_id < options_.host_count; ++host_id) {
-    if (!hosts_.contains(host_id)) silent_host_ids.push_back(host_id);
+    const auto host = hosts_.find(host_id);
+    if (host == hosts_.end() || now - host->second.arrival_time > timeout_ns) silent_host_ids.push_back(host_id);
   }
   const StatusSummary previous = summary_;
   update_summary(summary_, statuses, silent_host_ids);
+  // A job that fails before its first membership has no voters.
+  summary_.is_released |= summary_.has_failed() && summary_.have_all_responded && have_all_results(statuses);
   // Under a foreign launcher on several machines, further hosts may still arrive and need the reason.
   summary_.is_released &= options_.host_count > 0 || options_.costs;
   should_notify_all_ |= summary_.termination != previous.termination || summary_.is_released != previous.is_released;
 }
 
+void Rendezvous::check_earlier_jobs() {
+  std::vector<const Join*> joins;
+  joins.reserve(hosts_.size() + spares_.size());
+  for (const auto& [host_id, host] : hosts_) joins.push_back(&host.join);
+  for (const auto& [host_id, spare] : spares_) joins.push_back(&spare);
+  EarlierJobs::Verdict verdict = earlier_jobs_.examine_joins(joins, summary_.have_all_responded);
+  should_notify_all_ |= !verdict.inquiries.empty() && verdict.inquiries != verdict_.inquiries;
+  verdict_ = std::move(verdict);
+  if (verdict_.inquiries.empty() || !std::exchange(summary_.have_all_responded, false)) return;
+  summary_.missing_hosts = fmt::format(
+      "{} of an earlier job, which may still be running; start a majority of its hosts with their state directories, "
+      "or pass --force-new-job if it has ended",
+      verdict_.missing_host_ids.empty() ? "the hosts"
+                                        : format_index_list("host", normalize_indices(verdict_.missing_host_ids)));
+}
+
+// Hosts that wait for their ranks need a placement. Those whose ranks have exited without connect() need one to agree
+// on the outcome.
+bool Rendezvous::is_placement_first(const StatusList& statuses) const {
+  return options_.host_count > 0 && (summary_.termination ? have_all_results(statuses) : has_requested_ranks(statuses));
+}
+
 bool Rendezvous::is_complete(const StatusList& statuses) const {
-  if (!hosts_.contains(options_.self.host_id)) return false;
-  if (has_requested_ranks(statuses)) return std::ssize(statuses) >= options_.host_count;
+  if (!hosts_.contains(options_.self.host_id) || summary_.has_failed()) return false;
+  if (is_placement_first(statuses)) return std::ssize(statuses) >= options_.host_count;
+  if (summary_.termination) return false;
   std::int64_t rank_count = 0;
   for (const HostStatus* status : statuses) {
     if (!status->state.offer) return false;
@@ -136,8 +169,13 @@ std::optional<Membership> Rendezvous::build_membership(const StatusList& statuse
       .settings = {.rank_count = options_.rank_count, .host_count = options_.host_count},
       .costs = calibrator_ ? calibrator_->get_costs() : options_.costs.value_or(plan::CostParameters{}),
       .max_payload_bytes = kProvisionalPayloadBytes,
-      .hosts = list_peers()};
+      .hosts = list_peers(),
+      .superseded_job_ids = verdict_.superseded_job_ids};
   advance_version(options_, membership);
+  for (const auto& [host_id, spare] : spares_) {
+    Peer& peer = membership.idle_hosts.emplace_back(IdleHost{spare.status.peer}).peer;
+    peer.address = make_routable(peer.address, membership.hosts[membership.proposer].address);
+  }
   if (options_.host_count > 0) {
     std::vector<int> requested_counts;
     for (const HostStatus* status : statuses) requested_counts.push_back(status->capacity.requested_rank_count);
@@ -148,7 +186,7 @@ std::optional<Membership> Rendezvous::build_membership(const StatusList& statuse
     }
     membership.initial_rank_counts = std::get<std::vector<int>>(std::move(counts));
   }
-  if (options_.host_count > 0 && has_requested_ranks(statuses)) {
+  if (is_placement_first(statuses)) {
     std::vector<int> rank_hosts;
     for (std::size_t host = 0; host < statuses.size(); ++host) {
       rank_hosts.insert(rank_hosts.end(), membership.initial_rank_counts[host], statuses[host]->peer.host_id);

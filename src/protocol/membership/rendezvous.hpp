@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/membership/calibrator.hpp"
+#include "protocol/membership/earlier_jobs.hpp"
 #include "protocol/membership/formation_options.hpp"
 
 namespace rankscan::protocol {
@@ -15,25 +16,28 @@ class Rendezvous {
   // join.status.peer has the sender's address. This host's own status comes this way too.
   void on_join(Nanoseconds now, const Join& join);
   void on_pong(Nanoseconds now, std::uint32_t round);
-  // Returns the first membership once all hosts are present.
+  // Returns the first membership once all hosts are present, and no job that they remember can be running.
   std::optional<Membership> on_tick(Nanoseconds now);
 
   [[nodiscard]] Nanoseconds get_next_deadline() const {
     return calibrator_ ? calibrator_->get_next_deadline() : kNever;
   }
   [[nodiscard]] const StatusSummary& get_summary() const { return summary_; }
-  [[nodiscard]] const std::map<int, Peer>& get_spares() const { return spares_; }
+  [[nodiscard]] const std::vector<JobInquiry>& get_inquiries() const { return verdict_.inquiries; }
 
  private:
   struct JoinedHost {
     Join join;
+    Nanoseconds arrival_time = 0;
     Peer displaced_peer;  // The first other agent with this identifier, at another address.
     Nanoseconds displacement_time = kNever;
   };
 
   void detect_duplicate(Nanoseconds now, JoinedHost& host, const Peer& sender);
-  void update_progress(const StatusList& statuses);
-  void send_progress(int host_id);
+  void update_progress(Nanoseconds now, const StatusList& statuses);
+  void check_earlier_jobs();
+  void send_progress(const Join& join);
+  [[nodiscard]] bool is_placement_first(const StatusList& statuses) const;
   [[nodiscard]] bool is_complete(const StatusList& statuses) const;
   [[nodiscard]] std::vector<Peer> list_peers() const;
   std::optional<Membership> build_membership(const StatusList& statuses);
@@ -42,7 +46,9 @@ class Rendezvous {
   const FormationOptions& options_;
   Outbox& outbox_;
   std::map<int, JoinedHost> hosts_;
-  std::map<int, Peer> spares_;
+  std::map<int, Join> spares_;
+  EarlierJobs earlier_jobs_;
+  EarlierJobs::Verdict verdict_;
   std::vector<int> unanswered_host_ids_;
   std::optional<Calibrator> calibrator_;
   StatusSummary summary_;

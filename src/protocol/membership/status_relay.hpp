@@ -17,7 +17,7 @@ class StatusRelay {
   // A batch that `parent` does not acknowledge goes to `coordinator` directly.
   void set_route(const Peer& parent, const Peer& coordinator) { route_ = {parent, coordinator}; }
   void add_status(const HostStatus& status);
-  void on_ack(std::uint64_t batch_id) { unacknowledged_batches_.erase(batch_id); }
+  void on_ack(std::uint32_t batch_id) { unacknowledged_batches_.erase(batch_id); }
   void on_tick(Nanoseconds now, const std::optional<AcceptedMembership>& accepted);
 
   [[nodiscard]] Nanoseconds get_next_deadline() const {
@@ -34,8 +34,8 @@ class StatusRelay {
   BackoffTimer timer_;
   std::optional<Route> route_;
   std::map<std::uint64_t, HostStatus> pending_statuses_;  // By incarnation.
-  std::map<std::uint64_t, StatusBatch> unacknowledged_batches_;
-  std::uint64_t batch_count_ = 0;
+  std::map<std::uint32_t, StatusBatch> unacknowledged_batches_;
+  std::uint32_t batch_count_ = 0;
   int transmission_count_ = 0;
 };
 

@@ -9,10 +9,11 @@ namespace rankscan::protocol {
 
 struct TerminationReason {
   std::string message;
-  int exit_status = 0;  // 0 if a member left without failing.
+  int exit_status = 0;   // 0 if a member left without failing.
+  bool is_stop = false;  // The member left because the job was asked to stop.
 
   bool operator==(const TerminationReason&) const = default;
-  static auto get_fields(auto& self) { return std::tie(self.message, self.exit_status); }
+  static auto get_fields(auto& self) { return std::tie(self.message, self.exit_status, self.is_stop); }
 };
 
 // Keeps the first reason, unless only the later one is a failure. Returns true if `current` changed.

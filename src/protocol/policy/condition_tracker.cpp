@@ -132,7 +132,8 @@ void ConditionTracker::update_departure(const HostedCommunicator& job) {
   const bool is_vacant =
       membership != nullptr && membership->list_ranks(job.get_formation().get_self().host_id).empty();
   vacancy_time_ = is_vacant ? std::min(vacancy_time_, now_) : kNever;
-  is_drained_ = is_vacant && (confirmed_version_ == version_ || has_reached(vacancy_time_ + kDepartureTimeoutNs));
+  is_drained_ = is_vacant && ((confirmed_version_ == version_ && !job.get_formation().is_voter()) ||
+                              has_reached(vacancy_time_ + kDepartureTimeoutNs));
 }
 
 void ConditionTracker::probe_links(const HostedCommunicator& job) {

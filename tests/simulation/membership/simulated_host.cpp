@@ -35,6 +35,12 @@ std::vector<int> list_initial_ranks(const JobSettings& settings, const HostComma
   return ranks;
 }
 
+HostCommand complete_command(SimulatedJob& job, HostCommand command) {
+  if (!command.disk) command.disk = std::make_shared<DurableState>();
+  if (command.launcher_id == 0) command.launcher_id = job.draw_number() | 1U;
+  return command;
+}
+
 }  // namespace
 
 class SimulatedHost::Driver final : public EpochDriver {
@@ -48,7 +54,7 @@ class SimulatedHost::Driver final : public EpochDriver {
     return offer;
   }
   std::set<int> begin_epoch(Nanoseconds now, const Membership& membership, std::map<int, int> job_ranks) override {
-    const std::optional<int> host = membership.find_member(host_.self_);
+    const std::optional<int> host = membership.find_member(host_.get_peer());
     check_property(host.has_value(), "an agent begins only an epoch that lists its incarnation");
     check_property(membership.epoch_count > epoch_count_, "an agent's recovery count increases strictly");
     const int endpoint = plan::Topology{membership.endpoints}.find_endpoint(job_ranks.begin()->first);
@@ -124,8 +130,7 @@ class SimulatedHost::Driver final : public EpochDriver {
 
 SimulatedHost::SimulatedHost(SimulatedJob& job, const HostCommand& command)
     : job_(job),
-      command_(command),
-      self_{command.host_id, job.draw_number() | 1U, {.port = command.port}},
+      command_(complete_command(job, command)),
       initial_ranks_(list_initial_ranks(job.get_settings(), command)),
       core_(make_core_options(), *this) {
   for (const int rank : initial_ranks_) core_.add_rank(rank);
@@ -137,15 +142,31 @@ AgentCoreOptions SimulatedHost::make_core_options() const {
   FormationOptions formation{
       .rank_count = job.get_settings().rank_count,
       .host_count = job.get_settings().host_count,
-      .self = self_,
+      .self = {command_.host_id, job.draw_number() | 1U, {.port = command_.port}},
       .capacity = command_.capacity,
+      .apply_local_settings = [settings = get_settings()](const JobSettings&) { return settings; },
       .is_rendezvous_host = command_.host_id == 0,
       .contacts = {Address{.port = command_.contact_port}},
       .generate_random_id = [&job] { return job.draw_number(); },
       .get_max_payload_bytes = [&job](const Address&) { return job.get_model().max_payload_bytes; },
-      .store_membership = [&job](Membership membership) { return job.record_membership(std::move(membership)); }};
+      .store_membership = [&job](Membership membership) { return job.record_membership(std::move(membership)); },
+      .durable_state = *command_.disk,
+      .launcher_id = command_.launcher_id,
+      .force_new_job = command_.force_new_job,
+      .store_state =
+          [this](const DurableState& state) {
+            if (command_.can_store && !command_.can_store()) return false;
+            *command_.disk = state;
+            return true;
+          }};
   formation.start_timeout_ns += 10 * job.get_model().path_setup_ns;
   return {std::move(formation), static_cast<int>(initial_ranks_.size()), kRecoverTimeoutNs};
+}
+
+JobSettings SimulatedHost::get_settings() const {
+  JobSettings settings = job_.get_settings();
+  if (command_.timeout_ns != 0) settings.timeout_ns = command_.timeout_ns;
+  return settings;
 }
 
 void SimulatedHost::assign_ranks(const std::vector<int>& ranks) {
@@ -183,7 +204,7 @@ void SimulatedHost::run_rank(int rank) {
     ranks_.erase(rank);
     return;
   }
-  if (phase == RankPhase::kStarting) core_.on_rank_connected(rank, job_.get_settings());
+  if (phase == RankPhase::kStarting) core_.on_rank_connected(rank, get_settings());
   core_.on_attach(now, rank, 1, 0, {});
 }
 
@@ -231,8 +252,11 @@ Nanoseconds SimulatedHost::on_tick() {
   if (const auto ranks = core_.take_rank_change()) assign_ranks(*ranks);
   HostedCommunicator& communicator = core_.get_job();
   if (ranks_.empty() && !communicator.is_awaiting_ranks()) {
-    communicator.finish(now);
-    if (communicator.is_disposable(now)) job_.on_host_exit(command_.port, communicator.get_termination().value());
+    communicator.finish(now, result_);
+    if (communicator.is_disposable(now)) {
+      const JobOutcome outcome = communicator.get_exit_outcome();
+      job_.on_host_exit(command_.port, {outcome.message, outcome.exit_status});
+    }
   }
   const Nanoseconds overlay_deadline = run_overlays(now);
   Nanoseconds deadline = std::min(overlay_deadline, core_.get_next_deadline());
@@ -246,6 +270,17 @@ void SimulatedHost::kill_rank() {
   core_.on_rank_lost(job_.get_time(), rank, "was killed by signal 9");
   ranks_.at(rank) = {};
   set_phase(rank, RankPhase::kStarting);
+  job_.wake_agent(command_.port);
+}
+
+void SimulatedHost::end_ranks(const JobOutcome& result) {
+  result_ = result;
+  for (const auto& [rank, state] : std::exchange(ranks_, {})) core_.on_close(job_.get_time(), rank, 0);
+  job_.wake_agent(command_.port);
+}
+
+void SimulatedHost::declare_outcome(const JobOutcome& outcome) {
+  core_.get_job().declare_outcome(outcome);
   job_.wake_agent(command_.port);
 }
 
@@ -278,6 +313,7 @@ void SimulatedHost::refuse_attachment(int job_rank, std::uint64_t /*request_id*/
     return;
   }
   core_.get_job().record_termination({message, EXIT_FAILURE});
+  result_ = {.message = message};
   set_phase(job_rank, RankPhase::kExiting);
 }
 

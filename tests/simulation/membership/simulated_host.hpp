@@ -14,6 +14,11 @@ struct HostCommand {
   std::uint16_t port = 0;
   std::uint16_t contact_port = 1;
   HostCapacity capacity;
+  std::shared_ptr<DurableState> disk;  // If null, the host gets an empty one.
+  std::uint64_t launcher_id = 0;       // If 0, a new launcher starts the agent.
+  bool force_new_job = false;
+  std::function<bool()> can_store;  // If it returns false, a store fails and leaves the old state.
+  Nanoseconds timeout_ns = 0;       // If nonzero, it replaces that of the job's settings.
 };
 
 class SimulatedHost final : public NetworkAgent, private AgentPlatform {
@@ -23,14 +28,18 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   void on_message(const Address& source, Bytes message) override;
   Nanoseconds on_tick() override;
   void kill_rank();
+  // All ranks of this host exit.
+  void end_ranks(const JobOutcome& result);
+  void declare_outcome(const JobOutcome& outcome);
   // All ranks of the job have completed a call. After the last one they exit.
   void on_step(bool is_last);
 
   // The epoch in which all ranks of this host wait for their call to complete, or null.
   [[nodiscard]] const Membership* find_stepping_epoch() const;
   [[nodiscard]] HostedCommunicator& get_job_communicator() const { return core_.get_job(); }
+  // With its disk and launcher, so that it restarts this agent.
   [[nodiscard]] const HostCommand& get_command() const { return command_; }
-  [[nodiscard]] const Peer& get_peer() const { return self_; }
+  [[nodiscard]] const Peer& get_peer() const { return core_.get_job().get_formation().get_self(); }
   [[nodiscard]] int get_rank_count() const { return static_cast<int>(ranks_.size()); }
 
  private:
@@ -56,6 +65,7 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   // Returns their next deadline.
   Nanoseconds run_overlays(Nanoseconds now);
   [[nodiscard]] AgentCoreOptions make_core_options() const;
+  [[nodiscard]] JobSettings get_settings() const;
   void set_phase(int rank, RankPhase phase);
   void run_rank(int rank);
   void assign_ranks(const std::vector<int>& ranks);
@@ -68,7 +78,7 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
 
   SimulatedJob& job_;
   HostCommand command_;
-  Peer self_;
+  JobOutcome result_{OutcomeKind::kComplete, "all ranks exited with status 0", 0};
   std::vector<int> initial_ranks_;
   std::map<int, Rank> ranks_;
   std::map<std::uint64_t, Overlay> overlays_;  // By the identifier of the job's epoch.

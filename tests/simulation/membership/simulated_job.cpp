@@ -118,7 +118,7 @@ void SimulatedJob::trace_message(std::uint16_t source, const AddressedMessage& m
   const SenderView view = message.message.view.value_or(SenderView{});
   trace_event(fmt::format("port {} -> {}: body {}, generation {}, ballot {}.{}", source, message.destination.port,
                           message.message.body.index(), view.version.generation, view.ballot.round,
-                          view.ballot.host_id));
+                          view.ballot.coordinator));
 }
 
 void SimulatedJob::trace_event(std::string_view description) const {

@@ -1,0 +1,152 @@
+#include "protocol/membership/durable_record.hpp"
+
+#include "base/assert.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr std::size_t kMaxEntryCount = 64;
+constexpr Nanoseconds kRetryIntervalNs = 1'000'000'000;
+
+template <typename Entry>
+void append_bounded(std::vector<Entry>& entries, Entry entry) {
+  if (entries.size() >= kMaxEntryCount) entries.erase(entries.begin());
+  entries.push_back(std::move(entry));
+}
+
+}  // namespace
+
+DurableRecord::DurableRecord(const FormationOptions& options)
+    : options_(options), state_(options.communicator_id == 0 ? options.durable_state : DurableState{}) {
+  if (state_.membership && !state_.membership->is_well_formed()) {
+    state_.membership.reset();
+    state_.revoke_votes();
+  }
+  // The first entry stays, because it is the one that the stored membership lists.
+  if (state_.incarnations.size() >= kMaxEntryCount) state_.incarnations.erase(state_.incarnations.begin() + 1);
+  state_.incarnations.push_back({options.self.incarnation});
+}
+
+void DurableRecord::set_membership(const Membership& membership) {
+  const Membership* const previous = find_membership(membership.job_id);
+  RANKSCAN_ASSERT(previous == nullptr || previous->version <= membership.version);
+  if (previous == nullptr || previous->version != membership.version) {
+    state_.promise = {};
+    state_.accepted.reset();
+  }
+  state_.was_voter &= previous != nullptr;
+  state_.was_launcher_listed &= previous != nullptr && state_.launcher_id == options_.launcher_id;
+  state_.job_id = membership.job_id;
+  state_.host_id = options_.self.host_id;
+  state_.launcher_id = options_.launcher_id;
+  state_.membership = membership;
+  for (const std::uint64_t job_id : membership.superseded_job_ids) {
+    if (job_id != membership.job_id) add_ended_job({job_id});
+  }
+  update_incarnations(membership);
+  has_changed_ = true;
+}
+
+void DurableRecord::update_incarnations(const Membership& membership) {
+  std::vector<StoredIncarnation>& entries = state_.incarnations;
+  // The state no longer has their votes.
+  std::erase_if(entries, [&](const auto& entry) { return entry.job_id != 0 && entry.job_id != membership.job_id; });
+  for (StoredIncarnation& entry : entries) entry.job_id = membership.job_id;
+  const Peer* const listed = membership.find_listed_peer(options_.self.host_id);
+  has_vote_ = false;
+  if (listed == nullptr || !is_own_agent(*listed)) return;
+  // An agent that had died before the listed one started reports for no later membership.
+  entries.erase(entries.begin(), std::ranges::find(entries, listed->incarnation, &StoredIncarnation::incarnation));
+  entries.front().was_listed = true;
+  has_vote_ = membership.is_voter(listed->host_id);
+  state_.was_voter |= has_vote_;
+  state_.was_launcher_listed |= listed->incarnation == options_.self.incarnation;
+}
+
+void DurableRecord::set_promise(const Ballot& ballot) {
+  RANKSCAN_ASSERT(state_.promise < ballot);
+  state_.promise = ballot;
+  has_changed_ = true;
+}
+
+void DurableRecord::accept_proposal(const MembershipUpdate& proposal) {
+  if (state_.accepted && state_.accepted->ballot == state_.promise) return;
+  state_.accepted = {state_.promise, proposal};
+  has_changed_ = true;
+}
+
+void DurableRecord::add_ended_job(const EndedJob& job) {
+  if (state_.find_ended_job(job.job_id) != nullptr) return;
+  append_bounded(state_.ended_jobs, job);
+  std::erase_if(state_.retirements, [&](const Retirement& entry) { return entry.job_id == job.job_id; });
+  has_changed_ = true;
+  if (find_membership(job.job_id) == nullptr) return;
+  std::erase_if(state_.incarnations, [&](const StoredIncarnation& entry) { return entry.job_id == job.job_id; });
+  state_.membership.reset();
+  state_.accepted.reset();
+  has_vote_ = false;
+}
+
+void DurableRecord::add_retirement(const Retirement& retirement) {
+  RANKSCAN_ASSERT(!has_vote_);
+  if (has_retired(retirement.job_id, retirement.generation)) return;
+  std::erase_if(state_.retirements, [&](const Retirement& entry) { return entry.job_id == retirement.job_id; });
+  append_bounded(state_.retirements, retirement);
+  has_changed_ = true;
+}
+
+void DurableRecord::store_state() {
+  if (!std::exchange(has_changed_, false) || options_.communicator_id != 0 || !options_.store_state) return;
+  is_stored_ = options_.store_state(state_);
+}
+
+void DurableRecord::schedule_retry(Nanoseconds now) {
+  if (is_stored_ || now < retry_time_) return;
+  has_changed_ = true;
+  retry_time_ = now + kRetryIntervalNs;
+}
+
+bool DurableRecord::is_own_agent(const Peer& peer) const {
+  return std::ranges::count(state_.incarnations, peer.incarnation, &StoredIncarnation::incarnation) > 0;
+}
+
+// A host that was never listed is not displaced: the membership may list a predecessor that died after reporting.
+bool DurableRecord::is_displaced(const Membership& membership) const {
+  const Peer* const listed = membership.find_listed_peer(options_.self.host_id);
+  return listed != nullptr && !is_own_agent(*listed) &&
+         std::ranges::any_of(state_.incarnations,
+                             [&](const auto& entry) { return entry.was_listed && entry.job_id == membership.job_id; });
+}
+
+bool DurableRecord::has_retired(std::uint64_t job_id, std::uint64_t generation) const {
+  return std::ranges::any_of(state_.retirements, [&](const Retirement& entry) {
+    return entry.job_id == job_id && entry.generation >= generation;
+  });
+}
+
+const Membership* DurableRecord::find_membership(std::uint64_t job_id) const {
+  return state_.membership && state_.membership->job_id == job_id ? &*state_.membership : nullptr;
+}
+
+std::optional<HostHistory> DurableRecord::make_history(const std::vector<JobInquiry>& inquiries) const {
+  if (!state_.membership && inquiries.empty() && !options_.force_new_job) return std::nullopt;
+  HostHistory history{.force_new_job = options_.force_new_job};
+  for (const StoredIncarnation& entry : state_.incarnations) history.incarnations.push_back(entry.incarnation);
+  if (is_stored_ && !has_changed_) history.retirements = state_.retirements;
+  if (state_.membership) {
+    history.position = {state_.membership->job_id, state_.membership->version,
+                        state_.accepted ? state_.accepted->ballot : Ballot{}};
+  }
+  for (const JobInquiry& inquiry : inquiries) {
+    if (state_.find_ended_job(inquiry.job_id) != nullptr) history.ended_job_ids.push_back(inquiry.job_id);
+    const Membership* const membership = find_membership(inquiry.job_id);
+    if (membership == nullptr || inquiry.source_host_id != options_.self.host_id) continue;
+    history.memberships = {*membership};
+    if (auto next = state_.accepted ? apply_membership_update(*membership, state_.accepted->update) : std::nullopt) {
+      history.memberships.push_back(std::move(*next));
+    }
+  }
+  return history;
+}
+
+}  // namespace rankscan::protocol
