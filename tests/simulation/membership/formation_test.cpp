@@ -168,7 +168,7 @@ TEST(Formation, ReplacementContinuesAfterAMembershipThatNamesItsDeadPredecessor)
   EXPECT_TRUE(network.run_until_started(3));
 }
 
-TEST(Formation, ReplacedAgentThatReturnsIsExcluded) {
+TEST(Formation, ReplacedAgentThatReturnsBecomesASpare) {
   FormationNetwork network(3, {});
   form_first_epoch(network, 3);
   Formation& spare = network.start_agent(2, kSparePort, 1);
@@ -176,7 +176,10 @@ TEST(Formation, ReplacedAgentThatReturnsIsExcluded) {
   network.attach_hosts(0, 2);
   ASSERT_TRUE(network.run_until([&] { return spare.is_member(); }));
   network.attach_hosts(2, 3);
-  EXPECT_THAT(get_termination_message(network, 3), HasSubstr("host 2 has been replaced"));
+  ASSERT_TRUE(network.run_until([&] { return network.get_agent(3).is_spare(); }));
+  network.run_for(10 * kSecondNs);
+  EXPECT_GE(network.get_agent(3).get_self().host_id, kFirstSpareHostId);
+  EXPECT_TRUE(spare.is_member());
   EXPECT_THAT(network.get_agent(1).take_replaced_hosts(), IsEmpty());
   EXPECT_FALSE(network.get_agent(1).get_termination());
 }

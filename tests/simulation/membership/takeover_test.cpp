@@ -103,17 +103,20 @@ TEST(Takeover, NextCoordinatorCompletesAMembershipThatOnlyItsLostProposerAdopted
 TEST(Takeover, RestartedHostsGiveAMinorityNoQuorum) {
   SimulatedJob job(make_replay_settings(5), {});
   start_job(job);
+  const std::shared_ptr<DurableState> disk = job.get_hosts().at(1)->get_command().disk;
   job.kill_host(1);
   job.start_host({1, 2, 5});
   job.start_host({2, 3, 5});
   EXPECT_FALSE(job.run_until_step());
   job.start_host(0);
+  EXPECT_FALSE(job.run_until_step());
+  EXPECT_THAT(get_formation(job, 5).describe_missing_hosts(), HasSubstr("hosts 0-2 cannot vote"));
+  job.start_host({.host_id = 0, .port = 1, .disk = disk});
   EXPECT_TRUE(job.run_until_step(kSecondNs));
 }
 
 TEST(Takeover, FormerSpareDoesNotContinueAloneWhileItsPartnerRestartsInTheMinority) {
   SimulatedJob job(make_replay_settings(3), {});
-  job.allow_repeated_generations();
   start_job(job);
   job.kill_host(1);
   ASSERT_TRUE(job.run_until_step());
@@ -125,8 +128,7 @@ TEST(Takeover, FormerSpareDoesNotContinueAloneWhileItsPartnerRestartsInTheMinori
   const MembershipVersion version = get_formation(job, 1).get_version();
   job.kill_host(2);
   job.start_host({1, kExtraPort, 3});
-  job.run_for(30 * kSecondNs);
-  EXPECT_TRUE(job.run_until_step());
+  EXPECT_FALSE(job.run_until_step());
   EXPECT_EQ(get_formation(job, 1).get_version(), version);
 }
 
@@ -211,15 +213,17 @@ TEST(Takeover, MajorityContinuesWithoutHostsThatOnlySendOrOnlyReceive) {
   }
 }
 
-TEST(Takeover, PausedHalfDoesNotContinueAJobThatFinishedWithItsReplacement) {
+TEST(Takeover, ReplacementOfAPausedHalfDoesNotFinishTheJob) {
   SimulatedJob job(make_replay_settings(2), {});
   start_job(job);
   job.set_partition([](std::uint16_t, std::uint16_t destination) { return destination == 1; });
   job.pause_agent(1, 30 * kSecondNs);
   job.start_host({0, kExtraPort, 2});
+  EXPECT_FALSE(job.run_until_step(30 * kSecondNs));
   ASSERT_TRUE(job.run_to_end(2 * kRecoverTimeoutNs));
-  EXPECT_EQ(job.get_exits().at(kExtraPort).exit_status, 0);
-  EXPECT_EQ(job.get_exits().at(1).exit_status, 1);
+  EXPECT_EQ(job.get_exits().at(kExtraPort).exit_status, 1);
+  EXPECT_EQ(job.get_exits().at(2).exit_status, 0);
+  EXPECT_EQ(job.get_exits().at(1).exit_status, 0);
 }
 
 TEST(Rendezvous, HostZeroThatRestartsAtAnyMomentOfTheStartCausesNoStall) {
