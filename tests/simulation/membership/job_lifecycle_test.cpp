@@ -1,0 +1,433 @@
+// Durable votes, the start of a new job on hosts that remember an earlier one, and the agreed outcome.
+#include <gmock/gmock.h>
+
+#include "simulated_job.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using Ports = std::set<std::uint16_t>;
+
+constexpr std::uint16_t kSparePort = 100;
+constexpr int kStoppedStatus = 143;
+
+JobOutcome make_complete() { return {OutcomeKind::kComplete, "complete", 0}; }
+JobOutcome make_stopped() { return {OutcomeKind::kStopped, "stopped", kStoppedStatus}; }
+JobOutcome make_failed() { return {OutcomeKind::kFailed, "rank 4 exited with status 3", 3}; }
+
+// A job that has completed a call. Host i has port i + 1, and the spares' ports begin at kSparePort.
+class RunningJob : public SimulatedJob {
+ public:
+  explicit RunningJob(int host_count, int spare_count = 0, const NetworkModel& model = {})
+      : SimulatedJob(make_replay_settings(host_count), model) {
+    for (int spare = 0; spare < spare_count; ++spare) {
+      start_host({kFirstSpareHostId + spare, static_cast<std::uint16_t>(kSparePort + spare)});
+    }
+    start_all_hosts();
+    EXPECT_TRUE(run_until_step());
+    for (const auto& [port, host] : get_hosts()) commands_[port] = host->get_command();
+  }
+
+  SimulatedHost& get_host(std::uint16_t port) const { return *get_hosts().at(port); }
+  const Formation& get_formation(std::uint16_t port) const {
+    return get_host(port).get_job_communicator().get_formation();
+  }
+  std::uint64_t get_job_id() const { return get_latest_membership()->job_id; }
+  // What restart_launchers starts at `port`.
+  HostCommand& get_command(std::uint16_t port) { return commands_.at(port); }
+
+  void restart_agent(std::uint16_t port) { start_host(HostCommand(get_host(port).get_command())); }
+  void restart_launchers(const Ports& ports) {
+    for (const std::uint16_t port : ports) {
+      HostCommand command = commands_.at(port);
+      command.launcher_id = 0;
+      if (command.host_id >= kFirstSpareHostId) command.host_id += 1000 + static_cast<int>(draw_below(1'000'000));
+      start_host(command);
+    }
+  }
+  void kill_hosts(const Ports& ports) {
+    for (const std::uint16_t port : ports) kill_host(port);
+  }
+  void isolate_hosts(const Ports& side) {
+    set_partition([side](std::uint16_t source, std::uint16_t destination) {
+      return side.contains(source) != side.contains(destination);
+    });
+  }
+  bool run_until_exited(const Ports& ports, Nanoseconds duration_ns = 60 * kSecondNs) {
+    return run_until(
+        [&] { return std::ranges::none_of(ports, [this](auto port) { return get_hosts().contains(port); }); },
+        duration_ns);
+  }
+  void expect_exit_status(const Ports& ports, int expected_status) const {
+    for (const std::uint16_t port : ports) {
+      ASSERT_FALSE(get_hosts().contains(port)) << port;
+      EXPECT_EQ(get_exits().at(port).exit_status, expected_status) << port << ": " << get_exits().at(port).message;
+    }
+  }
+  void expect_completion(const Ports& ports) {
+    run_to_end(20 * kSecondNs);
+    expect_exit_status(ports, 0);
+  }
+
+ private:
+  std::map<std::uint16_t, HostCommand> commands_;
+};
+
+TEST(DurableVotes, AllAgentsRestartAndContinueTheirJob) {
+  for (const int host_count : {1, 2, 3, 40}) {
+    RunningJob job(host_count);
+    const std::uint64_t job_id = job.get_job_id();
+    for (int host = 0; host < host_count; ++host) job.restart_agent(SimulatedJob::get_port(host));
+    ASSERT_TRUE(job.run_until_step(5 * kSecondNs)) << host_count;
+    EXPECT_EQ(job.get_job_id(), job_id);
+    EXPECT_EQ(std::ssize(job.get_latest_membership()->hosts), host_count);
+    job.expect_completion({1});
+  }
+}
+
+// Spares replace the three hosts one by one. Two of those then restart beside the third, which has the first
+// membership.
+TEST(DurableVotes, OriginalHostsDoNotContinueAJobThatHasMovedToSpares) {
+  for (const std::string_view disk : {"current", "empty", "copied"}) {
+    SCOPED_TRACE(disk);
+    RunningJob job(3, 3);
+    const std::array copies = {*job.get_command(1).disk, *job.get_command(2).disk};
+    job.isolate_hosts({3});
+    ASSERT_TRUE(job.run_until_step());
+    for (const std::uint16_t port : Ports{1, 2}) {
+      job.kill_host(port);
+      ASSERT_TRUE(job.run_until_step());
+      if (disk == "current") continue;
+      *job.get_command(port).disk = disk == "empty" ? DurableState{} : copies.at(port - 1);
+      job.get_command(port).disk->revoke_votes();
+    }
+    job.isolate_hosts({1, 2, 3});
+    job.restart_launchers({1, 2});
+    job.run_for(20 * kSecondNs);
+    ASSERT_TRUE(job.run_to_end(2 * kRecoverTimeoutNs));
+    job.expect_exit_status({kSparePort, kSparePort + 1, kSparePort + 2}, 0);
+    job.expect_exit_status({1, 2, 3}, 1);
+  }
+}
+
+TEST(DurableVotes, RestartedAgentsBehindAGrowingPartitionDoNotContinue) {
+  RunningJob job(5);
+  for (const Ports& side : {Ports{3}, Ports{2, 3}, Ports{1, 2, 3}}) {
+    job.isolate_hosts(side);
+    ASSERT_TRUE(job.run_until_step());
+  }
+  job.restart_agent(1);
+  job.restart_agent(2);
+  job.run_for(20 * kSecondNs);
+  ASSERT_TRUE(job.run_to_end(2 * kRecoverTimeoutNs));
+  job.expect_exit_status({4, 5}, 0);
+  job.expect_exit_status({1, 2, 3}, 1);
+}
+
+TEST(DurableVotes, AcceptedProposalSurvivesTheRestartOfAllItsAcceptors) {
+  RunningJob job(3);
+  job.set_partition(
+      [&](std::uint16_t source, std::uint16_t) { return source == 1 && job.get_latest_membership()->epoch_count > 1; });
+  job.get_host(3).kill_rank();
+  ASSERT_TRUE(job.run_until([&] { return job.get_formation(1).get_version().generation == 2; }));
+  const MembershipVersion chosen_version = job.get_formation(1).get_version();
+  job.restart_agent(2);
+  job.restart_agent(3);
+  ASSERT_TRUE(job.run_until([&] { return job.get_formation(2).get_version().generation == 2; }));
+  EXPECT_EQ(job.get_formation(2).get_version(), chosen_version);
+  job.expect_completion({2, 3});
+}
+
+TEST(DurableVotes, HostThatCannotReplaceItsStoredStateDoesNotVote) {
+  for (const std::uint16_t port : Ports{1, 2}) {
+    RunningJob job(3);
+    bool can_store = true;
+    job.get_command(port).can_store = [&] { return can_store; };
+    job.restart_launchers({port});
+    ASSERT_TRUE(job.run_until_step());
+    can_store = false;
+    job.kill_host(3);
+    const MembershipVersion version = job.get_latest_membership()->version;
+    EXPECT_FALSE(job.run_until_step());
+    EXPECT_EQ(job.get_latest_membership()->version, version);
+    job.restart_launchers({3});
+    job.expect_completion({1, 2, 3});
+  }
+}
+
+TEST(IdleHosts, ReturnedHostVotesWithoutRanksAndWithoutANewEpoch) {
+  RunningJob job(3);
+  job.pause_agent(3, 5 * kSecondNs);
+  job.run_for(6 * kSecondNs);
+  EXPECT_TRUE(job.get_formation(3).is_voter());
+  EXPECT_EQ(job.get_host(3).get_rank_count(), 0);
+  EXPECT_EQ(job.get_latest_membership()->epoch_count, 2U);
+  job.kill_host(1);
+  job.expect_completion({2, 3});
+}
+
+TEST(IdleHosts, RestartedSpareKeepsItsIdentifierAndItsVote) {
+  RunningJob job(3, 1);
+  const std::uint64_t job_id = job.get_job_id();
+  job.kill_host(3);
+  ASSERT_TRUE(job.run_until_step());
+  job.restart_launchers({2, 3, kSparePort});
+  ASSERT_TRUE(job.run_until_step());
+  EXPECT_EQ(job.get_job_id(), job_id);
+  EXPECT_EQ(job.get_host(kSparePort).get_peer().host_id, kFirstSpareHostId);
+  job.expect_completion({1, 2, 3, kSparePort});
+}
+
+TEST(IdleHosts, LostIdleVoterLeavesTheMembership) {
+  RunningJob job(3);
+  job.pause_agent(3, 5 * kSecondNs);
+  job.run_for(6 * kSecondNs);
+  ASSERT_EQ(job.get_latest_membership()->list_voters().size(), 3U);
+  job.kill_host(3);
+  job.run_for(5 * kSecondNs);
+  const MembershipVersion version = job.get_latest_membership()->version;
+  job.run_for(20 * kSecondNs);
+  EXPECT_EQ(job.get_latest_membership()->version, version);
+  job.kill_host(2);
+  job.expect_completion({1});
+}
+
+TEST(IdleHosts, JobDoesNotDependOnUnusedSpares) {
+  RunningJob job(2, 3);
+  job.run_for(kSecondNs);
+  job.kill_hosts({kSparePort, kSparePort + 1, kSparePort + 2});
+  ASSERT_TRUE(job.run_to_end(kSecondNs));
+  job.expect_exit_status({1, 2}, 0);
+}
+
+TEST(IdleHosts, OneOfTwoHostsWithANodeRankBecomesASpareAndStaysOne) {
+  RunningJob job(5);
+  job.isolate_hosts({4});
+  job.start_host({3, kSparePort});
+  ASSERT_TRUE(job.run_until_step());
+  job.set_partition(nullptr);
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    if (restart_count > 0) job.restart_launchers({4});
+    job.run_for(5 * kSecondNs);
+    EXPECT_TRUE(job.get_formation(4).is_spare());
+    EXPECT_TRUE(job.get_formation(4).is_voter());
+    EXPECT_EQ(job.get_latest_membership()->epoch_count, 2U);
+  }
+  job.kill_host(1);
+  ASSERT_TRUE(job.run_until_step());
+  EXPECT_EQ(job.get_host(4).get_rank_count(), 4);
+  job.expect_completion({2, 3, 4, 5, kSparePort});
+}
+
+TEST(IdleHosts, TwoIdleHostsWithOneNodeRankAreBothListed) {
+  RunningJob job(3);
+  job.kill_host(3);
+  ASSERT_TRUE(job.run_until_step());
+  job.restart_launchers({3});
+  job.start_host({2, kSparePort});
+  job.run_for(10 * kSecondNs);
+  EXPECT_EQ(job.get_latest_membership()->idle_hosts.size(), 2U);
+  job.expect_completion({1, 2, 3, kSparePort});
+}
+
+TEST(NewJob, StartsWithOtherOptionsAfterAllHostsAreKilledAtAnyMomentOfATakeover) {
+  for (Nanoseconds delay_ns = 0; delay_ns < 3 * kSecondNs; delay_ns += 7 * kMillisecondNs) {
+    RunningJob job(3, 1, {.latency_ns = 5 * kMillisecondNs});
+    const std::uint64_t job_id = job.get_job_id();
+    job.kill_host(1);
+    job.run_for(delay_ns);
+    job.kill_hosts({2, 3, kSparePort});
+    job.run_for(20 * kMillisecondNs);
+    for (const std::uint16_t port : Ports{1, 2, 3}) job.get_command(port).timeout_ns = kSecondNs;
+    job.restart_launchers({1, 2, 3});
+    ASSERT_TRUE(job.run_until_step(2 * kSecondNs)) << delay_ns;
+    EXPECT_NE(job.get_job_id(), job_id);
+  }
+}
+
+TEST(NewJob, StartsWithOtherOptionsAlthoughASpareOfTheEarlierJobRemains) {
+  RunningJob job(3, 1);
+  job.kill_hosts({1, 2, 3});
+  for (const std::uint16_t port : Ports{1, 2, 3}) {
+    job.get_command(port).timeout_ns = kSecondNs;
+    job.restart_launchers({port});
+    job.run_for(2 * kSecondNs);
+  }
+  job.expect_completion({1, 2, 3});
+  job.expect_exit_status({kSparePort}, 1);
+}
+
+TEST(NewJob, CountsTheVotesOfRestartedSpares) {
+  RunningJob job(3, 2);
+  for (const std::uint16_t port : Ports{1, 2}) {
+    job.kill_host(port);
+    ASSERT_TRUE(job.run_until_step());
+  }
+  job.kill_hosts({3, kSparePort, kSparePort + 1});
+  job.restart_launchers({1, 2, 3});
+  EXPECT_FALSE(job.run_until_step());
+  job.restart_launchers({kSparePort});
+  job.expect_completion({1, 2, 3, kSparePort});
+}
+
+TEST(NewJob, MinorityOfTheEarlierJobWaitsUntilItIsForced) {
+  RunningJob job(3);
+  job.kill_hosts({1, 2, 3});
+  job.start_host(0);
+  job.start_host(1);
+  job.restart_launchers({3});
+  EXPECT_FALSE(job.run_until_step());
+  for (const std::uint16_t port : Ports{1, 2, 3}) {
+    EXPECT_THAT(job.get_formation(port).describe_missing_hosts(),
+                AllOf(HasSubstr("hosts 0-1 of an earlier job"), HasSubstr("--force-new-job")));
+  }
+  job.get_command(3).force_new_job = true;
+  job.restart_launchers({3});
+  job.expect_completion({1, 2, 3});
+}
+
+// Host 2 has missed the end of the first job, and the whole second job.
+TEST(NewJob, NeedsOnlyOneHostThatKnowsTheEarlierOutcome) {
+  RunningJob job(3);
+  job.kill_host(3);
+  job.expect_completion({1, 2});
+  job.start_host(0);
+  job.restart_launchers({2});
+  job.start_host(2);
+  job.expect_completion({1, 2, 3});
+  job.start_host(0);
+  job.restart_launchers({2, 3});
+  job.expect_completion({1, 2, 3});
+}
+
+TEST(NewJob, RestartedLaunchersDoNotJoinAJobThatIsStopping) {
+  RunningJob job(4, 1);
+  const std::uint64_t job_id = job.get_job_id();
+  job.kill_host(4);
+  ASSERT_TRUE(job.run_until_step());
+  job.kill_hosts({2, kSparePort});
+  job.get_host(1).end_ranks(make_stopped());
+  job.get_host(3).end_ranks(make_stopped());
+  int restart_count = 0;
+  for (int second = 0; second < 10 && !job.run_until_step(kSecondNs); ++second) {
+    for (const std::uint16_t port : Ports{1, 2, 3, 4}) {
+      if (job.get_hosts().contains(port)) continue;
+      job.restart_launchers({port});
+      ++restart_count;
+    }
+  }
+  EXPECT_NE(job.get_job_id(), job_id);
+  EXPECT_EQ(restart_count, 4);
+}
+
+TEST(Outcome, SparesAndReturnedHostsExitWithThatOfTheJob) {
+  for (const JobOutcome& outcome : {make_complete(), make_stopped(), make_failed()}) {
+    RunningJob job(3, 2, {.loss_probability = 0.1});
+    job.pause_agent(3, 5 * kSecondNs);
+    job.run_for(7 * kSecondNs);
+    job.get_host(1).end_ranks(make_complete());
+    job.get_host(kSparePort).end_ranks(make_complete());
+    EXPECT_FALSE(job.run_until([&] { return !job.get_exits().empty(); }, kSecondNs));
+    job.get_host(2).end_ranks(outcome);
+    const Ports ports = {1, 2, 3, kSparePort, kSparePort + 1};
+    ASSERT_TRUE(job.run_until_exited(ports));
+    job.expect_exit_status(ports, outcome.exit_status);
+  }
+}
+
+TEST(Outcome, IsNotCompleteWhileAHostWithRanksHasNotReported) {
+  RunningJob job(3, 1);
+  job.kill_host(2);
+  job.get_host(1).end_ranks(make_complete());
+  job.get_host(3).end_ranks(make_complete());
+  ASSERT_TRUE(job.run_until_exited({1, 3, kSparePort}, 2 * kRecoverTimeoutNs));
+  job.expect_exit_status({1, 3, kSparePort}, 1);
+  EXPECT_THAT(job.get_exits().at(3).message, HasSubstr("at the end of the job for host 1"));
+}
+
+TEST(Outcome, WaitsForAnAgentThatIsPausedOrRestartedAtTheEnd) {
+  for (const bool should_restart : {false, true}) {
+    RunningJob job(3);
+    job.pause_agent(2, 20 * kSecondNs);
+    for (const std::uint16_t port : Ports{1, 2, 3}) job.get_host(port).end_ranks(make_complete());
+    job.run_for(15 * kSecondNs);
+    if (should_restart) {
+      job.restart_agent(2);
+      job.get_host(2).end_ranks(make_complete());
+    }
+    job.expect_completion({1, 2, 3});
+  }
+}
+
+TEST(Outcome, DeclarationOverridesLaterFaults) {
+  RunningJob job(5);
+  job.get_host(1).declare_outcome(make_complete());
+  job.run_for(100 * kMillisecondNs);
+  job.kill_host(1);
+  job.get_host(2).end_ranks(make_failed());
+  job.expect_completion({2, 3, 4, 5});
+}
+
+TEST(Outcome, ReachesAHostWhosePartitionHealsJustAfterTheEnd) {
+  RunningJob job(3);
+  job.isolate_hosts({3});
+  job.run_to_end(0);
+  ASSERT_TRUE(job.run_until([&] { return !job.get_exits().empty(); }));
+  job.run_for(300 * kMillisecondNs);
+  job.set_partition(nullptr);
+  job.expect_completion({1, 2, 3});
+}
+
+TEST(Outcome, IsInheritedByARestartedAgentButNotByANewLauncher) {
+  RunningJob job(3);
+  job.expect_completion({1, 2, 3});
+  job.start_host(job.get_command(2));
+  job.expect_completion({2});
+  job.restart_launchers({2});
+  ASSERT_TRUE(job.run_to_end(2 * kRecoverTimeoutNs));
+  job.expect_exit_status({2}, 1);
+}
+
+TEST(Outcome, IsNotInheritedThroughAHostThatHasNotLearnedIt) {
+  RunningJob job(3);
+  job.isolate_hosts({3, kSparePort});
+  job.run_to_end(0);
+  ASSERT_TRUE(job.run_until([&] { return !job.get_exits().empty(); }));
+  job.start_host({kFirstSpareHostId, kSparePort, 3});
+  ASSERT_TRUE(job.run_until([&] { return job.get_formation(kSparePort).is_spare(); }));
+  job.set_partition(nullptr);
+  job.expect_completion({1, 2, 3});
+  job.expect_exit_status({kSparePort}, 1);
+}
+
+TEST(Outcome, IsAgreedForRanksThatNeverConnect) {
+  for (const JobOutcome& outcome : {make_complete(), make_failed()}) {
+    SimulatedJob job(make_replay_settings(3), {});
+    job.start_all_hosts();
+    for (const auto& [port, host] : job.get_hosts()) host->end_ranks(port == 2 ? outcome : make_complete());
+    ASSERT_TRUE(job.run_to_end(50 * kMillisecondNs));
+    for (const auto& [port, exit] : job.get_exits()) EXPECT_EQ(exit.exit_status, outcome.exit_status);
+  }
+}
+
+TEST(Outcome, CostsEachOfAThousandHostsFewMessages) {
+  RunningJob job(1000, 0, kCloudNetwork);
+  job.run_for(kSecondNs);
+  job.take_traffic();
+  const Nanoseconds start_time = job.get_time();
+  ASSERT_TRUE(job.run_to_end(kSecondNs));
+  std::size_t max_datagram_count = 0;
+  for (const auto& [port, traffic] : job.take_traffic()) {
+    max_datagram_count = std::max(max_datagram_count, traffic.sent_datagram_count);
+    EXPECT_LE(traffic.peer_ports.size(), 100U);
+    EXPECT_EQ(job.get_exits().at(port).exit_status, 0);
+  }
+  RecordProperty("milliseconds", static_cast<int>((job.get_time() - start_time) / kMillisecondNs));
+  RecordProperty("max_datagram_count", static_cast<int>(max_datagram_count));
+  EXPECT_LE(max_datagram_count, 400U);
+}
+
+}  // namespace
+}  // namespace rankscan::protocol
