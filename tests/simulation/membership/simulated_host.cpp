@@ -14,6 +14,7 @@ namespace {
 constexpr Nanoseconds kMaxStartDelayNs = 50 * kMillisecondNs;
 constexpr Nanoseconds kMaxSchedulingDelayNs = 2 * kMillisecondNs;
 constexpr Nanoseconds kCallDeadlineNs = 1440 * kMillisecondNs;  // Of a timeout of 2 s.
+constexpr Nanoseconds kStopAgreementTimeoutNs = 3 * kSecondNs;
 constexpr int kCoreCount = 2;
 
 struct OverlayDatagram {
@@ -23,7 +24,11 @@ struct OverlayDatagram {
   static auto get_fields(auto& self) { return std::tie(self.epoch_id, self.bytes); }
 };
 
-using AgentMessage = std::variant<FormationMessage, OverlayDatagram>;
+struct ProbeDatagram : OverlayDatagram {};
+
+using AgentMessage = std::variant<FormationMessage, OverlayDatagram, ProbeDatagram>;
+
+JobOutcome make_stopped_result() { return {OutcomeKind::kStopped, "the job was stopped", kTerminatedStatus}; }
 
 std::vector<int> list_initial_ranks(const JobSettings& settings, const HostCommand& command) {
   std::vector<int> ranks;
@@ -63,6 +68,12 @@ class SimulatedHost::Driver final : public EpochDriver {
     epoch_count_ = membership.epoch_count;
     job_ranks_ = std::move(job_ranks);
     end_epoch();
+    epoch_ = &membership;
+    host_index_ = *host;
+    if (communicator_id_ == 0) {
+      host_.published_action_ = JobAction::kNone;
+      host_.received_probes_.clear();
+    }
     const EpochSettings settings = runtime::make_epoch_config(membership, *host, {}, {}).settings;
     Overlay& overlay = communicator_id_ == 0 ? host_.add_overlay(now, membership, settings)
                                              : host_.get_overlay(membership.get_job_epoch_id());
@@ -105,8 +116,24 @@ class SimulatedHost::Driver final : public EpochDriver {
     return hosts;
   }
 
+  void publish_action(JobAction action) override { host_.published_action_ = action; }
+  [[nodiscard]] bool is_action_polled() const override { return host_.job_.get_program().is_step_loop; }
+  [[nodiscard]] std::set<int> list_data_peers() const override {
+    std::set<int> peers{host_index_ - 1, host_index_ + 1};
+    std::erase_if(peers, [this](int peer) { return peer < 0 || peer >= std::ssize(epoch_->hosts); });
+    return peers;
+  }
+  void send_probe(const LinkProbe& probe) override {
+    const std::uint16_t destination = epoch_->hosts.at(probe.receiver).address.port;
+    if (host_.job_.is_data_blocked(host_.command_.port, destination)) return;
+    host_.job_.send_message(host_.command_.port, destination,
+                            encode_fields(AgentMessage(ProbeDatagram{{epoch_id_, encode_link_probe(probe)}})));
+  }
+  std::vector<LinkProbe> receive_probes() override { return std::exchange(host_.received_probes_, {}); }
+
  private:
   void fail_calls() {
+    host_.job_.record_failure(get_decision()->code);
     host_.job_.trace_event(fmt::format("port {} fails epoch {} of communicator {:x}: {}", host_.command_.port,
                                        epoch_count_, communicator_id_, get_decision()->message));
     for (const auto& [rank, job_rank] : job_ranks_) {
@@ -120,6 +147,8 @@ class SimulatedHost::Driver final : public EpochDriver {
   SimulatedHost& host_;
   std::uint64_t communicator_id_;
   std::uint16_t offered_port_ = 1;
+  const Membership* epoch_ = nullptr;
+  int host_index_ = 0;
   std::uint64_t epoch_id_ = 0;
   std::uint64_t epoch_count_ = 0;
   std::map<int, int> job_ranks_;
@@ -160,7 +189,7 @@ AgentCoreOptions SimulatedHost::make_core_options() const {
             return true;
           }};
   formation.start_timeout_ns += 10 * job.get_model().path_setup_ns;
-  return {std::move(formation), static_cast<int>(initial_ranks_.size()), kRecoverTimeoutNs};
+  return {std::move(formation), static_cast<int>(initial_ranks_.size()), job.get_program().recover_timeout_ns};
 }
 
 JobSettings SimulatedHost::get_settings() const {
@@ -171,6 +200,10 @@ JobSettings SimulatedHost::get_settings() const {
 
 void SimulatedHost::assign_ranks(const std::vector<int>& ranks) {
   std::erase_if(ranks_, [&](const auto& entry) { return !std::ranges::binary_search(ranks, entry.first); });
+  if (is_stopping_ && ranks.size() > ranks_.size()) {
+    result_ = make_stopped_result();
+    return;
+  }
   for (const int rank : ranks) {
     if (ranks_.try_emplace(rank).second) set_phase(rank, RankPhase::kStarting);
   }
@@ -213,6 +246,9 @@ void SimulatedHost::on_message(const Address& source, Bytes message) {
   if (const auto* const datagram = std::get_if<OverlayDatagram>(&decoded)) {
     if (overlays_.contains(datagram->epoch_id))
       get_overlay(datagram->epoch_id).node.on_datagram(job_.get_time(), datagram->bytes);
+  } else if (const auto* const probe = std::get_if<ProbeDatagram>(&decoded)) {
+    if (core_.find_epoch(probe->epoch_id) != nullptr)
+      received_probes_.push_back(decode_link_probe(probe->bytes).value());
   } else {
     core_.on_message(job_.get_time(), source, std::get<FormationMessage>(decoded));
   }
@@ -250,27 +286,64 @@ Nanoseconds SimulatedHost::on_tick() {
   }
   core_.on_tick(now);
   if (const auto ranks = core_.take_rank_change()) assign_ranks(*ranks);
-  HostedCommunicator& communicator = core_.get_job();
-  if (ranks_.empty() && !communicator.is_awaiting_ranks()) {
-    communicator.finish(now, result_);
-    if (communicator.is_disposable(now)) {
-      const JobOutcome outcome = communicator.get_exit_outcome();
-      job_.on_host_exit(command_.port, {outcome.message, outcome.exit_status});
-    }
-  }
+  follow_stop();
+  if (ranks_.empty()) try_exit();
   const Nanoseconds overlay_deadline = run_overlays(now);
-  Nanoseconds deadline = std::min(overlay_deadline, core_.get_next_deadline());
+  Nanoseconds deadline = std::min({overlay_deadline, exit_time_, core_.get_next_deadline()});
   for (const auto& [rank, state] : ranks_) deadline = std::min(deadline, state.wake_time);
   return deadline;
 }
 
 void SimulatedHost::kill_rank() {
-  if (ranks_.empty()) return;
+  if (ranks_.empty() || is_stopping_) return;
   const int rank = std::next(ranks_.begin(), job_.draw_below(std::ssize(ranks_)))->first;
   core_.on_rank_lost(job_.get_time(), rank, "was killed by signal 9");
+  core_.record_crash(job_.get_time(), rank);
   ranks_.at(rank) = {};
   set_phase(rank, RankPhase::kStarting);
   job_.wake_agent(command_.port);
+}
+
+void SimulatedHost::request_drain() {
+  is_draining_ = true;
+  core_.request_drain(job_.get_time());
+  job_.wake_agent(command_.port);
+}
+
+void SimulatedHost::request_stop() {
+  core_.request_stop(job_.get_time());
+  job_.wake_agent(command_.port);
+}
+
+// SIGTERM ends the ranks of a plain program. Those of a step loop continue to the end of their step.
+void SimulatedHost::follow_stop() {
+  if (core_.get_job_action() != JobAction::kStop || std::exchange(is_stopping_, true)) return;
+  if (job_.get_program().is_step_loop || ranks_.empty()) return;
+  result_ = make_stopped_result();
+  for (const auto& [rank, state] : std::exchange(ranks_, {})) {
+    core_.on_rank_lost(job_.get_time(), rank, "was killed by signal 15");
+  }
+  core_.get_job().record_termination({"a rank was killed by signal 15"});
+}
+
+void SimulatedHost::try_exit() {
+  const Nanoseconds now = job_.get_time();
+  HostedCommunicator& communicator = core_.get_job();
+  const bool has_left = core_.is_drained() || (is_stopping_ && !communicator.get_formation().get_membership());
+  if (!has_left) {
+    const bool is_awaiting_ranks = communicator.is_awaiting_ranks();
+    if (!is_awaiting_ranks) communicator.finish(now, result_);
+    if (is_stopping_ && (!is_awaiting_ranks || is_draining_)) {
+      exit_time_ = std::min(exit_time_, now + kStopAgreementTimeoutNs);
+    }
+    if (now < exit_time_ && (is_awaiting_ranks || !communicator.is_disposable(now))) return;
+  }
+  JobOutcome outcome = communicator.get_exit_outcome();
+  if (is_terminating() && !communicator.get_outcome()) {
+    outcome = make_stopped_result();
+    if (core_.is_drained()) outcome.message = "the host has drained";
+  }
+  job_.on_host_exit(command_.port, {outcome.message, outcome.exit_status});
 }
 
 void SimulatedHost::end_ranks(const JobOutcome& result) {
@@ -284,9 +357,13 @@ void SimulatedHost::declare_outcome(const JobOutcome& outcome) {
   job_.wake_agent(command_.port);
 }
 
-void SimulatedHost::on_step(bool is_last) {
-  for (const auto& [rank, state] : ranks_) set_phase(rank, is_last ? RankPhase::kExiting : RankPhase::kStepping);
-  if (is_last) job_.wake_agent(command_.port);
+void SimulatedHost::on_step(bool is_last, JobAction action) {
+  RankPhase phase = action == JobAction::kDrain ? RankPhase::kRecovering : RankPhase::kStepping;
+  if (is_last || action == JobAction::kStop) phase = RankPhase::kExiting;
+  if (is_last && job_.get_program().is_step_loop) declare_outcome({OutcomeKind::kComplete, "the job is complete", 0});
+  if (!is_last && action == JobAction::kStop) result_ = make_stopped_result();
+  for (const auto& [rank, state] : ranks_) set_phase(rank, phase);
+  if (phase != RankPhase::kStepping) job_.wake_agent(command_.port);
 }
 
 const Membership* SimulatedHost::find_stepping_epoch() const {
@@ -312,8 +389,8 @@ void SimulatedHost::refuse_attachment(int job_rank, std::uint64_t /*request_id*/
     set_phase(job_rank, RankPhase::kRecovering);
     return;
   }
-  core_.get_job().record_termination({message, EXIT_FAILURE});
-  result_ = {.message = message};
+  core_.get_job().record_termination({message, is_stopping_ ? EXIT_SUCCESS : EXIT_FAILURE});
+  result_ = is_stopping_ ? make_stopped_result() : JobOutcome{.message = message};
   set_phase(job_rank, RankPhase::kExiting);
 }
 

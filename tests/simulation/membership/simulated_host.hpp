@@ -9,6 +9,8 @@ namespace rankscan::protocol {
 
 class SimulatedJob;
 
+inline constexpr int kTerminatedStatus = 143;
+
 struct HostCommand {
   int host_id = 0;
   std::uint16_t port = 0;
@@ -27,12 +29,16 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
 
   void on_message(const Address& source, Bytes message) override;
   Nanoseconds on_tick() override;
+  // The rank is restarted, and counts as a crash.
   void kill_rank();
+  void request_drain();
+  void request_stop();
   // All ranks of this host exit.
   void end_ranks(const JobOutcome& result);
   void declare_outcome(const JobOutcome& outcome);
   // All ranks of the job have completed a call. After the last one they exit.
-  void on_step(bool is_last);
+  // `action` is the greatest that the ranks of a step loop have polled on any host.
+  void on_step(bool is_last, JobAction action);
 
   // The epoch in which all ranks of this host wait for their call to complete, or null.
   [[nodiscard]] const Membership* find_stepping_epoch() const;
@@ -40,6 +46,8 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   // With its disk and launcher, so that it restarts this agent.
   [[nodiscard]] const HostCommand& get_command() const { return command_; }
   [[nodiscard]] const Peer& get_peer() const { return core_.get_job().get_formation().get_self(); }
+  [[nodiscard]] JobAction get_published_action() const { return published_action_; }
+  [[nodiscard]] bool is_terminating() const { return is_draining_ || is_stopping_; }
   [[nodiscard]] int get_rank_count() const { return static_cast<int>(ranks_.size()); }
 
  private:
@@ -69,6 +77,8 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   void set_phase(int rank, RankPhase phase);
   void run_rank(int rank);
   void assign_ranks(const std::vector<int>& ranks);
+  void follow_stop();
+  void try_exit();
 
   std::unique_ptr<EpochDriver> create_epoch_driver(std::uint64_t communicator_id, int rank_count) override;
   void send_message(const AddressedMessage& message) override;
@@ -79,6 +89,11 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   SimulatedJob& job_;
   HostCommand command_;
   JobOutcome result_{OutcomeKind::kComplete, "all ranks exited with status 0", 0};
+  JobAction published_action_ = JobAction::kNone;
+  bool is_draining_ = false;
+  bool is_stopping_ = false;
+  Nanoseconds exit_time_ = kNever;
+  std::vector<LinkProbe> received_probes_;
   std::vector<int> initial_ranks_;
   std::map<int, Rank> ranks_;
   std::map<std::uint64_t, Overlay> overlays_;  // By the identifier of the job's epoch.

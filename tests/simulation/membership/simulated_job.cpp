@@ -71,8 +71,8 @@ std::shared_ptr<const Membership> SimulatedJob::record_membership(Membership mem
 // A call needs a chain of messages through all hosts, and back.
 bool SimulatedJob::is_connected(const Membership& epoch) const {
   return std::ranges::adjacent_find(epoch.hosts, [this](const Peer& first, const Peer& second) {
-           return is_blocked(first.address.port, second.address.port) ||
-                  is_blocked(second.address.port, first.address.port);
+           return is_data_blocked(first.address.port, second.address.port) ||
+                  is_data_blocked(second.address.port, first.address.port);
          }) == epoch.hosts.end();
 }
 
@@ -95,10 +95,14 @@ void SimulatedJob::complete_calls() {
     }
     stepped_epoch_ = epoch;
     ++step_count_;
+    JobAction action = JobAction::kNone;
+    for (const SimulatedHost* host : hosts) {
+      if (program_.is_step_loop) action = std::max(action, host->get_published_action());
+    }
     int rank_count = 0;
     for (SimulatedHost* host : hosts) {
       rank_count += host->get_rank_count();
-      host->on_step(is_last_step_);
+      host->on_step(is_last_step_, action);
     }
     check_property(rank_count == settings_.rank_count, "the hosts of an epoch run each rank once");
   }

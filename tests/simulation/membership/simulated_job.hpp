@@ -21,6 +21,12 @@ inline JobSettings make_replay_settings(int host_count) {
           .takeover_after_ns = 2 * kSecondNs};
 }
 
+struct ProgramModel {
+  // The ranks poll for drains and stops after each step, and declare the job complete after the last one.
+  bool is_step_loop = false;
+  Nanoseconds recover_timeout_ns = kRecoverTimeoutNs;
+};
+
 class SimulatedJob : public ControlNetwork {
  public:
   // The job ranks in `subgroup` form a sub-communicator in each epoch.
@@ -39,9 +45,21 @@ class SimulatedJob : public ControlNetwork {
   bool run_to_end(Nanoseconds duration_ns = 60 * kSecondNs);
   // After a majority has lost its memory, a generation that no remaining agent has learned may be chosen again.
   void allow_repeated_generations() { may_repeat_generations_ = true; }
+  // Before any host starts.
+  void set_program(const ProgramModel& program) { program_ = program; }
+  // Blocks calls and link probes, but not the agents' other messages.
+  void set_data_partition(std::function<bool(std::uint16_t source, std::uint16_t destination)> is_blocked) {
+    is_data_blocked_ = std::move(is_blocked);
+  }
   void enable_trace() { is_traced_ = true; }
 
   [[nodiscard]] const JobSettings& get_settings() const { return settings_; }
+  [[nodiscard]] const ProgramModel& get_program() const { return program_; }
+  [[nodiscard]] bool is_data_blocked(std::uint16_t source, std::uint16_t destination) const {
+    return is_blocked(source, destination) || (is_data_blocked_ && is_data_blocked_(source, destination));
+  }
+  // How often a host has failed its calls with kTimeout or kNoQuorum.
+  [[nodiscard]] std::uint64_t get_timeout_count() const { return timeout_count_; }
   [[nodiscard]] const std::vector<int>& get_subgroup() const { return subgroup_; }
   [[nodiscard]] const std::map<std::uint16_t, std::shared_ptr<SimulatedHost>>& get_hosts() const { return hosts_; }
   // Null unless the agent runs.
@@ -56,6 +74,9 @@ class SimulatedJob : public ControlNetwork {
   // For SimulatedHost.
   std::shared_ptr<const Membership> record_membership(Membership membership);
   void record_event(std::uint64_t identifier, const std::string& message) { events_[identifier] = message; }
+  void record_failure(StatusCode code) {
+    if (code == StatusCode::kTimeout || code == StatusCode::kNoQuorum) ++timeout_count_;
+  }
   void on_host_exit(std::uint16_t port, const TerminationReason& reason);
   void trace_message(std::uint16_t source, const AddressedMessage& message) const;
   void trace_event(std::string_view description) const;
@@ -65,6 +86,9 @@ class SimulatedJob : public ControlNetwork {
   [[nodiscard]] bool is_connected(const Membership& epoch) const;
 
   JobSettings settings_;
+  ProgramModel program_;
+  std::function<bool(std::uint16_t, std::uint16_t)> is_data_blocked_;
+  std::uint64_t timeout_count_ = 0;
   std::vector<int> subgroup_;
   std::map<MembershipVersion, std::shared_ptr<const Membership>> memberships_;
   std::map<std::uint16_t, std::shared_ptr<SimulatedHost>> hosts_;
