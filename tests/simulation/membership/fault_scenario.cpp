@@ -14,9 +14,8 @@ Value draw_choice(std::mt19937_64& random, std::initializer_list<Value> choices)
 
 class FaultInjector {
  public:
-  FaultInjector(SimulatedJob& job, bool may_restart_majority) : job_(job), may_restart_majority_(may_restart_majority) {
-    if (may_restart_majority) job.allow_repeated_generations();
-  }
+  FaultInjector(SimulatedJob& job, bool may_restart_majority)
+      : job_(job), may_restart_majority_(may_restart_majority) {}
 
   void inject_fault() {
     if (job_.get_hosts().empty()) return;

@@ -61,7 +61,7 @@ std::shared_ptr<const Membership> SimulatedJob::record_membership(Membership mem
   if (is_subgroup) return stored;
   trace_event(fmt::format("generation {} of job {:x} has {} hosts and {} ports", stored->version.generation,
                           stored->job_id, stored->hosts.size(), stored->ports.size()));
-  check_property(job_generations_.emplace(stored->job_id, stored->version.generation).second || may_repeat_generations_,
+  check_property(job_generations_.emplace(stored->job_id, stored->version.generation).second,
                  "each generation has one membership");
   check_property(std::ssize(stored->list_rank_hosts()) == settings_.rank_count, "each rank has one host");
   latest_membership_ = stored.get();
@@ -86,13 +86,10 @@ void SimulatedJob::complete_calls() {
   for (const auto& [version, hosts] : stepping_hosts) {
     const Membership* const epoch = memberships_.at(version).get();
     if (hosts.size() < epoch->hosts.size() || !is_connected(*epoch)) continue;
-    if (stepped_epoch_ != nullptr && stepped_epoch_ != epoch) {
-      const bool is_successor =
-          stepped_epoch_->job_id == epoch->job_id && stepped_epoch_->epoch_count < epoch->epoch_count;
-      // Replacements of a whole majority may know nothing of an epoch. Its remaining hosts then cannot continue.
-      const bool is_forgotten = may_repeat_generations_ && !has_live_majority(*stepped_epoch_, nullptr);
-      check_property(is_successor || is_forgotten, "two sets of hosts never both continue");
-    }
+    const bool is_same_job = stepped_epoch_ != nullptr && stepped_epoch_->job_id == epoch->job_id;
+    check_property(is_same_job ? stepped_epoch_ == epoch || stepped_epoch_->epoch_count < epoch->epoch_count
+                               : stepped_job_ids_.insert(epoch->job_id).second,
+                   "two sets of hosts never both continue");
     stepped_epoch_ = epoch;
     ++step_count_;
     JobAction action = JobAction::kNone;

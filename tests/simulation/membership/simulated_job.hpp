@@ -43,8 +43,6 @@ class SimulatedJob : public ControlNetwork {
   bool run_until_step(Nanoseconds duration_ns = 60 * kSecondNs);
   // Makes the next call the last. Returns true once all agents have exited.
   bool run_to_end(Nanoseconds duration_ns = 60 * kSecondNs);
-  // After a majority has lost its memory, a generation that no remaining agent has learned may be chosen again.
-  void allow_repeated_generations() { may_repeat_generations_ = true; }
   // Before any host starts.
   void set_program(const ProgramModel& program) { program_ = program; }
   // Blocks calls and link probes, but not the agents' other messages.
@@ -97,7 +95,7 @@ class SimulatedJob : public ControlNetwork {
   const Membership* stepped_epoch_ = nullptr;
   std::uint64_t step_count_ = 0;
   bool is_last_step_ = false;
-  bool may_repeat_generations_ = false;
+  std::set<std::uint64_t> stepped_job_ids_;
   bool is_traced_ = false;
   std::map<std::uint16_t, TerminationReason> exits_;
   std::map<std::uint64_t, std::string> events_;
