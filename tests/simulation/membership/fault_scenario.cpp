@@ -2,165 +2,145 @@
 
 #include <fmt/format.h>
 
+#include "fault_injector.hpp"
+#include "job_ending.hpp"
+
 namespace rankscan::protocol {
 namespace {
 
-constexpr std::uint16_t kFirstExtraPort = 20'000;
+constexpr Nanoseconds kRecoveryLimitNs = 30 * kSecondNs;
 
 template <typename Value>
 Value draw_choice(std::mt19937_64& random, std::initializer_list<Value> choices) {
   return choices.begin()[random() % choices.size()];
 }
 
-class FaultInjector {
- public:
-  FaultInjector(SimulatedJob& job, bool may_restart_majority)
-      : job_(job), may_restart_majority_(may_restart_majority) {}
-
-  void inject_fault() {
-    if (job_.get_hosts().empty()) return;
-    const auto host = std::next(job_.get_hosts().begin(), job_.draw_below(std::ssize(job_.get_hosts())))->second;
-    const std::uint16_t port = host->get_command().port;
-    switch (job_.draw_below(8)) {
-      case 0:
-        if (!job_.is_paused(port)) host->kill_rank();
-        break;
-      case 1:
-        job_.trace_event(fmt::format("pause the agent at port {}", port));
-        paused_incarnations_.insert(host->get_peer().incarnation);
-        job_.pause_agent(port, draw_duration());
-        break;
-      case 2:
-        start_partition();
-        break;
-      case 3:
-        if (job_.get_latest_membership() != nullptr) {
-          job_.start_host({kFirstSpareHostId + next_port_, next_port_, port});
-          ++next_port_;
-        }
-        break;
-      default:
-        if (can_lose(*host)) crash_host(host->get_command());
+// `host` has ranks, and exchanges datagrams with a quorum of each membership that the job may need to pass through.
+bool has_connected_majority(SimulatedJob& job, const SimulatedHost& host) {
+  const Membership* const known = host.get_membership();
+  if (known == nullptr) return false;
+  const JobChecker::JobRecord& record = job.get_checker().get_jobs().at(known->job_id);
+  std::vector<Membership> memberships;
+  for (auto entry = record.memberships.find(known->version.generation); entry != record.memberships.end(); ++entry) {
+    memberships.push_back(*entry->second);
+  }
+  const Membership& newest = *record.memberships.rbegin()->second;
+  std::set<std::uint64_t> incarnations;
+  std::vector<std::uint16_t> ports{host.get_command().port};
+  for (const auto& entry : job.get_hosts()) {
+    const DurableState& state = *entry.second->get_command().disk;
+    const auto is_blocked = [&](std::uint16_t port) {
+      return job.is_blocked(port, entry.first) || job.is_blocked(entry.first, port);
+    };
+    if (state.job_id != known->job_id || std::ranges::any_of(ports, is_blocked)) continue;
+    if (entry.second->get_job_communicator().get_termination() || entry.second->is_terminating()) return false;
+    if (std::ranges::count(state.retirements, known->job_id, &Retirement::job_id) > 0) continue;
+    ports.push_back(entry.first);
+    for (const StoredIncarnation& stored : state.incarnations) incarnations.insert(stored.incarnation);
+    if (auto proposal = state.accepted ? apply_membership_update(newest, state.accepted->update) : std::nullopt) {
+      memberships.push_back(std::move(*proposal));
     }
   }
+  const auto is_connected = [&](const Peer& peer) { return incarnations.contains(peer.incarnation); };
+  return std::ranges::all_of(memberships, [&](const Membership& membership) {
+    return membership.find_host(host.get_peer().host_id) && membership.is_quorum(is_connected) &&
+           (membership.settings.takeover_after_ns != kNever || std::ranges::all_of(membership.hosts, is_connected));
+  });
+}
 
-  // Half of the faults follow a membership at once, while it spreads.
-  void wait_for_next_fault() {
-    const Membership* const membership = job_.get_latest_membership();
-    const bool should_follow = job_.draw_below(2) == 0;
-    job_.run_until([&] { return should_follow && job_.get_latest_membership() != membership; }, draw_duration());
+// A partition or a broken link may remain, and machines may stay off. Returns whether a majority was left.
+bool check_majority_continues(SimulatedJob& job) {
+  const auto has_majority = [&job] {
+    return std::ranges::any_of(job.get_hosts(),
+                               [&job](const auto& entry) { return has_connected_majority(job, *entry.second); });
+  };
+  if (!has_majority()) return job.run_until_step(kRecoveryLimitNs);
+  // The recover timeout of an earlier wait may still end the job.
+  const Nanoseconds deadline =
+      job.get_time() + std::min(kRecoveryLimitNs, job.get_program().recover_timeout_ns - kSecondNs);
+  while (!job.run_until_step(kSecondNs)) {
+    if (!has_majority()) return false;
+    check_property(job.get_time() < deadline, "a majority continues without an operator");
   }
+  return true;
+}
 
-  // What an operator does for a job that cannot continue by itself: it runs the command of each missing host again.
-  // That includes a replacement that is behind, because every address that it knows is dead.
-  void replace_missing_hosts() {
-    const SimulatedHost* const contact = find_best_informed_host();
-    if (contact == nullptr) return;
-    const auto membership = contact->get_job_communicator().get_formation().get_membership();
-    for (const Peer& peer : membership->hosts) {
-      const auto is_present = [&](const auto& entry) {
-        return entry.second->get_peer().host_id == peer.host_id && get_version(*entry.second) == membership->version;
-      };
-      if (std::ranges::none_of(job_.get_hosts(), is_present)) {
-        job_.start_host({peer.host_id, peer.address.port, contact->get_command().port});
-      }
+// Returns whether that needed --force-new-job.
+bool check_repaired_job_continues(SimulatedJob& job, MachineSupervisor& supervisor, const FaultInjector& injector) {
+  job.trace_event("all machines run and are connected");
+  job.set_partition(nullptr);
+  supervisor.power_on_machines();
+  // A host that was cut off may still deliver a stop request or a failure.
+  job.run_for(kMaxFaultDurationNs);
+  if (job.run_until_step(2 * job.get_program().recover_timeout_ns + kRecoveryLimitNs)) return false;
+  check_property(injector.has_lost_state(), "hosts that have kept their state need no operator");
+  supervisor.force_new_job();
+  check_property(job.run_until_step(kRecoveryLimitNs), "--force-new-job starts a job");
+  return true;
+}
+
+// Returns a membership that lists only running agents, in which every first machine votes, and whose epoch runs.
+const Membership& wait_for_stable_membership(SimulatedJob& job, const FaultInjector& injector) {
+  const auto get_newest = [&job] {
+    const JobChecker& checker = job.get_checker();
+    return checker.get_jobs().at(checker.get_stepped_epoch()->job_id).memberships.rbegin()->second;
+  };
+  const auto is_first_machine = [&job](const Peer& peer) { return peer.address.port <= job.get_settings().host_count; };
+  const auto is_running = [&job](const IdleHost& host) { return job.find_host(host.peer) != nullptr; };
+  const Nanoseconds deadline = job.get_time() + job.get_program().recover_timeout_ns + kRecoveryLimitNs;
+  while (true) {
+    const Membership* const membership = get_newest();
+    job.run_for(3 * kSecondNs);
+    check_property(job.run_until_step(), "the job keeps running");
+    // A machine whose node rank a duplicate has taken may have no address at which to find the job.
+    if (get_newest() == membership && std::ranges::all_of(membership->idle_hosts, is_running) &&
+        (injector.has_added_duplicate() ||
+         std::ranges::count_if(membership->list_voters(), is_first_machine) == job.get_settings().host_count)) {
+      return *membership;
+    }
+    check_property(job.get_time() < deadline, "every returned host becomes a voter, and the membership then stays");
+  }
+}
+
+// Each outcome before the end of the scenario must have a cause.
+void check_outcome_causes(SimulatedJob& job, const FaultInjector& injector) {
+  for (const auto& [job_id, record] : job.get_checker().get_jobs()) {
+    if (!record.outcome) continue;
+    job.trace_event(fmt::format("job {:x} made its last call at {} ns, and ended at {} ns: {}", job_id,
+                                record.step_time, record.outcome_time, record.outcome->message));
+    if (record.outcome->kind == OutcomeKind::kStopped) {
+      check_property(injector.has_sent_request(), "a job stops only on request");
+    } else {
+      check_property(record.outcome_time - record.step_time >= job.get_program().recover_timeout_ns,
+                     "a job fails only after the recover timeout");
     }
   }
+}
 
-  // Until a running agent has learned the latest membership, the previous one needs its majority too.
-  [[nodiscard]] bool has_live_majority(const SimulatedHost* excluded_host = nullptr) const {
-    const SimulatedHost* const host = find_best_informed_host(excluded_host);
-    return host != nullptr && job_.has_live_majority(*job_.get_latest_membership(), excluded_host) &&
-           job_.has_live_majority(*host->get_job_communicator().get_formation().get_membership(), excluded_host);
-  }
-
-  // Exactly half of the hosts do not take over if all of them were paused.
-  [[nodiscard]] bool can_take_over() const {
-    if (job_.get_settings().takeover_after_ns == kNever || !has_live_majority()) return false;
-    std::vector<Peer> live_hosts = job_.get_latest_membership()->hosts;
-    const auto lost_count = std::erase_if(live_hosts, [this](const Peer& peer) { return !job_.find_host(peer); });
-    const auto was_paused = [this](const Peer& peer) { return paused_incarnations_.contains(peer.incarnation); };
-    return live_hosts.size() > lost_count || !std::ranges::all_of(live_hosts, was_paused);
-  }
-
-  // Null if no agent has a membership.
-  [[nodiscard]] const SimulatedHost* find_best_informed_host(const SimulatedHost* excluded_host = nullptr) const {
-    const SimulatedHost* best_host = nullptr;
-    for (const auto& [port, host] : job_.get_hosts()) {
-      const MembershipVersion best_version = best_host != nullptr ? get_version(*best_host) : MembershipVersion{};
-      if (host.get() != excluded_host && get_version(*host) > best_version) best_host = host.get();
+void count_memberships(const JobChecker& checker, ScenarioCounts& counts) {
+  for (const auto& [job_id, record] : checker.get_jobs()) {
+    ++counts.job_count;
+    const Membership* previous = record.first_membership;
+    for (const auto& [generation, membership] : record.memberships) {
+      if (membership->list_rank_hosts() != previous->list_rank_hosts()) ++counts.takeover_count;
+      previous = membership;
     }
-    return best_host;
+    counts.epoch_count += previous->epoch_count;
   }
+}
 
- private:
-  static MembershipVersion get_version(const SimulatedHost& host) {
-    return host.get_job_communicator().get_formation().get_version();
+void run_phases(SimulatedJob& job, MachineSupervisor& supervisor, FaultInjector& injector, ScenarioCounts& counts) {
+  for (std::uint64_t fault = 0; fault < counts.fault_count; ++fault) {
+    injector.wait_for_next_fault();
+    injector.inject_fault();
   }
-
-  Nanoseconds draw_duration() { return job_.draw_below(job_.draw_below(3) == 0 ? kSecondNs / 10 : 8 * kSecondNs); }
-
-  // A job of which no agent remembers anything starts again as a new job, which is not a recovery.
-  [[nodiscard]] bool can_lose(const SimulatedHost& host) const {
-    const Membership* const membership = job_.get_latest_membership();
-    if (membership == nullptr) return true;
-    const SimulatedHost* const other = find_best_informed_host(&host);
-    const bool is_remembered = other != nullptr && get_version(*other) == membership->version &&
-                               membership->find_host(other->get_peer().host_id);
-    return has_live_majority(&host) || (may_restart_majority_ && is_remembered);
-  }
-
-  void crash_host(HostCommand command) {
-    job_.kill_host(command.port);
-    const Membership* const membership = job_.get_latest_membership();
-    const bool has_started = membership != nullptr && membership->epoch_count > 1;
-    const std::int64_t outcome = has_started ? job_.draw_below(3) : 0;
-    if (outcome == 1) return;
-    if (outcome == 2) command = {command.host_id, next_port_++, job_.get_hosts().begin()->first};
-    job_.schedule_event(draw_duration(), [this, command] { job_.start_host(command); });
-  }
-
-  void start_partition() {
-    std::set<std::uint16_t> side;
-    const std::int64_t share = 2 + job_.draw_below(3);
-    for (const auto& [port, host] : job_.get_hosts()) {
-      if (job_.draw_below(share) == 0) side.insert(port);
-    }
-    const std::int64_t directions =
-        1 + job_.draw_below(3);  // Bit 0 blocks what the side sends; bit 1, what it receives.
-    job_.trace_event(fmt::format("partition ports {} in directions {}", fmt::join(side, ","), directions));
-    job_.set_partition([side, directions](std::uint16_t source, std::uint16_t destination) {
-      return side.contains(source) != side.contains(destination) && (directions & (side.contains(source) ? 1 : 2)) != 0;
-    });
-    job_.schedule_event(draw_duration(), [this] {
-      job_.trace_event("heal");
-      job_.set_partition(nullptr);
-    });
-  }
-
-  SimulatedJob& job_;
-  bool may_restart_majority_;
-  std::set<std::uint64_t> paused_incarnations_;
-  std::uint16_t next_port_ = kFirstExtraPort;
-};
-
-void check_liveness(SimulatedJob& job, FaultInjector& injector) {
-  job.run_for(8 * kSecondNs);
-  job.trace_event("the faults have ended");
-  // The hosts may still complete an earlier proposal that lists dead hosts, which then need replacements too.
-  for (int attempt = 0; !job.run_until_step(30 * kSecondNs); ++attempt) {
-    check_property(!injector.can_take_over(), "a majority continues without an operator");
-    check_property(attempt < 2, "the job continues once all its hosts are present");
-    injector.replace_missing_hosts();
-  }
-  job.run_for(3 * kSecondNs);
-  check_property(job.run_until_step(), "the job keeps running");
-  const std::vector<Peer> members = job.get_latest_membership()->hosts;
-  job.run_to_end(10 * kSecondNs);
-  for (const Peer& peer : members) {
-    const auto exit = job.get_exits().find(peer.address.port);
-    check_property(exit != job.get_exits().end() && exit->second.exit_status == 0, "every member exits with status 0");
-  }
+  job.trace_event("the last fault has begun");
+  job.run_for(kMaxFaultDurationNs);
+  if (check_majority_continues(job)) ++counts.majority_count;
+  if (check_repaired_job_continues(job, supervisor, injector)) ++counts.forced_job_count;
+  const Membership& membership = wait_for_stable_membership(job, injector);
+  check_outcome_causes(job, injector);
+  check_job_ending(job, supervisor, membership);
 }
 
 }  // namespace
@@ -180,26 +160,28 @@ ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count, bool is_tr
     if (random() % 3 == 0) subgroup.push_back(rank);
   }
   SimulatedJob job(settings, model, subgroup);
+  job.set_program({.is_step_loop = random() % 2 == 0, .recover_timeout_ns = draw_choice(random, {15, 60}) * kSecondNs});
+  MachineSupervisor supervisor(job);
   if (is_traced) job.enable_trace();
-  job.trace_event(fmt::format("takeover after {} ns, loss {}, jitter {} ns, path setup {} ns, subgroup of {}",
-                              settings.takeover_after_ns, model.loss_probability, model.jitter_ns, model.path_setup_ns,
-                              subgroup.size()));
+  job.trace_event(
+      fmt::format("takeover after {} ns, loss {}, jitter {} ns, path setup {} ns, subgroup of {}, step loop {}",
+                  settings.takeover_after_ns, model.loss_probability, model.jitter_ns, model.path_setup_ns,
+                  subgroup.size(), job.get_program().is_step_loop));
   const bool has_unequal_hosts = random() % 4 == 0;
   for (int host = 0; host < settings.host_count; ++host) {
     const int requested_count = has_unequal_hosts && host % 2 == 0 ? 1 + static_cast<int>(random() % 5) : 0;
-    job.start_host({.host_id = host, .port = SimulatedJob::get_port(host), .capacity = {requested_count}});
+    supervisor.add_machine({.host_id = host, .port = SimulatedJob::get_port(host), .capacity = {requested_count}});
   }
 
-  FaultInjector injector(job, random() % 3 == 0);
+  FaultInjector injector(job, supervisor, random() % 2 == 0);
   ScenarioCounts counts{.fault_count = 1 + random() % 20};
-  for (std::uint64_t fault = 0; fault < counts.fault_count; ++fault) {
-    injector.wait_for_next_fault();
-    injector.inject_fault();
+  try {
+    run_phases(job, supervisor, injector, counts);
+  } catch (const StatelessRestart&) {
+    check_property(injector.has_lost_state() || injector.has_failed_stores(), "only a lost state allows a second job");
+    ++counts.stateless_restart_count;
   }
-  check_liveness(job, injector);
-  const Membership& last = *job.get_latest_membership();
-  counts.epoch_count = last.epoch_count;
-  counts.takeover_count = last.version.generation - last.epoch_count - (has_unequal_hosts ? 1 : 0);
+  count_memberships(job.get_checker(), counts);
   return counts;
 }
 

@@ -9,10 +9,15 @@ struct ScenarioCounts {
   std::uint64_t fault_count = 0;
   std::uint64_t epoch_count = 0;
   std::uint64_t takeover_count = 0;
+  std::uint64_t job_count = 0;
+  // Each of these three is 0 or 1 for one scenario.
+  std::uint64_t majority_count = 0;  // The job continued before the lasting faults were repaired.
+  std::uint64_t forced_job_count = 0;
+  std::uint64_t stateless_restart_count = 0;
 };
 
-// The seed draws the job, the network and the faults. Safety is checked throughout. After the faults have ended the job
-// must complete a call, and all its agents must exit with status 0. A `host_count` of 0 is drawn too.
+// The seed draws the job, the network and the faults. Safety is checked throughout. A connected majority must continue
+// while faults last, and all hosts once they are repaired. check_job_ending follows. A `host_count` of 0 is drawn too.
 ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count = 0, bool is_traced = false);
 
 struct TakeoverCost {

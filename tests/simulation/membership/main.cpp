@@ -18,14 +18,21 @@ int run_seeds(std::uint64_t first_seed, std::uint64_t seed_count, int host_count
       total.fault_count += counts.fault_count;
       total.epoch_count += counts.epoch_count;
       total.takeover_count += counts.takeover_count;
+      total.job_count += counts.job_count;
+      total.majority_count += counts.majority_count;
+      total.forced_job_count += counts.forced_job_count;
+      total.stateless_restart_count += counts.stateless_restart_count;
     } catch (const std::exception& error) {
       fmt::print("seed {}: {}\n", seed, error.what());
       std::fflush(stdout);
       ++violation_count;
     }
   }
-  fmt::print("{} seeds, {} faults, {} epochs, {} takeovers, {} violations\n", seed_count, total.fault_count,
-             total.epoch_count, total.takeover_count, violation_count);
+  fmt::print("{} seeds, {} faults, {} jobs, {} epochs, {} takeovers, {} violations\n", seed_count, total.fault_count,
+             total.job_count, total.epoch_count, total.takeover_count, violation_count);
+  fmt::print(
+      "{} seeds continued before any repair, {} needed --force-new-job, and {} ran two jobs after losing all state\n",
+      total.majority_count, total.forced_job_count, total.stateless_restart_count);
   return violation_count == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 

@@ -232,13 +232,24 @@ void SimulatedHost::run_rank(int rank) {
   }
   if (const auto subgroup_id = std::exchange(ranks_.at(rank).subgroup_id, 0)) core_.on_close(now, rank, subgroup_id);
   if (phase == RankPhase::kExiting) {
-    core_.on_close(now, rank, 0);
-    core_.get_job().record_termination({"a rank exited with status 0"});
-    ranks_.erase(rank);
+    exit_rank(rank);
     return;
   }
   if (phase == RankPhase::kStarting) core_.on_rank_connected(rank, get_settings());
   core_.on_attach(now, rank, 1, 0, {});
+}
+
+void SimulatedHost::exit_rank(int rank) {
+  const Rank state = std::move(ranks_.extract(rank).mapped());
+  core_.on_close(job_.get_time(), rank, 0);
+  const bool has_failed = !state.error.empty() && !is_stopping_;
+  core_.get_job().record_termination(has_failed ? TerminationReason{state.error, EXIT_FAILURE}
+                                                : TerminationReason{"a rank exited with status 0"});
+  if (state.has_made_last_call) {
+    completed_ranks_.push_back(rank);
+  } else if (result_.kind != OutcomeKind::kFailed) {
+    result_ = has_failed ? JobOutcome{.message = state.error} : make_stopped_result();
+  }
 }
 
 void SimulatedHost::on_message(const Address& source, Bytes message) {
@@ -286,6 +297,7 @@ Nanoseconds SimulatedHost::on_tick() {
   }
   core_.on_tick(now);
   if (const auto ranks = core_.take_rank_change()) assign_ranks(*ranks);
+  report_to_checker();
   follow_stop();
   if (ranks_.empty()) try_exit();
   const Nanoseconds overlay_deadline = run_overlays(now);
@@ -297,6 +309,7 @@ Nanoseconds SimulatedHost::on_tick() {
 void SimulatedHost::kill_rank() {
   if (ranks_.empty() || is_stopping_) return;
   const int rank = std::next(ranks_.begin(), job_.draw_below(std::ssize(ranks_)))->first;
+  job_.trace_event(fmt::format("kill a rank at port {}", command_.port));
   core_.on_rank_lost(job_.get_time(), rank, "was killed by signal 9");
   core_.record_crash(job_.get_time(), rank);
   ranks_.at(rank) = {};
@@ -305,12 +318,14 @@ void SimulatedHost::kill_rank() {
 }
 
 void SimulatedHost::request_drain() {
+  job_.trace_event(fmt::format("drain port {}", command_.port));
   is_draining_ = true;
   core_.request_drain(job_.get_time());
   job_.wake_agent(command_.port);
 }
 
 void SimulatedHost::request_stop() {
+  job_.trace_event(fmt::format("request a stop at port {}", command_.port));
   core_.request_stop(job_.get_time());
   job_.wake_agent(command_.port);
 }
@@ -318,6 +333,7 @@ void SimulatedHost::request_stop() {
 // SIGTERM ends the ranks of a plain program. Those of a step loop continue to the end of their step.
 void SimulatedHost::follow_stop() {
   if (core_.get_job_action() != JobAction::kStop || std::exchange(is_stopping_, true)) return;
+  if (get_membership() == nullptr) ranks_.clear();  // The host leaves without telling the others.
   if (job_.get_program().is_step_loop || ranks_.empty()) return;
   result_ = make_stopped_result();
   for (const auto& [rank, state] : std::exchange(ranks_, {})) {
@@ -329,7 +345,7 @@ void SimulatedHost::follow_stop() {
 void SimulatedHost::try_exit() {
   const Nanoseconds now = job_.get_time();
   HostedCommunicator& communicator = core_.get_job();
-  const bool has_left = core_.is_drained() || (is_stopping_ && !communicator.get_formation().get_membership());
+  const bool has_left = core_.is_drained() || (is_stopping_ && get_membership() == nullptr);
   if (!has_left) {
     const bool is_awaiting_ranks = communicator.is_awaiting_ranks();
     if (!is_awaiting_ranks) communicator.finish(now, result_);
@@ -348,11 +364,28 @@ void SimulatedHost::try_exit() {
 
 void SimulatedHost::end_ranks(const JobOutcome& result) {
   result_ = result;
-  for (const auto& [rank, state] : std::exchange(ranks_, {})) core_.on_close(job_.get_time(), rank, 0);
+  for (const auto& [rank, state] : std::exchange(ranks_, {})) {
+    core_.on_close(job_.get_time(), rank, 0);
+    if (result.is_complete()) completed_ranks_.push_back(rank);
+  }
   job_.wake_agent(command_.port);
 }
 
+void SimulatedHost::report_to_checker() {
+  JobChecker& checker = job_.get_checker();
+  const Membership* const membership = get_membership();
+  if (membership != nullptr) {
+    for (const int rank : std::exchange(completed_ranks_, {})) checker.record_rank_completion(membership->job_id, rank);
+  }
+  if (const std::optional<JobOutcome> outcome = core_.get_job().get_outcome()) {
+    checker.record_outcome(job_.get_time(), command_.launcher_id,
+                           membership != nullptr ? membership->job_id : command_.disk->job_id, *outcome);
+  }
+}
+
 void SimulatedHost::declare_outcome(const JobOutcome& outcome) {
+  for (int rank = 0; outcome.is_complete() && rank < job_.get_settings().rank_count; ++rank)
+    completed_ranks_.push_back(rank);
   core_.get_job().declare_outcome(outcome);
   job_.wake_agent(command_.port);
 }
@@ -361,8 +394,10 @@ void SimulatedHost::on_step(bool is_last, JobAction action) {
   RankPhase phase = action == JobAction::kDrain ? RankPhase::kRecovering : RankPhase::kStepping;
   if (is_last || action == JobAction::kStop) phase = RankPhase::kExiting;
   if (is_last && job_.get_program().is_step_loop) declare_outcome({OutcomeKind::kComplete, "the job is complete", 0});
-  if (!is_last && action == JobAction::kStop) result_ = make_stopped_result();
-  for (const auto& [rank, state] : ranks_) set_phase(rank, phase);
+  for (auto& [rank, state] : ranks_) {
+    set_phase(rank, phase);
+    state.has_made_last_call = is_last;
+  }
   if (phase != RankPhase::kStepping) job_.wake_agent(command_.port);
 }
 
@@ -389,8 +424,7 @@ void SimulatedHost::refuse_attachment(int job_rank, std::uint64_t /*request_id*/
     set_phase(job_rank, RankPhase::kRecovering);
     return;
   }
-  core_.get_job().record_termination({message, is_stopping_ ? EXIT_SUCCESS : EXIT_FAILURE});
-  result_ = is_stopping_ ? make_stopped_result() : JobOutcome{.message = message};
+  ranks_.at(job_rank).error = message;
   set_phase(job_rank, RankPhase::kExiting);
 }
 

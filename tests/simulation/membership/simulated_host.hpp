@@ -43,6 +43,10 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   // The epoch in which all ranks of this host wait for their call to complete, or null.
   [[nodiscard]] const Membership* find_stepping_epoch() const;
   [[nodiscard]] HostedCommunicator& get_job_communicator() const { return core_.get_job(); }
+  // Null until the agent has joined a job.
+  [[nodiscard]] const Membership* get_membership() const {
+    return core_.get_job().get_formation().get_membership().get();
+  }
   // With its disk and launcher, so that it restarts this agent.
   [[nodiscard]] const HostCommand& get_command() const { return command_; }
   [[nodiscard]] const Peer& get_peer() const { return core_.get_job().get_formation().get_self(); }
@@ -58,6 +62,8 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
     RankPhase phase = RankPhase::kStarting;
     Nanoseconds wake_time = kNever;
     std::uint64_t subgroup_id = 0;
+    bool has_made_last_call = false;
+    std::string error;  // Why it could not join an epoch.
   };
 
   struct Overlay {
@@ -76,8 +82,10 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   [[nodiscard]] JobSettings get_settings() const;
   void set_phase(int rank, RankPhase phase);
   void run_rank(int rank);
+  void exit_rank(int rank);
   void assign_ranks(const std::vector<int>& ranks);
   void follow_stop();
+  void report_to_checker();
   void try_exit();
 
   std::unique_ptr<EpochDriver> create_epoch_driver(std::uint64_t communicator_id, int rank_count) override;
@@ -94,6 +102,7 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   bool is_stopping_ = false;
   Nanoseconds exit_time_ = kNever;
   std::vector<LinkProbe> received_probes_;
+  std::vector<int> completed_ranks_;  // Until the host has a job to report them for.
   std::vector<int> initial_ranks_;
   std::map<int, Rank> ranks_;
   std::map<std::uint64_t, Overlay> overlays_;  // By the identifier of the job's epoch.

@@ -8,6 +8,16 @@ namespace {
 constexpr Nanoseconds kStepNs = 20 * kMillisecondNs;
 constexpr std::uint64_t kFirstSubgroupGeneration = std::uint64_t{1} << 32;
 
+std::string describe_membership(const Membership& membership) {
+  std::string text = fmt::format("generation {} of job {:x}, {} epoch {}; host@port:", membership.version.generation,
+                                 membership.job_id, membership.has_epoch() ? "with" : "after", membership.epoch_count);
+  for (const Peer& peer : membership.hosts) text += fmt::format(" {}@{}", peer.host_id, peer.address.port);
+  for (const auto& [peer, is_voter] : membership.idle_hosts) {
+    text += fmt::format(" {} {}@{}", is_voter ? "voter" : "spare", peer.host_id, peer.address.port);
+  }
+  return text;
+}
+
 }  // namespace
 
 SimulatedJob::SimulatedJob(const JobSettings& settings, const NetworkModel& model, std::vector<int> subgroup)
@@ -16,8 +26,12 @@ SimulatedJob::SimulatedJob(const JobSettings& settings, const NetworkModel& mode
 }
 
 void SimulatedJob::start_host(const HostCommand& command) {
-  trace_event(fmt::format("start host {} at port {}", command.host_id, command.port));
+  trace_event(fmt::format("start the {} of host {} at port {}", command.launcher_id == 0 ? "launcher" : "agent",
+                          command.host_id, command.port));
   hosts_[command.port] = std::make_shared<SimulatedHost>(*this, command);
+  const SimulatedHost& host = *hosts_[command.port];
+  checker_.record_agent(get_time(), host.get_command().launcher_id, host.get_peer().incarnation,
+                        *host.get_command().disk);
   set_agent(command.port, hosts_[command.port]);
 }
 
@@ -32,21 +46,18 @@ void SimulatedJob::kill_host(std::uint16_t port) {
 }
 
 void SimulatedJob::on_host_exit(std::uint16_t port, const TerminationReason& reason) {
-  trace_event("exit: " + reason.message);
+  trace_event(fmt::format("port {} exits with status {}: {}", port, reason.exit_status, reason.message));
+  const std::optional<JobOutcome> outcome = hosts_.at(port)->get_job_communicator().get_outcome();
+  check_property((reason.exit_status == 0) == (outcome && outcome->is_complete()),
+                 "a launcher exits with status 0 exactly if the hosts have agreed that the job is complete");
   exits_[port] = reason;
   kill_host(port);
+  if (exit_handler_) exit_handler_(port, reason.exit_status);
 }
 
 SimulatedHost* SimulatedJob::find_host(const Peer& peer) const {
   const auto entry = hosts_.find(peer.address.port);
   return entry != hosts_.end() && entry->second->get_peer() == peer ? entry->second.get() : nullptr;
-}
-
-bool SimulatedJob::has_live_majority(const Membership& membership, const SimulatedHost* excluded_host) const {
-  const auto is_live = [&](const Peer& peer) { return find_host(peer) != nullptr && find_host(peer) != excluded_host; };
-  return 2 * std::ranges::count_if(membership.hosts, is_live) +
-             (is_live(membership.hosts[membership.tie_breaker]) ? 1 : 0) >
-         std::ssize(membership.hosts);
 }
 
 std::shared_ptr<const Membership> SimulatedJob::record_membership(Membership membership) {
@@ -59,11 +70,8 @@ std::shared_ptr<const Membership> SimulatedJob::record_membership(Membership mem
   }
   stored = std::make_shared<const Membership>(std::move(membership));
   if (is_subgroup) return stored;
-  trace_event(fmt::format("generation {} of job {:x} has {} hosts and {} ports", stored->version.generation,
-                          stored->job_id, stored->hosts.size(), stored->ports.size()));
-  check_property(job_generations_.emplace(stored->job_id, stored->version.generation).second,
-                 "each generation has one membership");
-  check_property(std::ssize(stored->list_rank_hosts()) == settings_.rank_count, "each rank has one host");
+  if (is_traced_) trace_event(describe_membership(*stored));
+  checker_.record_membership(*stored);
   latest_membership_ = stored.get();
   return stored;
 }
@@ -78,6 +86,7 @@ bool SimulatedJob::is_connected(const Membership& epoch) const {
 
 void SimulatedJob::complete_calls() {
   schedule_event(kStepNs, [this] { complete_calls(); });
+  if (step_handler_) step_handler_();
   std::map<MembershipVersion, std::vector<SimulatedHost*>> stepping_hosts;
   for (const auto& [port, host] : hosts_) {
     if (const Membership* const epoch = host->find_stepping_epoch())
@@ -86,11 +95,7 @@ void SimulatedJob::complete_calls() {
   for (const auto& [version, hosts] : stepping_hosts) {
     const Membership* const epoch = memberships_.at(version).get();
     if (hosts.size() < epoch->hosts.size() || !is_connected(*epoch)) continue;
-    const bool is_same_job = stepped_epoch_ != nullptr && stepped_epoch_->job_id == epoch->job_id;
-    check_property(is_same_job ? stepped_epoch_ == epoch || stepped_epoch_->epoch_count < epoch->epoch_count
-                               : stepped_job_ids_.insert(epoch->job_id).second,
-                   "two sets of hosts never both continue");
-    stepped_epoch_ = epoch;
+    checker_.record_step(get_time(), *epoch);
     ++step_count_;
     JobAction action = JobAction::kNone;
     for (const SimulatedHost* host : hosts) {

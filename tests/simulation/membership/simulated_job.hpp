@@ -1,17 +1,12 @@
-// The hosts of one job on a ControlNetwork, and the checks of what they agree on. A violation throws.
+// The hosts of one job on a ControlNetwork, or of several in succession. A violation of a property throws.
 #pragma once
 
-#include <stdexcept>
-
+#include "job_checker.hpp"
 #include "simulated_host.hpp"
 
 namespace rankscan::protocol {
 
 inline constexpr Nanoseconds kRecoverTimeoutNs = 300 * kSecondNs;
-
-inline void check_property(bool is_satisfied, const char* property) {
-  if (!is_satisfied) throw std::logic_error(std::string("violated: ") + property);
-}
 
 // Those of a replay with 4 ranks on each host.
 inline JobSettings make_replay_settings(int host_count) {
@@ -43,6 +38,12 @@ class SimulatedJob : public ControlNetwork {
   bool run_until_step(Nanoseconds duration_ns = 60 * kSecondNs);
   // Makes the next call the last. Returns true once all agents have exited.
   bool run_to_end(Nanoseconds duration_ns = 60 * kSecondNs);
+  // It is called after each exit of a launcher.
+  void set_exit_handler(std::function<void(std::uint16_t port, int exit_status)> handler) {
+    exit_handler_ = std::move(handler);
+  }
+  // It is called before each attempt to complete a call.
+  void set_step_handler(std::function<void()> handler) { step_handler_ = std::move(handler); }
   // Before any host starts.
   void set_program(const ProgramModel& program) { program_ = program; }
   // Blocks calls and link probes, but not the agents' other messages.
@@ -62,7 +63,7 @@ class SimulatedJob : public ControlNetwork {
   [[nodiscard]] const std::map<std::uint16_t, std::shared_ptr<SimulatedHost>>& get_hosts() const { return hosts_; }
   // Null unless the agent runs.
   [[nodiscard]] SimulatedHost* find_host(const Peer& peer) const;
-  [[nodiscard]] bool has_live_majority(const Membership& membership, const SimulatedHost* excluded_host) const;
+  JobChecker& get_checker() { return checker_; }
   // The newest that any agent has adopted, or null.
   [[nodiscard]] const Membership* get_latest_membership() const { return latest_membership_; }
   // By port.
@@ -90,12 +91,12 @@ class SimulatedJob : public ControlNetwork {
   std::vector<int> subgroup_;
   std::map<MembershipVersion, std::shared_ptr<const Membership>> memberships_;
   std::map<std::uint16_t, std::shared_ptr<SimulatedHost>> hosts_;
-  std::set<std::pair<std::uint64_t, std::uint64_t>> job_generations_;
+  JobChecker checker_{settings_.rank_count};
+  std::function<void(std::uint16_t, int)> exit_handler_;
+  std::function<void()> step_handler_;
   const Membership* latest_membership_ = nullptr;
-  const Membership* stepped_epoch_ = nullptr;
   std::uint64_t step_count_ = 0;
   bool is_last_step_ = false;
-  std::set<std::uint64_t> stepped_job_ids_;
   bool is_traced_ = false;
   std::map<std::uint16_t, TerminationReason> exits_;
   std::map<std::uint64_t, std::string> events_;

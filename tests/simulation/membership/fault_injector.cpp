@@ -1,0 +1,201 @@
+#include "fault_injector.hpp"
+
+#include <fmt/format.h>
+
+namespace rankscan::protocol {
+namespace {
+
+enum class Fault : std::uint8_t {
+  kKillRank,
+  kKillAgent,
+  kCrashMachine,
+  kPause,
+  kPartition,
+  kBreakLink,
+  kAddSpare,
+  kDuplicateNodeRank,
+  kFailStores,
+  kCrashLoop,
+  kDrain,
+  kStop
+};
+
+// A repeated entry is more frequent.
+constexpr std::array kFaults{Fault::kKillRank,
+                             Fault::kKillRank,
+                             Fault::kKillAgent,
+                             Fault::kKillAgent,
+                             Fault::kCrashMachine,
+                             Fault::kCrashMachine,
+                             Fault::kCrashMachine,
+                             Fault::kCrashMachine,
+                             Fault::kCrashMachine,
+                             Fault::kPause,
+                             Fault::kPause,
+                             Fault::kPartition,
+                             Fault::kPartition,
+                             Fault::kPartition,
+                             Fault::kPartition,
+                             Fault::kBreakLink,
+                             Fault::kAddSpare,
+                             Fault::kAddSpare,
+                             Fault::kDuplicateNodeRank,
+                             Fault::kFailStores,
+                             Fault::kCrashLoop,
+                             Fault::kDrain,
+                             Fault::kDrain,
+                             Fault::kStop};
+
+std::uint16_t draw_running_port(SimulatedJob& job) {
+  return std::next(job.get_hosts().begin(), job.draw_below(std::ssize(job.get_hosts())))->first;
+}
+
+}  // namespace
+
+void partition_ports(SimulatedJob& job, const std::set<std::uint16_t>& side, std::int64_t directions) {
+  job.trace_event(fmt::format("partition ports {} in directions {}", fmt::join(side, ","), directions));
+  job.set_partition([side, directions](std::uint16_t source, std::uint16_t destination) {
+    return side.contains(source) != side.contains(destination) && (directions & (side.contains(source) ? 1 : 2)) != 0;
+  });
+}
+
+void run_crash_loop(SimulatedJob& job, std::uint16_t port, Nanoseconds end_time) {
+  job.trace_event(fmt::format("crash loop at port {}", port));
+  job.set_step_handler([&job, port, end_time] {
+    const auto entry = job.get_hosts().find(port);
+    if (job.get_time() >= end_time || entry == job.get_hosts().end()) return;
+    if (entry->second->find_stepping_epoch() != nullptr) entry->second->kill_rank();
+  });
+}
+
+void FaultInjector::wait_for_next_fault() {
+  const Membership* const membership = job_.get_latest_membership();
+  const std::uint64_t store_count =
+      supervisor_.get_store_count() + job_.draw_below(2L * job_.get_settings().host_count);
+  const std::int64_t trigger = job_.draw_below(3);
+  job_.run_until(
+      [&] {
+        return (trigger == 0 && job_.get_latest_membership() != membership) ||
+               (trigger == 1 && supervisor_.get_store_count() > store_count);
+      },
+      draw_duration());
+}
+
+void FaultInjector::inject_fault() {
+  if (job_.get_hosts().empty()) return;
+  for (const auto& [port, command] : supervisor_.get_machines()) {
+    if (job_.draw_below(3) == 0) state_copies_[port] = *command.disk;
+  }
+  const std::uint16_t port = draw_running_port(job_);
+  const auto get_host = [this](std::uint16_t host_port) { return job_.get_hosts().at(host_port); };
+  switch (kFaults.at(job_.draw_below(kFaults.size()))) {
+    case Fault::kKillRank:
+      if (!job_.is_paused(port)) get_host(port)->kill_rank();
+      break;
+    case Fault::kKillAgent:
+      for (const std::uint16_t victim : draw_victims(port)) {
+        if (const auto host = get_host(victim); !host->is_terminating()) job_.start_host(host->get_command());
+      }
+      break;
+    case Fault::kCrashMachine:
+      for (const std::uint16_t victim : draw_victims(port)) crash_machine(victim);
+      break;
+    case Fault::kPause:
+      job_.trace_event(fmt::format("pause the agent at port {}", port));
+      job_.pause_agent(port, draw_duration());
+      break;
+    case Fault::kPartition:
+      change_partition(port);
+      break;
+    case Fault::kBreakLink:
+      break_link(port);
+      break;
+    case Fault::kAddSpare:
+      supervisor_.add_extra_machine(kFirstSpareHostId, port);
+      break;
+    case Fault::kDuplicateNodeRank:
+      if (!may_lose_state_) break;
+      has_lost_state_ = has_added_duplicate_ = true;
+      supervisor_.add_extra_machine(static_cast<int>(job_.draw_below(job_.get_settings().host_count)), port);
+      break;
+    case Fault::kFailStores:
+      has_failed_stores_ = true;
+      for (const std::uint16_t victim : draw_victims(port)) {
+        job_.trace_event(fmt::format("fail the stores at port {}", victim));
+        supervisor_.fail_stores(victim, draw_duration());
+      }
+      break;
+    case Fault::kCrashLoop:
+      run_crash_loop(job_, port, job_.get_time() + std::min(draw_duration(), 2 * kSecondNs));
+      break;
+    case Fault::kDrain:
+      has_sent_request_ = true;
+      for (const std::uint16_t victim : draw_victims(port)) get_host(victim)->request_drain();
+      break;
+    case Fault::kStop:
+      has_sent_request_ = true;
+      get_host(port)->request_stop();
+      break;
+  }
+}
+
+Nanoseconds FaultInjector::draw_duration() {
+  constexpr std::array kLimits{kSecondNs / 10, kSecondNs / 10, 8 * kSecondNs,
+                               8 * kSecondNs,  8 * kSecondNs,  kMaxFaultDurationNs};
+  return job_.draw_below(kLimits.at(job_.draw_below(kLimits.size())));
+}
+
+std::set<std::uint16_t> FaultInjector::draw_victims(std::uint16_t port) {
+  constexpr std::array kPercentages{0, 0, 0, 0, 25, 50, 100};
+  const int percentage = kPercentages.at(job_.draw_below(kPercentages.size()));
+  std::set<std::uint16_t> victims{port};
+  for (const auto& [other_port, host] : job_.get_hosts()) {
+    if (job_.draw_below(100) < percentage) victims.insert(other_port);
+  }
+  return victims;
+}
+
+void FaultInjector::crash_machine(std::uint16_t port) {
+  supervisor_.power_off_machine(port, job_.draw_below(5) == 0 ? kNever : draw_duration());
+  const std::int64_t damage = may_lose_state_ ? job_.draw_below(4) : 0;
+  if (damage < 2) return;
+  job_.trace_event(fmt::format("port {} gets an {} state", port, damage == 2 ? "empty" : "old"));
+  has_lost_state_ = true;
+  DurableState& state = *supervisor_.get_machines().at(port).disk;
+  state = damage == 2 ? DurableState{} : state_copies_[port];
+  state.revoke_votes();  // As the state file does when it finds that it is a copy.
+}
+
+// A partition that grows by one machine at a time lets the job shrink to a minority of its first hosts.
+void FaultInjector::change_partition(std::uint16_t port) {
+  const bool should_grow = !side_.empty() && job_.draw_below(3) != 0;
+  if (!should_grow) side_ = draw_victims(port);
+  side_.insert(port);
+  partition_ports(job_, side_, should_grow ? 3 : 1 + job_.draw_below(3));
+  schedule_healing();
+}
+
+void FaultInjector::break_link(std::uint16_t port) {
+  const std::uint16_t other_port = draw_running_port(job_);
+  const bool is_one_way = job_.draw_below(2) == 0;
+  job_.trace_event(fmt::format("break the link from port {} to port {}; one way: {}", port, other_port, is_one_way));
+  side_.clear();
+  job_.set_partition([=](std::uint16_t source, std::uint16_t destination) {
+    return (source == port && destination == other_port) ||
+           (!is_one_way && source == other_port && destination == port);
+  });
+  schedule_healing();
+}
+
+void FaultInjector::schedule_healing() {
+  const std::uint64_t fault_count = ++network_fault_count_;
+  if (job_.draw_below(2) == 0) return;
+  job_.schedule_event(draw_duration(), [this, fault_count] {
+    if (fault_count != network_fault_count_) return;
+    job_.trace_event("heal");
+    side_.clear();
+    job_.set_partition(nullptr);
+  });
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,54 @@
+// Random faults of machines, disks and the network. No fault depends on whether the job can survive it.
+#pragma once
+
+#include "machine_supervisor.hpp"
+
+namespace rankscan::protocol {
+
+// No fault ends by itself later than this after its start.
+inline constexpr Nanoseconds kMaxFaultDurationNs = 25 * kSecondNs;
+
+// Blocks what `side` sends if bit 0 of `directions` is set, and what it receives if bit 1 is.
+void partition_ports(SimulatedJob& job, const std::set<std::uint16_t>& side, std::int64_t directions = 3);
+
+// Until `end_time`, a rank at `port` is killed in every epoch before it completes a call.
+void run_crash_loop(SimulatedJob& job, std::uint16_t port, Nanoseconds end_time);
+
+class FaultInjector {
+ public:
+  // With `may_lose_state`, hosts also return with an empty or an old state, or on another machine.
+  FaultInjector(SimulatedJob& job, MachineSupervisor& supervisor, bool may_lose_state)
+      : job_(job), supervisor_(supervisor), may_lose_state_(may_lose_state) {}
+
+  // Most faults follow a vote or a membership at once, while it spreads.
+  void wait_for_next_fault();
+  void inject_fault();
+
+  [[nodiscard]] bool has_lost_state() const { return has_lost_state_; }
+  [[nodiscard]] bool has_failed_stores() const { return has_failed_stores_; }
+  [[nodiscard]] bool has_added_duplicate() const { return has_added_duplicate_; }
+  [[nodiscard]] bool has_sent_request() const { return has_sent_request_; }
+
+ private:
+  Nanoseconds draw_duration();
+  // Returns `port` and, in some calls, other running machines.
+  std::set<std::uint16_t> draw_victims(std::uint16_t port);
+  void crash_machine(std::uint16_t port);
+  void change_partition(std::uint16_t port);
+  void break_link(std::uint16_t port);
+  // Half of the network's faults last until the next one.
+  void schedule_healing();
+
+  SimulatedJob& job_;
+  MachineSupervisor& supervisor_;
+  bool may_lose_state_;
+  bool has_lost_state_ = false;
+  bool has_failed_stores_ = false;
+  bool has_added_duplicate_ = false;
+  bool has_sent_request_ = false;  // For a drain or a stop.
+  std::map<std::uint16_t, DurableState> state_copies_;
+  std::set<std::uint16_t> side_;  // Of the current partition.
+  std::uint64_t network_fault_count_ = 0;
+};
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,53 @@
+#include "job_checker.hpp"
+
+namespace rankscan::protocol {
+
+void JobChecker::record_agent(Nanoseconds now, std::uint64_t launcher_id, std::uint64_t incarnation,
+                              const DurableState& state) {
+  launch_times_.try_emplace(launcher_id, now);
+  loaded_job_ids_[incarnation] = state.job_id;
+}
+
+void JobChecker::record_membership(const Membership& membership) {
+  JobRecord& job =
+      jobs_.try_emplace(membership.job_id, JobRecord{.first_membership = &membership, .index = jobs_.size()})
+          .first->second;
+  check_property(job.memberships.try_emplace(membership.version.generation, &membership).second,
+                 "each generation has one membership");
+  check_property(!job.outcome, "no membership follows the outcome");
+  check_property(std::ssize(membership.list_rank_hosts()) == rank_count_, "each rank has one host");
+}
+
+void JobChecker::record_step(Nanoseconds now, const Membership& epoch) {
+  JobRecord& job = jobs_.at(epoch.job_id);
+  if (job.stepped_epoch != nullptr && stepped_epoch_ != &epoch) {
+    const JobRecord& other_job = jobs_.at(stepped_epoch_->job_id);
+    if (has_started_without_state(job, other_job) || has_started_without_state(other_job, job))
+      throw StatelessRestart();
+    check_property(&job == &other_job && stepped_epoch_->epoch_count < epoch.epoch_count,
+                   "two sets of hosts never both continue");
+  }
+  job.stepped_epoch = stepped_epoch_ = &epoch;
+  job.step_time = now;
+}
+
+bool JobChecker::has_started_without_state(const JobRecord& later_job, const JobRecord& earlier_job) const {
+  const Membership& earlier = *earlier_job.first_membership;
+  return later_job.index > earlier_job.index &&
+         std::ranges::none_of(later_job.first_membership->hosts, [&](const Peer& peer) {
+           return loaded_job_ids_.at(peer.incarnation) == earlier.job_id || earlier.find_member(peer);
+         });
+}
+
+void JobChecker::record_outcome(Nanoseconds now, std::uint64_t launcher_id, std::uint64_t job_id,
+                                const JobOutcome& outcome) {
+  JobRecord& job = jobs_.at(job_id);
+  check_property(job.outcome.value_or(outcome) == outcome, "a job has one outcome");
+  job.outcome = outcome;
+  job.outcome_time = std::min(job.outcome_time, now);
+  check_property(!outcome.is_complete() || std::ssize(job.completed_ranks) == rank_count_,
+                 "the outcome is complete only if the work of every rank is");
+  check_property(launch_times_.at(launcher_id) <= job.outcome_time, "a later launcher never inherits an outcome");
+}
+
+}  // namespace rankscan::protocol
