@@ -2,6 +2,11 @@ find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
+# Every GoogleTest executable gets this listener.
+add_library(skip_listener OBJECT support/skip_listener.cpp)
+target_link_libraries(skip_listener PRIVATE GTest::gtest)
+target_sources(GTest::gtest_main INTERFACE $<TARGET_OBJECTS:skip_listener>)
+
 add_subdirectory(architectures)
 add_subdirectory(fuzz)
 add_subdirectory(bindings)

@@ -57,7 +57,8 @@ class MemoryLimit : public ::testing::Test {
  protected:
   void SetUp() override {
 #ifdef RANKSCAN_HAS_SANITIZERS
-    GTEST_SKIP() << "the sanitizers reserve terabytes of address space, and end the process if an allocation fails";
+    GTEST_SKIP()
+        << "not applicable: the sanitizers reserve terabytes of address space, and abort if an allocation fails";
 #endif
   }
 };

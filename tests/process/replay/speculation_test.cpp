@@ -100,7 +100,7 @@ TEST(ReplaySpeculation, PausesOf200MillisecondsFailNothing) {
 
 TEST(ReplaySpeculation, MemoryDoesNotGrowWithTheStepCount) {
 #ifdef RANKSCAN_HAS_SANITIZERS
-  GTEST_SKIP() << "a sanitizer delays the reuse of freed memory";
+  GTEST_SKIP() << "not applicable: a sanitizer delays the reuse of freed memory";
 #endif
   const auto measure_memory_bytes = [](const char* options) {
     const std::string input = "-n 1 --window 256 --generate 1000000 --position-limit 3000 --surcharge-bps 1 ";

@@ -76,7 +76,7 @@ class AffineKernelTest : public testing::TestWithParam<InstructionSet> {
  protected:
   void SetUp() override {
     if (GetParam() > detect_instruction_set()) {
-      GTEST_SKIP() << "the processor lacks this instruction set";
+      GTEST_SKIP() << "not applicable: the processor lacks this instruction set";
     }
   }
   void TearDown() override { std::fesetround(FE_TONEAREST); }

@@ -26,7 +26,7 @@ AeadMessage split_message(std::vector<unsigned char>& bytes) {
 TEST(Aead, BothAesImplementationsInteroperateAndRejectAModifiedByte) {
   const protocol::Key key = generate_key();
   const std::unique_ptr<Aead> vaes = make_vaes_aead(key);
-  if (!vaes) GTEST_SKIP() << "this CPU or build does not support VAES";
+  if (!vaes) GTEST_SKIP() << "not applicable: this CPU or build does not support VAES";
   const std::unique_ptr<Aead> sodium = make_sodium_aead(protocol::Cipher::kAes256Gcm, key);
 
   for (std::size_t body_bytes = 0; body_bytes < 66'000; body_bytes += body_bytes < 2000 ? 1 : 251) {

@@ -16,7 +16,7 @@ using protocol::Cipher;
 
 struct EpochLinkTest : testing::TestWithParam<Cipher> {
   void SetUp() override {
-    if (GetParam() > get_best_cipher()) GTEST_SKIP() << "this CPU does not support the cipher";
+    if (GetParam() > get_best_cipher()) GTEST_SKIP() << "not applicable: this CPU does not support the cipher";
   }
 
   [[nodiscard]] EpochLink make_sender(std::uint32_t sender_id = 0) const {
