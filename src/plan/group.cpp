@@ -135,19 +135,19 @@ void LaneGroup::signal() {
   get_algebra().get_builder().signal();
 }
 
-void LaneGroup::await(int lane, int steps_ahead) {
-  get_algebra().get_builder().await(lane, signal_count_ + steps_ahead);
+void LaneGroup::await(int lane, int stages_ahead) {
+  get_algebra().get_builder().await(lane, signal_count_ + stages_ahead);
 }
 
 void LaneGroup::publish_runs(std::span<const Partial> runs, std::span<const int> /*readers*/) {
-  step_key_ = reserve_keys(1);
-  if (!runs.empty()) export_partial(runs.front(), step_key_);  // Consecutive lanes hold one run.
+  stage_key_ = reserve_keys(1);
+  if (!runs.empty()) export_partial(runs.front(), stage_key_);  // Consecutive lanes hold one run.
   signal();
 }
 
 void LaneGroup::fetch_runs(int member, std::span<const Range> ranges, Runs& runs) {
   await(member);
-  if (!ranges.empty()) runs.push_back(import_partial(member, ranges.front(), step_key_));
+  if (!ranges.empty()) runs.push_back(import_partial(member, ranges.front(), stage_key_));
 }
 
 }  // namespace rankscan::plan

@@ -10,7 +10,7 @@
 
 namespace rankscan::plan {
 
-// A pattern is a sequence of steps. Every member executes the same number of them.
+// A pattern is a sequence of stages. Every member executes the same number of them.
 class Group {
  public:
   Group(PartialAlgebra& algebra, int size, int index) : algebra_(algebra), size_(size), index_(index) {}
@@ -32,9 +32,9 @@ class Group {
   // The runs that consecutive members hold, attached endpoints included.
   [[nodiscard]] virtual std::vector<Range> list_runs(Range members) const { return {get_ranks(members)}; }
 
-  // Begins the next step by offering `runs` to `readers`.
+  // Begins the next stage by offering `runs` to `readers`.
   virtual void publish_runs(std::span<const Partial> runs, std::span<const int> readers) = 0;
-  // Blocks for what `member` published in the current step, and appends it to `runs`.
+  // Blocks for what `member` published in the current stage, and appends it to `runs`.
   virtual void fetch_runs(int member, std::span<const Range> ranges, Runs& runs) = 0;
 
   // The same for one run. With empty `ranks`, fetch() only synchronizes.
@@ -50,7 +50,7 @@ class Group {
   int index_;
 };
 
-// A step is a message round. The members are all endpoints, or the gateways if the algebra's plan uses them. Then
+// A stage is a message round. The members are all endpoints, or the gateways if the algebra's plan uses them. Then
 // get_ranks() gives each gateway the ranks up to the next one, which serves only plans without payload.
 class EndpointGroup final : public Group {
  public:
@@ -84,7 +84,7 @@ class EndpointGroup final : public Group {
   int round_;
 };
 
-// A step is one signal of every lane, so a lane knows each peer's signal count. A lane exports a vector in the slot
+// A stage is one signal of every lane, so a lane knows each peer's signal count. A lane exports a vector in the slot
 // that follows its inputs by a key, and peers read it in place.
 class LaneGroup final : public Group {
  public:
@@ -105,8 +105,8 @@ class LaneGroup final : public Group {
   Partial import_prefix(int lane, int key);
 
   void signal();
-  // Blocks until `lane` has signalled as often as this lane, and `steps_ahead` more times.
-  void await(int lane, int steps_ahead = 0);
+  // Blocks until `lane` has signalled as often as this lane, and `stages_ahead` more times.
+  void await(int lane, int stages_ahead = 0);
 
   void publish_runs(std::span<const Partial> runs, std::span<const int> readers) override;
   void fetch_runs(int member, std::span<const Range> ranges, Runs& runs) override;
@@ -117,7 +117,7 @@ class LaneGroup final : public Group {
 
   EndpointLayout layout_;
   int next_key_;
-  int step_key_ = 0;
+  int stage_key_ = 0;
   int signal_count_ = 0;
 };
 

@@ -28,7 +28,7 @@ ScanResult emit_endpoint_scan(EndpointGroup& endpoints, const ScanRequest& reque
     case Algorithm::kAllGather:
       return emit_all_gather(endpoints, request, input_count);
     default:
-      return emit_window_scan(endpoints, request, algorithm);
+      return emit_interval_scan(endpoints, request, algorithm);
   }
 }
 

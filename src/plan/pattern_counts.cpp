@@ -31,22 +31,22 @@ void add_tree_broadcast(int endpoint_count, PatternCounts& counts) {
   ++counts.mean_endpoint.vectors;
 }
 
-void count_window_scan(int endpoint_count, const PatternNeeds& needs, PatternCounts& counts) {
+void count_interval_scan(int endpoint_count, const PatternNeeds& needs, PatternCounts& counts) {
   const bool wraps_payload = needs.total && counts.algorithm == Algorithm::kCirculant;
   const bool wraps = wraps_payload || (needs.synchronization && !needs.total);
   double unwrapped_messages = 0;
   int inclusive_round_count = 0;
-  int window = 0;
-  for (const int digit : build_window_schedule(counts.algorithm, endpoint_count, counts.radix)) {
-    const std::vector<WindowPort> ports = list_window_ports(endpoint_count, counts.radix, window, digit);
-    for (const WindowPort& port : ports) {
+  int width = 0;
+  for (const int digit : build_interval_schedule(counts.algorithm, endpoint_count, counts.radix)) {
+    const std::vector<IntervalPort> ports = list_interval_ports(endpoint_count, counts.radix, width, digit);
+    for (const IntervalPort& port : ports) {
       unwrapped_messages += 1 - static_cast<double>(port.skip) / endpoint_count;
     }
     ++counts.rounds;
     counts.ports = std::max(counts.ports, static_cast<int>(ports.size()));
     counts.received_messages += static_cast<int>(ports.size());
     inclusive_round_count += digit > 0 ? 1 : 0;
-    window = window * counts.radix + digit;
+    width = width * counts.radix + digit;
   }
   // Only the message that crosses endpoint 0 has two vectors, and an endpoint receives one such message at most.
   counts.received_vectors = counts.received_messages + (wraps_payload ? 1 : 0);
@@ -219,8 +219,8 @@ PatternCounts count_pattern(Algorithm algorithm, PatternGeometry& geometry, int 
   const int endpoint_count = geometry.get_member_count();
   PatternCounts counts{algorithm, radix, endpoint_count, geometry.get_max_endpoints_per_member()};
   if (endpoint_count == 1) return counts;
-  if (is_window_schedule(algorithm)) {
-    count_window_scan(endpoint_count, needs, counts);
+  if (is_interval_schedule(algorithm)) {
+    count_interval_scan(endpoint_count, needs, counts);
   } else if (algorithm == Algorithm::kButterfly) {
     count_butterfly(geometry, needs, counts);
   } else if (is_block_pattern(algorithm)) {

@@ -41,7 +41,7 @@ struct PatternCounts {
   Load mean_endpoint;
 };
 
-constexpr bool is_window_schedule(Algorithm algorithm) {
+constexpr bool is_interval_schedule(Algorithm algorithm) {
   return algorithm >= Algorithm::kTwoPhase && algorithm <= Algorithm::kCirculant;
 }
 

@@ -37,7 +37,7 @@ std::vector<int> list_algorithm_radices(const PlanSettings& settings, Algorithm 
     return {settings.max_ports == 1 || settings.radix == 2 ? 2 : 3};
   }
   // Without agreement, a schedule that the user names is the one-ported schedule of the papers.
-  const bool is_one_ported = is_window_schedule(settings.algorithm) && settings.agreement == Agreement::kNone &&
+  const bool is_one_ported = is_interval_schedule(settings.algorithm) && settings.agreement == Agreement::kNone &&
                              settings.max_ports == 0 && settings.radix == 0;
   if (is_one_ported || algorithm == Algorithm::kLinear || algorithm == Algorithm::kAllGather) return {2};
   return radices;

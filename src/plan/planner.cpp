@@ -144,7 +144,7 @@ std::vector<Candidate> find_candidates(const PlanningContext& context, const Cal
 std::vector<Candidate> select_best_of_each_algorithm(const std::vector<Candidate>& candidates,
                                                      const PlanSettings& settings) {
   // A schedule that the user names gets no more ports than the round bound requires, unless the user offers them.
-  const bool minimises_ports = is_window_schedule(settings.algorithm) && settings.max_ports == 0;
+  const bool minimises_ports = is_interval_schedule(settings.algorithm) && settings.max_ports == 0;
   const auto get_preference = [&](const Candidate& candidate) {
     const bool is_pipelined = candidate.plan.is_pipelined;
     return std::tuple(is_pipelined, is_pipelined ? 0 : candidate.excess_rounds, candidate.excess_applications,

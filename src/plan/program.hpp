@@ -39,7 +39,7 @@ enum class Opcode : std::uint8_t {
   kAwait,    // Blocks until lane `peer` has signalled `signal_count` times. A lane signals only after all its inputs.
   kSend,     // Sends `values` to endpoint `peer`. At most one message for each (round, peer).
   kReceive,  // Blocks for the message of endpoint `peer` in `round`, and stores it in `values`.
-  kPrepare,  // The lane has its outputs and has done its part of all others'. Only payload-free steps follow.
+  kPrepare,  // The lane has its outputs and has done its part of all others'. Only payload-free stages follow.
 };
 
 struct Instruction {

@@ -2,7 +2,7 @@
 //
 // Invariant: after a level, a member has the total of each run of its block, and its prefixes within them. All members
 // of a block fold the same part totals from left to right, so all totals share one parenthesisation. With radix k:
-// ceil(log_k n) steps of at most k applications; k - 1 ports, or up to 2(k - 1) if parts are unequal.
+// ceil(log_k n) stages of at most k applications; k - 1 ports, or up to 2(k - 1) if parts are unequal.
 #include "plan/blocks.hpp"
 #include "plan/generators/generators.hpp"
 

@@ -45,14 +45,14 @@ ScanResult emit_butterfly(Group& group, const ScanRequest& request);
 
 // For endpoints.
 // The digit of each round of `algorithm`, which is one of kTwoPhase to kCirculant.
-std::vector<int> build_window_schedule(Algorithm algorithm, int endpoint_count, int radix);
-struct WindowPort {
+std::vector<int> build_interval_schedule(Algorithm algorithm, int endpoint_count, int radix);
+struct IntervalPort {
   int skip = 0;               // The receiver's index minus the sender's.
   bool is_inclusive = false;  // The message includes the sender's input.
 };
-// The messages of a round that starts with `window`, nearest sender first.
-std::vector<WindowPort> list_window_ports(int endpoint_count, int radix, int window, int digit);
-ScanResult emit_window_scan(EndpointGroup& group, const ScanRequest& request, Algorithm algorithm);
+// The messages of a round that starts with `width`, nearest sender first.
+std::vector<IntervalPort> list_interval_ports(int endpoint_count, int radix, int width, int digit);
+ScanResult emit_interval_scan(EndpointGroup& group, const ScanRequest& request, Algorithm algorithm);
 // `algorithm` is kTree, kSlicedTree or kStar.
 ScanResult emit_tree(EndpointGroup& group, const ScanRequest& request, Algorithm algorithm);
 Partial emit_tree_broadcast(EndpointGroup& group, Partial total, int root, int radix);

@@ -75,7 +75,7 @@ int compute_pattern_application_bound(const Plan& plan, int endpoint_count) {
     case Algorithm::kAllGather:
       return endpoint_count - 1;
     default:
-      const std::vector<int> digits = build_window_schedule(plan.algorithm, endpoint_count, plan.radix);
+      const std::vector<int> digits = build_interval_schedule(plan.algorithm, endpoint_count, plan.radix);
       const auto scan_count = static_cast<int>(plan.radix * std::ssize(digits) - std::ranges::count(digits, 0) - 2);
       if (!has_total(plan.collective)) return scan_count + final_count;
       return scan_count + (plan.algorithm == Algorithm::kCirculant ? 3 : 1);

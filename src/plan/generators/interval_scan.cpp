@@ -1,8 +1,8 @@
-// The window schedules (Träff, arXiv 2507.04785 and 2604.25667), with k = radix - 1 ports.
+// The interval schedules (Träff, arXiv 2507.04785 and 2604.25667), with k = radix - 1 ports.
 //
-// Invariant: endpoint r has W, the combination of the `window` inputs before r. In a round with digit d it prepends
-// W·x of d senders and W of k - d senders, so the window becomes (k + 1)·window + d. Windows are clipped at endpoint 0,
-// except in `circulant`: its window wraps around, ends at exactly h - 1, and so yields the total too.
+// Invariant: endpoint r has W, the combination of the `width` inputs before r. In a round with digit d it prepends
+// W·x of d senders and W of k - d senders, so the width becomes (k + 1)·width + d. Intervals are clipped at endpoint 0,
+// except in `circulant`: its interval wraps around, ends with width h - 1, and so yields the total too.
 // Without a total, an endpoint applies the operator at most k·rounds + (nonzero digits) - 2 times.
 #include <algorithm>
 #include <cstdint>
@@ -13,36 +13,36 @@
 namespace rankscan::plan {
 namespace {
 
-std::int64_t compute_final_window(const std::vector<int>& digits, int radix) {
-  std::int64_t window = 0;
+std::int64_t compute_final_width(const std::vector<int>& digits, int radix) {
+  std::int64_t width = 0;
   for (const int digit : digits) {
-    window = window * radix + digit;
+    width = width * radix + digit;
   }
-  return window;
+  return width;
 }
 
-// At most `inclusive_round_count` inclusive rounds, then exclusive ones until the window covers all endpoints.
+// At most `inclusive_round_count` inclusive rounds, then exclusive ones until the interval covers all endpoints.
 std::vector<int> build_phases(int inclusive_round_count, int endpoint_count, int radix) {
   std::vector<int> digits;
-  while (compute_final_window(digits, radix) < endpoint_count - 1) {
+  while (compute_final_width(digits, radix) < endpoint_count - 1) {
     digits.push_back(std::ssize(digits) < inclusive_round_count ? radix - 1 : 0);
   }
   return digits;
 }
 
-class WindowScan {
+class IntervalScan {
  public:
-  WindowScan(EndpointGroup& group, const ScanRequest& request, bool wraps_payload)
+  IntervalScan(EndpointGroup& group, const ScanRequest& request, bool wraps_payload)
       : group_(group), request_(request), wraps_payload_(wraps_payload), inclusive_(request.input) {}
 
   void emit_round(int digit) {
     group_.advance_rounds(1);
-    const std::vector<WindowPort> ports = list_window_ports(get_size(), request_.radix, window_, digit);
-    for (const WindowPort& port : ports) {
+    const std::vector<IntervalPort> ports = list_interval_ports(get_size(), request_.radix, width_, digit);
+    for (const IntervalPort& port : ports) {
       emit_send(port);
     }
     Partial received;
-    for (const WindowPort& port : ports) {
+    for (const IntervalPort& port : ports) {
       received = get_algebra().combine(emit_receive(port), received);
     }
     // While every round is inclusive, extending W·x directly spares an inclusive scan the applications on W.
@@ -53,7 +53,7 @@ class WindowScan {
     } else if (!received.ranks.is_empty()) {
       inclusive_ = get_algebra().combine(lower_, request_.input);
     }
-    window_ = static_cast<int>(std::min(std::int64_t{window_} * request_.radix + digit, std::int64_t{get_size()}));
+    width_ = static_cast<int>(std::min(std::int64_t{width_} * request_.radix + digit, std::int64_t{get_size()}));
   }
 
   ScanResult finish() {
@@ -65,7 +65,7 @@ class WindowScan {
   [[nodiscard]] int get_size() const { return group_.get_size(); }
   [[nodiscard]] bool wraps() const { return wraps_payload_ || request_.must_synchronize; }
 
-  void emit_send(const WindowPort& port) {
+  void emit_send(const IntervalPort& port) {
     const int receiver = group_.get_index() + port.skip;
     const Partial& payload = port.is_inclusive ? inclusive_ : lower_;
     if (receiver < get_size()) {
@@ -78,10 +78,10 @@ class WindowScan {
   }
 
   // Returns the part of the message that precedes this endpoint, and prepends the rest to upper_.
-  Partial emit_receive(const WindowPort& port) {
+  Partial emit_receive(const IntervalPort& port) {
     const bool is_wrapped = group_.get_index() < port.skip;
     const int sender = group_.get_index() - port.skip + (is_wrapped ? get_size() : 0);
-    const Range lower = group_.get_ranks({std::max(sender - window_, 0), sender + (port.is_inclusive ? 1 : 0)});
+    const Range lower = group_.get_ranks({std::max(sender - width_, 0), sender + (port.is_inclusive ? 1 : 0)});
     if (!wraps() && (is_wrapped || lower.is_empty())) {
       return {};
     }
@@ -89,7 +89,7 @@ class WindowScan {
       upper_ = get_algebra().combine(group_.fetch(sender, wraps_payload_ ? lower : Range{}), upper_);
       return {};
     }
-    const Range upper = wraps_payload_ ? group_.get_ranks({get_size() + sender - window_, get_size()}) : Range{};
+    const Range upper = wraps_payload_ ? group_.get_ranks({get_size() + sender - width_, get_size()}) : Range{};
     const auto [lower_part, upper_part] = group_.receive(sender, lower, upper);
     upper_ = get_algebra().combine(upper_part, upper_);
     return lower_part;
@@ -99,15 +99,15 @@ class WindowScan {
   const ScanRequest& request_;
   bool wraps_payload_;
   bool is_doubling_ = true;
-  int window_ = 0;
-  Partial lower_;      // The part of the window below this endpoint.
+  int width_ = 0;
+  Partial lower_;      // The part of the interval below this endpoint.
   Partial inclusive_;  // lower_·input.
-  Partial upper_;      // The part of the window that wrapped around; it ends at the last endpoint.
+  Partial upper_;      // The part of the interval that wrapped around; it ends at the last endpoint.
 };
 
 }  // namespace
 
-std::vector<int> build_window_schedule(Algorithm algorithm, int endpoint_count, int radix) {
+std::vector<int> build_interval_schedule(Algorithm algorithm, int endpoint_count, int radix) {
   const int least_round_count = compute_ceil_log(radix, endpoint_count);
   std::vector<int> digits;
   switch (algorithm) {
@@ -121,8 +121,8 @@ std::vector<int> build_window_schedule(Algorithm algorithm, int endpoint_count, 
       }
       return digits;
     case Algorithm::kCirculant:
-      for (int window = endpoint_count - 1; window > 0; window /= radix) {
-        digits.insert(digits.begin(), window % radix);
+      for (int width = endpoint_count - 1; width > 0; width /= radix) {
+        digits.insert(digits.begin(), width % radix);
       }
       return digits;
     default:
@@ -130,24 +130,24 @@ std::vector<int> build_window_schedule(Algorithm algorithm, int endpoint_count, 
   }
 }
 
-std::vector<WindowPort> list_window_ports(int endpoint_count, int radix, int window, int digit) {
-  std::vector<WindowPort> ports;
+std::vector<IntervalPort> list_interval_ports(int endpoint_count, int radix, int width, int digit) {
+  std::vector<IntervalPort> ports;
   ports.reserve(radix - 1);
-  int covered = window;
-  for (int port = 0; port < (window == 0 ? digit : radix - 1) && covered < endpoint_count - 1; ++port) {
+  int covered = width;
+  for (int port = 0; port < (width == 0 ? digit : radix - 1) && covered < endpoint_count - 1; ++port) {
     const int own_input_count = port < digit ? 1 : 0;
     ports.push_back({covered + own_input_count, port < digit});
-    covered += window + own_input_count;
+    covered += width + own_input_count;
   }
   return ports;
 }
 
-ScanResult emit_window_scan(EndpointGroup& group, const ScanRequest& request, Algorithm algorithm) {
+ScanResult emit_interval_scan(EndpointGroup& group, const ScanRequest& request, Algorithm algorithm) {
   const bool broadcasts_total = request.needs_total && algorithm != Algorithm::kCirculant;
   ScanRequest scan_request = request;
   scan_request.must_synchronize = request.must_synchronize && !broadcasts_total;
-  WindowScan scan(group, scan_request, request.needs_total && !broadcasts_total);
-  for (const int digit : build_window_schedule(algorithm, group.get_size(), request.radix)) {
+  IntervalScan scan(group, scan_request, request.needs_total && !broadcasts_total);
+  for (const int digit : build_interval_schedule(algorithm, group.get_size(), request.radix)) {
     scan.emit_round(digit);
   }
   ScanResult result = scan.finish();

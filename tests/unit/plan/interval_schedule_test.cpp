@@ -12,8 +12,8 @@
 namespace rankscan::plan {
 namespace {
 
-constexpr std::array kWindowSchedules{Algorithm::kTwoPhase, Algorithm::kShiftDoubling, Algorithm::k123Doubling,
-                                      Algorithm::kDoubling, Algorithm::kCirculant};
+constexpr std::array kIntervalSchedules{Algorithm::kTwoPhase, Algorithm::kShiftDoubling, Algorithm::k123Doubling,
+                                        Algorithm::kDoubling, Algorithm::kCirculant};
 
 std::vector<int> list_rank_counts() {
   std::vector<int> rank_counts(600);
@@ -34,24 +34,24 @@ PlanCounts count_one_ported_plan(int rank_count, Algorithm algorithm, Collective
 // The applications on each rank when a one-ported schedule is executed literally.
 std::vector<int> count_reference_applications(int rank_count, const std::vector<int>& bits) {
   std::vector<int> applications(rank_count);
-  int window = 0;
+  int width = 0;
   for (const int bit : bits) {
-    const int skip = window + bit;
+    const int skip = width + bit;
     for (int sender = 1 - bit; sender + skip < rank_count; ++sender) {
-      applications[sender] += window > 0 && bit == 1 && sender > 0 ? 1 : 0;
-      applications[sender + skip] += window > 0 ? 1 : 0;
+      applications[sender] += width > 0 && bit == 1 && sender > 0 ? 1 : 0;
+      applications[sender + skip] += width > 0 ? 1 : 0;
     }
-    window += skip;
+    width += skip;
   }
   return applications;
 }
 
-class WindowSchedule : public ::testing::TestWithParam<Algorithm> {};
+class IntervalSchedule : public ::testing::TestWithParam<Algorithm> {};
 
-TEST_P(WindowSchedule, IsExactAndNoWorseThanTheReferenceAtEverySize) {
+TEST_P(IntervalSchedule, IsExactAndNoWorseThanTheReferenceAtEverySize) {
   for (const int rank_count : list_rank_counts()) {
     SCOPED_TRACE(rank_count);
-    const std::vector<int> bits = build_window_schedule(GetParam(), rank_count, 2);
+    const std::vector<int> bits = build_interval_schedule(GetParam(), rank_count, 2);
     const std::vector<int> reference = count_reference_applications(rank_count, bits);
     const PlanCounts counts = count_one_ported_plan(rank_count, GetParam(), Collective::kExclusiveScan);
     EXPECT_EQ(counts.rounds, std::ssize(bits));
@@ -62,10 +62,10 @@ TEST_P(WindowSchedule, IsExactAndNoWorseThanTheReferenceAtEverySize) {
   }
 }
 
-TEST_P(WindowSchedule, MeetsTheApplicationBoundWithSeveralPorts) {
+TEST_P(IntervalSchedule, MeetsTheApplicationBoundWithSeveralPorts) {
   for (int radix = 2; radix <= 8; ++radix) {
     for (int rank_count = 2; rank_count <= 80; ++rank_count) {
-      const std::vector<int> digits = build_window_schedule(GetParam(), rank_count, radix);
+      const std::vector<int> digits = build_interval_schedule(GetParam(), rank_count, radix);
       const PlanSettings settings{.algorithm = GetParam(), .agreement = Agreement::kNone, .radix = radix};
       EXPECT_LE(count_flat_plan(rank_count, settings, make_shape(Collective::kExclusiveScan)).max_applications,
                 radix * std::ssize(digits) - std::ranges::count(digits, 0) - 2);
@@ -73,9 +73,9 @@ TEST_P(WindowSchedule, MeetsTheApplicationBoundWithSeveralPorts) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(All, WindowSchedule, ::testing::ValuesIn(kWindowSchedules));
+INSTANTIATE_TEST_SUITE_P(All, IntervalSchedule, ::testing::ValuesIn(kIntervalSchedules));
 
-TEST(WindowSchedules, MatchThePublishedCounts) {
+TEST(IntervalSchedules, MatchThePublishedCounts) {
   struct Row {
     Algorithm algorithm;
     int rank_count;
