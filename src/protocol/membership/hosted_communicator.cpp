@@ -187,13 +187,19 @@ void HostedCommunicator::adopt_membership(Nanoseconds now) {
   if (std::exchange(adopted_version_, formation_.get_version()) == formation_.get_version()) return;
   const Membership& membership = *formation_.get_membership();
   update_members(membership);
-  attach_assigned_members();  // To the previous epoch, if it had not started. A rank that has moved away must not get
-                              // it.
+  // To the previous epoch, if it had not started. A rank that has moved away must not get it.
+  attach_assigned_members();
   has_changed_ = true;
+  const bool was_idle_voter = std::exchange(is_idle_voter_, formation_.is_spare() && formation_.is_voter());
   if (formation_.is_spare()) {
     epoch_membership_.reset();
     driver_->end_epoch();
     if (!is_job_communicator()) finish(now);
+    if (formation_.is_voter() && !was_idle_voter) {
+      const Peer& self = formation_.get_self();
+      context_.platform.report_event(membership.version.id - self.incarnation,
+                                     fmt::format("host {} is a voter without ranks", self.host_id));
+    }
   } else if (formation_.is_member() && membership.has_epoch()) {
     begin_epoch(now);
   } else {

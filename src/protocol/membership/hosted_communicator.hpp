@@ -113,6 +113,7 @@ class HostedCommunicator {
   bool has_changed_ = true;        // Since the last update_host_state.
   bool has_assigned_members_ = false;
   bool is_finished_ = false;
+  bool is_idle_voter_ = false;
   std::optional<TerminationReason> termination_;
   std::optional<JobOutcome> local_result_;
   std::optional<JobOutcome> declared_outcome_;
