@@ -54,8 +54,8 @@ EventGenerator::EventGenerator(std::uint64_t seed, std::uint32_t book_count) : k
 
 #if defined(__x86_64__)
 // get_event for eight indices at a time.
-[[gnu::hot]] REPLAY_TARGET_AVX512 void EventGenerator::generate_block_avx512(std::uint64_t first_index,
-                                                                             EventBlock& block) const noexcept {
+[[gnu::hot]] RANKSCAN_TARGET_AVX512 void EventGenerator::generate_block_avx512(std::uint64_t first_index,
+                                                                               EventBlock& block) const noexcept {
   // Indexed by the selector modulo 32. The last selector of a trade stands for all of them.
   struct KindTables {
     alignas(64) std::array<std::uint32_t, 32> kinds, quantities, cent_prices;
@@ -86,7 +86,7 @@ EventGenerator::EventGenerator(std::uint64_t seed, std::uint32_t book_count) : k
     const WordVector books = (scaled >> 8U & 0xffffU) >= (column & 0xffffU) ? column >> 32U : scaled >> 24U;
 
     const __m512i selectors = _mm512_maskz_max_epu64(0xff, __m512i(bits & 0xffU), last_trade_selector);
-    const auto look_up_kind = [selectors](const std::array<std::uint32_t, 32>& table) REPLAY_TARGET_AVX512 {
+    const auto look_up_kind = [selectors](const std::array<std::uint32_t, 32>& table) RANKSCAN_TARGET_AVX512 {
       return WordVector(
           _mm512_permutex2var_epi32(_mm512_load_si512(table.data()), selectors, _mm512_load_si512(&table[16])));
     };
@@ -104,7 +104,7 @@ EventGenerator::EventGenerator(std::uint64_t seed, std::uint32_t book_count) : k
 
 [[gnu::hot]] void EventGenerator::generate_block(std::uint64_t first_index, EventBlock& block) const noexcept {
 #if defined(__x86_64__)
-  if (has_avx512()) return generate_block_avx512(first_index, block);
+  if (has_instruction_set(InstructionSet::kAvx512)) return generate_block_avx512(first_index, block);
 #endif
   for (std::size_t index = 0; index < block.event_count; ++index)
     block.set_event(index, get_event(first_index + index));

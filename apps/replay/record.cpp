@@ -14,7 +14,7 @@ struct WordMatrix {
 };
 
 // Three perfect shuffles rotate the six bits of a word's position by three, which exchanges its row and column.
-REPLAY_TARGET_AVX512 WordMatrix shuffle_words(const WordMatrix& matrix) {
+RANKSCAN_TARGET_AVX512 WordMatrix shuffle_words(const WordMatrix& matrix) {
   WordMatrix result;
   for (std::size_t row = 0; row < 4; ++row) {
     result.rows[2 * row] = __builtin_shufflevector(matrix.rows[row], matrix.rows[row + 4], 0, 8, 1, 9, 2, 10, 3, 11);
@@ -25,7 +25,7 @@ REPLAY_TARGET_AVX512 WordMatrix shuffle_words(const WordMatrix& matrix) {
 }
 
 // The exclusive or of the two words of each 128-bit product.
-REPLAY_TARGET_AVX512 WordVector fold_products(WordVector left, WordVector right) {
+RANKSCAN_TARGET_AVX512 WordVector fold_products(WordVector left, WordVector right) {
   const WordVector low = multiply_low_halves(left, right);
   const WordVector first_cross = multiply_low_halves(left >> 32U, right) + (low >> 32U);
   const WordVector second_cross = multiply_low_halves(left, right >> 32U) + (first_cross & UINT32_MAX);
@@ -34,8 +34,8 @@ REPLAY_TARGET_AVX512 WordVector fold_products(WordVector left, WordVector right)
 }
 
 // XXH3-64 of 64 bytes, for eight records at a time. xxHash vectorizes only within one long input.
-[[gnu::hot, gnu::flatten]] REPLAY_TARGET_AVX512 std::uint64_t hash_records_avx512(std::span<const Record> records,
-                                                                                  std::uint64_t first_offset) {
+[[gnu::hot, gnu::flatten]] RANKSCAN_TARGET_AVX512 std::uint64_t hash_records_avx512(std::span<const Record> records,
+                                                                                    std::uint64_t first_offset) {
   __m512i sums{};
   for (std::size_t first = 0; first < records.size(); first += kVectorWordCount) {
     WordMatrix words;
@@ -62,7 +62,7 @@ REPLAY_TARGET_AVX512 WordVector fold_products(WordVector left, WordVector right)
 
 [[gnu::hot]] std::uint64_t hash_records(std::span<const Record> records, std::uint64_t first_offset) noexcept {
 #if defined(__x86_64__)
-  if (has_avx512()) return hash_records_avx512(records, first_offset);
+  if (has_instruction_set(InstructionSet::kAvx512)) return hash_records_avx512(records, first_offset);
 #endif
   std::uint64_t digest = 0;
   for (const Record& record : records) digest += hash_object(record, first_offset++);

@@ -19,19 +19,19 @@ constexpr double kMaxProduct = 0x1p110;
 // Below this, a unit fee's estimate is within 2 of the quotient, so a congruence modulo 2^64 proves that it is exact.
 constexpr double kMaxUnitFee = 0x1p50;
 
-REPLAY_TARGET_AVX512 WordVector round_to_words(__m512d values) {
+RANKSCAN_TARGET_AVX512 WordVector round_to_words(__m512d values) {
   return WordVector(_mm512_cvt_roundpd_epi64(values, _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC));
 }
 
 // No instruction gives the high word of a 64-bit product. It is what the estimate has beyond the exact low word.
-REPLAY_TARGET_AVX512 void store_products(WordVector low_words, __m512d estimates, std::size_t first,
-                                         EventBlock::Column<Int128>& column) {
+RANKSCAN_TARGET_AVX512 void store_products(WordVector low_words, __m512d estimates, std::size_t first,
+                                           EventBlock::Column<Int128>& column) {
   const WordVector high_words = round_to_words((estimates - _mm512_cvtepu64_pd(__m512i(low_words))) * 0x1p-64);
   store_words(&column[first], __builtin_shufflevector(low_words, high_words, 0, 8, 1, 9, 2, 10, 3, 11));
   store_words(&column[first + 4], __builtin_shufflevector(low_words, high_words, 4, 12, 5, 13, 6, 14, 7, 15));
 }
 
-[[gnu::hot]] REPLAY_TARGET_AVX512 void price_trades_avx512(std::span<const FeeRate> fee_rates, EventBlock& block) {
+[[gnu::hot]] RANKSCAN_TARGET_AVX512 void price_trades_avx512(std::span<const FeeRate> fee_rates, EventBlock& block) {
   std::uint64_t inexact_trades = 0;
   for (std::size_t first = 0; first < block.event_count; first += kVectorWordCount) {
     const __mmask8 valid = make_prefix_mask(block.event_count - first);
@@ -66,7 +66,7 @@ REPLAY_TARGET_AVX512 void store_products(WordVector low_words, __m512d estimates
 
 [[gnu::hot]] void price_trades(std::span<const FeeRate> fee_rates, EventBlock& block) noexcept {
 #if defined(__x86_64__)
-  if (has_avx512()) return price_trades_avx512(fee_rates, block);
+  if (has_instruction_set(InstructionSet::kAvx512)) return price_trades_avx512(fee_rates, block);
 #endif
   for (std::size_t index = 0; index < block.event_count; ++index) {
     price_trade(fee_rates, index, block);

@@ -9,7 +9,7 @@
 #include <cstdint>
 #include <span>
 
-#define REPLAY_TARGET_AVX512 __attribute__((target("avx512f,avx512dq,bmi2")))
+#include "base/instruction_set.hpp"
 
 namespace rankscan::replay {
 
@@ -19,25 +19,22 @@ using WordVector [[gnu::vector_size(64)]] = std::uint64_t;
 
 inline constexpr WordVector kWordIndices = {0, 1, 2, 3, 4, 5, 6, 7};
 
-// Every processor with this extension has the other two.
-inline bool has_avx512() { return __builtin_cpu_supports("avx512dq") != 0; }
-
 // Selects the first `count` words, or all.
 inline __mmask8 make_prefix_mask(std::size_t count) {
   return static_cast<__mmask8>((1U << std::min(count, kVectorWordCount)) - 1);
 }
 
-REPLAY_TARGET_AVX512 inline WordVector load_words(const void* address) {
+RANKSCAN_TARGET_AVX512 inline WordVector load_words(const void* address) {
   return WordVector(_mm512_loadu_si512(address));
 }
 
-REPLAY_TARGET_AVX512 inline void store_words(void* address, WordVector words) {
+RANKSCAN_TARGET_AVX512 inline void store_words(void* address, WordVector words) {
   _mm512_storeu_si512(address, __m512i(words));
 }
 
 // Returns table[index] for each index. A short table fits a register, which avoids a gather.
 template <typename T>
-REPLAY_TARGET_AVX512 WordVector look_up_words(std::span<const T> table, WordVector indices) {
+RANKSCAN_TARGET_AVX512 WordVector look_up_words(std::span<const T> table, WordVector indices) {
   static_assert(sizeof(T) == sizeof(std::uint64_t));
   if (table.size() > kVectorWordCount)
     return WordVector(_mm512_mask_i64gather_epi64(__m512i{}, 0xff, __m512i(indices), table.data(), sizeof(T)));
@@ -46,7 +43,7 @@ REPLAY_TARGET_AVX512 WordVector look_up_words(std::span<const T> table, WordVect
 }
 
 // The full products of the low 32 bits.
-REPLAY_TARGET_AVX512 inline WordVector multiply_low_halves(WordVector left, WordVector right) {
+RANKSCAN_TARGET_AVX512 inline WordVector multiply_low_halves(WordVector left, WordVector right) {
   return WordVector(_mm512_maskz_mul_epu32(0xff, __m512i(left), __m512i(right)));
 }
 
