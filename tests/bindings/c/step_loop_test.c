@@ -153,6 +153,46 @@ static void test_errors_of_one_rank_reach_all_ranks_and_leave_the_carry(void) {
   CHECK(strstr(rankscan_get_error_message(), "loop->fold is NULL") != NULL && rankscan_recover(world) == RANKSCAN_OK);
 }
 
+static const char* add_bounded(void* context, const void* lower, const void* upper, void* result, size_t count) {
+  CHECK(context == NULL && count == 1);
+  *(int*)result = *(const int*)lower + *(const int*)upper;
+  return abs(*(int*)result) > 100 ? "the sum exceeds 100" : NULL;
+}
+
+/* Ranks 0 to 3 fold 60, 60, -60 and -60, so the total is 0, but the prefix of rank 2 overflows. */
+static const char* fold_large_values(void* context, uint64_t step, const void* parameters, void* input) {
+  CHECK(context == NULL && step < kStepCount && parameters != NULL);
+  if (rank < 4) *(int*)input = rank < 2 ? 60 : -60;
+  return NULL;
+}
+
+static const char* add_state_to_digest(void* context, uint64_t step, const void* parameters, void* state,
+                                       rankscan_step_output* output) {
+  CHECK(context == NULL && step < kStepCount && parameters != NULL);
+  if (rank == 2) rankscan_add_to_digest(output, (uint64_t)(*(int*)state));
+  return NULL;
+}
+
+static void test_operator_fails_the_loop_only_if_a_state_overflows(void) {
+  const int identity = 0;
+  rankscan_operator* bounded_sum = NULL;
+  CHECK(rankscan_create_operator("bounded-sum", add_bounded, NULL, &identity, sizeof(identity), RANKSCAN_OPERATOR_EXACT,
+                                 &bounded_sum) == RANKSCAN_OK);
+  const rankscan_step_loop loop = {.struct_size = sizeof(loop),
+                                   .operation = bounded_sum,
+                                   .step_count = 10,
+                                   .fold = fold_large_values,
+                                   .apply = add_state_to_digest};
+  rankscan_step_loop_summary summary = {.struct_size = sizeof(summary)};
+  int carry = -50;
+  CHECK(rankscan_run_step_loop(world, &loop, &carry, 1, &summary) == RANKSCAN_OK);
+  CHECK(carry == -50 && summary.digest == 700);
+  carry = 0;
+  CHECK(rankscan_run_step_loop(world, &loop, &carry, 1, NULL) == RANKSCAN_OPERATOR_FAILED);
+  CHECK(strstr(rankscan_get_error_message(), "step 0: the operator of the scan failed: the sum exceeds 100") != NULL);
+  rankscan_destroy_operator(bounded_sum);
+}
+
 static int remove_entry(const char* path, const struct stat* status, int type, struct FTW* position) {
   (void)status, (void)type, (void)position;
   return remove(path);
@@ -210,6 +250,7 @@ int main(void) {
   test_loop_recovers_from_a_failed_call_in_a_callback(); /* First, because the restarted rank begins here. */
   test_result_is_independent_of_the_window();
   test_errors_of_one_rank_reach_all_ranks_and_leave_the_carry();
+  test_operator_fails_the_loop_only_if_a_state_overflows();
   test_stopped_loop_resumes_from_its_output_directory();
 
   rankscan_destroy_operator(compose);

@@ -70,7 +70,29 @@ def check_windows():
     check_result(run_loop(window=32, get_parameters=overwrite_parameters))
 
 
+def check_failing_operator():
+    def add_bounded(lower, upper):
+        if (abs(lower + upper) > 100).any():
+            raise OverflowError("the sum exceeds 100")
+        return lower + upper
+
+    def run_sums(initial):
+        # The prefix of rank 2 overflows in every even step, and two steps together leave the carry unchanged.
+        return run_loop([initial], lambda step, carry: step % 2,
+                        lambda step, parity, vector: [[[60, 60, -100], [0, 0, -20]][parity][world.rank]],
+                        lambda step, parity, state, output: states.append(int(state[0])),
+                        operator=rankscan.Operator("bounded-sum", add_bounded, 0, exact=True), step_count=10)
+
+    states: list[int] = []
+    assert run_sums(-20).carry.tolist() == [-20]
+    assert states == 5 * [[-20, 0], [40, 0], [100, 0]][world.rank]
+    with pytest.raises(rankscan.OperatorFailedError, match="step 0: .*OverflowError: the sum exceeds 100"):
+        run_sums(0)
+
+
 def check_exceptions():
+    check_failing_operator()
+
     def fail_if_mispredicted(step, total, vector):
         return [1 // (total == step * world.size)]
 
