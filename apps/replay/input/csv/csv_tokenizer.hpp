@@ -1,5 +1,4 @@
-// Splits CSV text into rows of trimmed fields, and tracks line numbers. libcsv parses all but plain lines without
-// quotes.
+// Splits CSV text into rows of trimmed fields, and tracks line numbers. libcsv parses all but the simplest lines.
 #pragma once
 
 #include <csv.h>

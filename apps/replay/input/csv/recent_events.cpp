@@ -46,6 +46,15 @@ void RecentEvents::begin_file(std::string file_name, std::string id_column) {
   id_column_ = std::move(id_column);
 }
 
+// Returns whether `id_hash` exceeds all earlier ones of the book. Most files number their trades in ascending order,
+// and then never pay for the cache misses of the index.
+bool RecentEvents::update_greatest_id(std::uint32_t book, std::uint64_t id_hash) {
+  if (book >= greatest_id_hashes_.size()) {
+    greatest_id_hashes_.resize(book + 1);
+  }
+  return id_hash > std::exchange(greatest_id_hashes_[book], std::max(id_hash, greatest_id_hashes_[book]));
+}
+
 bool RecentEvents::add_row(const Event& event, const RowDetails& details) {
   if (details.id_hash != 0 && bucket_heads_.empty()) {
     bucket_heads_.resize(kBucketCount);
@@ -55,7 +64,8 @@ bool RecentEvents::add_row(const Event& event, const RowDetails& details) {
   if (details.role != RowRole::kEvent) {
     cancel_trade(event, details);
     state = State::kCancelled;
-  } else if (details.id_hash != 0 && policy_ != DuplicatePolicy::kKeep) {
+  } else if (details.id_hash != 0 && policy_ != DuplicatePolicy::kKeep &&
+             !update_greatest_id(event.book, details.id_hash)) {
     if (const std::optional<std::uint64_t> row = find_same_identifier(event, details)) {
       const std::size_t index = *row % kCapacity;
       skip_duplicate(*row, details,
@@ -169,14 +179,6 @@ void RecentEvents::prefetch_rows(std::span<const Event> events, std::span<const 
 }
 
 std::optional<std::uint64_t> RecentEvents::find_same_identifier(const Event& event, const RowDetails& details) {
-  // Most files number their trades in ascending order, and then never pay for the cache misses of the index.
-  if (event.book >= greatest_id_hashes_.size()) {
-    greatest_id_hashes_.resize(event.book + 1);
-  }
-  if (details.id_hash > greatest_id_hashes_[event.book]) {
-    greatest_id_hashes_[event.book] = details.id_hash;
-    return std::nullopt;
-  }
   update_index();
   const std::uint64_t key = make_key(event, details);
   std::uint32_t link = bucket_heads_[get_bucket(key, event.book)];
@@ -206,8 +208,8 @@ void RecentEvents::skip_duplicate(std::uint64_t earlier_row, const RowDetails& d
   const auto next_file = std::ranges::upper_bound(files_, earlier_row, {}, &FileStart::first_row);
   RANKSCAN_ASSERT(next_file != files_.begin());
   throw InputError(
-      fmt::format("line {}: column {} repeats the identifier of line {}{}, {}", std::uint64_t{details.line},
-                  quote_value(id_column_), identifiers_[earlier_row % kCapacity].line,
+      fmt::format("line {}: column {} repeats the identifier of line {}{}, {}", details.line, quote_value(id_column_),
+                  identifiers_[earlier_row % kCapacity].line,
                   next_file == files_.end() ? "" : fmt::format(" ({})", next_file[-1].name),
                   has_same_values ? "with the same values; pass --duplicates skip to read such a trade once"
                                   : fmt::format("with other values; remove the earlier row if this one corrects it, or "
@@ -248,13 +250,13 @@ void RecentEvents::cancel_trade(const Event& event, const RowDetails& details) {
     throw InputError(
         fmt::format("line {}: the row cancels a trade, but none of the {} rows before it has that trade; remove both "
                     "rows or, if the trade is in the opening books, write the opposite trade",
-                    std::uint64_t{details.line}, get_max_distance()));
+                    details.line, get_max_distance()));
   }
   if (!id_row && has_both_sides) {
     throw InputError(
         fmt::format("line {}: the row may cancel a purchase or a sale with its quantity and price; remove it and the "
                     "trade that it cancels",
-                    std::uint64_t{details.line}));
+                    details.line));
   }
   states_[(id_row ? *id_row : *trade_row) % kCapacity] = State::kCancelled;
   ++cancellation_count_;

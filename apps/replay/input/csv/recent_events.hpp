@@ -80,6 +80,7 @@ class RecentEvents {
   void append_row(const Event& event, const RowDetails& details, State state);
   [[nodiscard]] std::uint64_t get_max_distance() const noexcept;
   [[nodiscard]] std::optional<std::uint64_t> find_same_identifier(const Event& event, const RowDetails& details);
+  [[nodiscard]] bool update_greatest_id(std::uint32_t book, std::uint64_t id_hash);
   void update_index();
   void skip_duplicate(std::uint64_t earlier_row, const RowDetails& details, bool has_same_values);
   void cancel_trade(const Event& event, const RowDetails& details);

@@ -32,7 +32,7 @@ void TimeOrderChecker::check_row(std::uint32_t book, const RowTime& time, std::u
     latest_rows_.resize(book + 1);
     first_times_.resize(book + 1);
   }
-  const LatestRow previous = std::exchange(latest_rows_[book], {time, {file_names_.size() - 1, line}});
+  LatestRow& previous = latest_rows_[book];
   if (previous.time.scale == RowTime::Scale::kNone) {
     first_times_[book] = time;
   }
@@ -58,6 +58,8 @@ void TimeOrderChecker::check_row(std::uint32_t book, const RowTime& time, std::u
   if (violation != nullptr && !has_ordered_reading) {
     throw_violation(*violation, "");
   }
+  previous.time = time;
+  previous.location = {file_names_.size() - 1, line};
 }
 
 void TimeOrderChecker::check_range(std::uint32_t book, const TimeRange& range) {
