@@ -180,7 +180,7 @@ class FileSequenceReader {
 };
 
 BookTable read_files(const TradeInput& input, const std::vector<std::string>& paths, const EventSink& sink) {
-  if (input.csv.duplicate_policy == DuplicatePolicy::kRefuse) {
+  if (input.csv.duplicate_policy != DuplicatePolicy::kKeep) {
     check_distinct_paths(paths);
   }
   FileSequenceReader reader(input, sink);

@@ -57,8 +57,10 @@ void check_is_text(std::string_view start) {
                                });
     if (is_conclusive && start.size() > format.magic_offset &&
         start.substr(format.magic_offset).starts_with(format.magic)) {
-      throw InputError(fmt::format("the file is {}; pipe it in as CSV by passing <({}) in place of its path",
-                                   format.name, format.command));
+      throw InputError(
+          fmt::format("the file is {}; pipe it in as CSV by passing <({}) in place of its path, with --expect-events "
+                      "to detect a failure of that command",
+                      format.name, format.command));
     }
   }
   if (has_nul) {
