@@ -20,6 +20,13 @@
 
 namespace rankscan {
 
+class Communicator;
+
+namespace detail {
+struct LoopState;
+LoopState& get_loop_state(Communicator& communicator) noexcept;
+}  // namespace detail
+
 // All ranks make the same calls in the same order. After a failure every call returns that failure until recover().
 // One thread at a time may use a communicator and its requests; different communicators are independent.
 // Destroying a communicator closes it; a rank that then exits with status 0 is not a failure.
@@ -178,6 +185,7 @@ class RANKSCAN_EXPORT Communicator {
   [[nodiscard]] Request start_barrier(Commit commit = Commit::kBlocking) { return start({.commit = commit}); }
 
  private:
+  friend detail::LoopState& detail::get_loop_state(Communicator& communicator) noexcept;
   explicit Communicator(std::shared_ptr<runtime::CommunicatorState> state) noexcept;
 
   std::shared_ptr<runtime::CommunicatorState> state_;

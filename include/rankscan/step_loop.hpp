@@ -18,6 +18,7 @@
 #include <utility>
 #include <vector>
 
+#include "rankscan/padding.hpp"
 #include "rankscan/step_program.hpp"
 
 namespace rankscan {
@@ -81,7 +82,7 @@ class StepLoop {
   StepLoop(Communicator& communicator, Operation operation, StepLoopOptions options)
       : operation_(std::move(operation)), communicator_(communicator), options_(std::move(options)) {}
 
-  // Collective. `initial` has one size on all ranks, and rank 0's value counts.
+  // Collective. `initial` is equal on all ranks.
   // With T as ElementType, and any type P that has operator==:
   //
   //   P get_parameters(std::uint64_t step, std::span<const T> carry);          // The same result on all ranks.
@@ -94,6 +95,7 @@ class StepLoop {
   StepLoopResult<ElementType> run(std::vector<ElementType> initial, GetParameters&& get_parameters, Fold&& fold,
                                   Apply&& apply) {
     detail::TypedStepProgram<ElementType, GetParameters, Fold, Apply> program(get_parameters, fold, apply);
+    for (ElementType& element : initial) detail::clear_padding(element);
     const StepLoopSummary summary = run_step_loop(communicator_, operation_.get_view(), program,
                                                   std::as_writable_bytes(std::span(initial)), options_);
     return {summary, std::move(initial)};

@@ -111,7 +111,7 @@ class StepProgram {
   ~StepProgram() = default;
 };
 
-// Collective. `carry` holds the initial vector, of which rank 0's value counts, and receives the final one. Recovers
+// Collective. `carry` holds the initial vector, with equal bytes on all ranks, and receives the final one. Recovers
 // from transient failures; throws Error for any other, and then leaves `carry` unchanged.
 RANKSCAN_EXPORT StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& operation,
                                               StepProgram& program, std::span<std::byte> carry,

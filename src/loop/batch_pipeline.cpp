@@ -138,13 +138,12 @@ Snapshot BatchPipeline::run_until_halt() {
 }
 
 [[gnu::hot]] BatchSignals BatchPipeline::collect_signals() const {
-  const auto& is_stop_requested = context_.options.is_stop_requested;
   const bool has_clock = context_.communicator.rank() == 0;
   return {.time_ns = has_clock ? std::chrono::nanoseconds(std::chrono::steady_clock::now() - start_time_).count() : 0,
           .digest = applier_.get_digest(),
           .storage_signals = context_.store ? context_.store->get_signals() : 0,
           .output_bytes = applier_.get_output_bytes(),
-          .must_halt = is_stop_requested && is_stop_requested(),
+          .must_halt = context_.poll_halt_request(),
           .needs_verdict = applier_.has_backlog() || speculator_.is_blocked()};
 }
 
@@ -233,9 +232,7 @@ void BatchPipeline::handle_storage_signals(std::uint64_t signals) {
   // Steps that run again only to restore lost output are no progress.
   context_.progress.step_count = std::max(context_.progress.step_count, applier_.get_applied_step_count());
   context_.communicator.report_progress(context_.progress.step_count, context_.options.step_count);
-  if (context_.options.on_progress) {
-    context_.options.on_progress(context_.progress);
-  }
+  context_.notify_progress();
 }
 
 // The digest still lacks the ranks' sums since the start.

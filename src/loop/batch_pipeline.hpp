@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "loop/batch_scanner.hpp"
+#include "loop/loop_context.hpp"
 #include "loop/snapshot.hpp"
 #include "loop/speculator.hpp"
 #include "loop/step_applier.hpp"
@@ -16,18 +17,6 @@
 #include "loop/window_policy.hpp"
 
 namespace rankscan::loop {
-
-// What outlives a recovery.
-struct LoopContext {
-  Communicator& communicator;
-  StepProgram& program;
-  const StepLoopOptions& options;
-  BlockOperator operation;
-  std::unique_ptr<storage::OutputStore> store{};  // Null without an output directory.
-  StepLoopProgress progress{};
-  SnapshotHistory history{};
-  TimeoutHistory timeouts{};
-};
 
 // After an exception it must live until the communicator has failed: destroying its requests earlier runs a barrier
 // that the other ranks do not expect.

@@ -3,40 +3,29 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
 #include <bit>
-#include <nlohmann/json.hpp>
 #include <stdexcept>
-#include <string>
+
+#include "loop/broadcast_fields.hpp"
+#include "loop/storage/checksum.hpp"
 
 namespace rankscan::loop {
 namespace {
 
-RunIdentity list_settings(std::size_t carry_bytes, const StepLoopOptions& options) {
-  RunIdentity settings = options.output.identity;
-  settings.insert(settings.end(), options.output.added_identity.begin(), options.output.added_identity.end());
-  settings.insert(settings.end(), {{"step count", std::to_string(options.step_count)},
-                                   {"carry size in bytes", std::to_string(carry_bytes)},
-                                   {"window", options.window == kAutoWindow ? "auto" : std::to_string(options.window)},
-                                   {"commit mode", options.commit == Commit::kBlocking ? "blocking" : "deferred"},
-                                   {"is_in_place option", options.is_in_place ? "set" : "not set"},
-                                   {"output directory", options.output.directory.empty() ? "not set" : "set"},
-                                   {"resume option", options.output.resume ? "set" : "not set"}});
-  return settings;
+// This name and the format of its value are stored in manifests.
+constexpr const char* kInitialChecksumName = "initial carry's checksum";
+
+std::uint64_t hash_settings(const std::vector<Setting>& settings) {
+  return storage::compute_checksum(encode_fields(settings));
 }
 
-RunIdentity broadcast_settings(Communicator& communicator, const RunIdentity& settings) {
-  std::vector<std::uint8_t> bytes = nlohmann::json::to_cbor(nlohmann::json(settings));
-  std::array<std::uint64_t, 1> byte_count{bytes.size()};
-  communicator.broadcast(byte_count, 0).throw_if_failed();
-  bytes.resize(byte_count[0]);
-  communicator.broadcast(bytes, 0).throw_if_failed();
-  return nlohmann::json::from_cbor(bytes).get<RunIdentity>();
-}
-
-std::string find_value(const RunIdentity& settings, const std::string& name) {
-  const auto position = std::ranges::find(settings, name, &RunIdentity::value_type::first);
-  return position == settings.end() ? "not set" : position->second;
+std::string find_value(const std::vector<Setting>& settings, const std::string& name) {
+  // A program's identity may use the name of one of the loop's own settings.
+  std::optional<std::string> values;
+  for (const Setting& setting : settings) {
+    if (setting.name == name) values = values ? *values + " and " + setting.value : setting.value;
+  }
+  return values.value_or("not set");
 }
 
 }  // namespace
@@ -54,16 +43,40 @@ void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes
   }
 }
 
-void check_same_configuration(Communicator& communicator, std::size_t carry_bytes, const StepLoopOptions& options) {
-  const RunIdentity settings = list_settings(carry_bytes, options);
-  const RunIdentity reference = broadcast_settings(communicator, settings);
-  for (const RunIdentity* names : {&settings, &reference}) {
-    for (const auto& setting : *names) {
-      const std::string value = find_value(settings, setting.first);
-      const std::string expected = find_value(reference, setting.first);
+LoopConfiguration describe_configuration(const OperatorView& operation, std::span<const std::byte> initial,
+                                         const StepLoopOptions& options) {
+  LoopConfiguration configuration{.output = options.output};
+  OutputOptions& output = configuration.output;
+  std::vector<Setting>& settings = configuration.settings;
+  const auto add_settings = [&](const RunIdentity& identity) {
+    for (const auto& [name, value] : identity) settings.push_back({name, value});
+  };
+  output.added_identity.emplace_back(kInitialChecksumName, fmt::format("{:016x}", storage::compute_checksum(initial)));
+  add_settings(output.identity);
+  add_settings({{"step count", std::to_string(options.step_count)},
+                {"carry size in bytes", std::to_string(initial.size())},
+                {"operator", std::string(operation.name)},
+                {"output directory", output.directory.empty() ? "not set" : "set"}});
+  add_settings(output.added_identity);
+  configuration.key = {hash_settings(settings),
+                       storage::compute_checksum(std::as_bytes(std::span(output.directory.native())))};
+  add_settings({{"window", options.window == kAutoWindow ? "auto" : std::to_string(options.window)},
+                {"commit mode", options.commit == Commit::kBlocking ? "blocking" : "deferred"},
+                {"is_in_place option", options.is_in_place ? "set" : "not set"},
+                {"resume option", output.resume ? "set" : "not set"}});
+  configuration.settings_hash = hash_settings(settings);
+  return configuration;
+}
+
+void check_same_settings(Communicator& communicator, const std::vector<Setting>& settings) {
+  const std::vector<Setting> reference = broadcast_fields(communicator, settings, 0);
+  for (const std::vector<Setting>* names : {&settings, &reference}) {
+    for (const Setting& setting : *names) {
+      const std::string value = find_value(settings, setting.name);
+      const std::string expected = find_value(reference, setting.name);
       if (value != expected) {
         throw std::invalid_argument(
-            fmt::format("the ranks belong to different runs: the {} is {} on rank 0, but {} on rank {}", setting.first,
+            fmt::format("the ranks belong to different runs: the {} is {} on rank 0, but {} on rank {}", setting.name,
                         expected, value, communicator.rank()));
       }
     }

@@ -1,16 +1,39 @@
-// Checks a loop's arguments before its first step. Both functions throw std::invalid_argument for a bad one.
+// Checks a loop's arguments before its first step. Both checks throw std::invalid_argument for a bad one.
 #pragma once
 
 #include <cstddef>
+#include <span>
+#include <string>
+#include <tuple>
+#include <vector>
 
+#include "loop/result_log.hpp"
 #include "rankscan/step_program.hpp"
 
 namespace rankscan::loop {
 
+struct Setting {
+  std::string name;
+  std::string value;
+
+  static auto get_fields(auto& self) { return std::tie(self.name, self.value); }
+};
+
+struct LoopConfiguration {
+  OutputOptions output;             // The program's options, with the initial carry as a part of the run's identity.
+  std::vector<Setting> settings{};  // All that must be equal on all ranks.
+  std::uint64_t settings_hash = 0;
+  LoopKey key{};
+};
+
 void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes);
 
-// Collective: compares this rank's configuration with rank 0's, since each host has its own command line and input.
+[[nodiscard]] LoopConfiguration describe_configuration(const OperatorView& operation,
+                                                       std::span<const std::byte> initial,
+                                                       const StepLoopOptions& options);
+
+// Collective: compares this rank's settings with rank 0's, since each host has its own command line and input.
 // The message names the first setting that differs, and both values.
-void check_same_configuration(Communicator& communicator, std::size_t carry_bytes, const StepLoopOptions& options);
+void check_same_settings(Communicator& communicator, const std::vector<Setting>& settings);
 
 }  // namespace rankscan::loop

@@ -205,7 +205,7 @@ RepairOutcome run_repair_groups(LoopContext& context, std::uint64_t& failure_cou
   while (true) {
     if (outcome == RepairOutcome::kRunning) outcome = repair->run_slice();
     context.store->wait_for_disks();
-    const bool must_stop = context.options.is_stop_requested && context.options.is_stop_requested();
+    const bool must_stop = context.poll_halt_request();
     const auto agreed = static_cast<RepairOutcome>(
         all_ranks->reduce_max(static_cast<std::uint64_t>(must_stop ? RepairOutcome::kStopped : outcome)));
     if (agreed == RepairOutcome::kComplete) failure_count = 0;

@@ -2,21 +2,24 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <stdexcept>
 
+#include "base/assert.hpp"
+#include "base/loop_state.hpp"
 #include "loop/batch_pipeline.hpp"
 #include "loop/configuration_check.hpp"
+#include "loop/loop_entry.hpp"
 #include "loop/output_repair.hpp"
+#include "loop/recovery_policy.hpp"
+#include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
 #include "rankscan/step_program.hpp"
 
 namespace rankscan {
 namespace loop {
 namespace {
-
-// A step that is longer than the timeout fails in every attempt.
-constexpr int kMaxTimeoutsWithoutProgress = 10;
 
 // A snapshot without its carry, and the rank that has it.
 struct SnapshotOffer {
@@ -30,44 +33,76 @@ class LoopRunner {
  public:
   LoopRunner(Communicator& communicator, const OperatorView& operation, StepProgram& program,
              std::span<const std::byte> initial, const StepLoopOptions& options)
-      : context_{communicator, program, options, {operation, initial.size()}}, initial_(initial) {}
+      : context_{communicator, program, options, {operation, initial.size()}},
+        initial_(initial),
+        configuration_(describe_configuration(operation, initial, options)),
+        entry_recovery_count_(communicator.get_recovery_count()),
+        recovery_policy_(detail::get_loop_state(communicator).is_subgroup) {}
 
   void run_attempt();
   // Returns false if the loop must not recover from the transient `failure`.
-  bool handle_failure(const Status& failure);
-
-  [[nodiscard]] const StepLoopSummary& get_summary() const noexcept { return summary_; }
-  [[nodiscard]] std::span<const std::byte> get_carry() const noexcept { return result_.carry; }
+  bool handle_failure(const Status& failure) {
+    return recovery_policy_.should_recover(failure, context_.progress.step_count);
+  }
+  // Returns the loop's record in the communicator's log. `status` is that of the last attempt.
+  const LoopRecord& record_outcome(const Status& status);
 
  private:
+  bool run_epoch();
   Snapshot select_snapshot(std::uint64_t max_step);
   Snapshot restore_state(std::uint64_t max_step);
   Snapshot run_steps(Snapshot start, std::uint64_t end_step);
   bool complete_output();
+  JobRequest agree_on_halt_request();
+  void deliver_result(bool is_stopped);
 
   LoopContext context_;
   std::optional<BatchPipeline> pipeline_;
   std::span<const std::byte> initial_;
+  LoopConfiguration configuration_;
+  std::uint64_t entry_recovery_count_;
+  RecoveryPolicy recovery_policy_;
+  const LoopRecord* replayed_record_ = nullptr;  // Set if the loop had already ended on other ranks.
   Snapshot result_;
   StepLoopSummary summary_;
-  std::uint64_t failed_step_ = 0;  // The first step of the previous failed attempt.
-  std::uint64_t first_step_ = 0;
-  int timeout_count_ = 0;
   std::uint64_t failed_repair_count_ = 0;
 };
 
 void LoopRunner::run_attempt() {
-  const StepLoopOptions& options = context_.options;
+  Communicator& communicator = context_.communicator;
   pipeline_.reset();
-  check_same_configuration(context_.communicator, initial_.size(), options);
+  while (true) {
+    // A drain ends with its epoch. The poll also tells the agent that this epoch will answer a request.
+    const JobRequest request = communicator.poll_job_request();
+    if (context_.halt_request != JobRequest::kStop) {
+      context_.halt_request = request;
+    }
+    replayed_record_ = enter_loop(communicator, configuration_, entry_recovery_count_);
+    if (replayed_record_ != nullptr) {
+      return;
+    }
+    const bool is_complete = run_epoch();
+    if (is_complete || agree_on_halt_request() == JobRequest::kStop) {
+      deliver_result(!is_complete);
+      return;
+    }
+    communicator.recover().throw_if_failed();
+  }
+}
+
+// Runs steps until the loop is complete or halts, and saves the state after them. Returns true if it is complete.
+bool LoopRunner::run_epoch() {
+  const StepLoopOptions& options = context_.options;
   if (!options.output.directory.empty() && !context_.store) {
-    context_.store = std::make_unique<storage::OutputStore>(context_.communicator, options.output, options.step_count,
-                                                            context_.operation.get_vector_operator().is_exact);
+    context_.store = std::make_unique<storage::OutputStore>(
+        context_.communicator, configuration_.output, options.step_count,
+        context_.operation.get_vector_operator().is_exact, get_result_log(context_.communicator).get_end_index());
   }
   Snapshot start = restore_state(context_.store ? context_.store->open().begin : options.step_count);
-  context_.progress.step_count = first_step_ = start.step;
+  context_.progress.step_count = start.step;
+  recovery_policy_.record_start(start.step);
   if (options.on_start) {
-    options.on_start(first_step_);
+    context_.invoke_callback(options.on_start, start.step);
   }
   result_ = run_steps(std::move(start), options.step_count);
   context_.history.add_snapshot(result_);
@@ -78,16 +113,46 @@ void LoopRunner::run_attempt() {
       context_.store->save({result_.step, encode_checkpoint_state(result_)});
     }
     context_.progress.saved_step_count = result_.step;
-    if (options.on_progress) {
-      options.on_progress(context_.progress);
-    }
+    context_.notify_progress();
   }
-  summary_ = {result_.step, !is_complete, result_.digest, result_.statistics};
-  if (options.on_finish) {
-    options.on_finish(summary_, result_.carry);
+  return is_complete;
+}
+
+JobRequest LoopRunner::agree_on_halt_request() {
+  std::array<std::uint64_t, 2> values{static_cast<std::uint64_t>(context_.halt_request),
+                                      context_.options.is_stop_requested ? 1U : 0U};
+  context_.communicator.all_reduce(values, values, make_max_operator<std::uint64_t>()).throw_if_failed();
+  const auto request = static_cast<JobRequest>(values[0]);
+  RANKSCAN_ASSERT(request != JobRequest::kNone);
+  // A program that never requests a stop has no reason to read is_stopped, and would take the carry for the final one.
+  if (request == JobRequest::kStop && values[1] == 0) {
+    throw Error(StatusCode::kInterrupted,
+                fmt::format("the job was stopped after {} of {} steps", result_.step, context_.options.step_count));
+  }
+  return request;
+}
+
+void LoopRunner::deliver_result(bool is_stopped) {
+  summary_ = {result_.step, is_stopped, result_.digest, result_.statistics};
+  if (context_.options.on_finish) {
+    context_.invoke_callback(context_.options.on_finish, summary_, result_.carry);
   }
   // No rank leaves while another one could still die without having delivered the result.
   context_.communicator.barrier().throw_if_failed();
+}
+
+const LoopRecord& LoopRunner::record_outcome(const Status& status) {
+  if (replayed_record_ != nullptr) {
+    return *replayed_record_;
+  }
+  LoopRecord record{.key = configuration_.key, .recovery_count = context_.communicator.get_recovery_count()};
+  if (status.ok()) {
+    record.summary = summary_;
+    record.carry = std::move(result_.carry);
+  } else {
+    record.set_status(recovery_policy_.explain_failure(status));
+  }
+  return get_result_log(context_.communicator).add_own_record(std::move(record));
 }
 
 // Returns the latest snapshot that any rank has in memory, or rank 0's initial state.
@@ -132,7 +197,7 @@ Snapshot LoopRunner::run_steps(Snapshot start, std::uint64_t end_step) {
   return end;
 }
 
-// Runs the steps again whose output was lost with a disk. Returns false after a stop request.
+// Runs the steps again whose output was lost with a disk. Returns false if the loop halts first.
 bool LoopRunner::complete_output() {
   while (true) {
     const storage::StepRange steps = context_.store->finish({result_.step, encode_checkpoint_state(result_)});
@@ -140,26 +205,14 @@ bool LoopRunner::complete_output() {
       return true;
     }
     const RepairOutcome outcome = run_repair_groups(context_, failed_repair_count_);
-    if (outcome == RepairOutcome::kStopped ||
-        (outcome == RepairOutcome::kFailed && run_steps(restore_state(steps.begin), steps.end).step < steps.end)) {
+    if (outcome == RepairOutcome::kStopped) {
+      failed_repair_count_ = 0;
+      return false;
+    }
+    if (outcome == RepairOutcome::kFailed && run_steps(restore_state(steps.begin), steps.end).step < steps.end) {
       return false;
     }
   }
-}
-
-bool LoopRunner::handle_failure(const Status& failure) {
-  // The ranks of a job that is being terminated are not restarted, so a recovery would only wait for them.
-  if (context_.options.is_stop_requested && context_.options.is_stop_requested()) {
-    return false;
-  }
-  timeout_count_ = failure.code() == StatusCode::kTimeout && first_step_ <= failed_step_ ? timeout_count_ + 1 : 0;
-  failed_step_ = first_step_;
-  if (timeout_count_ >= kMaxTimeoutsWithoutProgress) {
-    throw std::runtime_error(
-        fmt::format("{} consecutive attempts from step {} timed out; raise --timeout, or use more and shorter steps",
-                    timeout_count_, first_step_));
-  }
-  return true;
 }
 
 }  // namespace
@@ -175,11 +228,16 @@ StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& op
     }
     runner->run_attempt();
   };
-  run_with_recovery(communicator, run_attempt, [&](const Status& failure) {
-    return !runner || runner->handle_failure(failure);
-  }).throw_if_failed();
-  std::ranges::copy(runner->get_carry(), carry.begin());
-  return runner->get_summary();
+  const Status status = run_with_recovery(
+      communicator, run_attempt, [&](const Status& failure) { return !runner || runner->handle_failure(failure); });
+  if (!runner) {
+    throw Error(status);
+  }
+  const loop::LoopRecord& record = runner->record_outcome(status);
+  record.get_status().throw_if_failed();
+  RANKSCAN_ASSERT(record.carry.size() == carry.size());
+  std::ranges::copy(record.carry, carry.begin());
+  return record.summary;
 }
 
 }  // namespace rankscan

@@ -20,6 +20,10 @@ Call make_batch_call(const Batch& batch) {
 
 Communicator::Communicator(std::shared_ptr<runtime::CommunicatorState> state) noexcept : state_(std::move(state)) {}
 
+detail::LoopState& detail::get_loop_state(Communicator& communicator) noexcept {
+  return communicator.state_->get_loop_state();
+}
+
 Communicator Communicator::connect(const ConnectOptions& options) {
   return Communicator(std::make_shared<runtime::CommunicatorState>(runtime::Session::connect(options),
                                                                    runtime::CommunicatorSpec{}, options));

@@ -19,6 +19,8 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
   attach();
   rank_ = epoch_->get_rank();
   rank_count_ = epoch_->get_region().get_topology().get_rank_count();
+  loop_state_ = {.is_subgroup = spec_.id != 0,
+                 .first_recovery_count = epoch_->get_region().get_settings().recovery_count};
 }
 
 CommunicatorState::~CommunicatorState() { session_->close(spec_.id); }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/loop_state.hpp"
 #include "job/trace_writer.hpp"
 #include "rank/rank_epoch.hpp"
 #include "rank/session.hpp"
@@ -23,6 +24,7 @@ class CommunicatorState {
   [[nodiscard]] int get_rank_count() const { return rank_count_; }
   [[nodiscard]] RankEpoch& get_epoch() const { return *epoch_; }
   [[nodiscard]] Statistics& get_statistics() { return statistics_; }
+  [[nodiscard]] detail::LoopState& get_loop_state() { return loop_state_; }
 
   // The call stays at its address until release().
   protocol::PendingCall& start(const Call& call, protocol::BatchInput batch = {},
@@ -70,6 +72,7 @@ class CommunicatorState {
   ConnectOptions options_;
   int rank_ = 0;
   int rank_count_ = 0;
+  detail::LoopState loop_state_;
 };
 
 }  // namespace rankscan::runtime

@@ -3,11 +3,13 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "base/instruction_set.hpp"
+
 namespace rankscan::storage {
 
 [[gnu::hot]] std::uint64_t compute_checksum(std::span<const std::byte> bytes, std::uint64_t seed) noexcept {
 #if defined(__x86_64__)
-  if (__builtin_cpu_supports("avx2")) return compute_checksum_avx2(bytes.data(), bytes.size(), seed);
+  if (has_instruction_set(InstructionSet::kAvx2)) return compute_checksum_avx2(bytes.data(), bytes.size(), seed);
 #endif
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }

@@ -41,10 +41,11 @@ std::uint64_t extract_count(std::uint64_t total, std::uint64_t unit) {
   return total / unit % (std::uint64_t{1} << kCountBits);
 }
 
-Launch read_launch(const Communicator& communicator) {
+// Each loop of a program has its own id, so that a recovery does not let it continue the run of an earlier loop.
+Launch read_launch(const Communicator& communicator, std::uint64_t loop_index) {
   const char* const id = std::getenv("RANKSCAN_LAUNCH_ID");
   const char* const restart_count = std::getenv("RANKSCAN_RESTART_COUNT");
-  return {.id = id != nullptr ? std::strtoull(id, nullptr, 16) : generate_unique_id(),
+  return {.id = id != nullptr ? std::strtoull(id, nullptr, 16) + loop_index : generate_unique_id(),
           .is_restarted =
               communicator.get_recovery_count() > 0 || (restart_count != nullptr && std::atoi(restart_count) > 0)};
 }
@@ -109,9 +110,9 @@ struct OutputStore::Files {
 };
 
 OutputStore::OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
-                         bool is_operator_exact)
+                         bool is_operator_exact, std::uint64_t loop_index)
     : OutputStore({.group = make_rank_group(communicator),
-                   .launch = read_launch(communicator),
+                   .launch = read_launch(communicator, loop_index),
                    .max_blocking_time = std::min(communicator.get_timeout() / kBlockingTimeDivisor, kMaxBlockingTime),
                    .is_operator_exact = is_operator_exact},
                   options, step_count) {}

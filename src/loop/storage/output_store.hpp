@@ -58,7 +58,7 @@ class OutputStore {
  public:
   // Does no I/O. The store outlives recoveries. The identity and the step count are equal on all ranks.
   OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
-              bool is_operator_exact);
+              bool is_operator_exact, std::uint64_t loop_index);
   OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count);
 
   // Collective. The job may start at any step up to `begin`; `end` is the step count.

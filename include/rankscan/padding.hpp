@@ -1,0 +1,49 @@
+// Sets the padding bytes of an element to zero, so that equal values have equal bytes.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <type_traits>
+#include <utility>
+
+namespace rankscan::detail {
+
+#if __has_builtin(__builtin_clear_padding)
+
+template <typename T>
+void clear_padding(T& element) noexcept {
+  __builtin_clear_padding(&element);
+}
+
+#else
+
+template <typename T>
+using ObjectBytes = std::array<unsigned char, sizeof(T)>;
+
+// A cast to T and back leaves each padding byte indeterminate, and reading such a byte is no constant expression.
+template <typename T, std::size_t kIndex>
+concept HasValueByte = requires {
+  typename std::bool_constant<std::bit_cast<ObjectBytes<T> >(std::bit_cast<T>(ObjectBytes<T>{}))[kIndex] == 0>;
+};
+
+// The compile time grows with the square of the size.
+inline constexpr std::size_t kMaxInspectedElementBytes = 512;
+
+// Leaves a larger element unchanged, and one that has a union, a bit field or a pointer.
+template <typename T>
+void clear_padding(T& element) noexcept {
+  if constexpr (!std::has_unique_object_representations_v<T> && sizeof(T) <= kMaxInspectedElementBytes) {
+    constexpr auto kIsValueByte = []<std::size_t... kIndexes>(std::index_sequence<kIndexes...>) {
+      return std::array<bool, sizeof(T)>{HasValueByte<T, kIndexes>...};
+    }
+    (std::make_index_sequence<sizeof(T)>());
+    for (std::size_t index = 0; index < sizeof(T) && kIsValueByte[0]; ++index) {
+      if (!kIsValueByte[index]) reinterpret_cast<unsigned char*>(&element)[index] = 0;
+    }
+  }
+}
+
+#endif
+
+}  // namespace rankscan::detail

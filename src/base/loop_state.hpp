@@ -1,0 +1,15 @@
+// What a communicator holds for the step loops that run on it.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+namespace rankscan::detail {
+
+struct LoopState {
+  bool is_subgroup = false;
+  std::uint64_t first_recovery_count = 0;  // Of the epoch in which this process joined the communicator.
+  std::shared_ptr<void> result_log{};      // A loop::ResultLog, or null before the first loop.
+};
+
+}  // namespace rankscan::detail

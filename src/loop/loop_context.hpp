@@ -1,0 +1,49 @@
+// The state of one loop on one rank that outlives a recovery, and the calls of the program's optional callbacks.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+
+#include "loop/block_operator.hpp"
+#include "loop/snapshot.hpp"
+#include "loop/storage/output_store.hpp"
+#include "loop/timeout_history.hpp"
+#include "rankscan/step_program.hpp"
+
+namespace rankscan::loop {
+
+struct LoopContext {
+  Communicator& communicator;
+  StepProgram& program;
+  const StepLoopOptions& options;
+  BlockOperator operation;
+  std::unique_ptr<storage::OutputStore> store{};  // Null without an output directory.
+  StepLoopProgress progress{};
+  SnapshotHistory history{};
+  TimeoutHistory timeouts{};
+  JobRequest halt_request = JobRequest::kNone;  // The greatest that this rank has seen and the loop has not answered.
+
+  // Returns true if this rank asks all ranks to halt, for a drain or a stop.
+  bool poll_halt_request() {
+    const bool must_stop = options.is_stop_requested && invoke_callback(options.is_stop_requested);
+    halt_request = std::max(halt_request, must_stop ? JobRequest::kStop : communicator.poll_job_request());
+    return halt_request != JobRequest::kNone;
+  }
+
+  void notify_progress() {
+    if (options.on_progress) invoke_callback(options.on_progress, progress);
+  }
+
+  // The loop takes an Error for a failure that all ranks have, but a callback's may come from an OutputReader or from
+  // another communicator. If a call of the loop's communicator has failed, fail_call returns that failure.
+  template <typename Callback, typename... Arguments>
+  typename Callback::result_type invoke_callback(const Callback& callback, const Arguments&... arguments) {
+    try {
+      return callback(arguments...);
+    } catch (const Error& error) {
+      throw Error(communicator.fail_call(error.status()));
+    }
+  }
+};
+
+}  // namespace rankscan::loop

@@ -1,0 +1,108 @@
+#include "loop/loop_entry.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "base/loop_state.hpp"
+#include "loop/broadcast_fields.hpp"
+#include "loop/recovery_policy.hpp"
+
+namespace rankscan::loop {
+namespace {
+
+// Keeps each call of a transfer far below the timeout.
+constexpr std::size_t kMaxTransferBytes = std::size_t{256} << 10U;
+
+struct RankPosition {
+  std::uint64_t loop_index = 0;  // The end of the rank's log.
+  std::uint64_t failure_count = 0;
+  std::uint64_t settings_hash = 0;
+  std::uint64_t first_logged_index = 0;
+  LoopKey key{};
+  std::int64_t rank = 0;
+
+  friend bool operator<(const RankPosition& first, const RankPosition& second) noexcept {
+    return std::tie(first.loop_index, first.failure_count, first.settings_hash) <
+           std::tie(second.loop_index, second.failure_count, second.settings_hash);
+  }
+};
+
+struct PositionRange {
+  RankPosition earliest{.loop_index = UINT64_MAX};
+  RankPosition latest{};
+};
+
+PositionRange merge_ranges(const PositionRange& lower, const PositionRange& upper) noexcept {
+  return {std::min(lower.earliest, upper.earliest), std::max(lower.latest, upper.latest)};
+}
+
+// No call of a program has this operator's name, so a restarted rank that repeats such a call causes kMismatch.
+PositionRange gather_positions(Communicator& communicator, const RankPosition& position, bool has_recovered) {
+  const auto operation = make_operator("rankscan-step-loop-entry", PositionRange{}, &merge_ranges, {.is_exact = true});
+  PositionRange range{position, position};
+  const Status status = communicator.all_reduce({&range, 1}, {&range, 1}, operation);
+  if (status.code() == StatusCode::kMismatch && has_recovered) {
+    throw Error(append_to_message(status,
+                                  "; a restarted rank cannot rejoin a step loop if the program makes collective calls "
+                                  "before that loop, so make them in on_start or on_finish"));
+  }
+  status.throw_if_failed();
+  return range;
+}
+
+void transfer_records(Communicator& communicator, ResultLog& log, const PositionRange& range) {
+  if (range.earliest.loop_index < range.latest.first_logged_index) {
+    throw Error(StatusCode::kResourceExhausted,
+                fmt::format("rank {} was restarted and cannot reach step loop {}: the results of the first {} loops "
+                            "were dropped, because a rank keeps about {} MiB of results",
+                            range.earliest.rank, range.latest.loop_index + 1, range.latest.first_logged_index,
+                            ResultLog::kDefaultMaxBytes >> 20U));
+  }
+  const int sender = static_cast<int>(range.latest.rank);
+  for (std::uint64_t index = range.earliest.loop_index; index < range.latest.loop_index;) {
+    std::vector<LoopRecord> records;
+    if (communicator.rank() == sender) records = log.copy_records(index, kMaxTransferBytes);
+    for (LoopRecord& record : broadcast_fields(communicator, records, sender)) {
+      if (index++ == log.get_end_index()) log.add_received_record(std::move(record), range.latest.key);
+    }
+  }
+}
+
+}  // namespace
+
+ResultLog& get_result_log(Communicator& communicator) {
+  detail::LoopState& state = detail::get_loop_state(communicator);
+  if (!state.result_log) state.result_log = std::make_shared<ResultLog>(state.first_recovery_count);
+  return *static_cast<ResultLog*>(state.result_log.get());
+}
+
+const LoopRecord* enter_loop(Communicator& communicator, const LoopConfiguration& configuration,
+                             std::uint64_t recovery_count) {
+  ResultLog& log = get_result_log(communicator);
+  while (true) {
+    if (const LoopRecord* record = log.replay_loop(configuration.key, recovery_count)) return record;
+    const RankPosition position{log.get_end_index(),   log.get_failure_count(), configuration.settings_hash,
+                                log.get_first_index(), configuration.key,       communicator.rank()};
+    const PositionRange range =
+        gather_positions(communicator, position, communicator.get_recovery_count() > recovery_count);
+    if (range.earliest.loop_index < range.latest.loop_index) {
+      transfer_records(communicator, log, range);
+      continue;
+    }
+    if (range.earliest.failure_count != range.latest.failure_count) {
+      throw Error(StatusCode::kMismatch,
+                  fmt::format("step loop {} cannot start: an earlier loop has returned on some ranks, and failed on "
+                              "others that had lost contact with them",
+                              position.loop_index + 1));
+    }
+    if (range.earliest.settings_hash != range.latest.settings_hash) {
+      check_same_settings(communicator, configuration.settings);
+    }
+    return nullptr;
+  }
+}
+
+}  // namespace rankscan::loop

@@ -1,0 +1,20 @@
+// The first calls of every attempt of a loop. They establish that all ranks are in the same loop of their program,
+// before any rank uses a snapshot or opens a file.
+#pragma once
+
+#include <cstdint>
+
+#include "loop/configuration_check.hpp"
+#include "loop/result_log.hpp"
+
+namespace rankscan::loop {
+
+[[nodiscard]] ResultLog& get_result_log(Communicator& communicator);
+
+// Returns the loop's record if it has already ended on other ranks. Otherwise it passes records to the ranks that are
+// in earlier loops, and returns null once all ranks have reached this loop with the same configuration.
+// `recovery_count` is that of the communicator when the program called the loop. Throws Error on all ranks.
+[[nodiscard]] const LoopRecord* enter_loop(Communicator& communicator, const LoopConfiguration& configuration,
+                                           std::uint64_t recovery_count);
+
+}  // namespace rankscan::loop

@@ -1,0 +1,57 @@
+#include "loop/recovery_policy.hpp"
+
+#include <fmt/core.h>
+
+#include <stdexcept>
+#include <string>
+
+namespace rankscan::loop {
+namespace {
+
+// A step that is longer than the timeout fails in every attempt.
+constexpr int kMaxTimeoutCount = 10;
+// A restarted rank that has not learned the step yet leaves the report to the ranks that know it, if there are any.
+constexpr int kMaxTimeoutCountWithoutStep = kMaxTimeoutCount + 2;
+
+bool has_text(const Status& failure, std::string_view text) {
+  return failure.message().find(text) != std::string::npos;
+}
+
+// The code also reports a live rank that has left the epoch after kNoQuorum.
+bool is_process_lost(const Status& failure) {
+  return failure.code() == StatusCode::kRankFailed && !has_text(failure, "called recover()");
+}
+
+}  // namespace
+
+Status append_to_message(const Status& failure, std::string_view text) {
+  return {failure.code(),
+          failure.message() + std::string(text),
+          failure.sequence(),
+          {failure.failed_ranks().begin(), failure.failed_ranks().end()}};
+}
+
+void RecoveryPolicy::record_start(std::uint64_t first_step) {
+  if (first_step > first_step_) timeout_count_ = 0;
+  first_step_ = first_step;
+}
+
+bool RecoveryPolicy::should_recover(const Status& failure, std::uint64_t step) {
+  if (is_subgroup_ && is_process_lost(failure)) return false;
+  timeout_count_ = failure.code() == StatusCode::kTimeout ? timeout_count_ + 1 : 0;
+  if (timeout_count_ < (first_step_ ? kMaxTimeoutCount : kMaxTimeoutCountWithoutStep)) return true;
+  // The cause comes last, because the message of a failed call has a limited length.
+  throw std::runtime_error(fmt::format(
+      "{} consecutive attempts timed out {}{}; the last failure: {}", timeout_count_,
+      first_step_ ? fmt::format("at step {}", step) : "before the ranks agreed on a step",
+      has_text(failure, "broken") ? "" : "; raise --timeout, or use more and shorter steps", failure.message()));
+}
+
+Status RecoveryPolicy::explain_failure(const Status& failure) const {
+  if (!is_subgroup_ || !(is_process_lost(failure) || failure.code() == StatusCode::kUnavailable)) return failure;
+  return append_to_message(failure,
+                           "; a step loop on a subgroup cannot replace a lost rank, because the new process joins only "
+                           "the job's communicator: recover that one, create the subgroup again and rerun the loop");
+}
+
+}  // namespace rankscan::loop

@@ -1,0 +1,32 @@
+// Decides whether a loop recovers from a transient failure, and explains why it does not.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "rankscan/status.hpp"
+
+namespace rankscan::loop {
+
+Status append_to_message(const Status& failure, std::string_view text);
+
+class RecoveryPolicy {
+ public:
+  explicit RecoveryPolicy(bool is_subgroup) : is_subgroup_(is_subgroup) {}
+
+  // Call it once the ranks of an attempt have agreed on its first step.
+  void record_start(std::uint64_t first_step);
+  // `step` is the first that this rank has not applied. Throws std::runtime_error, which is to fail the loop on all
+  // ranks, after too many timeouts without progress.
+  [[nodiscard]] bool should_recover(const Status& failure, std::uint64_t step);
+  // Returns the `failure` that has ended the loop, with the reason why no recovery was possible.
+  Status explain_failure(const Status& failure) const;
+
+ private:
+  bool is_subgroup_;
+  std::optional<std::uint64_t> first_step_;  // Of the latest attempt in this process that got so far.
+  int timeout_count_ = 0;                    // Consecutive ones, since first_step_ last increased.
+};
+
+}  // namespace rankscan::loop
