@@ -3,10 +3,13 @@ include(${PROJECT_SOURCE_DIR}/cmake/binding_tests.cmake)
 
 add_executable(c_api_test c/c_api_test.c)
 add_executable(c_step_loop_test c/step_loop_test.c)
-foreach(program IN ITEMS c_api_test c_step_loop_test)
+add_executable(c_completion_test c/completion_test.c)
+foreach(program IN ITEMS c_api_test c_completion_test c_step_loop_test)
   set_target_properties(${program} PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF)
   target_link_libraries(${program} PRIVATE rankscan::rankscan)
 endforeach()
+add_binding_test(c_api.completion COMMAND $<TARGET_FILE:rankscan_cli> run -n 3 --timeout 30s
+                 -- $<TARGET_FILE:c_completion_test>)
 add_binding_test(c_api.step_loop COMMAND $<TARGET_FILE:rankscan_cli> run -n 5 --timeout 30s --virtual-nodes 2
                  --max-restarts 1 -- $<TARGET_FILE:c_step_loop_test>)
 foreach(host_count IN ITEMS 1 3)

@@ -251,6 +251,21 @@ def check_fail_call(world):
         world.recover()
 
 
+def check_kill_after_completion(world):
+    world.barrier()
+    if world.rank == 1:
+        world.declare_job_complete()
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
+def check_stop_request(world):
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    print(world.poll_job_request(), flush=True)
+    while not (request := world.poll_job_request()):
+        time.sleep(0.01)
+    print(request, flush=True)
+
+
 def check_restart(world):
     if world.get_recovery_count() == 0:
         if world.rank == 1:

@@ -35,11 +35,20 @@ def run_command(*arguments, **options):
     ("mismatched_arrays", "--virtual-nodes 3"), ("lossy_arguments", ""), ("forked_child", ""),
     ("exit_during_daemon_calls", ""), ("exit_during_daemon_calls", "--virtual-nodes 3"),
     ("exit_during_daemon_operator", ""), ("group", "--virtual-nodes 2"), ("fail_call", ""),
-    ("host_of_each_rank", "--virtual-nodes 2"),
+    ("host_of_each_rank", "--virtual-nodes 2"), ("kill_after_completion", "--virtual-nodes 2"),
 ])
 def test_three_ranks(name, launch_options):
     run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", *launch_options.split(), "--",
                 sys.executable, Path(__file__).with_name("rank_program.py"), name)
+
+
+def test_sigterm_to_the_only_launcher_requests_a_stop():
+    command = [BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "1", "--no-label", "--", sys.executable,
+               Path(__file__).with_name("rank_program.py"), "stop_request"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as launcher:
+        first_request = launcher.stdout.readline()
+        launcher.terminate()
+        assert (first_request, launcher.communicate(timeout=TIMEOUT_SECONDS)[0]) == ("None\n", "stop\n")
 
 
 @pytest.mark.parametrize("name", ["windows", "exceptions", "invalid_arguments", "stop_and_resume", "killed_ranks",
