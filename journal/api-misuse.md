@@ -48,6 +48,11 @@ The example is now found on all 18 layouts. Of 30 calls with one random element 
 | One lane, or `--flat` | 10 | 26 |
 | Two lanes, or 2 hosts | 18 | 30 |
 | 3 or 4 hosts | 22 | 30 |
-| 7 hosts | 7 | 14 |
+| 7 hosts | 7 | 27 |
 
-A forced Sklansky tree still misses the example (and finds 30 of 30). A chain has no lane with three operands, and finds none.
+A forced Sklansky tree still misses the example (and finds 30 of 30).
+
+Vectors of 300,000 elements were still missed on 2 to 12 hosts, where the default is a chain of lanes. A lane there computes
+a·b and b·c, and nests neither. It now compares such a pair too, and keeps one segment's operands while others are in flight.
+Every long scan that then passed, on 13 layouts, equalled the sequential fold. A long all-reduce that joins the chains of
+two hosts still passes; all its ranks get one total.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "protocol/shared_region/shared_region.hpp"
 
@@ -17,8 +18,11 @@ enum ScratchIndex : std::uint8_t { kInnerResult = kSuffixCount, kOuterResult, kS
 
 }  // namespace
 
-std::uint32_t ExactnessCheck::check_application(Step step, const OperatorView& operation,
+std::uint32_t ExactnessCheck::check_application(const StepPosition& position, const OperatorView& operation,
                                                 const Application& application, std::uint32_t& search_budget) {
+  const Step step = position.step;
+  // Segments in flight alternate, and would discard each other's nodes before any has three operands.
+  if (step != step_ && step_ > std::max(checked_step_, position.get_predecessor())) return 0;
   if (step <= checked_step_ && !application.needs_search) return 0;
   if (step != step_ || application.element_count != element_count_ || nodes_.size() + 3 > kMaxNodeCount) {
     clear_nodes(step, operation, application.element_count);
@@ -28,14 +32,17 @@ std::uint32_t ExactnessCheck::check_application(Step step, const OperatorView& o
   const std::uint32_t leaf_count = nodes_[lower].leaf_count + nodes_[upper].leaf_count;
   const int index = add_node({application.result, lower, upper, leaf_count});
   // A search takes one application, and three for each leaf after the second.
-  const bool is_searched = application.needs_search && 3 * (leaf_count - 2) < search_budget;
-  if (leaf_count < 3 || (step <= checked_step_ && !is_searched)) return 0;
+  const bool is_searched = application.needs_search && leaf_count > 2 && 3 * (leaf_count - 2) < search_budget;
+  if (step <= checked_step_ && !is_searched) return 0;
 
-  checked_step_ = std::max(checked_step_, step);
   application_count_ = 0;
   bool is_consistent = false;
   try {
-    is_consistent = is_searched ? equals_right_fold(index) : equals_rotated_tree(index);
+    if (leaf_count == 2) {
+      is_consistent = agrees_with_overlapping_pair(index);
+    } else {
+      is_consistent = is_searched ? equals_right_fold(index) : equals_rotated_tree(index);
+    }
   } catch (...) {
     is_consistent = true;  // An overflow in a value that the call does not need is no error.
   }
@@ -45,6 +52,7 @@ std::uint32_t ExactnessCheck::check_application(Step step, const OperatorView& o
                             "its operands; an operator that rounds needs is_exact = false",
                             operation.name));
   }
+  if (application_count_ != 0) checked_step_ = std::max(checked_step_, step);
   if (is_searched) search_budget -= application_count_;
   return application_count_;
 }
@@ -96,6 +104,18 @@ bool ExactnessCheck::are_equal(const std::byte* first, const std::byte* second) 
   for (std::uint64_t index = 0; index < copied_count_; ++index) {
     const std::uint64_t offset = index * operation_->element_bytes;
     if (!operation_->is_equal(first + offset, second + offset)) return false;
+  }
+  return true;
+}
+
+// If the lane has computed both a·b and b·c, compares (a·b)·c with a·(b·c).
+bool ExactnessCheck::agrees_with_overlapping_pair(int index) {
+  for (int other = 0; other < index; ++other) {
+    for (const auto& [first, second] : {std::pair(other, index), std::pair(index, other)}) {
+      if (nodes_[first].upper != nodes_[second].lower) continue;
+      return are_equal(combine_values(get_copy(first), get_copy(nodes_[second].upper), kInnerResult),
+                       combine_values(get_copy(nodes_[first].lower), get_copy(second), kOuterResult));
+    }
   }
   return true;
 }

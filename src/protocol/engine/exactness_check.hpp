@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "protocol/engine/commit_rule.hpp"
 #include "protocol/engine/pending_call.hpp"
 
 namespace rankscan::protocol {
@@ -29,8 +30,8 @@ class ExactnessCheck {
 
   // Requires operation.is_equal. Returns the number of applications that it made, and subtracts those of a search from
   // `search_budget`. Throws Error(kInvalidArgument).
-  std::uint32_t check_application(Step step, const OperatorView& operation, const Application& application,
-                                  std::uint32_t& search_budget);
+  std::uint32_t check_application(const StepPosition& position, const OperatorView& operation,
+                                  const Application& application, std::uint32_t& search_budget);
 
  private:
   static constexpr int kNoNode = -1;
@@ -51,7 +52,8 @@ class ExactnessCheck {
 
   const std::byte* combine_values(const std::byte* lower, const std::byte* upper, int scratch_index);
   [[nodiscard]] bool are_equal(const std::byte* first, const std::byte* second) const;
-  // Both require at least three leaves, and propagate the operator's exceptions.
+  // These propagate the operator's exceptions. The last two require at least three leaves.
+  bool agrees_with_overlapping_pair(int index);
   bool equals_rotated_tree(int index);
   bool equals_right_fold(int index);
 

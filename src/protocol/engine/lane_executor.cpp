@@ -148,7 +148,7 @@ void LaneExecutor::combine(StepRun& run, const plan::Instruction& instruction, R
   }
   if (!is_checked) return;
   run.application_count += exactness_check_.check_application(
-      run.step, *run.operation, {lower, upper, result, extent.element_count, has_rounded && can_afford_search(cached)},
+      run, *run.operation, {lower, upper, result, extent.element_count, has_rounded && can_afford_search(cached)},
       cached.exactness_search_budget);
 }
 

@@ -96,6 +96,22 @@ TEST_P(ExactFlag, AFalseFlagFailsAllRanksOnceTheOperatorRounds) {
   expect_equal_records(run_on_ranks("-n 13 --timeout 20s " + GetParam(), body), 13);
 }
 
+// The default for a long vector can be a chain, in which no core has three operands to compare.
+TEST_P(ExactFlag, ALongScanWithAFalseFlagFailsOrEqualsTheSequentialFold) {
+  run_on_ranks("-n 13 --timeout 20s " + GetParam(), [](Communicator& world) {
+    const auto get_element = [](int rank, std::size_t index) { return 1.0 / static_cast<double>(3 + rank + index); };
+    std::vector<double> buffer(300'000);
+    std::vector<double> expected(buffer.size());
+    for (std::size_t index = 0; index < buffer.size(); ++index) {
+      buffer[index] = get_element(world.rank(), index);
+      for (int rank = 0; rank < world.rank(); ++rank) expected[index] += get_element(rank, index);
+    }
+    const auto add = make_operator<double>("add", 0, std::plus<double>(), {.is_exact = true});
+    const Status status = world.exclusive_scan(buffer, buffer, add);
+    EXPECT_TRUE(status.ok() ? buffer == expected : status.code() == StatusCode::kInvalidArgument) << status.message();
+  });
+}
+
 struct Interval {
   double first = 0;
   double last = 0;
