@@ -24,6 +24,8 @@ Only the chosen design was built, unless figures are given.
   which may be its own.
 
 ## What replacements may vote for
+[Durable membership](durable-membership.md) has since replaced these rules.
+
 Version 0.1.0 continues when a majority of the hosts is replaced, such as host 0 of two. That cannot be perfectly safe
 together with takeover: the remaining hosts cannot tell whether the dead majority first moved their ranks. Refusing would
 break those jobs, and every restart of a majority of virtual nodes. So a replacement counts only in a quorum that has every
