@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/epoch_config.hpp"
+#include "protocol/peer_table.hpp"
 #include "protocol/view_change/index_set.hpp"
 
 namespace rankscan::protocol {
@@ -20,7 +21,7 @@ class FailureDetector {
   // Every message counts as a heartbeat. `is_one_way`: `sender` has stopped receiving from this host.
   void record_message(Nanoseconds now, int sender, bool is_one_way);
   // No heartbeat is due afterwards, and no neighbor is silent or suspected.
-  void stop() { neighbors_.clear(); }
+  void stop() { neighbors_ = {}; }
 
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   // True if `host` is a neighbor that has missed two heartbeats while this host was running.
@@ -33,13 +34,13 @@ class FailureDetector {
     int host = 0;
     Nanoseconds send_time = 0;
     Nanoseconds receive_time = 0;
-    int unanswered_count = 0;  // Heartbeats sent since receive_time.
+    int missed_heartbeat_count = 0;  // Heartbeats sent since receive_time.
     bool is_one_way = false;
   };
 
   [[nodiscard]] bool is_silent(Nanoseconds now, const Neighbor& neighbor) const;
 
-  std::vector<Neighbor> neighbors_;
+  PeerTable<Neighbor> neighbors_;
   Nanoseconds period_ns_ = 0;
 };
 

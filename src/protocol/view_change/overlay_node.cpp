@@ -1,5 +1,6 @@
 #include "protocol/view_change/overlay_node.hpp"
 
+#include "base/assert.hpp"
 #include "protocol/view_change/overlay.hpp"
 #include "protocol/view_change/overlay_message.hpp"
 #include "protocol/view_change/timing.hpp"
@@ -17,7 +18,10 @@ OverlayNode::OverlayNode(Nanoseconds now, const EpochSettings& settings)
     : settings_(settings),
       neighbors_(list_neighbors(settings.host, settings.host_count)),
       send_spacing_ns_(compute_send_spacing(settings, static_cast<int>(neighbors_.size()))),
-      detector_(now, settings) {}
+      detector_(now, settings) {
+  RANKSCAN_ASSERT(settings.host >= 0 && settings.host < settings.host_count);
+  RANKSCAN_ASSERT(settings.tie_breaker >= 0 && settings.tie_breaker < settings.host_count);
+}
 
 Voter& OverlayNode::find_or_add_voter(std::uint64_t epoch_id, const std::vector<int>& peers) {
   return voters_.try_emplace(epoch_id, settings_.host, compute_timer_interval(settings_), peers).first->second;
@@ -92,6 +96,7 @@ void OverlayNode::send_queued_states(Nanoseconds now, std::vector<OutgoingDatagr
 
 // Several states share a datagram if they fit, so the loss of a datagram loses no state that it does not hold.
 void OverlayNode::send_message(Nanoseconds now, int host, bool is_heartbeat, std::vector<OutgoingDatagram>& datagrams) {
+  RANKSCAN_ASSERT(host >= 0 && host < settings_.host_count && host != settings_.host);
   const bool is_silent = detector_.is_silent(now, host);
   const std::vector<std::byte> header = encode_fields(OverlayHeader{settings_.host, is_silent, is_job_decided()});
   std::vector<std::vector<std::byte>> messages;

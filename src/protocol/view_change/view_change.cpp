@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/assert.hpp"
 #include "protocol/view_change/overlay.hpp"
 #include "protocol/view_change/timing.hpp"
 
@@ -44,7 +45,9 @@ ViewChange::ViewChange(const EpochHosts& epoch, OverlayNode& overlay, HostCallba
       host_(std::move(host)),
       subgroup_hosts_(epoch.job_hosts),
       interval_ns_(compute_timer_interval(epoch.settings)),
-      random_(static_cast<std::uint32_t>(epoch.settings.epoch_id + epoch.settings.host + 1)) {}
+      random_(static_cast<std::uint32_t>(epoch.settings.epoch_id + epoch.settings.host + 1)) {
+  RANKSCAN_ASSERT(epoch.get_job_host(epoch.settings.host) == overlay.get_settings().host);
+}
 
 void ViewChange::start(Nanoseconds now, const Cause& cause) {
   advance_clock(now);
@@ -64,7 +67,7 @@ void ViewChange::on_tick(Nanoseconds now) {
   while (!state.is_decided && advance_consensus()) continue;
   if (state.is_decided) {
     decision_ = expand_proposal(epoch_, state.proposal.value());
-  } else if (clock_ >= get_give_up_time()) {
+  } else if (clock_ >= get_expiry_time()) {
     decision_ = compose_no_quorum(epoch_, overlay_.get_settings().host_count, report.cause,
                                   std::max(state.confirmed_step, host_.find_confirmed_step()));
   }
@@ -74,7 +77,7 @@ Nanoseconds ViewChange::get_next_deadline() const {
   if (decision_) return kNever;
   if (voter_.get_version() != observed_version_) return 0;
   if (!is_frozen()) return kNever;
-  const Nanoseconds next_time = std::min({periodic_time_, get_ballot_time(), get_give_up_time()});
+  const Nanoseconds next_time = std::min({periodic_time_, get_ballot_time(), get_expiry_time()});
   return last_now_ + std::max<Nanoseconds>(next_time - clock_, 0);
 }
 
@@ -114,6 +117,7 @@ void ViewChange::run_periodic_tasks() {
 
 // Returns true if it has changed the state.
 bool ViewChange::advance_consensus() {
+  RANKSCAN_ASSERT(is_frozen() && is_report_submitted_ && !decision_);
   const ConsensusState& state = get_state();
   const Ballot ballot = state.ballot;
   const int own_host = overlay_.get_settings().host;
@@ -135,6 +139,10 @@ bool ViewChange::advance_consensus() {
 
 void ViewChange::propose(Ballot ballot) {
   const ConsensusState& state = get_state();
+  // A ballot has one proposal, which needs a quorum's promises unless it is composed from the reports of all hosts.
+  RANKSCAN_ASSERT(ballot.coordinator == Ballot::kAnyCoordinator
+                      ? state.ballot < ballot && report_count_ == epoch_.settings.host_count
+                      : state.ballot == ballot && !state.is_accepting() && is_quorum(state.voters));
   update_state({.ballot = ballot,
                 .proposal_ballot = ballot,
                 .proposal = state.proposal ? *state.proposal : compose_proposal(epoch_, state.reports.value())});
@@ -148,7 +156,7 @@ bool ViewChange::is_quorum(const IndexSet& voters) const {
          (!epoch_.job_hosts.empty() && voters.includes(subgroup_hosts_));
 }
 
-// A coordinator has seen a quorum in its round, and this host has heard from it.
+// A coordinator has seen a quorum in its round, and this host has received its ballot.
 bool ViewChange::has_round_quorum() const {
   return get_state().ballot.coordinator != Ballot::kNoCoordinator || is_quorum(get_state().voters);
 }
@@ -179,7 +187,7 @@ Nanoseconds ViewChange::get_ballot_time() const {
 }
 
 // Early enough that the ranks see the agent's kNoQuorum, which names the cause, before their own timers expire.
-Nanoseconds ViewChange::get_give_up_time() const {
+Nanoseconds ViewChange::get_expiry_time() const {
   return epoch_.settings.view_change_timeout_ns - epoch_.settings.view_change_timeout_ns / 16;
 }
 

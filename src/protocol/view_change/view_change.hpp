@@ -53,7 +53,7 @@ class ViewChange {
   [[nodiscard]] bool has_round_quorum() const;
   [[nodiscard]] bool are_missing_hosts_suspected() const;
   [[nodiscard]] Nanoseconds get_ballot_time() const;
-  [[nodiscard]] Nanoseconds get_give_up_time() const;
+  [[nodiscard]] Nanoseconds get_expiry_time() const;
 
   EpochHosts epoch_;
   OverlayNode& overlay_;

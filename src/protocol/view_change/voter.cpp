@@ -1,5 +1,6 @@
 #include "protocol/view_change/voter.hpp"
 
+#include "base/assert.hpp"
 #include "protocol/view_change/timing.hpp"
 
 namespace rankscan::protocol {
@@ -13,27 +14,26 @@ constexpr std::size_t kRetransmissionPeerCount = 6;
 }  // namespace
 
 Voter::Voter(int own_host, Nanoseconds interval_ns, std::span<const int> peers)
-    : own_host_(own_host), interval_ns_(interval_ns), retransmission_timer_(interval_ns / 2, interval_ns) {
-  add_peers(peers);
-}
-
-void Voter::add_peers(std::span<const int> hosts) {
-  for (const int host : hosts) find_or_add_peer(host);
-}
-
-Voter::Peer& Voter::find_or_add_peer(int host) {
-  const auto peer = std::ranges::find(peers_, host, &Peer::host);
-  return peer != peers_.end() ? *peer : peers_.emplace_back(Peer{.host = host});
+    : own_host_(own_host),
+      interval_ns_(interval_ns),
+      peers_(peers),
+      retransmission_timer_(interval_ns / 2, interval_ns) {
+  RANKSCAN_ASSERT(interval_ns > 0 && peers_.find_entry(own_host) == nullptr);
 }
 
 void Voter::query_host(int host) {
-  if (host != own_host_ && std::ranges::count(peers_, host, &Peer::host) == 0) queried_hosts_.push_back(host);
+  if (host != own_host_ && peers_.find_entry(host) == nullptr) queried_hosts_.push_back(host);
 }
 
 void Voter::update_state(Nanoseconds now, const ConsensusState& change) {
   if (state_.is_decided) return;
   const ConsensusState previous = state_;
   merge_and_vote(state_, change, own_host_);
+  RANKSCAN_ASSERT(state_.is_well_formed());
+  // An acceptor takes back neither a promise nor an accepted proposal.
+  RANKSCAN_ASSERT(state_.is_decided || (state_.ballot >= previous.ballot && state_.voters.contains(own_host_)));
+  RANKSCAN_ASSERT(state_.is_decided || !previous.proposal ||
+                  (state_.proposal && state_.proposal_ballot >= previous.proposal_ballot));
   if (state_ == previous) return;
   if (version_++ == 0) start_time_ = now;
   retransmission_count_ = 0;
@@ -43,8 +43,9 @@ void Voter::update_state(Nanoseconds now, const ConsensusState& change) {
 }
 
 void Voter::on_state(Nanoseconds now, int sender, const ConsensusState& state) {
+  RANKSCAN_ASSERT(sender != own_host_);
   update_state(now, state);
-  Peer& peer = find_or_add_peer(sender);
+  Peer& peer = peers_.find_or_add_entry(sender);
   if (state == state_) {
     peer.version = version_;
   } else if (now - peer.send_time > interval_ns_ / 2) {
@@ -54,8 +55,9 @@ void Voter::on_state(Nanoseconds now, int sender, const ConsensusState& state) {
 
 void Voter::on_tick(Nanoseconds now) {
   if (!retransmission_timer_.consume_expiry(now)) return;
-  for (std::size_t count = std::min(peers_.size(), kRetransmissionPeerCount); count > 0; --count) {
-    peers_[retransmission_cursor_++ % peers_.size()].version = 0;
+  const std::span<Peer> peers = peers_.get_entries();
+  for (std::size_t count = std::min(peers.size(), kRetransmissionPeerCount); count > 0; --count) {
+    peers[retransmission_cursor_++ % peers.size()].version = 0;
   }
   // By then the view change has timed out. The voter still answers.
   if (++retransmission_count_ == kIntervalsPerViewChange) retransmission_timer_.stop();
@@ -63,12 +65,12 @@ void Voter::on_tick(Nanoseconds now) {
 
 bool Voter::has_receivers() const {
   return !queried_hosts_.empty() ||
-         std::ranges::any_of(peers_, [this](const Peer& peer) { return peer.version != version_; });
+         std::ranges::any_of(peers_.get_entries(), [this](const Peer& peer) { return peer.version != version_; });
 }
 
 std::vector<int> Voter::list_receivers() const {
   std::vector<int> hosts;
-  for (const Peer& peer : peers_) {
+  for (const Peer& peer : peers_.get_entries()) {
     if (peer.version != version_) hosts.push_back(peer.host);
   }
   hosts.insert(hosts.end(), queried_hosts_.begin(), queried_hosts_.end());
@@ -78,8 +80,8 @@ std::vector<int> Voter::list_receivers() const {
 const ConsensusState* Voter::take_state(Nanoseconds now, int host, bool is_silent) {
   static const ConsensusState kEmptyState;
   const bool is_queried = std::erase(queried_hosts_, host) != 0;
-  const auto peer = std::ranges::find(peers_, host, &Peer::host);
-  if (peer == peers_.end()) return is_queried ? &kEmptyState : nullptr;
+  Peer* const peer = peers_.find_entry(host);
+  if (peer == nullptr) return is_queried ? &kEmptyState : nullptr;
   if (peer->version == version_) return nullptr;
   *peer = {host, version_, now};
   const bool is_query = is_silent && !state_.is_decided && now - start_time_ < kQueryOnlyIntervalCount * interval_ns_;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/backoff_timer.hpp"
+#include "protocol/peer_table.hpp"
 #include "protocol/view_change/consensus_state.hpp"
 
 namespace rankscan::protocol {
@@ -16,7 +17,7 @@ class Voter {
  public:
   Voter(int own_host, Nanoseconds interval_ns, std::span<const int> peers);
 
-  void add_peers(std::span<const int> hosts);
+  void add_peers(std::span<const int> hosts) { peers_.add_hosts(hosts); }
   // Sends `host` an empty state once. If it answers, it becomes a peer.
   void query_host(int host);
 
@@ -43,14 +44,12 @@ class Voter {
     Nanoseconds send_time = 0;
   };
 
-  Peer& find_or_add_peer(int host);
-
   int own_host_;
   Nanoseconds interval_ns_;
   ConsensusState state_;
   std::uint64_t version_ = 0;
   Nanoseconds start_time_ = kNever;
-  std::vector<Peer> peers_;
+  PeerTable<Peer> peers_;
   std::vector<int> queried_hosts_;
   BackoffTimer retransmission_timer_;
   int retransmission_count_ = 0;           // Since the last change.
