@@ -285,10 +285,35 @@ TEST(SubgroupViewChange, ManySubgroupsDecideAtOnceBesideTheJob) {
 
 class ViewChangeAtScale : public testing::TestWithParam<int> {
  protected:
-  void expect_majority_to_decide(ViewChangeCluster& cluster, int first_host) const {
-    const Nanoseconds end_time = cluster.now + cluster.get_view_change_timeout();
-    for (int host = first_host; host < host_count_; ++host) cluster.run_until_decided(host, end_time);
+  // The traffic is that of the whole view change timeout, so it includes heartbeats and what follows the decision.
+  // A host of the majority may send `datagrams_per_neighbor` for each of its neighbors.
+  void expect_majority_to_decide(ViewChangeCluster& cluster, int first_host, int datagrams_per_neighbor = 22) const {
+    cluster.run_for(cluster.get_view_change_timeout() - cluster.now);
     expect_agreement(cluster, first_host, host_count_);
+    EXPECT_LE(cluster.get_max_datagram_count(), 50 * log_host_count_);
+    for (int host = first_host; host < host_count_; ++host) {
+      const ViewChangeCluster::Host& state = cluster.hosts[host];
+      ASSERT_LE(state.sent_count, datagrams_per_neighbor * std::ssize(state.overlay->get_neighbors())) << host;
+      ASSERT_EQ(state.view_changes.at(ViewChangeCluster::kJob)->get_next_deadline(), kNever) << host;
+    }
+    // By then the hosts without the decision have stopped retransmitting.
+    if (first_host > 0) cluster.run_for(cluster.get_view_change_timeout());
+    expect_quiescence(cluster, first_host);
+  }
+
+  // A host sends only its heartbeats, and the decision in reply to each heartbeat of a host that lacks it.
+  void expect_quiescence(ViewChangeCluster& cluster, int first_host) const {
+    const OverlayNode& overlay = *cluster.hosts[0].overlay;
+    cluster.reset_counters();
+    cluster.run_for(compute_heartbeat_period(overlay.get_settings(), static_cast<int>(overlay.get_neighbors().size())));
+    for (int host = 0; host < host_count_; ++host) {
+      const std::vector<int>& neighbors = cluster.hosts[host].overlay->get_neighbors();
+      const auto reply_count = std::ranges::count_if(neighbors, [&](int neighbor) {
+        return host >= first_host && neighbor < first_host && cluster.hosts[neighbor].paused_until != kNever &&
+               cluster.is_link_up(neighbor, host);
+      });
+      ASSERT_LE(cluster.hosts[host].sent_count, std::ssize(neighbors) + reply_count) << host;
+    }
   }
 
   int host_count_ = GetParam();
@@ -304,6 +329,28 @@ TEST_P(ViewChangeAtScale, ReportsAKilledRankWithoutWaitingForATimer) {
   expect_agreement(cluster, 0, host_count_);
   EXPECT_EQ(cluster.get_decision(0).commit_index, 6);
   EXPECT_THAT(cluster.get_decision(0).failed_ranks, ElementsAre(5));
+  expect_majority_to_decide(cluster, 0, 10);
+}
+
+TEST_P(ViewChangeAtScale, TrafficIsLogarithmicWhenAllHostsTimeOutAtOnce) {
+  ViewChangeCluster cluster(host_count_);
+  cluster.start_all_hosts();
+  expect_majority_to_decide(cluster, 0, 6);
+}
+
+// A host that is down makes the view change need a coordinator. Of three hosts only one may fail, so it returns.
+TEST_P(ViewChangeAtScale, DecidesWhenTheCoordinatorDiesMidway) {
+  ViewChangeCluster cluster(host_count_);
+  cluster.is_link_up = [](int source, int destination) { return source != 0 && destination != 0; };
+  cluster.start_all_hosts();
+  const ConsensusState& state = cluster.hosts[2].view_changes.at(ViewChangeCluster::kJob)->get_state();
+  while (state.ballot.coordinator != 1 && cluster.now < cluster.get_view_change_timeout())
+    cluster.run_for(kMillisecond);
+  ASSERT_EQ(state.ballot.coordinator, 1);
+  ASSERT_FALSE(state.proposal);
+  cluster.hosts[1].paused_until = kNever;
+  cluster.is_link_up = [](int, int) { return true; };
+  expect_majority_to_decide(cluster, 2, 30);  // It takes two ballots.
 }
 
 // No heartbeat has revealed the fault, and only one host times out.
@@ -343,6 +390,9 @@ TEST_P(ViewChangeAtScale, MinorityTakesAPeersCommitAndThenSendsOnlyHeartbeats) {
   cluster.run_for(3 * cluster.get_view_change_timeout());
   for (int host = first_host; host < host_count_; ++host) ASSERT_EQ(cluster.get_decision(host).commit_index, 7);
   EXPECT_LT(cluster.get_max_datagram_count(), 800);
+  int datagram_count = 0;
+  for (const ViewChangeCluster::Host& host : cluster.hosts) datagram_count += host.sent_count;
+  EXPECT_LT(datagram_count, 400 * host_count_);
   cluster.reset_counters();
   cluster.run_for(500 * kMillisecond);
   EXPECT_LE(cluster.get_max_datagram_count(), 2 * log_host_count_);
@@ -364,7 +414,8 @@ TEST_P(ViewChangeUnderFaults, MajorityAgreesWithPolylogarithmicTrafficOnEachHost
       ASSERT_EQ(result.violation_count, 0);
       ASSERT_EQ(result.excluded_count, 0);
       ASSERT_LE(result.duration_ns, 250 * kMillisecond);
-      ASSERT_LE(result.max_datagram_count, 10 * log_host_count * log_host_count);
+      const int factor = scenario.shape == MinorityShape::kNone ? 11 : std::min(10 * log_host_count, 42);
+      ASSERT_LE(result.max_datagram_count, factor * log_host_count);
     }
   }
 }
