@@ -40,7 +40,7 @@ class EpochDriver {
   // A rank of this host has asked for the action in this epoch, so the ranks leave the epoch by themselves in a drain.
   [[nodiscard]] virtual bool is_action_polled() const { return false; }
 
-  // The indexes of the hosts to which this one sends in short calls, and in the latest steps.
+  // The indexes of this host's peers in short calls, and in the latest steps.
   [[nodiscard]] virtual std::set<int> list_data_peers() const { return {}; }
   // These two use the endpoints' sockets, so all ranks of the job must have left the epoch. See LinkProber.
   virtual void send_probe(const LinkProbe& /*probe*/) {}

@@ -6,7 +6,7 @@
 namespace rankscan::protocol {
 namespace {
 
-// The links that the search may copy for alternative branches. It keeps the coordinator's pause to milliseconds.
+// The links that the search may copy for alternative branches. The coordinator sends no poll meanwhile.
 constexpr std::size_t kSearchBudget = 100'000;
 
 // Branch and bound: a cover has either the host with the most links, or all its peers.
@@ -44,11 +44,9 @@ class CoverSearch {
   void complete_branch(Branch& branch) {
     while (!branch.graph.empty()) {
       if (best_cover_ && branch.cover.size() + 1 >= best_cover_->size()) return;
-      const auto get_priority = [&](int host_id) {
-        return std::pair(branch.graph.at(host_id).size(), -get_cost_(host_id));
-      };
-      const auto [least, greatest] =
-          std::ranges::minmax_element(branch.graph, {}, [&](const auto& entry) { return get_priority(entry.first); });
+      const auto [least, greatest] = std::ranges::minmax_element(branch.graph, {}, [this](const auto& entry) {
+        return std::pair(entry.second.size(), -get_cost_(entry.first));
+      });
       if (least->second.size() == 1) {
         branch.select_host(*least->second.begin());  // That peer covers all that the host would.
       } else {

@@ -36,7 +36,7 @@ class LinkProber {
     bool is_received = false;  // See UnreachablePeer.
   };
 
-  // `peers` are the hosts to which `own_host` sends in calls.
+  // `peers` are the hosts with which `own_host` exchanges messages in calls.
   LinkProber(int own_host, int host_count, const std::set<int>& peers, Nanoseconds interval_ns);
 
   void on_probe(const LinkProbe& probe);

@@ -14,7 +14,9 @@ std::set<int> list_step_peers(const SharedRegion& region) {
       const plan::LaneProgram program =
           plan::build_lane_program(topology, step->plan, step->variant, endpoint, plan::kNetworkLane);
       for (const plan::Instruction& instruction : program.instructions) {
-        if (instruction.opcode == plan::Opcode::kSend) hosts.insert(topology.endpoints[instruction.peer].host);
+        if (instruction.opcode == plan::Opcode::kSend || instruction.opcode == plan::Opcode::kReceive) {
+          hosts.insert(topology.endpoints[instruction.peer].host);
+        }
       }
     }
   }

@@ -7,7 +7,7 @@
 
 namespace rankscan::protocol {
 
-// The indexes of the hosts to which this one sends in the steps that are still in its shared memory.
+// The indexes of the hosts with which this one exchanges messages in the steps that are still in its shared memory.
 std::set<int> list_step_peers(const SharedRegion& region);
 
 }  // namespace rankscan::protocol

@@ -1,0 +1,278 @@
+#include "protocol/policy/placement_policy.hpp"
+
+#include <gmock/gmock.h>
+
+#include "protocol/policy/policy_events.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr Nanoseconds kMillisecondNs = 1'000'000;
+constexpr Nanoseconds kSecondNs = 1000 * kMillisecondNs;
+constexpr int kHostCount = 5;
+constexpr int kRanksPerHost = 4;
+constexpr int kSpareId = kFirstSpareHostId;
+
+// A running job whose survivors take over after 2 s. Each host in `statuses` responds.
+class Policy : public testing::Test {
+ protected:
+  Policy() {
+    std::vector<int> rank_hosts;
+    for (int host_id = 0; host_id < kHostCount; ++host_id) {
+      add_host(host_id).state.condition.is_epoch_running = true;
+      membership.hosts.push_back(statuses[host_id].peer);
+      membership.initial_rank_counts.push_back(kRanksPerHost);
+      rank_hosts.insert(rank_hosts.end(), kRanksPerHost, host_id);
+    }
+    membership.settings.takeover_after_ns = 2 * kSecondNs;
+    set_placement(membership, rank_hosts);
+    policy.emplace(options, membership, now);
+  }
+
+  HostStatus& add_host(int host_id) { return statuses[host_id] = {.peer = {host_id, 1}}; }
+  HostCondition& get_condition(int host_id) { return statuses.at(host_id).state.condition; }
+
+  void leave_epoch() {
+    for (auto& [host_id, status] : statuses) {
+      status.state.is_waiting = true;
+      status.state.offer.emplace();
+      status.state.condition.is_epoch_running = false;
+    }
+  }
+
+  PolicyDecision decide_after(Nanoseconds delay_ns) {
+    now += delay_ns;
+    HostSurvey survey{.quorum_time = quorum_time};
+    for (const auto& [host_id, status] : statuses) {
+      (membership.find_host(host_id) ? survey.hosts : survey.spares).push_back(&status);
+    }
+    for (const Peer& peer : membership.hosts) {
+      if (!statuses.contains(peer.host_id)) survey.silent_hosts[peer.host_id] = 0;
+    }
+    return policy->make_decision(now, survey);
+  }
+
+  PolicyDecision drain_hosts(const std::vector<int>& host_ids) {
+    for (const int host_id : host_ids) get_condition(host_id).is_draining = true;
+    EXPECT_FALSE(decide_after(0).epoch_state);
+    return decide_after(500 * kMillisecondNs);
+  }
+
+  PolicyDecision report_links(const std::vector<std::pair<int, int>>& links) {
+    leave_epoch();
+    get_condition(0).has_repeated_timeout = true;
+    const PolicyDecision decision = decide_after(0);
+    EXPECT_TRUE(decision.directive.should_probe_links && !decision.epoch_state);
+    for (auto& [host_id, status] : statuses) status.state.condition.unreachable_peers.emplace();
+    for (const auto& [first, second] : links) get_condition(first).unreachable_peers->push_back({second});
+    return decide_after(kSecondNs);
+  }
+
+  // Returns the decision for the recovery, after adopting its epoch if it has one.
+  PolicyDecision restart_host(int host_id, Nanoseconds delay_ns) {
+    ++statuses.at(host_id).peer.incarnation;
+    leave_epoch();
+    PolicyDecision decision = decide_after(delay_ns);
+    if (decision.epoch_state) {
+      membership.hosts[membership.find_host(host_id).value()] = statuses.at(host_id).peer;
+      membership.policy = *decision.epoch_state;
+      policy.emplace(options, membership, now);
+    }
+    return decision;
+  }
+
+  [[nodiscard]] std::string describe_placement(const PolicyDecision& decision) const {
+    return decision.placement ? describe_membership_change(membership, *decision.placement).value() : "";
+  }
+
+  FormationOptions options{.rank_count = kHostCount * kRanksPerHost, .host_count = kHostCount};
+  Membership membership;
+  std::map<int, HostStatus> statuses;
+  std::optional<PlacementPolicy> policy;
+  Nanoseconds now = 0;
+  Nanoseconds quorum_time = 0;
+};
+
+TEST_F(Policy, CoalescesDrainsAndMovesRanksOnceAllHaveLeftTheEpoch) {
+  get_condition(1).is_draining = true;
+  EXPECT_EQ(decide_after(0).directive, (JobDirective{JobAction::kNone, {1}}));
+  get_condition(2).is_draining = true;
+  EXPECT_EQ(decide_after(400 * kMillisecondNs).directive.action, JobAction::kNone);
+  EXPECT_EQ(policy->get_next_deadline(), 900 * kMillisecondNs);
+  const PolicyDecision decision = decide_after(500 * kMillisecondNs);
+  EXPECT_EQ(decision.directive, (JobDirective{JobAction::kDrain, {1, 2}}));
+  EXPECT_FALSE(decision.placement);
+  leave_epoch();
+  EXPECT_EQ(describe_placement(decide_after(0)), "drain: moving ranks 4-11 from hosts 1-2 to hosts 0, 3-4");
+}
+
+TEST_F(Policy, HungRankDelaysADrainByABoundedTime) {
+  statuses[0].state.is_waiting = true;
+  EXPECT_FALSE(drain_hosts({1}).placement);
+  EXPECT_TRUE(decide_after(2 * kSecondNs).placement);
+}
+
+TEST_F(Policy, StopsInsteadOfFallingBelowAMajorityOfTheNodes) {
+  EXPECT_EQ(drain_hosts({1, 2, 3}).directive.action, JobAction::kStop);
+}
+
+TEST_F(Policy, CountsTheMajorityFromTheInitialNodesAfterEarlierDrains) {
+  leave_epoch();
+  membership = drain_hosts({3, 4}).placement.value();
+  policy.emplace(options, membership, now);
+  for (auto& [host_id, status] : statuses)
+    status.state = {.condition = {.is_draining = host_id > 2, .is_epoch_running = true}};
+  EXPECT_EQ(drain_hosts({2}).directive.action, JobAction::kStop);
+}
+
+TEST_F(Policy, StopsAtOnceWhenAllHostsDrain) {
+  for (auto& [host_id, status] : statuses) status.state.condition.is_draining = true;
+  EXPECT_EQ(decide_after(0).directive.action, JobAction::kStop);
+}
+
+TEST_F(Policy, StopsIfSurvivorsMayNotTakeRanksAndTheSpareDrainsToo) {
+  membership.settings.takeover_after_ns = kNever;
+  add_host(kSpareId);
+  EXPECT_EQ(drain_hosts({1, kSpareId}).directive.action, JobAction::kStop);
+}
+
+TEST_F(Policy, SpareTakesTheRanksOfADrainingHost) {
+  membership.settings.takeover_after_ns = kNever;
+  add_host(kSpareId);
+  leave_epoch();
+  EXPECT_THAT(drain_hosts({1}).placement.value().list_ranks(kSpareId), ElementsAre(4, 5, 6, 7));
+}
+
+TEST_F(Policy, StopsIfTheOnlyOtherCopyOfARanksInputDrainsToo) {
+  for (auto& [host_id, status] : statuses) status.capacity.has_partial_input = true;
+  EXPECT_EQ(drain_hosts({1}).directive.action, JobAction::kDrain);
+  EXPECT_EQ(drain_hosts({2}).directive.action, JobAction::kStop);
+}
+
+TEST_F(Policy, MinorityNeitherAcknowledgesADrainNorStops) {
+  quorum_time = kNever;
+  for (const int host_id : {2, 3, 4}) statuses.erase(host_id);
+  drain_hosts({0, 1});
+  EXPECT_EQ(decide_after(60 * kSecondNs).directive, JobDirective{});
+}
+
+TEST_F(Policy, TakeoverGivesNoRankToADrainingHost) {
+  statuses.erase(3);
+  leave_epoch();
+  get_condition(1).is_draining = true;
+  EXPECT_EQ(describe_placement(decide_after(2 * kSecondNs)),
+            "takeover: moving ranks 12-15 from lost host 3 to hosts 0, 2, 4");
+}
+
+TEST_F(Policy, DrainDoesNotWaitForASilentHostAndGivesItNoRank) {
+  statuses.erase(3);
+  leave_epoch();
+  EXPECT_EQ(describe_placement(drain_hosts({1})), "drain: moving ranks 4-7 from host 1 to hosts 0, 2, 4");
+}
+
+TEST_F(Policy, StopShortensATakeoverThatACheckpointNeeds) {
+  membership.settings.takeover_after_ns = 600 * kSecondNs;
+  statuses.erase(3);
+  get_condition(1).is_stop_requested = true;
+  EXPECT_EQ(decide_after(0).directive.action, JobAction::kNone);
+  EXPECT_THAT(decide_after(kSecondNs).placement.value().list_ranks(3), IsEmpty());
+}
+
+TEST_F(Policy, StopDoesNotWaitForAHostThatCannotBeTakenOver) {
+  membership.settings.takeover_after_ns = kNever;
+  statuses.erase(3);
+  get_condition(1).is_stop_requested = true;
+  decide_after(0);
+  EXPECT_EQ(decide_after(options.get_max_poll_interval()).directive.action, JobAction::kStop);
+}
+
+TEST_F(Policy, StopWaitsForAStalledRecoveryForABoundedTime) {
+  get_condition(2).is_epoch_running = false;
+  add_host(kSpareId).state.condition.is_stop_requested = true;
+  EXPECT_TRUE(decide_after(0).epoch_state);
+  EXPECT_EQ(decide_after(4 * kSecondNs).directive.action, JobAction::kStop);
+}
+
+TEST_F(Policy, FirstTimeoutStartsNoProbe) {
+  leave_epoch();
+  const PolicyDecision decision = decide_after(0);
+  EXPECT_TRUE(decision.epoch_state && !decision.directive.should_probe_links);
+}
+
+TEST_F(Policy, RepeatedTimeoutWithWorkingLinksRemovesNoHost) { EXPECT_EQ(report_links({}).epoch_state, PolicyState{}); }
+
+TEST_F(Policy, RemovesTheEndOfALinkThatIsNotTheTieBreaker) {
+  membership.tie_breaker = 4;
+  EXPECT_THAT(describe_placement(report_links({{4, 1}})),
+              HasSubstr("quarantine: the link between host 1 and host 4 is broken; moving ranks 4-7 from host 1"));
+}
+
+TEST_F(Policy, RemovesOneSideOfABridge) {
+  EXPECT_THAT(describe_placement(report_links({{0, 3}, {0, 4}, {1, 3}, {1, 4}})),
+              HasSubstr("from hosts 3-4 to hosts 0-2"));
+}
+
+TEST_F(Policy, NamesTheLinksInsteadOfGivingUpTheMajority) {
+  const PolicyDecision decision = report_links({{0, 1}, {1, 2}, {2, 3}, {3, 4}, {4, 0}});
+  EXPECT_FALSE(decision.placement);
+  membership.policy = decision.epoch_state.value();
+  EXPECT_THAT(describe_remaining_links(membership), HasSubstr("between host 2 and host 3 and 1 more are broken"));
+}
+
+TEST_F(Policy, NamesALinkWhereRanksCannotMove) {
+  membership.initial_rank_counts.clear();
+  EXPECT_THAT(report_links({{0, 1}}).epoch_state.value().broken_links, ElementsAre(BrokenLink{0, 1}));
+}
+
+TEST_F(Policy, QuarantinesAHostAtItsThirdRestartAndGivesItNoRanksUntilThatEnds) {
+  EXPECT_TRUE(restart_host(3, kSecondNs).epoch_state);
+  EXPECT_TRUE(restart_host(3, kSecondNs).epoch_state);
+  const PolicyDecision decision = restart_host(3, kSecondNs);
+  EXPECT_THAT(describe_placement(decision), HasSubstr("quarantine: host 3 keeps crashing"));
+  membership = decision.placement.value();
+  policy.emplace(options, membership, now);
+  statuses.erase(4);
+  EXPECT_THAT(decide_after(kFirstQuarantineNs - 1).placement.value().list_ranks(3), IsEmpty());
+  EXPECT_EQ(decide_after(1).placement.value().list_ranks(3), membership.list_ranks(4));
+}
+
+TEST_F(Policy, RareRestartsCauseNoQuarantine) {
+  for (int count = 0; count < 10; ++count) EXPECT_TRUE(restart_host(3, kCrashExpiryNs).epoch_state);
+}
+
+TEST_F(Policy, JudgesCrashesOfRanksAgainstTheOtherHosts) {
+  leave_epoch();
+  for (auto& [host_id, status] : statuses) status.state.condition.crash_count = 10;
+  get_condition(2).crash_count = 12;
+  EXPECT_TRUE(decide_after(0).epoch_state);
+  get_condition(2).crash_count = 13;
+  EXPECT_THAT(decide_after(0).placement.value().list_ranks(2), IsEmpty());
+}
+
+TEST_F(Policy, CrashingHostKeepsRanksThatCannotMove) {
+  membership.settings.takeover_after_ns = kNever;
+  for (int count = 0; count < 10; ++count) EXPECT_TRUE(restart_host(3, kSecondNs).epoch_state);
+}
+
+TEST(PolicyState, EachQuarantineIsTwiceAsLongUpToTheMaximum) {
+  PolicyState state;
+  Nanoseconds expected_ns = kFirstQuarantineNs;
+  for (int count = 0; count < 100; ++count) {
+    state.add_eviction({3, EvictionReason::kBrokenLink});
+    ASSERT_EQ(state.get_record(3).quarantine_ns, expected_ns);
+    state = state.make_successor(expected_ns);
+    ASSERT_EQ(state.get_record(3).quarantine_ns, 0);
+    expected_ns = std::min(2 * expected_ns, kMaxQuarantineNs);
+  }
+  state.add_eviction({4, EvictionReason::kDrain});
+  EXPECT_THAT(state.records, SizeIs(1));
+  EXPECT_EQ(decode_fields<PolicyState>(encode_fields(state)), state);
+}
+
+}  // namespace
+}  // namespace rankscan::protocol
