@@ -45,6 +45,10 @@ void print_status(const Json& job) {
   for (const auto& [key, label] : {std::pair("lost_hosts", "lost hosts"), std::pair("draining_hosts", "draining")}) {
     if (!job[key].empty()) fmt::print("{:<13}{}\n", label, fmt::join(job[key].get<std::vector<int>>(), ", "));
   }
+  for (const Json& host : job["spares"]) {
+    fmt::print("spare        host {} at {}{}\n", host["host"].dump(), host["address"].get<std::string>(),
+               host["is_voter"].get<bool>() ? ", with a vote" : "");
+  }
   for (const Json& host : job["quarantined_hosts"]) {
     fmt::print("quarantined  host {} for {:.0f}s more, after a {}\n", host["host"].dump(),
                host["remaining_seconds"].get<double>(), host["cause"].get<std::string>());

@@ -22,6 +22,8 @@ void StatusService::observe_host(Nanoseconds now) {
     activity.phase = HostPhase::kEnding;
   } else if (core_.get_condition().is_draining) {
     activity.phase = HostPhase::kDraining;
+  } else if (job_.get_formation().is_spare()) {
+    activity.phase = HostPhase::kSpare;
   } else if (resources != nullptr && !resources->is_frozen()) {
     activity.phase = HostPhase::kRunning;
   } else {
@@ -44,7 +46,7 @@ void StatusService::on_request(Nanoseconds now, const protocol::Address& source,
   } else if (request.token == response.token) {
     response.report = node_.collect_report(now);
   }
-  if (response.report) response.report->rank_count = options_.job.rank_count;
+  if (response.report) complete_report(*response.report);
   socket_.send(source, response);
 }
 
@@ -55,8 +57,16 @@ void StatusService::on_tick(Nanoseconds now) {
 
 protocol::JobReport StatusService::make_local_report(Nanoseconds now) const {
   protocol::JobReport report = node_.make_local_report(now);
-  report.rank_count = options_.job.rank_count;
+  complete_report(report);
   return report;
+}
+
+// The node has the latest placement, after which the idle hosts may have changed.
+void StatusService::complete_report(protocol::JobReport& report) const {
+  const protocol::Formation& formation = job_.get_formation();
+  report.rank_count = options_.job.rank_count;
+  report.is_voter = formation.is_voter();
+  if (formation.get_membership()) report.membership.idle_hosts = formation.get_membership()->idle_hosts;
 }
 
 }  // namespace rankscan::runtime

@@ -23,6 +23,7 @@ class StatusService {
 
  private:
   void observe_host(Nanoseconds now);
+  void complete_report(protocol::JobReport& report) const;
 
   const AgentOptions& options_;
   AgentSocket& socket_;

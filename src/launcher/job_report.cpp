@@ -16,8 +16,8 @@ using protocol::HostActivity;
 using protocol::JobReport;
 
 std::string_view get_phase_name(protocol::HostPhase phase) {
-  constexpr std::array<std::string_view, 6> kNames = {"silent",     "starting", "running",
-                                                      "recovering", "ending",   "draining"};
+  constexpr std::array<std::string_view, 7> kNames = {"silent", "starting", "running", "recovering",
+                                                      "ending", "draining", "spare"};
   return kNames.at(static_cast<std::size_t>(phase));
 }
 
@@ -55,6 +55,15 @@ Json describe_hosts(const JobReport& report) {
                      {"round_trip_us", activity.round_trip_us}});
   }
   return hosts;
+}
+
+Json describe_spares(const JobReport& report) {
+  Json spares = Json::array();
+  for (const auto& [peer, is_voter] : report.membership.idle_hosts) {
+    spares.push_back(
+        {{"host", peer.host_id}, {"address", transport::format_address(peer.address)}, {"is_voter", is_voter}});
+  }
+  return spares;
 }
 
 Json list_draining_hosts(const JobReport& report) {
@@ -103,6 +112,7 @@ Json convert_to_json(const JobReport& report) {
   Json lost_hosts = Json::array();
   for (const protocol::Peer& host : report.membership.former_hosts) lost_hosts.push_back(host.host_id);
   return {{"state", get_phase_name(report.activities.at(0).phase)},
+          {"is_voter", report.is_voter},
           {"rank_count", report.rank_count},
           {"call_count", progress.call_count},
           {"calls_per_second", progress.calls_per_second},
@@ -114,6 +124,7 @@ Json convert_to_json(const JobReport& report) {
           {"slow_hosts", slow_hosts},
           {"late_ranks", describe_late_ranks(report.activities)},
           {"lost_hosts", lost_hosts},
+          {"spares", describe_spares(report)},
           {"draining_hosts", list_draining_hosts(report)},
           {"quarantined_hosts", describe_quarantined_hosts(report)},
           {"hosts", describe_hosts(report)}};

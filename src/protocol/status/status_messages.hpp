@@ -6,7 +6,7 @@
 
 namespace rankscan::protocol {
 
-enum class HostPhase : std::uint8_t { kSilent, kStarting, kRunning, kRecovering, kEnding, kDraining };
+enum class HostPhase : std::uint8_t { kSilent, kStarting, kRunning, kRecovering, kEnding, kDraining, kSpare };
 
 // What a host has measured about itself.
 struct HostActivity {
@@ -86,12 +86,13 @@ struct JobReport {
   int rank_count = 0;
   // Without its key salt, and without hosts before the rendezvous. The durations of its policy count from the report.
   Membership membership;
+  bool is_voter = false;  // The answering host.
   JobProgress progress;
   std::vector<HostActivity> activities;  // The answering host's is the first.
   std::vector<SlowHost> slow_hosts;
 
   static auto get_fields(auto& self) {
-    return std::tuple_cat(std::tie(self.rank_count, self.membership, self.progress, self.slow_hosts),
+    return std::tuple_cat(std::tie(self.rank_count, self.membership, self.is_voter, self.progress, self.slow_hosts),
                           std::tuple(Packed(self.activities)));
   }
 };
