@@ -1,5 +1,5 @@
 // The hosts with which one host exchanges the messages of an agreement, each with that agreement's own state for it.
-// It begins with the host's neighbors in the overlay, and grows by the other hosts that make contact.
+// They are the host's neighbors in the overlay, or other hosts that have made contact.
 #pragma once
 
 #include <algorithm>

@@ -30,7 +30,9 @@ NeighborTable::NeighborTable(Nanoseconds now, const FormationOptions& options, c
 }
 
 void NeighborTable::record_message(Nanoseconds now, const Peer& sender) {
-  if (!member_index_ || !membership_.find_member(sender)) attachments_[sender.host_id] = {sender, now};
+  if (!member_index_ || !membership_.find_member(sender)) {
+    attachments_.find_or_add_entry(sender.host_id) = {sender.host_id, sender, now};
+  }
 }
 
 std::vector<Peer> NeighborTable::list_receivers(Nanoseconds now, std::optional<int> tree_root) const {
@@ -41,7 +43,7 @@ std::vector<Peer> NeighborTable::list_receivers(Nanoseconds now, std::optional<i
   } else {
     peers = overlay_neighbors_;
   }
-  for (const auto& [host_id, attachment] : attachments_) {
+  for (const Attachment& attachment : attachments_.get_entries()) {
     if (now - attachment.message_time < kAttachmentLifetimeNs) peers.push_back(attachment.peer);
   }
   return peers;
@@ -68,7 +70,7 @@ std::vector<Peer> NeighborTable::list_former_hosts() const {
 
 void NeighborTable::renew_attachments(Nanoseconds now, bool needs_coordinator) {
   int missing_count = std::min(kAttachmentCount, static_cast<int>(membership_.hosts.size()));
-  for (const auto& [host_id, attachment] : attachments_) {
+  for (const Attachment& attachment : attachments_.get_entries()) {
     const bool is_recent = now - attachment.message_time < 2 * options_.get_max_poll_interval();
     if (!is_recent || missing_count == 0) continue;
     outbox_.emplace_back(attachment.peer, Query{needs_coordinator});

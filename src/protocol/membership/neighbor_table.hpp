@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/membership/formation_options.hpp"
+#include "protocol/peer_table.hpp"
 
 namespace rankscan::protocol {
 
@@ -28,6 +29,7 @@ class NeighborTable {
 
  private:
   struct Attachment {
+    int host = 0;  // The identifier.
     Peer peer;
     Nanoseconds message_time = 0;
   };
@@ -39,7 +41,7 @@ class NeighborTable {
   Outbox& outbox_;
   std::optional<int> member_index_;
   std::vector<Peer> overlay_neighbors_;
-  std::map<int, Attachment> attachments_;  // By host identifier.
+  PeerTable<Attachment> attachments_;
   std::uint64_t next_candidate_;
   BackoffTimer timer_;
 };
