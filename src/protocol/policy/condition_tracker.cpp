@@ -17,6 +17,7 @@ constexpr Nanoseconds kDepartureTimeoutNs = 2'000'000'000;
 
 void ConditionTracker::request_drain(Nanoseconds now) {
   condition_.is_draining = true;
+  request_time_ = std::min(request_time_, now);
   acknowledgement_time_ = std::min(acknowledgement_time_, now);
   deadline_ = now;
 }
@@ -68,7 +69,7 @@ void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
   observe_communicator(0, job);
   condition_.is_epoch_running = is_epoch_current_ && !job.get_epoch()->is_frozen();
   condition_.has_repeated_timeout = is_epoch_current_ && has_timed_out_ && has_previous_epoch_timed_out_;
-  if (has_reached(add_duration(crash_time_, kCrashExpiryNs))) {
+  if (job.get_formation().is_spare() || has_reached(add_duration(crash_time_, kCrashExpiryNs))) {
     condition_.crash_count = 0;
     crash_time_ = kNever;
   }
@@ -110,13 +111,12 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
   if (std::ranges::binary_search(directive.draining_host_ids, formation.get_self().host_id))
     acknowledgement_time_ = now_;
   if (action_ != JobAction::kStop) {
-    const bool has_request = condition_.needs_coordinator();
-    action_ = has_request && job.get_termination() ? JobAction::kStop : directive.action;
-    is_stopping_alone_ =
-        has_request &&
-        (!formation.get_membership() ||
-         (action_ != JobAction::kStop && has_reached(add_duration(acknowledgement_time_, kAcknowledgementTimeoutNs))));
-    if (is_stopping_alone_) action_ = JobAction::kStop;
+    action_ = condition_.needs_coordinator() && job.get_termination() ? JobAction::kStop : directive.action;
+  }
+  if (action_ != JobAction::kStop && condition_.needs_coordinator() &&
+      (!formation.get_membership() || has_reached(add_duration(acknowledgement_time_, kAcknowledgementTimeoutNs)))) {
+    action_ = JobAction::kStop;
+    is_stopping_alone_ = !formation.get_membership() || !condition_.is_stop_requested;
   }
 
   drain_time_ = action_ == JobAction::kDrain ? std::min(drain_time_, now_) : kNever;
@@ -126,14 +126,15 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
                         (!epoch->is_action_polled() || has_reached(drain_time_ + kDrainGraceNs));
 }
 
+// A host that left while a coordinator counted on it would still hold a vote, and could be given ranks.
 void ConditionTracker::update_departure(const HostedCommunicator& job) {
-  if (!condition_.is_draining || is_drained_) return;
-  const Membership* const membership = job.get_formation().get_membership().get();
-  const bool is_vacant =
-      membership != nullptr && membership->list_ranks(job.get_formation().get_self().host_id).empty();
-  vacancy_time_ = is_vacant ? std::min(vacancy_time_, now_) : kNever;
-  is_drained_ = is_vacant && ((confirmed_version_ == version_ && !job.get_formation().is_voter()) ||
-                              has_reached(vacancy_time_ + kDepartureTimeoutNs));
+  const Formation& formation = job.get_formation();
+  vacancy_time_ = condition_.is_draining && formation.is_spare() ? std::min(vacancy_time_, now_) : kNever;
+  if (vacancy_time_ == kNever || is_drained_) return;
+  const bool is_unlisted = formation.get_membership()->find_listed_peer(formation.get_self().host_id) == nullptr;
+  is_drained_ = (is_unlisted && confirmed_version_ == version_ &&
+                 has_reached(request_time_ + options_.get_max_poll_interval())) ||
+                has_reached(vacancy_time_ + kDepartureTimeoutNs);
 }
 
 void ConditionTracker::probe_links(const HostedCommunicator& job) {

@@ -46,6 +46,7 @@ class ConditionTracker {
   Nanoseconds deadline_ = kNever;
 
   JobAction action_ = JobAction::kNone;
+  Nanoseconds request_time_ = kNever;          // Of the drain.
   Nanoseconds acknowledgement_time_ = kNever;  // Of this host's request, or the time of the request itself.
   Nanoseconds drain_time_ = kNever;            // Since when the directive is kDrain.
   bool should_fail_epochs_ = false;

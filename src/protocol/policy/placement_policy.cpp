@@ -25,6 +25,11 @@ bool is_any_host_waiting(const HostSurvey& survey) {
   return std::ranges::any_of(survey.hosts, [](const HostStatus* status) { return status->state.is_waiting; });
 }
 
+bool is_epoch_running(const HostSurvey& survey) {
+  return std::ranges::all_of(survey.hosts,
+                             [](const HostStatus* status) { return status->state.condition.is_epoch_running; });
+}
+
 bool have_all_offers(const HostSurvey& survey) {
   return std::ranges::all_of(survey.hosts, [](const HostStatus* status) { return status->state.offer.has_value(); });
 }
@@ -95,11 +100,13 @@ bool PlacementPolicy::decide_drain(const HostSurvey& survey, PolicyDecision& dec
   std::optional<Membership> placement;
   if (!is_stop_certain) placement = evict_hosts(membership_, state_, survey, draining_ids_, EvictionReason::kDrain);
   if (!placement) {
+    const bool is_spare_silent = survey.spares.size() < membership_.idle_hosts.size();
+    if (!is_stop_certain && is_spare_silent && !has_reached(first_request_time_ + kMaxCoalescingNs)) return true;
     stop_time_ = now_;
     return false;
   }
   decision.directive.action = JobAction::kDrain;
-  if (is_any_host_waiting(survey)) drain_wait_time_ = std::min(drain_wait_time_, now_);
+  if (!is_epoch_running(survey)) drain_wait_time_ = std::min(drain_wait_time_, now_);
   if (have_all_offers(survey) || has_reached(add_duration(drain_wait_time_, kEpochExitTimeoutNs))) {
     decision.placement = std::move(placement);
   }
@@ -111,9 +118,7 @@ bool PlacementPolicy::decide_drain(const HostSurvey& survey, PolicyDecision& dec
 bool PlacementPolicy::decide_stop(const HostSurvey& survey, PolicyDecision& decision) {
   std::set<int> silent_ids;
   for (const auto& [host_id, response_time] : survey.silent_hosts) silent_ids.insert(host_id);
-  const bool is_running = silent_ids.empty() && std::ranges::all_of(survey.hosts, [](const HostStatus* status) {
-                            return status->state.condition.is_epoch_running;
-                          });
+  const bool is_running = silent_ids.empty() && is_epoch_running(survey);
   if (is_running || survey.is_terminated || has_reached(stop_time_ + kStopRecoveryTimeoutNs) ||
       (!silent_ids.empty() && !vacate_hosts(membership_, state_, survey, silent_ids) &&
        has_reached(stop_time_ + options_.get_max_poll_interval()))) {

@@ -45,7 +45,7 @@ class PlacementPolicy {
   std::set<int> draining_ids_;
   Nanoseconds first_request_time_ = kNever;  // Of the current drain requests.
   Nanoseconds last_request_time_ = kNever;
-  Nanoseconds drain_wait_time_ = kNever;  // When the first rank left the epoch for the drain.
+  Nanoseconds drain_wait_time_ = kNever;  // When the epoch ended for the drain.
   Nanoseconds stop_time_ = kNever;        // When the stop was decided.
   Nanoseconds probe_time_ = kNever;       // Since when the links are being probed.
 };

@@ -44,6 +44,7 @@ void PolicyState::add_eviction(const Eviction& eviction) {
   evictions.push_back(eviction);
   if (eviction.reason == EvictionReason::kDrain) return;
   HostRecord& record = find_or_add_record(records, eviction.host_id);
+  record.crash_count = 0;
   record.quarantine_reason = eviction.reason;
   record.quarantine_ns = kFirstQuarantineNs;
   for (int count = 0; count < record.quarantine_count && record.quarantine_ns < kMaxQuarantineNs; ++count) {

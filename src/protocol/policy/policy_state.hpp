@@ -41,7 +41,7 @@ struct BrokenLink {
 
 struct HostRecord {
   int host_id = 0;
-  int crash_count = 0;  // Restarts and losses of the host's agent.
+  int crash_count = 0;  // Restarts of the host's agent.
   Nanoseconds crash_expiry_ns = 0;
   int quarantine_count = 0;
   Nanoseconds quarantine_ns = 0;  // Until then the host gets no ranks.

@@ -112,7 +112,7 @@ TEST_F(Policy, CoalescesDrainsAndMovesRanksOnceAllHaveLeftTheEpoch) {
 }
 
 TEST_F(Policy, HungRankDelaysADrainByABoundedTime) {
-  statuses[0].state.is_waiting = true;
+  get_condition(0).is_epoch_running = false;
   EXPECT_FALSE(drain_hosts({1}).placement);
   EXPECT_TRUE(decide_after(2 * kSecondNs).placement);
 }
@@ -146,6 +146,13 @@ TEST_F(Policy, SpareTakesTheRanksOfADrainingHost) {
   add_host(kSpareId);
   leave_epoch();
   EXPECT_THAT(drain_hosts({1}).placement.value().list_ranks(kSpareId), ElementsAre(4, 5, 6, 7));
+}
+
+TEST_F(Policy, WaitsForAListedSpareBeforeItStops) {
+  membership.settings.takeover_after_ns = kNever;
+  membership.idle_hosts.push_back({{kSpareId, 1}});
+  EXPECT_EQ(drain_hosts({1}).directive.action, JobAction::kNone);
+  EXPECT_EQ(decide_after(2500 * kMillisecondNs).directive.action, JobAction::kStop);
 }
 
 TEST_F(Policy, StopsIfTheOnlyOtherCopyOfARanksInputDrainsToo) {
