@@ -180,7 +180,8 @@ void AgentCore::observe_job_membership() {
   }
   std::vector<int> ranks = get_job().list_job_ranks();
   const int host_id = formation.get_self().host_id;
-  if (formation.is_spare() && !formation.is_excluded() && (!previous || previous->find_host(host_id))) {
+  if (formation.is_spare() && !formation.is_excluded() &&
+      (!previous || previous->find_host(host_id) || !local_ranks_.empty())) {
     context_.platform.report_event(observed_membership_->version.id + job_options_.self.incarnation,
                                    fmt::format("the job runs without host {}, which waits as a spare", host_id));
   }
