@@ -1,5 +1,5 @@
-// Authenticated but arbitrary rendezvous datagrams, between the steps of a valid rendezvous and recovery of three
-// hosts.
+// Authenticated but arbitrary rendezvous datagrams, between the steps of a valid job of three hosts: the
+// retirement from an earlier job, the rendezvous, a recovery and the agreement on the outcome.
 #include <deque>
 
 #include "base/field_codec.hpp"
@@ -29,20 +29,31 @@ bool is_in_generation(const Formation& formation, std::uint64_t generation) {
 }
 
 bool has_packed_table(const FormationBody& body) {
+  if (const auto* const join = std::get_if<Join>(&body); join != nullptr && join->history) return true;
   return std::holds_alternative<Membership>(body) || std::holds_alternative<MembershipUpdate>(body) ||
          std::holds_alternative<Poll>(body) || std::holds_alternative<StatusBatch>(body);
 }
 
+using Disks = std::array<DurableState, kHostCount>;
+
 class Cluster {
  public:
-  explicit Cluster(bool should_calibrate) {
+  Cluster(bool should_calibrate, const Disks& disks) : disks_(disks) {
     for (int host = 0; host < kHostCount; ++host) {
+      const std::uint64_t offset = disks[host].membership ? 1000 : 0;  // Of all random values.
       FormationOptions options{.rank_count = 2 * kHostCount,
                                .host_count = kHostCount,
-                               .self = {host, 100U + host, get_host_address(host)},
+                               .self = {host, 100 + offset + host, get_host_address(host)},
                                .is_rendezvous_host = host == 0,
-                               .generate_random_id = [epoch_id = std::uint64_t{7}]() mutable { return epoch_id++; },
-                               .get_max_payload_bytes = [](const Address&) { return 1472; }};
+                               .generate_random_id = [epoch_id = 7 + offset]() mutable { return epoch_id++; },
+                               .get_max_payload_bytes = [](const Address&) { return 1472; },
+                               .durable_state = disks[host],
+                               .launcher_id = 1 + offset,
+                               .store_state =
+                                   [this, host](const DurableState& state) {
+                                     disks_[host] = state;
+                                     return true;
+                                   }};
       if (!should_calibrate) options.costs.emplace();
       if (host != 0) options.contacts = {get_host_address(0)};
       formations_.emplace_back(std::move(options)).set_state(now_, make_ready_state(host));
@@ -69,6 +80,9 @@ class Cluster {
     for (int host = 0; host < kHostCount; ++host) {
       Formation& formation = formations_[host];
       if (is_in_generation(formation, 1) && formation.is_started()) formation.set_state(now_, make_ready_state(host));
+      if (is_in_generation(formation, 2) && formation.is_started()) {
+        formation.set_state(now_, {.is_finished = true, .result = JobOutcome{OutcomeKind::kComplete, "", 0}});
+      }
       formation.on_tick(now_);
       check_property(!formation.get_membership() || formation.get_membership()->is_well_formed(),
                      "a membership is well-formed");
@@ -83,22 +97,35 @@ class Cluster {
     return datagrams;
   }
 
-  [[nodiscard]] bool is_formed() const {
-    return std::ranges::all_of(formations_, [](const Formation& formation) { return is_in_generation(formation, 2); });
+  [[nodiscard]] const Disks& get_disks() const { return disks_; }
+  [[nodiscard]] bool has_outcome() const {
+    return std::ranges::all_of(formations_,
+                               [](const Formation& formation) { return formation.get_outcome().has_value(); });
   }
 
  private:
+  Disks disks_;
   Nanoseconds now_ = 0;
   std::deque<Formation> formations_;
   std::array<Reassembler, kHostCount> reassemblers_;
 };
 
+// Those of a job whose hosts were all killed.
+const Disks& get_earlier_disks() {
+  static const Disks disks = [] {
+    Cluster cluster(false, {});
+    while (!cluster.get_disks().back().membership) cluster.run_step();
+    return cluster.get_disks();
+  }();
+  return disks;
+}
+
 std::vector<ByteVector> record_rendezvous(bool should_calibrate) {
-  Cluster cluster(should_calibrate);
+  Cluster cluster(should_calibrate, get_earlier_disks());
   std::vector<ByteVector> datagrams;
   for (int step = 0; step < kRendezvousStepCount; ++step)
     std::ranges::move(cluster.run_step(), std::back_inserter(datagrams));
-  check_property(cluster.is_formed(), "the undisturbed rendezvous succeeds");
+  check_property(cluster.has_outcome(), "the undisturbed job has an outcome");
   std::ranges::sort(datagrams, [](const auto& first, const auto& second) {
     return std::ranges::lexicographical_compare(first, second);
   });
@@ -111,7 +138,7 @@ void run_harness(FuzzInput input) {
   static const std::array recordings = {record_rendezvous(false), record_rendezvous(true)};
   const std::size_t mode = input.take_index(recordings.size());
   const std::vector<ByteVector>& datagrams = recordings[mode];
-  Cluster cluster(mode == 1);
+  Cluster cluster(mode == 1, get_earlier_disks());
   while (!input.is_empty()) {
     const std::size_t host = input.take_index(kHostCount);
     const auto source = static_cast<int>(input.take_index(kHostCount));
