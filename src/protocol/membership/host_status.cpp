@@ -70,9 +70,9 @@ std::optional<JobOutcome> derive_outcome(const StatusSummary& summary, const Sta
     if (result && (!worst || result->kind < worst->kind)) worst = result;
   }
   if (worst && worst->kind == OutcomeKind::kStopped) return worst;
-  // The first failure is the cause of the others.
+  // The first failure or stop is the cause of the others.
   if (const std::optional<TerminationReason>& reason = summary.termination; reason && reason->exit_status != 0) {
-    if (!reason->is_stop || !worst || worst->is_complete()) return make_outcome(*reason);
+    return make_outcome(*reason);
   }
   if (worst && worst->is_complete() && !(summary.have_all_responded && have_all_results(statuses))) return std::nullopt;
   return worst;

@@ -104,7 +104,7 @@ bool update_summary(StatusSummary& summary, const StatusList& statuses, const st
 bool have_all_results(const StatusList& statuses);
 
 // The outcome that follows from the statuses of the hosts with ranks, or nullopt if that needs further results.
-// In order of precedence: a declaration, a failed host, a stopped host, any other failure, and all hosts complete.
+// In order of precedence: a declaration, a stop without a failed host, the first failure or stop, and completion.
 std::optional<JobOutcome> derive_outcome(const StatusSummary& summary, const StatusList& statuses);
 
 }  // namespace rankscan::protocol
