@@ -6,6 +6,9 @@
 
 namespace rankscan::protocol {
 
+// The idle and lost hosts that the host `host_id` informs, if each is informed by `sender_count` hosts (at most 3).
+std::vector<Peer> list_informed_hosts(const Membership& membership, int host_id, std::size_t sender_count = 1);
+
 class EndAnnouncer {
  public:
   // `outbox` outlives this object.
@@ -14,18 +17,12 @@ class EndAnnouncer {
     timer_.restart(now);
   }
 
-  void add_receiver(const Peer& peer, Nanoseconds expiry_time) { receivers_[peer.incarnation] = {peer, expiry_time}; }
+  // `neighbors` exchange polls with this host. One that is a voter is awaited until `linger_time`.
+  void add_receivers(Nanoseconds now, const FormationOptions& options, const Membership& membership,
+                     const std::vector<Peer>& neighbors, Nanoseconds linger_time);
   // A later agent at the same address answers for a dead one.
-  void remove_receiver(const Peer& peer) {
-    std::erase_if(receivers_, [&](const auto& entry) {
-      return entry.first == peer.incarnation || entry.second.peer.address == peer.address;
-    });
-  }
-  void on_tick(Nanoseconds now) {
-    if (!timer_.consume_expiry(now)) return;
-    for (const auto& [incarnation, receiver] : receivers_) outbox_.emplace_back(receiver.peer, JobEnd{job_, true});
-    std::erase_if(receivers_, [this](const auto& entry) { return timer_.get_deadline() > entry.second.expiry_time; });
-  }
+  void remove_receiver(const Peer& peer);
+  void on_tick(Nanoseconds now);
 
   [[nodiscard]] const EndedJob& get_job() const { return job_; }
   [[nodiscard]] bool is_complete() const { return receivers_.empty(); }

@@ -10,7 +10,6 @@ namespace {
 
 // A sub-communicator's generation has the job's in its high bits.
 constexpr unsigned kJobGenerationShift = 32;
-constexpr std::size_t kAnnouncerCount = 3;
 constexpr std::uint64_t kSpareHostIdCount = 1'000'000'000;
 
 // The list of missing ranks is left out: it changes with each attachment, and travels with the next status.
@@ -165,11 +164,7 @@ void Formation::on_job_message(Nanoseconds now, const Peer& sender, const Format
     on_misaddressed_message(sender, message.body);
     return;
   }
-  if (!membership_ || membership_->find_host(sender.host_id)) {
-    contact_time_ = now;
-  } else {
-    spares_[sender.host_id] = sender;
-  }
+  if (!membership_ || membership_->find_host(sender.host_id)) contact_time_ = now;
   const bool is_handled = handle_unversioned_message(now, sender, message);
   if (message.get_version() > get_version()) {
     on_newer_message(now, sender, message);
@@ -245,11 +240,11 @@ bool Formation::may_join(const Peer& sender, JobPhase phase, const Membership& m
   if (membership_) return true;
   const bool is_stored_job = record_.find_membership(membership.job_id) != nullptr;
   const Peer* const listed = membership.find_listed_peer(options_.self.host_id);
-  const bool is_first_host = !is_stored_job && listed != nullptr && record_.is_own_agent(*listed);
+  const bool has_been_listed = !is_stored_job && listed != nullptr && record_.is_own_agent(*listed);
   // A launcher that starts while a job ends waits for the next job, unless its vote can help to complete this one.
-  if (!is_first_host && phase > (is_stored_job ? JobPhase::kCompleting : JobPhase::kRunning)) return false;
+  if (!has_been_listed && phase > (is_stored_job ? JobPhase::kCompleting : JobPhase::kRunning)) return false;
   // A host whose ranks have given up would pass their failure to a job that runs without it.
-  if (!is_first_host && summary_.termination) return false;
+  if (!has_been_listed && summary_.termination) return false;
   if (join_client_.is_contact(sender)) return true;
   // A spare that has outlived its job must not prevent a new job with other options.
   if (!membership.find_host(sender.host_id) && find_settings_difference(membership)) return false;
@@ -263,7 +258,7 @@ bool Formation::may_join(const Peer& sender, JobPhase phase, const Membership& m
 void Formation::on_current_message(Nanoseconds now, const Peer& sender, const FormationMessage& message) {
   if (const auto* const progress = std::get_if<Progress>(&message.body)) {
     join_client_.on_progress(now, progress->sequence);
-    warm_paths_.answered_incarnations.insert(sender.incarnation);
+    warm_paths_.responded_incarnations.insert(sender.incarnation);
     on_progress(now, progress->summary, progress->inquiries);
   }
   if (const auto* const join = std::get_if<Join>(&message.body); join != nullptr && rendezvous_) {
@@ -346,7 +341,6 @@ void Formation::set_membership(Nanoseconds now, Membership membership) {
   }
   request_time_ = kNever;
   replaced_hosts_.clear();
-  spares_.clear();
   summary_ = {.is_waiting = summary_.is_waiting && !membership_->has_epoch(),
               .termination = summary_.termination,
               .declared_outcome = summary_.declared_outcome};
@@ -428,19 +422,9 @@ void Formation::end_job(Nanoseconds now, const EndedJob& job) {
   conclusion_time_ = std::min(conclusion_time_, now);
   EndAnnouncer& announcer = announcer_.emplace(now, options_, job, outbox_);
   if (reconfiguration_) {
-    // Several hosts tell a spare or a lost host, so that one broken link does not keep the outcome from it. Lost hosts
-    // rarely return, so only one of them waits, and not for the whole linger time.
-    for (const Peer& peer : list_spares(kAnnouncerCount))
-      announcer.add_receiver(peer, now + 3 * options_.get_poll_interval());
-    const Nanoseconds expiry_time = now + 4 * options_.get_max_poll_interval();
-    const Nanoseconds linger_time = std::max(expiry_time, conclusion_time_ + get_linger_time(membership_->settings));
-    for (const auto& peers : {list_spares(1), reconfiguration_->get_neighbors().list_receivers(now, std::nullopt)}) {
-      for (const Peer& peer : peers) {
-        const bool is_voter = membership_->is_voter(peer.host_id) &&
-                              membership_->find_listed_peer(peer.host_id)->incarnation == peer.incarnation;
-        announcer.add_receiver(peer, is_voter ? linger_time : expiry_time);
-      }
-    }
+    announcer.add_receivers(now, options_, *membership_,
+                            reconfiguration_->get_neighbors().list_receivers(now, std::nullopt),
+                            conclusion_time_ + get_linger_time(membership_->settings));
   }
   rendezvous_.reset();
   tree_.reset();
@@ -453,27 +437,9 @@ void Formation::end_job(Nanoseconds now, const EndedJob& job) {
   merge_termination(summary_.termination, TerminationReason{outcome.message, outcome.exit_status});
 }
 
-// The hosts without ranks that this host must tell of the job's end, if `sender_count` hosts tell each.
-std::vector<Peer> Formation::list_spares(std::size_t sender_count) const {
-  std::vector<Peer> candidates;
-  std::ranges::transform(membership_->idle_hosts, std::back_inserter(candidates), &IdleHost::peer);
-  std::ranges::copy_if(membership_->former_hosts, std::back_inserter(candidates),
-                       [this](const Peer& peer) { return membership_->find_listed_peer(peer.host_id) == nullptr; });
-  std::vector<Peer> peers;
-  const std::optional<int> host = membership_->find_host(options_.self.host_id);
-  for (std::size_t index = 0; host && index < candidates.size(); ++index) {
-    if ((index * kAnnouncerCount + *host) % membership_->hosts.size() < sender_count)
-      peers.push_back(candidates[index]);
-  }
-  for (const auto& [host_id, spare] : spares_) {
-    if (!membership_->find_host(host_id)) peers.push_back(spare);
-  }
-  return peers;
-}
-
 // The job may end before their next query. A lost host that was only paused finds these messages when it continues.
 void Formation::notify_spares() {
-  for (const Peer& spare : list_spares(1)) {
+  for (const Peer& spare : list_informed_hosts(*membership_, options_.self.host_id)) {
     outbox_.emplace_back(spare, *membership_);
     outbox_.emplace_back(spare, Progress{.summary = summary_});
   }

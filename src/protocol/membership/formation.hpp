@@ -56,7 +56,7 @@ class Formation {
   // This host has other settings than the job, or was replaced and cannot become a spare. It stays silent.
   [[nodiscard]] bool is_excluded() const { return is_excluded_; }
 
-  // For the epoch of the latest membership; see StartTree.
+  // For the epoch of the newest membership; see StartTree.
   void warm_paths(Nanoseconds now, std::set<int> hosts) {
     warm_hosts_ = std::move(hosts);
     if (tree_) tree_->warm_paths(now, warm_hosts_);
@@ -101,7 +101,6 @@ class Formation {
   void run_rendezvous(Nanoseconds now);
   void run_reconfiguration(Nanoseconds now);
   void end_job(Nanoseconds now, const EndedJob& job);
-  [[nodiscard]] std::vector<Peer> list_spares(std::size_t sender_count) const;
   void notify_spares();
   void merge_summary(const StatusSummary& summary);
   [[nodiscard]] std::optional<std::string> find_settings_difference(const Membership& membership) const;
@@ -142,7 +141,6 @@ class Formation {
   std::vector<int> replaced_hosts_;
   std::map<std::uint64_t, MembershipVersion> replacement_versions_;  // By incarnation: when it first appeared.
   std::optional<Nanoseconds> contact_time_;
-  std::map<int, Peer> spares_;  // That have sent to this host, by identifier.
   bool has_notified_spares_ = false;
   bool has_resumed_ = options_.communicator_id != 0;
   bool is_excluded_ = false;

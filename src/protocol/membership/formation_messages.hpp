@@ -184,7 +184,7 @@ enum class JobPhase : std::uint8_t {
 
 struct SenderView {
   std::uint64_t job_id = 0;
-  MembershipVersion version;  // Of the sender's latest membership.
+  MembershipVersion version;  // Of the sender's newest membership.
   Ballot ballot;              // The greatest that the sender has promised.
   JobPhase phase = JobPhase::kRunning;
 

@@ -25,9 +25,9 @@ StartTree::StartTree(Nanoseconds now, const FormationOptions& options, const Mem
   find_parent_and_children();
   for (const auto& [child, phase] : child_phases_) {
     outbox_.emplace_back(membership.hosts[child], update != nullptr ? FormationBody(*update) : membership);
-    if (paths.answered_incarnations.contains(membership.hosts[child].incarnation)) contact_times_[child] = now;
+    if (paths.responded_incarnations.contains(membership.hosts[child].incarnation)) contact_times_[child] = now;
   }
-  if (paths.answered_incarnations.contains(get_parent().incarnation)) contact_times_[parent_] = now;
+  if (paths.responded_incarnations.contains(get_parent().incarnation)) contact_times_[parent_] = now;
   timer_.restart(now);
   if (!membership.has_epoch()) start(now);
 }
@@ -44,7 +44,7 @@ void StartTree::find_parent_and_children() {
 void StartTree::warm_paths(Nanoseconds now, std::set<int> hosts) {
   hosts.erase(host_);
   for (const int host : hosts) {
-    if (!paths_.answered_incarnations.contains(membership_.hosts[host].incarnation)) unanswered_hosts_.insert(host);
+    if (!paths_.responded_incarnations.contains(membership_.hosts[host].incarnation)) unanswered_hosts_.insert(host);
   }
   warm_hosts_ = std::move(hosts);
   // The offset spreads the hosts' pings over the interval.
@@ -61,7 +61,7 @@ void StartTree::on_pong(int host, bool has_membership) {
   if (const auto child = child_phases_.find(host); child != child_phases_.end() && !has_membership) {
     if (child->second == TreePhase::kUnknown) outbox_.emplace_back(membership_.hosts[host], membership_);
   }
-  paths_.answered_incarnations.insert(membership_.hosts[host].incarnation);
+  paths_.responded_incarnations.insert(membership_.hosts[host].incarnation);
   unanswered_hosts_.erase(host);
 }
 
@@ -101,7 +101,7 @@ void StartTree::on_tick(Nanoseconds now) {
   if (now >= adoption_time_ + start_timeout_ns_ || std::ranges::any_of(contact_times_, is_lost)) start(now);
   if (timer_.consume_expiry(now)) retransmit(now);
   if (now >= paths_.keep_alive_time) {
-    paths_.answered_incarnations.clear();
+    paths_.responded_incarnations.clear();
     send_pings(warm_hosts_);
     paths_.keep_alive_time = now + kKeepAliveIntervalNs;
   }

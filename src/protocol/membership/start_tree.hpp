@@ -15,7 +15,7 @@ namespace rankscan::protocol {
 
 // Outlives an epoch, so that a recovery waits only for the paths that are not warm already.
 struct WarmPaths {
-  std::set<std::uint64_t> answered_incarnations;  // Since the latest keep-alive pings.
+  std::set<std::uint64_t> responded_incarnations;  // Since the latest keep-alive pings.
   Nanoseconds keep_alive_time = kNever;
 };
 
