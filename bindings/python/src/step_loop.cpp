@@ -1,5 +1,6 @@
 #include "step_loop.hpp"
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -8,6 +9,7 @@
 #include "array_operator.hpp"
 #include "array_program.hpp"
 #include "arrays.hpp"
+#include "rankscan/builtin_operators.hpp"
 
 namespace rankscan::python {
 namespace {
@@ -85,7 +87,12 @@ class LoopRun {
   py::object run_steps() {
     const std::span carry(static_cast<std::byte*>(carry_.mutable_data()), get_byte_count(carry_));
     try {
-      return make_result(communicator_.run_loop(view_, program_, carry, options_), carry_);
+      const StepLoopSummary summary = communicator_.run_loop(view_, program_, carry, options_);
+      if (is_stop_unexpected_) {
+        throw Error(StatusCode::kInterrupted, "the job was stopped after " + std::to_string(summary.step_count) +
+                                                  " of " + std::to_string(options_.step_count) + " steps");
+      }
+      return make_result(summary, carry_);
     } catch (const Error& error) {
       set_python_error(error.status(), program_.find_cause(error.status()));
       throw py::error_already_set();
@@ -113,10 +120,20 @@ class LoopRun {
       };
     }
     // Always set, because it adds a barrier, and a program may pass on_finish on one rank only.
-    options_.on_finish = [this](const StepLoopSummary& summary, std::span<const std::byte> carry) {
-      if (on_finish_.is_none() || pending_interrupt) return;
+    options_.on_finish = [this, &ranks = communicator_.get_communicator()](const StepLoopSummary& summary,
+                                                                           std::span<const std::byte> carry) {
+      is_stop_unexpected_ = summary.is_stopped && !does_any_rank_expect_stop(ranks);
+      if (on_finish_.is_none() || pending_interrupt || is_stop_unexpected_) return;
       run_collective_callback([&] { call_python(on_finish_, make_result(summary, program_.copy_vector(carry))); });
     };
+  }
+
+  // A program without is_stop_requested would take a stopped loop's carry for the final one. The loop cannot tell,
+  // because this binding always sets that callback.
+  bool does_any_rank_expect_stop(Communicator& ranks) const {
+    std::array flags{!is_stop_requested_.is_none() || pending_interrupt || is_thread_stopped() ? 1 : 0};
+    ranks.all_reduce(flags, flags, make_max_operator<int>()).throw_if_failed();
+    return flags[0] != 0;
   }
 
   void run_collective_callback(const std::function<void()>& callback) {
@@ -133,6 +150,7 @@ class LoopRun {
   OperatorView view_;
   py::array carry_;
   StepLoopOptions options_;
+  bool is_stop_unexpected_ = false;
 };
 
 py::object run_loop(const py::object& loop, const py::object& initial, const py::object& get_parameters,

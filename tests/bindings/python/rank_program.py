@@ -266,6 +266,15 @@ def check_stop_request(world):
     print(request, flush=True)
 
 
+def check_stopped_loop(world):
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    loop = rankscan.StepLoop(world, rankscan.SUM, 1 << 40, on_start=lambda step: print(step, flush=True),
+                             on_finish=print)
+    with pytest.raises(rankscan.CallInterruptedError, match="the job was stopped after") as raised:
+        loop.run([0], lambda step, carry: None, lambda step, parameters, input: [1], lambda *arguments: None)
+    print(raised.value.code, flush=True)
+
+
 def check_restart(world):
     if world.get_recovery_count() == 0:
         if world.rank == 1:

@@ -42,13 +42,14 @@ def test_three_ranks(name, launch_options):
                 sys.executable, Path(__file__).with_name("rank_program.py"), name)
 
 
-def test_sigterm_to_the_only_launcher_requests_a_stop():
+@pytest.mark.parametrize("name, expected", [("stop_request", "None\nstop\n"), ("stopped_loop", "0\ninterrupted\n")])
+def test_sigterm_to_the_only_launcher_requests_a_stop(name, expected):
     command = [BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "1", "--no-label", "--", sys.executable,
-               Path(__file__).with_name("rank_program.py"), "stop_request"]
+               Path(__file__).with_name("rank_program.py"), name]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as launcher:
-        first_request = launcher.stdout.readline()
+        first_line = launcher.stdout.readline()
         launcher.terminate()
-        assert (first_request, launcher.communicate(timeout=TIMEOUT_SECONDS)[0]) == ("None\n", "stop\n")
+        assert first_line + launcher.communicate(timeout=TIMEOUT_SECONDS)[0] == expected
 
 
 @pytest.mark.parametrize("name", ["windows", "exceptions", "invalid_arguments", "stop_and_resume", "killed_ranks",
