@@ -37,7 +37,8 @@ class CheckedLoop {
     constexpr std::string_view kPrefix = "step ";
     std::uint64_t step = UINT64_MAX;
     if (message.starts_with(kPrefix)) std::from_chars(&message[kPrefix.size()], &message[message.size()], step);
-    const bool may_fail_earlier = spec_.can_operator_fail();
+    // A rounding operator must keep its parenthesisation, so a failure in a partial result counts.
+    const bool may_fail_earlier = !spec_.is_exact && spec_.can_operator_fail();
     const bool is_earlier = step < expected_.failed_step.value_or(spec_.step_count);
     if (step != expected_.failed_step && !(may_fail_earlier && is_earlier)) {
       report_violation("the sequential program does not have this failure: " + message);
