@@ -9,3 +9,7 @@ target_link_options(rankscan_loop_simulation INTERFACE LINKER:--wrap=_ZNSt6chron
 
 add_executable(loop_simulator main.cpp)
 target_link_libraries(loop_simulator PRIVATE rankscan_loop_simulation CLI11::CLI11)
+
+add_executable(loop_simulation_tests loop_simulation_test.cpp)
+target_link_libraries(loop_simulation_tests PRIVATE rankscan_loop_simulation GTest::gtest_main)
+gtest_discover_tests(loop_simulation_tests DISCOVERY_MODE PRE_TEST PROPERTIES LABELS simulation)

@@ -1,0 +1,25 @@
+// The quick seeded set. A violation is an exception, which fails the test with the seed and its program.
+#include "simulation/loop/loop_simulation.hpp"
+
+#include <gtest/gtest.h>
+
+namespace rankscan::simulation {
+namespace {
+
+constexpr std::uint64_t kSeedsPerTest = 100;
+
+using LoopSimulation = testing::TestWithParam<std::uint64_t>;
+
+TEST_P(LoopSimulation, EqualsTheSequentialProgramOrFailsAlikeOnAllRanks) {
+  Coverage coverage;
+  for (std::uint64_t index = 0; index < kSeedsPerTest; ++index) simulate_loop_seed(GetParam() + index, coverage);
+  for (const char* name : {"completed loops", "failures of the sequential program", "ranks killed in the first loop",
+                           "ranks killed in a later loop"}) {
+    EXPECT_GT(coverage[name], 0) << name;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LoopSimulation, testing::Range<std::uint64_t>(0, 6 * kSeedsPerTest, kSeedsPerTest));
+
+}  // namespace
+}  // namespace rankscan::simulation
