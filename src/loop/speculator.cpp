@@ -34,8 +34,8 @@ Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepAppli
       is_in_place_(is_in_place),
       entries_(std::bit_ceil(max_window)) {}
 
-[[gnu::hot]] void Speculator::select_steps(std::uint64_t window, std::uint64_t max_count,
-                                           std::vector<std::uint64_t>& steps) {
+[[gnu::hot, gnu::flatten]] void Speculator::select_steps(std::uint64_t window, std::uint64_t max_count,
+                                                         std::vector<std::uint64_t>& steps) {
   RANKSCAN_ASSERT(window <= entries_.size());
   const std::uint64_t first_step = applier_.get_next_step();
   const std::uint64_t new_count = std::max(std::min(first_step + window, end_step_), next_new_step_) - next_new_step_;
@@ -144,16 +144,12 @@ Speculator::Speculator(StepProgram& program, BlockOperator& operation, StepAppli
 
 // Returns null if get_parameters throws.
 [[gnu::hot]] StepProgram::Parameters Speculator::predict_parameters(std::uint64_t step, const std::byte* carry,
-                                                                    const StepProgram::Parameters& candidate,
-                                                                    Status* error) {
+                                                                    const StepProgram::Parameters& candidate) {
   budget_.count_operations();
   try {
     return program_.get_parameters(step, {carry, operation_.get_vector_bytes()}, candidate);
   } catch (...) {
-    Status status = convert_repeatable_exception();
-    if (error != nullptr) {
-      *error = std::move(status);
-    }
+    std::ignore = convert_repeatable_exception();
     return nullptr;
   }
 }
@@ -175,18 +171,23 @@ void Speculator::discard_scan(Entry& entry) {
   ++statistics_.discarded_step_count;
 }
 
-[[gnu::hot]] bool Speculator::validate_next_step() {
+[[gnu::always_inline]] inline bool Speculator::validate_next_step() {
   const std::uint64_t step = applier_.get_next_step();
   Entry& entry = get_entry(step);
   if (entry.state != StepState::kScanning && !entry.has_true_parameters) {
-    Status error;
-    StepProgram::Parameters parameters = predict_parameters(step, applier_.get_carry(), entry.parameters, &error);
-    if (!error.ok()) {
-      applier_.record_failure(step, StepPhase::kGetParameters, error);
+    budget_.count_operations();
+    StepProgram::Parameters parameters;
+    try {
+      parameters =
+          program_.get_parameters(step, {applier_.get_carry(), operation_.get_vector_bytes()}, entry.parameters);
+    } catch (...) {
+      applier_.record_failure(step, StepPhase::kGetParameters, convert_repeatable_exception());
       has_failed_ = true;
       return false;
     }
-    set_parameters(entry, std::move(parameters));
+    if (parameters != entry.parameters) {
+      set_parameters(entry, std::move(parameters));
+    }
     entry.has_true_parameters = true;
   }
   if (entry.state != StepState::kScanned) {

@@ -65,7 +65,7 @@ class Speculator {
   }
   void predict_step(std::uint64_t step, Entry& entry);
   StepProgram::Parameters predict_parameters(std::uint64_t step, const std::byte* carry,
-                                             const StepProgram::Parameters& candidate, Status* error = nullptr);
+                                             const StepProgram::Parameters& candidate);
   bool are_equal(const StepProgram::Parameters& first, const StepProgram::Parameters& second);
   void set_parameters(Entry& entry, StepProgram::Parameters parameters);
   void discard_scan(Entry& entry);

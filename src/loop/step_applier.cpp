@@ -22,13 +22,15 @@ StepApplier::StepApplier(StepProgram& program, const BlockOperator& operation, W
   std::ranges::copy(start.carry, carry_.get());
 }
 
-[[gnu::hot]] void StepApplier::accept_step(const StepProgram::Parameters& parameters, const std::byte* prefix,
-                                           const std::byte* total) {
+[[gnu::hot, gnu::flatten]] void StepApplier::accept_step(const StepProgram::Parameters& parameters,
+                                                         const std::byte* prefix, const std::byte* total) {
   RANKSCAN_ASSERT(has_carry_ && parameters != nullptr && get_header(total).step == next_step_);
   apply_pending_steps();
   latest_.step = next_step_;
   latest_.has_new_parameters = latest_.parameters != parameters;
-  latest_.parameters = parameters;
+  if (latest_.has_new_parameters) {
+    latest_.parameters = parameters;
+  }
   const bool has_total = get_header(total).has_vector();
   if (!has_total || (rank_ != 0 && !get_header(prefix).has_vector())) [[unlikely]] {
     latest_.has_state = false;
@@ -64,8 +66,8 @@ StepApplier::StepApplier(StepProgram& program, const BlockOperator& operation, W
 }
 
 [[gnu::hot]] void StepApplier::apply_pending_steps() {
-  while (has_backlog() && try_apply(backlog_.front())) {
-    backlog_.pop_front();
+  if (has_backlog()) [[unlikely]] {
+    apply_backlog();
   }
   if (is_pending_ && (has_backlog() || !try_apply(latest_))) {
     move_to_backlog();
@@ -73,14 +75,20 @@ StepApplier::StepApplier(StepProgram& program, const BlockOperator& operation, W
   is_pending_ = false;
 }
 
-[[gnu::cold]] void StepApplier::move_to_backlog() {
+[[gnu::noinline]] void StepApplier::apply_backlog() {
+  while (has_backlog() && try_apply(backlog_.front())) {
+    backlog_.pop_front();
+  }
+}
+
+[[gnu::cold, gnu::noinline]] void StepApplier::move_to_backlog() {
   backlog_.push_back(std::exchange(latest_, {.parameters = latest_.parameters,
                                              .carry = operation_.allocate_vector(),
                                              .state = operation_.allocate_vector()}));
 }
 
 [[gnu::hot]] bool StepApplier::can_apply(const AcceptedStep& accepted) const noexcept {
-  return accepted.has_state && (!failure_.has_failed() || follows_apply(failure_, accepted.step, rank_));
+  return accepted.has_state && (failure_ == nullptr || follows_apply(*failure_, accepted.step, rank_));
 }
 
 [[gnu::hot]] bool StepApplier::try_apply(AcceptedStep& accepted) {
@@ -119,26 +127,28 @@ std::vector<std::byte> StepApplier::copy_applied_carry() const {
   return {carry, carry + operation_.get_vector_bytes()};
 }
 
-void StepApplier::record_failure(const StepFailure& failure) noexcept {
+void StepApplier::record_failure(const StepFailure& failure) {
   RANKSCAN_ASSERT(failure.has_failed() && !failure.is_provisional);
-  failure_ = select_earlier_failure(failure_, failure);
+  failure_ = std::make_unique<StepFailure>(failure_ == nullptr ? failure : select_earlier_failure(*failure_, failure));
 }
 
-void StepApplier::record_failure(std::uint64_t step, StepPhase phase, const Status& cause) {
+[[gnu::cold, gnu::noinline]] void StepApplier::record_failure(std::uint64_t step, StepPhase phase,
+                                                              const Status& cause) {
   record_failure(make_step_failure(step, phase, rank_, cause));
 }
 
 StepFailure StepApplier::find_first_failure() const {
   RANKSCAN_ASSERT(!is_pending_ && !can_apply_backlog());
+  const StepFailure recorded = failure_ == nullptr ? StepFailure() : *failure_;
   if (!has_backlog() && has_carry_) {
-    return failure_;
+    return recorded;
   }
   const StepFailure provisional{.step = has_backlog() ? backlog_.front().step : next_step_ - 1,
                                 .rank = rank_,
                                 .code = StatusCode::kOperatorFailed,
                                 .phase = has_backlog() ? backlog_.front().failed_phase : StepPhase::kCarry,
                                 .is_provisional = true};
-  return provisional.step < failure_.step ? provisional : failure_;
+  return provisional.step < recorded.step ? provisional : recorded;
 }
 
 void StepApplier::complete_step(std::uint64_t step, const std::byte* state, const std::byte* next_carry) {

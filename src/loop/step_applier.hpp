@@ -1,12 +1,13 @@
 // The sequential part of the loop on one rank: it advances the true carry, and applies validated steps in order.
 //
-// The carry advances alike on all ranks, so they keep making the same calls. Whether a step can be applied is this
-// rank's own matter: a step that cannot, and all later ones, wait in a backlog until agree_on_verdict resolves it.
+// Accepting a step does not depend on applying it, so all ranks keep making the same calls. A step that this rank
+// cannot apply yet, and all later ones, wait in a backlog until agree_on_verdict resolves it.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <list>
+#include <memory>
 #include <span>
 
 #include "loop/block_operator.hpp"
@@ -57,7 +58,7 @@ class StepApplier final : private StepOutput {
   [[nodiscard]] std::uint64_t get_output_bytes() const noexcept { return output_bytes_; }
 
   // Keeps the earliest failure. No `apply` that follows it in the sequential loop is called afterwards.
-  void record_failure(const StepFailure& failure) noexcept;
+  void record_failure(const StepFailure& failure);
   void record_failure(std::uint64_t step, StepPhase phase, const Status& cause);
   // The recorded failure, or a provisional one for an earlier incomplete step. In that case copy_applied_carry() is the
   // carry before the incomplete step. Call it after apply_pending_steps(), unless can_apply_backlog().
@@ -83,6 +84,7 @@ class StepApplier final : private StepOutput {
   bool combine_with_carry(StepPhase phase, const std::byte* block, std::byte* result);
   [[nodiscard]] bool can_apply(const AcceptedStep& accepted) const noexcept;
   bool try_apply(AcceptedStep& accepted);
+  void apply_backlog();
   void move_to_backlog();
 
   StepProgram& program_;
@@ -98,8 +100,8 @@ class StepApplier final : private StepOutput {
   std::uint64_t output_bytes_ = 0;
   AlignedBuffer carry_;
   AcceptedStep latest_;
-  std::list<AcceptedStep> backlog_;  // Consecutive steps, which precede the pending one.
-  StepFailure failure_;              // Never provisional.
+  std::list<AcceptedStep> backlog_;       // Consecutive steps, which precede the pending one.
+  std::unique_ptr<StepFailure> failure_;  // Null, or final. Its message stays out of the working set.
 };
 
 }  // namespace rankscan::loop

@@ -4,6 +4,7 @@
 // first `apply` of a period are always granted: they are what lockstep would do, and they guarantee progress.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <stdexcept>
@@ -62,8 +63,12 @@ class WorkBudget {
   static constexpr std::uint32_t kOperationsPerCheck = 8;
 
  private:
+  // Reading the clock for each step would add a third to the loop's own cost of a step.
+  static constexpr std::uint32_t kStepsPerCheck = 4;
+
   bool try_reserve(std::uint32_t& count, bool has_space) {
-    if (count == 0 || (has_space && get_coarse_time() < deadline_)) [[likely]] {
+    const bool needs_check = count < kStepsPerCheck || count % kStepsPerCheck == 0;
+    if (count == 0 || (has_space && (!needs_check || get_coarse_time() < deadline_))) [[likely]] {
       ++count;
       return true;
     }
