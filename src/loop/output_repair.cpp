@@ -6,7 +6,9 @@
 #include <stdexcept>
 #include <tuple>
 
+#include "base/assert.hpp"
 #include "loop/exception_status.hpp"
+#include "loop/work_budget.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -49,6 +51,8 @@ class GroupRepair final : private StepOutput {
         max_batch_length_(
             std::clamp<std::uint64_t>(kMaxBatchBytes / operation_.get_block_bytes(), 1, kMaxBatchStepCount)),
         next_step_(group.steps.begin),
+        next_applied_step_(next_step_),
+        budget_(context.communicator.get_timeout()),
         blocks_(operation_.allocate_blocks(max_batch_length_)),
         logged_vector_(operation_.allocate_vector()),
         state_(operation_.allocate_vector()) {
@@ -64,7 +68,7 @@ class GroupRepair final : private StepOutput {
       return next_step_ < group_.steps.end ? RepairOutcome::kRunning : RepairOutcome::kComplete;
     } catch (...) {
       const Status error = convert_current_exception(StatusCode::kInvalidArgument);
-      if (next_step_ < group_.steps.end) std::ignore = communicator_.fail_call(error);
+      std::ignore = communicator_.fail_call(error);
       return RepairOutcome::kFailed;
     }
   }
@@ -73,6 +77,7 @@ class GroupRepair final : private StepOutput {
   [[nodiscard]] bool is_stored() const override { return true; }
   void append_bytes(std::span<const std::byte> bytes) override {
     std::ranges::copy(bytes, store_.append(bytes.size()).begin());
+    output_bytes_ += bytes.size();
   }
   void add_to_digest(std::uint64_t /*value*/) noexcept override {}
 
@@ -84,6 +89,7 @@ class GroupRepair final : private StepOutput {
     log_.resize(plan.log_bytes);
     communicator_.broadcast(log_, reader_index_).throw_if_failed();
     steps_.resize(plan.step_count);
+    budget_.start_backlog_period();
     fold_steps();
     communicator_
         .run({.collective = Collective::kExclusiveScan,
@@ -92,11 +98,22 @@ class GroupRepair final : private StepOutput {
               .prefix = blocks_.get(),
               .operation = operation_.get_view()})
         .throw_if_failed();
-    next_step_ += steps_.size();
-    if (is_member_) apply_steps(next_step_ - steps_.size());
-    const bool is_short = Clock::now() - start_time < slice_time_ / 4;
-    batch_length_ = is_short ? std::min(4 * batch_length_, max_batch_length_) : (batch_length_ + 1) / 2;
-    return true;
+    // The next batch repeats the steps for which any member's budget had no room.
+    const std::uint64_t remaining_count = group_ranks_->reduce_max(is_member_ ? steps_.size() - apply_steps() : 0);
+    RANKSCAN_ASSERT(remaining_count < steps_.size());
+    const std::uint64_t step_count = steps_.size() - remaining_count;
+    parameters_ = steps_[step_count - 1].parameters;
+    next_step_ += step_count;
+    if (remaining_count > 0) {
+      batch_length_ = step_count;
+      has_exceeded_budget_ = true;
+    } else if (Clock::now() - start_time >= slice_time_ / 4) {
+      batch_length_ = (batch_length_ + 1) / 2;
+    } else {
+      batch_length_ =
+          std::min(has_exceeded_budget_ ? batch_length_ + batch_length_ / 4 + 1 : 4 * batch_length_, max_batch_length_);
+    }
+    return remaining_count == 0;
   }
 
   // Fills log_ with a byte for each step, which tells whether its entry has the carry, and then the entries.
@@ -127,37 +144,55 @@ class GroupRepair final : private StepOutput {
     const std::byte* entry = &log_[steps_.size()];
     for (std::size_t index = 0; index < steps_.size(); ++index) {
       const std::uint64_t step = next_step_ + index;
+      std::byte* const block = blocks_.get() + index * operation_.get_block_bytes();
+      operation_.initialize_block(step, block);
+      if (is_member_ && !budget_.try_reserve_fold()) {
+        get_header(block).is_fold_skipped = true;
+        steps_[index] = {};
+        continue;
+      }
       const bool has_carry = log_[index] != std::byte{0};
       if (has_carry)
         parameters_ = program_.get_parameters(step, {load_vector(entry + vector_bytes), vector_bytes}, parameters_);
+      if (parameters_ == nullptr) throw std::runtime_error("the state log lacks the carry of a key step");
       steps_[index] = {entry, parameters_};
       entry += (has_carry ? 2 : 1) * vector_bytes;
-      std::byte* const block = blocks_.get() + index * operation_.get_block_bytes();
-      operation_.initialize_block(step, block);
       if (is_member_) program_.fold(step, parameters_.get(), {operation_.get_vector(block), vector_bytes});
     }
   }
 
-  void apply_steps(std::uint64_t first_step) {
-    for (std::size_t index = 0; index < steps_.size(); ++index) {
-      const std::uint64_t step = first_step + index;
-      if (store_.needs_output(step)) {
-        const std::byte* const prefix = blocks_.get() + index * operation_.get_block_bytes();
-        if (communicator_.rank() == 0) {
-          std::memcpy(state_.get(), steps_[index].state, operation_.get_vector_bytes());
-        } else if (get_header(prefix).has_vector()) {
-          operation_.combine_vectors(load_vector(steps_[index].state), operation_.get_vector(prefix), state_.get());
-        } else {
-          throw std::runtime_error("the operator failed on a partial result that the scan of all ranks does not need");
-        }
-        program_.apply(step, steps_[index].parameters.get(), {state_.get(), operation_.get_vector_bytes()}, *this);
-      }
+  // Returns how many of the batch's steps this rank has applied, now or in earlier batches.
+  std::size_t apply_steps() {
+    for (; next_applied_step_ < next_step_ + steps_.size(); ++next_applied_step_) {
+      const std::size_t index = next_applied_step_ - next_step_;
+      if (steps_[index].state == nullptr || (store_.needs_output(next_applied_step_) && !try_apply(index))) break;
       store_.end_step();
     }
+    const auto folded_count =
+        static_cast<std::size_t>(std::ranges::find(steps_, nullptr, &Step::state) - steps_.begin());
+    return std::min<std::size_t>(next_applied_step_ - next_step_, folded_count);
+  }
+
+  bool try_apply(std::size_t index) {
+    const std::byte* const prefix =
+        communicator_.rank() == 0 ? nullptr : blocks_.get() + index * operation_.get_block_bytes();
+    if ((prefix != nullptr && get_header(prefix).is_fold_skipped) || !budget_.try_reserve_apply(output_bytes_)) {
+      return false;
+    }
+    if (prefix == nullptr) {
+      std::memcpy(state_.get(), steps_[index].state, operation_.get_vector_bytes());
+    } else if (get_header(prefix).has_vector()) {
+      operation_.combine_vectors(load_vector(steps_[index].state), operation_.get_vector(prefix), state_.get());
+    } else {
+      throw std::runtime_error("the operator failed on a partial result that the scan of all ranks does not need");
+    }
+    program_.apply(next_step_ + index, steps_[index].parameters.get(), {state_.get(), operation_.get_vector_bytes()},
+                   *this);
+    return true;
   }
 
   struct Step {
-    const std::byte* state = nullptr;  // Of the group's first rank, in log_.
+    const std::byte* state = nullptr;  // Of the group's first rank, in log_. Null if the step was not folded.
     StepProgram::Parameters parameters;
   };
 
@@ -166,12 +201,17 @@ class GroupRepair final : private StepOutput {
   storage::OutputStore& store_;
   storage::RepairGroup group_;
   Communicator communicator_;
+  std::unique_ptr<storage::RankGroup> group_ranks_ = storage::make_rank_group(communicator_);
   bool is_member_;
+  bool has_exceeded_budget_ = false;
   int reader_index_;
   std::chrono::nanoseconds slice_time_;
   std::uint64_t max_batch_length_;
-  std::uint64_t batch_length_ = 1;  // Only the reader's value counts.
-  std::uint64_t next_step_;         // The first that has not been scanned.
+  std::uint64_t batch_length_ = 1;   // Only the reader's value counts.
+  std::uint64_t next_step_;          // The first that some member has not applied.
+  std::uint64_t next_applied_step_;  // The first that this rank has not applied.
+  std::uint64_t output_bytes_ = 0;
+  WorkBudget budget_;
   StepProgram::Parameters parameters_;
   std::vector<std::byte> log_;
   std::vector<Step> steps_;

@@ -103,22 +103,37 @@ TEST(CostJump, TheOutputBetweenTwoCallsIsAtMostOneStepMoreThanItsLimit) {
   constexpr const char* kDirectoryVariable = "RANKSCAN_TEST_OUTPUT_DIRECTORY";
   std::optional<TemporaryDirectory> directory;
   if (!is_rank_process()) setenv(kDirectoryVariable, directory.emplace().get_path().c_str(), 1);
-  run_on_ranks("-n 2 --timeout 30s", [&](Communicator& communicator) {
-    const std::string text(std::size_t{400} << 10U, 'x');
-    const std::size_t max_bytes = (std::size_t{1536} << 10U) + text.size();
+  const std::filesystem::path root = std::getenv(kDirectoryVariable);
+  constexpr std::size_t kStepBytes = std::size_t{400} << 10U;
+  const auto run_loop = [&](Communicator& communicator) {
+    const std::size_t max_bytes = (std::size_t{1536} << 10U) + kStepBytes;
     std::size_t unreported_bytes = 0;
     const auto on_apply = [&](std::uint64_t step, StepOutput& output) {
       if (communicator.rank() == 1 && step >= 100 && step < 140) {
-        output.append_text(text);
-        unreported_bytes += text.size();
+        output.append_text(std::string(kStepBytes, static_cast<char>(step)));
+        unreported_bytes += kStepBytes;
       }
     };
     const auto on_progress = [&](const StepLoopProgress& /*progress*/) {
       EXPECT_LE(std::exchange(unreported_bytes, 0), max_bytes);
     };
-    expect_exact_result(communicator, {.on_apply = on_apply},
-                        {.output = {.directory = std::getenv(kDirectoryVariable)}, .on_progress = on_progress});
-  });
+    // A repair reports no progress, but each of its batches starts with a fold.
+    const auto on_fold = [&](std::uint64_t /*step*/) { on_progress({}); };
+    expect_exact_result(communicator, {.on_fold = on_fold, .on_apply = on_apply},
+                        {.output = {.directory = root / std::to_string(communicator.rank()), .resume = true},
+
+                         .on_progress = on_progress});
+  };
+  run_on_ranks("-n 3 --timeout 30s", run_loop);
+  // The repair of a lost disk has the same limit.
+  if (!is_rank_process()) std::filesystem::remove_all(root / "1");
+  run_on_ranks("-n 3 --timeout 30s --max-restarts 0", run_loop);
+  OutputReader reader(std::vector{root / "0", root / "1", root / "2"});
+  std::string text(kStepBytes, 0);
+  for (std::uint64_t step = 100; step < 140; ++step) {
+    ASSERT_EQ(reader.read(std::as_writable_bytes(std::span(text))), kStepBytes);
+    EXPECT_TRUE(text == std::string(kStepBytes, static_cast<char>(step))) << "step " << step;
+  }
 }
 
 }  // namespace
