@@ -2,6 +2,9 @@
 
 #include <utility>
 
+#include "loop/migrating_loop.hpp"
+#include "replay/output/output_options.hpp"
+
 namespace rankscan::replay {
 
 ReplayRules::ReplayRules(const ReplayConfig& config, int rank, int rank_count)
@@ -16,16 +19,19 @@ StepLoopSummary ReplayRules::run_loop(Communicator& communicator, StepLoopOption
   load_initial_value({.books = get_source().get_opening_books()}, initial);
   // A map's coefficients have 64 bits, so a rank's map can overflow although its books do not.
   options.is_in_place = true;
-  StepLoop loop(communicator, make_affine_operator(), std::move(options));
-  return loop.run(
-      std::move(initial),
-      [this](std::uint64_t /*step*/, std::span<const AffineMap> carry) { return find_surcharged_books(carry); },
-      [this](std::uint64_t step, const SurchargedBooks& books, std::span<AffineMap> maps) {
-        kernel_.fold_events(partition_.get_range(step, rank_), get_fee_rates(books), maps);
-      },
-      [this](std::uint64_t step, const SurchargedBooks& books, std::span<AffineMap> state, StepOutput& output) {
-        apply_step(step, books, state, output);
-      });
+  auto get_parameters = [this](std::uint64_t /*step*/, std::span<const AffineMap> carry) {
+    return find_surcharged_books(carry);
+  };
+  auto fold = [this](std::uint64_t step, const SurchargedBooks& books, std::span<AffineMap> maps) {
+    kernel_.fold_events(partition_.get_range(step, rank_), get_fee_rates(books), maps);
+  };
+  auto apply = [this](std::uint64_t step, const SurchargedBooks& books, std::span<AffineMap> state,
+                      StepOutput& output) { apply_step(step, books, state, output); };
+  rankscan::detail::TypedStepProgram<AffineMap, decltype(get_parameters), decltype(fold), decltype(apply)> program(
+      get_parameters, fold, apply);
+  return loop::run_migrating_loop(communicator, make_affine_operator().get_view(), program,
+                                  std::as_writable_bytes(std::span(initial)), options,
+                                  make_version_1_converter(options.output.identity));
 }
 
 [[gnu::hot]] ReplayRules::SurchargedBooks ReplayRules::find_surcharged_books(std::span<const AffineMap> carry) const {

@@ -15,10 +15,6 @@
 
 namespace rankscan {
 
-namespace storage {
-struct Version1Converter;
-}  // namespace storage
-
 // The names and values of everything that determines a run's output, such as {"input", "2027-01-08.csv"}.
 using RunIdentity = std::vector<std::pair<std::string, std::string>>;
 
@@ -37,8 +33,6 @@ struct OutputOptions {
   std::chrono::nanoseconds checkpoint_interval = std::chrono::seconds(5);
   // A file operation that takes longer stops the job. After a sixth of this time it is reported on standard error.
   std::chrono::nanoseconds io_timeout = std::chrono::seconds(60);
-  // Internal: lets `rankscan replay` migrate its directories of format version 1.
-  std::shared_ptr<const storage::Version1Converter> version_1_converter;
   // Parameters that an earlier version of the program omitted from `identity`. They are stored and compared in the same
   // way, except that a directory that lacks one is accepted.
   RunIdentity added_identity;

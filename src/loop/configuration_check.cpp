@@ -12,7 +12,8 @@
 namespace rankscan::loop {
 namespace {
 
-// This name and the format of its value are stored in manifests.
+// These names and the formats of their values are stored in manifests.
+constexpr const char* kOperatorName = "operator's name";
 constexpr const char* kInitialChecksumName = "initial carry's checksum";
 
 std::uint64_t hash_settings(const std::vector<Setting>& settings) {
@@ -51,11 +52,11 @@ LoopConfiguration describe_configuration(const OperatorView& operation, std::spa
   const auto add_settings = [&](const RunIdentity& identity) {
     for (const auto& [name, value] : identity) settings.push_back({name, value});
   };
+  output.added_identity.emplace_back(kOperatorName, operation.name);
   output.added_identity.emplace_back(kInitialChecksumName, fmt::format("{:016x}", storage::compute_checksum(initial)));
   add_settings(output.identity);
   add_settings({{"step count", std::to_string(options.step_count)},
                 {"carry size in bytes", std::to_string(initial.size())},
-                {"operator", std::string(operation.name)},
                 {"output directory", output.directory.empty() ? "not set" : "set"}});
   add_settings(output.added_identity);
   configuration.key = {hash_settings(settings),

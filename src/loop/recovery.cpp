@@ -1,7 +1,5 @@
 #include "rankscan/recovery.hpp"
 
-#include <tuple>
-
 #include "loop/exception_status.hpp"
 
 namespace rankscan {
@@ -13,7 +11,8 @@ Status run_with_recovery(Communicator& communicator, const std::function<void()>
     try {
       function();
     } catch (const Error& error) {
-      return error.status();
+      if (!error.status().ok()) return error.status();
+      local_error = {StatusCode::kInvalidArgument, "an Error was thrown with the status code kOk"};
     } catch (...) {
       local_error = loop::convert_current_exception(StatusCode::kInvalidArgument);
     }
@@ -27,7 +26,9 @@ Status run_with_recovery(Communicator& communicator, const std::function<void()>
     }
     bool must_recover = status.is_transient();
     if (must_recover && on_failure) {
-      std::ignore = run_guarded([&] { must_recover = on_failure(status); });
+      // A call in on_failure returns the transient failure again.
+      const Status callback_error = run_guarded([&] { must_recover = on_failure(status); });
+      if (!callback_error.ok() && !callback_error.is_transient()) local_error = callback_error;
     }
     if (!must_recover) {
       return status;

@@ -11,6 +11,7 @@
 #include "loop/batch_pipeline.hpp"
 #include "loop/configuration_check.hpp"
 #include "loop/loop_entry.hpp"
+#include "loop/migrating_loop.hpp"
 #include "loop/output_repair.hpp"
 #include "loop/recovery_policy.hpp"
 #include "rankscan/builtin_operators.hpp"
@@ -32,9 +33,11 @@ struct SnapshotOffer {
 class LoopRunner {
  public:
   LoopRunner(Communicator& communicator, const OperatorView& operation, StepProgram& program,
-             std::span<const std::byte> initial, const StepLoopOptions& options)
+             std::span<const std::byte> initial, const StepLoopOptions& options,
+             std::shared_ptr<const storage::Version1Converter> converter)
       : context_{communicator, program, options, {operation, initial.size()}},
         initial_(initial),
+        converter_(std::move(converter)),
         configuration_(describe_configuration(operation, initial, options)),
         entry_recovery_count_(communicator.get_recovery_count()),
         recovery_policy_(detail::get_loop_state(communicator).is_subgroup) {}
@@ -59,6 +62,7 @@ class LoopRunner {
   LoopContext context_;
   std::optional<BatchPipeline> pipeline_;
   std::span<const std::byte> initial_;
+  std::shared_ptr<const storage::Version1Converter> converter_;
   LoopConfiguration configuration_;
   std::uint64_t entry_recovery_count_;
   RecoveryPolicy recovery_policy_;
@@ -94,9 +98,10 @@ void LoopRunner::run_attempt() {
 bool LoopRunner::run_epoch() {
   const StepLoopOptions& options = context_.options;
   if (!options.output.directory.empty() && !context_.store) {
-    context_.store = std::make_unique<storage::OutputStore>(
-        context_.communicator, configuration_.output, options.step_count,
-        context_.operation.get_vector_operator().is_exact, get_result_log(context_.communicator).get_end_index());
+    context_.store =
+        std::make_unique<storage::OutputStore>(context_.communicator, configuration_.output, options.step_count,
+                                               context_.operation.get_vector_operator().is_exact,
+                                               get_result_log(context_.communicator).get_end_index(), converter_);
   }
   Snapshot start = restore_state(context_.store ? context_.store->open().begin : options.step_count);
   context_.progress.step_count = start.step;
@@ -216,15 +221,15 @@ bool LoopRunner::complete_output() {
 }
 
 }  // namespace
-}  // namespace loop
 
-StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& operation, StepProgram& program,
-                              std::span<std::byte> carry, const StepLoopOptions& options) {
-  std::optional<loop::LoopRunner> runner;
+StepLoopSummary run_migrating_loop(Communicator& communicator, const OperatorView& operation, StepProgram& program,
+                                   std::span<std::byte> carry, const StepLoopOptions& options,
+                                   const std::shared_ptr<const storage::Version1Converter>& converter) {
+  std::optional<LoopRunner> runner;
   const auto run_attempt = [&] {
     if (!runner) {
-      loop::check_loop_arguments(operation, carry.size());
-      runner.emplace(communicator, operation, program, carry, options);
+      check_loop_arguments(operation, carry.size());
+      runner.emplace(communicator, operation, program, carry, options, converter);
     }
     runner->run_attempt();
   };
@@ -233,11 +238,18 @@ StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& op
   if (!runner) {
     throw Error(status);
   }
-  const loop::LoopRecord& record = runner->record_outcome(status);
+  const LoopRecord& record = runner->record_outcome(status);
   record.get_status().throw_if_failed();
   RANKSCAN_ASSERT(record.carry.size() == carry.size());
   std::ranges::copy(record.carry, carry.begin());
   return record.summary;
+}
+
+}  // namespace loop
+
+StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& operation, StepProgram& program,
+                              std::span<std::byte> carry, const StepLoopOptions& options) {
+  return loop::run_migrating_loop(communicator, operation, program, carry, options, nullptr);
 }
 
 }  // namespace rankscan

@@ -20,16 +20,6 @@ RunIdentity make_identity(const RunParameters& parameters) {
           {"--steps", std::to_string(parameters.step_count)}};
 }
 
-std::shared_ptr<const storage::Version1Converter> make_version_1_converter(const RunIdentity& expected) {
-  const auto check_identity = [expected](const storage::Version1Identity& identity, std::string_view origin) {
-    storage::check_same_identity(make_identity(decode_version_1_identity(identity)), expected, origin);
-  };
-  const auto convert_state = [](const storage::Checkpoint& checkpoint) {
-    return encode_checkpoint_state(decode_version_1_checkpoint(checkpoint));
-  };
-  return std::make_shared<storage::Version1Converter>(storage::Version1Converter{check_identity, convert_state});
-}
-
 // Passes on what the task throws, and throws if one of its file operations blocks for longer than --io-timeout. Returns
 // false if the task has not finished after `timeout`. In these cases it may outlive the call.
 bool inspect_output_directory(const ReplayConfig& config, std::optional<std::chrono::nanoseconds> timeout,
@@ -57,6 +47,16 @@ std::optional<RunIdentity> read_stored_identity(const storage::Directory& direct
 
 }  // namespace
 
+std::shared_ptr<const storage::Version1Converter> make_version_1_converter(const RunIdentity& expected) {
+  const auto check_identity = [expected](const storage::Version1Identity& identity, std::string_view origin) {
+    storage::check_same_identity(make_identity(decode_version_1_identity(identity)), expected, origin);
+  };
+  const auto convert_state = [](const storage::Checkpoint& checkpoint) {
+    return encode_checkpoint_state(decode_version_1_checkpoint(checkpoint));
+  };
+  return std::make_shared<storage::Version1Converter>(storage::Version1Converter{check_identity, convert_state});
+}
+
 OutputOptions make_output_options(const ReplayConfig& config, const EventSource& source) {
   RunIdentity identity = make_identity({.input_fingerprint = source.get_fingerprint(),
                                         .event_count = source.get_event_count(),
@@ -76,7 +76,6 @@ OutputOptions make_output_options(const ReplayConfig& config, const EventSource&
           .metadata = encode_metadata(source),
           .checkpoint_interval = std::chrono::nanoseconds(config.checkpoint_interval_ns),
           .io_timeout = std::chrono::nanoseconds(config.io_timeout_ns),
-          .version_1_converter = make_version_1_converter(identity),
           .added_identity = added_identity};
 }
 

@@ -1,8 +1,10 @@
 // The step loop's output options for a replay.
 #pragma once
 
+#include <memory>
 #include <optional>
 
+#include "loop/storage/version_1.hpp"
 #include "rankscan/output.hpp"
 #include "replay/config.hpp"
 #include "replay/event_source.hpp"
@@ -10,6 +12,9 @@
 namespace rankscan::replay {
 
 [[nodiscard]] OutputOptions make_output_options(const ReplayConfig& config, const EventSource& source);
+
+// Converts a directory of format version 1 whose run has the `expected` identity.
+[[nodiscard]] std::shared_ptr<const storage::Version1Converter> make_version_1_converter(const RunIdentity& expected);
 
 // The step count of the run that `config` resumes. Returns nullopt if there is none, or if the output directory is
 // unreadable or blocks, which the ranks report.

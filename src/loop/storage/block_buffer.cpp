@@ -8,6 +8,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/assert.hpp"
 #include "loop/storage/checksum.hpp"
 
 namespace rankscan::storage {
@@ -56,6 +57,8 @@ void BlockBuffer::reset(std::uint64_t first_step) noexcept {
 }
 
 std::span<const std::byte> BlockBuffer::encode_block(BlockHeader header, std::uint64_t file_offset) noexcept {
+  RANKSCAN_ASSERT(index_.size() <= kMaxBlockStepCount && get_encoded_bytes() <= capacity_bytes_);
+  RANKSCAN_ASSERT(file_offset % kBlockAlignment == 0);
   const std::span<const std::byte> index_bytes = std::as_bytes(std::span(index_));
   header.step_count = static_cast<std::uint32_t>(index_.size());
   header.first_step = first_step_;

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <functional>
 
+#include "base/assert.hpp"
 #include "loop/storage/checksum.hpp"
 #include "loop/storage/manifest.hpp"
 
@@ -92,6 +93,7 @@ CheckpointSearch find_checkpoint(const Directory& directory, std::uint64_t run_i
 }
 
 void CheckpointWriter::write_checkpoint(const Checkpoint& checkpoint) {
+  RANKSCAN_ASSERT(checkpoint.step <= step_count_);
   const std::string name = fmt::format("{}{:08}.{:016x}", kNamePrefix, checkpoint.step, generate_unique_id());
   directory_.publish_file(name, encode_checkpoint(run_id_, checkpoint));
   recent_files_.emplace_back(checkpoint.step, name);

@@ -71,13 +71,13 @@ struct DirectorySurvey::Inspection {
 };
 
 DirectorySurvey::DirectorySurvey(const CollectiveIo& io, std::shared_ptr<const Directory> directory, Manifest manifest,
-                                 const OutputOptions& options, Launch launch)
+                                 bool is_resumed, Launch launch, std::shared_ptr<const Version1Converter> converter)
     : io_(io),
       directory_(std::move(directory)),
       manifest_(std::make_shared<Manifest>(std::move(manifest))),
-      converter_(options.version_1_converter),
+      converter_(std::move(converter)),
       launch_id_(launch.id),
-      may_continue_run_(options.resume),
+      may_continue_run_(is_resumed),
       may_have_created_directory_(launch.is_restarted) {}
 
 SurveyResult DirectorySurvey::open_directories() {

@@ -33,9 +33,9 @@ struct SurveyResult {
 class DirectorySurvey {
  public:
   DirectorySurvey(const CollectiveIo& io, std::shared_ptr<const Directory> directory, Manifest manifest,
-                  const OutputOptions& options, Launch launch);
+                  bool is_resumed, Launch launch, std::shared_ptr<const Version1Converter> converter);
 
-  // Collective. Throws on a leader whose directory holds another run, or an earlier run without options.resume.
+  // Collective. Throws on a leader whose directory holds another run, or an earlier run unless is_resumed.
   SurveyResult open_directories();
 
  private:

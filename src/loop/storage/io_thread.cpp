@@ -7,6 +7,8 @@
 #include <mutex>
 #include <utility>
 
+#include "base/assert.hpp"
+
 namespace rankscan::storage {
 namespace {
 
@@ -56,6 +58,7 @@ IoThread::Ticket IoThread::submit_task(std::function<void()> task) {
 }
 
 bool IoThread::wait_for_task(Ticket ticket, std::chrono::nanoseconds timeout) {
+  RANKSCAN_ASSERT(ticket <= submitted_count_);
   watchdog_->check_operation();
   std::unique_lock lock(queue_->mutex);
   const auto has_ended = [&] { return queue_->completed_count >= ticket || queue_->error; };

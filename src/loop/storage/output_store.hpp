@@ -25,11 +25,10 @@
 #include <optional>
 #include <span>
 
-#include "loop/storage/checkpoint_file.hpp"
+#include "loop/storage/checkpointer.hpp"
 #include "loop/storage/directory_survey.hpp"
-#include "loop/storage/missing_output.hpp"
-#include "loop/storage/output_queue.hpp"
-#include "loop/storage/state_log.hpp"
+#include "loop/storage/output_appender.hpp"
+#include "loop/storage/output_auditor.hpp"
 #include "rankscan/communicator.hpp"
 #include "rankscan/output.hpp"
 
@@ -43,22 +42,18 @@ struct StoreEnvironment {
   std::chrono::nanoseconds max_blocking_time{};
   // A state log is of no use to an operator that rounds, whose bits depend on all lower ranks' partial results.
   bool is_operator_exact = false;
+  // Without it, a directory of format version 1 is refused.
+  std::shared_ptr<const Version1Converter> version_1_converter{};
 };
 
-// Equal on all ranks.
-struct SignalActions {
-  bool must_checkpoint = false;  // Call start_checkpoint() now or in a later batch, with one step on all ranks.
-  bool must_pause = false;       // Call wait_for_disks() now or after the batches in flight, at one point on all ranks.
-  std::optional<std::uint64_t> saved_step;  // A checkpoint that has just become durable in every directory.
-};
-
-using LogEntries = std::vector<std::vector<std::byte>>;
-
+// It orders the work of its four parts: DirectorySurvey, OutputAppender, Checkpointer and OutputAuditor.
 class OutputStore {
  public:
   // Does no I/O. The store outlives recoveries. The identity and the step count are equal on all ranks.
+  // loop_index counts the earlier loops on the communicator.
   OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
-              bool is_operator_exact, std::uint64_t loop_index);
+              bool is_operator_exact, std::uint64_t loop_index,
+              std::shared_ptr<const Version1Converter> version_1_converter);
   OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count);
 
   // Collective. The job may start at any step up to `begin`; `end` is the step count.
@@ -69,25 +64,29 @@ class OutputStore {
   void begin_steps(std::uint64_t first_step);
 
   // False if this rank's output of `step` is stored already. What is appended in such a step is discarded.
-  [[nodiscard]] bool needs_output(std::uint64_t step) const noexcept { return queue_.needs_output(step); }
+  [[nodiscard]] bool needs_output(std::uint64_t step) const noexcept {
+    return appender_.get_output().needs_output(step);
+  }
   // Extends the current step's output. The caller fills the result, which is valid until the next call of any method.
-  [[nodiscard]] std::span<std::byte> append(std::size_t byte_count) { return queue_.append(byte_count); }
+  [[nodiscard]] std::span<std::byte> append(std::size_t byte_count) {
+    return appender_.get_output().append(byte_count);
+  }
   // Once for every step, in order, with or without output.
-  void end_step() { queue_.end_step(); }
+  void end_step() { appender_.get_output().end_step(); }
 
   // If true, the caller passes every step to log_state() before it ends that step.
-  [[nodiscard]] bool has_state_log() const noexcept { return state_log_ != nullptr; }
+  [[nodiscard]] bool has_state_log() const noexcept { return appender_.get_state_log() != nullptr; }
   void log_state(std::span<const std::byte> state, std::span<const std::byte> carry, bool has_new_parameters) {
-    state_log_->log_step(state, carry, has_new_parameters, queue_.get_appended_bytes());
+    appender_.get_state_log()->log_step(state, carry, has_new_parameters, appender_.get_output().get_appended_bytes());
   }
 
   // This rank's term of a sum over all ranks. Any number of sums may be in flight, if they arrive in order.
   [[nodiscard]] std::uint64_t get_signals();
-  SignalActions on_signals(std::uint64_t total);
+  SignalActions on_signals(std::uint64_t total) { return checkpointer_.on_signals(total); }
   // All steps before checkpoint.step are ended and committed. Its state is read only if writes_checkpoints().
   void start_checkpoint(Checkpoint checkpoint);
   // True on the lowest rank of each directory.
-  [[nodiscard]] bool writes_checkpoints() const noexcept { return writes_checkpoints_; }
+  [[nodiscard]] bool writes_checkpoints() const noexcept { return checkpointer_.is_writer(); }
   // Collective: polls with short calls until no rank's disk is behind.
   void wait_for_disks();
   // Returns false if file operations of this rank are still pending after `timeout`.
@@ -95,7 +94,7 @@ class OutputStore {
     return io_thread_.wait_for_task(io_thread_.submit_task([] {}), timeout);
   }
 
-  // Collective: returns once `checkpoint` and the output before it are durable. For a stop request.
+  // Collective: returns once `checkpoint` and the output before it are durable. For a drain or a stop.
   void save(Checkpoint checkpoint);
   // Collective: saves the checkpoint of the last step, then returns steps whose output is missing on some rank. If
   // there are none, the run is complete. After such steps, `checkpoint` is ignored.
@@ -107,41 +106,28 @@ class OutputStore {
   std::optional<LogEntries> read_state_log(std::uint32_t log_rank, StepRange steps);
 
  private:
-  // Each phase of a checkpoint ends when all ranks have signalled that their part of it is complete.
-  enum class Phase : std::uint8_t { kIdle, kRequested, kSyncingOutput, kWritingCheckpoint };
-  struct Files;
+  // open() passes through kClosed to kRunning, and the first finish() after it begins kRepairing.
+  enum class Stage : std::uint8_t { kClosed, kRunning, kRepairing };
 
   OutputStore(StoreEnvironment& environment, const OutputOptions& options, Manifest manifest);
-  [[nodiscard]] std::function<void()> make_checkpoint_task(Checkpoint checkpoint, bool may_exist) const;
-  template <typename Visitor>
-  void visit_queues(Visitor&& visit);
-  void submit_steps();
-  StepRange find_missing_steps();
-  void report_missing_output(const MissingOutput& missing);
+  std::uint64_t open_own_files();
+  void submit_output_before(std::uint64_t checkpoint_step);
 
   std::unique_ptr<RankGroup> group_;
-  std::shared_ptr<Files> files_;
+  std::shared_ptr<RankFiles> files_;
   IoThread io_thread_;
-  OutputQueue queue_;
+  OutputAppender appender_;
+  CollectiveIo io_;
+  Checkpointer checkpointer_;
+  Stage stage_ = Stage::kClosed;
   bool is_operator_exact_;
-  std::unique_ptr<StateLog> state_log_;
-  CollectiveIo collective_io_;
   std::uint64_t step_count_;
   DirectorySurvey survey_;
   SurveyResult survey_result_;
-  bool writes_checkpoints_ = false;
-
-  std::chrono::nanoseconds checkpoint_interval_;
-  std::chrono::steady_clock::time_point checkpoint_time_ = std::chrono::steady_clock::now();
-  Phase phase_ = Phase::kIdle;
-  IoThread::Ticket phase_ticket_ = 0;
-  Checkpoint pending_checkpoint_;
-  std::optional<Checkpoint> final_checkpoint_;  // Set from the first finish() to the next open().
+  // These three are valid in kRepairing.
+  Checkpoint final_checkpoint_;
+  std::optional<OutputAuditor> auditor_;
   std::vector<RepairGroup> repair_groups_;
-  std::uint64_t min_missing_extent_count_ = UINT64_MAX;  // Both since open().
-  int stalled_repair_count_ = 0;
-  std::shared_ptr<LogEntries> log_entries_;  // The result of a pending read.
-  IoThread::Ticket log_ticket_ = 0;
 };
 
 }  // namespace rankscan::storage

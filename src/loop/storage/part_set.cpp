@@ -4,6 +4,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "base/assert.hpp"
 #include "loop/storage/checksum.hpp"
 
 namespace rankscan::storage {
@@ -106,6 +107,8 @@ void PartSet::create_file() {
 }
 
 void PartSet::append_block(BlockBuffer& block) {
+  // A block without steps would be read as a sync marker.
+  RANKSCAN_ASSERT(is_open_ && !block.get_steps().is_empty() && block.get_steps().end <= manifest_.step_count);
   const std::span<const StepRange> ranges = file_ ? current_part_->steps.get_ranges() : std::span<const StepRange>();
   if (!ranges.empty() && block.get_steps().begin < ranges.back().end) {
     sync_files();
@@ -127,6 +130,7 @@ void PartSet::write_block(BlockBuffer& block) {
 
 void PartSet::sync_files() {
   if (std::exchange(unsynced_bytes_, 0) > 0) {
+    RANKSCAN_ASSERT(file_ != nullptr);
     file_->sync();
     write_block(sync_marker_);
     file_->sync();

@@ -1,0 +1,91 @@
+#include "loop/storage/checkpointer.hpp"
+
+#include <utility>
+
+#include "base/assert.hpp"
+
+namespace rankscan::storage {
+namespace {
+
+// The signal word has three rank counts, and rank 0's request in its highest bit. Each phase has a count of its own, so
+// a term that was added during an earlier phase cannot end a later one.
+constexpr unsigned kCountBits = 21;
+constexpr std::uint64_t kSyncedRank = 1;
+constexpr std::uint64_t kCheckpointedRank = kSyncedRank << kCountBits;
+constexpr std::uint64_t kCongestedRank = kCheckpointedRank << kCountBits;
+constexpr std::uint64_t kCheckpointRequest = kCongestedRank << kCountBits;
+
+std::uint64_t extract_count(std::uint64_t total, std::uint64_t unit) {
+  return total / unit % (std::uint64_t{1} << kCountBits);
+}
+
+}  // namespace
+
+void Checkpointer::begin_epoch(bool is_writer) noexcept {
+  RANKSCAN_ASSERT(io_.group.get_rank_count() < kCheckpointedRank);
+  is_writer_ = is_writer;
+  phase_ = Phase::kIdle;
+}
+
+std::optional<Checkpoint> Checkpointer::load_checkpoint(std::uint64_t max_step) {
+  const Checkpoint found = io_.run_task([files = files_, is_reader = is_writer_, max_step] {
+    if (!is_reader) return Checkpoint();
+    return find_checkpoint(files->directory, files->manifest.run_id, max_step).checkpoint.value_or(Checkpoint());
+  });
+  const std::uint64_t step = io_.group.reduce_max(found.step);
+  if (step == 0) return std::nullopt;
+  const bool is_sender = io_.group.reduce_max(found.step == step ? io_.group.get_rank() : 0) == io_.group.get_rank();
+  return Checkpoint{step, io_.group.all_gather_bytes(is_sender ? found.state : std::span<const std::byte>())};
+}
+
+void Checkpointer::save_checkpoint(Checkpoint checkpoint) {
+  phase_ = Phase::kIdle;
+  io_.run_task([files = files_] { files->sync_files(); });
+  io_.run_task(make_write_task(std::move(checkpoint), true));
+}
+
+[[gnu::hot]] std::uint64_t Checkpointer::get_signals(bool may_request_checkpoint, bool is_congested) {
+  const std::uint64_t congestion = is_congested ? kCongestedRank : 0;
+  if (phase_ == Phase::kIdle) {
+    const bool is_due = is_writer_ && io_.group.get_rank() == 0 && may_request_checkpoint &&
+                        std::chrono::steady_clock::now() - saved_time_ >= interval_;
+    return congestion + (is_due ? kCheckpointRequest : 0);
+  }
+  if (phase_ == Phase::kRequested || !io_.io_thread.is_complete(phase_ticket_)) return congestion;
+  return congestion + (phase_ == Phase::kSyncingOutput ? kSyncedRank : kCheckpointedRank);
+}
+
+[[gnu::hot]] SignalActions Checkpointer::on_signals(std::uint64_t total) {
+  SignalActions actions{.must_pause = extract_count(total, kCongestedRank) > 0};
+  if (phase_ == Phase::kIdle && total >= kCheckpointRequest) {
+    phase_ = Phase::kRequested;
+    actions.must_checkpoint = true;
+  } else if (phase_ == Phase::kSyncingOutput && extract_count(total, kSyncedRank) == io_.group.get_rank_count()) {
+    phase_ = Phase::kWritingCheckpoint;
+    if (is_writer_) phase_ticket_ = io_.io_thread.submit_task(make_write_task(pending_checkpoint_, false));
+  } else if (phase_ == Phase::kWritingCheckpoint &&
+             extract_count(total, kCheckpointedRank) == io_.group.get_rank_count()) {
+    phase_ = Phase::kIdle;
+    saved_time_ = std::chrono::steady_clock::now();
+    actions.saved_step = pending_checkpoint_.step;
+  }
+  return actions;
+}
+
+void Checkpointer::start_checkpoint(Checkpoint checkpoint) {
+  RANKSCAN_ASSERT(phase_ == Phase::kRequested);
+  pending_checkpoint_ = is_writer_ ? std::move(checkpoint) : Checkpoint{.step = checkpoint.step};
+  phase_ = Phase::kSyncingOutput;
+  phase_ticket_ = io_.io_thread.submit_task([files = files_] { files->sync_files(); });
+}
+
+std::function<void()> Checkpointer::make_write_task(Checkpoint checkpoint, bool may_exist) const {
+  if (!is_writer_) return [] {};
+  return [files = files_, checkpoint = std::move(checkpoint), may_exist] {
+    files->check_manifest();
+    may_exist ? files->checkpoint_writer.ensure_checkpoint(checkpoint)
+              : files->checkpoint_writer.write_checkpoint(checkpoint);
+  };
+}
+
+}  // namespace rankscan::storage

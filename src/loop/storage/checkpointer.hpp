@@ -1,0 +1,58 @@
+// Loads and saves a job's checkpoints. A checkpoint is written only after every rank has synchronised the output before
+// its step, and is saved once every directory has it.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "loop/storage/collective_io.hpp"
+#include "loop/storage/rank_files.hpp"
+
+namespace rankscan::storage {
+
+// Equal on all ranks.
+struct SignalActions {
+  bool must_checkpoint = false;  // Call start_checkpoint() now or in a later batch, with one step on all ranks.
+  bool must_pause = false;       // Call wait_for_disks() now or after the batches in flight, at one point on all ranks.
+  std::optional<std::uint64_t> saved_step;  // A checkpoint that has just become durable in every directory.
+};
+
+// OutputStore documents the methods that it forwards. The output before a checkpoint must have been submitted.
+class Checkpointer {
+ public:
+  Checkpointer(const CollectiveIo& io, std::shared_ptr<RankFiles> files, std::chrono::nanoseconds interval)
+      : io_(io), files_(std::move(files)), interval_(interval) {}
+
+  // Abandons the checkpoint in progress. One rank of each directory is its writer.
+  void begin_epoch(bool is_writer) noexcept;
+  [[nodiscard]] bool is_writer() const noexcept { return is_writer_; }
+
+  std::optional<Checkpoint> load_checkpoint(std::uint64_t max_step);
+  // Collective: returns once the checkpoint is saved. It supersedes the one in progress.
+  void save_checkpoint(Checkpoint checkpoint);
+
+  // A periodic checkpoint advances with the signals of the batches, and delays no step.
+  [[nodiscard]] std::uint64_t get_signals(bool may_request_checkpoint, bool is_congested);
+  SignalActions on_signals(std::uint64_t total);
+  void start_checkpoint(Checkpoint checkpoint);
+
+ private:
+  // Each phase ends when all ranks have signalled that their part of it is complete.
+  enum class Phase : std::uint8_t { kIdle, kRequested, kSyncingOutput, kWritingCheckpoint };
+
+  [[nodiscard]] std::function<void()> make_write_task(Checkpoint checkpoint, bool may_exist) const;
+
+  CollectiveIo io_;
+  std::shared_ptr<RankFiles> files_;
+  std::chrono::nanoseconds interval_;
+  std::chrono::steady_clock::time_point saved_time_ = std::chrono::steady_clock::now();
+  bool is_writer_ = false;
+  Phase phase_ = Phase::kIdle;
+  IoThread::Ticket phase_ticket_ = 0;
+  Checkpoint pending_checkpoint_;
+};
+
+}  // namespace rankscan::storage

@@ -1,0 +1,36 @@
+// The files of one rank. The tasks of its I/O thread share this object, and no other thread uses it.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "loop/storage/checkpoint_file.hpp"
+#include "loop/storage/directory_survey.hpp"
+#include "loop/storage/part_set.hpp"
+
+namespace rankscan::storage {
+
+struct OpenedFiles {
+  std::uint64_t max_first_step = 0;  // A later start would leave a new gap in this rank's files.
+  StepSet output_steps;
+  bool has_log = false;
+  StepSet log_steps;
+};
+
+struct RankFiles {
+  RankFiles(FileSystem& file_system, const RankGroup& group, const OutputOptions& options, const Manifest& run);
+
+  OpenedFiles open_files(const SurveyResult& survey, bool needs_log);
+  void sync_files();
+  // Throws if the directory's manifest was removed, or replaced by that of another run.
+  void check_manifest() const;
+
+  std::shared_ptr<IoWatchdog> watchdog;
+  Directory directory;
+  Manifest manifest;
+  PartSet parts;
+  PartSet logs;
+  CheckpointWriter checkpoint_writer;
+};
+
+}  // namespace rankscan::storage
