@@ -1,0 +1,74 @@
+// Failures that meet a subgroup, a stop request or a callback.
+#include "loop/deposit_loop.hpp"
+#include "rankscan/recovery.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+using LoopFailure = DepositLoopTest;
+
+TEST_F(LoopFailure, ASubgroupReportsALostRankAndRunsAgainAfterTheJobHasRecovered) {
+  const Records records = run_on_ranks("-n 4 --max-restarts 1 --timeout 30s", [&](Communicator& job) {
+    const auto run_attempt = [&] {
+      std::optional<Communicator> group = job.split(job.rank() / 2);
+      if (group) DepositLoop{.deposit = 1U + job.rank() / 2, .on_apply = make_killer(job, 1)}.run_and_check(*group);
+      job.barrier().throw_if_failed();
+    };
+    run_with_recovery(job, run_attempt, [](const Status& failure) {
+      print_record(describe_status(failure));
+      return true;
+    }).throw_if_failed();
+  });
+  EXPECT_THAT(records.at(0), testing::ElementsAre(HasSubstr("a step loop on a subgroup cannot replace a lost rank")));
+}
+
+TEST_F(LoopFailure, AStopRequestThatMeetsAKilledRankSavesACheckpoint) {
+  run_on_ranks("-n 3 --max-restarts 1 --timeout 30s", [&](Communicator& communicator) {
+    DepositLoop loop{.on_apply = make_killer(communicator, 1)};
+    loop.options.window = 1;
+    loop.options.output.directory = directory / "output";
+    loop.options.is_stop_requested = [&] { return communicator.rank() == 2 && exists(directory / "kill1"); };
+    const auto result = loop.run_steps(communicator);
+    EXPECT_TRUE(result.is_stopped);
+    EXPECT_EQ(result.carry[0], 3 * result.step_count);
+    EXPECT_EQ(OutputReader(loop.options.output.directory).get_saved_step_count(), result.step_count);
+  });
+}
+
+TEST_F(LoopFailure, AnErrorInOneRanksCallbackFailsAllRanks) {
+  run_on_ranks("-n 3 --timeout 30s", [&](Communicator& communicator) {
+    const auto fail_rank = [&](auto&&...) {
+      if (communicator.rank() == 1) throw Error(StatusCode::kTimeout, "of another communicator");
+      return false;
+    };
+    for (StepLoopOptions options : std::vector<StepLoopOptions>{{.is_stop_requested = fail_rank},
+                                                                {.on_start = fail_rank},
+                                                                {.on_progress = fail_rank},
+                                                                {.on_finish = fail_rank}}) {
+      options.step_count = DepositLoop::kStepCount;
+      const Status status = catch_error([&] { DepositLoop{.options = options}.run_steps(communicator); });
+      EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
+      EXPECT_THAT(status.message(), HasSubstr("of another communicator"));
+      communicator.recover().throw_if_failed();
+    }
+  });
+}
+
+TEST_F(LoopFailure, AnErrorInOnFailureFailsTheJob) {
+  run_on_ranks("-n 2", [&](Communicator& communicator) {
+    const auto run_attempt = [&] {
+      if (communicator.get_recovery_count() == 0) throw Error(StatusCode::kTimeout, "transient");
+      communicator.barrier().throw_if_failed();
+    };
+    const Status status = run_with_recovery(communicator, run_attempt, [&](const Status& /*failure*/) {
+      if (communicator.rank() == 1) throw Error(StatusCode::kInvalidArgument, "injected");
+      return true;
+    });
+    EXPECT_THAT(status.message(), HasSubstr("injected"));
+  });
+}
+
+}  // namespace
+}  // namespace rankscan::test

@@ -1,0 +1,153 @@
+// A program of several loops has the results of a run without faults, or fails on all ranks.
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "loop/deposit_loop.hpp"
+#include "loop/model_program.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr int kRankCount = 3;
+constexpr const char* kLaunch = "-n 3 --virtual-nodes 3 --max-restarts 9 --timeout 30s";
+
+using LoopSequence = DepositLoopTest;
+
+TEST_F(LoopSequence, ARestartedRankGetsTheResultsOfEarlierLoopsWithTheSameConfiguration) {
+  run_on_ranks(kLaunch, [&](Communicator& communicator) {
+    DepositLoop{.deposit = 7}.run_and_check(communicator);
+    // In the end no original process is left, so the results have passed from one restarted rank to the next.
+    for (int rank = 0; rank < kRankCount; ++rank) {
+      DepositLoop{.deposit = 1000U + rank, .on_apply = make_killer(communicator, rank)}.run_and_check(communicator);
+    }
+    EXPECT_EQ(communicator.get_recovery_count(), kRankCount);
+  });
+}
+
+TEST_F(LoopSequence, RanksMayDieBetweenLoopsInTheFinalBarrierAndWhileTheyCatchUp) {
+  run_on_ranks(kLaunch, [&](Communicator& communicator) {
+    DepositLoop loop;
+    loop.initial = loop.run_and_check(communicator);
+    kill_once(communicator, 0, "between");
+    kill_once(communicator, 0, "catching up");
+    loop.options.on_finish = [&](auto&&...) { kill_once(communicator, 1); };
+    loop.initial = loop.run_and_check(communicator);
+    loop.run_and_check(communicator);
+    EXPECT_EQ(communicator.get_recovery_count(), 3U);
+  });
+}
+
+TEST_F(LoopSequence, EachDirectoryHasItsOwnLoopsOutputAfterOneRankAndThenAllRanksDie) {
+  std::vector<DepositLoop> loops{{.deposit = 1}, {.deposit = 1000}, {.deposit = 5}};
+  for (DepositLoop& loop : loops) loop.options.output.directory = directory / fmt::format("output-{}", loop.deposit);
+  run_on_ranks(kLaunch, [&](Communicator& communicator) {
+    loops[1].on_apply = make_killer(communicator, 1);
+    loops[2].options.on_finish = [&](auto&&...) {
+      if (!claim_event(fmt::format("finished-{}", communicator.rank()))) return;
+      for (int rank = 0; rank < kRankCount; ++rank) {
+        EXPECT_TRUE(wait_until([&] { return exists(directory / fmt::format("finished-{}", rank)); }));
+      }
+      std::raise(SIGKILL);
+    };
+    for (const DepositLoop& loop : loops) loop.run_and_check(communicator);
+  });
+  for (const DepositLoop& loop : loops) {
+    EXPECT_EQ(read_output(loop.options.output.directory), loop.get_expected_output(kRankCount));
+  }
+}
+
+TEST_F(LoopSequence, ARestartedRankMayOmitLoopsWithOtherDirectories) {
+  run_on_ranks(kLaunch, [&](Communicator& communicator) {
+    for (int day = 0; day < 3; ++day) {
+      const std::string marker = fmt::format("done-{}-{}", day, communicator.rank());
+      if (exists(directory / marker)) continue;
+      DepositLoop loop{.deposit = 10U + day, .on_apply = make_killer(communicator, day)};
+      loop.options.output.directory = directory / fmt::format("output-{}", day);
+      loop.run_and_check(communicator);
+      EXPECT_TRUE(claim_event(marker));
+    }
+  });
+}
+
+TEST_F(LoopSequence, ARestartedRankMayWorkBetweenLoopsForLongerThanTheTimeout) {
+  run_on_ranks("-n 3 --max-restarts 1 --timeout 1s", [&](Communicator& communicator) {
+    const bool is_restarted = communicator.get_recovery_count() > 0;
+    DepositLoop{}.run_and_check(communicator);
+    if (is_restarted) std::this_thread::sleep_for(std::chrono::milliseconds(1500));
+    DepositLoop{.deposit = 2, .on_apply = make_killer(communicator, 1)}.run_and_check(communicator);
+  });
+}
+
+TEST_F(LoopSequence, ARestartedRankGetsTheFailureOfAnEarlierLoop) {
+  run_on_ranks(kLaunch, [&](Communicator& communicator) {
+    const DepositLoop failing{.on_apply = [](std::uint64_t /*step*/) { throw std::runtime_error("injected"); }};
+    const Status status = catch_error([&] { failing.run_steps(communicator); });
+    EXPECT_EQ(status.code(), StatusCode::kOperatorFailed);
+    EXPECT_EQ(status.message(), "step 0: apply failed on rank 0: injected");
+    DepositLoop{.deposit = 2, .on_apply = make_killer(communicator, 2)}.run_and_check(communicator);
+  });
+}
+
+TEST_F(LoopSequence, ARankThatFailedALoopFromOutsideDoesNotGetThatFailureAgain) {
+  run_on_ranks(kLaunch, [&](Communicator& communicator) {
+    const Status status = communicator.rank() == 1 ? communicator.fail_call({StatusCode::kInvalidArgument, "injected"})
+                                                   : catch_error([&] { DepositLoop{}.run_steps(communicator); });
+    EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
+    communicator.recover().throw_if_failed();
+    DepositLoop{}.run_and_check(communicator);
+  });
+}
+
+TEST_F(LoopSequence, APlainCallBetweenLoopsFailsAllRanksAfterARestartAndTheRunResumes) {
+  DepositLoop second{.deposit = 1000};
+  second.options.output = {.directory = directory / "output", .resume = true};
+  const auto run_program = [&](Communicator& communicator) {
+    std::array<std::uint64_t, 1> balance{DepositLoop{}.run_and_check(communicator)};
+    communicator.broadcast(balance, 0).throw_if_failed();
+    second.on_apply = make_killer(communicator, 1);
+    second.run_and_check(communicator);
+  };
+  run_on_ranks(kLaunch, [&](Communicator& communicator) {
+    const Status status = catch_error([&] { run_program(communicator); });
+    EXPECT_EQ(status.code(), StatusCode::kMismatch) << status.message();
+    if (communicator.rank() != 1) {
+      EXPECT_THAT(status.message(), HasSubstr("a restarted rank cannot rejoin"));
+    }
+  });
+  run_on_ranks("-n 3", run_program);
+  EXPECT_EQ(read_output(second.options.output.directory), second.get_expected_output(kRankCount));
+}
+
+TEST_F(LoopSequence, ARestartFailsAllRanksOnceResultsWereEvicted) {
+  const Records records = run_on_ranks("-n 2 --max-restarts 1 --timeout 30s", [&](Communicator& communicator) {
+    constexpr int kLoopCount = 10;  // Of 4 MiB each.
+    const auto do_nothing = [](auto&&...) { return 0; };
+    const Status status = catch_error([&] {
+      StepLoop loop(communicator, make_sum_operator<std::uint64_t>(), {});
+      for (int index = 0; index < kLoopCount; ++index) {
+        if (index + 1 == kLoopCount) kill_once(communicator, 1);
+        loop.run(std::vector<std::uint64_t>(1U << 19U), do_nothing, do_nothing, do_nothing);
+      }
+    });
+    EXPECT_EQ(status.code(), StatusCode::kResourceExhausted);
+    EXPECT_THAT(status.message(), HasSubstr("rank 1 was restarted and cannot reach step loop 10"));
+    print_record(describe_status(status));
+  });
+  expect_equal_records(records, 2);
+}
+
+TEST_F(LoopSequence, ARecoveryDoesNotLetALoopContinueTheRunOfAnEarlierLoop) {
+  run_on_ranks(kLaunch, [&](Communicator& communicator) {
+    DepositLoop loop{.on_apply = make_killer(communicator, 1)};
+    loop.options.output.directory = directory / "output";
+    loop.run_and_check(communicator);
+    loop.deposit = 2;
+    EXPECT_THAT(catch_error([&] { loop.run_steps(communicator); }).message(), HasSubstr("already holds a run"));
+  });
+}
+
+}  // namespace
+}  // namespace rankscan::test

@@ -1,0 +1,54 @@
+#include "loop/recovery_policy.hpp"
+
+#include <gtest/gtest.h>
+
+#include <stdexcept>
+#include <string>
+
+namespace rankscan::loop {
+namespace {
+
+// Returns the error that ends at most `count` timeouts at step 40,970, or an empty string.
+std::string add_timeouts(RecoveryPolicy& policy, int count, const std::string& cause = "rank 3 was late") {
+  try {
+    while (count-- > 0) EXPECT_TRUE(policy.should_recover({StatusCode::kTimeout, cause}, 40'970));
+    return {};
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
+}
+
+TEST(RecoveryPolicy, TenTimeoutsWithoutProgressNameTheStepAndTheCause) {
+  RecoveryPolicy policy(false);
+  policy.record_start(0);
+  EXPECT_EQ(add_timeouts(policy, 9), "");
+  policy.record_start(40'000);
+  EXPECT_EQ(add_timeouts(policy, 9), "");
+  policy.record_start(40'000);
+  EXPECT_EQ(add_timeouts(policy, 1),
+            "10 consecutive attempts timed out at step 40970; raise --timeout, or use more and shorter steps; the last "
+            "failure: rank 3 was late");
+}
+
+TEST(RecoveryPolicy, ABrokenLinkGetsNoAdviceToRaiseTheTimeout) {
+  RecoveryPolicy policy(false);
+  policy.record_start(0);
+  EXPECT_EQ(add_timeouts(policy, 10, "the link is broken"),
+            "10 consecutive attempts timed out at step 40970; the last failure: the link is broken");
+}
+
+TEST(RecoveryPolicy, ARankThatLacksTheStepReportsAfterTheOthers) {
+  RecoveryPolicy policy(false);
+  EXPECT_EQ(add_timeouts(policy, 11), "");
+  EXPECT_TRUE(add_timeouts(policy, 1).starts_with("12 consecutive attempts timed out before the ranks agreed"));
+}
+
+TEST(RecoveryPolicy, ASubgroupRecoversUnlessAProcessIsLost) {
+  RecoveryPolicy policy(true);
+  EXPECT_TRUE(policy.should_recover({StatusCode::kTimeout, "rank 1 was late"}, 0));
+  EXPECT_TRUE(policy.should_recover({StatusCode::kRankFailed, "rank 1 called recover()"}, 0));
+  EXPECT_FALSE(policy.should_recover({StatusCode::kRankFailed, "rank 1 was killed"}, 0));
+}
+
+}  // namespace
+}  // namespace rankscan::loop
