@@ -24,28 +24,30 @@ class LostDisk : public testing::Test {
     root = std::getenv(kDirectoryVariable);
   }
 
-  // Completes the run unless a rank has been restarted, calls `damage` on rank 0, and then resumes the run.
+  [[nodiscard]] StepLoopOptions make_options(const Communicator& communicator) const {
+    return {.output = {.directory = root / std::to_string(communicator.rank() / kRanksPerDisk), .resume = true}};
+  }
+
+  // Completes the run in one job, calls `damage`, and resumes the run in another job.
   void resume_after(const std::function<void()>& damage, const std::function<void(Communicator&, Callback)>& on_call) {
-    const Records records = run_on_ranks(
-        fmt::format("-n {} --virtual-nodes 4 --max-restarts 20 --timeout 30s", kRankCount),
-        [&](Communicator& communicator) {
-          StepLoopOptions options{
-              .output = {.directory = root / std::to_string(communicator.rank() / kRanksPerDisk), .resume = true}};
-          if (communicator.get_recovery_count() == 0) {
-            EXPECT_EQ(run_on_loop(communicator, program, options).result, expected.result);
-            if (communicator.rank() == 0) damage();
-            communicator.barrier().throw_if_failed();
-          }
-          if (!resumed_disks.empty())
-            options.output.directory = root / std::to_string(resumed_disks[communicator.rank()]);
-          bool has_folded = false;
-          program.repairs_output = true;
-          const auto observe_call = [&](Callback callback) {
-            if (callback == Callback::kFold && !std::exchange(has_folded, true)) print_record("fold");
-            on_call(communicator, callback);
-          };
-          EXPECT_EQ(run_on_loop(communicator, program, options, observe_call).result, expected.result);
-        });
+    run_on_ranks(fmt::format("-n {} --virtual-nodes 4 --timeout 30s", kRankCount), [&](Communicator& communicator) {
+      EXPECT_EQ(run_on_loop(communicator, program, make_options(communicator)).result, expected.result);
+    });
+    if (!is_rank_process()) damage();
+    const Records records =
+        run_on_ranks(fmt::format("-n {} --virtual-nodes 4 --max-restarts 20 --timeout 30s", kRankCount),
+                     [&](Communicator& communicator) {
+                       StepLoopOptions options = make_options(communicator);
+                       if (!resumed_disks.empty())
+                         options.output.directory = root / std::to_string(resumed_disks[communicator.rank()]);
+                       bool has_folded = false;
+                       program.repairs_output = true;
+                       const auto observe_call = [&](Callback callback) {
+                         if (callback == Callback::kFold && !std::exchange(has_folded, true)) print_record("fold");
+                         on_call(communicator, callback);
+                       };
+                       EXPECT_EQ(run_on_loop(communicator, program, options, observe_call).result, expected.result);
+                     });
     for (const auto& entry : records) {
       if (!entry.second.empty()) folding_ranks.push_back(entry.first);
     }
