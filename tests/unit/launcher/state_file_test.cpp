@@ -1,0 +1,168 @@
+#include "launcher/state_file.hpp"
+
+#include <gmock/gmock.h>
+#include <xxhash.h>
+
+#include <fstream>
+
+#include "harness/subprocess.hpp"
+#include "transport/keys.hpp"
+
+namespace rankscan::runtime {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+std::vector<std::byte> encode_state(std::uint64_t job_id) {
+  protocol::DurableState state;
+  state.incarnations = {{7, job_id}};
+  state.job_id = job_id;
+  return encode_fields(state);
+}
+
+class StateFileTest : public testing::Test {
+ public:
+  [[nodiscard]] StateFile open_file() const { return {directory, options, key}; }
+
+  test::TemporaryDirectory root;
+  fs::path directory = root.get_path() / "missing" / "state";
+  LaunchOptions options{.node_count = 3, .node_rank = 1, .rendezvous = "first:7000"};
+  protocol::Key key = transport::generate_key();
+};
+
+TEST_F(StateFileTest, TheNextLauncherLoadsTheLatestState) {
+  EXPECT_EQ(open_file().load_state().job_id, 0U);
+  for (const std::uint64_t job_id : {41, 42}) ASSERT_TRUE(open_file().store_state(encode_state(job_id)));
+  EXPECT_EQ(encode_fields(open_file().load_state()), encode_state(42));
+  EXPECT_EQ(fs::status(directory).permissions(), fs::perms::owner_all);
+  EXPECT_EQ(fs::status(open_file().get_path()).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+}
+
+TEST_F(StateFileTest, TheDefaultNameDependsOnTheKeyTheRendezvousTheNodeCountAndTheRole) {
+  std::set<fs::path> paths = {open_file().get_path()};
+  const auto is_path_new = [&] { return paths.insert(open_file().get_path()).second; };
+  options.rank_count = 9;
+  EXPECT_FALSE(is_path_new());
+  key = transport::generate_key();
+  EXPECT_TRUE(is_path_new());
+  options.rendezvous = "first:7001";
+  EXPECT_TRUE(is_path_new());
+  options.node_count = 4;
+  EXPECT_TRUE(is_path_new());
+  options.node_rank = 0;
+  EXPECT_TRUE(is_path_new());
+  options.is_spare = true;
+  EXPECT_TRUE(is_path_new());
+}
+
+TEST_F(StateFileTest, AnExplicitDirectoryKeepsTheStateForAnotherRendezvous) {
+  options.state_directory = directory;
+  ASSERT_TRUE(open_file().store_state(encode_state(42)));
+  options.rendezvous = "second:7000";
+  EXPECT_EQ(open_file().load_state().job_id, 42U);
+}
+
+TEST_F(StateFileTest, TwoRunningLaunchersNeverShareAState) {
+  for (const bool is_spare : {false, true}) {
+    options.is_spare = is_spare;
+    StateFile first = open_file();
+    ASSERT_TRUE(first.store_state(encode_state(41)));
+    StateFile second = open_file();
+    EXPECT_EQ(second.load_state().job_id, 0U);
+    ASSERT_TRUE(second.store_state(encode_state(42)));
+    EXPECT_EQ(first.load_state().job_id, 41U);
+  }
+}
+
+TEST_F(StateFileTest, AnExplicitDirectoryRefusesASecondLauncherOfTheNodeRank) {
+  options.state_directory = directory;
+  const StateFile first = open_file();
+  EXPECT_THAT([&] { return open_file(); }, ThrowsMessage<Error>(HasSubstr("is locked by another launcher")));
+}
+
+TEST_F(StateFileTest, EveryTruncationAndEveryModifiedByteGivesAnEmptyState) {
+  StateFile file = open_file();
+  ASSERT_TRUE(file.store_state(encode_state(42)));
+  const std::string contents = test::read_file(file.get_path());
+  testing::internal::CaptureStderr();
+  for (std::size_t index = 0; index < contents.size(); ++index) {
+    std::string modified = contents;
+    ++modified[index];
+    for (const std::string& damaged : {modified, contents.substr(0, index)}) {
+      std::ofstream(file.get_path(), std::ios::binary) << damaged;
+      EXPECT_EQ(encode_fields(file.load_state()), encode_fields(protocol::DurableState())) << index;
+    }
+  }
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr("is damaged"));
+}
+
+TEST_F(StateFileTest, AnotherFormatVersionIsRefusedUnlessANewJobIsForced) {
+  const std::array<std::uint64_t, 2> version_and_checksum = {99, XXH3_64bits_withSeed(nullptr, 0, 99)};
+  (std::ofstream(open_file().get_path(), std::ios::binary) << "RSCNHOST")
+      .write(reinterpret_cast<const char*>(version_and_checksum.data()), sizeof version_and_checksum);
+  EXPECT_THAT([&] { return open_file().load_state(); }, ThrowsMessage<Error>(HasSubstr("format version 99")));
+  options.is_new_job_forced = true;
+  EXPECT_EQ(open_file().load_state().job_id, 0U);
+}
+
+TEST_F(StateFileTest, ARestoredCopyHasTheJobButNoVotes) {
+  ASSERT_TRUE(open_file().store_state(encode_state(41)));
+  fs::copy(directory, root.get_path() / "backup");
+  ASSERT_TRUE(open_file().store_state(encode_state(42)));
+  fs::remove_all(directory);
+  fs::rename(root.get_path() / "backup", directory);
+  const protocol::DurableState state = open_file().load_state();
+  EXPECT_EQ(state.job_id, 41U);
+  EXPECT_TRUE(state.incarnations.empty());
+}
+
+TEST_F(StateFileTest, AFailedWriteRemovesTheOlderStateAndALaterWriteMaySucceed) {
+  StateFile file = open_file();
+  ASSERT_TRUE(file.store_state(encode_state(41)));
+  const fs::path temporary_path = fs::path(file.get_path()).replace_extension("tmp");
+  fs::create_directory(temporary_path);
+  EXPECT_TRUE(file.store_state(encode_state(42)));
+  EXPECT_FALSE(fs::exists(file.get_path()));
+  fs::remove(temporary_path);
+  EXPECT_TRUE(file.store_state(encode_state(43)));
+  EXPECT_EQ(file.load_state().job_id, 43U);
+}
+
+TEST_F(StateFileTest, StoringFailsIfThePathCanBeNeitherReplacedNorRemoved) {
+  StateFile file = open_file();
+  fs::create_directories(file.get_path() / "entry");
+  EXPECT_FALSE(file.store_state(encode_state(42)));
+}
+
+TEST_F(StateFileTest, AnUnusableDirectoryIsAWarning) {
+  std::ofstream(root.get_path() / "missing") << "a file";
+  for (const fs::path& path : {directory, fs::path()}) {
+    testing::internal::CaptureStderr();
+    StateFile file(path, options, key);
+    EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr("in memory only"));
+    EXPECT_TRUE(file.store_state(encode_state(42)));
+    EXPECT_EQ(file.load_state().job_id, 0U);
+  }
+}
+
+TEST(StateDirectory, TheOptionPrecedesXdgStateHomeWhichPrecedesHome) {
+  std::map<std::string, std::string> variables;
+  LaunchOptions options;
+  const auto find_directory = [&] {
+    return find_state_directory(options, [&](const std::string& name) {
+      return variables.contains(name) ? std::optional(variables.at(name)) : std::nullopt;
+    });
+  };
+  EXPECT_EQ(find_directory(), "");
+  variables = {{"HOME", "/home/user"}, {"XDG_STATE_HOME", "relative"}};
+  EXPECT_EQ(find_directory(), "/home/user/.local/state/rankscan");
+  variables["XDG_STATE_HOME"] = "/state";
+  EXPECT_EQ(find_directory(), "/state/rankscan");
+  options.state_directory = "/option";
+  EXPECT_EQ(find_directory(), "/option");
+}
+
+}  // namespace
+}  // namespace rankscan::runtime
