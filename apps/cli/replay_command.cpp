@@ -75,7 +75,7 @@ int report_missing_result(const ReplayOptions& options, const replay::ReplayMoni
       fmt::format("{} of {} steps", monitor.get_progress().step_count.load(), options.config.step_count);
   if (monitor.get_progress().is_stopped) {
     print_diagnostic(
-        fmt::format("SIGTERM stopped the replay after {}{}", steps,
+        fmt::format("a stop request or SIGTERM stopped the replay after {}{}", steps,
                     options.config.output_directory.empty() ? "" : ", which are saved; continue it with --resume"));
     return kSignalStatusOffset + SIGTERM;
   }

@@ -38,6 +38,9 @@ spec:
             - --output=/night/output
             - --resume
             - --log-format=json
+          env:
+            # A replaced pod finds its predecessor's membership state there.
+            - {name: XDG_STATE_HOME, value: /night/state}
           resources:
             requests: {cpu: "2", memory: 2Gi}
           volumeMounts:

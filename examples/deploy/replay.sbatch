@@ -9,8 +9,16 @@ set -eu
 
 first_host=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed -n 1p)
 replay=(rankscan replay --nodes "$SLURM_JOB_NUM_NODES" --rendezvous "$first_host:7000" --resume --key-file "$@")
-# srun reports its worst task, but the replay has succeeded if any host has finished it.
-# shellcheck disable=SC2016 # Each node's shell expands SLURM_NODEID.
-srun --no-kill --kill-on-bad-exit=0 --cpu-bind=none \
-  sh -c 'trap : TERM; "$@" --node-rank "$SLURM_NODEID" && echo "host finished"' sh "${replay[@]}" |
+# srun reports its worst task, but the replay has succeeded if any host prints its result and exits with status 0.
+# Slurm may signal only the task's shell, which must pass SIGTERM on. A signal also interrupts its wait.
+# shellcheck disable=SC2016 # Each node's shell expands the variables.
+task='result=$(mktemp) || exit
+  "$@" --node-rank "$SLURM_NODEID" >"$result" &
+  trap "kill -TERM $!; is_interrupted=1" TERM
+  while is_interrupted=; wait $!; status=$?; [ "$is_interrupted" ]; do :; done
+  cat "$result"
+  if [ $status = 0 ] && [ -s "$result" ]; then echo "host finished"; fi
+  rm "$result"
+  exit $status'
+srun --no-kill --kill-on-bad-exit=0 --cpu-bind=none sh -c "$task" sh "${replay[@]}" |
   awk '/^host finished$/ { has_finished = 1; next } { print } END { exit !has_finished }'
