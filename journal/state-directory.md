@@ -25,7 +25,8 @@ lose its vote just when node 0 is gone.
 Spares have no node rank, and a shared home directory puts all of them in one place. So a launcher takes the first file whose
 `flock` is free. It does not matter which one: a file is a voter, and is used by one launcher at a time. The agent inherits the
 lock, so a new launcher cannot load a state while the agent of a killed one still votes with it. That agent dies a moment after
-its launcher, so the search waits up to 1 s in total before it skips a locked file.
+its launcher, so the search waits up to 1 s in total before it skips a locked file. The state also records
+which lock file its writer held, so deleting that file cannot give one voter to two launchers.
 
 Recording the machine's name in the file would also protect a file system whose locks are local to each machine. It was
 rejected, because a job that Slurm requeues on other nodes would then lose all its votes and need `--force-new-job`.

@@ -38,10 +38,11 @@ void JobStatus::record_output_loss(const std::string& message) {
 }
 
 void JobStatus::record_agreed_outcome(const protocol::JobOutcome& outcome) {
-  RANKSCAN_ASSERT(outcome.is_complete() == (outcome.exit_status == EXIT_SUCCESS));
-  if (outcome.kind == protocol::OutcomeKind::kFailed) record_termination({outcome.message, outcome.exit_status});
-  const int previous_status = agreed_status_.exchange(outcome.exit_status);
-  RANKSCAN_ASSERT(previous_status == kNoOutcome || previous_status == outcome.exit_status);
+  constexpr int kMaxExitStatus = 255;
+  const int exit_status = outcome.is_complete() ? EXIT_SUCCESS : std::clamp(outcome.exit_status, 1, kMaxExitStatus);
+  if (outcome.kind == protocol::OutcomeKind::kFailed) record_termination({outcome.message, exit_status});
+  const int previous_status = agreed_status_.exchange(exit_status);
+  RANKSCAN_ASSERT(previous_status == kNoOutcome || previous_status == exit_status);
 }
 
 void JobStatus::record_termination_signal(int signal) { store_first_value(termination_signal_, signal); }

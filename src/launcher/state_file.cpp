@@ -43,9 +43,10 @@ struct FileIdentity {
 
 struct StoredState {
   FileIdentity identity;
+  FileIdentity lock_identity;  // If the lock file was deleted, the writer may still be running.
   protocol::DurableState state;
 
-  static auto get_fields(auto& self) { return std::tie(self.identity, self.state); }
+  static auto get_fields(auto& self) { return std::tie(self.identity, self.lock_identity, self.state); }
 };
 
 int check_result(file_io::Result result, std::string_view operation, const fs::path& path) {
@@ -72,9 +73,10 @@ void create_durable_directory(const fs::path& path) {
   sync_directory(path.parent_path());
 }
 
-FileIdentity read_identity(const fs::path& path) {
+FileIdentity read_identity(const FileDescriptor& file, const fs::path& path) {
   struct statx status {};
-  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) check_result(-errno, "examine", path);
+  if (::statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0)
+    check_result(-errno, "examine", path);
   const bool has_birth_time = (status.stx_mask & STATX_BTIME) != 0;
   return {status.stx_ino, has_birth_time ? status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec : 0};
 }
@@ -167,14 +169,14 @@ protocol::DurableState StateFile::load_state() const {
         "warning: the state file '{}' is damaged or unreadable, so this host starts without it", path_.string()));
     return {};
   }
-  const bool is_copy = stored->identity != read_identity(path_);
+  const bool is_copy = stored->identity != read_identity(open_file(path_, O_RDONLY), path_);
   if (is_copy) {
     print_diagnostic(
         fmt::format("warning: the state file '{}' is a copy, so this host has no vote until a majority of "
                     "the job's hosts admits it",
                     path_.string()));
   }
-  if (is_copy || !lock_.is_open()) stored->state.revoke_votes();
+  if (is_copy || !lock_.is_open() || stored->lock_identity != read_identity(lock_, path_)) stored->state.revoke_votes();
   return std::move(stored->state);
 }
 
@@ -193,7 +195,8 @@ void StateFile::replace_file(Bytes encoded_state) const {
   const fs::path temporary_path = replace_extension(path_, "tmp");
   ::unlink(temporary_path.c_str());
   const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL);
-  std::vector<std::byte> body = encode_fields(read_identity(temporary_path));
+  std::vector<std::byte> body =
+      encode_fields(std::array{read_identity(file, temporary_path), read_identity(lock_, path_)});
   body.insert(body.end(), encoded_state.begin(), encoded_state.end());
   std::vector<std::byte> contents =
       encode_fields(FileHeader{.checksum = XXH3_64bits_withSeed(body.data(), body.size(), kFormatVersion)});

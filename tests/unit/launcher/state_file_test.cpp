@@ -130,6 +130,16 @@ TEST_F(StateFileTest, AFailedWriteRemovesTheOlderStateAndALaterWriteMaySucceed) 
   EXPECT_EQ(file.load_state().job_id, 43U);
 }
 
+TEST_F(StateFileTest, ADeletedLockFileDoesNotLetTwoLaunchersShareVotes) {
+  StateFile first = open_file();
+  ASSERT_TRUE(first.store_state(encode_state(41)));
+  ASSERT_TRUE(fs::remove(fs::path(first.get_path()).replace_extension("lock")));
+  const StateFile second = open_file();
+  ASSERT_TRUE(first.store_state(encode_state(42)));
+  EXPECT_EQ(second.load_state().job_id, 42U);
+  EXPECT_TRUE(second.load_state().incarnations.empty());
+}
+
 TEST_F(StateFileTest, StoringFailsIfThePathCanBeNeitherReplacedNorRemoved) {
   StateFile file = open_file();
   fs::create_directories(file.get_path() / "entry");
