@@ -41,6 +41,7 @@ class Agent final : private protocol::AgentPlatform {
   [[nodiscard]] protocol::JobOutcome get_exit_outcome() const { return core_.get_job().get_exit_outcome(); }
   // The caller must terminate the ranks.
   [[nodiscard]] bool is_job_stopping() const { return core_.get_job_action() == protocol::JobAction::kStop; }
+  [[nodiscard]] bool is_stopping_alone() const { return core_.is_stopping_alone(); }
   [[nodiscard]] int get_host_id() const { return core_.get_job().get_formation().get_self().host_id; }
   // The ranks that this host must run, if they have changed. The caller kills the others, and calls forget_rank.
   std::optional<std::vector<int>> take_rank_change();

@@ -277,8 +277,8 @@ void Supervisor::follow_job() {
   if (outcome) job_status_.record_agreed_outcome(*outcome);
   if (phase_ >= Phase::kStopping) return;
   if (agent_.is_job_stopping() || (outcome && outcome->kind == OutcomeKind::kStopped)) {
-    // A host that leaves before the job has formed must not end it: the others wait for its replacement.
-    terminate_ranks(outcome || agent_.get_membership() != nullptr ? Phase::kStopping : Phase::kInterrupted, SIGTERM);
+    // A host that leaves without the consent of a majority must not end the job.
+    terminate_ranks(!outcome && agent_.is_stopping_alone() ? Phase::kInterrupted : Phase::kStopping, SIGTERM);
     return;
   }
   const std::optional<protocol::TerminationReason> termination = agent_.get_termination();

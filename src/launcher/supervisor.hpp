@@ -51,7 +51,7 @@ class Supervisor {
     kRunning,
     kDraining,     // After SIGTERM. The ranks run until they have moved, or the job stops.
     kStopping,     // The ranks have received SIGTERM.
-    kInterrupted,  // By another termination signal. The other hosts treat this one as lost.
+    kInterrupted,  // By another signal, or by a drain that failed. The other hosts treat this one as lost.
   };
   struct Rank {
     pid_t process = 0;
