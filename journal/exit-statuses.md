@@ -33,6 +33,12 @@ plan was to let the launcher collect the ranks' statuses, as their subreaper. Th
 lines, which are in pipes that only the dead agent had open. So a stopped agent is resumed once a rank has succeeded. After a kill
 the statuses are collected, and that host fails if a pipe was still open.
 
+## When a stopping job's ranks get SIGTERM
+
+At first the agent forwarded SIGTERM as soon as the job stopped. A process test showed that a step loop without a handler then
+died before its checkpoint, and resumed from step 0. Never sending the signal to ranks that poll would break programs whose handler
+ends work outside the loop. So the agent reads in `/proc` whether its ranks catch SIGTERM, and defers it only if one does not.
+
 ## SIGTERM to every process of a host
 
 | Option | Verdict |

@@ -275,6 +275,11 @@ bool Agent::is_view_change_pending() const {
   return epoch != nullptr && epoch->is_frozen() && !epoch->get_decision();
 }
 
+bool Agent::is_job_request_polled() const {
+  const protocol::EpochDriver* const epoch = core_.get_job().get_epoch();
+  return epoch != nullptr && epoch->is_action_polled();
+}
+
 bool Agent::is_job_running() const {
   const protocol::EpochDriver* const epoch = core_.get_job().get_epoch();
   return epoch != nullptr && !epoch->is_frozen() && !get_termination();

@@ -17,6 +17,9 @@ constexpr int kSigtermStatus = kSignalStatusOffset + SIGTERM;
 constexpr Nanoseconds kFailureGraceNs = 10'000'000'000;
 // A scheduler that signals every process of the host may reach the agent this much later than a rank.
 constexpr Nanoseconds kSignalSkewNs = 250'000'000;
+// In a stop, a rank that SIGTERM would kill has this long to poll for the request, and then to save its state.
+constexpr Nanoseconds kPollTimeoutNs = 500'000'000;
+constexpr Nanoseconds kSaveTimeoutNs = 20'000'000'000;
 // A stopping host whose ranks have exited waits at most this long for the agreement on the outcome.
 constexpr Nanoseconds kStopAgreementTimeoutNs = 3'000'000'000;
 
@@ -65,6 +68,7 @@ void Supervisor::run() {
     if (const auto ranks = agent_.take_rank_change()) assign_ranks(*ranks);
     follow_job();
     resolve_deferred_exits();
+    send_deferred_sigterm();
     run_termination_timers();
     if (const Nanoseconds now = get_monotonic_time(); hang_policy_.begin_sample(now)) {
       job_status_.record_agent_activity(agent_index_, AgentActivity::kRunning);
@@ -267,8 +271,28 @@ void Supervisor::terminate_ranks(Phase phase, int signal) {
   context_.memory.get_signal_flag() = true;
   disable_rank_starts();
   kill_time_ = std::min(kill_time_, get_kill_time(job_, signal));
-  ::kill(0, signal);
+  if (phase == Phase::kStopping && agent_.is_job_running() && would_sigterm_kill_a_rank()) {
+    deferred_stop_time_ = get_monotonic_time();
+  } else {
+    ::kill(0, signal);
+  }
   ::kill(0, SIGCONT);
+}
+
+bool Supervisor::would_sigterm_kill_a_rank() const {
+  return std::ranges::any_of(ranks_by_process_, [this](const auto& entry) {
+    const pid_t connected_process = agent_.get_process(entry.second).value_or(entry.first);
+    return !has_signal_handler(entry.first, SIGTERM) ||
+           (connected_process != entry.first && !has_signal_handler(connected_process, SIGTERM));
+  });
+}
+
+void Supervisor::send_deferred_sigterm() {
+  if (deferred_stop_time_ == kNever) return;
+  const Nanoseconds timeout_ns = agent_.is_job_request_polled() ? kSaveTimeoutNs : kPollTimeoutNs;
+  if (get_monotonic_time() < deferred_stop_time_ + timeout_ns) return;
+  deferred_stop_time_ = kNever;
+  ::kill(0, SIGTERM);
 }
 
 // Reacts to a stop, a failure or the outcome of the whole job.

@@ -50,7 +50,7 @@ class Supervisor {
   enum class Phase : std::uint8_t {
     kRunning,
     kDraining,     // After SIGTERM. The ranks run until they have moved, or the job stops.
-    kStopping,     // The ranks have received SIGTERM.
+    kStopping,     // The ranks have been asked to exit.
     kInterrupted,  // By another signal, or by a drain that failed. The other hosts treat this one as lost.
   };
   struct Rank {
@@ -82,6 +82,8 @@ class Supervisor {
 
   void on_signal(int signal);
   void terminate_ranks(Phase phase, int signal);
+  [[nodiscard]] bool would_sigterm_kill_a_rank() const;
+  void send_deferred_sigterm();
   void follow_job();
   void run_termination_timers();
   // Reports the host's result once it has no ranks. Returns true if the agent may exit.
@@ -109,7 +111,8 @@ class Supervisor {
   int signal_ = 0;  // The termination signal that this agent has received, or 0.
   bool may_start_ranks_ = true;
   bool has_job_failed_ = false;
-  bool was_job_running_ = true;  // At the previous sample.
+  bool was_job_running_ = true;              // At the previous sample.
+  Nanoseconds deferred_stop_time_ = kNever;  // The start of a stop whose SIGTERM has not been sent.
   Nanoseconds terminate_time_ = kNever;
   Nanoseconds kill_time_ = kNever;
   Nanoseconds exit_time_ = kNever;  // Of a stopping host, with or without an agreed outcome.

@@ -22,12 +22,14 @@ using CoreMask = std::array<cpu_set_t, 8>;
 
 // Positions in /proc/PID/stat; see proc(5).
 constexpr int kParentField = 4;
+constexpr int kCaughtSignalsField = 34;
 constexpr int kExitCodeField = 52;
 
 struct ProcessStatus {
   char state = '?';
   pid_t parent = 0;
-  int wait_status = 0;  // Of a stopped process, the signal that stopped it.
+  std::uint64_t caught_signals = 0;  // Bit N - 1 for signal N.
+  int wait_status = 0;               // Of a stopped process, the signal that stopped it.
 
   [[nodiscard]] bool is_stopped() const { return state == 'T' || state == 't'; }
 };
@@ -39,7 +41,9 @@ ProcessStatus read_process_status(pid_t process) {
   // The fields follow the command name, which is in parentheses and may contain any character.
   std::istringstream fields(text.substr(text.rfind(')') + 1));
   fields >> status.state >> status.parent;
-  for (int field = kParentField + 1; field < kExitCodeField; ++field) fields >> text;
+  for (int field = kParentField + 1; field < kCaughtSignalsField; ++field) fields >> text;
+  fields >> status.caught_signals;
+  for (int field = kCaughtSignalsField + 1; field < kExitCodeField; ++field) fields >> text;
   fields >> status.wait_status;
   return status;
 }
@@ -64,6 +68,10 @@ std::optional<ProcessExit> find_failed_exit(pid_t process) {
 }
 
 bool is_process_stopped(pid_t process) { return read_process_status(process).is_stopped(); }
+
+bool has_signal_handler(pid_t process, int signal) {
+  return (read_process_status(process).caught_signals >> (signal - 1) & 1U) != 0;
+}
 
 bool has_process_exited(pid_t process) {
   return (::kill(process, 0) != 0 && errno == ESRCH) || read_process_status(process).state == 'Z';

@@ -25,6 +25,8 @@ ProcessExit decode_wait_status(int wait_status);
 std::optional<ProcessExit> find_failed_exit(pid_t process);
 
 bool is_process_stopped(pid_t process);
+// `signal` is not a real-time signal.
+bool has_signal_handler(pid_t process, int signal);
 bool has_process_exited(pid_t process);
 // A process counts as its own descendant.
 bool is_descendant(pid_t process, pid_t ancestor);

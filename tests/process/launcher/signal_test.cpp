@@ -22,6 +22,14 @@ TEST(Signals, ASignalToAnAgentAloneIsNoSuccess) {
   }
 }
 
+TEST(Signals, AStopEndsRanksThatNeitherPollNorHandleSigterm) {
+  Subprocess job(make_run_command("-n 4 --virtual-nodes 2 --grace-period 1h", {"recoveries=1"}));
+  ASSERT_TRUE(wait_for_matches(job, "connected", 4));
+  ::kill(job.get_pid(), SIGTERM);
+  const ProcessResult result = job.wait();
+  EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
+}
+
 TEST(Signals, SigtermToOneRankIsAFailureOfThatRank) {
   const ProcessResult result = run_rankscan("run -n 2 --", {"sh", "-c", "[ $RANKSCAN_RANK = 0 ] || kill -TERM $$"});
   EXPECT_EQ(result.exit_status, 128 + SIGTERM);

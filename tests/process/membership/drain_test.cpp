@@ -97,6 +97,14 @@ TEST_F(ClusterDrain, TheStopCommandEndsSparesTooAndTheSameCommandsResume) {
   }
 }
 
+TEST_F(ClusterDrain, ALoopWithoutASigtermHandlerSavesACheckpointWhenTheJobStops) {
+  define_loop(2, kWithoutTimeouts);
+  start_job(2);
+  for (const int machine : {0, 1}) signal_launcher(machine, SIGTERM);
+  expect_exit_status({0, 1}, kSigtermStatus);
+  EXPECT_GT(read_saved_step(get_output_directory()), 0U);
+}
+
 TEST_F(ClusterDrain, SigtermEndsTheRendezvousOfThatHostOnly) {
   define_replay(3, kWithoutTimeouts);
   start_machine(0);
