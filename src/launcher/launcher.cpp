@@ -111,7 +111,7 @@ class Launcher {
   void start_agent(std::size_t index);
   void run_agent(std::size_t index, pid_t launcher);
   void reap_agents();
-  void reap_ranks(std::size_t index, pid_t agent);
+  void reap_orphans(std::size_t index, pid_t target);
   [[nodiscard]] bool has_completed_rank(std::size_t index) const;
   void kill_hung_agents();
   void on_agent_exit(std::size_t index, ProcessExit exit);
@@ -294,21 +294,31 @@ void Launcher::reap_agents() {
   siginfo_t child{};
   // An agent stays a zombie until its group is killed, so that no other process can have taken the identifier.
   while (child.si_pid = 0, ::waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0 && child.si_pid != 0) {
-    const auto node = hosts_by_process_.extract(child.si_pid);
-    if (!node.empty()) ::kill(-child.si_pid, SIGKILL);
+    const auto host = hosts_by_process_.find(::getpgid(child.si_pid));
+    if (host == hosts_by_process_.end()) {
+      ::waitpid(child.si_pid, nullptr, 0);
+      continue;
+    }
+    const auto [agent, index] = *host;
+    // The kernel may pass on the ranks of a dying agent before it reports the agent's own exit.
+    if (child.si_pid != agent) {
+      reap_orphans(index, child.si_pid);
+      continue;
+    }
+    hosts_by_process_.erase(host);
+    ::kill(-agent, SIGKILL);
     int wait_status = 0;
-    ::waitpid(child.si_pid, &wait_status, 0);
-    if (node.empty()) continue;
-    reap_ranks(node.mapped(), child.si_pid);
-    on_agent_exit(node.mapped(), decode_wait_status(wait_status));
+    ::waitpid(agent, &wait_status, 0);
+    reap_orphans(index, -agent);
+    on_agent_exit(index, decode_wait_status(wait_status));
   }
 }
 
-// The agent may have been killed after a rank had exited, and before it could record that.
-void Launcher::reap_ranks(std::size_t index, pid_t agent) {
+// An agent may be killed after a rank has exited, and before it could record that. `target` is as in waitpid.
+void Launcher::reap_orphans(std::size_t index, pid_t target) {
   std::vector<pid_t> succeeded_processes;
   int wait_status = 0;
-  for (pid_t process = 0; (process = ::waitpid(-agent, &wait_status, 0)) > 0;) {
+  for (pid_t process = 0; (process = ::waitpid(target, &wait_status, 0)) > 0;) {
     if (wait_status == 0) succeeded_processes.push_back(process);
   }
   if (succeeded_processes.empty() || memories_[index].get_signal_flag()) return;
