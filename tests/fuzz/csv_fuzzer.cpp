@@ -121,6 +121,13 @@ std::string tokenize_text(std::string_view text, std::size_t slice_bytes) {
   return rows;
 }
 
+void check_equal(std::string_view text, const std::string& expected, const std::string& actual) {
+  if (expected != actual) {
+    fmt::print(stderr, "text: {:?}\nexpected: {:?}\nactual: {:?}\n", text, expected, actual);
+    std::abort();
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
 
@@ -129,9 +136,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::string_view header = replay::kHeaders[size % replay::kHeaders.size()];
   const replay::CsvOptions options = replay::make_options(header, size == 0 ? 0 : data[size - 1]);
   const std::string text = replay::expand_tokens(header, {data, size == 0 ? 0 : size - 1});
-  if (replay::convert_text(text, options, 1) != replay::convert_text(text, options, 3) ||
-      replay::tokenize_text(text, 1) != replay::tokenize_text(text, text.size())) {
-    std::abort();
-  }
+  replay::check_equal(text, replay::convert_text(text, options, 1), replay::convert_text(text, options, 3));
+  replay::check_equal(text, replay::tokenize_text(text, 1), replay::tokenize_text(text, text.size()));
   return 0;
 }

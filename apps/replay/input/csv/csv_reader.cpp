@@ -60,7 +60,7 @@ void CsvReader::add_chunk(std::string text) {
   }
   PendingChunk& chunk = pending_chunks_.emplace_back(PendingChunk{.text = std::move(text)});
   chunk.result = std::async(std::launch::async, &parse_speculatively, std::string_view(chunk.text), std::cref(header_),
-                            parser_, context_.symbols.get_symbol_case());
+                            parser_, context_.symbols.get_symbol_case(), std::exchange(retired_rows_, {}));
 }
 
 std::uint64_t CsvReader::finish() {
@@ -76,18 +76,24 @@ std::uint64_t CsvReader::finish() {
 
 std::optional<CsvReader::SpeculativeResult> CsvReader::parse_speculatively(std::string_view text,
                                                                            const CsvHeader& header, RowParser parser,
-                                                                           SymbolCase symbol_case) {
+                                                                           SymbolCase symbol_case, ChunkRows buffers) {
+  // Unlike a convention, a footer may have ended when the chunk is retired.
+  if (parser.get_footer_line() != 0) {
+    return std::nullopt;
+  }
   const std::size_t initial_revision = parser.get_revision();
   const std::uint64_t initial_filtered_row_count = parser.get_filtered_row_count();
   const CsvColumns& columns = header.columns;
   const bool has_details = columns.has_times() || columns.id_field != kNoField || !columns.status_fields.empty() ||
                            !columns.type_fields.empty();
-  SpeculativeResult result{.symbols = SymbolTable(symbol_case)};
+  buffers.events.clear();
+  buffers.details.clear();
+  SpeculativeResult result{.symbols = SymbolTable(symbol_case), .rows = std::move(buffers)};
   CsvTokenizer tokenizer(header.start.delimiter, 1, [&](const CsvRow& row) {
     if (const std::optional<ParsedRow> parsed = parser.parse_row(row, result.symbols)) {
-      result.events.push_back(parsed->event);
+      result.rows.events.push_back(parsed->event);
       if (has_details) {
-        result.details.push_back(parsed->details);
+        result.rows.details.push_back(parsed->details);
       }
     }
   });
@@ -112,19 +118,20 @@ void CsvReader::retire_oldest_chunk() {
                          ? context_.symbols.merge_table(result->symbols)
                          : std::nullopt;
   if (books) {
-    for (Event& event : result->events) {
+    retired_rows_ = std::move(result->rows);
+    auto& [events, details] = retired_rows_;
+    for (Event& event : events) {
       event.book = (*books)[event.book];
     }
-    if (result->details.empty()) {
-      context_.recent_events.add_events(result->events);
-      context_.repeated_files.add_events(result->events);
+    if (details.empty()) {
+      context_.recent_events.add_events(events);
+      context_.repeated_files.add_events(events);
     }
-    for (std::size_t index = 0; index < result->details.size(); ++index) {
-      context_.recent_events.prefetch_rows(std::span(result->events).subspan(index),
-                                           std::span(result->details).subspan(index));
-      RowDetails details = result->details[index];
-      details.line += tokenizer_.get_line() - 1;
-      add_event(result->events[index], details);
+    for (std::size_t index = 0; index < details.size(); ++index) {
+      context_.recent_events.prefetch_rows(std::span(events).subspan(index), std::span(details).subspan(index));
+      RowDetails row = details[index];
+      row.line += tokenizer_.get_line() - 1;
+      add_event(events[index], row);
     }
     filtered_row_count_ += result->filtered_row_count;
     tokenizer_.skip_rows(chunk.text, result->line_count, result->ends_with_empty_row);

@@ -52,10 +52,13 @@ class CsvReader {
   [[nodiscard]] std::uint64_t get_footer_line() const noexcept { return parser_.get_footer_line(); }
 
  private:
+  struct ChunkRows {
+    std::vector<Event> events;        // Their books are indices into the chunk's symbols.
+    std::vector<RowDetails> details;  // With the line in the chunk. Empty if no column gives any.
+  };
   struct SpeculativeResult {
     SymbolTable symbols;
-    std::vector<Event> events;        // Their books are indices into `symbols`.
-    std::vector<RowDetails> details;  // With the line in the chunk. Empty if no column gives any.
+    ChunkRows rows;
     std::uint64_t line_count = 0;
     std::uint64_t filtered_row_count = 0;
     bool ends_with_empty_row = false;
@@ -66,7 +69,8 @@ class CsvReader {
   };
 
   static std::optional<SpeculativeResult> parse_speculatively(std::string_view text, const CsvHeader& header,
-                                                              RowParser parser, SymbolCase symbol_case);
+                                                              RowParser parser, SymbolCase symbol_case,
+                                                              ChunkRows buffers);
   void add_row(const CsvRow& row);
   void add_event(const Event& event, const RowDetails& details);
   void retire_oldest_chunk();
@@ -78,6 +82,7 @@ class CsvReader {
   CsvTokenizer tokenizer_;
   bool is_first_chunk_ = true;
   std::uint64_t filtered_row_count_ = 0;  // Of the chunks that parser_ has not seen.
+  ChunkRows retired_rows_;                // The next chunk reuses their memory, which avoids page faults.
   std::deque<PendingChunk> pending_chunks_;
 };
 

@@ -1,6 +1,7 @@
 // Files in which a row is not simply one trade in one symbol: options, orders, cancellations, duplicates and footers.
 #include <fmt/format.h>
 
+#include "replay/input/csv/csv_reader.hpp"
 #include "unit/replay/input/csv_conversion.hpp"
 
 namespace rankscan::replay {
@@ -216,6 +217,16 @@ TEST(FooterTest, TextAfterAnEmptyRowEndsTheTable) {
     EXPECT_THAT(result.notices.back(), HasSubstr("from line 4 on is skipped as a footer"));
   }
   EXPECT_THAT(convert_text(table + "\nEnd of report\n" + table), SizeIs(2));
+}
+
+TEST(FooterTest, AChunkThatWasStartedDuringAFooterIsParsedAgainAfterIt) {
+  const CsvHeader header = find_csv_header(kHeader, {});
+  InputContext context({}, [](std::span<const Event> /*events*/) {});
+  CsvReader reader("file", header, {}, context, 3);
+  reader.add_chunk(kHeader + "\nEnd of report\n");
+  reader.add_chunk(kHeader);
+  reader.add_chunk("A;buy;1;1\n");
+  EXPECT_THAT([&] { reader.finish(); }, throws_input_error("line 5: the row"));
 }
 
 TEST(FooterTest, ATruncatedRowOrASectionIsNoFooter) {
