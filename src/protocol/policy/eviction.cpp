@@ -44,7 +44,9 @@ std::optional<Membership> move_ranks(const Membership& current, const PolicyStat
     if (status->state.condition.is_draining) lost_hosts.unavailable_ids.insert(status->peer.host_id);
   }
   std::optional<Membership> next = reassign_ranks(current, lost_hosts, spares);
-  if (next) next->policy = state;
+  if (!next) return std::nullopt;
+  next->policy = state;
+  std::erase_if(next->policy.silent_hosts, [&](const SilentHost& host) { return !next->find_host(host.host_id); });
   return next;
 }
 

@@ -36,6 +36,14 @@ bool have_all_offers(const HostSurvey& survey) {
 
 }  // namespace
 
+PlacementPolicy::PlacementPolicy(const FormationOptions& options, const Membership& membership,
+                                 Nanoseconds adoption_time)
+    : options_(options), membership_(membership), adoption_time_(adoption_time) {
+  for (const auto& [host_id, silence_ns] : membership.policy.silent_hosts) {
+    earlier_silences_[host_id] = std::clamp<Nanoseconds>(silence_ns, 0, kNever / 2);
+  }
+}
+
 PolicyDecision PlacementPolicy::make_decision(Nanoseconds now, const HostSurvey& survey) {
   now_ = now;
   deadline_ = kNever;
@@ -69,6 +77,7 @@ void PlacementPolicy::observe_hosts(const HostSurvey& survey) {
   std::set<int> draining_ids;
   for (const HostStatus* status : survey.hosts) {
     const Peer& peer = status->peer;
+    earlier_silences_.erase(peer.host_id);
     if (!membership_.find_member(peer)) new_incarnations_[peer.host_id].insert(peer.incarnation);
     if (status->state.condition.is_draining) draining_ids.insert(peer.host_id);
   }
@@ -83,6 +92,12 @@ void PlacementPolicy::observe_hosts(const HostSurvey& survey) {
   state_ = membership_.policy.make_successor(std::max<Nanoseconds>(now_ - adoption_time_, 0));
   for (const auto& [host_id, incarnations] : new_incarnations_) {
     state_.add_crashes(host_id, static_cast<int>(incarnations.size()));
+  }
+  for (const auto& [host_id, response_time] : survey.silent_hosts) {
+    const auto earlier = earlier_silences_.find(host_id);
+    const bool has_earlier_silence = earlier != earlier_silences_.end();
+    state_.silent_hosts.push_back(
+        {host_id, has_earlier_silence ? now_ - adoption_time_ + earlier->second : now_ - response_time});
   }
 }
 
@@ -135,14 +150,14 @@ std::optional<Membership> PlacementPolicy::build_takeover(const HostSurvey& surv
   // When a partition heals, the first hosts to answer must not take over from those that answer a moment later.
   const Nanoseconds earliest_time = add_duration(survey.quorum_time, options_.get_silence_timeout());
   LostHosts lost_hosts;
-  for (const auto& host : survey.silent_hosts) {
+  for (const SilentHost& host : state_.silent_hosts) {
     const auto has_elapsed = [&](Nanoseconds delay_ns) {
-      return has_reached(std::max(earliest_time, add_duration(host.second, delay_ns)));
+      return delay_ns != kNever && has_reached(std::max(earliest_time, add_duration(now_, delay_ns - host.silence_ns)));
     };
     if (!survey.spares.empty() && has_elapsed(std::min(kSpareDelayNs, takeover_after_ns))) {
-      lost_hosts.for_spares.insert(host.first);
+      lost_hosts.for_spares.insert(host.host_id);
     }
-    if (has_elapsed(takeover_after_ns)) lost_hosts.for_survivors.insert(host.first);
+    if (has_elapsed(takeover_after_ns)) lost_hosts.for_survivors.insert(host.host_id);
   }
   if (lost_hosts.for_spares.empty() && lost_hosts.for_survivors.empty()) return std::nullopt;
   return move_ranks(membership_, state_, survey, std::move(lost_hosts));

@@ -17,8 +17,7 @@ struct PolicyDecision {
 class PlacementPolicy {
  public:
   // `options` and `membership` outlive this object. This host adopted `membership` at `adoption_time`.
-  PlacementPolicy(const FormationOptions& options, const Membership& membership, Nanoseconds adoption_time)
-      : options_(options), membership_(membership), adoption_time_(adoption_time) {}
+  PlacementPolicy(const FormationOptions& options, const Membership& membership, Nanoseconds adoption_time);
 
   // Call it after each new status, and at get_next_deadline().
   PolicyDecision make_decision(Nanoseconds now, const HostSurvey& survey);
@@ -42,6 +41,7 @@ class PlacementPolicy {
   Nanoseconds deadline_ = kNever;
   PolicyState state_;                                        // For a membership that is proposed at now_.
   std::map<int, std::set<std::uint64_t>> new_incarnations_;  // By host identifier: those that the membership lacks.
+  std::map<int, Nanoseconds> earlier_silences_;  // Membership::policy's silent hosts that have not responded since.
   std::set<int> draining_ids_;
   Nanoseconds first_request_time_ = kNever;  // Of the current drain requests.
   Nanoseconds last_request_time_ = kNever;

@@ -39,6 +39,14 @@ struct BrokenLink {
   static auto get_fields(auto& self) { return std::tie(self.source_id, self.destination_id, self.is_one_way); }
 };
 
+struct SilentHost {
+  int host_id = 0;
+  Nanoseconds silence_ns = 0;  // Before the adoption of the membership.
+
+  bool operator==(const SilentHost&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.host_id, self.silence_ns); }
+};
+
 struct HostRecord {
   int host_id = 0;
   int crash_count = 0;  // Restarts of the host's agent.
@@ -56,9 +64,10 @@ struct HostRecord {
 
 struct PolicyState {
   std::vector<HostRecord> records;  // By ascending identifier, for the hosts with a crash or a quarantine.
-  // These two describe the recovery that led to this membership.
+  // These three describe the recovery that led to this membership.
   std::vector<Eviction> evictions;
   std::vector<BrokenLink> broken_links;
+  std::vector<SilentHost> silent_hosts;  // So that the move of other ranks does not restart --takeover-after.
 
   // The state for a membership that is proposed `elapsed_ns` after the adoption of this one.
   [[nodiscard]] PolicyState make_successor(Nanoseconds elapsed_ns) const;
@@ -70,7 +79,8 @@ struct PolicyState {
 
   bool operator==(const PolicyState&) const = default;
   static auto get_fields(auto& self) {
-    return std::tuple(Packed(self.records), Packed(self.evictions), Packed(self.broken_links));
+    return std::tuple(Packed(self.records), Packed(self.evictions), Packed(self.broken_links),
+                      Packed(self.silent_hosts));
   }
 };
 

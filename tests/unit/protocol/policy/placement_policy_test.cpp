@@ -52,7 +52,7 @@ class Policy : public testing::Test {
       (membership.find_host(host_id) ? survey.hosts : survey.spares).push_back(&status);
     }
     for (const Peer& peer : membership.hosts) {
-      if (!statuses.contains(peer.host_id)) survey.silent_hosts[peer.host_id] = 0;
+      if (!statuses.contains(peer.host_id)) survey.silent_hosts[peer.host_id] = election_time;
     }
     return policy->make_decision(now, survey);
   }
@@ -95,6 +95,7 @@ class Policy : public testing::Test {
   std::map<int, HostStatus> statuses;
   std::optional<PlacementPolicy> policy;
   Nanoseconds now = 0;
+  Nanoseconds election_time = 0;
   Nanoseconds quorum_time = 0;
 };
 
@@ -180,6 +181,16 @@ TEST_F(Policy, DrainDoesNotWaitForASilentHostAndGivesItNoRank) {
   statuses.erase(3);
   leave_epoch();
   EXPECT_EQ(describe_placement(drain_hosts({1})), "drain: moving ranks 4-7 from host 1 to hosts 0, 2, 4");
+}
+
+TEST_F(Policy, DrainDoesNotRestartTheWaitForASilentHost) {
+  statuses.erase(3);
+  leave_epoch();
+  membership = drain_hosts({1}).placement.value();
+  policy.emplace(options, membership, now);
+  election_time = now;
+  EXPECT_FALSE(decide_after(1500 * kMillisecondNs - 1).placement);
+  EXPECT_THAT(decide_after(1).placement.value().list_ranks(3), IsEmpty());
 }
 
 TEST_F(Policy, StopShortensATakeoverThatACheckpointNeeds) {
