@@ -15,7 +15,7 @@
 
 namespace rankscan::protocol {
 
-// A link is broken after this many unanswered probes. With 30% loss in each direction, that has a probability of 1e-14.
+// A link is broken after this many unanswered probes. With 30% loss in each direction, that has a probability of 2e-15.
 inline constexpr int kLinkProbeCount = 50;
 
 struct LinkProbe {
