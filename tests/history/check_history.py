@@ -1,13 +1,9 @@
-#!/usr/bin/env python3
 """Checks the recorder's logs against the promises in docs/fault-tolerance.md."""
 
-import argparse
 import collections
 import dataclasses
 import itertools
-import json
 import math
-import sys
 from pathlib import Path
 from typing import Iterable, Iterator, NamedTuple, Optional
 
@@ -187,38 +183,21 @@ class Checker:
 
 
 def check_finished_ranks(history: History, rank_count: int) -> Iterator[Violation]:
-    if unfinished_ranks := sorted(set(range(rank_count)) - history.finished_ranks):
+    if unfinished_ranks := sorted(set(range(rank_count)) - history.finish_times.keys()):
         yield Violation("progress", f"ranks {unfinished_ranks} did not finish")
 
 
 def check_history(directory: Path, rank_count: int, timeout_ns: int,
                   allowed_failures: frozenset[str] = AGREED_FAILURES | LOCAL_FAILURES,
-                  isolations: Optional[list[Isolation]] = None, clock_skew_ns: int = 0) -> Report:
-    """Checks a job that was told to stop after all faults were healed.
+                  isolations: Optional[list[Isolation]] = None, clock_skew_ns: int = 0,
+                  is_finished: bool = True) -> Report:
+    """Checks one job. `is_finished` says that it got its stop file after all faults were healed.
 
     With `isolations`, only the machines that they name may have a status of LOCAL_FAILURES.
     """
     history = History(directory)
     checker = Checker(timeout_ns, allowed_failures, isolations, clock_skew_ns)
     checker.check_calls(history.read_calls())
-    checker.report.violations.extend(check_finished_ranks(history, rank_count))
+    if is_finished:
+        checker.report.violations.extend(check_finished_ranks(history, rank_count))
     return checker.report
-
-
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path, help="holds the logs of all ranks, at any depth")
-    parser.add_argument("--ranks", type=int, required=True, help="the job's rank count")
-    parser.add_argument("--timeout-ms", type=int, default=2000, help="the job's --timeout")
-    parser.add_argument("--isolations", type=Path, help="a JSON list of objects with the fields of history.Isolation")
-    parser.add_argument("--clock-skew-ms", type=int, default=100, help="the greatest difference between the clocks")
-    arguments = parser.parse_args()
-    isolations = arguments.isolations and [Isolation(**item) for item in json.loads(arguments.isolations.read_text())]
-    report = check_history(arguments.directory, arguments.ranks, arguments.timeout_ms * 10**6, isolations=isolations,
-                           clock_skew_ns=arguments.clock_skew_ms * 10**6)
-    print(report.format())
-    return 1 if report.violations else 0
-
-
-if __name__ == "__main__":
-    sys.exit(main())

@@ -7,6 +7,7 @@ Between the "start" and "finish" lines that history.py describes, a log has thes
     saved   on_progress reported another saved step count: "step_count"
     result  The loop returned: "step_count", "digest", "carry", "discarded_step_count"
     deliver on_finish was called, with the same fields
+    stopped The loop returned early, because the job was stopped: "step_count"
 """
 
 import array
@@ -77,6 +78,7 @@ class LoopChecker:
         self._saves: list[tuple[int, int]] = []  # The time and the step count.
         self._begin_times: dict[tuple[str, int, int, int], int] = {}  # By job, lineage, epoch and first step.
         self._last_step_time = math.inf
+        self._stop_steps: dict[str, int] = {}  # By job.
         self._result_ranks: dict[tuple[str, str], set[int]] = {}  # By job and event.
 
     def check_log(self, job: str, records: Iterator[dict[str, Any]]) -> Iterator[Violation]:
@@ -96,6 +98,10 @@ class LoopChecker:
                 yield from self._check_applied_steps(record, time_ns)
             elif record["event"] == "saved":
                 self._saves.append((time_ns, record["step_count"]))
+            elif record["event"] == "stopped":
+                self._saves.append((time_ns, record["step_count"]))
+                if {next_step, self._stop_steps.setdefault(job, record["step_count"])} != {record["step_count"]}:
+                    yield Violation("stop", f"expected one step count on all ranks, here {next_step}: {record}")
             else:
                 self._result_ranks.setdefault((job, record["event"]), set()).add(record["rank"])
                 yield from self._check_result(record)

@@ -1,8 +1,8 @@
 """Reads the recorders' logs: one file of JSON lines for each process.
 
 The first line is {"event": "start", "rank", "rank_count", "lineage", "machine", "clock_offset_ns"}. The last line of a
-process that completed the job is {"event": "finish"}. The lines between are {"event": "call"} with the fields of Call,
-or the events that check_loop.py describes.
+process that completed the job is {"event": "finish", "start_ns"}. The lines between are {"event": "call"} with the
+fields of Call, or the events that check_loop.py describes.
 """
 
 import dataclasses
@@ -16,7 +16,7 @@ Outputs = list[Optional[list[int]]]  # The prefix and the total, each a model.Ou
 
 
 class Isolation(NamedTuple):
-    """An interval of Unix time in which `machines` were down, paused, or not connected to a majority."""
+    """An interval of Unix time in which `machines` were down, paused, or cut off from most hosts with ranks."""
 
     fault: str
     start_ns: int
@@ -57,12 +57,19 @@ class Call:
         return self.lineage, self.epoch, self.sequence, self.group_index
 
 
+def read_start_record(path: Path) -> Optional[dict[str, Any]]:
+    """Returns None until the process has written its first line."""
+    with path.open() as log:
+        line = log.readline()
+    return json.loads(line) if line.endswith("\n") else None
+
+
 class History:
     """The logs under one directory, plain or compressed with gzip."""
 
     def __init__(self, directory: Path) -> None:
         self.paths = sorted(directory.rglob("rank-*.jsonl*"))
-        self.finished_ranks: set[int] = set()  # Complete after all logs have been read.
+        self.finish_times: dict[int, int] = {}  # Unix times by rank. Complete after all logs have been read.
 
     def read_calls(self) -> Iterable[Call]:
         """Yields the calls of all processes, ordered by Call.key."""
@@ -88,6 +95,6 @@ class History:
                 if event == "start":
                     process = record
                 elif event == "finish":
-                    self.finished_ranks.add(process["rank"])
+                    self.finish_times.setdefault(process["rank"], record["start_ns"] + process["clock_offset_ns"])
                 else:
                     yield process | record

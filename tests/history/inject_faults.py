@@ -5,6 +5,7 @@ The logs of a scenario with a violation are kept.
 """
 
 import argparse
+import os
 import shutil
 import sys
 import tempfile
@@ -57,7 +58,7 @@ def main() -> int:
             results.append(run_scenario(name, arguments.seed, arguments.faults, arguments.binary_directory.resolve()))
     except NamespacesUnavailable as error:
         print(f"skipped {name} and the later scenarios: {error}")
-        return SKIP_EXIT_STATUS if all(results) else 1
+        return SKIP_EXIT_STATUS if all(results) and os.environ.get("CI") != "true" else 1
     return 0 if all(results) else 1
 
 

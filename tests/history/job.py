@@ -5,6 +5,7 @@ import dataclasses
 import os
 import signal
 import subprocess
+import threading
 import time
 from pathlib import Path
 from typing import Callable, Optional
@@ -57,7 +58,7 @@ class Job:
     def __init__(self, command: list[str], directory: Path) -> None:
         self.output_path = directory / "stdout"
         self.error_path = directory / "stderr"
-        self.is_killed = False
+        self._watcher: Optional[threading.Thread] = None
         with self.output_path.open("w") as output, self.error_path.open("a") as error:
             self._launcher = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=error)
 
@@ -78,6 +79,14 @@ class Job:
 
         wait_until(has_exited, timeout_s)
         return self._launcher.poll()
+
+    def watch_exit(self, on_exit: Callable[[int], None]) -> None:
+        """Calls `on_exit` with the exit status in another thread, which has ended when kill() returns."""
+        self._watcher = threading.Thread(target=lambda: on_exit(self._launcher.wait()))
+        self._watcher.start()
+
+    def terminate(self) -> None:
+        self._launcher.terminate()
 
     def list_agents(self) -> list[Process]:
         children = Process(self._launcher.pid, os.getpid()).list_children() if self.is_running() else []
@@ -101,4 +110,5 @@ class Job:
                 os.killpg(agent.pid, signal.SIGKILL)
         self._launcher.kill()
         self._launcher.wait()
-        self.is_killed = True
+        if self._watcher:
+            self._watcher.join()

@@ -14,6 +14,13 @@ HOST_STOPS = (Fault("agent", SIGSTOP), Fault("host", SIGSTOP))
 REPLAY_FAULTS = (*RANK_KILLS, *RANK_STOPS, *HOST_STOPS, Fault("agent", SIGKILL))
 ALL_FAULTS = (*REPLAY_FAULTS, LEADER_KILL, LEADER_STOP)
 
+# The faults of cluster_faults.py. Each of the first set lasts until the other machines have continued.
+LONG_FAULTS = ("partition", "empty disk", "pause", "halves", "old disk", "no receiving", "no sending")
+# Each ends at a random time around the takeover.
+SHORT_FAULTS = ("short partition", "short pause", "replacement", "three sides")
+SHUTDOWN_FAULTS = ("drain", "stop", "terminate all", "power loss", "drain")
+RESTART_FAULTS = ("growing partition", "majority restart", "old state", "restarted partition", "broken link")
+
 
 @dataclasses.dataclass(frozen=True)
 class Scenario:
@@ -27,8 +34,9 @@ class Scenario:
     replay_step_count: int = 0  # If positive, the job is `rankscan replay` instead of the recorder.
     loop_arithmetic: str = ""  # If it is set, the job is the loop recorder.
     continues_processes: bool = True  # Otherwise the job must kill and restart a stopped process.
-    # If positive, each host is a machine of cluster.py, and the faults are those of takeover_run.py.
+    # If positive, each host is a machine of cluster.py, and `cluster_faults` replaces `faults`.
     spare_count: int = 0
+    cluster_faults: tuple[str, ...] = ()
 
     def get_launch_options(self) -> list[str]:
         hosts = f"--virtual-nodes {self.host_count}" if self.host_count > 1 and self.spare_count == 0 else ""
@@ -36,9 +44,10 @@ class Scenario:
         return f"-n {self.rank_count} {hosts} {limits} {self.options}".split()
 
 
-def make_cluster_scenario(rank_count: int, host_count: int, loop_arithmetic: str = "") -> Scenario:
+def make_cluster_scenario(rank_count: int, host_count: int, loop_arithmetic: str = "",
+                          faults: tuple[str, ...] = LONG_FAULTS + SHORT_FAULTS) -> Scenario:
     return Scenario(rank_count, host_count, "--takeover-after 300ms --cores 1 --no-pin", timeout_ms=2000, max_pause_s=3,
-                    loop_arithmetic=loop_arithmetic, spare_count=1)
+                    loop_arithmetic=loop_arithmetic, spare_count=1, cluster_faults=faults)
 
 
 SCENARIOS = {
@@ -77,4 +86,9 @@ SCENARIOS = {
     "takeover": make_cluster_scenario(9, 5),
     "takeover-loop": make_cluster_scenario(9, 5, "exact"),
     "takeover-rounding-loop": make_cluster_scenario(13, 4, "rounding"),
+    "shutdown": make_cluster_scenario(9, 5, faults=SHUTDOWN_FAULTS),
+    "shutdown-loop": make_cluster_scenario(9, 5, "exact", SHUTDOWN_FAULTS),
+    "restarts": make_cluster_scenario(9, 5, faults=RESTART_FAULTS),
+    "mixed-loop": make_cluster_scenario(13, 5, "rounding",
+                                        RESTART_FAULTS + SHUTDOWN_FAULTS + LONG_FAULTS + SHORT_FAULTS),
 }

@@ -66,6 +66,8 @@ DEFECTS: dict[str, tuple[str, Callable[[Run], object]]] = {
     "duplicate output": ("ordered output", lambda run: run.output.extend(run.output[-STEP_BYTES:])),
     "lost output": ("durable", lambda run: run.output.__delitem__(slice(-STEP_BYTES, None))),
     "lost checkpoint": ("durable", report_a_save_before_the_first_step),
+    "stop at another step": ("stop", lambda run: find_call(run.logs, event="result").update(event="stopped",
+                                                                                            step_count=1)),
     "unfinished rank": ("progress", lambda run: run.logs[max(run.logs)].pop()),
 }
 

@@ -5,6 +5,7 @@
 // fields of LoopSettings in loop_model.py. The second form prints the saved output. check_loop.py judges both.
 #include <array>
 #include <bit>
+#include <csignal>
 #include <thread>
 
 #include "history_log.hpp"
@@ -45,13 +46,18 @@ class LoopRecorder final : public StepProgram {
     };
     options.on_progress = [this](const StepLoopProgress& progress) { record_progress(progress); };
     options.on_finish = [this](const StepLoopSummary& summary, std::span<const std::byte> carry) {
-      write_result("deliver", summary, cast_words<const std::uint64_t>(carry));
+      if (!summary.is_stopped) write_result("deliver", summary, cast_words<const std::uint64_t>(carry));
     };
     Words carry(kElementCount * kElementWords);
     const StepLoopSummary summary = run_step_loop(communicator_, get_operator(arithmetic_), *this,
                                                   std::as_writable_bytes(std::span(carry)), options);
+    if (summary.is_stopped) {
+      // The rank exits with status 0, which the launchers must not take for a complete job.
+      write_event({{"event", "stopped"}, {"step_count", summary.step_count}});
+      return;
+    }
     write_result("result", summary, carry);
-    log_.write_record({{"event", "finish"}});
+    write_event({{"event", "finish"}});
   }
 
   Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry,
@@ -171,6 +177,7 @@ int main(int argc, char** argv) {
     }
     if (argc != 4) throw std::invalid_argument("expected the arguments LOG_DIRECTORY OUTPUT_DIRECTORY SETTINGS");
     rankscan::history::install_leader_fault_handlers();
+    std::signal(SIGTERM, SIG_IGN);  // The loop learns of a stop from its agent.
     rankscan::history::LoopRecorder(argv[1], nlohmann::json::parse(argv[3])).run(argv[2]);
     return EXIT_SUCCESS;
   } catch (const std::exception& error) {

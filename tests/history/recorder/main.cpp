@@ -27,7 +27,7 @@ class Recorder {
       if (!status.is_transient()) status.throw_if_failed();
       communicator_.recover().throw_if_failed();
     }
-    log_.write_record({{"event", "finish"}});
+    log_.write_record({{"event", "finish"}, {"start_ns", get_time_ns()}});
   }
 
  private:
