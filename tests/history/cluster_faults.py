@@ -21,6 +21,15 @@ def require_condition(condition: Callable[[], bool], message: str) -> None:
         raise Stalled(message)
 
 
+def keeps_call_majority(members: set[int], voters: set[int], victims: list[int]) -> bool:
+    """Tells whether the machines that continue without `victims` must also have agreed on the failed call.
+
+    Only the members, which have ranks, vote on that. Exactly half of the voters continue only with the tie-breaker.
+    """
+    has_tie_breaker = 2 * len(voters.difference(victims)) == len(voters)
+    return 2 * len(members.difference(victims)) + has_tie_breaker > len(members)
+
+
 class ClusterDriver:
     def __init__(self, cluster: Cluster, scenario: Scenario, generator: random.Random) -> None:
         self.isolations: list[Isolation] = []
@@ -105,6 +114,8 @@ class ClusterDriver:
                 victims = self._machines
             elif fault == "halves" and self._list_members()[0] in victims:
                 victims = self._list_others(victims)
+            if fault not in ("growing partition", "broken link") and not keeps_call_majority(members, voters, victims):
+                victims = self._machines
         finally:
             self._record_isolation(fault, start_ns, victims)
 
