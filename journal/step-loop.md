@@ -33,11 +33,8 @@ hysteresis was not built: it halves the rollbacks of one-step excursions, and do
 ## Exceptions
 A failed call needs a recovery, which takes 100 ms or more, and a program could overflow in every mispredicted step. So the
 loop wraps the user's operator in one that never throws. Its element is a block: a 64-byte header and one step's vector. An
-exception sets a flag in the header, and counts only if that step is validated. The step is then scanned once more alone,
-because an exact operator's overflow depends on the parenthesisation, and a batch has another plan than lockstep.
-
-The converse is not covered: a batch's plan can succeed, with the exact result, where the plan of lockstep overflows in an
-intermediate value. Two lockstep runs can differ in the same way, since the planner chooses by measured costs.
+exception sets a flag in the header, and counts only if that step is validated. The first design read that flag
+from the total alone, which gave wrong results; [step-verdict.md](step-verdict.md) has its replacement.
 
 `apply` fails on one rank, possibly while another rank fails in a later step of the same batch. Such a rank keeps making the
 same calls as the others, raises a flag, and one all-reduce selects the first failure in sequential order. At first all
