@@ -1,0 +1,27 @@
+#include "launcher/job_report.hpp"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+namespace rankscan::runtime {
+namespace {
+
+using protocol::EvictionReason;
+using protocol::HostPhase;
+
+TEST(JobReport, ListsDrainingHostsAndOnlyCurrentQuarantines) {
+  protocol::JobReport report{
+      .activities = {{4, HostPhase::kDraining}, {0, HostPhase::kRunning}, {1, HostPhase::kDraining}}};
+  protocol::PolicyState& policy = report.membership.policy;
+  policy.add_eviction({2, EvictionReason::kCrashLoop});
+  policy = policy.make_successor(protocol::kFirstQuarantineNs);
+  policy.add_eviction({3, EvictionReason::kBrokenLink});
+  const nlohmann::ordered_json status = convert_to_json(report);
+  EXPECT_EQ(status.at("draining_hosts").dump(), "[1,4]");
+  EXPECT_EQ(status.at("quarantined_hosts").dump(), R"([{"host":3,"cause":"broken link","remaining_seconds":30.0}])");
+  EXPECT_THAT(format_metrics(report), testing::HasSubstr("\nrankscan_quarantined_hosts 1\n"));
+}
+
+}  // namespace
+}  // namespace rankscan::runtime
