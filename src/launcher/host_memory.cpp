@@ -72,6 +72,8 @@ void HostMemory::record_rank_success(int rank) const {
   RANKSCAN_ASSERT(previous_record > 0);
 }
 
+bool HostMemory::has_rank_succeeded(int rank) const { return get_rank_record(rank) == kSucceeded; }
+
 std::map<pid_t, int> HostMemory::list_started_ranks() const {
   std::map<pid_t, int> ranks;
   for (int rank = 0; std::cmp_less(rank, rank_count_); ++rank) {
@@ -90,7 +92,7 @@ std::vector<int> HostMemory::list_assigned_ranks() const {
 
 bool HostMemory::have_all_ranks_succeeded() const {
   const std::vector<int> ranks = list_assigned_ranks();
-  return !ranks.empty() && std::ranges::all_of(ranks, [this](int rank) { return get_rank_record(rank) == kSucceeded; });
+  return !ranks.empty() && std::ranges::all_of(ranks, [this](int rank) { return has_rank_succeeded(rank); });
 }
 
 std::vector<int> HostMemory::collect_completed_ranks() const {

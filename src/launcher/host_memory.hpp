@@ -28,6 +28,7 @@ class HostMemory {
   void record_rank_start(int rank, pid_t process) const;
   // The rank has exited with status 0, and had not been asked to stop.
   void record_rank_success(int rank) const;
+  [[nodiscard]] bool has_rank_succeeded(int rank) const;
   // The ranks that have been started and have not succeeded, by process.
   [[nodiscard]] std::map<pid_t, int> list_started_ranks() const;
   // False for a host without ranks.

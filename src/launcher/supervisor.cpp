@@ -1,7 +1,6 @@
 #include "launcher/supervisor.hpp"
 
 #include <fmt/format.h>
-#include <sys/wait.h>
 
 #include "base/assert.hpp"
 #include "system/clock.hpp"
@@ -29,27 +28,18 @@ Supervisor::Supervisor(AgentOptions options, RankCommand command, LauncherContex
     : context_(std::move(context)),
       job_(options.job),
       agent_index_(job_.virtual_node_count > 0 ? options.host_id : 0),
-      pending_ranks_(options.local_ranks.begin(), options.local_ranks.end()),
-      assigned_ranks_(context_.completed_ranks.empty() ? options.local_ranks : context_.completed_ranks),
-      spawner_(std::move(command), context_.memory.get_open_pipe_count()),
-      agent_(add_callbacks(std::move(options))) {
-  context_.memory.assign_ranks({}, assigned_ranks_);
-  if (context_.memory.get_completion_flag()) {
-    disable_rank_starts();
-    agent_.declare_job_complete();
-  }
-  for (const int rank : context_.completed_ranks) {
-    disable_rank_starts();
-    ranks_[rank].has_succeeded = true;
+      initial_ranks_(context_.completed_ranks.empty() ? options.local_ranks : context_.completed_ranks),
+      agent_(add_callbacks(std::move(options))),
+      ranks_(std::move(command), agent_, hang_policy_, context_.memory, context_.host_restart_count) {
+  if (context_.memory.get_completion_flag()) agent_.declare_job_complete();
+  if (context_.memory.get_completion_flag() || !context_.completed_ranks.empty()) ranks_.disable_rank_starts();
+  ranks_.assign_ranks(initial_ranks_, false);
+  for (const int rank : context_.completed_ranks)
     record_termination({fmt::format("rank {} exited with status 0", rank)});
-  }
 }
 
 AgentOptions Supervisor::add_callbacks(AgentOptions options) {
-  options.is_rank_process = [this](int rank, pid_t process) {
-    const auto entry = ranks_.find(rank);
-    return entry != ranks_.end() && is_descendant(process, entry->second.process);
-  };
+  options.is_rank_process = [this](int rank, pid_t process) { return ranks_.is_rank_process(rank, process); };
   options.report_failure = [this](std::uint64_t identifier, const std::string& message) {
     if (phase_ < Phase::kStopping) job_status_.report_once(identifier, message);
   };
@@ -58,7 +48,7 @@ AgentOptions Supervisor::add_callbacks(AgentOptions options) {
 }
 
 void Supervisor::abandon_host(const protocol::TerminationReason& termination) {
-  disable_rank_starts();
+  ranks_.disable_rank_starts();
   record_termination(termination);
 }
 
@@ -72,166 +62,81 @@ void Supervisor::run() {
     run_termination_timers();
     if (const Nanoseconds now = get_monotonic_time(); hang_policy_.begin_sample(now)) {
       job_status_.record_agent_activity(agent_index_, AgentActivity::kRunning);
-      kill_hung_ranks();
+      ranks_.kill_hung_ranks();
       status_reporter_.publish_report(now, agent_.make_local_report(now));
     }
-    spawn_pending_ranks();
+    if (const auto failure = ranks_.spawn_pending_ranks()) abandon_host(*failure);
     if (try_finish()) break;
     const Nanoseconds deadline =
         std::min({terminate_time_, kill_time_, exit_time_, hang_policy_.get_next_sample_time()});
-    agent_.run_once(pending_ranks_.empty() ? deadline : 0, context_.signals.get_descriptor());
+    agent_.run_once(ranks_.has_pending_ranks() ? 0 : deadline, context_.signals.get_descriptor());
   }
   record_exit_reason();
   job_status_.record_agent_activity(agent_index_, AgentActivity::kFlushingOutput);
-  if (job_.virtual_node_count == 0 || assigned_ranks_.empty() || agent_.get_membership() == nullptr) return;
+  if (job_.virtual_node_count == 0 || ranks_.get_assigned_ranks().empty() || agent_.get_membership() == nullptr) return;
   for (const protocol::Peer& host : agent_.get_membership()->former_hosts) job_status_.dismiss_agent(host.host_id);
 }
 
-// A rank that has moved to another host is killed at once: it belongs to an epoch that has ended.
 void Supervisor::assign_ranks(const std::vector<int>& ranks) {
-  context_.memory.assign_ranks(assigned_ranks_, ranks);
-  const auto has_moved = [&ranks](int rank) { return !std::ranges::binary_search(ranks, rank); };
-  for (const auto& [process, rank] : ranks_by_process_) {
-    if (!has_moved(rank)) continue;
-    kill_rank(rank, process);
-    agent_.forget_rank(rank);
-  }
-  std::erase_if(ranks_by_process_, [&](const auto& entry) { return has_moved(entry.second); });
-  std::erase_if(ranks_, [&](const auto& entry) { return has_moved(entry.first); });
-  std::erase_if(deferred_exits_, [&](const auto& entry) { return has_moved(entry.first); });
-  std::erase_if(pending_ranks_, has_moved);
   const protocol::Membership* const membership = agent_.get_membership();
   const bool is_takeover = membership != nullptr && membership->version.generation > 1;
-  for (const int rank : ranks) {
-    if (!may_start_ranks_ || std::ranges::binary_search(assigned_ranks_, rank)) continue;
-    ranks_[rank] = {.uncounted_restart_count = is_takeover ? 1 : 0};
-    pending_ranks_.push_back(rank);
-  }
-  assigned_ranks_ = ranks;
+  ranks_.assign_ranks(ranks, is_takeover);
+  std::erase_if(deferred_exits_,
+                [&ranks](const auto& entry) { return !std::ranges::binary_search(ranks, entry.first); });
 }
 
-// Starts one batch, so that the agent keeps answering.
-void Supervisor::spawn_pending_ranks() {
-  RANKSCAN_ASSERT(may_start_ranks_ || pending_ranks_.empty());
-  std::vector<RankLaunch> launches;
-  for (; !pending_ranks_.empty() && launches.size() < kMaxSpawnBatchSize; pending_ranks_.pop_front()) {
-    const int rank = pending_ranks_.front();
-    const Rank& state = ranks_[rank];
-    launches.push_back(
-        {.rank = rank,
-         .local_rank = static_cast<int>(std::ranges::lower_bound(assigned_ranks_, rank) - assigned_ranks_.begin()),
-         .local_rank_count = static_cast<int>(assigned_ranks_.size()),
-         .restart_count = state.restart_count + state.uncounted_restart_count + context_.host_restart_count});
-  }
-  const std::vector<pid_t> processes = spawner_.spawn(launches);
-  for (std::size_t index = 0; index < launches.size(); ++index) {
-    const int rank = launches[index].rank;
-    if (processes[index] < 0) {
-      abandon_host({fmt::format("cannot start rank {}: {}", rank, std::generic_category().message(-processes[index])),
-                    EXIT_FAILURE});
-      continue;
-    }
-    ranks_[rank].process = processes[index];
-    ranks_by_process_[processes[index]] = rank;
-    context_.memory.record_rank_start(rank, processes[index]);
-  }
-}
-
-void Supervisor::disable_rank_starts() {
-  may_start_ranks_ = false;
-  pending_ranks_.clear();
-}
-
-// `process` may be a wrapper of the connected process. It is killed first, so that it cannot exit with status 0.
-void Supervisor::kill_rank(int rank, pid_t process) const {
-  RANKSCAN_ASSERT(process > 0);
-  ::kill(process, SIGKILL);
-  if (const std::optional<pid_t> connected_process = agent_.get_process(rank)) ::kill(*connected_process, SIGKILL);
-}
-
-// While the job runs, the call timeout finds a hung rank. Before connect() and after its last call a rank may compute
-// for any time, so there only a stopped one counts as hung. A short recovery is not delayed by reading /proc.
-void Supervisor::kill_hung_ranks() {
-  const bool is_job_running = agent_.is_job_running() || !pending_ranks_.empty();
-  const bool is_job_stalled = !std::exchange(was_job_running_, is_job_running) && !is_job_running;
-  for (const auto& [process, rank] : ranks_by_process_) {
-    int& sample_count = ranks_.at(rank).hung_sample_count;
-    if (hang_policy_.should_kill(sample_count)) continue;
-    const pid_t connected_process = agent_.get_process(rank).value_or(process);
-    const bool is_hung = is_job_stalled && (agent_.is_blocking_recovery(rank) || is_process_stopped(connected_process));
-    sample_count = is_hung ? sample_count + 1 : 0;
-    if (!hang_policy_.should_kill(sample_count)) continue;
-    kill_rank(rank, process);
-    if (hang_policy_.should_restart()) print_diagnostic(fmt::format("rank {} {}", rank, hang_policy_.describe_kill()));
-  }
-}
-
-void Supervisor::reap_ranks() {
-  int wait_status = 0;
-  for (pid_t process = 0; (process = ::waitpid(-1, &wait_status, WNOHANG)) > 0;) {
-    const auto node = ranks_by_process_.extract(process);
-    if (node.empty()) continue;
-    ProcessExit exit = decode_wait_status(wait_status);
-    if (hang_policy_.should_kill(ranks_.at(node.mapped()).hung_sample_count))
-      exit.description = hang_policy_.describe_kill();
-    on_rank_exit(node.mapped(), exit);
-  }
-}
-
-void Supervisor::on_rank_exit(int rank, const ProcessExit& exit) {
-  const Agent::RankState state = agent_.on_rank_exit(rank, exit.description, exit.exit_status != 0);
+void Supervisor::on_rank_exit(const RankExit& rank_exit) {
+  const ProcessExit& exit = rank_exit.exit;
+  const Agent::RankState state = agent_.on_rank_exit(rank_exit.rank, exit.description, exit.exit_status != 0);
   // The failure is announced before the restart, whose fork would delay it.
   if (exit.exit_status != 0) agent_.run_once(0);
   // A rank that has obeyed a stop has not failed, and the main loop may not have seen that stop yet.
   follow_job();
   if (exit.exit_status == kSigtermStatus && phase_ == Phase::kRunning) {
-    deferred_exits_[rank] = {exit, state, get_monotonic_time() + kSignalSkewNs};
+    deferred_exits_[rank_exit.rank] = {rank_exit, state, get_monotonic_time() + kSignalSkewNs};
   } else {
-    resolve_rank_exit(rank, exit, state);
+    resolve_rank_exit(rank_exit, state);
   }
 }
 
 void Supervisor::resolve_deferred_exits() {
   std::erase_if(deferred_exits_, [this](const auto& entry) {
     const bool is_due = phase_ != Phase::kRunning || get_monotonic_time() >= entry.second.deadline;
-    if (is_due) resolve_rank_exit(entry.first, entry.second.exit, entry.second.state);
+    if (is_due) resolve_rank_exit(entry.second.rank_exit, entry.second.state);
     return is_due;
   });
 }
 
-void Supervisor::resolve_rank_exit(int rank, const ProcessExit& exit, const Agent::RankState& state) {
+void Supervisor::resolve_rank_exit(const RankExit& rank_exit, const Agent::RankState& state) {
   if (phase_ == Phase::kInterrupted) return;
-  Rank& entry = ranks_.at(rank);
+  const int rank = rank_exit.rank;
+  const ProcessExit& exit = rank_exit.exit;
   const std::string message = fmt::format("rank {} {}", rank, exit.description);
   const bool is_signalled = context_.memory.get_signal_flag() || job_status_.get_termination_signal() != 0;
   if (exit.exit_status == 0 || phase_ == Phase::kStopping) {
     // A program may answer SIGTERM by exiting with status 0, although its work is incomplete.
-    entry.has_succeeded = exit.exit_status == 0 && !is_signalled;
-    if (entry.has_succeeded) context_.memory.record_rank_success(rank);
+    if (exit.exit_status == 0 && !is_signalled) context_.memory.record_rank_success(rank);
     record_termination({message});
   } else if (context_.memory.get_completion_flag()) {
     print_diagnostic(fmt::format("warning: {} after the job was complete", message));
     record_termination({message});
   } else if (phase_ == Phase::kDraining && exit.exit_status == kSigtermStatus) {
     // The signal has reached the rank too. The next epoch needs it, whether that moves it or saves a checkpoint.
-    if (!may_start_ranks_ || state.has_closed || agent_.get_termination()) return record_termination({message});
-    entry = {.restart_count = entry.restart_count, .uncounted_restart_count = entry.uncounted_restart_count + 1};
-    pending_ranks_.push_back(rank);
-  } else if (const std::string reason = explain_no_restart(rank, exit, state); !reason.empty()) {
+    if (!ranks_.may_start_ranks() || state.has_closed || agent_.get_termination()) return record_termination({message});
+    ranks_.restart_rank(rank, false);
+  } else if (const std::string reason = explain_no_restart(rank_exit, state); !reason.empty()) {
     record_termination({fmt::format("{}, and is not restarted because {}", message, reason), exit.exit_status});
   } else {
-    entry = {.restart_count = entry.restart_count + 1, .uncounted_restart_count = entry.uncounted_restart_count};
-    pending_ranks_.push_back(rank);
+    ranks_.restart_rank(rank, true);
     agent_.record_crash(rank);
   }
 }
 
-std::string Supervisor::explain_no_restart(int rank, const ProcessExit& exit, const Agent::RankState& state) const {
-  if (ranks_.at(rank).restart_count >= job_.max_restarts) return fmt::format("--max-restarts is {}", job_.max_restarts);
+std::string Supervisor::explain_no_restart(const RankExit& rank_exit, const Agent::RankState& state) const {
+  if (rank_exit.restart_count >= job_.max_restarts) return fmt::format("--max-restarts is {}", job_.max_restarts);
   if (state.has_closed) return "it had closed its communicator";
-  if (!exit.is_signal && !state.is_open) return "it was not connected";
-  if (hang_policy_.should_kill(ranks_.at(rank).hung_sample_count) && !hang_policy_.should_restart())
-    return "--kill-after is never";
+  if (!rank_exit.exit.is_signal && !state.is_open) return "it was not connected";
+  if (rank_exit.was_hung && !hang_policy_.should_restart()) return "--kill-after is never";
   const std::optional<protocol::TerminationReason> termination = agent_.get_termination();
   return termination ? fmt::format("the job cannot recover after {}", termination->message) : "";
 }
@@ -244,7 +149,7 @@ void Supervisor::record_termination(const protocol::TerminationReason& terminati
 void Supervisor::on_signal(int signal) {
   if (::getppid() != context_.launcher) ::kill(0, SIGKILL);
   if (signal == SIGCHLD) {
-    reap_ranks();
+    while (const std::optional<RankExit> rank_exit = ranks_.reap_rank()) on_rank_exit(*rank_exit);
   } else if (!is_termination_signal(signal)) {
     ::kill(0, signal);
   } else if (signal != SIGTERM) {
@@ -269,22 +174,14 @@ void Supervisor::terminate_ranks(Phase phase, int signal) {
   RANKSCAN_ASSERT(phase >= Phase::kStopping && phase >= phase_);
   phase_ = phase;
   context_.memory.get_signal_flag() = true;
-  disable_rank_starts();
+  ranks_.disable_rank_starts();
   kill_time_ = std::min(kill_time_, get_kill_time(job_, signal));
-  if (phase == Phase::kStopping && agent_.is_job_running() && would_sigterm_kill_a_rank()) {
+  if (phase == Phase::kStopping && agent_.is_job_running() && ranks_.would_sigterm_kill_a_rank()) {
     deferred_stop_time_ = get_monotonic_time();
   } else {
     ::kill(0, signal);
   }
   ::kill(0, SIGCONT);
-}
-
-bool Supervisor::would_sigterm_kill_a_rank() const {
-  return std::ranges::any_of(ranks_by_process_, [this](const auto& entry) {
-    const pid_t connected_process = agent_.get_process(entry.second).value_or(entry.first);
-    return !has_signal_handler(entry.first, SIGTERM) ||
-           (connected_process != entry.first && !has_signal_handler(connected_process, SIGTERM));
-  });
 }
 
 void Supervisor::send_deferred_sigterm() {
@@ -322,12 +219,12 @@ void Supervisor::run_termination_timers() {
     kill_time_ = std::min(kill_time_, now + kTerminationGraceNs);
   }
   if (now < kill_time_) return;
-  for (const auto& [process, rank] : ranks_by_process_) kill_rank(rank, process);
+  ranks_.kill_all_ranks();
   kill_time_ = kNever;
   if (phase_ == Phase::kRunning) return;
   // The drain or the stop has not finished within --grace-period.
-  disable_rank_starts();
-  if (phase_ == Phase::kDraining || assigned_ranks_.empty()) phase_ = Phase::kInterrupted;
+  ranks_.disable_rank_starts();
+  if (phase_ == Phase::kDraining || ranks_.get_assigned_ranks().empty()) phase_ = Phase::kInterrupted;
 }
 
 bool Supervisor::try_finish() {
@@ -350,9 +247,8 @@ protocol::JobOutcome Supervisor::make_local_result() const {
   if (has_job_failed_ && termination && termination->exit_status != 0) {
     return {OutcomeKind::kFailed, termination->message, termination->exit_status};
   }
-  const auto has_succeeded = [this](int rank) { return ranks_.contains(rank) && ranks_.at(rank).has_succeeded; };
-  const auto incomplete_rank = std::ranges::find_if_not(assigned_ranks_, has_succeeded);
-  if (incomplete_rank == assigned_ranks_.end()) return {OutcomeKind::kComplete, "the job is complete", EXIT_SUCCESS};
+  const std::optional<int> incomplete_rank = ranks_.find_incomplete_rank();
+  if (!incomplete_rank) return {OutcomeKind::kComplete, "the job is complete", EXIT_SUCCESS};
   if (phase_ != Phase::kRunning || job_status_.get_termination_signal() != 0) {
     return {OutcomeKind::kStopped, "the job was stopped", kSigtermStatus};
   }

@@ -1,15 +1,12 @@
-// The main loop of an agent process under the launcher: it runs the agent, and starts, restarts and ends the ranks.
+// The main loop of an agent process under the launcher: it runs the agent, and decides when ranks restart and end.
 // The process leads a process group that contains its ranks and their children.
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "agent/agent.hpp"
-#include "launcher/hang_policy.hpp"
-#include "launcher/host_memory.hpp"
 #include "launcher/job_status.hpp"
-#include "launcher/rank_spawner.hpp"
+#include "launcher/rank_processes.hpp"
 #include "launcher/signal_source.hpp"
 #include "launcher/status_reporter.hpp"
 #include "system/clock.hpp"
@@ -53,36 +50,23 @@ class Supervisor {
     kStopping,     // The ranks have been asked to exit.
     kInterrupted,  // By another signal, or by a drain that failed. The other hosts treat this one as lost.
   };
-  struct Rank {
-    pid_t process = 0;
-    int restart_count = 0;            // Against --max-restarts.
-    int uncounted_restart_count = 0;  // After a takeover or during a drain.
-    int hung_sample_count = 0;
-    bool has_succeeded = false;
-  };
   struct DeferredExit {
-    ProcessExit exit;
+    RankExit rank_exit;
     Agent::RankState state;
     Nanoseconds deadline = 0;
   };
 
   AgentOptions add_callbacks(AgentOptions options);
   void assign_ranks(const std::vector<int>& ranks);
-  void spawn_pending_ranks();
-  void disable_rank_starts();
-  void kill_rank(int rank, pid_t process) const;
-  void kill_hung_ranks();
-  void reap_ranks();
-  void on_rank_exit(int rank, const ProcessExit& exit);
+  void on_rank_exit(const RankExit& rank_exit);
   void resolve_deferred_exits();
-  void resolve_rank_exit(int rank, const ProcessExit& exit, const Agent::RankState& state);
+  void resolve_rank_exit(const RankExit& rank_exit, const Agent::RankState& state);
   // Returns the empty string if the rank may be restarted.
-  [[nodiscard]] std::string explain_no_restart(int rank, const ProcessExit& exit, const Agent::RankState& state) const;
+  [[nodiscard]] std::string explain_no_restart(const RankExit& rank_exit, const Agent::RankState& state) const;
   void record_termination(const protocol::TerminationReason& termination);
 
   void on_signal(int signal);
   void terminate_ranks(Phase phase, int signal);
-  [[nodiscard]] bool would_sigterm_kill_a_rank() const;
   void send_deferred_sigterm();
   void follow_job();
   void run_termination_timers();
@@ -91,7 +75,7 @@ class Supervisor {
   [[nodiscard]] protocol::JobOutcome make_local_result() const;
   void record_exit_reason();
   [[nodiscard]] bool has_ranks() const {
-    return !ranks_by_process_.empty() || !pending_ranks_.empty() || !deferred_exits_.empty();
+    return ranks_.has_running_ranks() || ranks_.has_pending_ranks() || !deferred_exits_.empty();
   }
 
   LauncherContext context_;
@@ -99,13 +83,10 @@ class Supervisor {
   LaunchOptions job_;
   HangPolicy hang_policy_{job_};
   int agent_index_;  // Among the agents of the launcher.
-  std::deque<int> pending_ranks_;
-  std::vector<int> assigned_ranks_;  // Ascending.
-  std::map<int, Rank> ranks_;
-  std::map<pid_t, int> ranks_by_process_;
-  std::map<int, DeferredExit> deferred_exits_;  // By rank.
-  RankSpawner spawner_;
+  std::vector<int> initial_ranks_;
   Agent agent_;
+  RankProcesses ranks_;
+  std::map<int, DeferredExit> deferred_exits_;  // By rank.
   StatusReporter status_reporter_{job_status_};
   Phase phase_ = Phase::kRunning;
   int signal_ = 0;  // The termination signal that this agent has received, or 0.

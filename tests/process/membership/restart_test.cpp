@@ -137,6 +137,19 @@ TEST_F(ClusterRestart, AHostWhoseNodeRankWasTakenBecomesASpare) {
   expect_exit_status({0, 1, 2, 3}, 0);
 }
 
+TEST_F(ClusterRestart, HostsThatCannotWriteTheirStateKeepTheirVotesAcrossARestartOfTheAgent) {
+  for (const int machine : {1, 2}) std::filesystem::create_symlink("/dev/null", get_state_home(machine));
+  define_loop(3, "--max-restarts 1");
+  start_job(3);
+  for (const int machine : {1, 2}) {
+    EXPECT_EQ(count_matches(machine, "in memory only"), 1U);
+    signal_agent(machine, SIGSTOP);
+  }
+  for (const int machine : {1, 2}) signal_agent(machine, SIGKILL);
+  open_gate();
+  expect_exit_status({0, 1, 2}, 0);
+}
+
 TEST_F(ClusterRestart, HostsThatLostTheirStateDoNotCompleteAMajority) {
   define_loop(3, kOptions + " --recover-timeout 5s");
   start_job(3);

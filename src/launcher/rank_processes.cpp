@@ -1,0 +1,143 @@
+#include "launcher/rank_processes.hpp"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include "base/assert.hpp"
+#include "system/diagnostic.hpp"
+
+namespace rankscan::runtime {
+
+RankProcesses::RankProcesses(RankCommand command, Agent& agent, const HangPolicy& hang_policy, HostMemory memory,
+                             int host_restart_count)
+    : agent_(agent),
+      hang_policy_(hang_policy),
+      memory_(std::move(memory)),
+      host_restart_count_(host_restart_count),
+      spawner_(std::move(command), memory_.get_open_pipe_count()) {}
+
+// A rank that has moved to another host is killed at once: it belongs to an epoch that has ended.
+void RankProcesses::assign_ranks(const std::vector<int>& ranks, bool is_takeover) {
+  memory_.assign_ranks(assigned_ranks_, ranks);
+  const auto has_moved = [&ranks](int rank) { return !std::ranges::binary_search(ranks, rank); };
+  for (const auto& [process, rank] : ranks_by_process_) {
+    if (!has_moved(rank)) continue;
+    kill_rank(rank, process);
+    agent_.forget_rank(rank);
+  }
+  std::erase_if(ranks_by_process_, [&](const auto& entry) { return has_moved(entry.second); });
+  std::erase_if(ranks_, [&](const auto& entry) { return has_moved(entry.first); });
+  std::erase_if(pending_ranks_, has_moved);
+  for (const int rank : ranks) {
+    const bool is_new = ranks_.try_emplace(rank, Rank{.uncounted_restart_count = is_takeover ? 1 : 0}).second;
+    if (is_new && may_start_ranks_) pending_ranks_.push_back(rank);
+  }
+  assigned_ranks_ = ranks;
+}
+
+void RankProcesses::restart_rank(int rank, bool is_counted) {
+  Rank& entry = ranks_.at(rank);
+  RANKSCAN_ASSERT(may_start_ranks_ && !memory_.has_rank_succeeded(rank));
+  ++(is_counted ? entry.restart_count : entry.uncounted_restart_count);
+  entry.process = 0;
+  entry.hung_sample_count = 0;
+  pending_ranks_.push_back(rank);
+}
+
+std::optional<protocol::TerminationReason> RankProcesses::spawn_pending_ranks() {
+  RANKSCAN_ASSERT(may_start_ranks_ || pending_ranks_.empty());
+  std::vector<RankLaunch> launches;
+  for (; !pending_ranks_.empty() && launches.size() < kMaxSpawnBatchSize; pending_ranks_.pop_front()) {
+    const int rank = pending_ranks_.front();
+    const Rank& state = ranks_.at(rank);
+    launches.push_back(
+        {.rank = rank,
+         .local_rank = static_cast<int>(std::ranges::lower_bound(assigned_ranks_, rank) - assigned_ranks_.begin()),
+         .local_rank_count = static_cast<int>(assigned_ranks_.size()),
+         .restart_count = state.restart_count + state.uncounted_restart_count + host_restart_count_});
+  }
+  const std::vector<pid_t> processes = spawner_.spawn(launches);
+  std::optional<protocol::TerminationReason> failure;
+  for (std::size_t index = 0; index < launches.size(); ++index) {
+    const int rank = launches[index].rank;
+    if (processes[index] < 0) {
+      protocol::merge_termination(
+          failure, protocol::TerminationReason{fmt::format("cannot start rank {}: {}", rank,
+                                                           std::generic_category().message(-processes[index])),
+                                               EXIT_FAILURE});
+      continue;
+    }
+    ranks_.at(rank).process = processes[index];
+    ranks_by_process_[processes[index]] = rank;
+    memory_.record_rank_start(rank, processes[index]);
+  }
+  return failure;
+}
+
+void RankProcesses::disable_rank_starts() {
+  may_start_ranks_ = false;
+  pending_ranks_.clear();
+}
+
+std::optional<RankExit> RankProcesses::reap_rank() {
+  int wait_status = 0;
+  for (pid_t process = 0; (process = ::waitpid(-1, &wait_status, WNOHANG)) > 0;) {
+    const auto node = ranks_by_process_.extract(process);
+    if (node.empty()) continue;
+    const Rank& entry = ranks_.at(node.mapped());
+    RankExit result{node.mapped(), decode_wait_status(wait_status), entry.restart_count,
+                    hang_policy_.should_kill(entry.hung_sample_count)};
+    if (result.was_hung) result.exit.description = hang_policy_.describe_kill();
+    return result;
+  }
+  return std::nullopt;
+}
+
+void RankProcesses::kill_all_ranks() const {
+  for (const auto& [process, rank] : ranks_by_process_) kill_rank(rank, process);
+}
+
+// `process` may be a wrapper of the connected process. It is killed first, so that it cannot exit with status 0.
+void RankProcesses::kill_rank(int rank, pid_t process) const {
+  RANKSCAN_ASSERT(process > 0);
+  ::kill(process, SIGKILL);
+  if (const std::optional<pid_t> connected_process = agent_.get_process(rank)) ::kill(*connected_process, SIGKILL);
+}
+
+// While the job runs, the call timeout finds a hung rank. Before connect() and after its last call a rank may compute
+// for any time, so there only a stopped one counts as hung. A short recovery is not delayed by reading /proc.
+void RankProcesses::kill_hung_ranks() {
+  const bool is_job_running = agent_.is_job_running() || !pending_ranks_.empty();
+  const bool is_job_stalled = !std::exchange(was_job_running_, is_job_running) && !is_job_running;
+  for (const auto& [process, rank] : ranks_by_process_) {
+    int& sample_count = ranks_.at(rank).hung_sample_count;
+    if (hang_policy_.should_kill(sample_count)) continue;
+    const pid_t connected_process = agent_.get_process(rank).value_or(process);
+    const bool is_hung = is_job_stalled && (agent_.is_blocking_recovery(rank) || is_process_stopped(connected_process));
+    sample_count = is_hung ? sample_count + 1 : 0;
+    if (!hang_policy_.should_kill(sample_count)) continue;
+    kill_rank(rank, process);
+    if (hang_policy_.should_restart()) print_diagnostic(fmt::format("rank {} {}", rank, hang_policy_.describe_kill()));
+  }
+}
+
+bool RankProcesses::would_sigterm_kill_a_rank() const {
+  return std::ranges::any_of(ranks_by_process_, [this](const auto& entry) {
+    const pid_t connected_process = agent_.get_process(entry.second).value_or(entry.first);
+    return !has_signal_handler(entry.first, SIGTERM) ||
+           (connected_process != entry.first && !has_signal_handler(connected_process, SIGTERM));
+  });
+}
+
+std::optional<int> RankProcesses::find_incomplete_rank() const {
+  const auto has_succeeded = [this](int rank) { return memory_.has_rank_succeeded(rank); };
+  const auto rank = std::ranges::find_if_not(assigned_ranks_, has_succeeded);
+  return rank == assigned_ranks_.end() ? std::nullopt : std::optional(*rank);
+}
+
+bool RankProcesses::is_rank_process(int rank, pid_t process) const {
+  const auto entry = ranks_.find(rank);
+  return entry != ranks_.end() && is_descendant(process, entry->second.process);
+}
+
+}  // namespace rankscan::runtime

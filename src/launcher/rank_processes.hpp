@@ -1,0 +1,75 @@
+// The processes of the ranks that a host must run: it starts, reaps and kills them. The Supervisor decides what an exit
+// means for the job.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "agent/agent.hpp"
+#include "launcher/hang_policy.hpp"
+#include "launcher/host_memory.hpp"
+#include "launcher/rank_spawner.hpp"
+#include "system/process_info.hpp"
+
+namespace rankscan::runtime {
+
+struct RankExit {
+  int rank = 0;
+  ProcessExit exit;
+  int restart_count = 0;  // Against --max-restarts.
+  bool was_hung = false;
+};
+
+class RankProcesses {
+ public:
+  // `agent` and `hang_policy` outlive the object. `host_restart_count` counts the host's earlier agents.
+  RankProcesses(RankCommand command, Agent& agent, const HangPolicy& hang_policy, HostMemory memory,
+                int host_restart_count);
+
+  // `ranks` ascend. New ones become pending, and those that have moved to another host are killed.
+  void assign_ranks(const std::vector<int>& ranks, bool is_takeover);
+  // The rank has exited, and may_start_ranks() holds.
+  void restart_rank(int rank, bool is_counted);
+  // Starts one batch of the pending ranks, so that the agent keeps answering. Returns the first failure.
+  std::optional<protocol::TerminationReason> spawn_pending_ranks();
+  void disable_rank_starts();
+  // Does not block.
+  std::optional<RankExit> reap_rank();
+  // Call it once in each sample interval of the HangPolicy.
+  void kill_hung_ranks();
+  void kill_all_ranks() const;
+
+  [[nodiscard]] const std::vector<int>& get_assigned_ranks() const { return assigned_ranks_; }
+  // The lowest assigned rank that has not succeeded.
+  [[nodiscard]] std::optional<int> find_incomplete_rank() const;
+  [[nodiscard]] bool may_start_ranks() const { return may_start_ranks_; }
+  [[nodiscard]] bool has_pending_ranks() const { return !pending_ranks_.empty(); }
+  [[nodiscard]] bool has_running_ranks() const { return !ranks_by_process_.empty(); }
+  // `process` was started as `rank`, or descends from the one that was.
+  [[nodiscard]] bool is_rank_process(int rank, pid_t process) const;
+  [[nodiscard]] bool would_sigterm_kill_a_rank() const;
+
+ private:
+  struct Rank {
+    pid_t process = 0;
+    int restart_count = 0;            // Against --max-restarts.
+    int uncounted_restart_count = 0;  // After a takeover or during a drain.
+    int hung_sample_count = 0;
+  };
+
+  void kill_rank(int rank, pid_t process) const;
+
+  Agent& agent_;
+  const HangPolicy& hang_policy_;
+  HostMemory memory_;
+  int host_restart_count_;
+  RankSpawner spawner_;
+  std::vector<int> assigned_ranks_;  // Ascending, and the keys of ranks_.
+  std::map<int, Rank> ranks_;
+  std::deque<int> pending_ranks_;
+  std::map<pid_t, int> ranks_by_process_;
+  bool may_start_ranks_ = true;
+  bool was_job_running_ = true;  // At the previous sample.
+};
+
+}  // namespace rankscan::runtime
