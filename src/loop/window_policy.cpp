@@ -61,7 +61,8 @@ WindowPolicy::WindowPolicy(const WindowLimits& limits) : limits_(limits) {
   const double round_trip_seconds = seconds / round_trip_count;
   const double step_count = std::max(get_increase(&WindowSample::validated_step_count), 1.0);
   const auto window = static_cast<double>(window_);
-  if (window_ == 1 && (latency_seconds_ == 0 || round_trip_seconds < latency_seconds_)) {
+  // The first round trips of an epoch also build plans and map pages, so a larger window can be faster than they were.
+  if (get_concurrency() == 1 && ((window_ == 1 && latency_seconds_ == 0) || round_trip_seconds < latency_seconds_)) {
     latency_seconds_ = round_trip_seconds;
   }
   // Lockstep discards nothing, but a larger window would have mispredicted each change.
@@ -73,7 +74,8 @@ WindowPolicy::WindowPolicy(const WindowLimits& limits) : limits_(limits) {
   const int max_level = std::min(
       limit_level, find_max_level(round_trip_seconds, get_increase(&WindowSample::output_bytes) / step_count * window));
   if (is_slow_start_ || max_level < level_) {
-    set_level(max_level);
+    // The first round trip of overlapping batches still waits for those of the smaller window, so it is too short.
+    set_level(has_grown_ && get_concurrency() > 1 ? std::min(max_level, level_) : max_level);
   } else if (interval_batch_count_ >= kIntervalBatchCount) {
     // If no speculated step was of use, a smaller window is faster, whatever a noisy clock says.
     const bool is_useful = window_ == 1 || step_count > round_trip_count;
@@ -122,6 +124,7 @@ int WindowPolicy::select_fastest_level(double step_seconds, bool can_grow) {
 }
 
 void WindowPolicy::set_level(int level) {
+  has_grown_ = level > level_;
   level_ = level;
   window_ = std::min(std::uint64_t{1} << static_cast<unsigned>(level), limits_.max_window);
   interval_start_.reset();

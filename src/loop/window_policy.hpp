@@ -57,12 +57,13 @@ class WindowPolicy {
   std::uint64_t window_ = 1;
   int level_ = 0;  // ceil(log2(window_)).
   bool is_slow_start_ = true;
+  bool has_grown_ = false;   // The previous interval had a smaller window.
   bool is_accurate_ = true;  // The previous interval discarded few steps.
   // An interval is a run of batches with one window.
   std::optional<WindowSample> interval_start_;
   int interval_batch_count_ = 0;
   std::uint64_t interval_count_ = 0;
-  double latency_seconds_ = 0;                  // The shortest round trip in lockstep; 0 until one is measured.
+  double latency_seconds_ = 0;                  // The shortest round trip; 0 until one in lockstep is measured.
   std::array<Measurement, 32> measurements_{};  // By level.
 };
 
