@@ -50,5 +50,6 @@ cores they took 1.77 s (2.13), and 1.76 s (1.69) if random. Prefetching that thr
 (0.64), which is within the noise, and was not kept.
 
 ## Reformatted copies
-We ran 476 automatically reformatted copies of seven files. Three valid ones were refused: two had the footer outside the
-first column, and one had a book's property in two Unicode forms. Both kinds are now read.
+We ran 476 automatically reformatted copies of seven files. Three with unchanged content were refused. A footer outside
+the first column and a book's property in two Unicode forms are now read. The third has a second value in its footer's
+full-width row, and stays refused, because it could be a trade that lacks its numbers.
