@@ -79,6 +79,10 @@ int report_missing_result(const ReplayOptions& options, const replay::ReplayMoni
                     options.config.output_directory.empty() ? "" : ", which are saved; continue it with --resume"));
     return kSignalStatusOffset + SIGTERM;
   }
+  if (is_terminated && monitor.get_progress().error_code == StatusCode::kUnavailable) {
+    print_diagnostic("the replay was stopped while it waited for other ranks, so it has saved no further checkpoint");
+    return job_status;
+  }
   if (const std::string error = monitor.read_error(); !error.empty()) {
     print_diagnostic("error: " + error);
     return is_terminated ? job_status : EXIT_FAILURE;

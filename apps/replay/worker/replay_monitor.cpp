@@ -41,9 +41,10 @@ char* ReplayMonitor::get_result_slot(std::uint32_t slot) const noexcept {
   return reinterpret_cast<char*>(&progress_ + 1) + slot * kMaxResultBytes;
 }
 
-void ReplayMonitor::write_error(const std::string& message) {
+void ReplayMonitor::write_error(const Status& status) {
   if (progress_.has_error.exchange(true)) return;
-  progress_.error_bytes = message.copy(progress_.error.data(), progress_.error.size());
+  progress_.error_code = status.code();
+  progress_.error_bytes = status.message().copy(progress_.error.data(), progress_.error.size());
 }
 
 void ReplayMonitor::on_start(std::uint64_t step) {

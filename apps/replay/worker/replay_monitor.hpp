@@ -34,6 +34,7 @@ struct ReplayProgress {
   std::atomic<bool> has_error;
   std::atomic<double> claimed_attempt_id;
   std::atomic<ResultLocation> result;
+  std::atomic<StatusCode> error_code;
   std::atomic<std::size_t> error_bytes;
   std::array<char, 8192> error;
 };
@@ -55,8 +56,8 @@ class ReplayMonitor {
   [[nodiscard]] bool has_result() const noexcept { return progress_.result.load().byte_count != 0; }
   // Empty until write_result has returned.
   [[nodiscard]] std::string read_result() const;
-  // Any number of ranks may call it. The first message is kept.
-  void write_error(const std::string& message);
+  // Any number of ranks may call it. The first status is kept.
+  void write_error(const Status& status);
   [[nodiscard]] std::string read_error() const { return {progress_.error.data(), progress_.error_bytes}; }
 
   // Returns true for one of the ranks that call it with the same nonzero `attempt_id`.

@@ -50,7 +50,7 @@ class ReplayWorker {
       }).throw_if_failed();
       rules_->run_loop(communicator_, std::move(loop_options));
     } catch (const Error& error) {
-      get_monitor().write_error(error.status().message());
+      get_monitor().write_error(error.status());
       if (!get_monitor().has_result()) return EXIT_FAILURE;
       is_complete_ = true;
     }
@@ -174,7 +174,14 @@ int run_replay_worker(const ReplayWorkerOptions& options) {
   action.sa_sigaction = on_sigterm;
   action.sa_flags = SA_SIGINFO | SA_RESTART;
   ::sigaction(SIGTERM, &action, nullptr);
-  return ReplayWorker(options).run();
+  try {
+    return ReplayWorker(options).run();
+  } catch (const Error& error) {
+    // connect() also fails in this way if the job is stopping, which only the launcher knows.
+    if (error.status().code() != StatusCode::kUnavailable) throw;
+    ReplayMonitor(options.monitor_path).write_error(error.status());
+    return EXIT_FAILURE;
+  }
 }
 
 }  // namespace rankscan::replay

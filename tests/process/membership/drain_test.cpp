@@ -112,7 +112,9 @@ TEST_F(ClusterDrain, SigtermEndsTheRendezvousOfThatHostOnly) {
   ASSERT_TRUE(wait_until([&] { return find_rank_process(get_launcher(1), 3) != 0; }));
   ASSERT_EQ(run_client("status", 1).exit_status, 0);
   signal_launcher(1, SIGTERM);
-  expect_exit_status({1}, kSigtermStatus);
+  const ProcessResult result = wait_for_exit(1);
+  EXPECT_EQ(result.exit_status, kSigtermStatus);
+  EXPECT_THAT(result.standard_error, testing::Not(HasSubstr("error")));
   start_machine(1);
   start_machine(2);
   EXPECT_TRUE(wait_until([&] { return read_status(0).at("completed_step_count") > 0; }));
