@@ -89,14 +89,17 @@ TEST(CostJump, ACostlyApplyOnOneRankCausesNoTimeoutAndRunsOnce) {
   });
 }
 
-// The first batch would keep rank 0 in the operator for longer than --recover-timeout.
+// The first batch would keep rank 0 in the operator for longer than --kill-after.
 TEST(CostJump, ACostlyOperatorFinishesWithoutAKilledRank) {
-  run_on_ranks("-n 3 --cores 1 --timeout 500ms --recover-timeout 4s", [](Communicator& communicator) {
+  const char* const launch = "-n 4 --cores 1 --timeout 500ms --kill-after 2500ms --max-restarts 1";
+  const Records records = run_on_ranks(launch, [](Communicator& communicator) {
+    print_record("start");
     const auto on_operator = [](std::uint64_t step) {
       if (step < 220) sleep_in_costly_step(step);
     };
     expect_exact_result(communicator, {.on_operator = on_operator});
   });
+  EXPECT_EQ(records, (Records{{0, {"start"}}, {1, {"start"}}, {2, {"start"}}, {3, {"start"}}}));
 }
 
 TEST(CostJump, TheOutputBetweenTwoCallsIsAtMostOneStepMoreThanItsLimit) {
