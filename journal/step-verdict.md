@@ -58,7 +58,7 @@ use its canonical form, which meets the round bound.
 ## Rank after rank
 A call for each rank would take 40 s for 4,096 ranks at 10 ms a call. Instead one rank computes its successor state, and a
 segmented scan continues from it until the next exception. A step thus takes two calls for each range that overflows. With
-four large splits among 256 ranks it took 0.13 s, on an overloaded machine. Bisection with identities for the ranks outside a
+four large splits among 1,024 ranks it took 0.12 s, on an overloaded machine. Bisection with identities for the ranks outside a
 range was rejected, because nothing else relies on the identity being neutral. A vector that is too long for a batch does take
 two calls a rank.
 
