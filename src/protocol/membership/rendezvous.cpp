@@ -70,6 +70,7 @@ std::optional<Membership> Rendezvous::on_tick(Nanoseconds now) {
   update_progress(now, statuses);
   const bool are_hosts_ready = is_complete(statuses);
   if (are_hosts_ready) check_earlier_jobs();
+  describe_earlier_jobs();
   if (are_hosts_ready && verdict_.inquiries.empty()) {
     if (!options_.costs && !calibrator_ && hosts_.size() > 1 && !summary_.termination) {
       std::vector<Peer> peers;
@@ -119,6 +120,10 @@ void Rendezvous::check_earlier_jobs() {
   EarlierJobs::Verdict verdict = earlier_jobs_.examine_joins(joins, summary_.have_all_responded);
   should_notify_all_ |= !verdict.inquiries.empty() && verdict.inquiries != verdict_.inquiries;
   verdict_ = std::move(verdict);
+}
+
+// It remains the cause after some ranks have timed out and withdrawn their offers.
+void Rendezvous::describe_earlier_jobs() {
   if (verdict_.inquiries.empty() || !std::exchange(summary_.have_all_responded, false)) return;
   summary_.missing_hosts = fmt::format(
       "{} of an earlier job, which may still be running; start a majority of its hosts with their state directories, "

@@ -36,6 +36,7 @@ class Rendezvous {
   void detect_duplicate(Nanoseconds now, JoinedHost& host, const Peer& sender);
   void update_progress(Nanoseconds now, const StatusList& statuses);
   void check_earlier_jobs();
+  void describe_earlier_jobs();
   void send_progress(const Join& join);
   [[nodiscard]] bool is_placement_first(const StatusList& statuses) const;
   [[nodiscard]] bool is_complete(const StatusList& statuses) const;

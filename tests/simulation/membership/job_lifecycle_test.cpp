@@ -283,6 +283,10 @@ TEST(NewJob, MinorityOfTheEarlierJobWaitsUntilItIsForced) {
     EXPECT_THAT(job.get_formation(port).describe_missing_hosts(),
                 AllOf(HasSubstr("hosts 0-1 of an earlier job"), HasSubstr("--force-new-job")));
   }
+  ASSERT_TRUE(job.run_until_exited({1, 2, 3}, kRecoverTimeoutNs));
+  for (const auto& [port, exit] : job.get_exits()) EXPECT_THAT(exit.message, HasSubstr("hosts 0-1 of an earlier job"));
+  job.start_host(0);
+  job.start_host(1);
   job.get_command(3).force_new_job = true;
   job.restart_launchers({3});
   job.expect_completion({1, 2, 3});
