@@ -10,7 +10,7 @@ still lingering, and exited with it, 13 to 80 times in 80 s.
 - **Spread each host's result with the polls, without a vote.** A coordinator that is cut off can then announce
   "complete" while its successor announces "failed".
 - **The outcome is the last value of the membership's Paxos (kept).** It cannot conflict with a takeover, and it is stored like
-  a membership. Among 1,000 simulated hosts the last step and the agreement take 104 ms, and the busiest host sends 287
+  a membership. Among 1,000 simulated hosts the last step and the agreement take about 110 ms, and the busiest host sends about 300
   datagrams, heartbeats included.
 
 A majority of complete hosts is not enough for an arbitrary program: the missing host's ranks may have had work left. So
@@ -28,6 +28,10 @@ lengthen every job that has lost a host by that much. One host waits 0.8 s for e
 At first only that host told the lost one. The simulator then found a host that was evicted for a broken link to exactly that
 host. Letting three hosts wait equally long made all survivors of a small job exit together, so a partition that healed
 after the first exit was always too late. Now three hosts send the outcome, and one of them waits.
+
+The last acknowledgement can be lost, and its receiver then waits 5 s for a host that has exited. With 15% loss on four
+virtual nodes, that happened in more than a tenth of all runs. Four copies instead of two left at least 5 of 240: a host had
+learned the outcome from an answer that asked for no acknowledgement. Such answers now ask for one.
 
 The simulator also found that a coordinator which sends but does not receive kept its followers, because its polls counted a
 host with a final result as responding. Only recent statuses count now.

@@ -10,6 +10,8 @@ namespace {
 
 // A sub-communicator's generation has the job's in its high bits.
 constexpr unsigned kJobGenerationShift = 32;
+// A host may exit before it could repeat its acknowledgement of the end. If all copies are lost, the sender lingers.
+constexpr std::size_t kAckCopyCount = 4;
 constexpr std::uint64_t kSpareHostIdCount = 1'000'000'000;
 
 // The list of missing ranks is left out: it changes with each attachment, and travels with the next status.
@@ -138,7 +140,8 @@ void Formation::on_message(Nanoseconds now, const Address& source, const Formati
   if (const auto* const end = std::get_if<JobEnd>(&message.body)) {
     on_job_end(now, sender, *end);
   } else if (ended_job != nullptr) {
-    outbox_.emplace_back(sender, JobEnd{*ended_job});
+    // The sender may exit on this answer alone, before any announcement reaches it.
+    outbox_.emplace_back(sender, JobEnd{*ended_job, has_job_ended()});
   } else if (!is_other_job && !has_job_ended()) {
     on_job_message(now, sender, message);
   }
@@ -155,8 +158,7 @@ void Formation::on_job_end(Nanoseconds now, const Peer& sender, const JobEnd& en
     end_job(now, end.job);
   }
   if (announcer_ && announcer_->get_job().job_id == end.job.job_id) announcer_->remove_receiver(sender);
-  // This host may exit before it could repeat the acknowledgement, so it sends two copies.
-  if (end.needs_ack) outbox_.insert(outbox_.end(), 2, {sender, JobEnd{end.job}});
+  if (end.needs_ack) outbox_.insert(outbox_.end(), kAckCopyCount, {sender, JobEnd{end.job}});
 }
 
 void Formation::on_job_message(Nanoseconds now, const Peer& sender, const FormationMessage& message) {

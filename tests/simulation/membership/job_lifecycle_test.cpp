@@ -416,6 +416,16 @@ TEST(Outcome, IsAgreedForRanksThatNeverConnect) {
   }
 }
 
+TEST(Outcome, LostAcknowledgementsRarelyDelayTheExit) {
+  int delayed_count = 0;
+  for (std::uint64_t seed = 1; seed <= 500; ++seed) {
+    RunningJob job(4, 0, {.loss_probability = 0.15, .jitter_ns = kLatencyNs, .seed = seed});
+    if (!job.run_to_end(3 * kSecondNs)) ++delayed_count;
+    job.expect_completion({1, 2, 3, 4});
+  }
+  EXPECT_LE(delayed_count, 5);
+}
+
 TEST(Outcome, CostsEachOfAThousandHostsFewMessages) {
   RunningJob job(1000, 0, kCloudNetwork);
   job.run_for(kSecondNs);
