@@ -31,7 +31,7 @@ after the first exit was always too late. Now three hosts send the outcome, and 
 
 The last acknowledgement can be lost, and its receiver then waits 5 s for a host that has exited. With 15% loss on four
 virtual nodes, that happened in more than a tenth of all runs. Four copies instead of two left at least 5 of 240: a host had
-learned the outcome from an answer that asked for no acknowledgement. Such answers now ask for one.
+learned the outcome from an answer that asked for no acknowledgement. Such answers now ask for one, which left 3 of 400.
 
 The simulator also found that a coordinator which sends but does not receive kept its followers, because its polls counted a
 host with a final result as responding. Only recent statuses count now.
