@@ -277,6 +277,7 @@ void Formation::on_current_message(Nanoseconds now, const Peer& sender, const Fo
   // Only an agent that has the current membership counts, so a delayed message of a dead one ends no later epoch.
   // If the listed agent still runs, a recovery can overtake the other's status. Only that status then ends an epoch.
   if (!member && is_member() && membership_->find_host(sender.host_id) &&
+      message.view.value().phase != JobPhase::kAborting &&
       (replacement_versions_.try_emplace(sender.incarnation, get_version()).first->second == get_version() ||
        holds_any<StatusBatch, Poll>(message.body))) {
     replaced_hosts_.push_back(sender.host_id);

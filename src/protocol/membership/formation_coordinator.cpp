@@ -57,14 +57,18 @@ bool FormationCoordinator::is_recent(Nanoseconds now, const Entry& entry) const 
   return now - entry.arrival_time < options_.get_silence_timeout();
 }
 
-// A replacement takes precedence, because starting it declares its predecessor dead. A member's result is final.
+// A replacement takes precedence, because starting it declares its predecessor dead. One that has failed must not end
+// a job that still has the member. A member's result is final.
 FormationCoordinator::RecentStatuses FormationCoordinator::list_recent_statuses(Nanoseconds now) const {
   RecentStatuses statuses;
   for (std::size_t index = 0; index < hosts_.size(); ++index) {
     const HostEntries& host = hosts_[index];
-    if (host.replacement && is_recent(now, *host.replacement)) {
+    const bool is_member_recent = host.member && is_recent(now, *host.member);
+    const bool may_member_run = is_member_recent || now - election_time_ < options_.get_silence_timeout();
+    if (host.replacement && is_recent(now, *host.replacement) &&
+        !(may_member_run && is_failure(host.replacement->status.state.termination))) {
       statuses.hosts.push_back(&host.replacement->status);
-    } else if (host.member && (is_recent(now, *host.member) || host.member->status.state.result)) {
+    } else if (host.member && (is_member_recent || host.member->status.state.result)) {
       statuses.hosts.push_back(&host.member->status);
     } else {
       statuses.silent_host_ids.push_back(membership_.hosts[index].host_id);

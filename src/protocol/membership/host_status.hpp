@@ -88,7 +88,7 @@ struct StatusSummary {
   bool is_released = false;  // Every host is finished, and there is no outcome to agree on.
   JobDirective directive;
 
-  [[nodiscard]] bool has_failed() const { return termination && termination->exit_status != 0; }
+  [[nodiscard]] bool has_failed() const { return is_failure(termination); }
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.is_waiting, self.missing_hosts, self.termination, self.declared_outcome,
                                    self.have_all_responded, self.is_released),

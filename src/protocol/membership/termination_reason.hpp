@@ -16,6 +16,8 @@ struct TerminationReason {
   static auto get_fields(auto& self) { return std::tie(self.message, self.exit_status, self.is_stop); }
 };
 
+inline bool is_failure(const std::optional<TerminationReason>& reason) { return reason && reason->exit_status != 0; }
+
 // Keeps the first reason, unless only the later one is a failure. Returns true if `current` changed.
 inline bool merge_termination(std::optional<TerminationReason>& current,
                               const std::optional<TerminationReason>& candidate) {

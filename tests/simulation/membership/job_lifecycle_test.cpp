@@ -221,6 +221,16 @@ TEST(IdleHosts, OneOfTwoHostsWithANodeRankBecomesASpareAndStaysOne) {
   job.expect_completion({2, 3, 4, 5, kSparePort});
 }
 
+TEST(IdleHosts, DuplicateThatFailsBeforeItIsListedDoesNotFailTheJob) {
+  RunningJob job(3);
+  job.start_host({2, kSparePort});
+  ASSERT_TRUE(job.run_until([&] { return job.get_formation(kSparePort).get_membership() != nullptr; }));
+  job.get_host(kSparePort).end_ranks(make_failed());
+  job.run_for(10 * kSecondNs);
+  job.expect_exit_status({kSparePort}, make_failed().exit_status);
+  job.expect_completion({1, 2, 3});
+}
+
 TEST(IdleHosts, TwoIdleHostsWithOneNodeRankAreBothListed) {
   RunningJob job(3);
   job.kill_host(3);
