@@ -47,3 +47,9 @@ ends work outside the loop. So the agent reads in `/proc` whether its ranks catc
 | Restart a rank that SIGTERM killed during a drain, outside `--max-restarts` | Kept for `run`. The agent's own signal may arrive later, so it judges such an exit after 250 ms |
 | A replay rank ignores SIGTERM unless its agent sent it | Rejected. A signal to one rank would do nothing |
 | A replay rank passes any other SIGTERM to its agent | Kept. A signal to any of the host's processes drains it |
+
+## The check
+
+1,000 short replays on one to three hosts each got one fault: a killed rank, a killed agent, or SIGTERM to a launcher, to all
+processes of a host or to all launchers. It came at the start, in the middle, or within 10 ms of the final checkpoint. No launcher
+exited with 0 while the output was incomplete, and after each of the 412 kills every host exited with 0 and printed the result.
