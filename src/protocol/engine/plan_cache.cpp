@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "plan/collective_traits.hpp"
 #include "protocol/shared_region/shared_region.hpp"
 
 namespace rankscan::protocol {
@@ -56,7 +57,9 @@ PlanCache::PlanCache(const plan::PlanningContext& context, int rank)
     : context_(context),
       rank_(rank),
       endpoint_(context.topology.find_endpoint(rank)),
-      lane_(context.topology.endpoints[endpoint_].find_lane(rank)) {}
+      lane_(context.topology.endpoints[endpoint_].find_lane(rank)),
+      rank_index_(rank - context.topology.endpoints[endpoint_].get_first_rank(lane_)),
+      lane_rank_count_(context.topology.endpoints[endpoint_].get_rank_count(lane_)) {}
 
 [[gnu::hot]] CachedPlan& PlanCache::find_plan(const Call& call, int batch_concurrency) {
   if (latest_plan_ == nullptr || !matches(*latest_plan_, call, batch_concurrency))
@@ -128,11 +131,15 @@ void PlanCache::record_calibration(CachedPlan& cached, std::uint32_t agreed_appl
 }
 
 OutputSlots PlanCache::get_output_slots(const CachedPlan& cached, int variant) const {
-  const plan::LaneProgram& program = cached.programs[variant];
+  const Collective collective = cached.plan.collective;
   OutputSlots outputs;
-  if (!program.prefixes.empty()) {
-    outputs.prefix = program.prefixes[rank_ - context_.topology.endpoints[endpoint_].get_first_rank(lane_)].slot;
+  if (cached.programs.empty()) {
+    if (plan::has_prefix(collective)) outputs.prefix = rank_index_;
+    if (plan::has_total_output(cached.plan, {rank_, rank_ + 1})) outputs.total = lane_rank_count_;
+    return outputs;
   }
+  const plan::LaneProgram& program = cached.programs[variant];
+  if (!program.prefixes.empty()) outputs.prefix = program.prefixes[rank_index_].slot;
   if (cached.signature.collective != Collective::kReduce || cached.signature.root == rank_) {
     outputs.total = program.total.slot;
   }
@@ -154,6 +161,8 @@ plan::CallShape make_call_shape(const Signature& signature) {
 }
 
 std::vector<plan::LaneProgram> PlanCache::build_programs(const plan::Plan& chosen) const {
+  // A program grows with the lane, so a copy for each rank would take quadratic time and memory on their one core.
+  if (rank_index_ != 0 && plan::is_lane_in_place(chosen, lane_rank_count_)) return {};
   std::vector<plan::LaneProgram> programs(chosen.variant_count);
   for (int variant = 0; variant < chosen.variant_count; ++variant) {
     programs[variant] = plan::build_lane_program(context_.topology, chosen, variant, endpoint_, lane_);
@@ -175,7 +184,7 @@ void PlanCache::update_derived_fields(CachedPlan& cached) const {
   cached.segment_elements = cached.plan.is_pipelined ? cached.plan.segment_elements : signature.count;
   cached.stride = round_up(cached.segment_elements * signature.element_bytes,
                            std::max<std::uint64_t>(kCacheLineBytes, signature.element_alignment));
-  cached.is_in_place = cached.programs.front().is_in_place;
+  cached.is_in_place = plan::is_lane_in_place(cached.plan, lane_rank_count_);
   cached.first_outputs = get_output_slots(cached, 0);
 }
 

@@ -39,7 +39,8 @@ struct CachedPlan {
   std::string operator_name;
   Signature signature;  // Of the latest lookup.
   plan::Plan plan;
-  std::vector<plan::LaneProgram> programs;  // One for each variant.
+  // One for each variant. Only the leader has in-place programs, whose output slots are fixed.
+  std::vector<plan::LaneProgram> programs;
 };
 
 plan::CallShape make_call_shape(const Signature& signature);
@@ -77,6 +78,8 @@ class PlanCache {
   int rank_;
   int endpoint_;
   int lane_;
+  int rank_index_;  // In the lane, whose leader has 0.
+  int lane_rank_count_;
   std::minstd_rand eviction_random_;  // The same sequence on all ranks.
   std::vector<Entry> plans_;          // The most recently used is first.
   std::unique_ptr<CachedPlan> commit_plan_;

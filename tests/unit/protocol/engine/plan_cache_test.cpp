@@ -72,6 +72,25 @@ TEST_F(PlanCacheTest, EqualCallsWithDifferentPlansMismatch) {
   EXPECT_NE(tree_cache.find_plan(make_call(1)).hash, butterfly_cache.find_plan(make_call(1)).hash);
 }
 
+TEST_F(PlanCacheTest, ARankWithoutTheLaneProgramKnowsItsOutputSlots) {
+  constexpr int kLeader = 64;
+  constexpr int kRankIndex = 5;
+  PlanCache leader_cache(make_context(), kLeader);
+  PlanCache cache(make_context(), kLeader + kRankIndex);
+  Call call = make_call(8);
+  call.root = kLeader + kRankIndex;
+  for (const Collective collective : {Collective::kExclusiveScan, Collective::kExclusiveScanWithTotal,
+                                      Collective::kInclusiveScan, Collective::kReduce, Collective::kAllReduce}) {
+    call.collective = collective;
+    const plan::LaneProgram& program = leader_cache.find_plan(call).programs.at(0);
+    const CachedPlan& cached = cache.find_plan(call);
+    EXPECT_TRUE(cached.programs.empty());
+    EXPECT_EQ(cached.first_outputs.prefix,
+              program.prefixes.empty() ? plan::ValueRef::kAbsent : program.prefixes[kRankIndex].slot);
+    EXPECT_EQ(cached.first_outputs.total, program.total.slot);
+  }
+}
+
 TEST_F(PlanCacheTest, ThousandsOfLengthsShareFewPlans) {
   PlanCache cache(make_context(), 0);
   std::set<std::uint64_t> hashes;
