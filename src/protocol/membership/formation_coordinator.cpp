@@ -40,6 +40,13 @@ void FormationCoordinator::on_status(Nanoseconds now, const HostStatus& status) 
   *entry = {status, now};
   has_new_status_ = true;
   is_outcome_awaited_ |= status.state.result.has_value();
+  // Idle voters can be a majority while all hosts with ranks continue behind a partition, and a learner proves nothing
+  // about the agent that it replaces. A replacement that votes has that agent's state, so the agent is dead.
+  if (membership_.find_member(status.peer)) {
+    has_epoch_ended_ |= status.state.is_waiting || !status.state.condition.is_epoch_running;
+  } else if (membership_.find_host(status.peer.host_id)) {
+    has_epoch_ended_ |= status.role == HostRole::kVoter;
+  }
   if (status.role != HostRole::kVoter) return;
   Vote& vote = votes_[status.peer.host_id];
   vote = {now, vote.has_accepted || status.has_accepted};
@@ -131,6 +138,7 @@ std::optional<MembershipUpdate> FormationCoordinator::build_proposal(Nanoseconds
   if (summary_.termination) return std::nullopt;
   std::optional<Membership> next = decision.epoch_state ? build_epoch(statuses) : std::move(decision.placement);
   if (next) {
+    if (!has_epoch_ended_) return std::nullopt;
     if (decision.epoch_state) next->policy = std::move(*decision.epoch_state);
     next->placement_version.reset();
     // Learners become voters at once, because a placement may remove voters on which the quorum depends.

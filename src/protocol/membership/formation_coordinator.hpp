@@ -75,6 +75,7 @@ class FormationCoordinator {
   std::vector<HostEntries> hosts_;  // By host index.
   std::map<int, Entry> spares_;     // By host identifier.
   bool has_new_status_ = false;
+  bool has_epoch_ended_ = false;     // A status proves that no further call can complete.
   bool is_outcome_awaited_ = false;  // A host has reported a result.
   StatusSummary summary_;
   BackoffTimer poll_timer_;

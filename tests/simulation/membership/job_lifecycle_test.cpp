@@ -231,6 +231,26 @@ TEST(IdleHosts, DuplicateThatFailsBeforeItIsListedDoesNotFailTheJob) {
   job.expect_completion({1, 2, 3});
 }
 
+TEST(IdleHosts, MajorityOfIdleVotersDoesNotReplaceAHostWhoseEpochMayRun) {
+  RunningJob job(3);
+  for (const std::uint16_t port : Ports{2, 3}) {
+    job.kill_host(port);
+    ASSERT_TRUE(job.run_until_step());
+  }
+  job.restart_launchers({2, 3});
+  job.run_for(2 * kSecondNs);
+  ASSERT_EQ(job.get_latest_membership()->list_voters().size(), 3U);
+  job.isolate_hosts({1});
+  job.start_host({0, kSparePort, 2});
+  job.get_command(3).contact_port = kSparePort;
+  job.restart_launchers({3});
+  job.run_for(30 * kSecondNs);
+  EXPECT_FALSE(job.get_formation(kSparePort).is_member());
+  job.set_partition(nullptr);
+  job.run_for(5 * kSecondNs);
+  job.expect_completion({1, 2, 3, kSparePort});
+}
+
 TEST(IdleHosts, TwoIdleHostsWithOneNodeRankAreBothListed) {
   RunningJob job(3);
   job.kill_host(3);
