@@ -184,7 +184,10 @@ void HostedCommunicator::adopt_membership(Nanoseconds now) {
     if (!is_job_communicator()) members_.clear();
     return;
   }
-  if (std::exchange(adopted_version_, formation_.get_version()) == formation_.get_version()) return;
+  const MembershipVersion previous_version = std::exchange(adopted_version_, formation_.get_version());
+  if (previous_version == adopted_version_) return;
+  // The time that a host needed to find the job must not shorten the recovery that it joins.
+  if (previous_version == MembershipVersion{} && wait_start_time_ != kNever) wait_start_time_ = now;
   const Membership& membership = *formation_.get_membership();
   update_members(membership);
   // To the previous epoch, if it had not started. A rank that has moved away must not get it.
