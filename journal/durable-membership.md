@@ -58,7 +58,8 @@ tree would add an `fsync`.
 ## What the simulator found
 - **Two epochs ran at once.** One host had all ranks and was cut off. Two idle voters, a majority, began an epoch for a
   replacement of it. We had assumed that a waiting rank proves the end of the epoch, which is false for a learner's rank. The
-  proof must now come from a listed agent with ranks, or from one that has its state.
+  proof must now come from a listed agent with ranks, or from one that has its state. A failed outcome needs it too,
+  because an outcome lets a new job start.
 - A host whose store had failed once never tried again, because a learner changes nothing that it must store.
 - A launcher that had timed out behind a partition joined the healthy job while it lingered, and its failure ended that job.
 - Node 0 used a whole core: a host reported an ended job only while asked, so the question vanished and returned in turn.

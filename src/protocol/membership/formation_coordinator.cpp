@@ -43,7 +43,7 @@ void FormationCoordinator::on_status(Nanoseconds now, const HostStatus& status) 
   // Idle voters can be a majority while all hosts with ranks continue behind a partition, and a learner proves nothing
   // about the agent that it replaces. A replacement that votes has that agent's state, so the agent is dead.
   if (membership_.find_member(status.peer)) {
-    has_epoch_ended_ |= status.state.is_waiting || !status.state.condition.is_epoch_running;
+    has_epoch_ended_ |= status.state.is_waiting || status.state.result || !status.state.condition.is_epoch_running;
   } else if (membership_.find_host(status.peer.host_id)) {
     has_epoch_ended_ |= status.role == HostRole::kVoter;
   }
@@ -105,7 +105,13 @@ std::optional<Poll> FormationCoordinator::on_tick(Nanoseconds now, const std::op
   is_chosen_ = proposal_ && has_quorum([](const Vote& vote) { return vote.has_accepted; });
   if (is_chosen_ || !poll_timer_.consume_expiry(now)) return std::nullopt;
   const bool is_repeated = !has_summary_changed && had_proposal == proposal_.has_value();
-  if (!is_quorum_recent) describe_missing_quorum(statuses);
+  if (!is_quorum_recent) {
+    describe_missing_quorum(statuses);
+  } else if (summary_.is_waiting && !has_epoch_ended_) {
+    summary_.missing_hosts =
+        "a host with ranks that has the job's state directory; if all have lost it, restart all hosts with "
+        "--force-new-job";
+  }
   Poll poll = make_poll(now);
   poll.is_flooded = poll.number > 1 && (is_repeated || !statuses.silent_host_ids.empty() || summary_.is_released);
   return poll;
@@ -158,7 +164,8 @@ std::optional<MembershipUpdate> FormationCoordinator::build_proposal(Nanoseconds
 // Hosts exit once they have the outcome, so it waits for the hosts that may still need their votes in a view change.
 std::optional<EndedJob> FormationCoordinator::build_end(Nanoseconds now, const RecentStatuses& statuses,
                                                         Nanoseconds outcome_time) const {
-  if (!is_outcome_awaited_) return std::nullopt;
+  // An outcome lets a new job start, so the ranks of this one must not be able to continue.
+  if (!is_outcome_awaited_ || !(has_epoch_ended_ || summary_.declared_outcome)) return std::nullopt;
   // When a partition heals, a host with a declaration may answer a moment after the first quorum.
   if (!summary_.have_all_responded) {
     outcome_time = std::max(outcome_time, add_duration(quorum_time_, options_.get_silence_timeout()));

@@ -246,7 +246,13 @@ TEST(IdleHosts, MajorityOfIdleVotersDoesNotReplaceAHostWhoseEpochMayRun) {
   job.restart_launchers({3});
   job.run_for(30 * kSecondNs);
   EXPECT_FALSE(job.get_formation(kSparePort).is_member());
+  ASSERT_TRUE(job.run_until_exited({2, 3, kSparePort}, 2 * kRecoverTimeoutNs));
+  EXPECT_THAT(job.get_exits().at(kSparePort).message, HasSubstr("a host with ranks that has the job's state"));
+  EXPECT_EQ(job.get_command(2).disk->find_ended_job(job.get_job_id()), nullptr);
   job.set_partition(nullptr);
+  job.restart_launchers({2, 3});
+  job.run_for(5 * kSecondNs);
+  job.start_host({0, kSparePort, 2});
   job.run_for(5 * kSecondNs);
   job.expect_completion({1, 2, 3, kSparePort});
 }
