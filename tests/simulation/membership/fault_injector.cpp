@@ -5,21 +5,6 @@
 namespace rankscan::protocol {
 namespace {
 
-enum class Fault : std::uint8_t {
-  kKillRank,
-  kKillAgent,
-  kCrashMachine,
-  kPause,
-  kPartition,
-  kBreakLink,
-  kAddSpare,
-  kDuplicateNodeRank,
-  kFailStores,
-  kCrashLoop,
-  kDrain,
-  kStop
-};
-
 // A repeated entry is more frequent.
 constexpr std::array kFaults{Fault::kKillRank,
                              Fault::kKillRank,
@@ -44,7 +29,12 @@ constexpr std::array kFaults{Fault::kKillRank,
                              Fault::kCrashLoop,
                              Fault::kDrain,
                              Fault::kDrain,
-                             Fault::kStop};
+                             Fault::kStop,
+                             Fault::kRestartSide,
+                             Fault::kRestartSide,
+                             Fault::kIsolateCoordinator,
+                             Fault::kIsolateCoordinator,
+                             Fault::kMigrateToSpares};
 
 std::uint16_t draw_running_port(SimulatedJob& job) {
   return std::next(job.get_hosts().begin(), job.draw_below(std::ssize(job.get_hosts())))->first;
@@ -68,6 +58,15 @@ void run_crash_loop(SimulatedJob& job, std::uint16_t port, Nanoseconds end_time)
   });
 }
 
+// Most scenarios omit half of the kinds of fault, so that long sequences of the others occur.
+FaultInjector::FaultInjector(SimulatedJob& job, MachineSupervisor& supervisor, bool may_lose_state)
+    : job_(job), supervisor_(supervisor), may_lose_state_(may_lose_state) {
+  const std::uint64_t omitted_bits = job.draw_below(4) == 0 ? 0 : job.draw_number();
+  for (const Fault fault : kFaults) {
+    if (fault == Fault::kPartition || (omitted_bits >> static_cast<unsigned>(fault)) % 2 == 0) faults_.push_back(fault);
+  }
+}
+
 void FaultInjector::wait_for_next_fault() {
   const Membership* const membership = job_.get_latest_membership();
   const std::uint64_t store_count =
@@ -88,17 +87,24 @@ void FaultInjector::inject_fault() {
   }
   const std::uint16_t port = draw_running_port(job_);
   const auto get_host = [this](std::uint16_t host_port) { return job_.get_hosts().at(host_port); };
-  switch (kFaults.at(job_.draw_below(kFaults.size()))) {
+  switch (faults_[job_.draw_below(std::ssize(faults_))]) {
     case Fault::kKillRank:
       if (!job_.is_paused(port)) get_host(port)->kill_rank();
       break;
     case Fault::kKillAgent:
-      for (const std::uint16_t victim : draw_victims(port)) {
-        if (const auto host = get_host(victim); !host->is_terminating()) job_.start_host(host->get_command());
-      }
+      for (const std::uint16_t victim : draw_victims(port)) restart_agent(victim);
       break;
     case Fault::kCrashMachine:
       for (const std::uint16_t victim : draw_victims(port)) crash_machine(victim);
+      break;
+    case Fault::kRestartSide:
+      restart_side();
+      break;
+    case Fault::kMigrateToSpares:
+      migrate_to_spares(port);
+      break;
+    case Fault::kIsolateCoordinator:
+      isolate_coordinator(port);
       break;
     case Fault::kPause:
       job_.trace_event(fmt::format("pause the agent at port {}", port));
@@ -157,12 +163,79 @@ std::set<std::uint16_t> FaultInjector::draw_victims(std::uint16_t port) {
 
 void FaultInjector::crash_machine(std::uint16_t port) {
   supervisor_.power_off_machine(port, job_.draw_below(5) == 0 ? kNever : draw_duration());
-  const std::int64_t damage = may_lose_state_ ? job_.draw_below(4) : 0;
-  if (damage < 2) return;
-  job_.trace_event(fmt::format("port {} gets an {} state", port, damage == 2 ? "empty" : "old"));
+  damage_state(port, draw_damage());
+}
+
+void FaultInjector::restart_side() {
+  const Damage damage = draw_damage();
+  for (const std::uint16_t port : side_) {
+    supervisor_.power_off_machine(port, job_.draw_below(kSecondNs));
+    damage_state(port, damage);
+  }
+}
+
+// The first machines are cut off one at a time. They then have every node rank, so only their state prevents a new job.
+void FaultInjector::migrate_to_spares(std::uint16_t port) {
+  constexpr std::size_t kMaxMachineCount = 6;
+  if (supervisor_.get_machines().size() > kMaxMachineCount) return;
+  const int host_count = job_.get_settings().host_count;
+  ++network_fault_count_;
+  job_.set_partition(nullptr);
+  for (int spare = 0; spare < host_count; ++spare) supervisor_.add_extra_machine(kFirstSpareHostId, port);
+  job_.run_for(kSecondNs);
+  side_.clear();
+  const auto first_host = static_cast<int>(job_.draw_below(host_count));
+  for (int host = first_host; host < first_host + host_count; ++host) {
+    side_.insert(SimulatedJob::get_port(host % host_count));
+    partition_ports(job_, side_);
+    job_.run_until_step(8 * kSecondNs);
+  }
+  restart_side();
+  job_.run_for(draw_duration());
+}
+
+// Only the votes of the other hosts then record the chosen membership, and half of the time all their agents restart.
+void FaultInjector::isolate_coordinator(std::uint16_t port) {
+  const Membership* const previous = job_.get_latest_membership();
+  if (previous == nullptr || job_.is_paused(port)) return;
+  const auto is_ahead = [this, previous](std::uint16_t source) {
+    const auto entry = job_.get_hosts().find(source);
+    return entry != job_.get_hosts().end() && job_.get_latest_membership() != previous &&
+           entry->second->get_membership() == job_.get_latest_membership();
+  };
+  job_.trace_event("isolate the next coordinator");
+  ++network_fault_count_;
+  job_.set_partition([is_ahead](std::uint16_t source, std::uint16_t /*destination*/) { return is_ahead(source); });
+  job_.get_hosts().at(port)->kill_rank();
+  job_.run_until([&] { return job_.get_latest_membership() != previous; }, 8 * kSecondNs);
+  const bool should_restart = job_.draw_below(2) == 0;
+  side_.clear();
+  for (const auto& [other_port, host] : std::map(job_.get_hosts())) {
+    if (is_ahead(other_port)) {
+      side_.insert(other_port);
+    } else if (should_restart) {
+      restart_agent(other_port);
+    }
+  }
+  partition_ports(job_, side_);
+  schedule_healing();
+}
+
+void FaultInjector::restart_agent(std::uint16_t port) {
+  if (const auto host = job_.get_hosts().at(port); !host->is_terminating()) job_.start_host(host->get_command());
+}
+
+FaultInjector::Damage FaultInjector::draw_damage() {
+  if (!may_lose_state_ || job_.draw_below(2) == 0) return Damage::kNone;
+  return job_.draw_below(2) == 0 ? Damage::kEmptyState : Damage::kOldCopy;
+}
+
+void FaultInjector::damage_state(std::uint16_t port, Damage damage) {
+  if (damage == Damage::kNone) return;
+  job_.trace_event(fmt::format("port {} gets an {} state", port, damage == Damage::kEmptyState ? "empty" : "old"));
   has_lost_state_ = true;
   DurableState& state = *supervisor_.get_machines().at(port).disk;
-  state = damage == 2 ? DurableState{} : state_copies_[port];
+  state = damage == Damage::kEmptyState ? DurableState{} : state_copies_[port];
   state.revoke_votes();  // As the state file does when it finds that it is a copy.
 }
 

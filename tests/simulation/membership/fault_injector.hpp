@@ -14,11 +14,28 @@ void partition_ports(SimulatedJob& job, const std::set<std::uint16_t>& side, std
 // Until `end_time`, a rank at `port` is killed in every epoch before it completes a call.
 void run_crash_loop(SimulatedJob& job, std::uint16_t port, Nanoseconds end_time);
 
+enum class Fault : std::uint8_t {
+  kKillRank,
+  kKillAgent,
+  kCrashMachine,
+  kRestartSide,
+  kMigrateToSpares,
+  kIsolateCoordinator,
+  kPause,
+  kPartition,
+  kBreakLink,
+  kAddSpare,
+  kDuplicateNodeRank,
+  kFailStores,
+  kCrashLoop,
+  kDrain,
+  kStop
+};
+
 class FaultInjector {
  public:
   // With `may_lose_state`, hosts also return with an empty or an old state, or on another machine.
-  FaultInjector(SimulatedJob& job, MachineSupervisor& supervisor, bool may_lose_state)
-      : job_(job), supervisor_(supervisor), may_lose_state_(may_lose_state) {}
+  FaultInjector(SimulatedJob& job, MachineSupervisor& supervisor, bool may_lose_state);
 
   // Most faults follow a vote or a membership at once, while it spreads.
   void wait_for_next_fault();
@@ -30,10 +47,18 @@ class FaultInjector {
   [[nodiscard]] bool has_sent_request() const { return has_sent_request_; }
 
  private:
+  enum class Damage : std::uint8_t { kNone, kEmptyState, kOldCopy };
+
+  Damage draw_damage();
   Nanoseconds draw_duration();
   // Returns `port` and, in some calls, other running machines.
   std::set<std::uint16_t> draw_victims(std::uint16_t port);
   void crash_machine(std::uint16_t port);
+  void restart_side();
+  void migrate_to_spares(std::uint16_t port);
+  void isolate_coordinator(std::uint16_t port);
+  void restart_agent(std::uint16_t port);
+  void damage_state(std::uint16_t port, Damage damage);
   void change_partition(std::uint16_t port);
   void break_link(std::uint16_t port);
   // Half of the network's faults last until the next one.
@@ -42,6 +67,7 @@ class FaultInjector {
   SimulatedJob& job_;
   MachineSupervisor& supervisor_;
   bool may_lose_state_;
+  std::vector<Fault> faults_;
   bool has_lost_state_ = false;
   bool has_failed_stores_ = false;
   bool has_added_duplicate_ = false;

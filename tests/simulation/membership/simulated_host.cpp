@@ -333,7 +333,7 @@ void SimulatedHost::request_stop() {
 // SIGTERM ends the ranks of a plain program. Those of a step loop continue to the end of their step.
 void SimulatedHost::follow_stop() {
   if (core_.get_job_action() != JobAction::kStop || std::exchange(is_stopping_, true)) return;
-  if (get_membership() == nullptr) ranks_.clear();  // The host leaves without telling the others.
+  if (core_.is_stopping_alone()) ranks_.clear();  // The host leaves without telling the others.
   if (job_.get_program().is_step_loop || ranks_.empty()) return;
   result_ = make_stopped_result();
   for (const auto& [rank, state] : std::exchange(ranks_, {})) {
@@ -345,7 +345,7 @@ void SimulatedHost::follow_stop() {
 void SimulatedHost::try_exit() {
   const Nanoseconds now = job_.get_time();
   HostedCommunicator& communicator = core_.get_job();
-  const bool has_left = core_.is_drained() || (is_stopping_ && get_membership() == nullptr);
+  const bool has_left = core_.is_drained() || core_.is_stopping_alone();
   if (!has_left) {
     const bool is_awaiting_ranks = communicator.is_awaiting_ranks();
     if (!is_awaiting_ranks) communicator.finish(now, result_);
