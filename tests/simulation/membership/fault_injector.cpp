@@ -125,7 +125,6 @@ void FaultInjector::inject_fault() {
       supervisor_.add_extra_machine(static_cast<int>(job_.draw_below(job_.get_settings().host_count)), port);
       break;
     case Fault::kFailStores:
-      has_failed_stores_ = true;
       for (const std::uint16_t victim : draw_victims(port)) {
         job_.trace_event(fmt::format("fail the stores at port {}", victim));
         supervisor_.fail_stores(victim, draw_duration());

@@ -178,7 +178,7 @@ ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count, bool is_tr
   try {
     run_phases(job, supervisor, injector, counts);
   } catch (const StatelessRestart&) {
-    check_property(injector.has_lost_state() || injector.has_failed_stores(), "only a lost state allows a second job");
+    check_property(injector.has_lost_state(), "only a lost state allows a second job");
     ++counts.stateless_restart_count;
   }
   count_memberships(job.get_checker(), counts);

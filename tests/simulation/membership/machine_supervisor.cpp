@@ -19,10 +19,7 @@ MachineSupervisor::MachineSupervisor(SimulatedJob& job) : job_(job), next_extra_
 void MachineSupervisor::add_machine(HostCommand command) {
   const std::uint16_t port = command.port;
   command.disk = std::make_shared<DurableState>();
-  command.can_store = [this, port] {
-    ++store_count_;
-    return can_store(port);
-  };
+  command.can_store = [this, port] { return try_store(port); };
   machines_[port] = std::move(command);
   start_launcher(port);
 }
@@ -59,8 +56,13 @@ void MachineSupervisor::force_new_job() {
   for (const auto& [port, command] : machines_) start_launcher(port, true);
 }
 
-bool MachineSupervisor::can_store(std::uint16_t port) const {
-  return !repair_times_.contains(port) || repair_times_.at(port) <= job_.get_time();
+bool MachineSupervisor::try_store(std::uint16_t port) {
+  ++store_count_;
+  const std::uint64_t incarnation = job_.get_hosts().at(port)->get_peer().incarnation;
+  if (const auto failure = failed_incarnations_.extract(port)) has_lost_writes_ |= failure.mapped() != incarnation;
+  if (repair_times_[port] <= job_.get_time()) return true;
+  failed_incarnations_[port] = incarnation;
+  return false;
 }
 
 }  // namespace rankscan::protocol
