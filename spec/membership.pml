@@ -3,11 +3,13 @@
  *
  * Each message is one atomic step of its receiver, at any later time or never. That covers loss, delay and every
  * partition, and a host that does not vote because it cannot store its state. A coordinator may propose any value,
- * which covers every timer and placement policy. Machines without state may stand in for any hosts in the new job.
+ * which covers every timer and placement policy. It need not vote, which covers a duplicate of a running
+ * host. Machines without state may stand in for any hosts in the new job.
  *
  * Checked:
  * - Each generation has one value, so the job has one sequence of memberships and at most one outcome.
  * - An agent runs only an epoch that was chosen with its own incarnation.
+ * - Ranks move only after their epoch has lost a host, so that it cannot complete a call.
  * - Once a new job has started, the old one cannot complete a call.
  *
  * MUTATION_OLD_COPY_VOTES and MUTATION_NEW_JOB_WITHOUT_STATE show the protocol's two limits: a rollback of the state
@@ -15,6 +17,9 @@
  */
 #ifndef HOSTS
 #define HOSTS 3
+#endif
+#ifndef IDLE
+#define IDLE 0 /* Voters without ranks at the start. */
 #endif
 #ifndef BALLOTS
 #define BALLOTS 2 /* In all generations together. */
@@ -39,6 +44,7 @@ byte rank_hosts[BALLOTS + 1];
 byte tie_breaker[BALLOTS + 1];
 byte listed_states[BALLOTS + 1]; /* The hosts whose stored incarnations include the listed one. */
 byte listed_agents[BALLOTS + 1]; /* The hosts whose running agent is the listed incarnation. */
+bool is_placement[BALLOTS + 1];  /* Otherwise the previous epoch continues. */
 byte chosen[BALLOTS + 1];        /* By generation. */
 byte last_chosen;
 
@@ -117,6 +123,12 @@ bool has_new_job;
 #define RUNS_EPOCH(m, h) (IS_MEMBER(m, h) && !HAS_RETIRED(m, h))
 #endif
 
+#ifdef MUTATION_IDLE_HOSTS_MOVE_RANKS
+#define MAY_MOVE_RANKS(b) true
+#else
+#define MAY_MOVE_RANKS(b) ((votes[b] & rank_hosts[base[b]]) != 0)
+#endif
+
 #ifdef MUTATION_IDLE_HOSTS_END_A_JOB
 #define IS_FENCED(m) IS_QUORUM(retired_voters[m], m)
 #else
@@ -153,6 +165,7 @@ inline learn_value(value) {
 
 inline choose_value(value) {
   assert(chosen[generation[value]] == 0 || chosen[generation[value]] == value);
+  assert(!is_placement[value] || listed_agents[base[value]] != rank_hosts[base[value]]);
   chosen[generation[value]] = value;
   last_chosen = (generation[value] > generation[last_chosen] -> value : last_chosen)
 }
@@ -177,16 +190,28 @@ inline count_retirement(value, host) {
 }
 
 /* The tie-breaker keeps its role while it has ranks. The role then passes to the first host that keeps its ranks. */
-inline create_membership() {
+inline place_ranks() {
+  is_placement[b] = true;
+  /* A voter with ranks has reported that they wait, which ends the epoch. */
+  listed_agents[base[b]] = ((votes[b] & rank_hosts[base[b]]) != 0 -> 0 : listed_agents[base[b]]);
   select (i : 1 .. ALL_HOSTS);
   rank_hosts[b] = i | ((i & rank_hosts[base[b]]) == 0 -> BIT(h) : 0);
-  select (i : 0 .. ALL_HOSTS);
-  voters[b] = rank_hosts[b] | i;
-  listed_states[b] = voters[b];
   listed_agents[b] = rank_hosts[b];
-  for (i : 0 .. HOSTS - 1) { count_retirement(b, i) }
+  listed_states[b] = rank_hosts[b];
   i = rank_hosts[b] & rank_hosts[base[b]];
   tie_breaker[b] = ((i & tie_breaker[base[b]]) != 0 -> tie_breaker[base[b]] : FIRST(i))
+}
+
+inline create_membership() {
+  if
+  :: MAY_MOVE_RANKS(b) -> place_ranks()
+  :: rank_hosts[b] = rank_hosts[base[b]]; tie_breaker[b] = tie_breaker[base[b]];
+     listed_agents[b] = listed_agents[base[b]]; listed_states[b] = listed_states[base[b]] & rank_hosts[b]
+  fi;
+  select (i : 0 .. ALL_HOSTS);
+  voters[b] = rank_hosts[b] | i;
+  listed_states[b] = listed_states[b] | (i & ~rank_hosts[b]);
+  for (i : 0 .. HOSTS - 1) { count_retirement(b, i) }
 }
 
 inline propose_value() {
@@ -239,7 +264,7 @@ inline report_to_rendezvous() {
   fi
 }
 
-/* A call needs every host with ranks. A host with ranks has left each earlier epoch, or its successor shares it. */
+/* A call needs every host with ranks. */
 inline check_old_job() {
   b = 0;
   for (i : 0 .. HOSTS - 1) { b = b | (RUNS_EPOCH(last_chosen, i) -> BIT(i) : 0) }
@@ -249,15 +274,15 @@ inline check_old_job() {
 
 active proctype job() {
   byte b, h, i;
-  voters[0] = ALL_HOSTS; rank_hosts[0] = ALL_HOSTS; tie_breaker[0] = BIT(0);
-  listed_states[0] = ALL_HOSTS; listed_agents[0] = ALL_HOSTS;
+  voters[0] = ALL_HOSTS; rank_hosts[0] = ALL_HOSTS >> IDLE; tie_breaker[0] = BIT(0);
+  listed_states[0] = ALL_HOSTS; listed_agents[0] = rank_hosts[0];
   do
   :: atomic {
        select (h : 0 .. HOSTS - 1);
        select (b : 1 .. BALLOTS);
        if
        :: b == ballot_count + 1 && HAS(rank_hosts[known[h]], h) ->
-          ballot_count = b; base[b] = known[h]; coordinator[b] = h + 1; answer_poll()
+          ballot_count = b; base[b] = known[h]; coordinator[b] = h + 1
        :: coordinator[b] != 0 && IS_CURRENT(b, h) && MAY_ANSWER(b, h) -> answer_poll()
        :: coordinator[b] == h + 1 && proposal[b] == 0 && IS_QUORUM(votes[b], base[b]) -> propose_value()
        :: chosen[b] != 0 && b > generation[known[h]] -> learn_value(chosen[b])

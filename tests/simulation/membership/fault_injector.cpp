@@ -5,36 +5,30 @@
 namespace rankscan::protocol {
 namespace {
 
-// A repeated entry is more frequent.
-constexpr std::array kFaults{Fault::kKillRank,
-                             Fault::kKillRank,
-                             Fault::kKillAgent,
-                             Fault::kKillAgent,
-                             Fault::kCrashMachine,
-                             Fault::kCrashMachine,
-                             Fault::kCrashMachine,
-                             Fault::kCrashMachine,
-                             Fault::kCrashMachine,
-                             Fault::kPause,
-                             Fault::kPause,
-                             Fault::kPartition,
-                             Fault::kPartition,
-                             Fault::kPartition,
-                             Fault::kPartition,
-                             Fault::kBreakLink,
-                             Fault::kAddSpare,
-                             Fault::kAddSpare,
-                             Fault::kDuplicateNodeRank,
-                             Fault::kFailStores,
-                             Fault::kCrashLoop,
-                             Fault::kDrain,
-                             Fault::kDrain,
-                             Fault::kStop,
-                             Fault::kRestartSide,
-                             Fault::kRestartSide,
-                             Fault::kIsolateCoordinator,
-                             Fault::kIsolateCoordinator,
-                             Fault::kMigrateToSpares};
+struct WeightedFault {
+  Fault fault;
+  std::size_t weight;
+};
+
+constexpr auto kFaults = std::to_array<WeightedFault>({{Fault::kKillRank, 2},
+                                                       {Fault::kKillAgent, 2},
+                                                       {Fault::kCrashMachine, 5},
+                                                       {Fault::kPause, 2},
+                                                       {Fault::kPartition, 4},
+                                                       {Fault::kBreakLink, 1},
+                                                       {Fault::kAddSpare, 2},
+                                                       {Fault::kDuplicateNodeRank, 1},
+                                                       {Fault::kFailStores, 1},
+                                                       {Fault::kCrashLoop, 1},
+                                                       {Fault::kDrain, 2},
+                                                       {Fault::kStop, 1},
+                                                       {Fault::kRestartSide, 2},
+                                                       {Fault::kIsolateCoordinator, 2},
+                                                       {Fault::kMigrateToSpares, 1},
+                                                       {Fault::kIsolateRanks, 1}});
+
+// For the faults that take one recovery for each machine.
+constexpr std::size_t kMaxMachineCount = 6;
 
 std::uint16_t draw_running_port(SimulatedJob& job) {
   return std::next(job.get_hosts().begin(), job.draw_below(std::ssize(job.get_hosts())))->first;
@@ -62,8 +56,10 @@ void run_crash_loop(SimulatedJob& job, std::uint16_t port, Nanoseconds end_time)
 FaultInjector::FaultInjector(SimulatedJob& job, MachineSupervisor& supervisor, bool may_lose_state)
     : job_(job), supervisor_(supervisor), may_lose_state_(may_lose_state) {
   const std::uint64_t omitted_bits = job.draw_below(4) == 0 ? 0 : job.draw_number();
-  for (const Fault fault : kFaults) {
-    if (fault == Fault::kPartition || (omitted_bits >> static_cast<unsigned>(fault)) % 2 == 0) faults_.push_back(fault);
+  for (const auto& [fault, weight] : kFaults) {
+    if (fault == Fault::kPartition || (omitted_bits >> static_cast<unsigned>(fault)) % 2 == 0) {
+      faults_.insert(faults_.end(), weight, fault);
+    }
   }
 }
 
@@ -103,6 +99,9 @@ void FaultInjector::inject_fault() {
     case Fault::kMigrateToSpares:
       migrate_to_spares(port);
       break;
+    case Fault::kIsolateRanks:
+      isolate_ranks();
+      break;
     case Fault::kIsolateCoordinator:
       isolate_coordinator(port);
       break;
@@ -120,9 +119,7 @@ void FaultInjector::inject_fault() {
       supervisor_.add_extra_machine(kFirstSpareHostId, port);
       break;
     case Fault::kDuplicateNodeRank:
-      if (!may_lose_state_) break;
-      has_lost_state_ = has_added_duplicate_ = true;
-      supervisor_.add_extra_machine(static_cast<int>(job_.draw_below(job_.get_settings().host_count)), port);
+      if (may_lose_state_) add_duplicate(static_cast<int>(job_.draw_below(job_.get_settings().host_count)), port);
       break;
     case Fault::kFailStores:
       for (const std::uint16_t victim : draw_victims(port)) {
@@ -175,7 +172,6 @@ void FaultInjector::restart_side() {
 
 // The first machines are cut off one at a time. They then have every node rank, so only their state prevents a new job.
 void FaultInjector::migrate_to_spares(std::uint16_t port) {
-  constexpr std::size_t kMaxMachineCount = 6;
   if (supervisor_.get_machines().size() > kMaxMachineCount) return;
   const int host_count = job_.get_settings().host_count;
   ++network_fault_count_;
@@ -191,6 +187,31 @@ void FaultInjector::migrate_to_spares(std::uint16_t port) {
   }
   restart_side();
   job_.run_for(draw_duration());
+}
+
+// The job shrinks until the returned, idle voters are a majority. Those then see a replacement instead of the ranks.
+void FaultInjector::isolate_ranks() {
+  if (supervisor_.get_machines().size() > kMaxMachineCount || job_.get_latest_membership() == nullptr) return;
+  ++network_fault_count_;
+  side_.clear();
+  for (int count = 0; count <= job_.get_settings().host_count / 2; ++count) {
+    // Idle hosts reach one another only through the rendezvous address, so its host must be one of them.
+    const std::vector<Peer>& hosts = job_.get_latest_membership()->hosts;
+    side_.insert((count == 0 ? hosts.front() : hosts.back()).address.port);
+    partition_ports(job_, side_);
+    job_.run_until_step(8 * kSecondNs);
+  }
+  job_.set_partition(nullptr);
+  job_.run_for(2 * kSecondNs);
+  job_.trace_event("isolate the hosts with ranks");
+  const int host_id = std::min(job_.get_latest_membership()->hosts.front().host_id, kFirstSpareHostId);
+  if (may_lose_state_) side_.insert(add_duplicate(host_id, *side_.begin()));
+  partition_ports(job_, side_);
+}
+
+std::uint16_t FaultInjector::add_duplicate(int host_id, std::uint16_t contact_port) {
+  has_lost_state_ = has_added_duplicate_ = true;
+  return supervisor_.add_extra_machine(host_id, contact_port);
 }
 
 // Only the votes of the other hosts then record the chosen membership, and half of the time all their agents restart.

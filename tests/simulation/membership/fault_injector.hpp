@@ -19,6 +19,7 @@ enum class Fault : std::uint8_t {
   kKillAgent,
   kCrashMachine,
   kRestartSide,
+  kIsolateRanks,
   kMigrateToSpares,
   kIsolateCoordinator,
   kPause,
@@ -54,6 +55,8 @@ class FaultInjector {
   std::set<std::uint16_t> draw_victims(std::uint16_t port);
   void crash_machine(std::uint16_t port);
   void restart_side();
+  void isolate_ranks();
+  std::uint16_t add_duplicate(int host_id, std::uint16_t contact_port);
   void migrate_to_spares(std::uint16_t port);
   void isolate_coordinator(std::uint16_t port);
   void restart_agent(std::uint16_t port);
