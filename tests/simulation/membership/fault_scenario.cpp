@@ -44,6 +44,7 @@ bool has_connected_majority(SimulatedJob& job, const SimulatedHost& host) {
   const auto is_connected = [&](const Peer& peer) { return incarnations.contains(peer.incarnation); };
   return std::ranges::all_of(memberships, [&](const Membership& membership) {
     return membership.find_host(host.get_peer().host_id) && membership.is_quorum(is_connected) &&
+           std::ranges::any_of(membership.hosts, is_connected) &&
            (membership.settings.takeover_after_ns != kNever || std::ranges::all_of(membership.hosts, is_connected));
   });
 }
