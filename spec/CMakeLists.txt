@@ -35,6 +35,7 @@ add_model_test(membership HOSTS=2 BALLOTS=3)
 add_model_test(membership HOSTS=2 MUTATION_ANY_HALF_IS_A_QUORUM)
 add_model_test(membership IDLE=2)
 add_model_test(membership IDLE=2 MUTATION_IDLE_HOSTS_MOVE_RANKS)
+add_model_test(membership IDLE=2 MUTATION_IDLE_HOSTS_CHOOSE_THE_OUTCOME)
 foreach(mutation LEARNER_VOTES OLD_COPY_VOTES PROMISE_IS_NOT_STORED PROPOSAL_IS_NOT_STORED ACCEPT_BELOW_PROMISE
                  IGNORE_ACCEPTED_PROPOSAL OUTCOME_NEEDS_NO_VOTES RUN_THE_EPOCH_OF_A_PREDECESSOR)
   add_model_test(membership MUTATION_${mutation})

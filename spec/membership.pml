@@ -9,7 +9,7 @@
  * Checked:
  * - Each generation has one value, so the job has one sequence of memberships and at most one outcome.
  * - An agent runs only an epoch that was chosen with its own incarnation.
- * - Ranks move only after their epoch has lost a host, so that it cannot complete a call.
+ * - Ranks move, and a job ends, only after the epoch has lost a host, so that it cannot complete a call.
  * - Once a new job has started, the old one cannot complete a call.
  *
  * MUTATION_OLD_COPY_VOTES and MUTATION_NEW_JOB_WITHOUT_STATE show the protocol's two limits: a rollback of the state
@@ -123,10 +123,17 @@ bool has_new_job;
 #define RUNS_EPOCH(m, h) (IS_MEMBER(m, h) && !HAS_RETIRED(m, h))
 #endif
 
+#define HAS_RANK_VOTER(b) ((votes[b] & rank_hosts[base[b]]) != 0)
+#ifdef MUTATION_IDLE_HOSTS_CHOOSE_THE_OUTCOME
+#define MAY_END_JOB(b) true
+#else
+#define MAY_END_JOB(b) HAS_RANK_VOTER(b)
+#endif
+
 #ifdef MUTATION_IDLE_HOSTS_MOVE_RANKS
 #define MAY_MOVE_RANKS(b) true
 #else
-#define MAY_MOVE_RANKS(b) ((votes[b] & rank_hosts[base[b]]) != 0)
+#define MAY_MOVE_RANKS(b) HAS_RANK_VOTER(b)
 #endif
 
 #ifdef MUTATION_IDLE_HOSTS_END_A_JOB
@@ -165,7 +172,7 @@ inline learn_value(value) {
 
 inline choose_value(value) {
   assert(chosen[generation[value]] == 0 || chosen[generation[value]] == value);
-  assert(!is_placement[value] || listed_agents[base[value]] != rank_hosts[base[value]]);
+  assert((!is_placement[value] && voters[value] != 0) || listed_agents[base[value]] != rank_hosts[base[value]]);
   chosen[generation[value]] = value;
   last_chosen = (generation[value] > generation[last_chosen] -> value : last_chosen)
 }
@@ -189,11 +196,13 @@ inline count_retirement(value, host) {
       retired_voters[value] | (IS_LISTED_VOTER(value, host) && HAS_RETIRED(value, host) -> BIT(host) : 0)
 }
 
+/* A voter with ranks has reported that they have left the epoch. */
+inline end_epoch() { listed_agents[base[b]] = (HAS_RANK_VOTER(b) -> 0 : listed_agents[base[b]]) }
+
 /* The tie-breaker keeps its role while it has ranks. The role then passes to the first host that keeps its ranks. */
 inline place_ranks() {
   is_placement[b] = true;
-  /* A voter with ranks has reported that they wait, which ends the epoch. */
-  listed_agents[base[b]] = ((votes[b] & rank_hosts[base[b]]) != 0 -> 0 : listed_agents[base[b]]);
+  end_epoch();
   select (i : 1 .. ALL_HOSTS);
   rank_hosts[b] = i | ((i & rank_hosts[base[b]]) == 0 -> BIT(h) : 0);
   listed_agents[b] = rank_hosts[b];
@@ -221,10 +230,11 @@ inline propose_value() {
      proposal[b] = b; generation[b] = generation[base[b]] + 1;
      if
      :: ballot_count < BALLOTS || JOINS > 0 -> create_membership() /* Otherwise its hosts do not matter. */
-     :: skip /* An outcome. */
+     :: MAY_END_JOB(b) -> end_epoch() /* An outcome. */
 #ifdef MUTATION_OUTCOME_NEEDS_NO_VOTES
         ; choose_value(b)
 #endif
+     :: else -> voters[b] = ALL_HOSTS
      fi
   fi;
   votes[b] = 0; greatest_accepted[b] = 0
