@@ -149,6 +149,24 @@ scenarios.
 A build whose loop never discards a scan fails the check of `apply`'s arguments in its first loop. The simulator found
 all 29 of its mutations within 8,000 seeds of each kind.
 
+## Drains, stops and restarts
+| Source | Promise | Checked by |
+|---|---|---|
+| Design | Status 0 means, on every host, that the job is complete | Each launcher's exit time and status against the ranks' logs. The loop recorder exits with 0 after a stop, to provoke a wrong status |
+| `membership.md` | Every launcher exits with the one outcome, spares included | The same records; only an isolated launcher may fail |
+| Design | A drain has no timeout and no repeated step, and ends with 143 | The statuses of calls during it, and the first step of the next epoch |
+| Design | A stop saves a checkpoint | All ranks report one step, and the next job begins there |
+| `membership.md` | A restarted host is the same voter, and a returned one votes again | A restart of a majority; `rankscan status` on every machine after each fault |
+| `membership.md` | Hosts that restart behind a partition start nothing | A partition that grows to a majority of the node ranks, which then restart |
+| `membership.md` | A rerun needs no option, even after all hosts were killed | The fault "power loss" |
+| Design | A broken link is resolved | Progress while it lasts |
+| Design | A crash loop is quarantined; a duplicate becomes a spare; `--force-new-job` | Not here. The simulator and the process tests check them |
+
+The first campaign reported two violations. One was the driver's: a spare whose old state predates its ranks is rightly
+no voter. In the other, the side that took over had first returned `kNoQuorum`. It had half of the voters, with the
+tie-breaker, but only one of three hosts with ranks, and only those vote on a call. The manual says so, and no result was
+wrong. The checker now accepts that status in such partitions only.
+
 ## The run for version 0.2.0
 Commit `e6876d9` had no violation on 17 virtual machines and a spare, with 2 cores each and an MTU of 1,500. Four jobs
 of 37 ranks ran at once, at a median CPU load of 65 to 86%. Each recovered 15 times.
