@@ -29,13 +29,18 @@ const Formation& get_formation(const SimulatedJob& job, std::uint16_t port) {
   return job.get_hosts().at(port)->get_job_communicator().get_formation();
 }
 
-TEST(Takeover, SeededFaultsViolateNoProperty) {
+constexpr std::uint64_t kSeedsPerTest = 30;
+using SeededFaults = testing::TestWithParam<std::uint64_t>;
+
+TEST_P(SeededFaults, ViolateNoProperty) {
   std::uint64_t takeover_count = 0;
-  for (std::uint64_t seed = 1; seed <= 300; ++seed) {
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
     ASSERT_NO_THROW(takeover_count += run_fault_scenario(seed).takeover_count) << "seed " << seed;
   }
-  EXPECT_GT(takeover_count, 300U);
+  EXPECT_GT(takeover_count, kSeedsPerTest);
 }
+
+INSTANTIATE_TEST_SUITE_P(Takeover, SeededFaults, testing::Range<std::uint64_t>(1, 301, kSeedsPerTest));
 
 TEST(Takeover, RanksMoveToTheirBackupsWhicheverHostIsLost) {
   constexpr int kHostCount = 7;
