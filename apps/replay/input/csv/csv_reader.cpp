@@ -77,10 +77,6 @@ std::uint64_t CsvReader::finish() {
 std::optional<CsvReader::SpeculativeResult> CsvReader::parse_speculatively(std::string_view text,
                                                                            const CsvHeader& header, RowParser parser,
                                                                            SymbolCase symbol_case, ChunkRows buffers) {
-  // Unlike a convention, a footer may have ended when the chunk is retired.
-  if (parser.get_footer_line() != 0) {
-    return std::nullopt;
-  }
   const std::size_t initial_revision = parser.get_revision();
   const std::uint64_t initial_filtered_row_count = parser.get_filtered_row_count();
   const CsvColumns& columns = header.columns;

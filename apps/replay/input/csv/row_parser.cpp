@@ -42,11 +42,8 @@ RowParser::RowParser(const CsvHeader& header, const CsvOptions& options, std::st
       has_signed_quantities_(options.has_signed_quantities) {}
 
 std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& symbols) {
-  if (is_repeated_header(row)) {
-    footer_line_ = 0;  // Another file begins.
-    return std::nullopt;
-  }
-  if (skip_footer(row)) {
+  // A header does not end a footer, which may be the title of a section such as "Cancelled orders".
+  if (skip_footer(row) || is_repeated_header(row)) {
     return std::nullopt;
   }
   check_field_count(row);
@@ -93,8 +90,8 @@ void RowParser::finish() const {
 }
 
 std::size_t RowParser::get_revision() const noexcept {
-  return numbers_.get_revision() + selector_.get_revision() + footer_count_ + (has_trailing_delimiter_ ? 1 : 0) +
-         (has_negative_sales_ ? 1 : 0) + (has_signed_quantities_ ? 1 : 0);
+  return numbers_.get_revision() + selector_.get_revision() + (footer_line_ != 0 ? 1 : 0) +
+         (has_trailing_delimiter_ ? 1 : 0) + (has_negative_sales_ ? 1 : 0) + (has_signed_quantities_ ? 1 : 0);
 }
 
 std::string_view RowParser::get_value(const CsvRow& row, Column column) const {
@@ -134,7 +131,6 @@ bool RowParser::skip_footer(const CsvRow& row) {
   if (row.follows_empty_row && get_first_value(row).find(' ') != std::string_view::npos && is_text_row(row) &&
       !(row.fields.size() >= columns_.names.size() && selector_.is_filtered(row))) {
     footer_line_ = row.line;
-    ++footer_count_;
   }
   return footer_line_ != 0;
 }

@@ -69,7 +69,6 @@ class RowParser {
   BookReader books_;
   bool is_reversed_;
   std::uint64_t footer_line_ = 0;
-  std::size_t footer_count_ = 0;
   std::uint64_t filtered_row_count_ = 0;
   // The conventions of the file. Each is set once.
   std::optional<bool> has_trailing_delimiter_;

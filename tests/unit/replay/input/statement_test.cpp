@@ -216,17 +216,17 @@ TEST(FooterTest, TextAfterAnEmptyRowEndsTheTable) {
     EXPECT_THAT(result.events, ElementsAre(make_trade(8, 3)));
     EXPECT_THAT(result.notices.back(), HasSubstr("from line 4 on is skipped as a footer"));
   }
-  EXPECT_THAT(convert_text(table + "\nEnd of report\n" + table), SizeIs(2));
+  expect_error(table + "\nCancelled orders\n" + table, "line 5: the table continues after the text in line 4");
 }
 
-TEST(FooterTest, AChunkThatWasStartedDuringAFooterIsParsedAgainAfterIt) {
+TEST(FooterTest, AFooterContinuesInLaterChunks) {
   const CsvHeader header = find_csv_header(kHeader, {});
   InputContext context({}, [](std::span<const Event> /*events*/) {});
   CsvReader reader("file", header, {}, context, 3);
   reader.add_chunk(kHeader + "\nEnd of report\n");
-  reader.add_chunk(kHeader);
-  reader.add_chunk("A;buy;1;1\n");
-  EXPECT_THAT([&] { reader.finish(); }, throws_input_error("line 5: the row"));
+  reader.add_chunk("More text\n");
+  reader.add_chunk("A,buy,1,1\n");
+  EXPECT_THAT([&] { reader.finish(); }, throws_input_error("line 5: the table continues"));
 }
 
 TEST(FooterTest, ATruncatedRowOrASectionIsNoFooter) {
