@@ -22,6 +22,27 @@ std::string_view get_first_value(const CsvRow& row) {
   return *std::ranges::find_if_not(row.fields, &std::string_view::empty);
 }
 
+// Whether `row` may hold an event of a table with other columns or another delimiter. A sentence has no side between
+// delimiters, and at most one number, as in "Created on March 15, 2031".
+bool has_event_values(const CsvRow& row) {
+  int number_count = 0;
+  bool has_phrase = false;
+  for (std::string_view field : row.fields) {
+    while (!field.empty()) {
+      const std::string_view part = field.substr(0, field.find_first_of(",;\t|"));
+      field.remove_prefix(std::min(part.size() + 1, field.size()));
+      const std::string_view value = trim_field(part);
+      if (find_side(value, {}) != nullptr) {
+        return true;
+      }
+      const bool is_phrase = value.find(' ') != std::string_view::npos && std::ranges::any_of(value, is_letter);
+      has_phrase = has_phrase || is_phrase;
+      number_count += !is_phrase && looks_like_number(value) ? 1 : 0;
+    }
+  }
+  return number_count > (has_phrase ? 1 : 0);
+}
+
 // Sets `convention` if it is unset. Returns whether it equals `value`.
 bool follows_convention(std::optional<bool>& convention, bool value) {
   if (!convention) {
@@ -113,13 +134,16 @@ bool RowParser::is_text_row(const CsvRow& row) const {
   const bool has_one_value = std::ranges::count(row.fields, "") + 1 == std::ssize(row.fields);
   return (has_one_value || row.fields.size() < columns_.names.size()) &&
          std::ranges::any_of(get_first_value(row), is_letter) && read_side(row) == nullptr &&
-         !looks_like_number(get_value(row, kQuantityColumn)) && !looks_like_number(get_value(row, kPriceColumn));
+         !looks_like_number(get_value(row, kQuantityColumn)) && !looks_like_number(get_value(row, kPriceColumn)) &&
+         !has_event_values(row);
 }
 
 // A footer begins with several words after an empty row, which distinguishes it from the truncated last row of a table.
 bool RowParser::skip_footer(const CsvRow& row) {
+  // A filter can remove a section and its title, if their rows have as many fields as the header.
+  const auto is_filtered = [&] { return row.fields.size() >= columns_.names.size() && selector_.is_filtered(row); };
   if (footer_line_ != 0) {
-    if (!is_text_row(row) && !selector_.is_filtered(row)) {
+    if (!is_text_row(row) && !is_filtered()) {
       throw_row_error(row,
                       "the table continues after the text in line {}, which may begin a section with another meaning; "
                       "remove that text or that section",
@@ -127,9 +151,8 @@ bool RowParser::skip_footer(const CsvRow& row) {
     }
     return true;
   }
-  // A filter can remove the title of a section, if it has as many fields as the header.
   if (row.follows_empty_row && get_first_value(row).find(' ') != std::string_view::npos && is_text_row(row) &&
-      !(row.fields.size() >= columns_.names.size() && selector_.is_filtered(row))) {
+      !is_filtered()) {
     footer_line_ = row.line;
   }
   return footer_line_ != 0;

@@ -237,6 +237,16 @@ TEST(FooterTest, ATruncatedRowOrASectionIsNoFooter) {
   expect_error(table + "\nOpen orders\nA,buy,1,1\n", "line 5: the table continues after the text in line 4");
 }
 
+TEST(FooterTest, ATableWithOtherColumnsOrAnotherDelimiterIsNoFooter) {
+  const std::string table = "desk,venue,note,trader," + kHeader + "d,v,n,t,A,buy,8,3\n\n";
+  for (const char* rest : {"Option trades\nB,buy,100,5\n", "Other trades\nBig Bank,-100,5\n", "Dividends paid\nA,24\n",
+                           "desk 2;v;n;t;A;buy;100;5\n", "\"desk 2,v,n,t,A,buy,100,5\"\n"}) {
+    EXPECT_THROW(convert_text(table + rest), InputError) << rest;
+    EXPECT_THROW(convert_text(table + rest, {.filters = {{"symbol", "A"}}}), InputError) << rest;
+  }
+  EXPECT_THAT(convert_text(table + "Created on March 15, 2032\nPage 1 of 1\n"), SizeIs(1));
+}
+
 TEST(StatementTest, APriceMayHaveACurrencyCode) {
   const std::string text = kHeader + "A,buy,1,USD 12.00\nA,buy,1,3 USD\nA,buy,1,-USD4\n";
   EXPECT_THAT(convert_text(text), ElementsAre(make_trade(1, 12), make_trade(1, 3), make_trade(1, -4)));
