@@ -223,7 +223,7 @@ void RecentEvents::cancel_trade(const Event& event, const RowDetails& details) {
   std::optional<std::uint64_t> id_row;         // a trade with the same identifier,
   std::optional<std::uint64_t> cancelled_row;  // one that is already cancelled,
   std::optional<std::uint64_t> trade_row;      // and the latest other trade.
-  bool has_both_sides = false;
+  bool is_side_ambiguous = false;
   for (std::uint64_t row = row_count_, first_row = row_count_ - get_max_distance(); row-- > first_row;) {
     const std::size_t index = row % kCapacity;
     const Event& other = events_[index];
@@ -240,7 +240,8 @@ void RecentEvents::cancel_trade(const Event& event, const RowDetails& details) {
       id_row = !id_row || other.quantity == event.quantity ? row : id_row;
     } else {
       trade_row = trade_row.value_or(row);
-      has_both_sides = has_both_sides || other.quantity != events_[*trade_row % kCapacity].quantity;
+      const Event& reference = details.role == RowRole::kSidedCancellation ? event : events_[*trade_row % kCapacity];
+      is_side_ambiguous = is_side_ambiguous || other.quantity != reference.quantity;
     }
   }
   if (!id_row && cancelled_row) {
@@ -252,10 +253,10 @@ void RecentEvents::cancel_trade(const Event& event, const RowDetails& details) {
                     "rows or, if the trade is in the opening books, write the opposite trade",
                     details.line, get_max_distance()));
   }
-  if (!id_row && has_both_sides) {
+  if (!id_row && is_side_ambiguous) {
     throw InputError(
         fmt::format("line {}: the row may cancel a purchase or a sale with its quantity and price; remove it and the "
-                    "trade that it cancels",
+                    "trade that it cancels or, if that is in the opening books, write the opposite trade",
                     details.line));
   }
   states_[(id_row ? *id_row : *trade_row) % kCapacity] = State::kCancelled;

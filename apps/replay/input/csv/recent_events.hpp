@@ -21,6 +21,7 @@ namespace rankscan::replay {
 enum class RowRole : std::uint8_t {
   kEvent,
   kCancellation,          // Of a trade with the same book, price and quantity, which may have the opposite sign.
+  kSidedCancellation,     // The same, but a trade with the opposite sign must have the same identifier.
   kSameSideCancellation,  // Of a trade with the same book, price and signed quantity.
 };
 

@@ -332,9 +332,8 @@ ParsedRow RowParser::read_cancellation(const CsvRow& row) {
         row, "the row cancels a trade, but its side {} is not buy or sell; remove it and the row that it cancels",
         quote_value(text));
   }
-  if (plain_side == nullptr || (!side->is_sale && parsed.event.quantity < 0)) {
-    parsed.details.role = RowRole::kSameSideCancellation;
-  }
+  const bool has_side_of_trade = plain_side == nullptr || (!side->is_sale && parsed.event.quantity < 0);
+  parsed.details.role = has_side_of_trade ? RowRole::kSameSideCancellation : RowRole::kSidedCancellation;
   parsed.event.quantity = side->is_sale ? -std::abs(parsed.event.quantity) : std::abs(parsed.event.quantity);
   return parsed;
 }

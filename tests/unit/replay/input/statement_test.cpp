@@ -129,11 +129,20 @@ TEST(SideTest, AnUnknownSideOfATradeNeedsItsMeaning) {
 
 TEST(CancellationTest, RemovesTheTradeInEveryConvention) {
   const std::string trades = "Transaction type," + kHeader + "Trade,A,sell,-8,3\nOther,A,split,2,\nTrade,B,sell,-8,3\n";
-  for (const char* values : {"sell,-8,3", "sell,8,3", "SELL (Ca.),8,3", "buy,8,3"}) {
+  for (const char* values : {"sell,-8,3", "sell,8,3", "SELL (Ca.),8,3"}) {
     EXPECT_THAT(convert_text(fmt::format("{}TradeCancel,A,{}\nTrade,A,sell,-8,4\n", trades, values)),
                 ElementsAre(Event{2, 0, 0, EventKind::kSplit}, make_trade(-8, 3, 1), make_trade(-8, 4)))
         << values;
   }
+}
+
+// The sale may be the correction of a purchase that is in the opening books.
+TEST(CancellationTest, RemovesATradeOfTheOppositeSideOnlyByItsIdentifier) {
+  const std::string sale = "trade id,status," + kHeader + "b,Trade,A,sell,8,3\n";
+  EXPECT_THAT(convert_text(sale + "b,Trade Cancel,A,buy,8,3\n"), IsEmpty());
+  expect_error(sale + "a,Trade Cancel,A,buy,8,3\n", "may cancel a purchase or a sale");
+  expect_error(sale + ",Trade Cancel,A,buy,8,3\n", "may cancel a purchase or a sale");
+  EXPECT_THAT(convert_text("status,symbol,quantity,price\nTrade,A,-8,3\nTrade Cancel,A,8,3\n"), IsEmpty());
 }
 
 TEST(CancellationTest, PrefersTheTradeWithItsIdentifier) {
