@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 #include <cstdlib>
+#include <unordered_set>
 
 #include "base/assert.hpp"
 #include "replay/hash.hpp"
@@ -35,6 +36,11 @@ std::uint64_t make_key(const Event& event, const RowDetails& details) {
   }
   return hash_object(std::array{event.quantity, event.price}, hash_object(details.id_hash, hash_time(details.time))) |
          1U;
+}
+
+bool has_same_magnitudes(const Event& left, const Event& right) {
+  return left.price == right.price && left.book == right.book && left.kind == right.kind &&
+         std::abs(left.quantity) == std::abs(right.quantity);
 }
 
 }  // namespace
@@ -217,6 +223,27 @@ void RecentEvents::skip_duplicate(std::uint64_t earlier_row, const RowDetails& d
                                                 quote_value(id_column_))));
 }
 
+// Exports that overlap repeat a cancelled trade along with its cancellation. That trade was not found to be a
+// duplicate, because a rebooking may reuse its identifier.
+void RecentEvents::remove_repeated_trade(std::uint64_t cancellation_row) {
+  const Event& cancellation = events_[cancellation_row % kCapacity];
+  std::unordered_set<std::uint64_t> cancelled_keys;
+  for (std::uint64_t row = row_count_ - get_max_distance(); row < row_count_; ++row) {
+    const std::size_t index = row % kCapacity;
+    if (!has_same_magnitudes(events_[index], cancellation) || identifiers_[index].key == 0) {
+      continue;
+    }
+    if (row < cancellation_row && states_[index] == State::kCancelled) {
+      cancelled_keys.insert(identifiers_[index].key);
+    } else if (row > cancellation_row && states_[index] == State::kLive &&
+               cancelled_keys.contains(identifiers_[index].key)) {
+      states_[index] = State::kDuplicate;
+      ++duplicate_count_;
+      return;
+    }
+  }
+}
+
 // Cancellations are rare, so a linear search costs less than an index of all trades.
 void RecentEvents::cancel_trade(const Event& event, const RowDetails& details) {
   // Among the rows with the same values:
@@ -227,9 +254,8 @@ void RecentEvents::cancel_trade(const Event& event, const RowDetails& details) {
   for (std::uint64_t row = row_count_, first_row = row_count_ - get_max_distance(); row-- > first_row;) {
     const std::size_t index = row % kCapacity;
     const Event& other = events_[index];
-    if (other.price != event.price || other.book != event.book || other.kind != EventKind::kTrade ||
-        (other.quantity != event.quantity &&
-         (other.quantity != -event.quantity || details.role == RowRole::kSameSideCancellation))) {
+    if (!has_same_magnitudes(other, event) ||
+        (other.quantity != event.quantity && details.role == RowRole::kSameSideCancellation)) {
       continue;
     }
     const bool has_same_id = details.id_hash != 0 && identifiers_[index].key == make_key(event, details);
@@ -245,7 +271,8 @@ void RecentEvents::cancel_trade(const Event& event, const RowDetails& details) {
     }
   }
   if (!id_row && cancelled_row) {
-    return skip_duplicate(*cancelled_row, details, true);
+    skip_duplicate(*cancelled_row, details, true);
+    return remove_repeated_trade(*cancelled_row);
   }
   if (!id_row && !trade_row) {
     throw InputError(

@@ -84,6 +84,7 @@ class RecentEvents {
   [[nodiscard]] bool update_greatest_id(std::uint32_t book, std::uint64_t id_hash);
   void update_index();
   void skip_duplicate(std::uint64_t earlier_row, const RowDetails& details, bool has_same_values);
+  void remove_repeated_trade(std::uint64_t cancellation_row);
   void cancel_trade(const Event& event, const RowDetails& details);
 
   DuplicatePolicy policy_;

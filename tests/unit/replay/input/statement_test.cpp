@@ -186,6 +186,24 @@ TEST(DuplicateTest, ARepeatedIdentifierIsRefusedOrSkipped) {
   }
 }
 
+TEST(DuplicateTest, ACancelledTradeStaysCancelledInEveryOverlapOfTwoExports) {
+  const std::string header = "exec id,exec type," + kHeader;
+  const std::vector<std::string> rows{"a,Trade,A,buy,8,3",  "b,Trade Cancel,A,buy,8,3",  "c,Trade,A,buy,8,3",
+                                      "d,Trade,A,sell,1,4", "e,Trade Cancel,A,sell,1,4", "d,Trade,A,sell,1,4"};
+  const auto format_file = [&](std::span<const std::string> part) {
+    return fmt::format("{}{}", header, fmt::join(part, "\n"));
+  };
+  for (std::size_t end = 0; end <= rows.size(); ++end) {
+    for (std::size_t begin = 0; begin <= end; ++begin) {
+      const std::string text =
+          format_file(std::span(rows).first(end)) + '\n' + format_file(std::span(rows).subspan(begin));
+      EXPECT_THAT(convert_text(text, {.duplicate_policy = DuplicatePolicy::kSkip}),
+                  ElementsAre(make_trade(8, 3), make_trade(-1, 4)))
+          << text;
+    }
+  }
+}
+
 TEST(DuplicateTest, OtherBooksOtherSidesAndPlaceholdersAreNoRepetition) {
   EXPECT_THAT(
       convert_text("trade id," + kHeader +
