@@ -339,6 +339,7 @@ class ColumnResolver {
 
   void infer_id_column() {
     columns_.id_field = find_best_field(kTradeIdNames, kExecutionIdNames);
+    columns_.has_trade_ids = columns_.id_field != kNoField;
     // In a list of orders, two rows of one order would count its executions twice.
     if (columns_.id_field == kNoField && columns_.quantity_kind == QuantityKind::kCumulative &&
         !columns_.status_fields.empty()) {

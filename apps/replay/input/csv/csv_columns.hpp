@@ -55,6 +55,7 @@ struct CsvColumns {
   std::vector<std::size_t> fee_fields;            // unless these
   std::vector<std::size_t> exchange_rate_fields;  // or these explain it.
   std::size_t id_field = kNoField;
+  bool has_trade_ids = false;                  // id_field identifies a trade, and not an order.
   bool is_id_unique = false;                   // If false, trades with different values may share an identifier.
   std::size_t possible_side_field = kNoField;  // Only if there is no side field.
   std::size_t multiplier_field = kNoField;     // Must be 1.

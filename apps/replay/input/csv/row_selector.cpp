@@ -18,7 +18,11 @@ constexpr std::array<std::pair<NamePattern, RowStatus>, 5> kStatuses{{
      RowStatus::kExecuted},
     {{"PARTIAL PARTIALFILL PARTIALFILLED PARTIALLYFILLED PARTFILLED PARTIALLYEXECUTED"}, RowStatus::kPartlyExecuted},
     {{"TRADECANCEL TRADECANCELLATION CANCELTRADE TRADEBUST TRADEBREAK BUST"}, RowStatus::kTradeCancellation},
-    {{"TRADECORRECT TRADECORRECTION CORRECT CORRECTION CORRECTED AMEND AMENDMENT BUSTED"}, RowStatus::kTradeCorrection},
+    // A past participle may mark the cancelled trade itself, or a second row that cancels it.
+    {{"TRADECORRECT TRADECORRECTION TRADECORRECTED TRADEAMEND TRADEAMENDMENT CORRECT CORRECTION CORRECTED AMEND "
+      "AMENDMENT "
+      "BUSTED TRADEBUSTED BUSTEDTRADE TRADECANCELLED TRADECANCELED CANCELLEDTRADE CANCELEDTRADE"},
+     RowStatus::kTradeCorrection},
     {{"CANCEL CANCELLATION CANCELLED CANCELED PARTIALLYCANCELLED PARTIALLYCANCELED EXPIRED REJECTED DONEFORDAY"},
      RowStatus::kEnded},
 }};
@@ -39,7 +43,10 @@ Value find_value(const std::array<std::pair<NamePattern, Value>, kSize>& table, 
   return entry == table.end() ? Value{} : entry->second;
 }
 
-RowStatus find_status(std::string_view text) {
+RowStatus find_status(std::string_view text, bool has_fix_codes) {
+  if (has_fix_codes && (text == "G" || text == "H")) {
+    return text == "G" ? RowStatus::kTradeCorrection : RowStatus::kTradeCancellation;
+  }
   return normalize_name(text).empty() ? RowStatus::kExecuted : find_value(kStatuses, text);
 }
 
@@ -56,6 +63,13 @@ bool is_changing_type(RowStatus status, std::string_view text) {
 
 bool has_quantity(const CsvRow& row, const CsvColumns& columns) {
   return has_nonzero_digit(get_field(row, columns.fields[kQuantityColumn]));
+}
+
+// Only an order that ends keeps its executions. A cancelled trade does not, and a rejected order has none.
+bool may_be_void_trade(const CsvRow& row, const CsvColumns& columns, std::size_t field, RowStatus status) {
+  return status == RowStatus::kEnded && columns.quantity_kind == QuantityKind::kCumulative &&
+         has_quantity(row, columns) &&
+         (columns.has_trade_ids || NamePattern{"CANCEL CANCELLATION REJECTED"}.matches_name(get_field(row, field)));
 }
 
 // Other events change a book without a quantity.
@@ -114,7 +128,8 @@ RowSelector::RowSelector(const CsvColumns& columns) : columns_(columns) {
     status_columns_.push_back({.field = field, .is_type = true});
   }
   for (const std::size_t field : columns.status_fields) {
-    status_columns_.push_back({.field = field});
+    status_columns_.push_back(
+        {.field = field, .has_fix_codes = NamePattern{"EXECTYPE"}.matches_name(columns.names[field])});
     has_selected_statuses_ = has_selected_statuses_ || is_selected_by_filter(field);
   }
   for (const std::size_t field : columns.level_fields) {
@@ -157,7 +172,7 @@ RowStatus RowSelector::StatusColumn::read_status(const CsvRow& row) {
       return status;
     }
   }
-  const RowStatus status = find_status(text);
+  const RowStatus status = find_status(text, has_fix_codes);
   if (cached_statuses.size() < kMaxCachedValueCount) {
     cached_statuses.emplace_back(text, status);
   }
@@ -166,7 +181,8 @@ RowStatus RowSelector::StatusColumn::read_status(const CsvRow& row) {
 
 void RowSelector::check_may_be_omitted(const CsvRow& row, StatusColumn& column) const {
   const RowStatus status = column.read_status(row);
-  if (status == RowStatus::kTradeCorrection) {
+  if (status == RowStatus::kTradeCorrection || may_be_void_trade(row, columns_, column.field, status) ||
+      equals_ignoring_case(get_field(row, column.field), "reversal")) {
     throw_changed_trade(row, columns_, column.field);
   }
   const bool is_cancellation = status == RowStatus::kTradeCancellation;
@@ -191,7 +207,7 @@ RowMeaning RowSelector::classify_row(const CsvRow& row) {
     if (status == RowStatus::kExecuted || (column.is_type && !is_changing_type(status, get_field(row, column.field)))) {
       continue;
     }
-    if (status == RowStatus::kTradeCorrection) {
+    if (status == RowStatus::kTradeCorrection || may_be_void_trade(row, columns_, column.field, status)) {
       throw_changed_trade(row, columns_, column.field);
     }
     if (columns_.quantity_kind != QuantityKind::kUnspecified && !has_quantity(row, columns_) &&

@@ -52,7 +52,8 @@ class RowSelector {
  private:
   struct StatusColumn {
     std::size_t field = 0;
-    bool is_type = false;  // An unknown value is then no error.
+    bool is_type = false;        // An unknown value is then no error.
+    bool has_fix_codes = false;  // Those of the FIX protocol's field ExecType.
     std::vector<std::pair<std::string, RowStatus>> cached_statuses;
 
     [[nodiscard]] RowStatus read_status(const CsvRow& row);

@@ -111,6 +111,14 @@ TEST(OrderTest, TheFilledQuantityOfAnEndedOrderCounts) {
   expect_error(text + ",A,dividend,Paid,,3\n", R"(column "state" is "Paid")");
 }
 
+TEST(OrderTest, TheExecutedQuantityOfACancelledTradeOrARejectedOrderIsRefused) {
+  const std::string header = "symbol,side,executed qty,price,status\n";
+  for (const std::string& text : {"trade id," + header + "1,A,buy,8,3,Cancelled\n", header + "A,buy,8,3,Rejected\n"}) {
+    expect_error_without(text, "may cancel or replace", "--where");
+    expect_error_without(text, "may cancel or replace", "--where", {.filters = {{"status", "settled"}}});
+  }
+}
+
 TEST(OrderTest, EachPartialExecutionOfALogCounts) {
   EXPECT_THAT(
       convert_text(
@@ -169,6 +177,18 @@ TEST(CancellationTest, IsNeverDroppedSilently) {
   }
   expect_error("Trade type," + kHeader + "Cancel,A,buy,8,3\n", "may cancel or replace");
   EXPECT_THAT(convert_text("Order type," + kHeader + "Immediate or cancel,A,buy,8,3\n"), SizeIs(1));
+}
+
+TEST(CancellationTest, OtherSpellingsAreNeitherTradesNorOmitted) {
+  expect_error("Transaction type," + kHeader + "Trade Cancelled,A,buy,8,3\n", "may cancel or replace");
+  const std::string trade = "ExecType," + kHeader + "F,A,buy,8,3\n";
+  for (const char* status : {"Trade Cancelled", "Reversal", "G"}) {
+    expect_error(fmt::format("{}{},A,buy,8,3\n", trade, status), "may cancel or replace",
+                 {.filters = {{"ExecType", "F"}}});
+  }
+  const std::string text = trade + "H,A,buy,8,3\n";
+  expect_error(text, R"(add --where "ExecType=H")", {.filters = {{"ExecType", "F"}}});
+  EXPECT_THAT(convert_text(text, {.filters = {{"ExecType", "F"}, {"ExecType", "H"}}}), IsEmpty());
 }
 
 TEST(DuplicateTest, ARepeatedIdentifierIsRefusedOrSkipped) {
