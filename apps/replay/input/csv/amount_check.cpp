@@ -41,8 +41,14 @@ bool is_near(double amount, double expected, double fees = 0) {
   return amount < expected * kLeastMultiplier + slack && amount > expected / kLeastMultiplier - slack;
 }
 
-bool is_power_of_ten(double ratio) {
-  return std::abs(ratio / std::pow(10.0, std::round(std::log10(ratio))) - 1) < kRatioTolerance;
+bool is_power_of_ten(double ratio, double tolerance) {
+  return std::abs(ratio / std::pow(10.0, std::round(std::log10(ratio))) - 1) < tolerance;
+}
+
+// An exchange rate is seldom this round. A ratio below 1 may be a charge, such as 0.1%.
+bool is_certain_multiplier(double ratio) {
+  constexpr double kChargeTolerance = 0.005;
+  return ratio > 1 && (is_power_of_ten(ratio, kChargeTolerance) || std::abs(ratio - std::round(ratio)) < 1e-6);
 }
 
 bool is_explained(const CsvRow& row, const CsvColumns& columns, double amount, double notional) {
@@ -72,8 +78,8 @@ void check_trade_amount(const CsvRow& row, const CsvColumns& columns, const Even
       if (is_near(amount, notional) || is_explained(row, columns, amount, notional)) {
         return;
       }
-      const bool is_scaled =
-          amount > notional || (amount > notional * kLeastFraction && is_power_of_ten(amount / notional));
+      const bool is_scaled = amount > notional || (amount > notional * kLeastFraction &&
+                                                   is_power_of_ten(amount / notional, kRatioTolerance));
       if (is_scaled && scaled_field == kNoField) {
         scaled_field = field;
         ratio = amount / notional;
@@ -87,9 +93,11 @@ void check_trade_amount(const CsvRow& row, const CsvColumns& columns, const Even
         "column {} is {}, which is {:.4g} times quantity times price, but a trade costs quantity times price; multiply "
         "the prices by the contract multiplier{}",
         name, quote_value(get_field(row, scaled_field)), ratio,
-        is_power_of_ten(ratio) || std::abs(ratio - std::round(ratio)) < 1e-6
+        is_certain_multiplier(ratio)
             ? ""
-            : fmt::format(", or pass --ignore-column {} if another currency or a charge causes the difference", name));
+            : fmt::format(
+                  " if there is one, or pass --ignore-column {} if another currency or a charge causes the difference",
+                  name));
   }
 }
 

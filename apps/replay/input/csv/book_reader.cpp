@@ -1,15 +1,23 @@
 #include "replay/input/csv/book_reader.hpp"
 
 #include <algorithm>
+#include <array>
 
 namespace rankscan::replay {
 namespace {
 
-// Separates the values by spaces. It omits the placeholders that a share has in the columns of an option.
+// What a share has in the columns of an option. Its "expiration" may be the time in force of its order.
+bool is_placeholder(std::string_view value) {
+  constexpr std::array<std::string_view, 5> kPlaceholders{"N/A", "DAY", "GTC", "IOC", "FOK"};
+  return value.find_first_not_of("0.,") == std::string_view::npos ||
+         std::ranges::any_of(kPlaceholders, [&](std::string_view text) { return equals_ignoring_case(value, text); });
+}
+
+// Separates the values by spaces.
 void append_values(const CsvRow& row, std::span<const std::size_t> fields, std::string& text) {
   for (const std::size_t field : fields) {
     const std::string_view value = get_field(row, field);
-    if (value.find_first_not_of("0.,") != std::string_view::npos && !equals_ignoring_case(value, "N/A")) {
+    if (!is_placeholder(value)) {
       text.append(text.empty() ? "" : " ").append(value);
     }
   }

@@ -89,6 +89,7 @@ inline constexpr NamePattern kOrderIdNames{"ORDERID ORDERNO ORDERNUMBER"};
 inline constexpr NamePattern kOtherIdNames{"ID TXID TRANSACTIONID"};
 // Columns that distinguish the contracts on one underlying symbol.
 inline constexpr NamePattern kStrikeNames{"", "STRIKE"};
+inline constexpr NamePattern kPutCallAbbreviations{"CP PC"};  // Without other terms, a counterparty or a profit centre.
 inline constexpr NamePattern kContractNames{
     "CP PC RIGHT EXP EXPDATE", "STRIKE EXPIR MATURITY CALLPUT PUTCALL CALLORPUT PUTORCALL OPTIONTYPE CONTRACTMONTH",
     "ORDER TIME DAYS"};
@@ -100,8 +101,9 @@ inline constexpr NamePattern kAmountNames{"NET GROSS COST NETCASH TRADEMONEY",
                                           "AMOUNT TOTAL VALUE PROCEEDS NOTIONAL PRINCIPAL CONSIDERATION",
                                           "FEE COMM TAX CHARGE DATE TIME CURRENCY CCY BALANCE QTY QUANTITY SHARES "
                                           "UNITS VOLUME ORDER ACCOUNT PORTFOLIO POSITION "
-                                          "MARKET CUM RUNNING PROFIT GAIN PNL"};
-inline constexpr NamePattern kFeeNames{"", "FEE COMM TAX CHARGE DUTY"};
+                                          "MARKET CUM RUNNING PROFIT GAIN LOSS PNL TOTALPL REALIZED REALISED RETURN "
+                                          "BROKERAGE DUTY LEVY REBATE INTEREST MARGIN"};
+inline constexpr NamePattern kFeeNames{"", "FEE COMM TAX CHARGE DUTY LEVY BROKERAGE"};
 inline constexpr NamePattern kExchangeRateNames{"FX RATE", "EXCHANGERATE FXRATE CONVERSIONRATE"};
 
 }  // namespace rankscan::replay

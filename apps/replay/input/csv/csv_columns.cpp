@@ -313,6 +313,13 @@ class ColumnResolver {
     columns_.multiplier_field = find_best_field(kMultiplierNames);
     columns_.total_field = find_best_field(kTotalNames);
     columns_.contract_fields = find_named_fields(kContractNames);
+    if (columns_.contract_fields == find_named_fields(kPutCallAbbreviations)) {
+      std::erase_if(columns_.contract_fields, [&](std::size_t field) {
+        return std::ranges::any_of(sample_rows_, [&](const CsvFields& row) {
+          return std::ranges::any_of(row[field], is_letter) && !NamePattern{"C P CALL PUT NA"}.matches_name(row[field]);
+        });
+      });
+    }
     if (!columns_.symbol.empty()) {
       std::ranges::copy(find_named_fields(kEventColumnNames[kSymbolColumn].rival),
                         std::back_inserter(columns_.contract_fields));

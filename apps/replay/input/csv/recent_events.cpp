@@ -217,7 +217,8 @@ void RecentEvents::skip_duplicate(std::uint64_t earlier_row, const RowDetails& d
       fmt::format("line {}: column {} repeats the identifier of line {}{}, {}", details.line, quote_value(id_column_),
                   identifiers_[earlier_row % kCapacity].line,
                   next_file == files_.end() ? "" : fmt::format(" ({})", next_file[-1].name),
-                  has_same_values ? "with the same values; pass --duplicates skip to read such a trade once"
+                  has_same_values ? "with the same values; pass --duplicates skip if such rows are one trade, or "
+                                    "--duplicates keep if they are separate executions of one order"
                                   : fmt::format("with other values; remove the earlier row if this one corrects it, or "
                                                 "pass --ignore-column {} if they are two trades",
                                                 quote_value(id_column_))));

@@ -345,6 +345,10 @@ std::uint64_t RowParser::hash_identifier(const CsvRow& row) const {
       (!has_nonzero_digit(text) && NamePattern{"NA NAN NONE NULL"}.matches_name(text))) {
     return 0;
   }
+  // A spreadsheet rounds a long number to "1.23457E+11", which many trades then share.
+  if (text.size() > 2 && (text[1] == '.' || text[1] == ',') && text.find("E+") != std::string_view::npos) {
+    return 0;
+  }
   std::uint64_t number = 0;
   if (std::from_chars(text.begin(), text.end(), number).ptr == text.end() && number != 0) {
     return number;

@@ -87,6 +87,25 @@ TEST(AmountTest, FeesRoundingAndOtherCurrenciesExplainADifference) {
   EXPECT_THAT(convert_text(text, {.ignored_columns = {"Total"}}), ElementsAre(make_trade(7, 2)));
 }
 
+TEST(AmountTest, AnExchangeRateOrAChargeNearAPowerOfTenMayBeIgnored) {
+  expect_error("Amount (SEK)," + kHeader + "10420,A,buy,10,100\n", "--ignore-column");
+  expect_error("Cost," + kHeader + "10,A,buy,100,100\n", "--ignore-column");
+}
+
+TEST(StatementTest, ColumnsThatOnlyResembleAnAmountAContractOrAnIdentifierAreNotChecked) {
+  for (const auto& [name, first, second] :
+       std::vector<std::array<const char*, 3>>{{"Brokerage amount", "10", "10"},
+                                               {"Total P/L", "0", "-90000"},
+                                               {"Expiration", "Day", "GTC"},
+                                               {"CP", "BANK1", "BANK2"},
+                                               {"Trade ID", "1.23457E+11", "1.23457E+11"}}) {
+    EXPECT_THAT(convert_text(fmt::format("{},{}{},A,buy,100,100\n{},A,buy,100,100\n", name, kHeader, first, second)),
+                SizeIs(2));
+  }
+  expect_error("C/P," + kHeader + "C,A,buy,1,1\nP,A,buy,1,1\n", "names several instruments");
+  expect_error("ID," + kHeader + "7,A,buy,1,1\n7,A,buy,1,1\n", "--duplicates keep if they are separate executions");
+}
+
 TEST(OrderTest, AnOrderIsNotAddedToItsExecutions) {
   const std::string order = "Order,A,buy,9,2\n";
   const std::string executions = "Execution,A,buy,5,2\nExecution,A,buy,4,2\n";
