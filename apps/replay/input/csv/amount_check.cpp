@@ -80,7 +80,10 @@ void check_trade_amount(const CsvRow& row, const CsvColumns& columns, const Even
       }
       const bool is_scaled = amount > notional || (amount > notional * kLeastFraction &&
                                                    is_power_of_ten(amount / notional, kRatioTolerance));
-      if (is_scaled && scaled_field == kNoField) {
+      // The message takes the comma of "1,400" for a group separator.
+      const bool is_likelier_reading =
+          scaled_field == field && get_field(row, field).find('.') == std::string_view::npos;
+      if (is_scaled && (scaled_field == kNoField || is_likelier_reading)) {
         scaled_field = field;
         ratio = amount / notional;
       }

@@ -89,6 +89,7 @@ TEST(AmountTest, FeesRoundingAndOtherCurrenciesExplainADifference) {
 
 TEST(AmountTest, AnExchangeRateOrAChargeNearAPowerOfTenMayBeIgnored) {
   expect_error("Amount (SEK)," + kHeader + "10420,A,buy,10,100\n", "--ignore-column");
+  expect_error("Amount," + kHeader + "\"1,400\",A1,buy,7,2\n", "is 100 times");
   expect_error("Cost," + kHeader + "10,A,buy,100,100\n", "--ignore-column");
 }
 
