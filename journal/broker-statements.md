@@ -9,7 +9,8 @@ executions, and repeated trades counted twice. Five errors advised a row filter 
 **A cancellation removes its trade.** Applying the opposite trade needs no memory, but charges the fee twice, and is wrong
 if a split lies between the rows. Removal needs the trade to be unwritten, so all events are delayed by 65,536 rows. A
 cancellation without a match is an error. Files repeat the trade's sign or negate it, so both match; two candidates with
-opposite sides and no identifier are refused.
+opposite sides and no identifier are refused. At first a row with a side also removed a lone trade of the opposite side. That
+trade may be the rebooking of an earlier day's wrong side, so it now needs the same identifier.
 
 **The same rows find repeated identifiers.** A set of three billion identifiers takes at least 24 GB, and a Bloom filter
 would refuse valid nights. A direct-mapped cache has no distance that a manual could state. A fixed number of rows is
@@ -22,6 +23,8 @@ symbols already name the contract, and their opening files would no longer match
 **The amount is evidence only when it is far off.** Net amounts include fees, and totals may be in another currency. A
 ratio of 1.9 or more, or near 0.1, 0.01 or 0.001, is refused unless the row's fees or exchange rate explain it. A multiplier
 of 0.5 passes, and a tiny trade with an unlisted commission is refused. These thresholds are judgement, not fitted to data.
+A total in Swedish kronor (ratio 10.42) and a charge of 0.1% were first told to multiply their prices. The advice now omits
+`--ignore-column` only for a ratio above 1 that is an integer, or within 0.5% of a power of ten.
 
 **`SS`, `BC` and `A` are not built in.** `BC` could be a cancelled purchase, and whether `A` is a sale depends on whose
 side it is. A filter is advised only for a row without a symbol, or without a quantity, price and amount.
@@ -29,6 +32,9 @@ side it is. A filter is advised only for a row without a symbol, or without a qu
 **A footer needs an empty row above it.** Otherwise the truncated last row `Big Bank` would pass as one. The first version
 let a parsing thread start inside a footer that a repeated header then ended, and that thread skipped invalid rows. The
 fuzzer's 3,000 standard inputs missed it; 5 of 8 runs of up to 40,000 short inputs found it, and 0 of 5 after the fix.
+That a header ends a footer was itself a mistake: the rows of a section titled `Cancelled orders` became trades. So was
+looking for numbers only in the event columns, which skipped a narrower section and an appended file with semicolons. All
+three are now refused, at the cost of concatenated files that each have a footer.
 
 ## Cost
 Each figure is a median for 6 million rows, as wall / user seconds, with the released reader's from the same alternating
