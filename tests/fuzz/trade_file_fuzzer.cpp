@@ -4,6 +4,7 @@
 #include <cstring>
 #include <string>
 
+#include "base/assert.hpp"
 #include "fuzz/fuzz_input.hpp"
 #include "fuzz/input_error_filter.hpp"
 #include "replay/input/binary/trade_file.hpp"
@@ -34,15 +35,22 @@ File make_checksummed_file(std::string_view bytes, std::size_t event_count) {
   return file;
 }
 
-// A valid file of the current version, with `bytes` written over it at the offset that the first of them gives.
-File make_overwritten_file(std::string_view bytes) {
+// Overwrites a valid file of the current version at the offset bytes[0]. It must then be refused, or be unchanged.
+void check_overwritten_file(std::string_view bytes) {
   File file = make_temporary_file("");
   TradeFileWriter writer(&file);
-  writer.append_events(std::array{Event{1, 2}, Event{3, 4}});
+  const std::array events{Event{1, 2}, Event{3, 4}};
+  writer.append_events(events);
   writer.finish({"A"});
-  file.write_at(bytes.empty() ? 0 : static_cast<unsigned char>(bytes[0]) % file.get_size(),
-                std::as_bytes(std::span(bytes.substr(0, bytes.size() % 8))));
-  return file;
+  if (!bytes.empty()) {
+    file.write_at(static_cast<unsigned char>(bytes[0]) % file.get_size(),
+                  std::as_bytes(std::span(bytes.substr(1, bytes.size() % 3))));
+  }
+  fuzz::try_parse([&] {
+    TradeFile trades(file.get_descriptor_path());
+    RANKSCAN_ASSERT(trades.get_summary().book_names == std::vector<std::string>{"A"});
+    RANKSCAN_ASSERT(std::ranges::equal(trades.read_events({0, trades.get_summary().event_count}), events));
+  });
 }
 
 void check_events(const File& file) {
@@ -66,6 +74,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::string bytes(data, data + size);
   replay::check_events(replay::make_temporary_file(bytes));
   replay::check_events(replay::make_checksummed_file(bytes, size / 32));
-  replay::check_events(replay::make_overwritten_file(bytes));
+  replay::check_overwritten_file(bytes);
   return 0;
 }
