@@ -1,6 +1,8 @@
 // Files that each release wrote still open, and its unfinished runs resume. stored/README.md describes them.
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "replay/replay_job.hpp"
 
 namespace rankscan::test {
@@ -53,6 +55,28 @@ TEST(StoredFormats, ARunResumesFromTheBinaryTradeFileAndFromItsCsvFile) {
         resume_stored_run("0.1.0/file-run", "-n 2 --fee-bps 1.5", {"--trades", get_stored_path(name)});
     EXPECT_EQ(result["digest"], "7db38848d3dbd5a1") << name;
     EXPECT_EQ(result["books"], expected_books) << name;
+  }
+}
+
+TEST(StoredFormats, ARunResumesFromEveryLaterFormatOfItsInput) {
+  for (const char* name : {"0.2.0/trades.bin", "0.3.0/trades.bin", "0.3.0/shards"}) {
+    EXPECT_EQ(
+        resume_stored_run("0.2.0/file-run", "-n 2 --fee-bps 1.5", {"--trades", get_stored_path(name)}, 16)["digest"],
+        "7db38848d3dbd5a1")
+        << name;
+  }
+}
+
+TEST(StoredFormats, TheStoredTimesOfAnInputAreChecked) {
+  for (const char* name : {"0.3.0/trades.bin", "0.3.0/shards"}) {
+    const auto append_trade = [&](const char* date) {
+      const TemporaryDirectory directory;
+      const std::filesystem::path path = directory.get_path() / "next.csv";
+      std::ofstream(path) << "date,symbol,side,quantity,price\n" << date << ",XYZ,buy,1,1\n";
+      return run_rankscan("convert", {get_stored_path(name), path, directory.get_path() / "all.bin"});
+    };
+    EXPECT_THAT(append_trade("2031-03-12").standard_error, testing::HasSubstr("is earlier than the last time")) << name;
+    EXPECT_EQ(append_trade("2031-03-13").exit_status, 0) << name;
   }
 }
 
