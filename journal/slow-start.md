@@ -28,8 +28,28 @@ with other load.
 The smaller windows of the second job cost time: 5.1 to 5.6 s instead of 4.6 to 4.9 s. With 256 ranks on 8 cores, where
 the limit is far away, 10,000 steps took 0.76 to 0.86 s instead of 0.78 to 0.83 s.
 
-## What remains
+## The larger cause: a program for every rank
 
-One of the three runs with 600 ms still timed out, outside the steps. In a trace of that job, the first call took 400 ms,
-and the first batch of each length about 100 ms more than later ones. Every rank builds its lane's whole program for each
-new length, which is quadratic in the ranks of a core, and page faults took 14% of the run. No window can avoid these costs.
+One of the three runs with 600 ms still timed out. A log of every batch on four real machines showed why. The first batch of
+each new length took 0.4 to 0.9 s, against 0.02 to 0.2 s for the next one, and the host's anonymous memory grew by about
+100 MB. Every rank built its lane's whole program, which is quadratic in the ranks of a core. The work budget took each stall
+for a jump in cost and returned to lockstep, from where slow start met further new lengths. No window avoids that.
+
+Only the leader executes the program. The others need their output slots, which an in-place program fixes, so they no longer
+build it. Seconds for 5,000 steps of 4,096 ranks on 4 machines of 2 cores, alternating:
+
+| Code | Steps | Start-up |
+|---|---|---|
+| 0.2.0 | 18.6, 13.4, 16.8 | 3.7, 2.3, 2.4 |
+| With the corrected slow start | 17.1, 21.7, 13.2 | 2.7, 2.6, 2.5 |
+| Also with the program on the leader only | 13.7, 12.9, 15.2 | 2.2, 2.2, 2.1 |
+
+None of these nine runs timed out, so they do not show that the timeout is gone. On a slower cluster, 0.2.0 and the work
+budget alone had each timed out in their one run.
+
+## The cost
+
+On one idle machine of 32 cores, the night of 4,096 ranks took 9.9, 10.5, 10.1 and 10.4 s with all changes to the loop, against
+13.5, 10.0, 9.5 and 9.7 s for 0.2.0. The median is 3.6% slower. The mean window fell from about 400 to about 300, since 512
+exceeds the time limit there and was reached only through the biases. Lockstep, 64 books and one rank a core did not change
+beyond their noise.
