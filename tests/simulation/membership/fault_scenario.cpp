@@ -49,18 +49,19 @@ bool has_connected_majority(SimulatedJob& job, const SimulatedHost& host) {
   });
 }
 
+bool has_connected_majority(SimulatedJob& job) {
+  return std::ranges::any_of(job.get_hosts(),
+                             [&job](const auto& entry) { return has_connected_majority(job, *entry.second); });
+}
+
 // A partition or a broken link may remain, and machines may stay off. Returns whether a majority was left.
 bool check_majority_continues(SimulatedJob& job) {
-  const auto has_majority = [&job] {
-    return std::ranges::any_of(job.get_hosts(),
-                               [&job](const auto& entry) { return has_connected_majority(job, *entry.second); });
-  };
-  if (!has_majority()) return job.run_until_step(kRecoveryLimitNs);
+  if (!has_connected_majority(job)) return job.run_until_step(kRecoveryLimitNs);
   // The recover timeout of an earlier wait may still end the job.
   const Nanoseconds deadline =
       job.get_time() + std::min(kRecoveryLimitNs, job.get_program().recover_timeout_ns - kSecondNs);
   while (!job.run_until_step(kSecondNs)) {
-    if (!has_majority()) return false;
+    if (!has_connected_majority(job)) return false;
     check_property(job.get_time() < deadline, "a majority continues without an operator");
   }
   return true;
@@ -73,7 +74,9 @@ bool check_repaired_job_continues(SimulatedJob& job, MachineSupervisor& supervis
   supervisor.power_on_machines();
   // A host that was cut off may still deliver a stop request or a failure.
   job.run_for(kMaxFaultDurationNs);
-  if (job.run_until_step(2 * job.get_program().recover_timeout_ns + kRecoveryLimitNs)) return false;
+  const bool is_running = job.run_until_step(2 * job.get_program().recover_timeout_ns + kRecoveryLimitNs);
+  // An epoch survives the loss of the idle voters' state, although its job may then have no quorum.
+  if (is_running && (!injector.has_lost_state() || has_connected_majority(job))) return false;
   check_property(injector.has_lost_state(), "hosts that have kept their state need no operator");
   supervisor.force_new_job();
   check_property(job.run_until_step(kRecoveryLimitNs), "--force-new-job starts a job");
