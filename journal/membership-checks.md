@@ -60,8 +60,17 @@ All these findings are fixed:
 | 14 | A draining host that was cut off for 5 s failed the job |
 | 15 | A broken link that only a subgroup used was never resolved |
 
-Two checks of liveness were wrong, and changed in commits of their own. An agent that ends while its stores fail has
-lost state. A majority needs a voter with ranks, which follows from the fix of finding 1.
+Three checks of liveness were wrong, and changed in commits of their own. An agent that ends while its stores fail has
+lost state. A majority needs a voter with ranks, which follows from the fix of finding 1. A job whose idle voters
+lose their state keeps running without a quorum.
+
+Seeds 1 to 30,000 then had no violation of safety. Three still fail a check of liveness:
+
+| Seed | Cause |
+|---|---|
+| 10969 | A rebooted tie-breaker is a quorum alone, but has no peer from which to learn its own address, so it never coordinates |
+| 28613 | Idle voters that missed a membership query only the hosts with ranks of their old one, which are cut off. The new coordinator does not reach enough of them |
+| 26191 | The job fails 0.35 s less than the recover timeout after its last call. The check counts from that call, and a replacement counts from its own arrival |
 
 The simulator has a model of the launcher, not its code. The state file and the supervisor are checked only with real
 processes.
