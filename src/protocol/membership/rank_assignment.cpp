@@ -131,9 +131,11 @@ std::optional<Membership> reassign_ranks(const Membership& current, const LostHo
   // A former spare must not be a majority by itself: hosts that never learned of it would not wait for it.
   const auto is_kept = [&](const Peer& peer) { return used_ids.contains(peer.host_id); };
   const Peer& tie_breaker = current.hosts[current.tie_breaker];
-  const auto first_kept = std::ranges::find_if(current.hosts, is_kept);
-  if (first_kept == current.hosts.end()) return std::nullopt;
-  next.tie_breaker = next.find_host((is_kept(tie_breaker) ? tie_breaker : *first_kept).host_id).value();
+  const Peer& successor = *std::ranges::max_element(current.hosts, {}, [&](const Peer& peer) {
+    return std::pair(is_kept(peer), !lost_hosts.unavailable_ids.contains(peer.host_id));
+  });
+  if (!is_kept(successor)) return std::nullopt;
+  next.tie_breaker = next.find_host((is_kept(tie_breaker) ? tie_breaker : successor).host_id).value();
   set_placement(next, rank_hosts);
   return next;
 }

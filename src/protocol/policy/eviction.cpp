@@ -29,6 +29,22 @@ bool keeps_majority(const Membership& current, const Membership& next, const Hos
                      remaining_ids.contains(current.hosts[current.tie_breaker].host_id));
 }
 
+// Silent hosts keep their votes in `next`, while the evicted hosts and the idle hosts that are leaving lose theirs.
+bool keeps_quorum(Membership next, const HostSurvey& survey) {
+  std::set<int> responding_ids;
+  std::set<int> leaving_ids;
+  for (const StatusList* statuses : {&survey.hosts, &survey.spares}) {
+    for (const HostStatus* status : *statuses) {
+      responding_ids.insert(status->peer.host_id);
+      if (status->state.is_leaving()) leaving_ids.insert(status->peer.host_id);
+    }
+  }
+  std::erase_if(next.idle_hosts, [&](const IdleHost& host) {
+    return next.find_host(host.peer.host_id) || leaving_ids.contains(host.peer.host_id);
+  });
+  return next.is_quorum([&](const Peer& voter) { return responding_ids.contains(voter.host_id); });
+}
+
 }  // namespace
 
 std::optional<Membership> move_ranks(const Membership& current, const PolicyState& state, const HostSurvey& survey,
@@ -65,7 +81,7 @@ std::optional<Membership> vacate_hosts(const Membership& current, const PolicySt
 std::optional<Membership> evict_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
                                       const std::set<int>& host_ids, EvictionReason reason) {
   std::optional<Membership> next = vacate_hosts(current, state, survey, host_ids);
-  if (!next || !keeps_majority(current, *next, survey, reason)) return std::nullopt;
+  if (!next || !keeps_majority(current, *next, survey, reason) || !keeps_quorum(*next, survey)) return std::nullopt;
   for (const int host_id : host_ids) next->policy.add_eviction({host_id, reason});
   return next;
 }

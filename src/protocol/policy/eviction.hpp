@@ -26,7 +26,7 @@ std::optional<Membership> vacate_hosts(const Membership& current, const PolicySt
 
 // The same, and records the evictions. Returns nullopt too unless a majority remains. After a drain that is more than
 // half of --nodes, unless spares replace all drained hosts. Otherwise it is a majority of the current hosts, because
-// the alternative is a failure and not a stop.
+// the alternative is a failure and not a stop. In both cases the responding voters must be a quorum of the result.
 std::optional<Membership> evict_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
                                       const std::set<int>& host_ids, EvictionReason reason);
 

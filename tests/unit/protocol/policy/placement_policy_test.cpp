@@ -149,6 +149,25 @@ TEST_F(Policy, SpareTakesTheRanksOfADrainingHost) {
   EXPECT_THAT(drain_hosts({1}).placement.value().list_ranks(kSpareId), ElementsAre(4, 5, 6, 7));
 }
 
+// Hosts 0, 1 and the idle host are half of the voters, with the tie-breaker. Without host 1 they are two of five.
+TEST_F(Policy, StopsIfTheQuorumNeedsTheVoteOfADrainingHost) {
+  membership.settings.takeover_after_ns = kNever;
+  membership.idle_hosts.push_back({add_host(kSpareId).peer, true});
+  for (const int host_id : {2, 3, 4}) statuses.erase(host_id);
+  leave_epoch();
+  EXPECT_EQ(describe_placement(drain_hosts({1})), "");
+  EXPECT_EQ(decide_after(4 * kSecondNs).directive.action, JobAction::kStop);
+}
+
+TEST_F(Policy, DrainedTieBreakerPassesItsRoleToAHostThatResponds) {
+  membership.idle_hosts.push_back({{kSpareId + 1, 1}, true});
+  add_host(kSpareId);
+  for (const int host_id : {1, 2}) statuses.erase(host_id);
+  leave_epoch();
+  const Membership next = drain_hosts({0}).placement.value();
+  EXPECT_EQ(next.hosts[next.tie_breaker].host_id, 3);
+}
+
 TEST_F(Policy, WaitsForAListedSpareBeforeItStops) {
   membership.settings.takeover_after_ns = kNever;
   membership.idle_hosts.push_back({{kSpareId, 1}});
