@@ -97,7 +97,10 @@ void DurableRecord::add_retirement(const Retirement& retirement) {
 
 void DurableRecord::store_state() {
   if (!std::exchange(has_changed_, false) || options_.communicator_id != 0 || !options_.store_state) return;
+  const Nanoseconds start_time = options_.read_clock();
   is_stored_ = options_.store_state(state_);
+  store_latencies_[store_count_++ % store_latencies_.size()] = static_cast<StoreLatency>(
+      std::min<Nanoseconds>((options_.read_clock() - start_time) / kStoreLatencyUnitNs, UINT8_MAX));
 }
 
 void DurableRecord::schedule_retry(Nanoseconds now) {

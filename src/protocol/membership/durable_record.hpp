@@ -24,6 +24,8 @@ class DurableRecord {
   void schedule_retry(Nanoseconds now);
 
   [[nodiscard]] const DurableState& get_state() const { return state_; }
+  // The greatest of this agent's latest stores.
+  [[nodiscard]] StoreLatency get_store_latency() const { return std::ranges::max(store_latencies_); }
   // In the stored membership.
   [[nodiscard]] bool is_voter() const { return has_vote_ && is_stored_; }
   // Whether `peer` is this agent, or an earlier one of which the state has every vote.
@@ -44,6 +46,8 @@ class DurableRecord {
   bool has_changed_ = true;
   bool is_stored_ = true;  // The latest attempt succeeded.
   Nanoseconds retry_time_ = 0;
+  std::array<StoreLatency, 8> store_latencies_{};  // A ring buffer.
+  std::size_t store_count_ = 0;
   bool has_vote_ = false;
 };
 

@@ -25,7 +25,10 @@ bool holds_any(const FormationBody& body) {
   return (std::holds_alternative<Bodies>(body) || ...);
 }
 
-bool depends_on_state(const AddressedMessage& entry) { return holds_any<Join, StatusBatch>(entry.message.body); }
+// A TreeAck waits too: the host's ranks get the epoch only after the store, and the others' first call would time out.
+bool depends_on_state(const AddressedMessage& entry) {
+  return holds_any<Join, StatusBatch, TreeAck>(entry.message.body);
+}
 
 }  // namespace
 
@@ -89,6 +92,7 @@ HostStatus Formation::make_status() {
   // The host that had the reason may have exited, and the coordinator may have changed.
   status.state.termination = summary_.termination;
   status.state.declared_outcome = summary_.declared_outcome;
+  status.store_latency = record_.get_store_latency();
   return status;
 }
 
@@ -114,6 +118,7 @@ void Formation::merge_summary(const StatusSummary& summary) {
   summary_.is_waiting = summary.is_waiting;
   summary_.missing_hosts = summary.missing_hosts;
   summary_.directive = summary.directive;
+  options_.store_latency = std::max(options_.store_latency, summary.store_latency);
   summary_.is_released |= summary.is_released && state_.is_finished;
   merge_termination(summary_.termination, summary.termination);
   merge_declaration(summary_.declared_outcome, summary.declared_outcome);
@@ -337,6 +342,7 @@ void Formation::set_membership(Nanoseconds now, Membership membership) {
   reconfiguration_.reset();
   membership_ = options_.store_membership(std::move(membership));
   epoch_count_ = std::max(epoch_count_, membership_->epoch_count);
+  options_.store_latency = std::max(membership_->store_latency, record_.get_store_latency());
   record_.set_membership(*membership_);
   if (!placement_ || placement_->get_placement_version() != membership_->get_placement_version()) {
     placement_ = membership_;
@@ -465,6 +471,7 @@ bool Formation::store_state() {
   seal_messages();
   const bool was_voter = is_voter();
   record_.store_state();
+  options_.store_latency = std::max(options_.store_latency, record_.get_store_latency());
   if (!was_voter || is_voter()) return true;
   std::erase_if(messages_, depends_on_state);
   reconfiguration_.value().withdraw_vote();

@@ -156,6 +156,7 @@ std::optional<MembershipUpdate> FormationCoordinator::build_proposal(Nanoseconds
   }
   if (!next) return std::nullopt;
   next->idle_hosts = select_idle_hosts(now, *next);
+  next->store_latency = summary_.store_latency;
   advance_version(options_, *next);
   RANKSCAN_ASSERT(next->job_id == membership_.job_id && next->version.generation == membership_.version.generation + 1);
   return make_membership_update(membership_, *next);

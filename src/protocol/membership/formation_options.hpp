@@ -41,6 +41,10 @@ struct FormationOptions {
   // state, which also holds for a host without a state file. While it returns false, the host does not vote.
   std::function<bool(const DurableState&)> store_state;
 
+  // A monotonic clock, which only times store_state.
+  std::function<Nanoseconds()> read_clock = [] { return Nanoseconds{0}; };
+  StoreLatency store_latency = 0;  // The greatest of any host. Formation updates it in its own copy of the options.
+
   [[nodiscard]] int get_scale() const { return std::max(host_count, estimated_host_count); }
 
   // For messages between two hosts.
@@ -68,8 +72,11 @@ struct FormationOptions {
   [[nodiscard]] Nanoseconds get_max_poll_interval() const {
     return std::max<Nanoseconds>(200'000'000, 2 * get_poll_interval());
   }
+  // Between two statuses, a host may store an accepted proposal, the next membership and a promise. If the timeouts
+  // were shorter than that, each election would cause the next, and hosts that wait for their disks would lose ranks.
+  [[nodiscard]] Nanoseconds get_store_delay() const { return 3 * kStoreLatencyUnitNs * store_latency; }
   // A host or a coordinator from which nothing has arrived for this long counts as silent.
-  [[nodiscard]] Nanoseconds get_silence_timeout() const { return 3 * get_max_poll_interval(); }
+  [[nodiscard]] Nanoseconds get_silence_timeout() const { return 3 * get_max_poll_interval() + get_store_delay(); }
 };
 
 }  // namespace rankscan::protocol

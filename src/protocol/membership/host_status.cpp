@@ -48,6 +48,7 @@ bool update_summary(StatusSummary& summary, const StatusList& statuses, const st
   for (const HostStatus* status : statuses) {
     has_changed |= merge_termination(summary.termination, status->state.termination);
     has_changed |= merge_declaration(summary.declared_outcome, status->state.declared_outcome);
+    summary.store_latency = std::max(summary.store_latency, status->store_latency);
     summary.is_waiting |= status->state.is_waiting;
     are_all_finished &= status->state.is_finished && !status->state.result;
   }

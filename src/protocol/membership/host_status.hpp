@@ -69,10 +69,11 @@ struct HostStatus {
   HostRole role = HostRole::kSpare;
   HostCapacity capacity;
   HostState state;
+  StoreLatency store_latency = 0;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.peer, self.sequence, self.epoch_count, self.has_accepted, self.role, self.capacity,
-                    self.state);
+    return std::tie(self.peer, self.sequence, self.epoch_count, self.has_accepted, self.role, self.capacity, self.state,
+                    self.store_latency);
   }
 };
 
@@ -87,11 +88,12 @@ struct StatusSummary {
   bool have_all_responded = false;
   bool is_released = false;  // Every host is finished, and there is no outcome to agree on.
   JobDirective directive;
+  StoreLatency store_latency = 0;  // The greatest of any status so far.
 
   [[nodiscard]] bool has_failed() const { return is_failure(termination); }
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.is_waiting, self.missing_hosts, self.termination, self.declared_outcome,
-                                   self.have_all_responded, self.is_released),
+                                   self.have_all_responded, self.is_released, self.store_latency),
                           std::tuple(OmittedIfDefault(self.directive)));
   }
 };

@@ -34,7 +34,7 @@ Reconfiguration::Reconfiguration(Nanoseconds now, const FormationOptions& option
 }
 
 Nanoseconds Reconfiguration::get_election_timeout() const {
-  return 6 * options_.retransmission_interval_ns + options_.get_poll_interval();
+  return 6 * options_.retransmission_interval_ns + options_.get_poll_interval() + options_.get_store_delay();
 }
 
 void Reconfiguration::on_state_changed(Nanoseconds now, const HostState& state) {

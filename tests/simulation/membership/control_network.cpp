@@ -14,6 +14,10 @@ void ControlNetwork::pause_agent(std::uint16_t port, Nanoseconds duration_ns) {
   wake_agent(port);
 }
 
+void ControlNetwork::block_agent(std::uint16_t port, Nanoseconds duration_ns) {
+  slots_.at(port).idle_time = get_agent_time(port) + duration_ns;
+}
+
 void ControlNetwork::schedule_tick(std::uint16_t port, Nanoseconds time) {
   Slot& slot = slots_[port];
   time = std::max({time, slot.idle_time, slot.resume_time});
@@ -54,7 +58,7 @@ void ControlNetwork::send_message(std::uint16_t source, std::uint16_t destinatio
     ++datagram_count_;
     ++traffic.sent_datagram_count;
     traffic.sent_bytes += bytes.size();
-    slot.idle_time = std::max(slot.idle_time, now_) + model_.send_cost_ns;
+    block_agent(source, model_.send_cost_ns);
     if (is_blocked(source, destination)) continue;
     const Nanoseconds delay_ns = std::max(slot.idle_time, ready_time) - now_ + model_.latency_ns;
     const int duplicate_count = draw_event(model_.loss_probability * model_.loss_probability) ? 1 : 0;

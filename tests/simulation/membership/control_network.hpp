@@ -59,6 +59,8 @@ class ControlNetwork {
   // The agent gets a tick as soon as it is idle.
   void wake_agent(std::uint16_t port) { schedule_tick(port, now_); }
   void pause_agent(std::uint16_t port, Nanoseconds duration_ns);
+  // Delays the agent's further messages and its next tick.
+  void block_agent(std::uint16_t port, Nanoseconds duration_ns);
   void send_message(std::uint16_t source, std::uint16_t destination, Bytes message);
   void set_partition(std::function<bool(std::uint16_t source, std::uint16_t destination)> is_blocked) {
     is_blocked_ = std::move(is_blocked);
@@ -81,6 +83,10 @@ class ControlNetwork {
   [[nodiscard]] bool is_paused(std::uint16_t port) const { return slots_.at(port).resume_time > now_; }
   [[nodiscard]] const NetworkModel& get_model() const { return model_; }
   [[nodiscard]] Nanoseconds get_time() const { return now_; }
+  // Includes the time for which the agent has been blocked in its current tick.
+  [[nodiscard]] Nanoseconds get_agent_time(std::uint16_t port) const {
+    return std::max(now_, slots_.at(port).idle_time);
+  }
   [[nodiscard]] std::size_t get_datagram_count() const { return datagram_count_; }
   // By port, since the last call.
   std::map<std::uint16_t, Traffic> take_traffic() { return std::exchange(traffic_, {}); }

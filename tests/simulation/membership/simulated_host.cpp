@@ -188,6 +188,7 @@ AgentCoreOptions SimulatedHost::make_core_options() const {
             *command_.disk = state;
             return true;
           }};
+  formation.read_clock = [this] { return job_.get_agent_time(command_.port); };
   formation.start_timeout_ns += 10 * job.get_model().path_setup_ns;
   return {std::move(formation), static_cast<int>(initial_ranks_.size()), job.get_program().recover_timeout_ns};
 }
