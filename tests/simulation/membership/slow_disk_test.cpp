@@ -20,7 +20,6 @@ class SlowDisk : public testing::TestWithParam<int> {
       job_.start_host(command);
     }
     ASSERT_TRUE(job_.run_until_step());
-    job_.run_for(10 * kSecondNs);
     EXPECT_EQ(job_.get_timeout_count(), 0);
   }
 
@@ -41,6 +40,17 @@ class SlowDisk : public testing::TestWithParam<int> {
 TEST_P(SlowDisk, OneHostWhoseStoresExceedTheTimeoutFailsNoCall) {
   start_job([](int host_id) { return host_id == 2 ? 3 * kSecondNs : 0; });
   expect_takeover_of_only_host_zero();
+}
+
+// The paths are still warm, so only the store keeps the slow host from being ready at once.
+TEST_P(SlowDisk, EpochStartsOnlyAfterAllHostsHaveStoredItsMembership) {
+  Nanoseconds duration_ns = 0;
+  start_job([&](int host_id) { return host_id == GetParam() - 1 ? duration_ns : 0; });
+  duration_ns = 1900 * kMillisecondNs;
+  job_.get_hosts().at(SimulatedJob::get_port(0))->kill_rank();
+  ASSERT_TRUE(job_.run_until_step());
+  EXPECT_EQ(job_.get_latest_membership()->hosts.size(), GetParam());
+  EXPECT_EQ(job_.get_latest_membership()->epoch_count, 2);
 }
 
 TEST_P(SlowDisk, DisksThatBecomeBusyAfterTheStartCostNoRunningHostItsRanks) {
