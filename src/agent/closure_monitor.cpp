@@ -29,7 +29,9 @@ std::optional<protocol::Cause> ClosureMonitor::find_cause(Nanoseconds now, const
 }
 
 bool is_caused_by_closure(const protocol::Decision& decision) {
-  return decision.code == StatusCode::kRankFailed && decision.message.find(kDescription) != std::string::npos;
+  // A host that waits for a lost acknowledgement of the outcome finds no quorum, because the others have exited.
+  return (decision.code == StatusCode::kRankFailed || decision.code == StatusCode::kNoQuorum) &&
+         decision.message.find(kDescription) != std::string::npos;
 }
 
 }  // namespace rankscan::runtime
