@@ -30,9 +30,19 @@ increments of a fifth, and two replays on four such hosts passed `--verify` and 
 
 ## Costs
 The x86-64 build had three fused instructions, all in overflow estimates; the rounding affine kernel takes 106 ns for 8 maps
-either way. Selecting the NaN costs a comparison and a mask. A sum of 1,024 doubles, in ns, two alternating runs on a busy machine:
+either way.
+
+Selecting the NaN with a comparison and a mask made the SSE2 and AVX2 kernels 43 to 68% slower. x86-64 returns the first NaN
+operand by itself, and the mask only undid the compiler's freedom to swap the operands. Whole registers therefore use one
+instruction in assembly, and only the remaining elements use the mask. That loop needed unrolling to match the compiler's own.
+
+A sum of 1,024 doubles, in ns. Each of the three figures is the median of 401 alternating samples in one process, on a busy machine.
 
 | | SSE2 | AVX2 | AVX-512 |
 |---|---|---|---|
-| Before | 228, 169 | 171, 132 | 125, 114 |
-| After | 308, 319 | 161, 165 | 123, 123 |
+| Any NaN | 293, 294, 363 | 190, 162, 183 | 155, 135, 149 |
+| Mask | 491, 478, 518 | 286, 257, 268 | 165, 137, 152 |
+| Assembly | 468, 461, 473 | 206, 172, 202 | 157, 137, 149 |
+| **Assembly, unrolled four times** | 258, 259, 333 | 192, 157, 184 | 156, 133, 145 |
+
+With AVX2, one element takes 4.1 ns instead of 3.3, and eight take 3.8 instead of 3.4.

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "operators/builtin_kernels.hpp"
+#include "operators/ordered_arithmetic.hpp"
 
 namespace rankscan::operators {
 namespace {
@@ -46,6 +47,7 @@ T combine_with_portable_nan(T lower, T upper) {
 // Integers are combined as unsigned values that are not promoted to int, so that overflow wraps.
 template <typename T, typename Function, int kIdentityValue>
 struct Arithmetic {
+  using Operation = Function;
   static constexpr T kIdentity = static_cast<T>(kIdentityValue);
   static constexpr bool kIsExact = std::integral<T>;
 
@@ -87,11 +89,16 @@ struct Extremum {
   }
 };
 
-template <typename T, typename Definition>
-[[gnu::always_inline]] inline void apply_baseline(const void* /*context*/, const void* __restrict lower,
-                                                  const void* __restrict upper, void* __restrict result,
-                                                  std::size_t count) {
-  for (std::size_t index = 0; index < count; ++index) {
+template <typename T, typename Definition, InstructionSet kSet = InstructionSet::kBaseline>
+[[gnu::always_inline]] inline void combine_elements(const void* /*context*/, const void* __restrict lower,
+                                                    const void* __restrict upper, void* __restrict result,
+                                                    std::size_t count) {
+  std::size_t index = 0;
+  if constexpr (!Definition::kIsExact) {
+    index = OrderedArithmetic<kSet>::template combine_registers<typename Definition::Operation>(
+        static_cast<const T*>(lower), static_cast<const T*>(upper), static_cast<T*>(result), count);
+  }
+  for (; index < count; ++index) {
     static_cast<T*>(result)[index] =
         Definition::combine(static_cast<const T*>(lower)[index], static_cast<const T*>(upper)[index]);
   }
@@ -100,18 +107,18 @@ template <typename T, typename Definition>
 template <typename T, typename Definition>
 RANKSCAN_TARGET_AVX2 void apply_avx2(const void* context, const void* lower, const void* upper, void* result,
                                      std::size_t count) {
-  apply_baseline<T, Definition>(context, lower, upper, result, count);
+  combine_elements<T, Definition, InstructionSet::kAvx2>(context, lower, upper, result, count);
 }
 
 template <typename T, typename Definition>
 RANKSCAN_TARGET_AVX512 void apply_avx512(const void* context, const void* lower, const void* upper, void* result,
                                          std::size_t count) {
-  apply_baseline<T, Definition>(context, lower, upper, result, count);
+  combine_elements<T, Definition, InstructionSet::kAvx512>(context, lower, upper, result, count);
 }
 
 template <typename T, typename Definition>
 OperatorView make_view(BuiltinOperator kind, InstructionSet instruction_set) {
-  constexpr std::array<OperatorView::Function, 3> kFunctions{apply_baseline<T, Definition>, apply_avx2<T, Definition>,
+  constexpr std::array<OperatorView::Function, 3> kFunctions{combine_elements<T, Definition>, apply_avx2<T, Definition>,
                                                              apply_avx512<T, Definition>};
   return {.name = kNames[static_cast<std::size_t>(kind)][static_cast<std::size_t>(get_data_type<T>())],
           .apply = kFunctions[static_cast<std::size_t>(instruction_set)],

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
 #include <random>
@@ -65,6 +66,34 @@ TYPED_TEST(BuiltinOperatorTest, EveryKernelMatchesTheDefinition) {
         EXPECT_EQ(view->is_exact, std::integral<TypeParam> || kind >= BuiltinOperator::kMin) << view->name;
         check_kernel<TypeParam>(kind, *view);
       }
+    }
+  }
+}
+
+template <typename T, typename Bits>
+void check_nan_results(BuiltinOperator kind, InstructionSet instruction_set) {
+  constexpr std::size_t kCount = 203;
+  const auto first_nan = std::bit_cast<Bits>(std::numeric_limits<T>::quiet_NaN()) + 1;
+  const auto second_nan = first_nan + 1;
+  const auto one = std::bit_cast<Bits>(T{1});
+  const OperatorView view = find_builtin_kernel(kind, get_data_type<T>(), instruction_set).value();
+  for (const auto& [lower_bits, upper_bits] : {std::pair(first_nan, second_nan), std::pair(second_nan, first_nan),
+                                               std::pair(first_nan, one), std::pair(one, second_nan)}) {
+    const std::vector<T> lower(kCount, std::bit_cast<T>(lower_bits));
+    const std::vector<T> upper(kCount, std::bit_cast<T>(upper_bits));
+    std::vector<T> results(kCount);
+    view.apply(view.context, lower.data(), upper.data(), results.data(), kCount);
+    for (const T result : results) {
+      ASSERT_EQ(std::bit_cast<Bits>(result), lower_bits == one ? upper_bits : lower_bits) << view.name;
+    }
+  }
+}
+
+TEST(BuiltinOperatorTest, EveryKernelOfASumOrProductReturnsTheFirstNanOperand) {
+  for (int level = 0; level <= static_cast<int>(detect_instruction_set()); ++level) {
+    for (const BuiltinOperator kind : {BuiltinOperator::kSum, BuiltinOperator::kProduct}) {
+      check_nan_results<float, std::uint32_t>(kind, static_cast<InstructionSet>(level));
+      check_nan_results<double, std::uint64_t>(kind, static_cast<InstructionSet>(level));
     }
   }
 }
