@@ -115,8 +115,10 @@ bool PlacementPolicy::decide_drain(const HostSurvey& survey, PolicyDecision& dec
   std::optional<Membership> placement;
   if (!is_stop_certain) placement = evict_hosts(membership_, state_, survey, draining_ids_, EvictionReason::kDrain);
   if (!placement) {
-    const bool is_spare_silent = survey.spares.size() < membership_.idle_hosts.size();
-    if (!is_stop_certain && is_spare_silent && !has_reached(first_request_time_ + kMaxCoalescingNs)) return true;
+    if (!is_stop_certain && may_late_hosts_allow_drain(survey) &&
+        !has_reached(first_request_time_ + kMaxCoalescingNs)) {
+      return true;
+    }
     stop_time_ = now_;
     return false;
   }
@@ -126,6 +128,19 @@ bool PlacementPolicy::decide_drain(const HostSurvey& survey, PolicyDecision& dec
     decision.placement = std::move(placement);
   }
   return true;
+}
+
+// A stop is final, so it must not be caused by a host that only answers a moment after the others.
+bool PlacementPolicy::may_late_hosts_allow_drain(HostSurvey survey) const {
+  if (survey.spares.size() < membership_.idle_hosts.size()) return true;
+  // After a failed call, a silent host is probably lost, and the checkpoint needs its takeover soon.
+  if (!is_epoch_running(survey)) return false;
+  std::vector<HostStatus> statuses;
+  for (const auto& [host_id, response_time] : std::exchange(survey.silent_hosts, {})) {
+    statuses.push_back({.peer = {host_id}});
+  }
+  for (const HostStatus& status : statuses) survey.hosts.push_back(&status);
+  return evict_hosts(membership_, state_, survey, draining_ids_, EvictionReason::kDrain).has_value();
 }
 
 // After the directive no rank is started. So a recovery that can complete comes first, and the coordinator of its

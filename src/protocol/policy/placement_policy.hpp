@@ -30,6 +30,7 @@ class PlacementPolicy {
   bool decide_stop(const HostSurvey& survey, PolicyDecision& decision);
   bool decide_quarantine(const HostSurvey& survey, PolicyDecision& decision) const;
   bool decide_links(const HostSurvey& survey, PolicyDecision& decision);
+  [[nodiscard]] bool may_late_hosts_allow_drain(HostSurvey survey) const;
   std::optional<Membership> build_takeover(const HostSurvey& survey, Nanoseconds takeover_after_ns);
   // Also makes a later `time` a deadline.
   bool has_reached(Nanoseconds time);

@@ -168,6 +168,21 @@ TEST_F(Policy, DrainedTieBreakerPassesItsRoleToAHostThatResponds) {
   EXPECT_EQ(next.hosts[next.tie_breaker].host_id, 3);
 }
 
+TEST_F(Policy, WaitsForALateHostWithWhichADrainKeepsAMajority) {
+  auto late_host = statuses.extract(4);
+  EXPECT_EQ(drain_hosts({1, 2}).directive.action, JobAction::kNone);
+  EXPECT_EQ(decide_after(kSecondNs).directive.action, JobAction::kNone);
+  statuses.insert(std::move(late_host));
+  EXPECT_EQ(decide_after(0).directive.action, JobAction::kDrain);
+}
+
+TEST_F(Policy, DoesNotWaitForASilentHostThatCouldNotPreventTheStop) {
+  membership.settings.takeover_after_ns = kNever;
+  statuses.erase(4);
+  drain_hosts({1, 2});
+  EXPECT_EQ(decide_after(options.get_max_poll_interval()).directive.action, JobAction::kStop);
+}
+
 TEST_F(Policy, WaitsForAListedSpareBeforeItStops) {
   membership.settings.takeover_after_ns = kNever;
   membership.idle_hosts.push_back({{kSpareId, 1}});
