@@ -57,15 +57,9 @@ void NeighborTable::on_tick(Nanoseconds now, bool needs_coordinator) {
     return;
   }
   // A host that returns knows only the rendezvous address, which may be its own or that of another lost host.
-  for (const Peer& peer : list_former_hosts()) outbox_.emplace_back(peer, Query{});
-}
-
-std::vector<Peer> NeighborTable::list_former_hosts() const {
-  std::vector<Peer> peers;
   for (std::size_t index = *member_index_; index < membership_.former_hosts.size(); index += membership_.hosts.size()) {
-    peers.push_back(membership_.former_hosts[index]);
+    outbox_.emplace_back(membership_.former_hosts[index], Query{});
   }
-  return peers;
 }
 
 void NeighborTable::renew_attachments(Nanoseconds now, bool needs_coordinator) {

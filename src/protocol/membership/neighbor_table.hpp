@@ -23,8 +23,6 @@ class NeighborTable {
   [[nodiscard]] const std::vector<Peer>& get_overlay_neighbors() const { return overlay_neighbors_; }
   // With a `tree_root` (a host index), the only overlay neighbors listed are the children in that host's binomial tree.
   [[nodiscard]] std::vector<Peer> list_receivers(Nanoseconds now, std::optional<int> tree_root) const;
-  // This member's share of the lost hosts.
-  [[nodiscard]] std::vector<Peer> list_former_hosts() const;
   [[nodiscard]] Nanoseconds get_next_deadline() const { return timer_.get_deadline(); }
 
  private:
