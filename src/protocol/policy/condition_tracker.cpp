@@ -38,7 +38,7 @@ void ConditionTracker::record_crash(Nanoseconds now, int job_rank) {
 }
 
 void ConditionTracker::record_message(const FormationMessage& message, const Formation& job) {
-  if (condition_.is_draining && message.view && message.get_version() == job.get_version() &&
+  if (condition_.is_draining && job.get_membership() && message.get_version() == job.get_version() &&
       !job.get_membership()->list_ranks(message.sender_host_id).empty()) {
     confirmed_version_ = message.get_version();
   }
