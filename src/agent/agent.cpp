@@ -276,6 +276,11 @@ bool Agent::is_view_change_pending() const {
   return epoch != nullptr && epoch->is_frozen() && !epoch->get_decision();
 }
 
+Nanoseconds Agent::get_linger_time() const {
+  const protocol::Membership* const membership = get_membership();
+  return protocol::get_linger_time(membership != nullptr ? membership->settings : resolve_settings(options_, {}));
+}
+
 bool Agent::is_job_request_polled() const {
   const protocol::EpochDriver* const epoch = core_.get_job().get_epoch();
   return epoch != nullptr && epoch->is_action_polled();

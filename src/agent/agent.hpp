@@ -57,6 +57,8 @@ class Agent final : private protocol::AgentPlatform {
   // The first termination on any host, or the first that is a failure.
   [[nodiscard]] std::optional<protocol::TerminationReason> get_termination() const;
   [[nodiscard]] bool is_view_change_pending() const;
+  // Connected hosts agree on the outcome within this time after a failure or a stop.
+  [[nodiscard]] Nanoseconds get_linger_time() const;
   // A rank of this host has called poll_job_request() in the current epoch.
   [[nodiscard]] bool is_job_request_polled() const;
   // The job has an epoch that has not failed, and no rank has left.

@@ -19,8 +19,6 @@ constexpr Nanoseconds kSignalSkewNs = 250'000'000;
 // In a stop, a rank that SIGTERM would kill has this long to poll for the request, and then to save its state.
 constexpr Nanoseconds kPollTimeoutNs = 500'000'000;
 constexpr Nanoseconds kSaveTimeoutNs = 20'000'000'000;
-// A stopping host whose ranks have exited waits at most this long for the agreement on the outcome.
-constexpr Nanoseconds kStopAgreementTimeoutNs = 3'000'000'000;
 
 }  // namespace
 
@@ -68,7 +66,7 @@ void Supervisor::run() {
     if (const auto failure = ranks_.spawn_pending_ranks()) abandon_host(*failure);
     if (try_finish()) break;
     const Nanoseconds deadline =
-        std::min({terminate_time_, kill_time_, exit_time_, hang_policy_.get_next_sample_time()});
+        std::min({terminate_time_, kill_time_, has_ranks() ? kNever : exit_time_, hang_policy_.get_next_sample_time()});
     agent_.run_once(ranks_.has_pending_ranks() ? 0 : deadline, context_.signals.get_descriptor());
   }
   record_exit_reason();
@@ -116,7 +114,7 @@ void Supervisor::resolve_rank_exit(const RankExit& rank_exit, const Agent::RankS
   if (exit.exit_status == 0 || phase_ == Phase::kStopping) {
     // A program may answer SIGTERM by exiting with status 0, although its work is incomplete.
     if (exit.exit_status == 0 && !is_signalled) context_.memory.record_rank_success(rank);
-    record_termination({message});
+    record_termination({.message = message, .is_stop = phase_ == Phase::kStopping});
   } else if (context_.memory.get_completion_flag()) {
     print_diagnostic(fmt::format("warning: {} after the job was complete", message));
     record_termination({message});
@@ -204,7 +202,11 @@ void Supervisor::follow_job() {
   }
   const std::optional<protocol::TerminationReason> termination = agent_.get_termination();
   const bool is_complete = outcome ? outcome->is_complete() : context_.memory.get_completion_flag().load();
-  if (!is_complete && termination && termination->exit_status != 0 && !std::exchange(has_job_failed_, true)) {
+  if (is_complete || !termination) return;
+  if (termination->is_stop) {
+    // Before the first membership there is no directive, so only the exit of another host's rank announces a stop.
+    terminate_ranks(Phase::kStopping, SIGTERM);
+  } else if (termination->exit_status != 0 && !std::exchange(has_job_failed_, true)) {
     job_status_.record_termination(*termination);
     terminate_time_ = get_monotonic_time() + kFailureGraceNs + (job_.timeout_ns == kNever ? 0 : job_.timeout_ns);
   }
@@ -222,21 +224,25 @@ void Supervisor::run_termination_timers() {
   ranks_.kill_all_ranks();
   kill_time_ = kNever;
   if (phase_ == Phase::kRunning) return;
-  // The drain or the stop has not finished within --grace-period.
+  // The drain or the stop has not finished within --grace-period. The agent exits before its launcher kills it.
   ranks_.disable_rank_starts();
+  exit_time_ = std::min(exit_time_, now + kTerminationGraceNs / 2);
   if (phase_ == Phase::kDraining || ranks_.get_assigned_ranks().empty()) phase_ = Phase::kInterrupted;
 }
 
 bool Supervisor::try_finish() {
   if (has_ranks()) return false;
-  if (phase_ == Phase::kInterrupted) return !agent_.is_view_change_pending();
+  const Nanoseconds now = get_monotonic_time();
+  if (phase_ == Phase::kInterrupted) return !agent_.is_view_change_pending() || now >= exit_time_;
   if (agent_.is_drained()) return true;
+  // On one machine the launcher stops the other agents, and a job that has not started needs no vote.
+  if (phase_ == Phase::kStopping && job_.node_count == 0 && agent_.get_membership() == nullptr) return true;
   // A spare stays during a stop, because the job may need its vote.
   const bool is_awaiting_ranks = agent_.is_awaiting_ranks();
   if (!is_awaiting_ranks) agent_.finish(make_local_result());
-  const Nanoseconds now = get_monotonic_time();
   if (phase_ == Phase::kStopping && (!is_awaiting_ranks || signal_ != 0)) {
-    exit_time_ = std::min(exit_time_, now + kStopAgreementTimeoutNs);
+    // The coordinator waits for a slow or lost host for most of the linger time, and then needs this host's vote.
+    exit_time_ = std::min(exit_time_, now + agent_.get_linger_time());
   }
   return now >= exit_time_ || (!is_awaiting_ranks && agent_.is_done());
 }

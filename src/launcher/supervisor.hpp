@@ -90,9 +90,7 @@ class Supervisor {
   StatusReporter status_reporter_{job_status_};
   Phase phase_ = Phase::kRunning;
   int signal_ = 0;  // The termination signal that this agent has received, or 0.
-  bool may_start_ranks_ = true;
   bool has_job_failed_ = false;
-  bool was_job_running_ = true;              // At the previous sample.
   Nanoseconds deferred_stop_time_ = kNever;  // The start of a stop whose SIGTERM has not been sent.
   Nanoseconds terminate_time_ = kNever;
   Nanoseconds kill_time_ = kNever;

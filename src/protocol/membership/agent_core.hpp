@@ -47,7 +47,7 @@ class AgentCore {
   std::optional<std::vector<int>> take_rank_change();
   // On kStop the caller terminates its ranks, and starts no more.
   [[nodiscard]] JobAction get_job_action() const { return tracker_.get_action(); }
-  // The action is kStop only because this host's request reached no job with a quorum. The caller then records neither
+  // The action is kStop only because this host's drain reached no job with a quorum. The caller then records neither
   // a termination nor a result, so that the host is lost to the others and does not end their job.
   [[nodiscard]] bool is_stopping_alone() const { return tracker_.is_stopping_alone(); }
   // After request_drain: the host has no ranks, and may exit.

@@ -64,7 +64,8 @@ void HostedCommunicator::on_member_lost(Nanoseconds now, int job_rank, StatusCod
 
 void HostedCommunicator::record_termination(const TerminationReason& reason) {
   const std::string cause = wait_error_.empty() ? "" : fmt::format(" ({})", wait_error_);
-  has_changed_ |= merge_termination(termination_, TerminationReason{reason.message + cause, reason.exit_status});
+  has_changed_ |=
+      merge_termination(termination_, TerminationReason{reason.message + cause, reason.exit_status, reason.is_stop});
 }
 
 // The waiting ranks report it. An exception would end the agent, and with it the host's other communicators.

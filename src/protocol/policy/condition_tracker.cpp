@@ -116,7 +116,7 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
   if (action_ != JobAction::kStop && condition_.needs_coordinator() &&
       (!formation.get_membership() || has_reached(add_duration(acknowledgement_time_, kAcknowledgementTimeoutNs)))) {
     action_ = JobAction::kStop;
-    is_stopping_alone_ = !formation.get_membership() || !condition_.is_stop_requested;
+    is_stopping_alone_ = !condition_.is_stop_requested;
   }
 
   drain_time_ = action_ == JobAction::kDrain ? std::min(drain_time_, now_) : kNever;

@@ -120,6 +120,26 @@ TEST_F(ClusterDrain, SigtermEndsTheRendezvousOfThatHostOnly) {
   EXPECT_TRUE(wait_until([&] { return read_status(0).at("completed_step_count") > 0; }));
 }
 
+TEST_F(ClusterDrain, TheStopCommandEndsTheRendezvousOfAllHosts) {
+  define_replay(4, "--recover-timeout 1h --grace-period 1h");
+  for (const int machine : {0, 1, 2}) start_machine(machine);
+  for (const int machine : {0, 1, 2}) ASSERT_TRUE(wait_for_log(machine, "still missing: host 3"));
+  ASSERT_EQ(run_client("stop", 1).exit_status, 0);
+  expect_exit_status({0, 1, 2}, kSigtermStatus);
+}
+
+TEST_F(ClusterDrain, AJobThatStoppedWithoutALostHostResumesOnOtherHosts) {
+  define_replay(3, "--recover-timeout 1h --grace-period 1h --takeover-after never");
+  start_job(3);
+  crash_machine(2);
+  ASSERT_TRUE(wait_for_log(0, "timeout: "));
+  ASSERT_EQ(run_client("stop", 0).exit_status, 0);
+  expect_exit_status({0, 1}, kSigtermStatus);
+  // Machine 0 is no majority of the stopped job, so it must have stored the outcome.
+  for (const int machine : {1, 2}) std::filesystem::remove_all(get_state_home(machine));
+  start_job(3);
+}
+
 TEST_F(ClusterDrain, SigtermDuringARecoverySavesACheckpointIfNoMajorityWouldRemain) {
   define_replay(3, "--recover-timeout 1h --grace-period 1h --takeover-after 1h" + kWithoutCheckpoints);
   start_job(3);
