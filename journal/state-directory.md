@@ -43,6 +43,16 @@ Voting on with a newer state in memory and an older one on disk is the same as r
 failed write removes the file, and only if that fails too does the host stop voting. Refusing to run without a writable
 directory was rejected: one full home directory would stop every job.
 
+The first version wrote by path, and took a missing directory for a deleted one. A directory that was renamed during a job and
+restored later then had an outdated promise with a valid identity. Writes now go through a descriptor of the directory.
+
+## Files of old jobs
+
+Under Slurm each job has another rendezvous, so a job of 1,000 hosts left 2,000 files in a shared home directory for ever.
+Deleting a file at the end of its job was rejected: its outcome lets a host that missed the end start a new job. Files without a
+membership are deleted after 7 days instead. That is safe at any time, because a host without state is a learner. Each node rank
+has a subdirectory, so that 1,000 starting launchers list 14 entries each and not 14,000.
+
 ## The launcher's memory
 
 A restarted agent reads the state from memory that it shares with its launcher, whether or not there is a file. It has two

@@ -25,6 +25,8 @@ constexpr std::uint64_t kFormatVersion = 1;
 // The agent of a killed launcher holds the lock until it has exited too.
 constexpr Nanoseconds kLockTimeoutNs = 1'000'000'000;
 constexpr std::chrono::milliseconds kLockRetryInterval(10);
+// A host that has missed the end of a job can learn it from another host's file for this long.
+constexpr std::chrono::days kRetentionPeriod(7);
 
 // The same in all versions.
 struct FileHeader {
@@ -55,10 +57,11 @@ int check_result(file_io::Result result, std::string_view operation, const fs::p
                           fmt::format("cannot {} '{}'", operation, path.string()));
 }
 
-FileDescriptor open_file(const fs::path& path, int flags) {
-  return FileDescriptor(check_result(
-      file_io::retry_on_interrupt([&] { return ::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR); }), "open",
-      path));
+// If `directory` is given, it is the parent of `path`.
+FileDescriptor open_file(const fs::path& path, int flags, int directory = AT_FDCWD) {
+  const fs::path name = directory == AT_FDCWD ? path : path.filename();
+  const auto open_name = [&] { return ::openat(directory, name.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR); };
+  return FileDescriptor(check_result(file_io::retry_on_interrupt(open_name), "open", path));
 }
 
 void sync_directory(const fs::path& path) {
@@ -93,6 +96,11 @@ std::string make_job_name(const LaunchOptions& options, const protocol::Key& key
   return fmt::format("{:02x}", fmt::join(hash, ""));
 }
 
+bool is_job_name(const std::string& name) {
+  return name.size() == std::size_t{2} * crypto_generichash_BYTES_MIN &&
+         name.find_first_not_of("0123456789abcdef") == std::string::npos;
+}
+
 // Returns a closed descriptor if another process holds the lock until `deadline`.
 FileDescriptor try_lock_file(const fs::path& path, Nanoseconds deadline) {
   FileDescriptor file = open_file(path, O_RDWR | O_CREAT | O_NOFOLLOW);
@@ -105,6 +113,54 @@ FileDescriptor try_lock_file(const fs::path& path, Nanoseconds deadline) {
 }
 
 fs::path replace_extension(fs::path path, const char* extension) { return path.replace_extension(extension); }
+
+struct FileContents {
+  std::uint64_t version = kFormatVersion;
+  std::optional<StoredState> stored;  // Absent if the file is damaged or unreadable, or has another version.
+};
+
+FileContents read_state_file(const fs::path& path) {
+  std::ostringstream contents;
+  contents << std::ifstream(path, std::ios::binary).rdbuf();
+  FieldReader reader(std::as_bytes(std::span(contents.view())));
+  FileHeader header;
+  if (!reader.read(header) || header.magic != FileHeader().magic) return {};
+  const Bytes body = reader.get_remaining_bytes();
+  if (header.checksum != XXH3_64bits_withSeed(body.data(), body.size(), header.version)) return {};
+  return {header.version, header.version == kFormatVersion ? decode_fields<StoredState>(body) : std::nullopt};
+}
+
+// A state that still has a membership never expires, because its job may be running.
+void remove_file_if_expired(const fs::path& lock_path) {
+  const fs::path path = replace_extension(lock_path, "state");
+  const auto is_old = [&] {
+    return fs::last_write_time(fs::exists(path) ? path : lock_path) + kRetentionPeriod <
+           fs::file_time_type::clock::now();
+  };
+  // A lock on a recent file could delay the launcher that is about to use it.
+  if (!is_old()) return;
+  const FileDescriptor lock = try_lock_file(lock_path, 0);
+  if (!lock.is_open() || !is_old()) return;
+  if (fs::exists(path)) {
+    const std::optional<StoredState> stored = read_state_file(path).stored;
+    if (!stored || stored->state.membership) return;
+  }
+  for (const char* extension : {"tmp", "state", "lock"}) fs::remove(replace_extension(lock_path, extension));
+}
+
+// Each key and each rendezvous has files of its own, so a scheduler's jobs would otherwise use up the inode quota.
+void remove_expired_files(const fs::path& directory) {
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator(); entry.increment(error)) {
+    try {
+      if (entry->path().extension() == ".lock" && is_job_name(entry->path().stem().stem())) {
+        remove_file_if_expired(entry->path());
+      }
+    } catch (const std::system_error&) {
+      continue;  // Another launcher has removed the file, or it belongs to another user.
+    }
+  }
+}
 
 }  // namespace
 
@@ -122,10 +178,13 @@ StateFile::StateFile(const fs::path& directory, const LaunchOptions& options, co
     warn_once("neither XDG_STATE_HOME nor HOME is set");
     return;
   }
-  const std::string role = options.is_spare ? "spare" : fmt::format("node-{}", options.node_rank);
+  // On a shared file system, hosts then neither list nor contend for the entries of the others.
+  const fs::path role_directory = directory / (options.is_spare ? "spare" : fmt::format("node-{}", options.node_rank));
   try {
-    create_durable_directory(directory);
-    lock_free_file(directory / fmt::format("{}-{}", make_job_name(options, key), role), options);
+    create_durable_directory(role_directory);
+    directory_ = open_file(role_directory, O_RDONLY | O_DIRECTORY);
+    lock_free_file(role_directory / make_job_name(options, key), options);
+    remove_expired_files(role_directory);
   } catch (const std::system_error& error) {
     warn_once(error.what());
   }
@@ -148,22 +207,14 @@ void StateFile::lock_free_file(const std::string& path_prefix, const LaunchOptio
 
 protocol::DurableState StateFile::load_state() const {
   if (std::error_code error; !fs::exists(path_, error)) return {};
-  std::ostringstream contents;
-  contents << std::ifstream(path_, std::ios::binary).rdbuf();
-  FieldReader reader(std::as_bytes(std::span(contents.view())));
-  FileHeader header;
-  const bool has_header = reader.read(header) && header.magic == FileHeader().magic;
-  const Bytes body = reader.get_remaining_bytes();
-  const bool is_intact =
-      has_header && header.checksum == XXH3_64bits_withSeed(body.data(), body.size(), header.version);
-  if (is_intact && header.version != kFormatVersion) {
+  auto [version, stored] = read_state_file(path_);
+  if (version != kFormatVersion) {
     if (is_new_job_forced_) return {};
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("the state file '{}' has format version {}, expected {}; use the rankscan that wrote it, "
                             "or --force-new-job if its job no longer runs",
-                            path_.string(), header.version, kFormatVersion));
+                            path_.string(), version, kFormatVersion));
   }
-  std::optional<StoredState> stored = is_intact ? decode_fields<StoredState>(body) : std::nullopt;
   if (!stored) {
     print_diagnostic(fmt::format(
         "warning: the state file '{}' is damaged or unreadable, so this host starts without it", path_.string()));
@@ -193,8 +244,9 @@ bool StateFile::store_state(Bytes encoded_state) {
 
 void StateFile::replace_file(Bytes encoded_state) const {
   const fs::path temporary_path = replace_extension(path_, "tmp");
-  ::unlink(temporary_path.c_str());
-  const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL);
+  const int directory = directory_.get();
+  ::unlinkat(directory, temporary_path.filename().c_str(), 0);
+  const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, directory);
   std::vector<std::byte> body =
       encode_fields(std::array{read_identity(file, temporary_path), read_identity(lock_, path_)});
   body.insert(body.end(), encoded_state.begin(), encoded_state.end());
@@ -205,19 +257,19 @@ void StateFile::replace_file(Bytes encoded_state) const {
     remaining = remaining.subspan(check_result(file_io::write_next(file.get(), remaining), "write", temporary_path));
   }
   check_result(file_io::sync_file(file.get()), "synchronize", temporary_path);
-  if (::rename(temporary_path.c_str(), path_.c_str()) != 0) check_result(-errno, "replace", path_);
-  sync_directory(path_.parent_path());
+  if (::renameat(directory, temporary_path.filename().c_str(), directory, path_.filename().c_str()) != 0) {
+    check_result(-errno, "replace", path_);
+  }
+  check_result(file_io::sync_file(directory), "synchronize", path_.parent_path());
 }
 
 bool StateFile::remove_file() const {
-  try {
-    if (!fs::exists(path_.parent_path())) return true;
-    if (fs::exists(path_)) fs::remove(path_);
-    sync_directory(path_.parent_path());
-    return true;
-  } catch (const std::system_error&) {
-    return false;
-  }
+  // unlinkat fails on a read-only file system even if the file is absent, so the lookup decides.
+  const fs::path name = path_.filename();
+  ::unlinkat(directory_.get(), name.c_str(), 0);
+  if (::faccessat(directory_.get(), name.c_str(), F_OK, 0) == 0) return false;
+  // NFS reports ESTALE for a directory that another client has deleted.
+  return errno == ESTALE || (errno == ENOENT && file_io::sync_file(directory_.get()) == 0);
 }
 
 void StateFile::warn_once(std::string_view reason) {

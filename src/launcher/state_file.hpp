@@ -15,7 +15,7 @@ std::filesystem::path find_state_directory(const LaunchOptions& options, const E
 class StateFile {
  public:
   // Locks the file of this job and host until the object and all its forked copies are gone. If another launcher has
-  // it, the next free one is used. An unusable `directory` is a warning.
+  // it, the next free one is used. An unusable `directory` is a warning. Removes this node rank's expired files.
   // Throws Error if another launcher with this node rank uses the same --state-directory.
   StateFile(const std::filesystem::path& directory, const LaunchOptions& options, const protocol::Key& key);
 
@@ -35,6 +35,8 @@ class StateFile {
   void warn_once(std::string_view reason);
 
   std::filesystem::path path_;
+  // Writes use it and not the path, so that a directory that is renamed and later restored has no outdated votes.
+  FileDescriptor directory_;
   FileDescriptor lock_;  // Closed if the directory is unusable.
   bool is_new_job_forced_;
   bool has_warned_ = false;

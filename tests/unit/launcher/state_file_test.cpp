@@ -109,13 +109,58 @@ TEST_F(StateFileTest, AnotherFormatVersionIsRefusedUnlessANewJobIsForced) {
 
 TEST_F(StateFileTest, ARestoredCopyHasTheJobButNoVotes) {
   ASSERT_TRUE(open_file().store_state(encode_state(41)));
-  fs::copy(directory, root.get_path() / "backup");
+  fs::copy(directory, root.get_path() / "backup", fs::copy_options::recursive);
   ASSERT_TRUE(open_file().store_state(encode_state(42)));
   fs::remove_all(directory);
   fs::rename(root.get_path() / "backup", directory);
   const protocol::DurableState state = open_file().load_state();
   EXPECT_EQ(state.job_id, 41U);
   EXPECT_TRUE(state.incarnations.empty());
+}
+
+TEST_F(StateFileTest, ADirectoryThatIsRenamedAndRestoredHasTheLatestState) {
+  {
+    StateFile file = open_file();
+    ASSERT_TRUE(file.store_state(encode_state(41)));
+    fs::rename(directory, root.get_path() / "renamed");
+    ASSERT_TRUE(file.store_state(encode_state(42)));
+  }
+  fs::rename(root.get_path() / "renamed", directory);
+  EXPECT_EQ(encode_fields(open_file().load_state()), encode_state(42));
+}
+
+TEST_F(StateFileTest, AHostKeepsItsVoteIfTheDirectoryIsDeleted) {
+  StateFile file = open_file();
+  ASSERT_TRUE(file.store_state(encode_state(41)));
+  fs::remove_all(directory);
+  EXPECT_TRUE(file.store_state(encode_state(42)));
+}
+
+TEST_F(StateFileTest, OnlyOldUnlockedFilesOfEndedJobsAreRemoved) {
+  const auto create_file = [this](bool has_ended, int age_days) {
+    key = transport::generate_key();
+    StateFile file = open_file();
+    protocol::DurableState state;
+    if (!has_ended) state.membership.emplace();
+    EXPECT_TRUE(file.store_state(encode_fields(state)));
+    EXPECT_EQ(file.load_state().membership.has_value(), !has_ended);
+    fs::last_write_time(file.get_path(), fs::file_time_type::clock::now() - std::chrono::days(age_days));
+    return file;
+  };
+  const StateFile locked_file = create_file(true, 8);
+  const fs::path recent_path = create_file(true, 6).get_path();
+  const fs::path running_path = create_file(false, 8).get_path();
+  const fs::path unrelated_path = recent_path.parent_path() / "other.lock";
+  std::ofstream(unrelated_path) << "another program's";
+  fs::last_write_time(unrelated_path, fs::last_write_time(running_path));
+  fs::path expired_path = create_file(true, 8).get_path();
+  key = transport::generate_key();
+  const StateFile next_file = open_file();
+  for (const fs::path& path : {locked_file.get_path(), recent_path, running_path, unrelated_path}) {
+    EXPECT_TRUE(fs::exists(path)) << path;
+  }
+  EXPECT_FALSE(fs::exists(expired_path));
+  EXPECT_FALSE(fs::exists(expired_path.replace_extension("lock")));
 }
 
 TEST_F(StateFileTest, AFailedWriteRemovesTheOlderStateAndALaterWriteMaySucceed) {
