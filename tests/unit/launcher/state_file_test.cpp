@@ -22,6 +22,45 @@ std::vector<std::byte> encode_state(std::uint64_t job_id) {
   return encode_fields(state);
 }
 
+// Every optional part is present, so that a change to the encoding of any of them changes the bytes.
+protocol::DurableState make_complete_state() {
+  const protocol::Membership membership{
+      .job_id = 42,
+      .rendezvous_hash = 11,
+      .version = {5, 12},
+      .placement_version = {{4, 13}},
+      .job_epoch_id = 14,
+      .epoch_count = 3,
+      .key_salt = {15, 16},
+      .settings = {.rank_count = 3, .host_count = 2, .timeout_ns = 17, .takeover_after_ns = 18},
+      .costs = {19, 20, 21, 22, 23, 65536},
+      .max_payload_bytes = 1400,
+      .proposer = 1,
+      .hosts = {{0, 24, {.port = 7000}}, {1, 7, {.port = 7001}}},
+      .endpoints = {{.first_rank = 0, .rank_count = 2}, {.first_rank = 2, .host = 1}},
+      .ports = {7002, 7003},
+      .initial_rank_counts = {2, 1},
+      .former_hosts = {{2, 25, {.port = 7004}}},
+      .idle_hosts = {{{3, 26, {.port = 7005}}, true}},
+      .superseded_job_ids = {41},
+      .policy = {.records = {{2, 1, 27, 2, 28}},
+                 .evictions = {{2, protocol::EvictionReason::kBrokenLink}},
+                 .broken_links = {{1, 2, true}},
+                 .silent_hosts = {{1, 29}}},
+      .store_latency = 33};
+  protocol::DurableState state{.incarnations = {{7, 42, true}},
+                               .job_id = 42,
+                               .host_id = 1,
+                               .launcher_id = 30,
+                               .was_voter = true,
+                               .membership = membership,
+                               .promise = {3, 1, 7},
+                               .ended_jobs = {{41, {{protocol::OutcomeKind::kStopped, "stopped", 143}}, {31}}},
+                               .retirements = {{40, 32}}};
+  state.accepted = {{2, 0, 24}, {{4, 13}, membership, {2}}};
+  return state;
+}
+
 class StateFileTest : public testing::Test {
  public:
   [[nodiscard]] StateFile open_file() const { return {directory, options, key}; }
@@ -38,6 +77,18 @@ TEST_F(StateFileTest, TheNextLauncherLoadsTheLatestState) {
   EXPECT_EQ(encode_fields(open_file().load_state()), encode_state(42));
   EXPECT_EQ(fs::status(directory).permissions(), fs::perms::owner_all);
   EXPECT_EQ(fs::status(open_file().get_path()).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+}
+
+// If this fails, increase kFormatVersion and store a file of the new version.
+TEST_F(StateFileTest, AStoredFileOfFormatVersion1KeepsItsMeaning) {
+  const StateFile file = open_file();
+  fs::copy_file(RANKSCAN_SOURCE_DIRECTORY "/tests/unit/launcher/stored/version-1.state", file.get_path());
+  protocol::DurableState expected = make_complete_state();
+  const std::vector<std::byte> encoded = encode_fields(expected);
+  EXPECT_THAT(test::read_file(file.get_path()),
+              testing::EndsWith(std::string(reinterpret_cast<const char*>(encoded.data()), encoded.size())));
+  expected.revoke_votes();  // The file is a copy.
+  EXPECT_EQ(encode_fields(file.load_state()), encode_fields(expected));
 }
 
 TEST_F(StateFileTest, TheDefaultNameDependsOnTheKeyTheRendezvousTheNodeCountAndTheRole) {
