@@ -68,6 +68,10 @@ int report_result(const ReplayOptions& options, nlohmann::ordered_json result) {
 int report_missing_result(const ReplayOptions& options, const replay::ReplayMonitor& monitor, int job_status) {
   if (job_status == EXIT_SUCCESS && options.launch.node_count > 0) {
     print_diagnostic("the job ended while this host was a spare; the hosts with ranks have its result");
+    if (options.is_verified || !options.input.closing_path.empty()) {
+      print_diagnostic(
+          "warning: only the hosts that print the result apply --verify and --closing, and report failures");
+    }
     return EXIT_SUCCESS;
   }
   const bool is_terminated = job_status == kSignalStatusOffset + SIGTERM;
