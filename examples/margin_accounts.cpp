@@ -94,7 +94,10 @@ void run_replay(const char* directory, std::uint64_t step_count) {
                           {.step_count = step_count, .output = output_options});
   const auto result =
       loop.run(std::vector(kAccountCount, Change{.growth = 0, .cash = 10'000}), get_parameters, fold, apply);
-  if (rank == 0) std::cout << "cash of account 0: " << std::to_string(result.carry[0].cash) << '\n';
+  if (rank != 0) return;
+  std::cout << "cash of account 0: " << std::to_string(result.carry[0].cash) << '\n';
+  // The result has left this process, so a rank that is killed now need not fail the job.
+  if (std::cout.flush()) communicator.declare_job_complete();
 }
 
 void print_output(const char* directory) {
