@@ -16,6 +16,11 @@ void clear_padding(T& element) noexcept {
   __builtin_clear_padding(&element);
 }
 
+template <typename T>
+constexpr bool can_clear_padding() noexcept {
+  return true;
+}
+
 #else
 
 template <typename T>
@@ -30,15 +35,23 @@ concept HasValueByte = requires {
 // The compile time grows with the square of the size.
 inline constexpr std::size_t kMaxInspectedElementBytes = 512;
 
-// Leaves a larger element unchanged, and one that has a union, a bit field or a pointer.
+// False for a larger element, and for one that has a union, a bit field or a pointer.
+template <typename T>
+constexpr bool can_clear_padding() noexcept {
+  if constexpr (!std::has_unique_object_representations_v<T> && sizeof(T) <= kMaxInspectedElementBytes) {
+    return HasValueByte<T, 0>;
+  }
+  return std::has_unique_object_representations_v<T>;
+}
+
 template <typename T>
 void clear_padding(T& element) noexcept {
-  if constexpr (!std::has_unique_object_representations_v<T> && sizeof(T) <= kMaxInspectedElementBytes) {
+  if constexpr (!std::has_unique_object_representations_v<T> && can_clear_padding<T>()) {
     constexpr auto kIsValueByte = []<std::size_t... kIndexes>(std::index_sequence<kIndexes...>) {
       return std::array<bool, sizeof(T)>{HasValueByte<T, kIndexes>...};
     }
     (std::make_index_sequence<sizeof(T)>());
-    for (std::size_t index = 0; index < sizeof(T) && kIsValueByte[0]; ++index) {
+    for (std::size_t index = 0; index < sizeof(T); ++index) {
       if (!kIsValueByte[index]) reinterpret_cast<unsigned char*>(&element)[index] = 0;
     }
   }

@@ -279,8 +279,8 @@ typedef struct rankscan_step_loop {
   const char* (*on_finish)(void* context, const rankscan_step_loop_summary* summary, const void* carry);
 } rankscan_step_loop;
 
-/* Collective. `carry` holds `count` initial elements, whose bytes, padding included, are equal on all ranks, and
- * receives the final ones on success. Recovers from transient failures. `summary` may be NULL. */
+/* Collective. `carry` holds `count` initial elements, of which rank 0's count, and receives the final ones on success.
+ * Recovers from transient failures. `summary` may be NULL. */
 RANKSCAN_EXPORT rankscan_code rankscan_run_step_loop(rankscan_communicator* communicator,
                                                      const rankscan_step_loop* loop, void* carry, size_t count,
                                                      rankscan_step_loop_summary* summary);

@@ -59,6 +59,10 @@ class TypedStepProgram final : public StepProgram {
                           StepOutput& output) override {
     apply_(step, get_value(parameters), cast_elements<T>(state), output);
   }
+  bool clear_padding(std::span<std::byte> vector) noexcept override {
+    for (T& element : cast_elements<T>(vector)) detail::clear_padding(element);
+    return can_clear_padding<T>();
+  }
 
  private:
   static const Value& get_value(const void* parameters) noexcept { return *static_cast<const Value*>(parameters); }
@@ -82,7 +86,7 @@ class StepLoop {
   StepLoop(Communicator& communicator, Operation operation, StepLoopOptions options)
       : operation_(std::move(operation)), communicator_(communicator), options_(std::move(options)) {}
 
-  // Collective. `initial` is equal on all ranks.
+  // Collective. `initial` has one size on all ranks, and rank 0's value counts.
   // With T as ElementType, and any type P that has operator==:
   //
   //   P get_parameters(std::uint64_t step, std::span<const T> carry);          // The same result on all ranks.
@@ -95,7 +99,6 @@ class StepLoop {
   StepLoopResult<ElementType> run(std::vector<ElementType> initial, GetParameters&& get_parameters, Fold&& fold,
                                   Apply&& apply) {
     detail::TypedStepProgram<ElementType, GetParameters, Fold, Apply> program(get_parameters, fold, apply);
-    for (ElementType& element : initial) detail::clear_padding(element);
     const StepLoopSummary summary = run_step_loop(communicator_, operation_.get_view(), program,
                                                   std::as_writable_bytes(std::span(initial)), options_);
     return {summary, std::move(initial)};

@@ -106,12 +106,15 @@ class StepProgram {
   virtual void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) = 0;
   // `state` is carry·prefix, and may be overwritten.
   virtual void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) = 0;
+  // Sets the elements' padding bytes to zero, in a copy that the loop hashes to recognise a run or a loop.
+  // Returns false if the element type may have padding that it does not clear. `vector` can be empty.
+  virtual bool clear_padding(std::span<std::byte> /*vector*/) noexcept { return false; }
 
  protected:
   ~StepProgram() = default;
 };
 
-// Collective. `carry` holds the initial vector, with equal bytes on all ranks, and receives the final one. Recovers
+// Collective. `carry` holds the initial vector, of which rank 0's value counts, and receives the final one. Recovers
 // from transient failures; throws Error for any other, and then leaves `carry` unchanged.
 RANKSCAN_EXPORT StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& operation,
                                               StepProgram& program, std::span<std::byte> carry,

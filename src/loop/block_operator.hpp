@@ -66,6 +66,11 @@ class BlockOperator {
   }
 
   [[nodiscard]] AlignedBuffer allocate_vector() const { return allocate_aligned(vector_bytes_, alignment_); }
+  [[nodiscard]] AlignedBuffer copy_vector(const std::byte* vector) const {
+    AlignedBuffer copy = allocate_vector();
+    std::copy_n(vector, vector_bytes_, copy.get());
+    return copy;
+  }
   [[nodiscard]] AlignedBuffer allocate_blocks(std::size_t block_count) const {
     return allocate_aligned(block_count * block_bytes_, alignment_);
   }

@@ -44,29 +44,33 @@ void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes
   }
 }
 
-LoopConfiguration describe_configuration(const OperatorView& operation, std::span<const std::byte> initial,
+LoopConfiguration describe_configuration(const OperatorView& operation, std::size_t carry_bytes,
                                          const StepLoopOptions& options) {
-  LoopConfiguration configuration{.output = options.output};
-  OutputOptions& output = configuration.output;
+  LoopConfiguration configuration;
+  const OutputOptions& output = options.output;
   std::vector<Setting>& settings = configuration.settings;
   const auto add_settings = [&](const RunIdentity& identity) {
     for (const auto& [name, value] : identity) settings.push_back({name, value});
   };
-  output.added_identity.emplace_back(kOperatorName, operation.name);
-  output.added_identity.emplace_back(kInitialChecksumName, fmt::format("{:016x}", storage::compute_checksum(initial)));
   add_settings(output.identity);
   add_settings({{"step count", std::to_string(options.step_count)},
-                {"carry size in bytes", std::to_string(initial.size())},
+                {"carry size in bytes", std::to_string(carry_bytes)},
+                {kOperatorName, std::string(operation.name)},
                 {"output directory", output.directory.empty() ? "not set" : "set"}});
   add_settings(output.added_identity);
-  configuration.key = {hash_settings(settings),
-                       storage::compute_checksum(std::as_bytes(std::span(output.directory.native())))};
+  configuration.result_hash = hash_settings(settings);
   add_settings({{"window", options.window == kAutoWindow ? "auto" : std::to_string(options.window)},
                 {"commit mode", options.commit == Commit::kBlocking ? "blocking" : "deferred"},
                 {"is_in_place option", options.is_in_place ? "set" : "not set"},
                 {"resume option", output.resume ? "set" : "not set"}});
   configuration.settings_hash = hash_settings(settings);
   return configuration;
+}
+
+OutputOptions extend_identity(OutputOptions output, const OperatorView& operation, std::uint64_t initial_checksum) {
+  output.added_identity.emplace_back(kOperatorName, operation.name);
+  output.added_identity.emplace_back(kInitialChecksumName, fmt::format("{:016x}", initial_checksum));
+  return output;
 }
 
 void check_same_settings(Communicator& communicator, const std::vector<Setting>& settings) {

@@ -2,12 +2,11 @@
 #pragma once
 
 #include <cstddef>
-#include <span>
+#include <cstdint>
 #include <string>
 #include <tuple>
 #include <vector>
 
-#include "loop/result_log.hpp"
 #include "rankscan/step_program.hpp"
 
 namespace rankscan::loop {
@@ -20,17 +19,19 @@ struct Setting {
 };
 
 struct LoopConfiguration {
-  OutputOptions output;             // The program's options, with the initial carry as a part of the run's identity.
   std::vector<Setting> settings{};  // All that must be equal on all ranks.
   std::uint64_t settings_hash = 0;
-  LoopKey key{};
+  std::uint64_t result_hash = 0;  // Of the settings that determine the result.
 };
 
 void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes);
 
-[[nodiscard]] LoopConfiguration describe_configuration(const OperatorView& operation,
-                                                       std::span<const std::byte> initial,
+[[nodiscard]] LoopConfiguration describe_configuration(const OperatorView& operation, std::size_t carry_bytes,
                                                        const StepLoopOptions& options);
+
+// Returns `output` with the operator and the checksum of rank 0's initial carry as parts of the run's identity.
+[[nodiscard]] OutputOptions extend_identity(OutputOptions output, const OperatorView& operation,
+                                            std::uint64_t initial_checksum);
 
 // Collective: compares this rank's settings with rank 0's, since each host has its own command line and input.
 // The message names the first setting that differs, and both values.

@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <memory>
+#include <stdexcept>
 #include <utility>
 
 #include "base/loop_state.hpp"
@@ -20,13 +22,14 @@ struct RankPosition {
   std::uint64_t loop_index = 0;  // The end of the rank's log.
   std::uint64_t failure_count = 0;
   std::uint64_t settings_hash = 0;
+  std::uint32_t has_key = 0;
+  std::uint32_t is_finishing = 0;
   std::uint64_t first_logged_index = 0;
-  LoopKey key{};
   std::int64_t rank = 0;
 
   friend bool operator<(const RankPosition& first, const RankPosition& second) noexcept {
-    return std::tie(first.loop_index, first.failure_count, first.settings_hash) <
-           std::tie(second.loop_index, second.failure_count, second.settings_hash);
+    return std::tie(first.loop_index, first.failure_count, first.settings_hash, first.has_key, first.is_finishing) <
+           std::tie(second.loop_index, second.failure_count, second.settings_hash, second.has_key, second.is_finishing);
   }
 };
 
@@ -53,7 +56,19 @@ PositionRange gather_positions(Communicator& communicator, const RankPosition& p
   return range;
 }
 
-void transfer_records(Communicator& communicator, ResultLog& log, const PositionRange& range) {
+// If this rank cannot tell its loop from one of those from `first_index` on, neither may a restarted rank.
+LoopKey estimate_running_key(const ResultLog& log, std::uint64_t first_index, LoopCall& call, int rank_count) {
+  for (std::uint64_t index = first_index; index < log.get_end_index(); ++index) {
+    if (const LoopKey& key = log.get_record(index).key; call.matches_key(key, MatchLevel::kInitial)) {
+      return {key.configuration, key.step_count, false, key.initial, key.signatures};
+    }
+  }
+  return call.estimate_key(rank_count);
+}
+
+// A log receives all records or none, since a loop can be selected only among all candidates.
+void transfer_records(Communicator& communicator, ResultLog& log, const PositionRange& range, LoopCall& call,
+                      const LoopKey& key) {
   if (range.earliest.loop_index < range.latest.first_logged_index) {
     throw Error(StatusCode::kResourceExhausted,
                 fmt::format("rank {} was restarted and cannot reach step loop {}: the results of the first {} loops "
@@ -62,13 +77,21 @@ void transfer_records(Communicator& communicator, ResultLog& log, const Position
                             ResultLog::kDefaultMaxBytes >> 20U));
   }
   const int sender = static_cast<int>(range.latest.rank);
+  const bool is_sender = communicator.rank() == sender;
+  LoopKey running_key;
+  if (is_sender) {
+    running_key = key.is_agreed ? key : estimate_running_key(log, range.earliest.loop_index, call, communicator.size());
+  }
+  running_key = broadcast_fields(communicator, running_key, sender);
+  std::vector<LoopRecord> missing_records;
   for (std::uint64_t index = range.earliest.loop_index; index < range.latest.loop_index;) {
     std::vector<LoopRecord> records;
-    if (communicator.rank() == sender) records = log.copy_records(index, kMaxTransferBytes);
+    if (is_sender) records = log.copy_records(index, kMaxTransferBytes);
     for (LoopRecord& record : broadcast_fields(communicator, records, sender)) {
-      if (index++ == log.get_end_index()) log.add_received_record(std::move(record), range.latest.key);
+      if (index++ >= log.get_end_index()) missing_records.push_back(std::move(record));
     }
   }
+  if (!missing_records.empty()) log.add_received_records(std::move(missing_records), std::move(running_key));
 }
 
 }  // namespace
@@ -79,17 +102,19 @@ ResultLog& get_result_log(Communicator& communicator) {
   return *static_cast<ResultLog*>(state.result_log.get());
 }
 
-const LoopRecord* enter_loop(Communicator& communicator, const LoopConfiguration& configuration,
-                             std::uint64_t recovery_count) {
+const LoopRecord* enter_loop(Communicator& communicator, const LoopConfiguration& configuration, LoopCall& call,
+                             LoopKey& key, std::uint64_t recovery_count) {
   ResultLog& log = get_result_log(communicator);
+  const KeyMatcher matches = key.is_agreed ? KeyMatcher() : std::bind_front(&LoopCall::matches_key, &call);
   while (true) {
-    if (const LoopRecord* record = log.replay_loop(configuration.key, recovery_count)) return record;
-    const RankPosition position{log.get_end_index(),   log.get_failure_count(), configuration.settings_hash,
-                                log.get_first_index(), configuration.key,       communicator.rank()};
+    if (const LoopRecord* record = log.replay_loop(matches, recovery_count)) return record;
+    const RankPosition position{log.get_end_index(),     log.get_failure_count(),    configuration.settings_hash,
+                                key.is_agreed ? 1U : 0U, key.is_finishing ? 1U : 0U, log.get_first_index(),
+                                communicator.rank()};
     const PositionRange range =
         gather_positions(communicator, position, communicator.get_recovery_count() > recovery_count);
     if (range.earliest.loop_index < range.latest.loop_index) {
-      transfer_records(communicator, log, range);
+      transfer_records(communicator, log, range, call, key);
       continue;
     }
     if (range.earliest.failure_count != range.latest.failure_count) {
@@ -100,6 +125,17 @@ const LoopRecord* enter_loop(Communicator& communicator, const LoopConfiguration
     }
     if (range.earliest.settings_hash != range.latest.settings_hash) {
       check_same_settings(communicator, configuration.settings);
+    }
+    if (range.latest.has_key == 0) {
+      key = call.agree_on_key(communicator);
+    } else if (range.earliest.has_key == 0) {
+      key = broadcast_fields(communicator, key, static_cast<int>(range.latest.rank));
+      if (position.has_key == 0 && key.is_finishing && call.contradicts_key(key)) {
+        throw std::runtime_error(
+            fmt::format("this restarted rank has omitted step loop {}, which has not returned on the other ranks; "
+                        "record a loop as finished only after it has returned",
+                        position.loop_index + 1));
+      }
     }
     return nullptr;
   }

@@ -13,8 +13,9 @@ namespace rankscan::loop {
 
 // Returns the loop's record if it has already ended on other ranks. Otherwise it passes records to the ranks that are
 // in earlier loops, and returns null once all ranks have reached this loop with the same configuration.
+// It then has set `key`, which the caller keeps for the loop's later attempts.
 // `recovery_count` is that of the communicator when the program called the loop. Throws Error on all ranks.
 [[nodiscard]] const LoopRecord* enter_loop(Communicator& communicator, const LoopConfiguration& configuration,
-                                           std::uint64_t recovery_count);
+                                           LoopCall& call, LoopKey& key, std::uint64_t recovery_count);
 
 }  // namespace rankscan::loop

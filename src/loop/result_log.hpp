@@ -5,21 +5,16 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
 
+#include "loop/loop_key.hpp"
 #include "rankscan/step_program.hpp"
 
 namespace rankscan::loop {
-
-// Hashes that tell a program's loops apart. Loops with equal keys are told apart by their order.
-struct LoopKey {
-  std::uint64_t configuration = 0;  // Of all settings that determine the result. It is equal on all ranks.
-  std::uint64_t directory = 0;      // Of the output directory's path, which can differ between ranks.
-
-  friend bool operator==(const LoopKey&, const LoopKey&) = default;
-};
 
 struct LoopRecord {
   LoopKey key{};
@@ -42,6 +37,8 @@ struct LoopRecord {
   }
 };
 
+using KeyMatcher = std::function<bool(const LoopKey&, MatchLevel)>;
+
 // Records are indexed from 0, in the order of their loops. The oldest ones are evicted once all take more memory than
 // `max_bytes` and four times the largest one.
 class ResultLog {
@@ -61,16 +58,21 @@ class ResultLog {
 
   // Appends the outcome of a loop that this process has run.
   const LoopRecord& add_own_record(LoopRecord record);
-  // Appends another rank's record, for replay_loop. `running_key` is that of the loop in which that rank waits.
-  void add_received_record(LoopRecord record, const LoopKey& running_key);
+  // Appends all further records of another rank, for replay_loop. `running_key` is that of the loop in which it waits.
+  void add_received_records(std::vector<LoopRecord> records, LoopKey running_key);
 
-  // Returns the received record of the program's next loop, or null if that loop has not ended on the other ranks.
-  // `recovery_count` is that of the communicator when the program called the loop.
-  [[nodiscard]] const LoopRecord* replay_loop(const LoopKey& key, std::uint64_t recovery_count);
+  // Returns the received record of the loop that the program has called, or null if that loop has not ended on the
+  // other ranks. `matches` is empty if this process is known to be in the first loop that it has not left. Throws
+  // std::runtime_error if it selects no single loop. `recovery_count` is that of the communicator at the call.
+  [[nodiscard]] const LoopRecord* replay_loop(const KeyMatcher& matches, std::uint64_t recovery_count);
+
+  [[nodiscard]] const LoopRecord& get_record(std::uint64_t index) const { return records_.at(index - first_index_); }
 
  private:
-  [[nodiscard]] const LoopRecord& get_record(std::uint64_t index) const { return records_.at(index - first_index_); }
-  [[nodiscard]] std::uint64_t find_loop(const LoopKey& key) const;
+  [[nodiscard]] const LoopKey& get_key(std::uint64_t index) const;
+  [[nodiscard]] std::vector<std::uint64_t> list_matches(std::uint64_t first_index, const KeyMatcher& matches,
+                                                        MatchLevel level) const;
+  [[nodiscard]] std::optional<std::uint64_t> find_loop(const KeyMatcher& matches) const;
   void append_record(LoopRecord record);
 
   std::uint64_t first_recovery_count_;
@@ -83,6 +85,7 @@ class ResultLog {
   std::size_t total_bytes_ = 0;
   std::size_t max_record_bytes_ = 0;
   LoopKey running_key_;
+  bool is_catching_up_ = false;  // The last record is a received one, and running_key_ belongs to get_end_index().
 };
 
 }  // namespace rankscan::loop

@@ -45,7 +45,7 @@ class SequentialStep {
         rank_(communicator_.rank()),
         last_rank_(communicator_.size() - 1),
         block_(operation_.allocate_blocks(1)) {
-    AlignedBuffer aligned_carry = copy_vector(carry.data());
+    AlignedBuffer aligned_carry = operation_.copy_vector(carry.data());
     parameters_ = environment.program.get_parameters(cause.step, get_span(aligned_carry.get()), nullptr);
     if (rank_ == 0) {
       state_ = std::move(aligned_carry);
@@ -85,12 +85,6 @@ class SequentialStep {
     return {vector, operation_.get_vector_bytes()};
   }
 
-  [[nodiscard]] AlignedBuffer copy_vector(const std::byte* vector) const {
-    AlignedBuffer copy = operation_.allocate_vector();
-    std::copy_n(vector, operation_.get_vector_bytes(), copy.get());
-    return copy;
-  }
-
   Status fold_onto(std::byte* vector) {
     return catch_exception([&] { environment_.program.fold(cause_.step, parameters_.get(), get_span(vector)); });
   }
@@ -104,7 +98,7 @@ class SequentialStep {
       std::copy_n(state_.get(), operation_.get_vector_bytes(), vector);
       error = fold_onto(vector);
     } else if (error.ok()) {
-      const AlignedBuffer input = copy_vector(vector);
+      const AlignedBuffer input = operation_.copy_vector(vector);
       error = catch_exception([&] { operation_.combine_vectors(state_.get(), input.get(), vector); });
     }
     get_header(block_.get()) = {.step = cause_.step, .has_operator_failed = !error.ok(), .is_state = true};
@@ -134,12 +128,12 @@ class SequentialStep {
         .throw_if_failed();
     if (state_ == nullptr && get_header(prefix.get()).has_vector()) {
       RANKSCAN_ASSERT(get_header(prefix.get()).is_state);
-      state_ = copy_vector(operation_.get_vector(prefix.get()));
+      state_ = operation_.copy_vector(operation_.get_vector(prefix.get()));
     }
   }
 
   AlignedBuffer broadcast_successor(int base) {
-    AlignedBuffer successor = copy_vector(operation_.get_vector(block_.get()));
+    AlignedBuffer successor = operation_.copy_vector(operation_.get_vector(block_.get()));
     communicator_.broadcast(get_span(successor.get()), base).throw_if_failed();
     return successor;
   }

@@ -36,9 +36,10 @@ class LoopRunner {
              std::span<const std::byte> initial, const StepLoopOptions& options,
              std::shared_ptr<const storage::Version1Converter> converter)
       : context_{communicator, program, options, {operation, initial.size()}},
-        initial_(initial),
         converter_(std::move(converter)),
-        configuration_(describe_configuration(operation, initial, options)),
+        configuration_(describe_configuration(operation, initial.size(), options)),
+        call_(program, context_.operation, options, initial, configuration_.result_hash, communicator.rank()),
+        key_{.configuration = configuration_.result_hash},
         entry_recovery_count_(communicator.get_recovery_count()),
         recovery_policy_(detail::get_loop_state(communicator).is_subgroup) {}
 
@@ -61,9 +62,10 @@ class LoopRunner {
 
   LoopContext context_;
   std::optional<BatchPipeline> pipeline_;
-  std::span<const std::byte> initial_;
   std::shared_ptr<const storage::Version1Converter> converter_;
   LoopConfiguration configuration_;
+  LoopCall call_;
+  LoopKey key_;
   std::uint64_t entry_recovery_count_;
   RecoveryPolicy recovery_policy_;
   const LoopRecord* replayed_record_ = nullptr;  // Set if the loop had already ended on other ranks.
@@ -81,7 +83,7 @@ void LoopRunner::run_attempt() {
     if (context_.halt_request != JobRequest::kStop) {
       context_.halt_request = request;
     }
-    replayed_record_ = enter_loop(communicator, configuration_, entry_recovery_count_);
+    replayed_record_ = enter_loop(communicator, configuration_, call_, key_, entry_recovery_count_);
     if (replayed_record_ != nullptr) {
       return;
     }
@@ -98,10 +100,10 @@ void LoopRunner::run_attempt() {
 bool LoopRunner::run_epoch() {
   const StepLoopOptions& options = context_.options;
   if (!options.output.directory.empty() && !context_.store) {
-    context_.store =
-        std::make_unique<storage::OutputStore>(context_.communicator, configuration_.output, options.step_count,
-                                               context_.operation.get_vector_operator().is_exact,
-                                               get_result_log(context_.communicator).get_end_index(), converter_);
+    const OperatorView& operation = context_.operation.get_vector_operator();
+    context_.store = std::make_unique<storage::OutputStore>(
+        context_.communicator, extend_identity(options.output, operation, call_.hash_vector(key_.initial)),
+        options.step_count, operation.is_exact, get_result_log(context_.communicator).get_end_index(), converter_);
   }
   Snapshot start = restore_state(context_.store ? context_.store->open().begin : options.step_count);
   context_.progress.step_count = start.step;
@@ -111,6 +113,7 @@ bool LoopRunner::run_epoch() {
   }
   result_ = run_steps(std::move(start), options.step_count);
   context_.history.add_snapshot(result_);
+  key_.is_finishing = key_.is_finishing || result_.step == options.step_count;
 
   const bool is_complete = result_.step == options.step_count && (!context_.store || complete_output());
   if (context_.store) {
@@ -150,7 +153,7 @@ const LoopRecord& LoopRunner::record_outcome(const Status& status) {
   if (replayed_record_ != nullptr) {
     return *replayed_record_;
   }
-  LoopRecord record{.key = configuration_.key, .recovery_count = context_.communicator.get_recovery_count()};
+  LoopRecord record{.key = std::move(key_), .recovery_count = context_.communicator.get_recovery_count()};
   if (status.ok()) {
     record.summary = summary_;
     record.carry = std::move(result_.carry);
@@ -163,14 +166,16 @@ const LoopRecord& LoopRunner::record_outcome(const Status& status) {
 // Returns the latest snapshot that any rank has in memory, or rank 0's initial state.
 Snapshot LoopRunner::select_snapshot(std::uint64_t max_step) {
   const Snapshot* const latest = context_.history.find_latest(max_step);
-  Snapshot snapshot = latest != nullptr ? *latest : Snapshot{.carry = {initial_.begin(), initial_.end()}};
+  Snapshot snapshot = latest != nullptr ? *latest : Snapshot{.carry = key_.initial};
   const auto select_later = [](const SnapshotOffer& lower, const SnapshotOffer& upper) noexcept {
     return upper.step > lower.step ? upper : lower;
   };
   const auto operation = make_operator("latest-snapshot", SnapshotOffer{}, select_later, {.is_exact = true});
   SnapshotOffer offer{snapshot.step, snapshot.digest, snapshot.statistics, context_.communicator.rank()};
   context_.communicator.all_reduce({&offer, 1}, {&offer, 1}, operation).throw_if_failed();
-  context_.communicator.broadcast(snapshot.carry, static_cast<int>(offer.rank)).throw_if_failed();
+  if (offer.step > 0) {
+    context_.communicator.broadcast(snapshot.carry, static_cast<int>(offer.rank)).throw_if_failed();
+  }
   return {offer.step, offer.digest, offer.statistics, std::move(snapshot.carry)};
 }
 
@@ -182,10 +187,10 @@ Snapshot LoopRunner::restore_state(std::uint64_t max_step) {
   const std::optional<storage::Checkpoint> checkpoint = context_.store->load_checkpoint(max_step);
   if (checkpoint && checkpoint->step > snapshot.step) {
     snapshot = decode_checkpoint_state(checkpoint->step, checkpoint->state);
-    if (snapshot.carry.size() != initial_.size()) {
+    if (snapshot.carry.size() != key_.initial.size()) {
       throw std::runtime_error(
           fmt::format("the checkpoint in {} belongs to another run: its carry has {} bytes, not {}",
-                      context_.options.output.directory.string(), snapshot.carry.size(), initial_.size()));
+                      context_.options.output.directory.string(), snapshot.carry.size(), key_.initial.size()));
     }
   }
   return snapshot;

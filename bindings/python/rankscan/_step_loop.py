@@ -46,7 +46,7 @@ class StepLoop:
     def run(self, initial: ArrayLike, get_parameters: Callable[[int, NDArray[Any]], _Parameters],
             fold: Callable[[int, _Parameters, NDArray[Any]], "ArrayLike | None"],
             apply: Callable[[int, _Parameters, NDArray[Any], StepOutput], object]) -> StepLoopResult:
-        """Run the loop on all ranks, and recover from transient failures. All ranks pass the same initial value.
+        """Run the loop on all ranks, and recover from transient failures. Rank 0's initial value counts.
 
         get_parameters(step, carry) returns all that the step takes from earlier steps.
         fold(step, parameters, input) modifies input, which starts as the identity, or returns this rank's vector.

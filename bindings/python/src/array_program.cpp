@@ -21,6 +21,22 @@ void check_not_interrupted() {
   if (pending_interrupt) throw std::runtime_error("the rank was interrupted");
 }
 
+void mark_value_bytes(const py::dtype& dtype, std::span<std::byte> mask) {
+  const py::dtype base(dtype.attr("base"));  // The item type of a subarray, or else `dtype` itself.
+  const auto item_bytes = static_cast<std::size_t>(base.itemsize());
+  if (!base.has_fields()) {
+    std::ranges::fill(mask, std::byte{0xff});
+    return;
+  }
+  for (std::size_t offset = 0; offset < mask.size(); offset += item_bytes) {
+    for (const py::handle name : base.attr("names")) {
+      const py::tuple field(base.attr("fields")[name]);
+      const py::dtype field_dtype(field[0]);
+      mark_value_bytes(field_dtype, mask.subspan(offset + field[1].cast<std::size_t>(), field_dtype.itemsize()));
+    }
+  }
+}
+
 }  // namespace
 
 void BufferedStepOutput::open(const StepOutput& target) {
@@ -57,9 +73,19 @@ ArrayProgram::ArrayProgram(const py::array& initial, py::object parameter_functi
                            py::object apply_function)
     : dtype_(initial.dtype()),
       shape_(initial.shape(), initial.shape() + initial.ndim()),
+      value_mask_(dtype_.itemsize()),
       get_parameters_(std::move(parameter_function)),
       fold_(std::move(fold_function)),
-      apply_(std::move(apply_function)) {}
+      apply_(std::move(apply_function)) {
+  mark_value_bytes(dtype_, value_mask_);
+}
+
+bool ArrayProgram::clear_padding(std::span<std::byte> vector) noexcept {
+  for (std::size_t offset = 0; offset < vector.size(); offset += value_mask_.size()) {
+    for (std::size_t index = 0; index < value_mask_.size(); ++index) vector[offset + index] &= value_mask_[index];
+  }
+  return true;
+}
 
 StepProgram::Parameters ArrayProgram::get_parameters(std::uint64_t step, std::span<const std::byte> carry,
                                                      const Parameters& candidate) {

@@ -51,6 +51,7 @@ class ArrayProgram final : public StepProgram {
   bool are_equal(const void* first_parameters, const void* second_parameters) override;
   void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) override;
   void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) override;
+  bool clear_padding(std::span<std::byte> vector) noexcept override;
 
   [[nodiscard]] py::array copy_vector(std::span<const std::byte> bytes) const;
 
@@ -79,6 +80,7 @@ class ArrayProgram final : public StepProgram {
 
   py::dtype dtype_;
   std::vector<py::ssize_t> shape_;
+  std::vector<std::byte> value_mask_;  // For one item of dtype_. It is zero for each byte that belongs to no field.
   py::object get_parameters_;
   py::object fold_;
   py::object apply_;

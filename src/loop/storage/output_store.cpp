@@ -17,14 +17,19 @@ constexpr std::chrono::nanoseconds kMaxBlockingTime = std::chrono::milliseconds(
 
 // Each loop of a program has its own id, so that a recovery does not let it continue the run of an earlier loop.
 Launch read_launch(const Communicator& communicator, std::uint64_t loop_index) {
-  const char* const id = std::getenv("RANKSCAN_LAUNCH_ID");
+  const std::optional<std::uint64_t> id = read_launch_id();
   const char* const restart_count = std::getenv("RANKSCAN_RESTART_COUNT");
-  return {.id = id != nullptr ? std::strtoull(id, nullptr, 16) + loop_index : generate_unique_id(),
+  return {.id = id ? *id + loop_index : generate_unique_id(),
           .is_restarted =
               communicator.get_recovery_count() > 0 || (restart_count != nullptr && std::atoi(restart_count) > 0)};
 }
 
 }  // namespace
+
+std::optional<std::uint64_t> read_launch_id() {
+  const char* const id = std::getenv("RANKSCAN_LAUNCH_ID");
+  return id != nullptr ? std::optional<std::uint64_t>(std::strtoull(id, nullptr, 16)) : std::nullopt;
+}
 
 OutputStore::OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
                          bool is_operator_exact, std::uint64_t loop_index,

@@ -34,6 +34,9 @@
 
 namespace rankscan::storage {
 
+// Of the launcher that has started this process, if it has an id.
+[[nodiscard]] std::optional<std::uint64_t> read_launch_id();
+
 struct StoreEnvironment {
   std::unique_ptr<RankGroup> group;
   FileSystem* file_system = &get_kernel_file_system();

@@ -155,6 +155,23 @@ def check_stop_and_resume():
         run_loop(output=dataclasses.replace(output, identity={"input": "b"}))
 
 
+def check_resume_with_other_padding():
+    inner = np.dtype([("flag", "i1"), ("value", "f8")], align=True)
+    dtype = np.dtype([("kind", "i2"), ("pairs", inner, 2)], align=True)
+    keep_lower = rankscan.Operator("keep-lower", lambda lower, upper: lower, np.zeros((), dtype))
+
+    def resume_loop(padding, value):
+        initial = np.full(dtype.itemsize, padding, np.uint8).view(dtype)
+        initial["kind"], initial["pairs"]["flag"], initial["pairs"]["value"] = 1, 2, [3, value + world.rank]
+        return run_loop(initial, *[lambda *arguments: None] * 3, operator=keep_lower, step_count=1,
+                        output=rankscan.OutputOptions("output", resume=True))
+
+    for padding in (1, 2):
+        assert resume_loop(padding, 4).carry["pairs"]["value"].tolist() == [[3, 4]]
+    with pytest.raises(rankscan.Error, match="initial carry"):
+        resume_loop(1, 5)
+
+
 def check_killed_ranks():
     def apply_or_die(step, *arguments):
         if (world.rank, step) == (0, 120) and recovery_counts == [0]:

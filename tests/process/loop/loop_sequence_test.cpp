@@ -14,7 +14,37 @@ using testing::HasSubstr;
 constexpr int kRankCount = 3;
 constexpr const char* kLaunch = "-n 3 --virtual-nodes 3 --max-restarts 9 --timeout 30s";
 
-using LoopSequence = DepositLoopTest;
+class LoopSequence : public DepositLoopTest {
+ protected:
+  // Runs `loop` unless an earlier process of this rank has finished `day`.
+  void run_unless_done(Communicator& communicator, int day, const DepositLoop& loop) const {
+    const std::string marker = fmt::format("done-{}-{}", day, communicator.rank());
+    if (exists(directory / marker)) return;
+    loop.run_and_check(communicator);
+    EXPECT_TRUE(claim_event(marker));
+  }
+
+  static void expect_failure(const std::string& text, const std::function<void(Communicator&)>& run_program) {
+    const Records records = run_on_ranks(kLaunch, [&](Communicator& communicator) {
+      const Status status = catch_error([&] { run_program(communicator); });
+      EXPECT_THAT(status.message(), HasSubstr(text));
+      print_record(describe_status(status));
+    });
+    expect_equal_records(records, kRankCount);
+  }
+
+  // Rank 1 dies in the first loop's on_finish, and its new process begins with the second loop.
+  void check_early_omission(const std::filesystem::path& output_root) const {
+    expect_failure("has omitted step loop 1", [&](Communicator& communicator) {
+      for (unsigned day = communicator.get_recovery_count() > 0 ? 1 : 0; day < 2; ++day) {
+        DepositLoop loop{.deposit = 10 + day};
+        if (!output_root.empty()) loop.options.output.directory = output_root / std::to_string(day);
+        loop.options.on_finish = [&](auto&&...) { kill_once(communicator, 1); };
+        loop.run_and_check(communicator);
+      }
+    });
+  }
+};
 
 TEST_F(LoopSequence, ARestartedRankGetsTheResultsOfEarlierLoopsWithTheSameConfiguration) {
   run_on_ranks(kLaunch, [&](Communicator& communicator) {
@@ -62,12 +92,63 @@ TEST_F(LoopSequence, EachDirectoryHasItsOwnLoopsOutputAfterOneRankAndThenAllRank
 TEST_F(LoopSequence, ARestartedRankMayOmitLoopsWithOtherDirectories) {
   run_on_ranks(kLaunch, [&](Communicator& communicator) {
     for (int day = 0; day < 3; ++day) {
-      const std::string marker = fmt::format("done-{}-{}", day, communicator.rank());
-      if (exists(directory / marker)) continue;
       DepositLoop loop{.deposit = 10U + day, .on_apply = make_killer(communicator, day)};
       loop.options.output.directory = directory / fmt::format("output-{}", day);
-      loop.run_and_check(communicator);
-      EXPECT_TRUE(claim_event(marker));
+      run_unless_done(communicator, day, loop);
+    }
+  });
+}
+
+TEST_F(LoopSequence, ARestartedRankMayOmitLoopsWithOtherInputs) {
+  run_on_ranks(kLaunch, [&](Communicator& communicator) {
+    for (int day = 0; day < 3; ++day) {
+      run_unless_done(communicator, day, {.deposit = 10U + day, .on_apply = make_killer(communicator, day)});
+    }
+  });
+}
+
+TEST_F(LoopSequence, ARestartInALoopThatEqualsAnEarlierOneFailsAllRanks) {
+  expect_failure("give each loop its own output.identity", [&](Communicator& communicator) {
+    run_unless_done(communicator, 0, {});
+    run_unless_done(communicator, 1, {.on_apply = make_killer(communicator, 1)});
+  });
+}
+
+TEST_F(LoopSequence, ARestartBeforeALoopThatEqualsAnEarlierOneFailsAllRanks) {
+  expect_failure("give each loop its own output.identity", [&](Communicator& communicator) {
+    run_unless_done(communicator, 0, {});
+    kill_once(communicator, 1);
+    run_unless_done(communicator, 1, {});
+  });
+}
+
+TEST_F(LoopSequence, OmittingALoopThatHasNotReturnedFailsAllRanks) { check_early_omission({}); }
+
+TEST_F(LoopSequence, OmittingALoopThatHasNotReturnedStoresNothingForTheNextOne) {
+  check_early_omission(directory / "output");
+  EXPECT_FALSE(exists(directory / "output/1"));
+}
+
+TEST_F(LoopSequence, OnStartPrecedesEveryFold) {
+  run_on_ranks("-n 2", [&](Communicator& communicator) {
+    bool has_started = false;
+    const auto expect_start = [&](auto&&...) {
+      EXPECT_TRUE(has_started);
+      return 0;
+    };
+    StepLoop loop(communicator, make_sum_operator<int>(),
+                  {.step_count = 1, .on_start = [&](std::uint64_t /*step*/) { has_started = true; }});
+    loop.run({0}, expect_start, expect_start, expect_start);
+  });
+}
+
+TEST_F(LoopSequence, IdentitiesTellOtherwiseEqualLoopsApart) {
+  run_on_ranks(kLaunch, [&](Communicator& communicator) {
+    for (int day = 0; day < 3; ++day) {
+      DepositLoop loop{.on_apply = make_killer(communicator, day)};
+      loop.options.output.identity = {{"day", std::to_string(day)}};
+      run_unless_done(communicator, day, loop);
+      kill_once(communicator, 1, "between");
     }
   });
 }
