@@ -1,4 +1,6 @@
-// The initial carry and the operator belong to a run, among its ranks and in its directory.
+// Rank 0's initial carry and the operator belong to a run's identity.
+#include <unistd.h>
+
 #include <cstring>
 
 #include "loop/deposit_loop.hpp"
@@ -27,16 +29,22 @@ TEST_F(LoopIdentity, AResumeWithAnotherInitialCarryOrOperatorIsRefused) {
   });
 }
 
-TEST_F(LoopIdentity, RanksWithDifferentInitialCarriesFailBeforeTheyStoreAnything) {
-  const Records records = run_on_ranks("-n 3", [&](Communicator& communicator) {
-    DepositLoop loop{.initial = communicator.rank() == 2 ? 1U : 0U};
-    loop.options.output.directory = directory / "output";
-    const Status status = catch_error([&] { loop.run_steps(communicator); });
-    EXPECT_THAT(status.message(), HasSubstr("the ranks belong to different runs: the initial carry"));
-    print_record(describe_status(status));
+TEST_F(LoopIdentity, OnlyTheInitialCarryOfRank0CountsInRestartsAndResumes) {
+  run_on_ranks("-n 3 --virtual-nodes 3 --max-restarts 9 --timeout 30s", [&](Communicator& communicator) {
+    // The other ranks pass another value in each process and each call.
+    std::uint64_t ignored = std::uint64_t{100} * getpid();
+    const auto check_loop = [&](DepositLoop loop) {
+      loop.initial = communicator.rank() == 0 ? 5 : ++ignored;
+      EXPECT_EQ(loop.run_steps(communicator).carry[0], 5 + 3 * DepositLoop::kStepCount * loop.deposit);
+    };
+    check_loop({.deposit = 1});
+    check_loop({.deposit = 2, .on_apply = make_killer(communicator, 2)});
+    DepositLoop stored{.deposit = 3, .on_apply = make_killer(communicator, 0)};
+    stored.options.output = {.directory = directory / std::to_string(communicator.rank()), .resume = true};
+    check_loop(stored);
+    stored.on_apply = [](std::uint64_t step) { ADD_FAILURE() << "step " << step << " was repeated"; };
+    check_loop(stored);
   });
-  expect_equal_records(records, 3);
-  EXPECT_FALSE(exists(directory / "output"));
 }
 
 TEST_F(LoopIdentity, PaddingBytesOfTheInitialCarryMayDiffer) {
@@ -44,19 +52,23 @@ TEST_F(LoopIdentity, PaddingBytesOfTheInitialCarryMayDiffer) {
     std::int8_t flag;
     double value;
   };
-  run_on_ranks("-n 2", [&](Communicator& communicator) {
+  const auto run_loop = [&](Communicator& communicator, int padding) {
     std::vector<Padded> initial(1);
-    std::memset(initial.data(), communicator.rank() + 1, sizeof(Padded));
+    std::memset(initial.data(), communicator.rank() + padding, sizeof(Padded));
     initial[0].flag = 3;
     initial[0].value = 4;
     const auto add = [](const Padded& lower, const Padded& upper) {
       return Padded{lower.flag, lower.value + upper.value};
     };
     const auto do_nothing = [](auto&&...) { return 0; };
-    StepLoop loop(communicator, make_operator("padded", Padded{}, add), {.step_count = 1});
+    StepLoop loop(communicator, make_operator("padded", Padded{}, add),
+                  {.step_count = 1, .output = {.directory = directory / "output", .resume = true}});
     const Padded carry = loop.run(std::move(initial), do_nothing, do_nothing, do_nothing).carry.at(0);
     EXPECT_EQ(carry.flag, 3);
     EXPECT_EQ(carry.value, 4);
+  };
+  run_on_ranks("-n 2", [&](Communicator& communicator) {
+    for (const int padding : {1, 7}) run_loop(communicator, padding);
   });
 }
 

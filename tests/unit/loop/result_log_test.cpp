@@ -5,40 +5,75 @@
 namespace rankscan::loop {
 namespace {
 
+constexpr std::uint64_t kConfiguration = 7;
+
+LoopKey make_key(RankSignature signature) { return {kConfiguration, 1, true, {}, {signature}}; }
+
 // Returns the digest of the replayed record, or 0.
-std::uint64_t replay_digest(ResultLog& log, const LoopKey& key) {
-  const LoopRecord* record = log.replay_loop(key, 1);
+std::uint64_t replay_digest(ResultLog& log, RankSignature signature, std::uint64_t configuration = kConfiguration) {
+  const auto matches = [&](const LoopKey& key, MatchLevel level) {
+    return key.configuration == configuration &&
+           (level < MatchLevel::kInput || (!key.signatures.empty() && key.signatures[0].input == signature.input)) &&
+           (level < MatchLevel::kInitial || key.signatures[0].initial == signature.initial);
+  };
+  const LoopRecord* record = log.replay_loop(matches, 1);
   return record != nullptr ? record->summary.digest : 0;
 }
 
-// Three loops with one configuration, whose directories and digests are 1 to 3. The running loop has directory 4.
-ResultLog make_received_log() {
+// The finished loops have one configuration, and digests from 1 on.
+ResultLog make_received_log(const std::vector<RankSignature>& signatures = {{1}, {2}, {3}},
+                            const LoopKey& running_key = make_key({4})) {
+  std::vector<LoopRecord> records;
+  records.reserve(signatures.size());
+  for (const RankSignature& signature : signatures) {
+    records.push_back({.key = make_key(signature), .summary = {.digest = records.size() + 1}});
+  }
   ResultLog log(1);
-  for (std::uint64_t day = 1; day <= 3; ++day)
-    log.add_received_record({.key = {7, day}, .summary = {.digest = day}}, {7, 4});
+  log.add_received_records(records, running_key);
   return log;
 }
 
 TEST(ResultLog, ARankWithItsOwnPathsReplaysInOrder) {
   ResultLog log = make_received_log();
-  for (const std::uint64_t expected : {1, 2, 3, 0}) EXPECT_EQ(replay_digest(log, {7, 99}), expected);
+  for (const std::uint32_t path : {1, 2, 3, 4}) EXPECT_EQ(replay_digest(log, {path}), path % 4);
 }
 
 TEST(ResultLog, AnEqualPathSelectsALaterLoop) {
   ResultLog log = make_received_log();
-  EXPECT_EQ(replay_digest(log, {7, 2}), 2U);
-  EXPECT_EQ(replay_digest(log, {7, 4}), 0U);
+  EXPECT_EQ(replay_digest(log, {2}), 2U);
+  EXPECT_EQ(replay_digest(log, {4}), 0U);
 }
 
 TEST(ResultLog, AnotherConfigurationGetsNoResult) {
   ResultLog log = make_received_log();
-  EXPECT_EQ(replay_digest(log, {8, 1}), 0U);
+  EXPECT_EQ(replay_digest(log, {1}, kConfiguration + 1), 0U);
+}
+
+TEST(ResultLog, AnUnknownInputSelectsNoneOfSeveralLoops) {
+  ResultLog log = make_received_log();
+  EXPECT_THROW(replay_digest(log, {99}), std::runtime_error);
+  EXPECT_EQ(replay_digest(log, {3}), 3U);
+  EXPECT_THROW(replay_digest(log, {5}), std::runtime_error);  // The program has omitted the running loop.
+}
+
+TEST(ResultLog, TheInitialCarrySelectsOnlyAmongEqualInputs) {
+  ResultLog log = make_received_log({{1, 10}, {1, 11}, {2, 12}});
+  EXPECT_THROW(replay_digest(log, {1, 99}), std::runtime_error);
+  EXPECT_EQ(replay_digest(log, {1, 11}), 2U);
+  EXPECT_EQ(replay_digest(log, {2, 99}), 3U);
+}
+
+TEST(ResultLog, ALoopThatTheRankHadNotReachedIsExcludedOnlyByAFullMatch) {
+  ResultLog log = make_received_log({{1, 10}}, {.configuration = kConfiguration});
+  EXPECT_THROW(replay_digest(log, {1, 11}), std::runtime_error);
+  EXPECT_EQ(replay_digest(log, {1, 10}), 1U);
+  EXPECT_EQ(replay_digest(log, {1, 11}), 0U);
 }
 
 TEST(ResultLog, AFailureIsReplayedUnlessThisProcessGotItFromAnotherCall) {
   const auto is_replayed = [](std::uint64_t first_recovery_count, std::uint64_t call_recovery_count) {
     ResultLog log(first_recovery_count);
-    log.add_received_record({.recovery_count = 5, .code = StatusCode::kMismatch}, {});
+    log.add_received_records({{.recovery_count = 5, .code = StatusCode::kMismatch}}, {});
     return log.replay_loop({}, call_recovery_count) != nullptr;
   };
   EXPECT_TRUE(is_replayed(6, 6));  // The process was started after the failure.
