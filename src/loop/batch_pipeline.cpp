@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "base/rounding_mode.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -179,7 +180,10 @@ Snapshot BatchPipeline::run_until_halt() {
   batch.sample.time = std::chrono::nanoseconds(signals.time_ns);
   batch.sample.output_bytes = signals.output_bytes;
   batch.sample.window_limit = signals.window_limit;
-  policy_.add_sample(batch.sample);
+  if (limits_.max_window > 1) {
+    const ScopedRoundToNearest rounding;
+    policy_.add_sample(batch.sample);
+  }
   if (batch.sample.time - snapshot_time_ >= kSnapshotInterval) {
     snapshot_time_ = batch.sample.time;
     must_snapshot_ = true;
