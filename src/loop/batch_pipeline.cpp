@@ -69,7 +69,7 @@ void BatchPipeline::throw_failure(const Status& failure) {
                                   budget_.has_overrun());
   }
   if (is_overrun(failure)) {
-    throw Error(StatusCode::kTimeout, failure.message());
+    throw Error(StatusCode::kTimeout, remove_overrun_tags(failure.message()));
   }
   throw Error(failure);
 }

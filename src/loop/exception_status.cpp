@@ -8,6 +8,8 @@
 #include <new>
 #include <system_error>
 
+#include "loop/work_budget.hpp"
+
 namespace rankscan::loop {
 
 Status convert_current_exception(StatusCode default_code) {
@@ -16,11 +18,11 @@ Status convert_current_exception(StatusCode default_code) {
     throw;
   } catch (const std::system_error& error) {
     const bool is_resource_error = std::ranges::count(kResourceErrors, error.code().value()) != 0;
-    return {is_resource_error ? StatusCode::kResourceExhausted : default_code, error.what()};
+    return {is_resource_error ? StatusCode::kResourceExhausted : default_code, remove_overrun_tags(error.what())};
   } catch (const std::bad_alloc& error) {
-    return {StatusCode::kResourceExhausted, error.what()};
+    return {StatusCode::kResourceExhausted, remove_overrun_tags(error.what())};
   } catch (const std::exception& error) {
-    return {default_code, error.what()};
+    return {default_code, remove_overrun_tags(error.what())};
   } catch (const abi::__forced_unwind&) {
     throw;
   } catch (...) {

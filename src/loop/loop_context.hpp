@@ -8,6 +8,7 @@
 #include "loop/snapshot.hpp"
 #include "loop/storage/output_store.hpp"
 #include "loop/timeout_history.hpp"
+#include "loop/work_budget.hpp"
 #include "rankscan/step_program.hpp"
 
 namespace rankscan::loop {
@@ -41,7 +42,7 @@ struct LoopContext {
     try {
       return callback(arguments...);
     } catch (const Error& error) {
-      throw Error(communicator.fail_call(error.status()));
+      throw Error(communicator.fail_call({error.status().code(), remove_overrun_tags(error.status().message())}));
     }
   }
 };

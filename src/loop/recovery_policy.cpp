@@ -5,6 +5,8 @@
 #include <stdexcept>
 #include <string>
 
+#include "base/failure_text.hpp"
+
 namespace rankscan::loop {
 namespace {
 
@@ -19,7 +21,7 @@ bool has_text(const Status& failure, std::string_view text) {
 
 // The code also reports a live rank that has left the epoch after kNoQuorum.
 bool is_process_lost(const Status& failure) {
-  return failure.code() == StatusCode::kRankFailed && !has_text(failure, "called recover()");
+  return failure.code() == StatusCode::kRankFailed && !has_text(failure, kCalledRecoverText);
 }
 
 }  // namespace
@@ -41,10 +43,11 @@ bool RecoveryPolicy::should_recover(const Status& failure, std::uint64_t step) {
   timeout_count_ = failure.code() == StatusCode::kTimeout ? timeout_count_ + 1 : 0;
   if (timeout_count_ < (first_step_ ? kMaxTimeoutCount : kMaxTimeoutCountWithoutStep)) return true;
   // The cause comes last, because the message of a failed call has a limited length.
-  throw std::runtime_error(fmt::format(
-      "{} consecutive attempts timed out {}{}; the last failure: {}", timeout_count_,
-      first_step_ ? fmt::format("at step {}", step) : "before the ranks agreed on a step",
-      has_text(failure, "broken") ? "" : "; raise --timeout, or use more and shorter steps", failure.message()));
+  throw std::runtime_error(
+      fmt::format("{} consecutive attempts timed out {}{}; the last failure: {}", timeout_count_,
+                  first_step_ ? fmt::format("at step {}", step) : "before the ranks agreed on a step",
+                  has_text(failure, kRemainingLinksText) ? "" : "; raise --timeout, or use more and shorter steps",
+                  failure.message()));
 }
 
 Status RecoveryPolicy::explain_failure(const Status& failure) const {

@@ -8,6 +8,7 @@
 #include <chrono>
 #include <cstdint>
 #include <stdexcept>
+#include <string>
 #include <utility>
 
 #include "base/time.hpp"
@@ -29,6 +30,8 @@ class OverrunError : public std::runtime_error {
 
 // True if `failure` is that of a call which an OverrunError has failed.
 [[nodiscard]] bool is_overrun(const Status& failure);
+// Any other message passes through this before it fails a call of the loop, so that is_overrun is false for it.
+[[nodiscard]] std::string remove_overrun_tags(std::string message);
 
 class WorkBudget {
  public:

@@ -1,0 +1,14 @@
+// Parts of failure messages that one layer writes and another recognises. Compare the status code too: the text of a
+// program's exception never reaches an agreed kRankFailed or kTimeout.
+#pragma once
+
+#include <string_view>
+
+namespace rankscan {
+
+// In kRankFailed: a live rank has left the epoch.
+inline constexpr std::string_view kCalledRecoverText = "called recover()";
+// In kTimeout: the broken links follow.
+inline constexpr std::string_view kRemainingLinksText = "the last recovery found that ";
+
+}  // namespace rankscan
