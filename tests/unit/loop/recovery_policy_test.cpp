@@ -5,6 +5,8 @@
 #include <stdexcept>
 #include <string>
 
+#include "base/failure_text.hpp"
+
 namespace rankscan::loop {
 namespace {
 
@@ -33,8 +35,9 @@ TEST(RecoveryPolicy, TenTimeoutsWithoutProgressNameTheStepAndTheCause) {
 TEST(RecoveryPolicy, ABrokenLinkGetsNoAdviceToRaiseTheTimeout) {
   RecoveryPolicy policy(false);
   policy.record_start(0);
-  EXPECT_EQ(add_timeouts(policy, 10, "the link is broken"),
-            "10 consecutive attempts timed out at step 40970; the last failure: the link is broken");
+  const std::string cause = std::string(kRemainingLinksText) + "the link is broken";
+  EXPECT_EQ(add_timeouts(policy, 10, cause),
+            "10 consecutive attempts timed out at step 40970; the last failure: " + cause);
 }
 
 TEST(RecoveryPolicy, ARankThatLacksTheStepReportsAfterTheOthers) {
