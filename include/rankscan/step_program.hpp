@@ -57,7 +57,7 @@ struct StepLoopOptions {
   Commit commit = Commit::kDeferred;
   // Promises that `fold` replaces any vector v with v·input, and that `apply` does the same to its state. With an
   // exact operator, a step then succeeds even if `fold` throws on the identity, unless it throws on the rank's state
-  // too.
+  // too. The promise is not checked; if it is false, such a step gives a wrong result.
   bool is_in_place = false;
 
   // Polled once for each batch. Once it returns true on any rank, all ranks save a checkpoint and return.

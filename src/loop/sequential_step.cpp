@@ -51,10 +51,8 @@ class SequentialStep {
       state_ = std::move(aligned_carry);
     }
     operation_.initialize_block(cause.step, block_.get());
-    if (rank_ != 0 || !environment.is_in_place) {
-      fold_error_ = fold_onto(operation_.get_vector(block_.get()));
-      get_header(block_.get()).has_fold_failed = !fold_error_.ok();
-    }
+    fold_error_ = fold_onto(operation_.get_vector(block_.get()));
+    get_header(block_.get()).has_fold_failed = !fold_error_.ok();
   }
 
   SequentialResult run_rounds() {
@@ -94,12 +92,14 @@ class SequentialStep {
     RANKSCAN_ASSERT(state_ != nullptr);
     std::byte* const vector = operation_.get_vector(block_.get());
     Status error = fold_error_;
-    if (environment_.is_in_place) {
-      std::copy_n(state_.get(), operation_.get_vector_bytes(), vector);
-      error = fold_onto(vector);
-    } else if (error.ok()) {
+    if (error.ok()) {
       const AlignedBuffer input = operation_.copy_vector(vector);
       error = catch_exception([&] { operation_.combine_vectors(state_.get(), input.get(), vector); });
+    }
+    // Nothing checks the promise, so the step relies on it only where it would otherwise fail.
+    if (!error.ok() && environment_.is_in_place) {
+      std::copy_n(state_.get(), operation_.get_vector_bytes(), vector);
+      error = fold_onto(vector);
     }
     get_header(block_.get()) = {.step = cause_.step, .has_operator_failed = !error.ok(), .is_state = true};
     return error.ok() ? StepFailure() : describe_failure(error);

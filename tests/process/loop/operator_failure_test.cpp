@@ -43,6 +43,7 @@ struct BoundedProgram {
   std::vector<std::int64_t> sums{};  // Of the inputs, by step and then by rank.
   std::size_t element_count = 2;
   bool is_exact = true;
+  bool overwrites_input = false;  // `fold` breaks the promise of is_in_place.
 
   [[nodiscard]] std::uint64_t get_step_count() const { return sums.size() / rank_count; }
 
@@ -90,6 +91,7 @@ BoundedRun run_program(Communicator& communicator, const BoundedProgram& program
   const auto get_position = [&](std::uint64_t step) { return step * program.rank_count + communicator.rank(); };
   BoundedRun run;
   const auto fold = [&](std::uint64_t step, int /*parameters*/, std::span<BoundedMap> input) {
+    if (program.overwrites_input) input.back() = {};
     input.back() = combine_bounded(input.back(), program.get_input(get_position(step)));
   };
   const auto apply = [&](std::uint64_t step, int /*parameters*/, std::span<BoundedMap> state, StepOutput& output) {
@@ -178,6 +180,15 @@ TEST_P(OperatorFailure, AnInPlaceFoldFailsOnlyIfItFailsOnTheState) {
     program.sums.at(20 * kRankCount + 4) = 3 * kMaxSum;
     EXPECT_EQ(run_program(communicator, program, {.is_in_place = true}).status.message(),
               "step 20: apply failed on rank 4: the sum exceeds 100");
+  });
+}
+
+TEST_P(OperatorFailure, AFalseInPlacePromiseDoesNotChangeALoopThatSucceedsWithoutIt) {
+  run_job([](Communicator& communicator) {
+    std::mt19937_64 random(1);
+    BoundedProgram program = draw_program(random, kRankCount, 50);
+    program.overwrites_input = true;
+    EXPECT_GT(expect_sequential_outcome(communicator, program, {.is_in_place = true}), 0U);
   });
 }
 
