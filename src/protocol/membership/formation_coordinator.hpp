@@ -29,6 +29,7 @@ class FormationCoordinator {
   [[nodiscard]] Nanoseconds get_next_deadline() const {
     return std::min(poll_timer_.get_deadline(), policy_.get_next_deadline());
   }
+  [[nodiscard]] bool has_vote(int host_id) const { return votes_.contains(host_id); }
   // The proposal, once a quorum has accepted it; otherwise null.
   [[nodiscard]] const MembershipUpdate* get_chosen_update() const { return is_chosen_ ? &*proposal_ : nullptr; }
 

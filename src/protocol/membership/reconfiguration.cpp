@@ -207,7 +207,18 @@ void Reconfiguration::poll_silent_hosts(Nanoseconds now) {
     outbox_.emplace_back(membership_.hosts[host], *poll_);
     ++poll_count;
   }
-  if (poll_count > 0) neighbors_.query_unlisted_contacts();
+  if (poll_count == 0) return;
+  neighbors_.query_unlisted_contacts();
+  query_idle_voters();
+}
+
+// One that has missed a membership attaches itself only to the hosts of an older one, which may all be lost.
+void Reconfiguration::query_idle_voters() {
+  const std::vector<IdleHost>& hosts = membership_.idle_hosts;
+  for (std::size_t count = std::min<std::size_t>(hosts.size(), kMaxDirectPollCount); count > 0; --count) {
+    const IdleHost& host = hosts[next_idle_host_++ % hosts.size()];
+    if (host.is_voter && !coordinator_->has_vote(host.peer.host_id)) outbox_.emplace_back(host.peer, Query{});
+  }
 }
 
 Nanoseconds Reconfiguration::get_next_deadline() const {

@@ -47,6 +47,7 @@ class Reconfiguration {
   void forward_status(Nanoseconds now, const HostStatus& status);
   void forward_poll(Nanoseconds now);
   void poll_silent_hosts(Nanoseconds now);
+  void query_idle_voters();
   [[nodiscard]] const Ballot& get_promise() const { return record_.get_state().promise; }
   [[nodiscard]] bool is_electing() const { return demand_time_ != kNever && host_index_ && !coordinator_; }
   [[nodiscard]] Nanoseconds get_election_timeout() const;
@@ -82,6 +83,7 @@ class Reconfiguration {
   Nanoseconds candidacy_time_ = kNever;
   Nanoseconds direct_poll_time_ = kNever;
   std::size_t next_direct_host_ = 0;
+  std::size_t next_idle_host_ = 0;
   std::optional<FormationCoordinator> coordinator_;
 };
 

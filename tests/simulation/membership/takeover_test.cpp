@@ -105,6 +105,33 @@ TEST(Takeover, NextCoordinatorCompletesAMembershipThatOnlyItsLostProposerAdopted
   EXPECT_FALSE(job.get_latest_membership()->find_host(0));
 }
 
+// Host 4 misses the membership that gives ranks to host 2, so it knows only hosts with ranks that are lost. Which host
+// monitors it depends on the generation, which a killed rank increases.
+TEST(Takeover, CoordinatorFindsAnIdleVoterThatHasMissedAMembership) {
+  for (const bool should_kill_rank : {false, true}) {
+    JobSettings settings = make_replay_settings(5);
+    settings.takeover_after_ns = 0;
+    SimulatedJob job(settings, {});
+    start_job(job);
+    for (const int host_id : {4, 3, 2}) {
+      job.pause_agent(SimulatedJob::get_port(host_id), (host_id - 1) * (5 * kSecondNs));  // All continue together.
+      job.run_for(5 * kSecondNs);
+    }
+    job.run_for(5 * kSecondNs);
+    if (should_kill_rank) job.get_hosts().at(1)->kill_rank();
+    job.run_for(kSecondNs);
+    ASSERT_EQ(job.get_latest_membership()->idle_hosts.size(), 3);
+    job.set_partition([&job](std::uint16_t source, std::uint16_t destination) {
+      return (source == 5 || destination == 5) && job.get_latest_membership()->find_host(2);
+    });
+    job.kill_host(2);
+    ASSERT_TRUE(job.run_until([&job] { return get_formation(job, 3).is_member(); }));
+    job.kill_host(1);
+    job.set_partition(nullptr);
+    EXPECT_TRUE(job.run_until_step(10 * kSecondNs)) << should_kill_rank;
+  }
+}
+
 TEST(Takeover, RestartedHostsGiveAMinorityNoQuorum) {
   SimulatedJob job(make_replay_settings(5), {});
   start_job(job);
