@@ -67,9 +67,10 @@ protocol::EpochConfig make_epoch_config(const protocol::Membership& membership, 
   settings.plan = membership.settings.plan;
   settings.costs = membership.costs;
   settings.link = link;
+  config.has_node_ranks = membership.settings.host_count > 0;
   for (const protocol::Peer& peer : membership.hosts) {
     config.agent_addresses.push_back(peer.address);
-    if (membership.settings.host_count > 0) config.host_ids.push_back(peer.host_id);
+    config.host_ids.push_back(peer.host_id);
   }
   for (std::size_t index = 0; index < membership.endpoints.size(); ++index) {
     config.endpoint_addresses.push_back(

@@ -35,9 +35,11 @@ HostEpoch::HostEpoch(protocol::EpochConfig config, std::shared_ptr<JobOverlay> o
       link_(endpoint_sockets_.empty() ? agent_socket : endpoint_sockets_.front().get(), config_.settings,
             transport::get_agent_sender_id(config_.settings.host), 0),
       control_(mapping_.get_address(), config_, *this, link_),
-      view_change_({config_.settings, config_.endpoints, config_.host_ids, host_names_, job_hosts_, known_fault_},
-                   overlay_->get_node(),
-                   {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_step(); }}) {}
+      view_change_(
+          {config_.settings, config_.endpoints, config_.has_node_ranks ? config_.host_ids : std::span<const int>(),
+           host_names_, job_hosts_, known_fault_},
+          overlay_->get_node(), {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_step(); }}) {
+}
 
 protocol::HostReport HostEpoch::freeze_host() {
   protocol::HostReport report = control_.freeze();

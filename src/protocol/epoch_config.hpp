@@ -67,8 +67,9 @@ struct EpochConfig {
   std::vector<plan::EndpointLayout> endpoints;
   std::vector<Address> endpoint_addresses;  // One for each endpoint.
   std::vector<Address> agent_addresses;     // One for each host. Retransmission requests go there.
-  // The number by which messages name each host: its node rank, even after a takeover. If empty, its index.
+  // Ascending. A host has the same identifier in all communicators of the job.
   std::vector<int> host_ids;
+  bool has_node_ranks = true;  // False under a foreign launcher, where messages name each host by its index.
 };
 
 }  // namespace rankscan::protocol
