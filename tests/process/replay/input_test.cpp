@@ -81,7 +81,7 @@ TEST_F(ReplayInput, OptionsGiveTheSymbolTheSidesAndTheTreatmentOfDuplicates) {
 }
 
 TEST_F(ReplayInput, SeveralColumnsIdentifyAnInstrumentAndACancelledTradePaysNoFee) {
-  write_file("trades.csv", "strike,status," + kHeader + ",,A,buy,2,50\n55,,A,buy,1,3\n55,Trade Cancel,A,buy,1,3\n");
+  write_file("trades.csv", "strike,exec type," + kHeader + ",,A,buy,2,50\n55,,A,buy,1,3\n55,Trade Cancel,A,buy,1,3\n");
   expect_success("convert --symbol-column symbol --symbol-column strike @/trades.csv @/trades.bin");
   expect_success("replay -n 2 --fee-bps 100 --trades @/trades.bin --closing @/books.csv");
   EXPECT_EQ(read_file(get_path("books.csv")), "symbol,position,cash,fees\nA,2,-100,1\nA 55,0,0,0\n");
