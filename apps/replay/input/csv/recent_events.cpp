@@ -287,6 +287,12 @@ void RecentEvents::cancel_trade(const Event& event, const RowDetails& details) {
                     "trade that it cancels or, if that is in the opening books, write the opposite trade",
                     details.line));
   }
+  if (!id_row && details.requires_same_id) {
+    throw InputError(
+        fmt::format("line {}: the row may cancel an earlier trade with the same values, or be a cancelled trade "
+                    "itself, and no identifier links the two; keep only the trades that stand",
+                    details.line));
+  }
   states_[(id_row ? *id_row : *trade_row) % kCapacity] = State::kCancelled;
   ++cancellation_count_;
 }

@@ -32,6 +32,7 @@ struct RowDetails {
   std::uint64_t line = 0;
   bool is_id_unique = true;  // If false, only a row with the same values and time is a repetition.
   RowRole role = RowRole::kEvent;
+  bool requires_same_id = false;  // A cancellation may only remove a trade with its identifier.
 };
 
 // Its methods throw InputError.

@@ -76,7 +76,7 @@ std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& sy
   if (meaning == RowMeaning::kUnexecutedOrder) {
     return std::nullopt;
   }
-  ParsedRow parsed = meaning == RowMeaning::kCancellation ? read_cancellation(row) : ParsedRow{read_event(row)};
+  ParsedRow parsed = meaning == RowMeaning::kEvent ? ParsedRow{read_event(row)} : read_cancellation(row);
   const bool is_trade = parsed.event.kind == EventKind::kTrade;
   parsed.event.book = books_.read_book(row, is_trade, symbols);
   if (is_trade && meaning == RowMeaning::kEvent) {
@@ -90,6 +90,7 @@ std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& sy
   }
   parsed.details.id_hash = hash_identifier(row);
   parsed.details.is_id_unique = columns_.is_id_unique;
+  parsed.details.requires_same_id = meaning == RowMeaning::kCancelledStatus;
   parsed.details.line = row.line;
   return parsed;
 }

@@ -128,8 +128,9 @@ RowSelector::RowSelector(const CsvColumns& columns) : columns_(columns) {
     status_columns_.push_back({.field = field, .is_type = true});
   }
   for (const std::size_t field : columns.status_fields) {
-    status_columns_.push_back(
-        {.field = field, .has_fix_codes = NamePattern{"EXECTYPE"}.matches_name(columns.names[field])});
+    status_columns_.push_back({.field = field,
+                               .has_fix_codes = NamePattern{"EXECTYPE"}.matches_name(columns.names[field]),
+                               .is_state = !NamePattern{"", "TYPE"}.matches_name(columns.names[field])});
     has_selected_statuses_ = has_selected_statuses_ || is_selected_by_filter(field);
   }
   for (const std::size_t field : columns.level_fields) {
@@ -196,10 +197,19 @@ void RowSelector::check_may_be_omitted(const CsvRow& row, StatusColumn& column) 
 
 RowMeaning RowSelector::classify_row(const CsvRow& row) {
   // The other statuses of a cancellation describe its order.
+  bool has_cancelled_status = false;
   for (StatusColumn& column : status_columns_) {
-    if (column.read_status(row) == RowStatus::kTradeCancellation) {
+    if (column.read_status(row) != RowStatus::kTradeCancellation) {
+      continue;
+    }
+    // "Bust" is also a past participle.
+    if (!column.is_state && !NamePattern{"BUST"}.matches_name(get_field(row, column.field))) {
       return RowMeaning::kCancellation;
     }
+    has_cancelled_status = true;
+  }
+  if (has_cancelled_status) {
+    return RowMeaning::kCancelledStatus;
   }
   for (StatusColumn& column : status_columns_) {
     const RowStatus status = column.read_status(row);

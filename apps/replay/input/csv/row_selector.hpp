@@ -31,6 +31,7 @@ enum class RowStatus : std::uint8_t {
 enum class RowMeaning : std::uint8_t {
   kEvent,
   kCancellation,     // Of an earlier trade.
+  kCancelledStatus,  // Either a cancellation, or the only row of a cancelled trade.
   kUnexecutedOrder,  // Its executed quantity is 0.
 };
 
@@ -54,6 +55,7 @@ class RowSelector {
     std::size_t field = 0;
     bool is_type = false;        // An unknown value is then no error.
     bool has_fix_codes = false;  // Those of the FIX protocol's field ExecType.
+    bool is_state = false;       // It may hold the final state of a trade, and not the type of a message.
     std::vector<std::pair<std::string, RowStatus>> cached_statuses;
 
     [[nodiscard]] RowStatus read_status(const CsvRow& row);

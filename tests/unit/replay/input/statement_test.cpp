@@ -170,7 +170,18 @@ TEST(CancellationTest, RemovesATradeOfTheOppositeSideOnlyByItsIdentifier) {
   EXPECT_THAT(convert_text(sale + "b,Trade Cancel,A,buy,8,3\n"), IsEmpty());
   expect_error(sale + "a,Trade Cancel,A,buy,8,3\n", "may cancel a purchase or a sale");
   expect_error(sale + ",Trade Cancel,A,buy,8,3\n", "may cancel a purchase or a sale");
-  EXPECT_THAT(convert_text("status,symbol,quantity,price\nTrade,A,-8,3\nTrade Cancel,A,8,3\n"), IsEmpty());
+  EXPECT_THAT(convert_text("exec type,symbol,quantity,price\nTrade,A,-8,3\nTrade Cancel,A,8,3\n"), IsEmpty());
+}
+
+TEST(CancellationTest, ARowThatMayBeTheCancelledTradeRemovesNoOtherTrade) {
+  for (const auto& [column, value] : std::vector<std::array<const char*, 2>>{
+           {"status", "Bust"}, {"trade type", "Bust"}, {"state", "Trade Break"}, {"status", "Trade Cancel"}}) {
+    const std::string trade = fmt::format("trade id,{},{}a,Trade,A,buy,8,3\n", column, kHeader);
+    for (const char* identifier : {"b", ""}) {
+      expect_error(fmt::format("{}{},{},A,buy,8,3\n", trade, identifier, value), "or be a cancelled trade itself");
+    }
+    EXPECT_THAT(convert_text(fmt::format("{}a,{},A,buy,8,3\n", trade, value)), IsEmpty());
+  }
 }
 
 TEST(CancellationTest, PrefersTheTradeWithItsIdentifier) {
