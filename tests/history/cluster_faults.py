@@ -103,6 +103,7 @@ class ClusterDriver:
                 time.sleep(self._random.uniform(0, self._scenario.max_pause_s))
             else:
                 self._wait_for_progress()
+            takeover_ns = time.time_ns()
             if fault == "growing partition":
                 self._grow_partition(victims)
             if fault in ("restarted partition", "growing partition"):
@@ -115,7 +116,11 @@ class ClusterDriver:
             elif fault == "halves" and self._list_members()[0] in victims:
                 victims = self._list_others(victims)
             if fault not in ("growing partition", "broken link") and not keeps_call_majority(members, voters, victims):
-                victims = self._machines
+                if fault in SHORT_FAULTS:
+                    victims = self._machines
+                else:  # After the takeover, the other machines have all ranks, and therefore a majority.
+                    survivors = [str(machine) for machine in self._list_others(victims)]
+                    self.isolations.append(Isolation(fault, start_ns, takeover_ns, survivors))
         finally:
             self._record_isolation(fault, start_ns, victims)
 
