@@ -62,7 +62,7 @@ class ProgramRun final : private generated::RankEnvironment {
       boundary_count += run_epoch(std::move(script)).boundary_count;
     }
     check_outcomes();
-    if (budget.epoch_count == 0 && epochs_.size() > 1) ++coverage_["runs that recovered without a fault"];
+    if (budget.epoch_count == 0 && epochs_.size() > 1) throw_violation("progress: a recovery without a fault");
     return boundary_count;
   }
 
