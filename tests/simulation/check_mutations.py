@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple, Optional
 
-from mutations import CALL_MUTATIONS, MEMBERSHIP_MUTATIONS, Mutation
+from mutations import CALL_MUTATIONS, LOOP_MUTATIONS, MEMBERSHIP_MUTATIONS, Mutation
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 SOURCE_DIRECTORY = PROJECT_DIRECTORY / "src"
@@ -37,6 +37,7 @@ SIMULATORS = [
               r"violation of (?P<property>\w+):.*\nseed (?P<seed>\d+)"),
     Simulator("membership_simulator", MEMBERSHIP_MUTATIONS, (1,), 20,
               r"seed (?P<seed>\d+): violated: (?P<property>.*)"),
+    Simulator("loop_simulator", LOOP_MUTATIONS, (0,), 20, r"violation of (?P<property>.*)\nseed (?P<seed>\d+)"),
 ]
 
 
