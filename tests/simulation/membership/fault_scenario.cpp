@@ -67,6 +67,29 @@ bool check_majority_continues(SimulatedJob& job) {
   return true;
 }
 
+// Whether the states of all machines together lack a majority of the newest stored membership of a job, or of a
+// proposal for its successor.
+bool has_lost_majority(const MachineSupervisor& supervisor) {
+  std::set<std::uint64_t> incarnations;
+  std::map<std::uint64_t, std::uint64_t> newest_generations;  // By job.
+  for (const auto& [port, command] : supervisor.get_machines()) {
+    const DurableState& state = *command.disk;
+    for (const StoredIncarnation& stored : state.incarnations) incarnations.insert(stored.incarnation);
+    if (!state.membership) continue;
+    newest_generations[state.job_id] = std::max(newest_generations[state.job_id], state.membership->version.generation);
+  }
+  const auto is_stored = [&](const Peer& peer) { return incarnations.contains(peer.incarnation); };
+  const auto lacks_majority = [&](const std::optional<Membership>& membership) {
+    return membership && !(membership->is_quorum(is_stored) && std::ranges::any_of(membership->hosts, is_stored));
+  };
+  return std::ranges::any_of(supervisor.get_machines(), [&](const auto& machine) {
+    const DurableState& state = *machine.second.disk;
+    return state.membership && state.membership->version.generation == newest_generations.at(state.job_id) &&
+           (lacks_majority(state.membership) ||
+            (state.accepted && lacks_majority(apply_membership_update(*state.membership, state.accepted->update))));
+  });
+}
+
 // Returns whether that needed --force-new-job.
 bool check_repaired_job_continues(SimulatedJob& job, MachineSupervisor& supervisor, const FaultInjector& injector) {
   job.trace_event("all machines run and are connected");
@@ -74,10 +97,17 @@ bool check_repaired_job_continues(SimulatedJob& job, MachineSupervisor& supervis
   supervisor.power_on_machines();
   // A host that was cut off may still deliver a stop request or a failure.
   job.run_for(kMaxFaultDurationNs);
-  const bool is_running = job.run_until_step(2 * job.get_program().recover_timeout_ns + kRecoveryLimitNs);
+  const Nanoseconds timeout_ns = 2 * job.get_program().recover_timeout_ns + kRecoveryLimitNs;
+  const bool is_running = job.run_until_step(timeout_ns);
   // An epoch survives the loss of the idle voters' state, although its job may then have no quorum.
   if (is_running && (!injector.has_lost_state() || has_connected_majority(job))) return false;
   check_property(injector.has_lost_state(), "hosts that have kept their state need no operator");
+  if (!is_running && injector.has_added_duplicate() && !has_lost_majority(supervisor)) {
+    // The rendezvous of a new job refuses two hosts with one node rank.
+    supervisor.remove_extra_machines();
+    if (job.run_until_step(timeout_ns) && has_connected_majority(job)) return false;
+  }
+  check_property(has_lost_majority(supervisor), "a majority that has kept its state needs no --force-new-job");
   supervisor.force_new_job();
   check_property(job.run_until_step(kRecoveryLimitNs), "--force-new-job starts a job");
   return true;

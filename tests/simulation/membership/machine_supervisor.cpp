@@ -49,10 +49,17 @@ void MachineSupervisor::power_on_machines() {
   }
 }
 
+void MachineSupervisor::remove_extra_machines() {
+  for (auto machine = machines_.lower_bound(kFirstExtraPort); machine != machines_.end();
+       machine = machines_.erase(machine)) {
+    job_.kill_host(machine->first);
+  }
+}
+
 void MachineSupervisor::force_new_job() {
   job_.trace_event("force a new job");
+  remove_extra_machines();
   for (const auto& [port, command] : machines_) job_.kill_host(port);
-  machines_.erase(machines_.lower_bound(kFirstExtraPort), machines_.end());
   for (const auto& [port, command] : machines_) start_launcher(port, true);
 }
 

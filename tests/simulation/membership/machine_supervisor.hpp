@@ -22,6 +22,7 @@ class MachineSupervisor {
   void power_on_machines();
   // What an operator does after a majority has lost its state: only the first machines run, with --force-new-job.
   void force_new_job();
+  void remove_extra_machines();
   void disable_restarts() { should_restart_ = false; }
 
   // By port.
