@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "agent/epoch_setup.hpp"
+#include "base/failure_text.hpp"
 #include "protocol/policy/policy_events.hpp"
 #include "protocol/policy/step_peers.hpp"
 #include "system/diagnostic.hpp"
@@ -118,7 +119,7 @@ void EpochResources::on_tick(Nanoseconds now) {
 // The ranks leave the epoch in a drain by calling recover(), which is no failure.
 bool EpochResources::is_caused_by_drain(const protocol::Decision& decision) const {
   return epoch_->get_region().get_job_request().request == JobRequest::kDrain &&
-         decision.message.find("called recover()") != std::string::npos;
+         decision.code == StatusCode::kRankFailed && decision.message.find(kCalledRecoverText) != std::string::npos;
 }
 
 void EpochResources::publish_action(protocol::JobAction action) {
