@@ -71,7 +71,8 @@ FormationCoordinator::RecentStatuses FormationCoordinator::list_recent_statuses(
   for (std::size_t index = 0; index < hosts_.size(); ++index) {
     const HostEntries& host = hosts_[index];
     const bool is_member_recent = host.member && is_recent(now, *host.member);
-    const bool may_member_run = is_member_recent || now - election_time_ < options_.get_silence_timeout();
+    const bool may_member_run =
+        is_member_recent || !has_epoch_ended_ || now - election_time_ < options_.get_silence_timeout();
     if (host.replacement && is_recent(now, *host.replacement) &&
         !(may_member_run && is_failure(host.replacement->status.state.termination))) {
       statuses.hosts.push_back(&host.replacement->status);

@@ -231,6 +231,25 @@ TEST(IdleHosts, DuplicateThatFailsBeforeItIsListedDoesNotFailTheJob) {
   job.expect_completion({1, 2, 3});
 }
 
+// The time of the repair decides whether the duplicate's poll or its query is the first to arrive.
+// It precedes the membership that drops the silent spare, which would make the poll obsolete.
+TEST(IdleHosts, DuplicateThatFailsBehindAPartitionDoesNotFailTheJobWhenItHeals) {
+  for (int delay_ms = 400; delay_ms < 600; delay_ms += 10) {
+    RunningJob job(3);
+    job.start_host({kFirstSpareHostId, kSparePort + 1});
+    job.run_for(kSecondNs);
+    job.isolate_hosts({kSparePort, kSparePort + 1});
+    job.start_host({2, kSparePort, kSparePort + 1});
+    job.run_for(kSecondNs);
+    job.get_host(kSparePort).end_ranks(make_failed());
+    job.run_for(delay_ms * kMillisecondNs);
+    ASSERT_EQ(job.get_latest_membership()->epoch_count, 1U);
+    job.set_partition(nullptr);
+    job.run_for(10 * kSecondNs);
+    job.expect_completion({1, 2, 3});
+  }
+}
+
 TEST(IdleHosts, MajorityOfIdleVotersDoesNotReplaceAHostWhoseEpochMayRun) {
   RunningJob job(3);
   for (const std::uint16_t port : Ports{2, 3}) {
