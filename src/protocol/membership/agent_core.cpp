@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/failure_text.hpp"
 #include "base/index_ranges.hpp"
 #include "protocol/policy/policy_events.hpp"
 
@@ -149,7 +150,8 @@ void AgentCore::update_sub_communicator(Nanoseconds now, HostedCommunicator& com
       communicator.abort_first_formation(now, decision->code, decision->message);
     } else if (!epoch->is_frozen() && job.get_formation().is_any_host_waiting()) {
       // This host missed the view change, and its ranks may all be in split(), where no call times out.
-      communicator.abort_first_formation(now, StatusCode::kRankFailed, "a rank of the job called recover()");
+      communicator.abort_first_formation(now, StatusCode::kRankFailed,
+                                         fmt::format("a rank of the job {}", kCalledRecoverText));
     }
   }
   const std::optional<TerminationReason> reason = job.get_termination();

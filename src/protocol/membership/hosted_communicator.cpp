@@ -4,6 +4,7 @@
 
 #include "base/assert.hpp"
 #include "base/duration.hpp"
+#include "base/failure_text.hpp"
 #include "base/index_ranges.hpp"
 
 namespace rankscan::protocol {
@@ -38,8 +39,8 @@ void HostedCommunicator::add_member(int job_rank, int rank) {
 void HostedCommunicator::on_attach(Nanoseconds now, int job_rank, std::uint64_t request_id) {
   Member& member = members_.at(job_rank);
   if (member.state == MemberState::kAttached && epoch_membership_ && !driver_->is_frozen()) {
-    start_view_change(now,
-                      {StatusCode::kRankFailed, fmt::format("rank {} called recover()", member.rank), {member.rank}});
+    start_view_change(
+        now, {StatusCode::kRankFailed, fmt::format("rank {} {}", member.rank, kCalledRecoverText), {member.rank}});
   }
   member.state = MemberState::kWaiting;
   member.request_id = request_id;
