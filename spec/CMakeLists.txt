@@ -7,20 +7,21 @@ function(add_model_test model)
   set_tests_properties(${name} PROPERTIES LABELS "spec;no-sanitizer")
 endfunction()
 
-add_model_test(view_change HOSTS=3 STEPS=2 DELAYED=0)
+add_model_test(view_change HOSTS=3 EXECUTIONS=2 DELAYED=0)
 add_model_test(view_change HOSTS=3 ROUNDS=2 DELAYED=0)
 add_model_test(view_change HOSTS=3 GROUP=6)
-add_model_test(view_change HOSTS=2 ROUNDS=2 STEPS=2)
+add_model_test(view_change HOSTS=2 ROUNDS=2 EXECUTIONS=2)
 add_model_test(view_change HOSTS=2 MUTATION_ANY_HALF_IS_A_QUORUM)
-add_model_test(view_change HOSTS=4 GROUP=14 STEPS=0 DELAYED=0 MUTATION_MAJORITY_OF_SUBGROUP_IS_A_QUORUM)
-add_model_test(view_change HOSTS=4 GROUP=12 STEPS=0 DELAYED=0 MUTATION_VOTES_OUTLIVE_THEIR_PHASE)
+add_model_test(view_change HOSTS=4 GROUP=14 EXECUTIONS=0 DELAYED=0 MUTATION_MAJORITY_OF_SUBGROUP_IS_A_QUORUM)
+add_model_test(view_change HOSTS=4 GROUP=12 EXECUTIONS=0 DELAYED=0 MUTATION_VOTES_OUTLIVE_THEIR_PHASE)
 foreach(mutation PREPARE_AFTER_FREEZE COMMIT_INDEX_IS_THE_GREATEST IGNORE_ACCEPTED_PROPOSAL ACCEPT_BELOW_PROMISE
                  RESTARTED_AGENT_VOTES QUORUM_NEEDS_NO_COORDINATOR)
   add_model_test(view_change DELAYED=0 MUTATION_${mutation})
 endforeach()
 
 add_model_test(lane_freeze)
-foreach(mutation PREPARE_IS_A_PLAIN_STORE SIGNAL_BEFORE_PREPARE DECISION_COMMITS_AN_UNPREPARED_STEP READ_BEFORE_FREEZE
+foreach(mutation PREPARE_IS_A_PLAIN_STORE SIGNAL_BEFORE_PREPARE DECISION_COMMITS_AN_UNPREPARED_EXECUTION
+                 READ_BEFORE_FREEZE
                  REPORT_ONE_LANE FLAG_BEFORE_DECISION)
   add_model_test(lane_freeze MUTATION_${mutation})
 endforeach()

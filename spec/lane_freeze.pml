@@ -3,23 +3,23 @@
  *
  * Host 0 has lanes 0 and 1, and host 1 has lane 2. Paxos is one atomic choice here; view_change.pml checks it. Either
  * host may be left out of the members. A lane's signal stands for its confirm signal and for its first message of the
- * next step alike, since both follow its prepare.
+ * next execution alike, since both follow its prepare.
  *
- * Properties: no step succeeds on one lane and fails on another; a success is within the commit index, and on a lane
- * that has prepared the step; no lane of a member is behind it. Each MUTATION_ macro must make an assertion fail. */
-#ifndef STEPS
-#define STEPS 2
+ * Properties: no execution succeeds on one lane and fails on another; a success is within the commit index, and on a lane
+ * that has prepared the execution; no lane of a member is behind it. Each MUTATION_ macro must make an assertion fail. */
+#ifndef EXECUTIONS
+#define EXECUTIONS 2
 #endif
 #define LANES 3
 #define get_host(lane) ((lane) / 2)
 
 #define FROZEN 128
 #define DECIDED 64
-#define get_step(word) ((word) & 63)
+#define get_execution(word) ((word) & 63)
 #define NONE 63
 
 byte states[LANES];    /* LaneControl::state */
-byte signalled[LANES]; /* The last step that the lane has confirmed to the others. */
+byte signalled[LANES]; /* The last execution that the lane has confirmed to the others. */
 byte published_commit_indexes[2];
 byte reports[2] = NONE;
 byte members;
@@ -28,17 +28,17 @@ byte agreed_commit_index = NONE;
 byte greatest_success;
 byte least_failure = NONE;
 
-#define is_confirmed(step) (signalled[0] >= (step) && signalled[1] >= (step) && signalled[2] >= (step))
+#define is_confirmed(execution) (signalled[0] >= (execution) && signalled[1] >= (execution) && signalled[2] >= (execution))
 
 inline prepare() {
   expected = states[lane];
   if
-  :: (expected & FROZEN) != 0 && step > commit_index
+  :: (expected & FROZEN) != 0 && execution > commit_index
   :: else ->
 #ifdef MUTATION_PREPARE_IS_A_PLAIN_STORE
-    states[lane] = expected - get_step(expected) + step
+    states[lane] = expected - get_execution(expected) + execution
 #else
-    d_step { states[lane] = (states[lane] == expected -> expected - get_step(expected) + step : states[lane]) }
+    d_step { states[lane] = (states[lane] == expected -> expected - get_execution(expected) + execution : states[lane]) }
 #endif
   fi;
   expected = 0
@@ -46,33 +46,33 @@ inline prepare() {
 
 inline succeed() {
   d_step {
-    assert(get_step(states[lane]) >= step);
-    greatest_success = (step > greatest_success -> step : greatest_success);
-    step++
+    assert(get_execution(states[lane]) >= execution);
+    greatest_success = (execution > greatest_success -> execution : greatest_success);
+    execution++
   }
 }
 
 proctype leader(byte lane) {
-  byte step = 1, commit_index, expected;
+  byte execution = 1, commit_index, expected;
   bool is_decided;
 end:
   do
-  :: step <= STEPS && get_step(states[lane]) < step -> prepare()
+  :: execution <= EXECUTIONS && get_execution(states[lane]) < execution -> prepare()
 #ifdef MUTATION_SIGNAL_BEFORE_PREPARE
-  :: step <= STEPS && signalled[lane] < step -> signalled[lane] = step
+  :: execution <= EXECUTIONS && signalled[lane] < execution -> signalled[lane] = execution
 #else
-  :: get_step(states[lane]) >= step && signalled[lane] < step -> signalled[lane] = step
+  :: get_execution(states[lane]) >= execution && signalled[lane] < execution -> signalled[lane] = execution
 #endif
-  :: is_confirmed(step) && get_step(states[lane]) >= step -> succeed()
-#ifdef MUTATION_DECISION_COMMITS_AN_UNPREPARED_STEP
-  :: step <= commit_index -> succeed()
+  :: is_confirmed(execution) && get_execution(states[lane]) >= execution -> succeed()
+#ifdef MUTATION_DECISION_COMMITS_AN_UNPREPARED_EXECUTION
+  :: execution <= commit_index -> succeed()
 #else
-  :: step <= commit_index && get_step(states[lane]) >= step -> succeed()
+  :: execution <= commit_index && get_execution(states[lane]) >= execution -> succeed()
 #endif
   :: !is_decided && (states[lane] & DECIDED) != 0 ->
      commit_index = published_commit_indexes[get_host(lane)]; is_decided = true
-  :: is_decided && step > commit_index ->
-     d_step { least_failure = (step < least_failure -> step : least_failure) }; break
+  :: is_decided && execution > commit_index ->
+     d_step { least_failure = (execution < least_failure -> execution : least_failure) }; break
   od
 }
 
@@ -80,10 +80,10 @@ proctype agent(byte host) {
   byte lane, prepared, report = NONE;
   for (lane : 2 * host .. host + 1) {
 #ifdef MUTATION_READ_BEFORE_FREEZE
-    prepared = get_step(states[lane]);
+    prepared = get_execution(states[lane]);
     states[lane] = states[lane] | FROZEN;
 #else
-    d_step { prepared = get_step(states[lane]); states[lane] = states[lane] | FROZEN }
+    d_step { prepared = get_execution(states[lane]); states[lane] = states[lane] | FROZEN }
 #endif
 #ifdef MUTATION_REPORT_ONE_LANE
     d_step { report = prepared; prepared = 0 }
@@ -114,7 +114,7 @@ proctype coordinator() {
   }
 }
 
-#define is_behind(lane) (((members >> get_host(lane)) & 1) != 0 && get_step(states[lane]) < agreed_commit_index)
+#define is_behind(lane) (((members >> get_host(lane)) & 1) != 0 && get_execution(states[lane]) < agreed_commit_index)
 #define is_safe (greatest_success < least_failure && greatest_success <= agreed_commit_index && \
                  !is_behind(0) && !is_behind(1) && !is_behind(2))
 

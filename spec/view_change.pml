@@ -5,7 +5,7 @@
  * number of times. That covers loss, duplication, delay, partitions, pauses and crashes. Any host of the group may begin
  * a ballot or a round at any time, which covers all timers and suspicions.
  *
- * Properties: all hosts learn the same decision; no host commits a step above the commit index; every member has
+ * Properties: all hosts learn the same decision; no host commits an execution above the commit index; every member has
  * prepared it, and so needs no other host to finish. Each MUTATION_ macro removes one rule and must fail an
  * assertion. */
 #ifndef HOSTS
@@ -17,8 +17,8 @@
 #ifndef ROUNDS
 #define ROUNDS 1
 #endif
-#ifndef STEPS
-#define STEPS 1
+#ifndef EXECUTIONS
+#define EXECUTIONS 1
 #endif
 #ifndef DELAYED
 #define DELAYED 1 /* 0 omits the state in flight. */
@@ -58,7 +58,7 @@ ConsensusState states[HOSTS + 1]; /* The last is in flight. */
 byte prepared[HOSTS];
 byte reported[HOSTS]; /* `prepared` at the freeze. */
 byte frozen_hosts;
-byte committed; /* The greatest step that any host has committed on the fault-free path. */
+byte committed; /* The greatest execution that any host has committed on the fault-free path. */
 byte decision;
 
 /* Scratch variables; 0 between transitions. */
@@ -67,17 +67,17 @@ byte host, sender, index, commit_index;
 #define own states[host]
 #define other states[sender]
 
-inline prepare_step() {
+inline prepare_execution() {
   if
 #ifdef MUTATION_PREPARE_AFTER_FREEZE
-  :: prepared[host] < STEPS -> prepared[host]++
+  :: prepared[host] < EXECUTIONS -> prepared[host]++
 #else
-  :: prepared[host] < (has_host(frozen_hosts, host) -> get_commit_index(decision) : STEPS) -> prepared[host]++
+  :: prepared[host] < (has_host(frozen_hosts, host) -> get_commit_index(decision) : EXECUTIONS) -> prepared[host]++
 #endif
   :: else
   fi;
-  /* A confirm chain completes only if every host has prepared the step. */
-  committed = STEPS;
+  /* A confirm chain completes only if every host has prepared the execution. */
+  committed = EXECUTIONS;
   for (index : 0 .. HOSTS - 1) {
     committed = (has_host(GROUP, index) && prepared[index] < committed -> prepared[index] : committed)
   }
@@ -179,7 +179,7 @@ active proctype cluster() {
   :: atomic {
       select (host : 0 .. HOSTS - 1);
       if
-      :: d_step { has_host(GROUP, host) -> prepare_step(); skip }
+      :: d_step { has_host(GROUP, host) -> prepare_execution(); skip }
       :: d_step { has_host(GROUP, host) && !is_frozen -> freeze() }
       :: select (sender : 0 .. HOSTS); d_step { merge_and_vote() }
       :: d_step { DELAYED -> delay_state() }

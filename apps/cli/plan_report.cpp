@@ -116,7 +116,7 @@ std::string format_summary(const PlanReport& report) {
   if (chosen.payload == plan::Payload::kCanonical) add_row("bits", "canonical tree");
   if (chosen.is_pipelined) {
     add_row("pipeline", fmt::format("{} segments of {} bytes, {} in flight; the counts below are for one",
-                                    chosen.segment_count, count_bytes(report, 1), chosen.window));
+                                    chosen.segment_count, count_bytes(report, 1), chosen.pipeline_depth));
   }
   add_row("rounds", fmt::format("{}, of which {} confirm; the bound is {}", counts.rounds, counts.confirm_rounds,
                                 get_round_bound(report)));
@@ -206,7 +206,7 @@ std::string format_plan_json(const PlanReport& report) {
       {"is_canonical", chosen.payload == plan::Payload::kCanonical},
       {"segment_count", chosen.segment_count},
       {"segment_bytes", count_bytes(report, 1)},
-      {"window", chosen.window},
+      {"window", chosen.pipeline_depth},
       {"schedule", nlohmann::ordered_json::array()}};
   for (const RoundSummary& round : summarize_rounds(report.verification)) {
     json["schedule"].push_back({{"phase", round.is_confirm ? "confirm" : "compute"},

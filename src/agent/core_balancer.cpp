@@ -16,10 +16,10 @@ namespace {
 
 constexpr double kSampleWeight = 0.2;
 constexpr double kVacateFraction = 0.55;  // Four late samples in a row reach it.
-// A lane that is late for longer than this in one step has a busy or stopped rank, which migration does not help.
-constexpr int kMaxSamplesOfOneStep = 3;
-// A busy process holds a core for milliseconds at a time, so faster steps show that there is none.
-constexpr protocol::Step kMaxStepsPerSample = 20;
+// A lane that is late for longer than this in one execution has a busy or stopped rank, which migration does not help.
+constexpr int kMaxSamplesOfOneExecution = 3;
+// A busy process holds a core for milliseconds at a time, so faster executions show that there is none.
+constexpr protocol::ExecutionIndex kMaxExecutionsPerSample = 20;
 // A late lane is never idle, so it has at least this share of its core unless another process takes the rest.
 constexpr double kMinCoreShare = 0.7;
 constexpr Nanoseconds kMinHoldNs = 200'000'000;
@@ -30,15 +30,15 @@ constexpr Nanoseconds kMaxHoldNs = 5'000'000'000;
 CoreBalancer::CoreBalancer(int lane_count, LaneClock get_idle_time, LaneClock get_cpu_time)
     : get_idle_time_(std::move(get_idle_time)), get_cpu_time_(std::move(get_cpu_time)), lanes_(lane_count) {}
 
-bool CoreBalancer::record_sample(Nanoseconds now, protocol::Step step, const std::set<int>& late_lanes) {
-  const protocol::Step step_count = step - std::exchange(latest_step_, step);
-  unchanged_step_count_ = step_count == 0 ? unchanged_step_count_ + 1 : 0;
-  const bool is_informative = unchanged_step_count_ < kMaxSamplesOfOneStep;
-  // While most lanes are late, the step is simply in progress.
+bool CoreBalancer::record_sample(Nanoseconds now, protocol::ExecutionIndex execution, const std::set<int>& late_lanes) {
+  const protocol::ExecutionIndex execution_count = execution - std::exchange(latest_execution_, execution);
+  unchanged_execution_count_ = execution_count == 0 ? unchanged_execution_count_ + 1 : 0;
+  const bool is_informative = unchanged_execution_count_ < kMaxSamplesOfOneExecution;
+  // While most lanes are late, the execution is simply in progress.
   const bool is_tail = late_lanes.size() * kLanesPerVacatedLane <= lanes_.size();
   bool has_changed = false;
   for (int index = 0; index < std::ssize(lanes_); ++index) {
-    const double sample = is_tail && step_count <= kMaxStepsPerSample && late_lanes.contains(index) ? 1 : 0;
+    const double sample = is_tail && execution_count <= kMaxExecutionsPerSample && late_lanes.contains(index) ? 1 : 0;
     if (is_informative) lanes_[index].late_fraction += kSampleWeight * (sample - lanes_[index].late_fraction);
     has_changed |= update_lane(index, now);
   }

@@ -1,7 +1,7 @@
 // Decides which lanes give up their core to an unrelated busy process. See journal/waiting.md.
 //
 // The scheduler divides a session's weight among all its cores, so another session's process takes nearly all of the
-// core that it runs on, and that lane stalls every step. Spreading the lane's ranks costs only that core's share.
+// core that it runs on, and that lane stalls every execution. Spreading the lane's ranks costs only that core's share.
 #pragma once
 
 #include <sys/types.h>
@@ -23,8 +23,8 @@ class CoreBalancer {
   // `get_idle_time` returns the total idle time of a lane's core, and `get_cpu_time` the total CPU time of its ranks.
   CoreBalancer(int lane_count, LaneClock get_idle_time, LaneClock get_cpu_time);
 
-  // `late_lanes` have a rank that has not entered `step`. Returns true if the set of vacated lanes changed.
-  bool record_sample(Nanoseconds now, protocol::Step step, const std::set<int>& late_lanes);
+  // `late_lanes` have a rank that has not entered `execution`. Returns true if the set of vacated lanes changed.
+  bool record_sample(Nanoseconds now, protocol::ExecutionIndex execution, const std::set<int>& late_lanes);
 
   [[nodiscard]] bool has_vacated_lanes() const { return vacated_count_ != 0; }
   // The lane on whose core `rank`, which belongs to `lane`, should run.
@@ -51,8 +51,8 @@ class CoreBalancer {
   LaneClock get_cpu_time_;
   std::vector<Lane> lanes_;
   int vacated_count_ = 0;
-  protocol::Step latest_step_ = 0;
-  int unchanged_step_count_ = 0;
+  protocol::ExecutionIndex latest_execution_ = 0;
+  int unchanged_execution_count_ = 0;
 };
 
 // Returns 0 if the process is gone.

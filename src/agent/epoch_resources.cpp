@@ -4,8 +4,8 @@
 
 #include "agent/epoch_setup.hpp"
 #include "base/failure_text.hpp"
+#include "protocol/policy/execution_peers.hpp"
 #include "protocol/policy/policy_events.hpp"
-#include "protocol/policy/step_peers.hpp"
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 
@@ -129,7 +129,7 @@ void EpochResources::publish_action(protocol::JobAction action) {
 
 std::set<int> EpochResources::list_data_peers() const {
   std::set<int> hosts = list_peer_hosts(epoch_->get_config());
-  hosts.merge(protocol::list_step_peers(epoch_->get_region()));
+  hosts.merge(protocol::list_execution_peers(epoch_->get_region()));
   return hosts;
 }
 

@@ -51,7 +51,7 @@ void HostMonitor::on_tick(Nanoseconds now, const HostEpoch& epoch) {
     if (cores_.cores[lane] != own_core) late_lanes.insert(lane);
     rank = std::lower_bound(rank, sample.late_ranks.end(), endpoint_.get_first_rank(lane + 1));
   }
-  if (balancer_->record_sample(now, sample.step, late_lanes) || is_placement_stale_) apply_placement(control);
+  if (balancer_->record_sample(now, sample.execution, late_lanes) || is_placement_stale_) apply_placement(control);
 }
 
 void HostMonitor::record_busy_time(Nanoseconds duration_ns, bool is_busy) {

@@ -9,7 +9,7 @@
 namespace rankscan::runtime {
 namespace {
 
-// With more late ranks than this, the step is simply in progress.
+// With more late ranks than this, the execution is simply in progress.
 constexpr int kMaxLateRankCount = 4;
 constexpr std::size_t kMaxNamedRankCount = 5;
 constexpr std::uint64_t kMinSampleCount = 10;
@@ -25,7 +25,7 @@ void StragglerLog::record_sample(const protocol::ProgressSample& sample, Nanosec
     Record& record = records_[rank];
     ++record.sample_count;
     record.cost_ns += interval_ns / late_count;
-    if (std::exchange(record.latest_step, sample.step) != sample.step) ++record.step_count;
+    if (std::exchange(record.latest_execution, sample.execution) != sample.execution) ++record.execution_count;
     if (!costliest_rank_ || record.cost_ns > records_.at(*costliest_rank_).cost_ns) costliest_rank_ = rank;
   }
 }
@@ -48,7 +48,7 @@ std::string StragglerLog::format_summary() const {
   std::vector<std::string> parts;
   parts.reserve(ranked.size());
   for (const auto& [rank, record] : ranked) {
-    parts.push_back(fmt::format("rank {} (last in {} sampled calls, cost {:.2f} s)", rank, record.step_count,
+    parts.push_back(fmt::format("rank {} (last in {} sampled calls, cost {:.2f} s)", rank, record.execution_count,
                                 static_cast<double>(record.cost_ns) / 1e9));
   }
   return fmt::format("ranks that arrived last: {}", fmt::join(parts, ", "));

@@ -30,8 +30,8 @@ class StragglerLog {
   struct Record {
     Nanoseconds cost_ns = 0;
     std::uint64_t sample_count = 0;
-    std::uint64_t step_count = 0;
-    protocol::Step latest_step = 0;
+    std::uint64_t execution_count = 0;
+    protocol::ExecutionIndex latest_execution = 0;
   };
 
   [[nodiscard]] bool is_noticeable(const Record& record) const;

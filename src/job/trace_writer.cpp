@@ -94,9 +94,9 @@ void TraceWriter::end_applications() {
     append_span(Track::kOperator, "operator", span.start_time, span.end_time, {{"applications", span.count}});
 }
 
-void TraceWriter::on_message(protocol::Step step, int round) {
-  if (step != round_step_ || round != round_index_) end_round();
-  round_step_ = step;
+void TraceWriter::on_message(protocol::ExecutionIndex execution, int round) {
+  if (execution != round_execution_ || round != round_index_) end_round();
+  round_execution_ = execution;
   round_index_ = round;
   round_.end_time = get_monotonic_time();
   if (round_.count++ == 0) round_.start_time = round_.end_time;
@@ -106,7 +106,7 @@ void TraceWriter::end_round() {
   const OpenSpan span = std::exchange(round_, {});
   if (span.count == 0) return;
   append_span(Track::kRounds, fmt::format("round {}", round_index_), span.start_time, span.end_time,
-              {{"step", round_step_}, {"messages", span.count}});
+              {{"step", round_execution_}, {"messages", span.count}});
 }
 
 void TraceWriter::record_call(const Call& call, std::uint64_t sequence, Nanoseconds start_time, const Status& outcome) {

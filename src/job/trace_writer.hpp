@@ -39,7 +39,7 @@ class TraceWriter final : public protocol::Observer {
   ~TraceWriter() override { flush(); }
 
   void on_application(Nanoseconds start_time, Nanoseconds end_time) override;
-  void on_message(protocol::Step step, int round) override;
+  void on_message(protocol::ExecutionIndex execution, int round) override;
   void record_call(const Call& call, std::uint64_t sequence, Nanoseconds start_time, const Status& outcome);
   void record_recovery(Nanoseconds start_time, const Status& outcome);
 
@@ -67,7 +67,7 @@ class TraceWriter final : public protocol::Observer {
   std::string buffer_;
   OpenSpan applications_;
   OpenSpan round_;
-  protocol::Step round_step_ = 0;
+  protocol::ExecutionIndex round_execution_ = 0;
   int round_index_ = 0;
   Nanoseconds latest_call_end_ = 0;
 };

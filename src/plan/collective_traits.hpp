@@ -24,7 +24,7 @@ inline bool has_total_output(const Plan& plan, Range ranks) {
 }
 
 // Ranks that share a core evict each other from its caches, so their outputs reuse the memory of their inputs. That
-// excludes plans that read an input again: from another lane, to retransmit it, or to recompute a step.
+// excludes plans that read an input again: from another lane, to retransmit it, or to recompute an execution.
 inline bool is_lane_in_place(const Plan& plan, int lane_rank_count) {
   return (plan.payload == Payload::kCombined || plan.payload == Payload::kCanonical) && !plan.is_pipelined &&
          plan.algorithm != Algorithm::kAllGather && plan.agreement != Agreement::kSurvivors && lane_rank_count > 1;

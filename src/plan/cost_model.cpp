@@ -20,16 +20,17 @@ constexpr double kSlicedSegmentLaneNs = 500;  // In each segment of a sliced pip
 constexpr double kPrefetchedTransferShare = 0.5;  // Short slices are prefetched from all lanes at once.
 constexpr double kCopyByteNs = 0.06;
 constexpr double kContextSwitchNs = 4'000;
-constexpr double kStepNs = 1'500;
+constexpr double kExecutionNs = 1'500;
 constexpr double kCacheBytes = 1 << 21;
 constexpr double kTouchedSlotsPerRank = 4;
 // Beyond its share of the last-level cache, a lane competes with all others for memory. Fitted on 24 lanes of 4 ranks.
 constexpr double kLastLevelCacheBytes = 1 << 22;
 constexpr double kMemoryByteNs = 0.025;
 // All lanes of a sliced plan are busy with every segment, so more segments in flight only evict each other.
-constexpr int kSlicedWindow = 2;
-// On a loaded network every message of a step delays it a little, on the critical path or not: it competes for shared
-// links, and it is one more chance of a slow delivery. Fitted on 64 and 256 machines; see journal/network-patterns.md.
+constexpr int kSlicedPipelineDepth = 2;
+// On a loaded network every message of an execution delays it a little, on the critical path or not: it competes for
+// shared links, and it is one more chance of a slow delivery. Fitted on 64 and 256 machines; see
+// journal/network-patterns.md.
 constexpr double kFabricParallelism = 128;
 constexpr double kMaxDatagramBytes = 65'536;
 constexpr int kMaxAllToAllLaneCount = 48;
@@ -85,20 +86,20 @@ CostModel::CostModel(const PlanningContext& context, EndpointSize size, const Ca
   const double measured_ns =
       shape.application_ns * static_cast<double>(element_count) / static_cast<double>(shape.count);
   application_ns_ = measured_ns > 0 ? measured_ns : default_ns;
-  is_costly_ = measured_ns > kCostlyApplicationFactor * default_ns + kStepNs;
+  is_costly_ = measured_ns > kCostlyApplicationFactor * default_ns + kExecutionNs;
   network_application_ns_ = is_costly_ ? measured_ns : default_ns;
 }
 
 Duration CostModel::estimate_ranks(const PatternNeeds& needs) const {
-  const double rank_ns = kStepNs + (1 + count_outputs(needs)) * kCopyByteNs * bytes_;
+  const double rank_ns = kExecutionNs + (1 + count_outputs(needs)) * kCopyByteNs * bytes_;
   const double further_rank_ns = rank_ns + kContextSwitchNs + (needs.prefix ? 2 : 1) * network_application_ns_;
   const double duration_ns = costs_.lanes_per_core * (rank_ns + (size_.ranks_per_lane - 1) * further_rank_ns);
   return {duration_ns, duration_ns};
 }
 
-Duration CostModel::estimate_cache_misses(int window) const {
+Duration CostModel::estimate_cache_misses(int pipeline_depth) const {
   const double touched_bytes = kTouchedSlotsPerRank * size_.ranks_per_lane * bytes_;
-  const double working_set_bytes = window * touched_bytes;
+  const double working_set_bytes = pipeline_depth * touched_bytes;
   double duration_ns = touched_bytes * kRemoteByteNs * std::min(1.0, working_set_bytes / kCacheBytes);
   if (is_long_vector_ && working_set_bytes > kLastLevelCacheBytes) {
     duration_ns += touched_bytes * size_.lane_count * kMemoryByteNs * (1 - kLastLevelCacheBytes / working_set_bytes);
@@ -106,11 +107,11 @@ Duration CostModel::estimate_cache_misses(int window) const {
   return {duration_ns, duration_ns};
 }
 
-int CostModel::get_max_window(LaneOption option) const {
+int CostModel::get_max_pipeline_depth(LaneOption option) const {
   if (!is_pipelined_) return 1;
   // The ranks of a lane keep its core busy with one segment, and further segments would evict it.
   if (is_long_vector_ && size_.ranks_per_lane > 1 && !has_network_) return 1;
-  return option.shape == LaneShape::kSliced ? kSlicedWindow : kMaxWindow;
+  return option.shape == LaneShape::kSliced ? kSlicedPipelineDepth : kMaxPipelineDepth;
 }
 
 double CostModel::get_link_byte_ns() const {

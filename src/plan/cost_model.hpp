@@ -46,11 +46,11 @@ class CostModel {
   [[nodiscard]] Duration estimate_lanes(LaneOption option, const PatternNeeds& needs) const;
   [[nodiscard]] Duration estimate_confirm_lanes() const;
   [[nodiscard]] Duration estimate_endpoints(const PatternCounts& counts) const;
-  // With `window` segments in flight.
-  [[nodiscard]] Duration estimate_cache_misses(int window) const;
+  // With `pipeline_depth` segments in flight.
+  [[nodiscard]] Duration estimate_cache_misses(int pipeline_depth) const;
   [[nodiscard]] LaneShape choose_confirm_lane_shape() const;
   // The most segments in flight that are of use.
-  [[nodiscard]] int get_max_window(LaneOption option) const;
+  [[nodiscard]] int get_max_pipeline_depth(LaneOption option) const;
 
  private:
   [[nodiscard]] Duration estimate_sliced(std::uint64_t slice_elements, const PatternNeeds& needs) const;

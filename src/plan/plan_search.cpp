@@ -57,11 +57,11 @@ double count_lane_applications(const Plan& plan, LaneOption lanes, int lane_coun
   }
 }
 
-Plan complete_plan(Plan plan, const PatternCounts& counts, LaneOption lanes, int window) {
+Plan complete_plan(Plan plan, const PatternCounts& counts, LaneOption lanes, int pipeline_depth) {
   plan.algorithm = counts.algorithm;
   plan.radix = counts.radix;
   plan.endpoint_slice_count = counts.slice_count;
-  plan.window = window;
+  plan.pipeline_depth = pipeline_depth;
   plan.variant_count = plan.is_pipelined && counts.algorithm == Algorithm::kTwoTree ? 2 : 1;
   plan.lane_shape = lanes.shape;
   plan.lane_radix = lanes.radix;
@@ -78,7 +78,7 @@ double compute_buffer_capacity(const CostParameters& costs, double received_vect
   return get_usable_buffer_bytes(costs) / std::max(1.0, received_vectors * vector_bytes);
 }
 
-// The segments of a two-tree alternate between its trees, so a window receives the mean of both.
+// The segments of a two-tree alternate between its trees, so a pipeline receives the mean of both.
 double count_mean_received_vectors(const PatternCounts& counts) {
   return counts.algorithm == Algorithm::kTwoTree ? counts.mean_endpoint.vectors : counts.received_vectors;
 }
@@ -90,8 +90,8 @@ double compute_slice_imbalance(const PatternCounts& counts, std::uint64_t elemen
   return std::ceil(mean_elements) / mean_elements;
 }
 
-int choose_window(double buffer_capacity, int max_window) {
-  return static_cast<int>(std::clamp<double>(buffer_capacity, 1, max_window));
+int choose_pipeline_depth(double buffer_capacity, int max_depth) {
+  return static_cast<int>(std::clamp<double>(buffer_capacity, 1, max_depth));
 }
 
 // No other lane has more slots beyond those of its ranks than kNetworkLane.
@@ -116,10 +116,10 @@ bool do_programs_fit_memory(const Topology& topology, const Plan& plan, std::uin
 class PlanSearch {
  public:
   PlanSearch(const PlanningContext& context, const CallShape& shape, const Plan& prototype,
-             const CostParameters& window_costs, MemoryCheck memory_check)
+             const CostParameters& depth_costs, MemoryCheck memory_check)
       : context_(context),
         shape_(shape),
-        window_costs_(window_costs),
+        depth_costs_(depth_costs),
         memory_check_(memory_check),
         size_(find_largest_endpoint(context.topology)),
         geometry_(context.topology, prototype),
@@ -186,22 +186,22 @@ class PlanSearch {
     largest_slices.busiest_endpoint.vectors *= imbalance;
     const Duration network = model.estimate_endpoints(largest_slices);
     const auto vector_bytes = static_cast<double>(prototype.segment_elements * shape_.element_bytes);
-    // The window affects no bit, so it follows the real buffer even if the estimate uses fixed costs.
+    // The pipeline depth affects no bit, so it follows the real buffer even if the estimate uses fixed costs.
     const double actual_capacity =
-        compute_buffer_capacity(window_costs_, count_mean_received_vectors(counts), vector_bytes);
+        compute_buffer_capacity(depth_costs_, count_mean_received_vectors(counts), vector_bytes);
     const double capacity = compute_buffer_capacity(context_.costs, count_mean_received_vectors(counts), vector_bytes);
     std::optional<Candidate> best;
     for (const auto& [option, local, lane_applications] : lane_options) {
-      const int max_window = model.get_max_window(option);
-      const int window = choose_window(capacity, max_window);
-      double estimated_ns =
-          estimate_call(prototype, counts, local + network + model.estimate_cache_misses(window), window);
+      const int max_depth = model.get_max_pipeline_depth(option);
+      const int pipeline_depth = choose_pipeline_depth(capacity, max_depth);
+      double estimated_ns = estimate_call(
+          prototype, counts, local + network + model.estimate_cache_misses(pipeline_depth), pipeline_depth);
       if (prototype.is_pipelined && capacity < 1) estimated_ns *= kOverflowFactor / capacity;
       const int excess_applications = count_excess_applications(imbalance * counts.applications + lane_applications);
       const bool is_better = !best || std::pair(excess_applications, estimated_ns) <
                                           std::pair(best->excess_applications, best->estimated_ns);
       if (is_better && fits_memory(prototype, counts, option)) {
-        best = {complete_plan(prototype, counts, option, choose_window(actual_capacity, max_window)),
+        best = {complete_plan(prototype, counts, option, choose_pipeline_depth(actual_capacity, max_depth)),
                 counts.rounds,
                 counts.ports,
                 0,
@@ -237,10 +237,10 @@ class PlanSearch {
   }
 
   [[nodiscard]] double estimate_call(const Plan& plan, const PatternCounts& counts, Duration segment,
-                                     int window) const {
+                                     int pipeline_depth) const {
     // Calls in flight hide part of each other's waits.
     if (!plan.is_pipelined) return segment.busy_ns + (segment.latency_ns - segment.busy_ns) / shape_.concurrency;
-    const double interval_ns = std::max(segment.busy_ns, segment.latency_ns / window);
+    const double interval_ns = std::max(segment.busy_ns, segment.latency_ns / pipeline_depth);
     const auto interval_count = static_cast<double>(plan.segment_count - 1);
     // Each endpoint of a two-tree is a leaf in half of the segments, so it works while the pipeline fills.
     const bool overlaps_fill = counts.algorithm == Algorithm::kTwoTree;
@@ -278,7 +278,7 @@ class PlanSearch {
 
   const PlanningContext& context_;
   const CallShape& shape_;
-  const CostParameters& window_costs_;
+  const CostParameters& depth_costs_;
   MemoryCheck memory_check_;
   EndpointSize size_;
   PatternGeometry geometry_;
@@ -292,8 +292,8 @@ class PlanSearch {
 }  // namespace
 
 std::vector<Candidate> search_plans(const PlanningContext& context, const CallShape& shape, const Plan& prototype,
-                                    const CostParameters& window_costs, MemoryCheck memory_check) {
-  PlanSearch search(context, shape, prototype, window_costs, memory_check);
+                                    const CostParameters& depth_costs, MemoryCheck memory_check) {
+  PlanSearch search(context, shape, prototype, depth_costs, memory_check);
   if (can_run_unpipelined(context, shape)) search.add_unpipelined_plans(prototype);
   const std::vector<std::uint64_t> segment_sizes = list_segment_sizes(context, shape);
   if (!segment_sizes.empty() && prototype.agreement != Agreement::kSurvivors) {

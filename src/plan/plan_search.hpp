@@ -14,9 +14,9 @@ enum class MemoryCheck : std::uint8_t {
 };
 
 // Each candidate completes `prototype`, and is within the limits of program.hpp. Whether the result is empty does not
-// depend on any cost. `window_costs` size the pipeline window, which affects no result; all else follows `context`.
+// depend on any cost. `depth_costs` set the pipeline depth, which affects no result; all else follows `context`.
 std::vector<Candidate> search_plans(const PlanningContext& context, const CallShape& shape, const Plan& prototype,
-                                    const CostParameters& window_costs, MemoryCheck memory_check);
+                                    const CostParameters& depth_costs, MemoryCheck memory_check);
 
 // Sets the confirm barrier of `plan` to the fastest one.
 void add_fastest_confirm(const PlanningContext& context, Plan& plan);

@@ -182,10 +182,10 @@ std::uint64_t hash_fields(const auto&... fields) {
 
 std::uint64_t hash_plan(const Plan& plan) {
   return hash_fields(plan.algorithm, plan.collective, plan.root, plan.is_synchronizing, plan.has_confirm,
-                     plan.is_pipelined, plan.segment_count, plan.segment_elements, plan.window, plan.variant_count,
-                     plan.agreement, plan.payload, plan.has_compute, plan.synchronizes_compute, plan.uses_gateways,
-                     plan.radix, plan.lane_shape, plan.lane_radix, plan.slice_elements, plan.endpoint_slice_count,
-                     plan.confirm_algorithm, plan.confirm_radix, plan.confirm_lane_shape);
+                     plan.is_pipelined, plan.segment_count, plan.segment_elements, plan.pipeline_depth,
+                     plan.variant_count, plan.agreement, plan.payload, plan.has_compute, plan.synchronizes_compute,
+                     plan.uses_gateways, plan.radix, plan.lane_shape, plan.lane_radix, plan.slice_elements,
+                     plan.endpoint_slice_count, plan.confirm_algorithm, plan.confirm_radix, plan.confirm_lane_shape);
 }
 
 std::uint64_t round_up_count(const PlanSettings& settings, const CallShape& shape) {

@@ -82,7 +82,7 @@ struct CostParameters {
   double byte_ns = 1;                  // Each payload byte between endpoints, encryption included.
   double load_factor = 1;              // A hop and a byte take this many times longer while all endpoints communicate.
   double lanes_per_core = 1;           // Above 1 if lanes share cores, as virtual nodes and `--flat` can.
-  std::uint64_t receive_buffer_bytes = 212'992;  // The least socket buffer; it bounds the pipeline window.
+  std::uint64_t receive_buffer_bytes = 212'992;  // The least socket buffer; it bounds the pipeline depth.
 };
 
 // Endpoints on one machine that have a core each. They spin, so a hop costs little beyond its system calls.
@@ -125,7 +125,7 @@ struct Plan {
   bool is_pipelined = false;
   std::uint64_t segment_count = 1;
   std::uint64_t segment_elements = 0;  // The last segment may have fewer.
-  int window = 1;                      // Segments in flight, at most kMaxWindow.
+  int pipeline_depth = 1;              // Segments in flight, at most kMaxPipelineDepth.
   int variant_count = 1;               // Segment i runs variant i % variant_count.
 
   // The level that the plan implements: calls that kSurvivors cannot serve get kUniform.
@@ -156,7 +156,7 @@ struct Extent {
   std::uint64_t element_count = 0;
 };
 
-// `element_count` is that of the step, at most plan.segment_elements.
+// `element_count` is that of the execution, at most plan.segment_elements.
 inline Extent get_extent(const Plan& plan, const Instruction& instruction, std::uint64_t element_count,
                          std::uint64_t element_bytes) {
   if (instruction.slices.is_empty()) return {0, element_count * element_bytes, element_count};

@@ -13,7 +13,7 @@ namespace rankscan::plan {
 inline constexpr int kNetworkLane = 0;
 inline constexpr int kMaxSignalCount = 255;   // kSignal instructions in one program.
 inline constexpr int kMaxReceiveCount = 256;  // kReceive instructions in one program.
-inline constexpr int kMaxWindow = 16;         // Segments of one call in flight.
+inline constexpr int kMaxPipelineDepth = 16;  // Segments of one call in flight.
 // A lane of n ranks has room for 2n * kMaxSegmentBytes + kSpareLaneBytes of slots beside its n inputs, and an endpoint
 // can receive kSpareLaneBytes in one program. A slot takes the segment size, rounded up to max(64, element alignment).
 inline constexpr std::uint64_t kSpareLaneBytes = 32 * kMaxSegmentBytes;

@@ -154,7 +154,8 @@ void check_limits(const Plan& plan, const CallShape& shape, const PlanCounts& co
   check_rule(counts.hops <= counts.rounds, "a chain of {} messages exceeds {} rounds", counts.hops, counts.rounds);
   check_rule(counts.shared_memory_steps <= kMaxSignalCount, "{} signals exceed kMaxSignalCount",
              counts.shared_memory_steps);
-  check_rule(plan.window >= 1 && plan.window <= kMaxWindow, "window {} is out of range", plan.window);
+  check_rule(plan.pipeline_depth >= 1 && plan.pipeline_depth <= kMaxPipelineDepth, "pipeline_depth {} is out of range",
+             plan.pipeline_depth);
   const std::uint64_t slot_bytes = compute_slot_bytes(shape, plan.segment_elements);
   check_rule(counts.max_received_vectors * static_cast<double>(slot_bytes) <= kSpareLaneBytes,
              "{} received vectors of {} bytes exceed kSpareLaneBytes", counts.max_received_vectors, slot_bytes);

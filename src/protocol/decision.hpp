@@ -1,7 +1,7 @@
 // The cause and the outcome of a view change.
 //
-// A step is one execution of a plan: a call, a segment of a pipelined call, or an inserted barrier. Steps count from 1
-// in each epoch.
+// An execution is one run of a plan: a call, a segment of a pipelined call, or an inserted barrier. Executions count
+// from 1 in each epoch.
 #pragma once
 
 #include <cstdint>
@@ -13,9 +13,9 @@
 
 namespace rankscan::protocol {
 
-using Step = std::uint64_t;
+using ExecutionIndex = std::uint64_t;
 
-inline constexpr Step kNoStep = UINT64_MAX;
+inline constexpr ExecutionIndex kNoExecution = UINT64_MAX;
 inline constexpr std::size_t kMaxMessageBytes = 1000;  // Longer error messages are truncated.
 
 // Why a host asks for a view change.
@@ -23,15 +23,15 @@ struct Cause {
   StatusCode code = StatusCode::kOk;  // kOk if the host froze because a peer asked.
   std::string message;                // Empty for kTimeout, whose message the coordinator composes from all reports.
   std::vector<int> ranks;             // The ranks at fault, if this host knows them.
-  // A step that no rank can ever commit, as after a mismatch. The commit index stays below it.
-  Step invalid_step = kNoStep;
+  // An execution that no rank can ever commit, as after a mismatch. The commit index stays below it.
+  ExecutionIndex invalid_execution = kNoExecution;
 };
 
-// Steps up to `commit_index` succeed. Later steps fail with `code`, `message` and `failed_ranks`.
+// Executions up to `commit_index` succeed. Later executions fail with `code`, `message` and `failed_ranks`.
 // A host that is not live publishes kNoQuorum to its own ranks instead, with the highest commit index that it knows to
 // be safe.
 struct Decision {
-  Step commit_index = 0;
+  ExecutionIndex commit_index = 0;
   StatusCode code = StatusCode::kOk;
   std::string message;
   std::vector<int> failed_ranks;

@@ -20,11 +20,12 @@ int get_precedence(StatusCode code) {
 
 }  // namespace
 
-void compare_calls(Step step, std::optional<LaneCall>& first_call, const LaneCall& call, Cause& cause) {
+void compare_calls(ExecutionIndex execution, std::optional<LaneCall>& first_call, const LaneCall& call, Cause& cause) {
   if (!first_call) {
     first_call = call;
   } else if (first_call->hash != call.hash) {
-    merge_cause(cause, describe_mismatch(step, first_call->rank, first_call->signature, call.rank, call.signature));
+    merge_cause(cause,
+                describe_mismatch(execution, first_call->rank, first_call->signature, call.rank, call.signature));
   }
 }
 
@@ -33,13 +34,13 @@ bool precedes(StatusCode code, StatusCode other) {
 }
 
 void merge_cause(Cause& cause, const Cause& other) {
-  const Step invalid_step = std::min(cause.invalid_step, other.invalid_step);
+  const ExecutionIndex invalid_execution = std::min(cause.invalid_execution, other.invalid_execution);
   if (precedes(other.code, cause.code)) {
     cause = other;
   } else if (other.code == cause.code) {
     append_indices(cause.ranks, other.ranks);
   }
-  cause.invalid_step = invalid_step;
+  cause.invalid_execution = invalid_execution;
 }
 
 }  // namespace rankscan::protocol

@@ -10,7 +10,7 @@ class Observer {
   virtual ~Observer() = default;
   virtual void on_application(Nanoseconds start_time, Nanoseconds end_time) = 0;
   // The rank is about to send, or has received, a message of `round`.
-  virtual void on_message(Step step, int round) = 0;
+  virtual void on_message(ExecutionIndex execution, int round) = 0;
 };
 
 }  // namespace rankscan::protocol

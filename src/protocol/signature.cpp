@@ -77,7 +77,8 @@ Signature make_signature(const Call& call) {
   return signature;
 }
 
-Cause describe_mismatch(Step step, int first_rank, const Signature& first, int second_rank, const Signature& second) {
+Cause describe_mismatch(ExecutionIndex execution, int first_rank, const Signature& first, int second_rank,
+                        const Signature& second) {
   const bool is_ordered = first_rank < second_rank;
   const auto [lower_rank, upper_rank] = std::minmax(first_rank, second_rank);
   const auto lower = list_parameters(is_ordered ? first : second);
@@ -91,7 +92,7 @@ Cause describe_mismatch(Step step, int first_rank, const Signature& first, int s
   return {.code = StatusCode::kMismatch,
           .message = std::move(message),
           .ranks = {lower_rank, upper_rank},
-          .invalid_step = step};
+          .invalid_execution = execution};
 }
 
 }  // namespace rankscan::protocol

@@ -34,7 +34,8 @@ std::string_view get_call_name(const Signature& signature);
 // Parameters that the collective ignores are normalized, so that they cannot cause a mismatch.
 Signature make_signature(const Call& call);
 
-// Names the first parameter that differs and both of its values. No rank can commit `step`.
-Cause describe_mismatch(Step step, int first_rank, const Signature& first, int second_rank, const Signature& second);
+// Names the first parameter that differs and both of its values. No rank can commit `execution`.
+Cause describe_mismatch(ExecutionIndex execution, int first_rank, const Signature& first, int second_rank,
+                        const Signature& second);
 
 }  // namespace rankscan::protocol

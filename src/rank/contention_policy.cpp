@@ -14,7 +14,7 @@ constexpr Nanoseconds kSampleIntervalNs = 1'000'000;
 constexpr std::uint64_t kMinPreemptionsForSleep = 4;  // In one sample. Kernel threads and the agent cause fewer.
 // A longer stall may be a wait for a rank that is runnable on this core.
 constexpr Nanoseconds kMaxSpinWithoutYieldNs = 50'000;
-// Below the scheduler's shortest time slice, and far above one step of another rank.
+// Below the scheduler's shortest time slice, and far above one execution of another rank.
 constexpr Nanoseconds kSlowYieldNs = 500'000;
 // The load balancer usually separates a rank from a CPU-bound process within a series of this many slow yields.
 constexpr int kMaxSlowYieldCount = 6;

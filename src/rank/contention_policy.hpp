@@ -19,9 +19,9 @@ class Scheduler {
 
 Scheduler& get_system_scheduler();
 
-// Ranks that share a core and yield to each other lose microseconds in each step, where spinning would lose the whole
-// spin. But a yield to a CPU-bound process loses a time slice. So a rank spins while it has its core to itself, yields
-// while it is being preempted, and sleeps if its yields keep lasting a time slice.
+// Ranks that share a core and yield to each other lose microseconds in each execution, where spinning would lose the
+// whole spin. But a yield to a CPU-bound process loses a time slice. So a rank spins while it has its core to itself,
+// yields while it is being preempted, and sleeps if its yields keep lasting a time slice.
 class ContentionPolicy {
  public:
   // `other_lanes_ns` is how long a yield to the job's own lanes on this core may last, or 0 if the core has no others.

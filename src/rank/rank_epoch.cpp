@@ -42,7 +42,7 @@ RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t comm
       policy_(choose_wait_policy(region_)),
       engine_(region_, attachment_.rank, *this, link_, statistics) {
   if (!region_.get_settings().has_exclusive_cores) {
-    contention_.emplace(get_system_scheduler(), policy_.core_step_ns);
+    contention_.emplace(get_system_scheduler(), policy_.core_execution_ns);
   } else if (get_allowed_cores().size() > 1) {
     contention_.emplace(get_system_scheduler());
   }

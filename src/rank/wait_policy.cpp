@@ -5,11 +5,11 @@
 namespace rankscan::runtime {
 namespace {
 
-// The time that the ranks of one core take for a step, at most.
-Nanoseconds estimate_core_step_time(const protocol::SharedRegion& region) {
-  constexpr double kRankStepNs = 80'000;
+// The time that the ranks of one core take for an execution, at most.
+Nanoseconds estimate_core_execution_time(const protocol::SharedRegion& region) {
+  constexpr double kRankExecutionNs = 80'000;
   const plan::EndpointLayout& endpoint = region.get_topology().endpoints.front();
-  return static_cast<Nanoseconds>(kRankStepNs * region.get_settings().costs.lanes_per_core * endpoint.rank_count /
+  return static_cast<Nanoseconds>(kRankExecutionNs * region.get_settings().costs.lanes_per_core * endpoint.rank_count /
                                   endpoint.lane_count);
 }
 
@@ -24,12 +24,12 @@ Nanoseconds choose_spin_duration(const protocol::SharedRegion& region) {
   if (settings.costs.latency_ns > kSlowLatencyNs && !is_one_machine)
     return settings.has_exclusive_cores ? kShortSpinNs : 0;
   // Lanes drift apart in proportion to their ranks, and a leader that sleeps makes its lane waste its yields.
-  return std::max(kLongSpinNs, estimate_core_step_time(region));
+  return std::max(kLongSpinNs, estimate_core_execution_time(region));
 }
 
-// While its leader spins, a lane's core runs each rank once a step in turn, so one sched_yield usually spans the whole
-// wait, at half the cost of a futex sleep and wake-up. If the leader sleeps on a socket, the yields would be wasted.
-// See journal/waiting.md and journal/lockstep.md.
+// While its leader spins, a lane's core runs each rank once an execution in turn, so one sched_yield usually spans the
+// whole wait, at half the cost of a futex sleep and wake-up. If the leader sleeps on a socket, the yields would be
+// wasted. See journal/waiting.md and journal/lockstep.md.
 unsigned choose_yield_count(const protocol::SharedRegion& region) {
   constexpr unsigned kMaxYieldCount = 3;
   const bool leader_spins =
@@ -40,7 +40,7 @@ unsigned choose_yield_count(const protocol::SharedRegion& region) {
 }  // namespace
 
 WaitPolicy choose_wait_policy(const protocol::SharedRegion& region) {
-  return {.core_step_ns = estimate_core_step_time(region),
+  return {.core_execution_ns = estimate_core_execution_time(region),
           .spin_ns = choose_spin_duration(region),
           .max_yield_count = choose_yield_count(region)};
 }

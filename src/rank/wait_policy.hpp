@@ -6,9 +6,9 @@
 namespace rankscan::runtime {
 
 struct WaitPolicy {
-  Nanoseconds core_step_ns = 0;  // The time that the ranks of one core take for a step, at most.
-  Nanoseconds spin_ns = 0;       // For a leader whose lane waits for it.
-  unsigned max_yield_count = 0;  // For any other rank, before it reads the clock.
+  Nanoseconds core_execution_ns = 0;  // The time that the ranks of one core take for an execution, at most.
+  Nanoseconds spin_ns = 0;            // For a leader whose lane waits for it.
+  unsigned max_yield_count = 0;       // For any other rank, before it reads the clock.
 };
 
 WaitPolicy choose_wait_policy(const protocol::SharedRegion& region);

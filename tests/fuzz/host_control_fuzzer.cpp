@@ -57,7 +57,7 @@ struct Host final : Platform {
 bool repeats_originals(const std::vector<ByteVector>& originals, const ByteVector& reply) {
   const FragmentHeader header = read_header<FragmentHeader>(reply).value();
   const Bytes fragment = Bytes(reply).subspan(sizeof header);
-  if (header.key.step == 0) return std::ranges::equal(fragment, ByteVector(fragment.size()));
+  if (header.key.execution == 0) return std::ranges::equal(fragment, ByteVector(fragment.size()));
   std::optional<ByteVector> message;
   for (const ByteVector& original : originals) {
     if (read_header<FragmentHeader>(original)->key != header.key) continue;

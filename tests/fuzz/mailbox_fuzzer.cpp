@@ -21,7 +21,7 @@ std::vector<ByteVector> make_fragments() {
   for (const std::uint32_t byte_count : {0, 5, 16, 40, 150}) {
     const ByteVector value(byte_count, static_cast<std::byte>(byte_count));
     for (const std::uint32_t entry : {0, kEntryCount - 1}) {
-      const MessageKey key{.step = 1 + sender % 2, .sender = sender++ / 2, .receiver = kEndpoint, .entry = entry};
+      const MessageKey key{.execution = 1 + sender % 2, .sender = sender++ / 2, .receiver = kEndpoint, .entry = entry};
       writer.write_range({{}, {.burst_end = byte_count, .key = key}, {value}}, {0, byte_count},
                          kSettings.max_datagram_bytes);
     }
@@ -43,7 +43,7 @@ void check_stored_fragment(const Mailbox& mailbox, const ByteVector& datagram) {
                  "a stored fragment is not requested again");
 }
 
-// Checks the accepted fragments whose inbox has not moved on to a later step.
+// Checks the accepted fragments whose inbox has not moved on to a later execution.
 void check_payloads(const Mailbox& mailbox, const std::vector<ByteVector>& accepted) {
   for (const ByteVector& datagram : accepted) {
     const FragmentHeader header = read_header<FragmentHeader>(datagram).value();

@@ -62,7 +62,7 @@ void run_harness(FuzzInput input) {
   std::array<plan::EndpointLayout, kHostCount> endpoints;
   for (int host = 0; host < kHostCount; ++host) endpoints[host] = {host * kRanksPerHost, kRanksPerHost, 1, host};
   OverlayNode overlay(0, settings);
-  ViewChange view_change({settings, endpoints}, overlay, {make_report, [] { return Step{6}; }});
+  ViewChange view_change({settings, endpoints}, overlay, {make_report, [] { return ExecutionIndex{6}; }});
 
   std::optional<Decision> decision;
   for (Nanoseconds now = 0; !input.is_empty(); now += static_cast<Nanoseconds>(input.take_index(64)) * 1'000'000) {

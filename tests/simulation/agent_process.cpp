@@ -37,7 +37,7 @@ AgentProcess::AgentProcess(Epoch& epoch, int host)
       control_(memory_.get_address(), config_, *this, *this),
       overlay_(epoch.scheduler.get_time(), config_.settings),
       view_change_({config_.settings, config_.endpoints}, overlay_,
-                   {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_step(); }}) {
+                   {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_execution(); }}) {
   wait_until_readable();
 }
 

@@ -69,7 +69,7 @@ TEST(Simulation, TimeoutFromLossNamesNoRankAsLate) {
   EXPECT_THAT(std::string(status.message()), testing::HasSubstr("messages are lost"));
 }
 
-// Every step loses a message somewhere, so nearly all hosts make needless requests, which lengthen their delay.
+// Every execution loses a message somewhere, so nearly all hosts make needless requests, which lengthen their delay.
 TEST(Simulation, ManyHostsKeepSucceedingWithFivePercentLoss) {
   Job job = make_job(256, {.collective = Collective::kExclusiveScanWithTotal}, 40);
   protocol::EpochSettings& settings = job.config.settings;

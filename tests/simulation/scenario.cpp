@@ -101,7 +101,7 @@ void draw_calls(Random& random, Job& job) {
     if (is_series) job.calls.back().count = std::min<std::uint64_t>(job.calls.back().count, 2);
   }
   if (is_series) job.config.settings.costs.load_factor = 2;  // As between machines.
-  // One wait can span all steps of the job, and must fit the timeout without faults.
+  // One wait can span all executions of the job, and must fit the timeout without faults.
   if (is_series || count_forced_segments(job) > kMaxShortSegmentCount) set_timeout(job.config.settings, kLongTimeoutNs);
 }
 

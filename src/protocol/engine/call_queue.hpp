@@ -6,7 +6,7 @@
 
 namespace rankscan::protocol {
 
-// The calls whose steps have all been entered precede the others.
+// The calls whose executions have all been entered precede the others.
 class CallQueue {
  public:
   // Each returns null if there is no such call.

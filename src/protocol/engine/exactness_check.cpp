@@ -18,14 +18,14 @@ enum ScratchIndex : std::uint8_t { kInnerResult = kSuffixCount, kOuterResult, kS
 
 }  // namespace
 
-std::uint32_t ExactnessCheck::check_application(const StepPosition& position, const OperatorView& operation,
+std::uint32_t ExactnessCheck::check_application(const ExecutionPosition& position, const OperatorView& operation,
                                                 const Application& application, std::uint32_t& search_budget) {
-  const Step step = position.step;
+  const ExecutionIndex execution = position.execution;
   // Segments in flight alternate, and would discard each other's nodes before any has three operands.
-  if (step != step_ && step_ > std::max(checked_step_, position.get_predecessor())) return 0;
-  if (step <= checked_step_ && !application.needs_search) return 0;
-  if (step != step_ || application.element_count != element_count_ || nodes_.size() + 3 > kMaxNodeCount) {
-    clear_nodes(step, operation, application.element_count);
+  if (execution != execution_ && execution_ > std::max(checked_execution_, position.get_predecessor())) return 0;
+  if (execution <= checked_execution_ && !application.needs_search) return 0;
+  if (execution != execution_ || application.element_count != element_count_ || nodes_.size() + 3 > kMaxNodeCount) {
+    clear_nodes(execution, operation, application.element_count);
   }
   const int lower = find_or_add_node(application.lower);
   const int upper = find_or_add_node(application.upper);
@@ -33,7 +33,7 @@ std::uint32_t ExactnessCheck::check_application(const StepPosition& position, co
   const int index = add_node({application.result, lower, upper, leaf_count});
   // A search takes one application, and three for each leaf after the second.
   const bool is_searched = application.needs_search && leaf_count > 2 && 3 * (leaf_count - 2) < search_budget;
-  if (step <= checked_step_ && !is_searched) return 0;
+  if (execution <= checked_execution_ && !is_searched) return 0;
 
   application_count_ = 0;
   bool is_consistent = false;
@@ -52,16 +52,16 @@ std::uint32_t ExactnessCheck::check_application(const StepPosition& position, co
                             "its operands; an operator that rounds needs is_exact = false",
                             operation.name));
   }
-  if (application_count_ != 0) checked_step_ = std::max(checked_step_, step);
+  if (application_count_ != 0) checked_execution_ = std::max(checked_execution_, execution);
   if (is_searched) search_budget -= application_count_;
   return application_count_;
 }
 
-void ExactnessCheck::clear_nodes(Step step, const OperatorView& operation, std::uint64_t element_count) {
+void ExactnessCheck::clear_nodes(ExecutionIndex execution, const OperatorView& operation, std::uint64_t element_count) {
   copied_count_ = operation.is_element_wise ? std::min(element_count, kMaxCheckedElementCount) : element_count;
   stride_ = round_up(copied_count_ * operation.element_bytes, std::max(kCacheLineBytes, operation.element_alignment));
   copies_ = memory_.reserve((kMaxNodeCount + kScratchCount) * stride_);
-  step_ = step;
+  execution_ = execution;
   operation_ = &operation;
   element_count_ = element_count;
   nodes_.clear();

@@ -10,11 +10,12 @@
 
 namespace rankscan::protocol {
 
-// Records how the lane has parenthesised each result of a step, computes other parenthesisations of its first elements,
-// and compares them. It combines only adjacent rank ranges, as another plan could have, so a correct operator passes.
+// Records how the lane has parenthesised each result of an execution, computes other parenthesisations of its first
+// elements, and compares them. It combines only adjacent rank ranges, as another plan could have, so a correct operator
+// passes.
 //
-// Each step compares one triple of operands. Most triples of an operator that rounds agree, so a result can also be
-// searched: it is compared with the right fold of all its operands, and so is each triple of that fold.
+// Each execution compares one triple of operands. Most triples of an operator that rounds agree, so a result can also
+// be searched: it is compared with the right fold of all its operands, and so is each triple of that fold.
 class ExactnessCheck {
  public:
   // The applications that a lane may spend on the searches of one shape.
@@ -30,13 +31,13 @@ class ExactnessCheck {
 
   // Requires operation.is_equal. Returns the number of applications that it made, and subtracts those of a search from
   // `search_budget`. Throws Error(kInvalidArgument).
-  std::uint32_t check_application(const StepPosition& position, const OperatorView& operation,
+  std::uint32_t check_application(const ExecutionPosition& position, const OperatorView& operation,
                                   const Application& application, std::uint32_t& search_budget);
 
  private:
   static constexpr int kNoNode = -1;
 
-  // A value of the step. Its first elements are at get_copy() of its index. A leaf has no operands.
+  // A value of the execution. Its first elements are at get_copy() of its index. A leaf has no operands.
   struct Node {
     const std::byte* address = nullptr;
     int lower = kNoNode;
@@ -44,7 +45,7 @@ class ExactnessCheck {
     std::uint32_t leaf_count = 1;
   };
 
-  void clear_nodes(Step step, const OperatorView& operation, std::uint64_t element_count);
+  void clear_nodes(ExecutionIndex execution, const OperatorView& operation, std::uint64_t element_count);
   [[nodiscard]] std::byte* get_copy(int index) const { return copies_ + index * stride_; }
   int add_node(const Node& node);
   int find_or_add_node(const std::byte* address);
@@ -57,8 +58,8 @@ class ExactnessCheck {
   bool equals_rotated_tree(int index);
   bool equals_right_fold(int index);
 
-  Step step_ = 0;
-  Step checked_step_ = 0;
+  ExecutionIndex execution_ = 0;
+  ExecutionIndex checked_execution_ = 0;
   const OperatorView* operation_ = nullptr;
   std::uint64_t element_count_ = 0;  // Of the applications in nodes_.
   std::uint64_t copied_count_ = 0;

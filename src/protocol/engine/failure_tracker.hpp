@@ -14,12 +14,12 @@ class FailureTracker {
  public:
   FailureTracker(const SharedRegion& region, const LaneControl& control, int rank, Platform& platform);
 
-  // The rank has a decision, and is finishing the steps up to its commit index.
+  // The rank has a decision, and is finishing the executions up to its commit index.
   [[nodiscard]] bool is_catching_up() const { return phase_ == Phase::kCatchingUp; }
   // Every call that is not committed has get_failure() as its outcome.
   [[nodiscard]] bool is_failed() const { return phase_ == Phase::kFailed; }
   // 0 before a decision.
-  [[nodiscard]] Step get_commit_index() const { return decision_.commit_index; }
+  [[nodiscard]] ExecutionIndex get_commit_index() const { return decision_.commit_index; }
   // Requires is_catching_up().
   [[nodiscard]] const Decision& get_decision() const { return decision_; }
 
@@ -40,7 +40,8 @@ class FailureTracker {
   // Starts or enforces the timeout of `pending`, which can fail the epoch. Returns when it is next due.
   Nanoseconds run_timer(PendingCall& pending, Nanoseconds now);
 
-  // Each ends the catching up: after the step at the commit index, or because the rank cannot reach that step.
+  // Each ends the catching up: after the execution at the commit index, or because the rank cannot reach that
+  // execution.
   void fail_as_decided();
   void fail_as_evicted(std::string_view detail = {});
 

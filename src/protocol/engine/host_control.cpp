@@ -7,23 +7,25 @@
 namespace rankscan::protocol {
 namespace {
 
-Step get_prepared_step(const LaneView& lane) { return lane.control->state.load() & LaneControl::kStepMask; }
+ExecutionIndex get_prepared_execution(const LaneView& lane) {
+  return lane.control->state.load() & LaneControl::kExecutionMask;
+}
 
-Step find_finished_step(const LaneView& lane) {
-  Step step = 0;
+ExecutionIndex find_finished_execution(const LaneView& lane) {
+  ExecutionIndex execution = 0;
   for (const EntryControl& entry : std::span(lane.entries, kEntryCount)) {
-    step = std::max(step, Step{entry.finished_step.load().step});
+    execution = std::max(execution, ExecutionIndex{entry.finished_execution.load().execution});
   }
-  return step;
+  return execution;
 }
 
 void add_rank_progress(const LaneView& lane, HostReport& report) {
-  // A leader that has entered a step blocks it even before it starts the program, while it waits for the inputs.
-  if (lane.entered_steps[0].load() > std::min(get_prepared_step(lane), find_finished_step(lane))) {
+  // A leader that has entered an execution blocks it even before it starts the program, while it waits for the inputs.
+  if (lane.entered_executions[0].load() > std::min(get_prepared_execution(lane), find_finished_execution(lane))) {
     report.leader_ranks.push_back(lane.first_rank);
   }
   for (int index = 0; index < lane.rank_count; ++index) {
-    const Step entered = lane.entered_steps[index].load();
+    const ExecutionIndex entered = lane.entered_executions[index].load();
     report.greatest_entered = std::max(report.greatest_entered, entered);
     if (entered < report.least_entered) {
       report.least_entered = entered;
@@ -33,26 +35,28 @@ void add_rank_progress(const LaneView& lane, HostReport& report) {
   }
 }
 
-// The steps up to `last_step` that the lane has started. If an entry has been reused, all ranks have finished its step.
-std::map<Step, StepDescriptor> list_retained_steps(const LaneView& lane, Step last_step) {
-  std::map<Step, StepDescriptor> steps;
+// The executions up to `last_execution` that the lane has started. If an entry has been reused, all ranks have finished
+// its execution.
+std::map<ExecutionIndex, ExecutionDescriptor> list_retained_executions(const LaneView& lane,
+                                                                       ExecutionIndex last_execution) {
+  std::map<ExecutionIndex, ExecutionDescriptor> executions;
   for (int entry = 0; entry < kEntryCount; ++entry) {
-    const Step step = lane.entries[entry].started_step.load();
-    if (step > last_step) continue;
-    if (const auto descriptor = lane.read_descriptor(entry, step)) steps.emplace(step, *descriptor);
+    const ExecutionIndex execution = lane.entries[entry].started_execution.load();
+    if (execution > last_execution) continue;
+    if (const auto descriptor = lane.read_descriptor(entry, execution)) executions.emplace(execution, *descriptor);
   }
-  return steps;
+  return executions;
 }
 
-// True if the lane has all inputs of `step`, its leader's latest, and the call cannot return yet. Its ranks then wait
-// for other lanes or for a lost message, and are not late even if other lanes have entered further steps.
-bool is_waiting_in_step(const LaneView& lane, Step step) {
-  if (lane.entered_steps[0].load() != step) return false;
-  const std::map<Step, StepDescriptor> steps = list_retained_steps(lane, step);
-  if (!steps.contains(step)) return false;
-  const plan::Plan& plan = steps.at(step).plan;
+// True if the lane has all inputs of `execution`, its leader's latest, and the call cannot return yet. Its ranks then
+// wait for other lanes or for a lost message, and are not late even if other lanes have entered further executions.
+bool is_waiting_in_execution(const LaneView& lane, ExecutionIndex execution) {
+  if (lane.entered_executions[0].load() != execution) return false;
+  const std::map<ExecutionIndex, ExecutionDescriptor> executions = list_retained_executions(lane, execution);
+  if (!executions.contains(execution)) return false;
+  const plan::Plan& plan = executions.at(execution).plan;
   // A commit barrier follows the last segment.
-  return step > find_finished_step(lane) || (plan.is_pipelined && plan.agreement != Agreement::kNone);
+  return execution > find_finished_execution(lane) || (plan.is_pipelined && plan.agreement != Agreement::kNone);
 }
 
 }  // namespace
@@ -65,41 +69,41 @@ HostControl::HostControl(std::byte* memory, const EpochConfig& config, Platform&
       source_(region_, network) {}
 
 HostReport HostControl::freeze() {
-  HostReport report{.prepared = kNoStep, .least_entered = kNoStep};
+  HostReport report{.prepared = kNoExecution, .least_entered = kNoExecution};
   for (const LaneView& lane : local_lanes_) {
-    const Step prepared = lane.control->state.fetch_or(LaneControl::kFrozen) & LaneControl::kStepMask;
+    const ExecutionIndex prepared = lane.control->state.fetch_or(LaneControl::kFrozen) & LaneControl::kExecutionMask;
     report.prepared = std::min(report.prepared, prepared);
     add_rank_progress(lane, report);
   }
   report.cause = region_.read_cause();
   for (const LaneView& lane : local_lanes_) {
-    if (is_waiting_in_step(lane, report.least_entered)) {
+    if (is_waiting_in_execution(lane, report.least_entered)) {
       std::erase_if(report.least_entered_ranks,
                     [&](int rank) { return rank >= lane.first_rank && rank < lane.first_rank + lane.rank_count; });
     }
-    for (const auto& [step, descriptor] : list_retained_steps(lane, get_prepared_step(lane))) {
-      if (step == report.prepared) {
-        compare_calls(step, report.prepared_call, {lane.first_rank, descriptor.hash, descriptor.signature},
+    for (const auto& [execution, descriptor] : list_retained_executions(lane, get_prepared_execution(lane))) {
+      if (execution == report.prepared) {
+        compare_calls(execution, report.prepared_call, {lane.first_rank, descriptor.hash, descriptor.signature},
                       report.cause);
       }
-      if (descriptor.plan.agreement == Agreement::kSurvivors && step > source_.get_committed_step()) {
-        source_.set_committed_step(step, region_.get_topology().find_endpoint(lane.first_rank));
+      if (descriptor.plan.agreement == Agreement::kSurvivors && execution > source_.get_committed_execution()) {
+        source_.set_committed_execution(execution, region_.get_topology().find_endpoint(lane.first_rank));
       }
     }
   }
-  report.committed = source_.get_committed_step();
+  report.committed = source_.get_committed_execution();
   return report;
 }
 
-Step HostControl::find_confirmed_step() const {
-  Step confirmed = 0;
+ExecutionIndex HostControl::find_confirmed_execution() const {
+  ExecutionIndex confirmed = 0;
   for (const LaneView& lane : local_lanes_) {
     for (int entry = 0; entry < kEntryCount; ++entry) {
-      const FinishedStep finished = lane.entries[entry].finished_step.load();
-      const auto descriptor = lane.read_descriptor(entry, finished.step);
+      const FinishedExecution finished = lane.entries[entry].finished_execution.load();
+      const auto descriptor = lane.read_descriptor(entry, finished.execution);
       if (!descriptor) continue;
-      const StepPosition position{finished.step, descriptor->depth, entry};
-      confirmed = std::max(confirmed, get_confirmed_step(descriptor->plan, position, finished.completion));
+      const ExecutionPosition position{finished.execution, descriptor->depth, entry};
+      confirmed = std::max(confirmed, get_confirmed_execution(descriptor->plan, position, finished.completion));
     }
   }
   return confirmed;
@@ -113,10 +117,10 @@ void HostControl::publish(const Decision& decision) {
   wake_ranks();
 
   const bool has_lagging_lane = std::ranges::any_of(
-      local_lanes_, [&](const LaneView& lane) { return get_prepared_step(lane) < decision.commit_index; });
+      local_lanes_, [&](const LaneView& lane) { return get_prepared_execution(lane) < decision.commit_index; });
   if (decision.repair_host < 0 || !has_lagging_lane || region_.get_topology().get_endpoint_count() == 1) return;
   const int repair_host =
-      source_.get_committed_step() == decision.commit_index ? region_.get_settings().host : decision.repair_host;
+      source_.get_committed_execution() == decision.commit_index ? region_.get_settings().host : decision.repair_host;
   fetcher_.emplace(region_, network_, decision.commit_index, repair_host);
 }
 
@@ -143,21 +147,21 @@ void HostControl::wake_ranks() {
 }
 
 ProgressSample HostControl::sample_progress() const {
-  HostReport report{.least_entered = kNoStep};
+  HostReport report{.least_entered = kNoExecution};
   for (const LaneView& lane : local_lanes_) add_rank_progress(lane, report);
-  const Step step = std::max(report.greatest_entered, source_.get_requested_step());
-  if (report.least_entered == step) return {.step = step};
-  return {.step = step, .late_ranks = std::move(report.least_entered_ranks)};
+  const ExecutionIndex execution = std::max(report.greatest_entered, source_.get_requested_execution());
+  if (report.least_entered == execution) return {.execution = execution};
+  return {.execution = execution, .late_ranks = std::move(report.least_entered_ranks)};
 }
 
 bool HostControl::are_all_ranks_blocked() const {
   return std::ranges::all_of(local_lanes_, [](const LaneView& lane) {
-    const Step finished = find_finished_step(lane);
-    const std::map<Step, StepDescriptor> steps = list_retained_steps(lane, finished + 1);
-    if (!steps.contains(finished + 1)) return false;
-    const Step last_step = finished + steps.at(finished + 1).depth;
-    return std::all_of(lane.entered_steps, lane.entered_steps + lane.rank_count,
-                       [last_step](const auto& entered) { return entered.load() >= last_step; });
+    const ExecutionIndex finished = find_finished_execution(lane);
+    const std::map<ExecutionIndex, ExecutionDescriptor> executions = list_retained_executions(lane, finished + 1);
+    if (!executions.contains(finished + 1)) return false;
+    const ExecutionIndex last_execution = finished + executions.at(finished + 1).depth;
+    return std::all_of(lane.entered_executions, lane.entered_executions + lane.rank_count,
+                       [last_execution](const auto& entered) { return entered.load() >= last_execution; });
   });
 }
 

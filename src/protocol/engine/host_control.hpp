@@ -15,9 +15,9 @@
 
 namespace rankscan::protocol {
 
-// The local ranks that have not entered `step`, which another rank has.
+// The local ranks that have not entered `execution`, which another rank has.
 struct ProgressSample {
-  Step step = 0;
+  ExecutionIndex execution = 0;
   std::vector<int> late_ranks;  // In ascending order.
 };
 
@@ -26,18 +26,18 @@ class HostControl {
   // Initializes `memory`: get_shared_region_bytes(config) zero bytes, page-aligned. Ranks may map it afterwards.
   HostControl(std::byte* memory, const EpochConfig& config, Platform& platform, Network& network);
 
-  // After this no lane of the host prepares a step until a decision covers it. The report has the first cause that a
-  // rank has written, if any. Call it once.
+  // After this no lane of the host prepares an execution until a decision covers it. The report has the first cause
+  // that a rank has written, if any. Call it once.
   HostReport freeze();
 
-  // The greatest step that a lane of this host knows every lane of the epoch to have prepared, or 0.
-  [[nodiscard]] Step find_confirmed_step() const;
+  // The greatest execution that a lane of this host knows every lane of the epoch to have prepared, or 0.
+  [[nodiscard]] ExecutionIndex find_confirmed_execution() const;
 
   // Makes `decision` visible to the ranks and wakes them, those in a socket wait too. Only the first call has effect.
   void publish(const Decision& decision);
 
-  // Sends granted bytes. While a lane lacks a commit index that the repair host has committed, requests that step's
-  // endpoint inputs. Call it after publish() and on_datagram(), and again at get_next_deadline().
+  // Sends granted bytes. While a lane lacks a commit index that the repair host has committed, requests that
+  // execution's endpoint inputs. Call it after publish() and on_datagram(), and again at get_next_deadline().
   void on_tick(Nanoseconds now);
   [[nodiscard]] Nanoseconds get_next_deadline() const;
 
@@ -49,7 +49,7 @@ class HostControl {
   // Reads the ranks' progress without disturbing them. A peer's retransmission request shows its progress too.
   [[nodiscard]] ProgressSample sample_progress() const;
 
-  // True if every rank has entered as many steps as it may have in flight.
+  // True if every rank has entered as many executions as it may have in flight.
   [[nodiscard]] bool are_all_ranks_blocked() const;
   // As the host's first rank has published it for this epoch.
   [[nodiscard]] JobProgress read_job_progress() const;

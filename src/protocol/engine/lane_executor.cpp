@@ -12,8 +12,8 @@ namespace {
 constexpr std::uint64_t kSignalCountMask = 0xFF;
 static_assert(plan::kMaxSignalCount <= kSignalCountMask);
 
-// Differs between the steps of one call signature, and, except with probability 2^-56, between signatures.
-std::uint64_t get_tag(const StepRun& run) { return (run.cached->hash + run.step) << 8U; }
+// Differs between the executions of one call signature, and, except with probability 2^-56, between signatures.
+std::uint64_t get_tag(const ExecutionState& run) { return (run.cached->hash + run.execution) << 8U; }
 
 int find_lane(const plan::Topology& topology, int rank) {
   return topology.endpoints[topology.find_endpoint(rank)].find_lane(rank);
@@ -39,7 +39,7 @@ LaneExecutor::LaneExecutor(const SharedRegion& region, int rank, Platform& platf
       lane_(lanes_[find_lane(region.get_topology(), rank)]),
       messenger_(region, region.get_topology().find_endpoint(rank), lanes_, platform, network, statistics) {}
 
-void LaneExecutor::advance(StepRun& run, Step commit_index) {
+void LaneExecutor::advance(ExecutionState& run, ExecutionIndex commit_index) {
   if (!run.is_started) start(run);
   const std::vector<plan::Instruction>& instructions = run.get_program().instructions;
   const std::uint32_t previous_signal_count = run.signal_count;
@@ -57,30 +57,31 @@ void LaneExecutor::advance(StepRun& run, Step commit_index) {
   if (run.wait_reason == WaitReason::kNone) finish(run);
 }
 
-void LaneExecutor::start(StepRun& run) {
+void LaneExecutor::start(ExecutionState& run) {
   const CachedPlan& cached = *run.cached;
   EntryControl& entry = lane_.entries[run.entry];
-  RANKSCAN_ASSERT(entry.finished_step.load(std::memory_order_relaxed).step ==
-                  entry.started_step.load(std::memory_order_relaxed));
+  RANKSCAN_ASSERT(entry.finished_execution.load(std::memory_order_relaxed).execution ==
+                  entry.started_execution.load(std::memory_order_relaxed));
   const std::uint64_t descriptor_key = cached.hash + (run.value_bytes << 16U) + (run.depth << 8U) + run.variant;
   if (entry.descriptor_key != descriptor_key) {
-    entry.started_step.exchange(0);
+    entry.started_execution.exchange(0);
     lane_.descriptors[run.entry] = {cached.hash, cached.signature, cached.plan,  run.variant,
                                     run.depth,   run.value_bytes,  cached.stride};
     entry.descriptor_key = descriptor_key;
   }
   entry.sent_instruction_count.store(0, std::memory_order_relaxed);
   entry.ready_instruction_count.store(0, std::memory_order_relaxed);
-  entry.started_step.store(run.step, std::memory_order_release);
-  // Fixed before the first signal, so that the minimum over all lanes is the same wherever the step ends.
+  entry.started_execution.store(run.execution, std::memory_order_release);
+  // Fixed before the first signal, so that the minimum over all lanes is the same wherever the execution ends.
   run.application_ns = cached.measured_application_ns;
   run.is_started = true;
 }
 
-WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruction, Step commit_index,
+WaitReason LaneExecutor::execute(ExecutionState& run, const plan::Instruction& instruction, ExecutionIndex commit_index,
                                  RoundingDetector& rounding) {
   // The decision replaces the confirm barrier. The lane then sends no further confirmation either: a peer that has not
-  // seen the decision would conclude that all lanes have prepared the step, and reuse entries that some still need.
+  // seen the decision would conclude that all lanes have prepared the execution, and reuse entries that some still
+  // need.
   const bool is_confirmed = run.is_prepared && run.can_skip_confirm(commit_index);
   run.is_confirm_skipped |= is_confirmed;
   WaitReason reason = WaitReason::kNone;
@@ -119,13 +120,13 @@ WaitReason LaneExecutor::execute(StepRun& run, const plan::Instruction& instruct
   return reason;
 }
 
-void LaneExecutor::copy(const StepRun& run, const plan::Instruction& instruction) const {
+void LaneExecutor::copy(const ExecutionState& run, const plan::Instruction& instruction) const {
   const plan::Extent extent = run.get_extent(instruction);
   std::memcpy(get_value(run, instruction.result) + extent.offset, get_value(run, instruction.lower) + extent.offset,
               extent.byte_count);
 }
 
-void LaneExecutor::combine(StepRun& run, const plan::Instruction& instruction, RoundingDetector& rounding) {
+void LaneExecutor::combine(ExecutionState& run, const plan::Instruction& instruction, RoundingDetector& rounding) {
   const plan::Extent extent = run.get_extent(instruction);
   if (extent.element_count == 0) return;
   CachedPlan& cached = *run.cached;
@@ -153,14 +154,14 @@ void LaneExecutor::combine(StepRun& run, const plan::Instruction& instruction, R
 }
 
 // Only batches, because an operator may have a high cost for each invocation.
-bool LaneExecutor::can_tile(const StepRun& run, const plan::Instruction& instruction) const {
+bool LaneExecutor::can_tile(const ExecutionState& run, const plan::Instruction& instruction) const {
   return run.is_long && run.cached->signature.batch_concurrency != 0 &&
          (instruction.opcode == plan::Opcode::kCombine || instruction.opcode == plan::Opcode::kCopy) &&
          instruction.slices.is_empty() && run.operation->is_element_wise && run.operation->is_equal == nullptr &&
          !run.cached->is_calibrating;
 }
 
-void LaneExecutor::execute_tiled(StepRun& run) {
+void LaneExecutor::execute_tiled(ExecutionState& run) {
   const std::vector<plan::Instruction>& instructions = run.get_program().instructions;
   tiled_loop_.clear_operations();
   for (; run.instruction_index < instructions.size() && can_tile(run, instructions[run.instruction_index]);
@@ -181,7 +182,7 @@ void LaneExecutor::execute_tiled(StepRun& run) {
 }
 
 // Starts the transfers from other cores that the instructions up to the next wait need, so that they overlap.
-void LaneExecutor::prefetch_operands(const StepRun& run) const {
+void LaneExecutor::prefetch_operands(const ExecutionState& run) const {
   for (const plan::Instruction& instruction :
        std::span(run.get_program().instructions).subspan(run.instruction_index)) {
     if (instruction.opcode != plan::Opcode::kCombine && instruction.opcode != plan::Opcode::kCopy) return;
@@ -193,7 +194,7 @@ void LaneExecutor::prefetch_operands(const StepRun& run) const {
   }
 }
 
-void LaneExecutor::signal(StepRun& run) {
+void LaneExecutor::signal(ExecutionState& run) {
   EntryControl& entry = lane_.entries[run.entry];
   entry.application_ns.store(run.application_ns, std::memory_order_relaxed);
   entry.round_count.store(run.round_count, std::memory_order_relaxed);
@@ -202,8 +203,8 @@ void LaneExecutor::signal(StepRun& run) {
   if (run.signal_count == 1 && run.cached->plan.slice_elements != 0) prefetch_results(run);
 }
 
-// Takes the result slots back from the cores that read them two steps ago, while the lane waits for its operands.
-void LaneExecutor::prefetch_results(const StepRun& run) const {
+// Takes the result slots back from the cores that read them two executions ago, while the lane waits for its operands.
+void LaneExecutor::prefetch_results(const ExecutionState& run) const {
   for (const plan::Instruction& instruction : run.get_program().instructions) {
     if (instruction.opcode != plan::Opcode::kCombine) continue;
     const plan::Extent extent = run.get_extent(instruction);
@@ -213,7 +214,7 @@ void LaneExecutor::prefetch_results(const StepRun& run) const {
 
 // Reads the signals of all consecutive kAwait instructions, not only up to the first that blocks, so that their cache
 // misses overlap.
-WaitReason LaneExecutor::await_batch(StepRun& run, int max_signal_count) const {
+WaitReason LaneExecutor::await_batch(ExecutionState& run, int max_signal_count) const {
   const std::vector<plan::Instruction>& instructions = run.get_program().instructions;
   const std::uint64_t tag = get_tag(run);
   bool is_blocked = false;
@@ -234,23 +235,23 @@ WaitReason LaneExecutor::await_batch(StepRun& run, int max_signal_count) const {
   return WaitReason::kNone;
 }
 
-// A success anywhere depends on this update in every lane, so it is covered by the prepared steps that the agents
+// A success anywhere depends on this update in every lane, so it is covered by the prepared executions that the agents
 // read when they freeze.
-WaitReason LaneExecutor::prepare(StepRun& run, Step commit_index) const {
+WaitReason LaneExecutor::prepare(ExecutionState& run, ExecutionIndex commit_index) const {
   if (run.is_postponed) return WaitReason::kLeader;
   std::atomic<std::uint64_t>& state = lane_.control->state;
   std::uint64_t expected = state.load(std::memory_order_relaxed);
-  // The word stands for all earlier steps too, so overlapping batches are prepared in order.
-  if (run.depth > 1 && (expected & LaneControl::kStepMask) + 1 < run.step) return WaitReason::kLeader;
-  RANKSCAN_ASSERT((expected & LaneControl::kStepMask) < run.step);
+  // The word stands for all earlier executions too, so overlapping batches are prepared in order.
+  if (run.depth > 1 && (expected & LaneControl::kExecutionMask) + 1 < run.execution) return WaitReason::kLeader;
+  RANKSCAN_ASSERT((expected & LaneControl::kExecutionMask) < run.execution);
   do {
-    if ((expected & LaneControl::kFrozen) != 0 && run.step > commit_index) return WaitReason::kLeader;
-  } while (!state.compare_exchange_weak(expected, (expected & ~LaneControl::kStepMask) | run.step));
+    if ((expected & LaneControl::kFrozen) != 0 && run.execution > commit_index) return WaitReason::kLeader;
+  } while (!state.compare_exchange_weak(expected, (expected & ~LaneControl::kExecutionMask) | run.execution));
   run.is_prepared = true;
   return WaitReason::kNone;
 }
 
-void LaneExecutor::finish(const StepRun& run) {
+void LaneExecutor::finish(const ExecutionState& run) {
   statistics_.applications += run.application_count;
   raise_maximum(statistics_.max_applications, run.application_count);
   raise_maximum(statistics_.max_hops, run.hop_count);
@@ -259,13 +260,13 @@ void LaneExecutor::finish(const StepRun& run) {
   EntryControl& entry = lane_.entries[run.entry];
   entry.final_application_ns = run.application_ns;
   entry.final_round_count = run.round_count;
-  const FinishedStep finished{run.step & FinishedStep::kStepMask,
-                              run.is_confirm_skipped ? Completion::kByDecision : Completion::kByBarrier};
+  const FinishedExecution finished{run.execution & FinishedExecution::kExecutionMask,
+                                   run.is_confirm_skipped ? Completion::kByDecision : Completion::kByBarrier};
   if (lane_.rank_count == 1) {
-    entry.finished_step.store(finished, std::memory_order_release);
+    entry.finished_execution.store(finished, std::memory_order_release);
     return;
   }
-  entry.finished_step.store(finished);
+  entry.finished_execution.store(finished);
   if (const std::uint32_t chain_mask = run.get_chain_mask()) {
     lane_.control->finished.notify_chain(platform_, chain_mask);
   } else {
@@ -273,13 +274,15 @@ void LaneExecutor::finish(const StepRun& run) {
   }
 }
 
-WakeWord& LaneExecutor::get_signal_word(const StepRun& run) const { return get_awaited_lane(run).control->signalled; }
+WakeWord& LaneExecutor::get_signal_word(const ExecutionState& run) const {
+  return get_awaited_lane(run).control->signalled;
+}
 
-std::optional<Cause> LaneExecutor::find_mismatch(const StepRun& run) const {
+std::optional<Cause> LaneExecutor::find_mismatch(const ExecutionState& run) const {
   const LaneView& other = get_awaited_lane(run);
-  const auto descriptor = other.find_descriptor(run.step);
+  const auto descriptor = other.find_descriptor(run.execution);
   if (!descriptor || descriptor->hash == run.cached->hash) return std::nullopt;
-  return describe_mismatch(run.step, rank_, run.cached->signature, other.first_rank, descriptor->signature);
+  return describe_mismatch(run.execution, rank_, run.cached->signature, other.first_rank, descriptor->signature);
 }
 
 }  // namespace rankscan::protocol

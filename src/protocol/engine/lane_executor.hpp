@@ -1,13 +1,13 @@
-// The one executor: it runs a lane's program on the rank that leads the step. It never blocks.
+// The one executor: it runs a lane's program on the rank that leads the execution. It never blocks.
 #pragma once
 
 #include <optional>
 #include <vector>
 
 #include "protocol/engine/exactness_check.hpp"
+#include "protocol/engine/execution_state.hpp"
 #include "protocol/engine/messenger.hpp"
 #include "protocol/engine/rounding_detector.hpp"
-#include "protocol/engine/step_run.hpp"
 #include "protocol/engine/tiled_loop.hpp"
 #include "protocol/shared_region/shared_region.hpp"
 #include "rankscan/statistics.hpp"
@@ -22,41 +22,42 @@ class LaneExecutor {
   ~LaneExecutor() = default;
 
   // Executes until the program ends or would block, and sets run.wait_reason. All inputs of the lane are present.
-  // A frozen lane prepares only steps up to `commit_index`. Exceptions of the operator propagate, and the run is then
-  // dead.
-  void advance(StepRun& run, Step commit_index);
+  // A frozen lane prepares only executions up to `commit_index`. Exceptions of the operator propagate, and the run is
+  // then dead.
+  void advance(ExecutionState& run, ExecutionIndex commit_index);
 
   // The word that a run with WaitReason::kSignal sleeps on.
-  [[nodiscard]] WakeWord& get_signal_word(const StepRun& run) const;
+  [[nodiscard]] WakeWord& get_signal_word(const ExecutionState& run) const;
 
-  // Returns a cause if the lane that the run awaits is executing another call in the same step.
-  [[nodiscard]] std::optional<Cause> find_mismatch(const StepRun& run) const;
+  // Returns a cause if the lane that the run awaits is executing another call in the same execution.
+  [[nodiscard]] std::optional<Cause> find_mismatch(const ExecutionState& run) const;
 
   [[nodiscard]] Messenger& get_messenger() { return messenger_; }
 
  private:
-  [[nodiscard]] std::byte* get_value(const StepRun& run, const plan::ValueRef& value) const {
+  [[nodiscard]] std::byte* get_value(const ExecutionState& run, const plan::ValueRef& value) const {
     const LaneView& owner = lanes_[value.lane];
     return &owner == &lane_ ? run.get_slot(owner, value.slot)
                             : owner.get_slot(run.entry, value.slot, run.cached->stride);
   }
-  [[nodiscard]] const LaneView& get_awaited_lane(const StepRun& run) const {
+  [[nodiscard]] const LaneView& get_awaited_lane(const ExecutionState& run) const {
     return lanes_[run.get_program().instructions[run.instruction_index].peer];
   }
 
-  void start(StepRun& run);
+  void start(ExecutionState& run);
   // Executes the instruction at the run's position, or a batch of them, and moves past what it has executed.
-  WaitReason execute(StepRun& run, const plan::Instruction& instruction, Step commit_index, RoundingDetector& rounding);
-  void prefetch_operands(const StepRun& run) const;
-  void prefetch_results(const StepRun& run) const;
-  void copy(const StepRun& run, const plan::Instruction& instruction) const;
-  void combine(StepRun& run, const plan::Instruction& instruction, RoundingDetector& rounding);
-  [[nodiscard]] bool can_tile(const StepRun& run, const plan::Instruction& instruction) const;
-  void execute_tiled(StepRun& run);
-  void signal(StepRun& run);
-  WaitReason await_batch(StepRun& run, int max_signal_count) const;
-  [[nodiscard]] WaitReason prepare(StepRun& run, Step commit_index) const;
-  void finish(const StepRun& run);
+  WaitReason execute(ExecutionState& run, const plan::Instruction& instruction, ExecutionIndex commit_index,
+                     RoundingDetector& rounding);
+  void prefetch_operands(const ExecutionState& run) const;
+  void prefetch_results(const ExecutionState& run) const;
+  void copy(const ExecutionState& run, const plan::Instruction& instruction) const;
+  void combine(ExecutionState& run, const plan::Instruction& instruction, RoundingDetector& rounding);
+  [[nodiscard]] bool can_tile(const ExecutionState& run, const plan::Instruction& instruction) const;
+  void execute_tiled(ExecutionState& run);
+  void signal(ExecutionState& run);
+  WaitReason await_batch(ExecutionState& run, int max_signal_count) const;
+  [[nodiscard]] WaitReason prepare(ExecutionState& run, ExecutionIndex commit_index) const;
+  void finish(const ExecutionState& run);
 
   int rank_;
   Platform& platform_;

@@ -12,9 +12,10 @@ namespace {
 
 std::optional<Cause> find_mismatch(const LaneView& sender, int receiver_rank, const Grant& grant) {
   if (!grant.signature) return std::nullopt;
-  const auto descriptor = sender.find_descriptor(grant.key.step);
+  const auto descriptor = sender.find_descriptor(grant.key.execution);
   if (!descriptor || descriptor->hash == grant.key.hash) return std::nullopt;
-  return describe_mismatch(grant.key.step, sender.first_rank, descriptor->signature, receiver_rank, *grant.signature);
+  return describe_mismatch(grant.key.execution, sender.first_rank, descriptor->signature, receiver_rank,
+                           *grant.signature);
 }
 
 }  // namespace
@@ -43,11 +44,11 @@ std::optional<Cause> MessageSource::on_datagram(Nanoseconds now, Bytes datagram)
   const LaneView lane = region_.get_lane(static_cast<int>(request->sender), plan::kNetworkLane);
   for (const Grant& grant : request->grants) {
     const MessageKey& key = grant.key;
-    if (!is_repair) requested_step_ = std::max(requested_step_, key.step);
-    const auto descriptor = lane.read_descriptor(static_cast<int>(key.entry), key.step);
+    if (!is_repair) requested_execution_ = std::max(requested_execution_, key.execution);
+    const auto descriptor = lane.read_descriptor(static_cast<int>(key.entry), key.execution);
     std::optional<OutboundMessage> message;
     if (is_repair) {
-      message = find_endpoint_inputs(key.step);
+      message = find_endpoint_inputs(key.execution);
     } else if (descriptor && descriptor->hash == key.hash) {
       message = find_sent_message(grant, *descriptor);
     } else if (!cause) {
@@ -60,7 +61,7 @@ std::optional<Cause> MessageSource::on_datagram(Nanoseconds now, Bytes datagram)
   return cause;
 }
 
-const plan::LaneProgram& MessageSource::find_program(int endpoint, const StepDescriptor& descriptor) {
+const plan::LaneProgram& MessageSource::find_program(int endpoint, const ExecutionDescriptor& descriptor) {
   constexpr std::size_t kMaxProgramCount = 256;
   const std::tuple key(endpoint, descriptor.hash, descriptor.variant);
   if (const auto found = programs_.find(key); found != programs_.end()) return found->second;
@@ -70,8 +71,9 @@ const plan::LaneProgram& MessageSource::find_program(int endpoint, const StepDes
 }
 
 // If the lane reuses the entry before the bytes are sent, they are garbage; but then the receiver has finished the
-// step, and never reads them.
-std::optional<OutboundMessage> MessageSource::find_sent_message(const Grant& grant, const StepDescriptor& descriptor) {
+// execution, and never reads them.
+std::optional<OutboundMessage> MessageSource::find_sent_message(const Grant& grant,
+                                                                const ExecutionDescriptor& descriptor) {
   const MessageKey& key = grant.key;
   const auto sender = static_cast<int>(key.sender);
   const EntryControl& entry = region_.get_lane(sender, plan::kNetworkLane).entries[key.entry];
@@ -91,11 +93,11 @@ std::optional<OutboundMessage> MessageSource::find_sent_message(const Grant& gra
                       descriptor.get_extent(*instruction));
 }
 
-std::optional<OutboundMessage> MessageSource::find_endpoint_inputs(Step step) const {
-  if (step != committed_step_ || step == 0) return std::nullopt;
+std::optional<OutboundMessage> MessageSource::find_endpoint_inputs(ExecutionIndex execution) const {
+  if (execution != committed_execution_ || execution == 0) return std::nullopt;
   const LaneView lane = region_.get_lane(committed_endpoint_, plan::kNetworkLane);
   for (int entry = 0; entry < kEntryCount; ++entry) {
-    if (const auto descriptor = lane.read_descriptor(entry, step)) {
+    if (const auto descriptor = lane.read_descriptor(entry, execution)) {
       return make_message(committed_endpoint_, entry, descriptor->stride,
                           plan::locate_gathered_values(region_.get_topology(), descriptor->plan, committed_endpoint_),
                           descriptor->get_extent({}));

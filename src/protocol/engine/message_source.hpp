@@ -15,14 +15,14 @@ class MessageSource {
  public:
   MessageSource(const SharedRegion& region, Network& network) : region_(region), server_(region, network) {}
 
-  // `endpoint` has finished `step` under Agreement::kSurvivors, so it holds every endpoint's input.
-  void set_committed_step(Step step, int endpoint) {
-    committed_step_ = step;
+  // `endpoint` has finished `execution` under Agreement::kSurvivors, so it holds every endpoint's input.
+  void set_committed_execution(ExecutionIndex execution, int endpoint) {
+    committed_execution_ = execution;
     committed_endpoint_ = endpoint;
   }
-  [[nodiscard]] Step get_committed_step() const { return committed_step_; }
-  // The greatest step that a receiver has asked for.
-  [[nodiscard]] Step get_requested_step() const { return requested_step_; }
+  [[nodiscard]] ExecutionIndex get_committed_execution() const { return committed_execution_; }
+  // The greatest execution that a receiver has asked for.
+  [[nodiscard]] ExecutionIndex get_requested_execution() const { return requested_execution_; }
 
   // Ignores a datagram that is not a request. Returns a cause if the request shows mismatched calls.
   std::optional<Cause> on_datagram(Nanoseconds now, Bytes datagram);
@@ -31,16 +31,16 @@ class MessageSource {
 
  private:
   [[nodiscard]] bool is_well_formed(const TransferRequest& request) const;
-  const plan::LaneProgram& find_program(int endpoint, const StepDescriptor& descriptor);
-  std::optional<OutboundMessage> find_sent_message(const Grant& grant, const StepDescriptor& descriptor);
-  [[nodiscard]] std::optional<OutboundMessage> find_endpoint_inputs(Step step) const;
+  const plan::LaneProgram& find_program(int endpoint, const ExecutionDescriptor& descriptor);
+  std::optional<OutboundMessage> find_sent_message(const Grant& grant, const ExecutionDescriptor& descriptor);
+  [[nodiscard]] std::optional<OutboundMessage> find_endpoint_inputs(ExecutionIndex execution) const;
   [[nodiscard]] OutboundMessage make_message(int endpoint, int entry, std::uint64_t stride,
                                              std::span<const plan::ValueRef> values, plan::Extent extent) const;
 
   SharedRegion region_;
   GrantServer server_;
-  Step requested_step_ = 0;
-  Step committed_step_ = 0;
+  ExecutionIndex requested_execution_ = 0;
+  ExecutionIndex committed_execution_ = 0;
   int committed_endpoint_ = 0;
   std::map<std::tuple<int, std::uint64_t, int>, plan::LaneProgram> programs_;  // By endpoint, hash and variant.
 };

@@ -8,7 +8,7 @@ namespace rankscan::protocol {
 namespace {
 
 // The instructions from the run's position on that have the same opcode and round.
-std::span<const plan::Instruction> get_round_instructions(const StepRun& run) {
+std::span<const plan::Instruction> get_round_instructions(const ExecutionState& run) {
   const auto rest = std::span(run.get_program().instructions).subspan(run.instruction_index);
   return {rest.begin(), std::ranges::find_if(rest, [&](const plan::Instruction& instruction) {
             return instruction.opcode != rest.front().opcode || instruction.round != rest.front().round;
@@ -36,9 +36,9 @@ Messenger::Messenger(const SharedRegion& region, int endpoint, std::span<const L
       writer_(network),
       receiver_(region, network, DatagramKind::kRequest, endpoint, region.get_mailbox_memory(endpoint)) {}
 
-MessageKey Messenger::make_key(const StepRun& run, const plan::Instruction& instruction) const {
+MessageKey Messenger::make_key(const ExecutionState& run, const plan::Instruction& instruction) const {
   const bool is_send = instruction.opcode == plan::Opcode::kSend;
-  return {.step = run.step,
+  return {.execution = run.execution,
           .hash = run.cached->hash,
           .sender = static_cast<std::uint32_t>(is_send ? endpoint_ : instruction.peer),
           .receiver = static_cast<std::uint32_t>(is_send ? instruction.peer : endpoint_),
@@ -46,8 +46,8 @@ MessageKey Messenger::make_key(const StepRun& run, const plan::Instruction& inst
           .entry = static_cast<std::uint32_t>(run.entry)};
 }
 
-void Messenger::count_message(StepRun& run, const plan::Instruction& instruction) {
-  if (observer_ != nullptr) observer_->on_message(run.step, instruction.round);
+void Messenger::count_message(ExecutionState& run, const plan::Instruction& instruction) {
+  if (observer_ != nullptr) observer_->on_message(run.execution, instruction.round);
   if (const auto round_count = static_cast<std::uint32_t>(instruction.round + 1); round_count > run.round_count) {
     run.round_count = round_count;
     run.round_send_count = 0;
@@ -58,7 +58,7 @@ void Messenger::count_message(StepRun& run, const plan::Instruction& instruction
   statistics_.max_ports = std::max<std::uint64_t>(statistics_.max_ports, ++message_count);
 }
 
-Messenger::EagerBurst Messenger::load_message(const StepRun& run, const plan::Instruction& instruction,
+Messenger::EagerBurst Messenger::load_message(const ExecutionState& run, const plan::Instruction& instruction,
                                               std::size_t round_send_count, std::uint32_t send_limit) {
   message_.destination = region_.get_endpoint_address(instruction.peer);
   message_.header.key = make_key(run, instruction);
@@ -68,19 +68,20 @@ Messenger::EagerBurst Messenger::load_message(const StepRun& run, const plan::In
 
   // The messages that can be in flight together share the limits of both links.
   constexpr int kOverlappingRoundCount = 4;
-  const int step_count = std::max<int>(run.cached->plan.window, run.cached->signature.batch_concurrency);
-  const std::size_t message_count = round_send_count * (step_count > 1 ? step_count * kOverlappingRoundCount : 1);
+  const int execution_count = std::max<int>(run.cached->plan.pipeline_depth, run.cached->signature.batch_concurrency);
+  const std::size_t message_count =
+      round_send_count * (execution_count > 1 ? execution_count * kOverlappingRoundCount : 1);
   const PathLimits path = region_.get_path_limits(instruction.peer).load(std::memory_order_relaxed);
   const std::uint64_t limit_bytes = std::min(path.credit_bytes, send_limit);
   const auto share_bytes = static_cast<std::uint32_t>(std::max(limit_bytes / message_count, kMinEagerBytes));
   const std::uint32_t capacity = get_fragment_capacity(path.datagram_bytes);
   return {.byte_count = message_bytes <= share_bytes ? message_bytes : share_bytes / capacity * capacity,
           .datagram_bytes = path.datagram_bytes,
-          // Overlapping steps are limited by bandwidth, and hide the round trip of a repair.
-          .can_repeat = message_bytes <= std::min(kMaxShortMessageBytes, share_bytes / 2) && step_count <= 1};
+          // Overlapping executions are limited by bandwidth, and hide the round trip of a repair.
+          .can_repeat = message_bytes <= std::min(kMaxShortMessageBytes, share_bytes / 2) && execution_count <= 1};
 }
 
-void Messenger::send_round(StepRun& run) {
+void Messenger::send_round(ExecutionState& run) {
   const std::span<const plan::Instruction> instructions = get_round_instructions(run);
   run.instruction_index += static_cast<std::uint32_t>(instructions.size());
   EntryControl& entry = lanes_[plan::kNetworkLane].entries[run.entry];
@@ -93,7 +94,7 @@ void Messenger::send_round(StepRun& run) {
       run.value_bytes > kMaxShortMessageBytes && network_.get_queued_bytes() > kLongHostQueueBytes;
   const std::uint32_t send_limit = is_host_queue_long ? 0 : region_.get_send_limit().load(std::memory_order_relaxed);
   FragmentHeader& header = message_.header;
-  header = {.redundancy_duration = receiver_.get_loss_estimator().get_redundancy_duration(run.step),
+  header = {.redundancy_duration = receiver_.get_loss_estimator().get_redundancy_duration(run.execution),
             .hop_count = static_cast<std::uint16_t>(std::min<std::uint32_t>(run.hop_count + 1, UINT16_MAX)),
             .application_ns = run.application_ns,
             .sequence = sent_message_count_};
@@ -121,7 +122,7 @@ void Messenger::send_round(StepRun& run) {
   entry.sent_instruction_count.store(run.instruction_index, std::memory_order_release);
 }
 
-WaitReason Messenger::receive(StepRun& run, const plan::Instruction& instruction) {
+WaitReason Messenger::receive(ExecutionState& run, const plan::Instruction& instruction) {
   const ReceivedMessage* message = receiver_.get_mailbox().find(make_key(run, instruction));
   const plan::Extent extent = run.get_extent(instruction);
   if (message == nullptr || !message->content.is_complete() ||
@@ -160,18 +161,18 @@ Nanoseconds Messenger::send_requests(Nanoseconds now) {
   return next_time;
 }
 
-void Messenger::probe_after_silence(Nanoseconds now, std::span<const StepRun* const> waiting_runs) {
+void Messenger::probe_after_silence(Nanoseconds now, std::span<const ExecutionState* const> waiting_runs) {
   LossEstimator& estimator = receiver_.get_loss_estimator();
   if (silence_timer_.get_deadline() == kNever) {
-    const StepRun& oldest = *waiting_runs.front();
-    silence_timer_ = {estimator.get_request_delay(oldest.step, waiting_runs.size() * oldest.value_bytes),
+    const ExecutionState& oldest = *waiting_runs.front();
+    silence_timer_ = {estimator.get_request_delay(oldest.execution, waiting_runs.size() * oldest.value_bytes),
                       LossEstimator::kMaxRequestInterval};
     silence_timer_.restart_after_interval(now);
     has_probed_ = false;
   }
   if (!silence_timer_.consume_expiry(now)) return;
   if (!std::exchange(has_probed_, true)) estimator.record_request();
-  for (const StepRun* run : waiting_runs) {
+  for (const ExecutionState* run : waiting_runs) {
     for (const plan::Instruction& instruction : get_round_instructions(*run)) {
       const MessageKey key = make_key(*run, instruction);
       const ReceivedMessage* message = receiver_.get_mailbox().find(key);
@@ -180,11 +181,12 @@ void Messenger::probe_after_silence(Nanoseconds now, std::span<const StepRun* co
   }
 }
 
-// The sender of a message that a later step has overtaken is probably not late.
-void Messenger::probe_overtaken_messages(std::span<const StepRun* const> waiting_runs) {
+// The sender of a message that a later execution has overtaken is probably not late.
+void Messenger::probe_overtaken_messages(std::span<const ExecutionState* const> waiting_runs) {
   const Mailbox& mailbox = receiver_.get_mailbox();
-  std::erase_if(overtaken_keys_, [&](const MessageKey& key) { return key.step < waiting_runs.front()->step; });
-  for (const StepRun* run : waiting_runs) {
+  std::erase_if(overtaken_keys_,
+                [&](const MessageKey& key) { return key.execution < waiting_runs.front()->execution; });
+  for (const ExecutionState* run : waiting_runs) {
     for (const plan::Instruction& instruction : get_round_instructions(*run)) {
       const MessageKey key = make_key(*run, instruction);
       if (mailbox.find(key) != nullptr || !mailbox.has_later_message(key) ||
@@ -196,7 +198,7 @@ void Messenger::probe_overtaken_messages(std::span<const StepRun* const> waiting
   }
 }
 
-Nanoseconds Messenger::run_timers(Nanoseconds now, std::span<const StepRun* const> waiting_runs) {
+Nanoseconds Messenger::run_timers(Nanoseconds now, std::span<const ExecutionState* const> waiting_runs) {
   if (waiting_runs.empty()) {
     silence_timer_.stop();
     return kNever;

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/backoff_timer.hpp"
-#include "protocol/engine/step_run.hpp"
+#include "protocol/engine/execution_state.hpp"
 #include "protocol/messaging/message_receiver.hpp"
 #include "protocol/shared_region/shared_region.hpp"
 #include "rankscan/statistics.hpp"
@@ -26,16 +26,16 @@ class Messenger {
             Network& network, Statistics& statistics);
 
   // Executes the consecutive kSend instructions of one round at the run's position, and moves past them.
-  void send_round(StepRun& run);
+  void send_round(ExecutionState& run);
   // Returns kNone once it has stored the message in the instruction's slots.
-  WaitReason receive(StepRun& run, const plan::Instruction& instruction);
+  WaitReason receive(ExecutionState& run, const plan::Instruction& instruction);
   // Moves datagrams from the socket to the mailbox. Returns true if one was new.
   bool drain_socket();
 
   // Requests what `waiting_runs` lack. They wait for messages, and the oldest comes first. Returns when to call it
   // next.
-  Nanoseconds run_timers(Nanoseconds now, std::span<const StepRun* const> waiting_runs);
-  // The steps have progressed, so the next probe for a missing message has no backoff.
+  Nanoseconds run_timers(Nanoseconds now, std::span<const ExecutionState* const> waiting_runs);
+  // The executions have progressed, so the next probe for a missing message has no backoff.
   void reset_backoff() { silence_timer_.stop(); }
 
  private:
@@ -45,13 +45,13 @@ class Messenger {
     bool can_repeat = false;
   };
 
-  [[nodiscard]] MessageKey make_key(const StepRun& run, const plan::Instruction& instruction) const;
+  [[nodiscard]] MessageKey make_key(const ExecutionState& run, const plan::Instruction& instruction) const;
   // Loads the instruction's message into message_, and returns how much of it needs no grant.
-  EagerBurst load_message(const StepRun& run, const plan::Instruction& instruction, std::size_t round_send_count,
+  EagerBurst load_message(const ExecutionState& run, const plan::Instruction& instruction, std::size_t round_send_count,
                           std::uint32_t send_limit);
-  void count_message(StepRun& run, const plan::Instruction& instruction);
-  void probe_after_silence(Nanoseconds now, std::span<const StepRun* const> waiting_runs);
-  void probe_overtaken_messages(std::span<const StepRun* const> waiting_runs);
+  void count_message(ExecutionState& run, const plan::Instruction& instruction);
+  void probe_after_silence(Nanoseconds now, std::span<const ExecutionState* const> waiting_runs);
+  void probe_overtaken_messages(std::span<const ExecutionState* const> waiting_runs);
   Nanoseconds send_requests(Nanoseconds now);
 
   BackoffTimer silence_timer_{0, 0};

@@ -36,16 +36,18 @@ struct BatchInput {
 
 enum class CallStage : std::uint8_t {
   kQueued,
-  kEntered,   // This rank has entered all steps of the call.
+  kEntered,   // This rank has entered all executions of the call.
   kFinished,  // It has the value.
 };
 
 struct CallProgress {
-  Step outcome_step = kNoStep;  // The call succeeds if a decision's commit index covers this step.
+  // The call succeeds if a decision's commit index covers this execution.
+  ExecutionIndex outcome_execution = kNoExecution;
   PendingCall* next = nullptr;  // In the engine's queue.
-  // A barrier follows this call unless the steps up to its own commit this one.
-  Step awaited_step = 0;
-  // Set if the caller waited for the commit before outcome_step was known: the call whose awaited_step that becomes.
+  // A barrier follows this call unless the executions up to its own commit this one.
+  ExecutionIndex awaited_execution = 0;
+  // Set if the caller waited for the commit before outcome_execution was known: the call whose awaited_execution that
+  // becomes.
   PendingCall* last_call_before_wait = nullptr;
 
   // The result, in shared memory or in `staging`. Null for an output that this rank lacks or has already written.

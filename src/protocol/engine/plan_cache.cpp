@@ -11,7 +11,7 @@
 namespace rankscan::protocol {
 namespace {
 
-// The latest plans are never evicted: steps in flight execute them.
+// The latest plans are never evicted: executions in flight execute them.
 constexpr int kProtectedPlanCount = 16;
 static_assert(kMaxBatchConcurrency <= kProtectedPlanCount);
 // The first calls measure page faults and cold caches too. A plan that has not agreed a cost by the limit never will.
@@ -24,7 +24,7 @@ bool uses_operator(Collective collective) {
 
 bool can_calibrate(const plan::Plan& plan) { return plan.is_synchronizing && !plan.is_pipelined; }
 
-// With a predicate this is an inline loop; memcmp would add the C library's pages to every step.
+// With a predicate this is an inline loop; memcmp would add the C library's pages to every execution.
 bool has_same_name(std::string_view first, std::string_view second) {
   return std::ranges::equal(first, second, [](char left, char right) { return left == right; });
 }
@@ -84,7 +84,7 @@ CachedPlan& PlanCache::find_other_plan(const Call& call, int batch_concurrency) 
   }
   std::rotate(plans_.begin(), found, found + 1);
   CachedPlan& cached = *plans_.front().cached;
-  // Only batches overlap, and their counts are not rounded. So no step in flight uses a plan whose count changes.
+  // Only batches overlap, and their counts are not rounded. So no execution in flight uses a plan whose count changes.
   if (cached.signature != signature) {
     cached.signature = signature;
     update_derived_fields(cached);

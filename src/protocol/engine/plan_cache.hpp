@@ -55,7 +55,7 @@ class PlanCache {
   CachedPlan& find_plan(const Call& call, int batch_concurrency = 0);
   CachedPlan& get_commit_plan();
 
-  // Call it when a calibrating step of `cached` has finished, with the least cost that any lane had measured.
+  // Call it when a calibrating execution of `cached` has finished, with the least cost that any lane had measured.
   void record_calibration(CachedPlan& cached, std::uint32_t agreed_application_ns) const;
 
   [[nodiscard]] OutputSlots get_output_slots(const CachedPlan& cached, int variant) const;

@@ -19,7 +19,7 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
       failure_(region, *lane_.control, rank, platform),
       plans_({region.get_topology(), region.get_settings().plan, region.get_settings().costs}, rank),
       region_(region),
-      window_(region, lane_, rank, platform, network, statistics) {}
+      executions_(region, lane_, rank, platform, network, statistics) {}
 
 [[gnu::hot]] void RankEngine::start(PendingCall& pending, const Call& call, BatchInput batch) {
   pending.reset(call, batch, ++call_count_);
@@ -35,11 +35,12 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
     if (goal == Goal::kOutcome) return is_committed(pending);
     return pending.stage >= (goal == Goal::kValue ? CallStage::kFinished : CallStage::kEntered);
   };
-  // Even if a decision has committed the call, so that later calls have the same step numbers as on the other ranks.
+  // Even if a decision has committed the call, so that later calls have the same execution numbers as on the other
+  // ranks.
   if (goal == Goal::kOutcome && pending.call.commit == Commit::kDeferred && !pending.is_commit_requested) {
     request_commit(pending);
   }
-  if (!has_reached_goal()) advance(goal == Goal::kValue ? pending.outcome_step : kNoStep);
+  if (!has_reached_goal()) advance(goal == Goal::kValue ? pending.outcome_execution : kNoExecution);
   if (!has_reached_goal()) return failure_.is_failed();
   pending.deadline = 0;
   return true;
@@ -50,23 +51,23 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
   pending.is_commit_requested = true;
   PendingCall* newest = calls_.get_newest();
   if (calls_.get_first_unentered() == nullptr) {
-    sequencer_.await_commit(pending.outcome_step);
-  } else if (pending.outcome_step == kNoStep) {
+    sequencer_.await_commit(pending.outcome_execution);
+  } else if (pending.outcome_execution == kNoExecution) {
     pending.last_call_before_wait = newest;
   } else {
-    newest->awaited_step = std::max(newest->awaited_step, pending.outcome_step);
+    newest->awaited_execution = std::max(newest->awaited_execution, pending.outcome_execution);
   }
 }
 
 [[gnu::hot]] Nanoseconds RankEngine::run_timers(PendingCall& pending, Nanoseconds now) {
-  StepWindow::TimerResult result;
+  ExecutionQueue::TimerResult result;
   try {
-    result = window_.run_timers(now);
+    result = executions_.run_timers(now);
   } catch (...) {
     failure_.raise_current_exception();
   }
   if (result.cause) {
-    halt_at(result.cause->invalid_step, *result.cause);
+    halt_at(result.cause->invalid_execution, *result.cause);
     return now;
   }
   return std::min(result.next_time, failure_.run_timer(pending, now));
@@ -74,20 +75,20 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
 
 [[gnu::hot]] void RankEngine::list_working_set(WorkingSet& working_set) const {
   const PendingCall* pending = calls_.get_oldest();
-  if (pending == nullptr || window_.get_size() == 0) return;
+  if (pending == nullptr || executions_.get_size() == 0) return;
   working_set.add_members(calls_, lane_);
   sequencer_.list_working_set(working_set);
   values_.list_working_set(working_set);
   failure_.list_working_set(working_set);
   working_set.add(&plans_, sizeof(void*));
-  window_.list_working_set(working_set);
-  working_set.add_members(pending->outcome_step, pending->outcome);
+  executions_.list_working_set(working_set);
+  working_set.add_members(pending->outcome_execution, pending->outcome);
   working_set.add_members(statistics_.calls, statistics_.max_rounds);
   if (pending->call.input != nullptr) working_set.add_vector(pending->call.input, pending->get_byte_count());
 }
 
 [[gnu::hot]] bool RankEngine::is_committed(const PendingCall& pending) const {
-  return pending.stage == CallStage::kFinished && pending.outcome_step <= committed_step_;
+  return pending.stage == CallStage::kFinished && pending.outcome_execution <= committed_execution_;
 }
 
 [[gnu::hot]] Provisional RankEngine::read_value(PendingCall& pending) {
@@ -114,15 +115,15 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
   return {};
 }
 
-[[gnu::hot]] void RankEngine::advance(Step awaited_step) {
-  window_.set_awaited_step(awaited_step);
-  // A step that is blocked may be released by a decision, so the steps run again once it has been read.
+[[gnu::hot]] void RankEngine::advance(ExecutionIndex awaited_execution) {
+  executions_.set_awaited_execution(awaited_execution);
+  // An execution that is blocked may be released by a decision, so the executions run again once it has been read.
   do {
     try {
       do {
-        while (enter_next_step()) {
+        while (enter_next_execution()) {
         }
-      } while (finish_oldest_step());
+      } while (finish_oldest_execution());
     } catch (...) {
       is_halted_ = true;
       failure_.raise_current_exception();
@@ -133,32 +134,33 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
 
 [[gnu::hot]] bool RankEngine::read_decision() {
   if (!failure_.read_decision()) return false;
-  committed_step_ = std::max(committed_step_, failure_.get_commit_index());
-  window_.reset_backoff();
+  committed_execution_ = std::max(committed_execution_, failure_.get_commit_index());
+  executions_.reset_backoff();
   return true;
 }
 
-void RankEngine::halt_at(Step step, const Cause& cause) {
+void RankEngine::halt_at(ExecutionIndex execution, const Cause& cause) {
   is_halted_ = true;
-  window_.remove_steps_from(step);
+  executions_.remove_executions_from(execution);
   failure_.raise_cause(cause);
 }
 
-// Returns false if there is no step to enter, or if it must wait for earlier ones.
-[[gnu::hot]] bool RankEngine::enter_next_step() {
+// Returns false if there is no execution to enter, or if it must wait for earlier ones.
+[[gnu::hot]] bool RankEngine::enter_next_execution() {
   if (is_halted_) return false;
-  // The sequencer assumes that steps finish by their barriers. Up to the commit index that is safe in any case, because
-  // the members entered those steps before the decision. A later step could overwrite messages that a host still needs.
-  if (failure_.is_catching_up() && sequencer_.get_last_step() >= failure_.get_commit_index()) return false;
+  // The sequencer assumes that executions finish by their barriers. Up to the commit index that is safe in any case,
+  // because the members entered those executions before the decision. A later execution could overwrite messages that a
+  // host still needs.
+  if (failure_.is_catching_up() && sequencer_.get_last_execution() >= failure_.get_commit_index()) return false;
   PendingCall* pending = calls_.get_first_unentered();
   if (entering_plan_ != nullptr && entered_segment_count_ < entering_plan_->plan.segment_count) {
-    const int max_depth = std::max(entering_plan_->plan.window, pending->get_max_depth());
-    if (!can_enter_step(max_depth)) return false;
+    const int max_depth = std::max(entering_plan_->plan.pipeline_depth, pending->get_max_depth());
+    if (!can_enter_execution(max_depth)) return false;
     enter_segment(*pending, max_depth);
   } else if (entering_plan_ != nullptr || sequencer_.needs_barrier()) {
-    if (!can_enter_step(1)) return false;
+    if (!can_enter_execution(1)) return false;
     enter_barrier(entering_plan_ != nullptr ? pending : nullptr);
-  } else if (pending != nullptr && can_enter_step(pending->get_max_depth())) {
+  } else if (pending != nullptr && can_enter_execution(pending->get_max_depth())) {
     begin_call(*pending);
   } else {
     return false;
@@ -173,7 +175,7 @@ void RankEngine::halt_at(Step step, const Cause& cause) {
   RANKSCAN_ASSERT(pending.batch.concurrency == 0 || (plan.is_synchronizing && !plan.is_pipelined));
   if (pending.get_max_depth() == 1) sequencer_.add_fence();
   // One entry always stays free, for the barrier that frees the others.
-  if (!sequencer_.has_free_entries(pending.get_max_depth(), plan.window + 1)) {
+  if (!sequencer_.has_free_entries(pending.get_max_depth(), plan.pipeline_depth + 1)) {
     sequencer_.request_barrier();
     return;
   }
@@ -183,8 +185,9 @@ void RankEngine::halt_at(Step step, const Cause& cause) {
   const Call& call = pending.call;
   const bool has_commit_barrier =
       plan.is_pipelined && (plan.agreement != Agreement::kNone || call.commit == Commit::kDeferred);
-  pending.outcome_step = sequencer_.get_last_step() + plan.segment_count + (has_commit_barrier ? 1 : 0);
-  if (pending.last_call_before_wait != nullptr) pending.last_call_before_wait->awaited_step = pending.outcome_step;
+  pending.outcome_execution = sequencer_.get_last_execution() + plan.segment_count + (has_commit_barrier ? 1 : 0);
+  if (pending.last_call_before_wait != nullptr)
+    pending.last_call_before_wait->awaited_execution = pending.outcome_execution;
   if (!plan.is_pipelined) return;
   pending.destinations = {static_cast<std::byte*>(call.prefix), static_cast<std::byte*>(call.total)};
   if (has_commit_barrier && (call.collective != Collective::kReduce || call.root == rank_)) {
@@ -195,77 +198,79 @@ void RankEngine::halt_at(Step step, const Cause& cause) {
 [[gnu::hot]] void RankEngine::enter_segment(PendingCall& pending, int max_depth) {
   CachedPlan& cached = *entering_plan_;
   const std::uint64_t index = entered_segment_count_++;
-  StepRun run{sequencer_.append_step(cached.plan, max_depth), &cached, &pending, &pending.call.operation};
+  ExecutionState run{sequencer_.append_execution(cached.plan, max_depth), &cached, &pending, &pending.call.operation};
   run.first_element = index * cached.segment_elements;
   run.element_count = std::min(cached.segment_elements, cached.signature.count - run.first_element);
   run.value_bytes = run.element_count * cached.signature.element_bytes;
   if (index != 0) run.variant = static_cast<int>(index % cached.plan.variant_count);
   if (run.value_bytes != 0) values_.write_input(run);
-  enter_step(run);
+  enter_execution(run);
 }
 
 // `pending` is the pipelined call that the barrier commits, or null.
 void RankEngine::enter_barrier(PendingCall* pending) {
   ++statistics_.barriers;
   CachedPlan& cached = plans_.get_commit_plan();
-  enter_step({sequencer_.append_step(cached.plan, 1), &cached, pending});
+  enter_execution({sequencer_.append_execution(cached.plan, 1), &cached, pending});
   sequencer_.add_fence();
 }
 
-[[gnu::hot]] void RankEngine::enter_step(const StepRun& run) {
-  RANKSCAN_ASSERT(run.get_predecessor() <= finished_step_ && run.step == finished_step_ + window_.get_size() + 1);
-  if (const auto mismatch = window_.enter(run)) halt_at(run.step, *mismatch);
+[[gnu::hot]] void RankEngine::enter_execution(const ExecutionState& run) {
+  RANKSCAN_ASSERT(run.get_predecessor() <= finished_execution_ &&
+                  run.execution == finished_execution_ + executions_.get_size() + 1);
+  if (const auto mismatch = executions_.enter(run)) halt_at(run.execution, *mismatch);
   if (!run.is_last_of_call()) return;
   entering_plan_ = nullptr;
   calls_.mark_entered(*run.pending);
-  sequencer_.await_commit(run.pending->awaited_step);
+  sequencer_.await_commit(run.pending->awaited_execution);
   if (run.pending->get_max_depth() == 1) sequencer_.add_fence();
 }
 
-// Returns false if there is no step in flight, or if the oldest one is blocked.
-[[gnu::hot]] bool RankEngine::finish_oldest_step() {
-  if (window_.get_size() == 0 || (failure_.is_catching_up() && deviates_at_commit_index())) return false;
-  Completion completion = window_.advance(failure_.get_commit_index());
-  const StepRun& run = window_.get_oldest();
+// Returns false if there is no execution in flight, or if the oldest one is blocked.
+[[gnu::hot]] bool RankEngine::finish_oldest_execution() {
+  if (executions_.get_size() == 0 || (failure_.is_catching_up() && deviates_at_commit_index())) return false;
+  Completion completion = executions_.advance(failure_.get_commit_index());
+  const ExecutionState& run = executions_.get_oldest();
   try {
-    if (completion == Completion::kPending && failure_.is_catching_up()) completion = recompute_committed_step();
+    if (completion == Completion::kPending && failure_.is_catching_up()) completion = recompute_committed_execution();
     if (completion == Completion::kPending) return false;
     read_decision();  // The lane's leader may have seen it first.
-    finish_step(run, completion);
+    finish_execution(run, completion);
   } catch (...) {
-    window_.remove_steps_from(run.step);
+    executions_.remove_executions_from(run.execution);
     throw;
   }
-  window_.remove_oldest();
+  executions_.remove_oldest();
   return true;
 }
 
-[[gnu::hot]] void RankEngine::finish_step(const StepRun& run, Completion completion) {
-  RANKSCAN_ASSERT(run.step == finished_step_ + 1);
-  RANKSCAN_ASSERT(completion == Completion::kByBarrier || run.step <= failure_.get_commit_index());
+[[gnu::hot]] void RankEngine::finish_execution(const ExecutionState& run, Completion completion) {
+  RANKSCAN_ASSERT(run.execution == finished_execution_ + 1);
+  RANKSCAN_ASSERT(completion == Completion::kByBarrier || run.execution <= failure_.get_commit_index());
   CachedPlan& cached = *run.cached;
   statistics_.rounds += run.round_count;
   statistics_.max_rounds = std::max<std::uint64_t>(statistics_.max_rounds, run.round_count);
-  committed_step_ = std::max(committed_step_, get_committed_step(cached.plan, run, completion));
+  committed_execution_ = std::max(committed_execution_, get_committed_execution(cached.plan, run, completion));
   if (cached.plan.is_pipelined) {
     values_.copy_segment_result(run, plans_.get_output_slots(cached, run.variant));
   } else if (run.value_bytes != 0) {
     values_.hold_result(run);
   }
-  finished_step_ = run.step;
+  finished_execution_ = run.execution;
   if (run.is_last_of_call()) calls_.mark_finished(*run.pending);
   if (cached.is_calibrating) {
-    RANKSCAN_ASSERT(window_.get_size() == 1);  // No other step executes the programs that this replaces.
+    RANKSCAN_ASSERT(executions_.get_size() == 1);  // No other execution executes the programs that this replaces.
     plans_.record_calibration(cached, run.application_ns);
   }
 }
 
-// Finishes the oldest step without the endpoint's leaders, which may be dead or stopped, if it is a commit index that a
-// lane has committed under kSurvivors. That commit proves that all ranks have written their inputs of this step.
-// Returns kPending for any other step, and until the agent has fetched the other endpoints' inputs.
-Completion RankEngine::recompute_committed_step() {
-  StepRun& run = window_.get_oldest();
-  if (failure_.get_decision().repair_host < 0 || run.step != failure_.get_commit_index()) return Completion::kPending;
+// Finishes the oldest execution without the endpoint's leaders, which may be dead or stopped, if it is a commit index
+// that a lane has committed under kSurvivors. That commit proves that all ranks have written their inputs of this
+// execution. Returns kPending for any other execution, and until the agent has fetched the other endpoints' inputs.
+Completion RankEngine::recompute_committed_execution() {
+  ExecutionState& run = executions_.get_oldest();
+  if (failure_.get_decision().repair_host < 0 || run.execution != failure_.get_commit_index())
+    return Completion::kPending;
   if (run.value_bytes != 0) {
     const Bytes endpoint_inputs = region_.get_endpoint_inputs();
     if (endpoint_inputs.empty() && region_.get_topology().get_endpoint_count() > 1) return Completion::kPending;
@@ -278,25 +283,26 @@ Completion RankEngine::recompute_committed_step() {
   return Completion::kByDecision;
 }
 
-// The members could not compare their call with that of a host that did not report, so its ranks do it themselves. A
-// step behind the oldest is a batch or a segment, which no lane gets through unless all made the same call.
+// The members could not compare their call with that of a host that did not report, so its ranks do it themselves. An
+// execution behind the oldest is a batch or a segment, which no lane gets through unless all made the same call.
 bool RankEngine::deviates_at_commit_index() const {
   const Decision& decision = failure_.get_decision();
-  if (decision.commit_hash == 0 || window_.get_size() == 0) return false;
-  const StepRun& run = window_.get_oldest();
-  return run.step == decision.commit_index && run.cached->hash != decision.commit_hash;
+  if (decision.commit_hash == 0 || executions_.get_size() == 0) return false;
+  const ExecutionState& run = executions_.get_oldest();
+  return run.execution == decision.commit_index && run.cached->hash != decision.commit_hash;
 }
 
-// Every step that could finish has. The epoch is over unless the next one is within the commit index.
+// Every execution that could finish has. The epoch is over unless the next one is within the commit index.
 void RankEngine::end_catching_up() {
   const PendingCall* oldest = calls_.get_oldest();
-  const Step next_step =
-      oldest != nullptr && oldest->outcome_step != kNoStep ? oldest->outcome_step : finished_step_ + 1;
+  const ExecutionIndex next_execution = oldest != nullptr && oldest->outcome_execution != kNoExecution
+                                            ? oldest->outcome_execution
+                                            : finished_execution_ + 1;
   if (deviates_at_commit_index()) {
     failure_.fail_as_evicted(fmt::format("; mismatched calls: rank {} made another call than those hosts", rank_));
-  } else if (next_step > failure_.get_commit_index()) {
+  } else if (next_execution > failure_.get_commit_index()) {
     failure_.fail_as_decided();
-  } else if (is_halted_ && window_.get_size() == 0) {
+  } else if (is_halted_ && executions_.get_size() == 0) {
     failure_.fail_as_evicted();
   }
 }

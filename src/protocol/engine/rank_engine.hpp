@@ -1,16 +1,16 @@
-// One rank's side of the call protocol in one epoch, without I/O: it turns calls into steps, and steps and decisions
-// into outcomes.
+// One rank's side of the call protocol in one epoch, without I/O: it turns calls into executions, and executions and
+// decisions into outcomes.
 //
 // The driver calls poll(). While that returns false, it calls run_timers() and sleeps on get_blocker() no later than
 // the time that run_timers() returned.
 #pragma once
 
 #include "protocol/engine/call_queue.hpp"
+#include "protocol/engine/execution_queue.hpp"
+#include "protocol/engine/execution_sequencer.hpp"
 #include "protocol/engine/failure_tracker.hpp"
 #include "protocol/engine/pending_call.hpp"
 #include "protocol/engine/plan_cache.hpp"
-#include "protocol/engine/step_sequencer.hpp"
-#include "protocol/engine/step_window.hpp"
 #include "protocol/engine/value_transfer.hpp"
 #include "rankscan/request.hpp"
 #include "rankscan/statistics.hpp"
@@ -34,7 +34,7 @@ class RankEngine {
   // Returns when to call poll() again at the latest.
   Nanoseconds run_timers(PendingCall& pending, Nanoseconds now);
 
-  [[nodiscard]] Blocker get_blocker() const { return window_.get_blocker(); }
+  [[nodiscard]] Blocker get_blocker() const { return executions_.get_blocker(); }
   // Adds what finishing the current call touches, and starting a similar one.
   void list_working_set(WorkingSet& working_set) const;
 
@@ -46,8 +46,8 @@ class RankEngine {
   Provisional read_value(PendingCall& pending);
   Status complete(PendingCall& pending);
 
-  // Changes whenever a step has advanced.
-  [[nodiscard]] std::uint64_t get_progress_count() const { return window_.get_progress_count(); }
+  // Changes whenever an execution has advanced.
+  [[nodiscard]] std::uint64_t get_progress_count() const { return executions_.get_progress_count(); }
   [[nodiscard]] const LaneControl& get_lane_control() const { return *lane_.control; }
   [[nodiscard]] std::uint64_t get_call_count() const { return call_count_; }
   [[nodiscard]] plan::Algorithm get_latest_algorithm() const { return latest_algorithm_; }
@@ -56,46 +56,46 @@ class RankEngine {
   void request_commit(PendingCall& pending);
   [[nodiscard]] bool is_committed(const PendingCall& pending) const;
 
-  void advance(Step awaited_step);
+  void advance(ExecutionIndex awaited_execution);
   bool read_decision();
-  void halt_at(Step step, const Cause& cause);
+  void halt_at(ExecutionIndex execution, const Cause& cause);
 
-  bool enter_next_step();
-  [[nodiscard]] bool can_enter_step(int max_depth) const {
-    return sequencer_.get_predecessor(max_depth) <= finished_step_;
+  bool enter_next_execution();
+  [[nodiscard]] bool can_enter_execution(int max_depth) const {
+    return sequencer_.get_predecessor(max_depth) <= finished_execution_;
   }
   void begin_call(PendingCall& pending);
   void enter_segment(PendingCall& pending, int max_depth);
   void enter_barrier(PendingCall* pending);
-  void enter_step(const StepRun& run);
+  void enter_execution(const ExecutionState& run);
 
-  bool finish_oldest_step();
-  void finish_step(const StepRun& run, Completion completion);
-  Completion recompute_committed_step();
+  bool finish_oldest_execution();
+  void finish_execution(const ExecutionState& run, Completion completion);
+  Completion recompute_committed_execution();
   [[nodiscard]] bool deviates_at_commit_index() const;
   void end_catching_up();
 
-  // After a failure, the queue and the window may point to completed calls, and nothing follows those pointers.
+  // After a failure, both queues may point to completed calls, and nothing follows those pointers.
   CallQueue calls_;
   // The plan of the first unentered call if that call has begun, and its segments so far.
   CachedPlan* entering_plan_ = nullptr;
   std::uint64_t entered_segment_count_ = 0;
   std::uint64_t call_count_ = 0;
-  Step finished_step_ = 0;   // The window has the steps that follow it.
-  Step committed_step_ = 0;  // By the commit rule, or by a decision.
+  ExecutionIndex finished_execution_ = 0;   // executions_ has the executions that follow it.
+  ExecutionIndex committed_execution_ = 0;  // By the commit rule, or by a decision.
   int rank_;
   int rank_count_;
   plan::Algorithm latest_algorithm_ = plan::Algorithm::kAuto;
-  // A step has failed on this rank. It enters no further step, and its window has only the earlier ones.
+  // An execution has failed on this rank. It enters no further execution, and its queue has only the earlier ones.
   bool is_halted_ = false;
   Statistics& statistics_;
   LaneView lane_;
-  StepSequencer sequencer_;
+  ExecutionSequencer sequencer_;
   ValueTransfer values_;
   FailureTracker failure_;
   PlanCache plans_;
   SharedRegion region_;
-  StepWindow window_;
+  ExecutionQueue executions_;
 };
 
 }  // namespace rankscan::protocol

@@ -13,7 +13,7 @@ namespace {
 // Runs an endpoint's lanes in one thread. A lane runs only as far as another lane awaits it.
 class EndpointEvaluator {
  public:
-  EndpointEvaluator(const SharedRegion& region, int endpoint, const StepRun& run, Bytes endpoint_inputs)
+  EndpointEvaluator(const SharedRegion& region, int endpoint, const ExecutionState& run, Bytes endpoint_inputs)
       : topology_(region.get_topology()),
         endpoint_(endpoint),
         run_(run),
@@ -101,7 +101,7 @@ class EndpointEvaluator {
 
   plan::Topology topology_;
   int endpoint_;
-  const StepRun& run_;
+  const ExecutionState& run_;
   Bytes endpoint_inputs_;
   std::vector<LaneView> shared_lanes_;
   std::vector<PrivateLane> lanes_;
@@ -109,7 +109,7 @@ class EndpointEvaluator {
 
 }  // namespace
 
-PendingCall::Destinations recompute_outputs(const SharedRegion& region, int rank, const StepRun& run,
+PendingCall::Destinations recompute_outputs(const SharedRegion& region, int rank, const ExecutionState& run,
                                             Bytes endpoint_inputs, PendingCall::Destinations destinations) {
   const plan::Topology topology = region.get_topology();
   const int endpoint = topology.find_endpoint(rank);

@@ -10,7 +10,7 @@
 
 namespace rankscan::protocol {
 
-[[gnu::hot]] InPlaceArea ValueTransfer::choose_area(const StepRun& run) {
+[[gnu::hot]] InPlaceArea ValueTransfer::choose_area(const ExecutionState& run) {
   const CachedPlan& cached = *run.cached;
   const int concurrency = run.pending->batch.concurrency;
   if (concurrency == 0 || (concurrency == 1 && cached.stride < kPageBytes)) {
@@ -18,20 +18,21 @@ namespace rankscan::protocol {
     packed_area_.total_index ^= 1U;
     return packed_area_;
   }
-  const auto area = std::ranges::find_if(batch_area_steps_, [&](Step step) { return step <= run.get_predecessor(); });
-  RANKSCAN_ASSERT(area != batch_area_steps_.end());
-  *area = run.step;
-  return {.index = static_cast<std::uint8_t>(area - batch_area_steps_.begin()), .is_batch_area = true};
+  const auto area = std::ranges::find_if(batch_area_executions_,
+                                         [&](ExecutionIndex execution) { return execution <= run.get_predecessor(); });
+  RANKSCAN_ASSERT(area != batch_area_executions_.end());
+  *area = run.execution;
+  return {.index = static_cast<std::uint8_t>(area - batch_area_executions_.begin()), .is_batch_area = true};
 }
 
-[[gnu::hot]] PendingCall*& ValueTransfer::get_holder(const StepRun& run) {
+[[gnu::hot]] PendingCall*& ValueTransfer::get_holder(const ExecutionState& run) {
   if (!run.cached->is_in_place) return entry_holders_[run.entry];
   return run.area.is_batch_area ? batch_area_holders_[run.area.index] : packed_area_holder_;
 }
 
-[[gnu::hot]] void ValueTransfer::write_input(StepRun& run) {
+[[gnu::hot]] void ValueTransfer::write_input(ExecutionState& run) {
   if (run.cached->is_in_place) run.area = choose_area(run);
-  // The lane overwrites the previous outputs only after all its ranks have entered this step.
+  // The lane overwrites the previous outputs only after all its ranks have entered this execution.
   if (PendingCall* holder = entry_holders_[run.entry]) holder->release_shared_memory();
   if (PendingCall* holder = get_holder(run)) holder->release_shared_memory();
 
@@ -53,7 +54,7 @@ namespace rankscan::protocol {
   copy_vector(slot, static_cast<const std::byte*>(call.input) + offset, run.value_bytes);
 }
 
-[[gnu::hot]] void ValueTransfer::hold_result(const StepRun& run) {
+[[gnu::hot]] void ValueTransfer::hold_result(const ExecutionState& run) {
   PendingCall& pending = *run.pending;
   const OutputSlots slots = run.cached->first_outputs;
   if (!run.is_recomputed) {
@@ -70,7 +71,7 @@ namespace rankscan::protocol {
   }
 }
 
-void ValueTransfer::copy_segment_result(const StepRun& run, OutputSlots slots) const {
+void ValueTransfer::copy_segment_result(const ExecutionState& run, OutputSlots slots) const {
   PendingCall& pending = *run.pending;
   const CachedPlan& cached = *run.cached;
   const auto [prefix, total] = pending.destinations;

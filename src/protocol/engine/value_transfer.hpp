@@ -3,42 +3,42 @@
 
 #include <array>
 
+#include "protocol/engine/execution_state.hpp"
 #include "protocol/engine/pending_call.hpp"
-#include "protocol/engine/step_run.hpp"
 #include "protocol/shared_region/working_set.hpp"
 #include "rankscan/statistics.hpp"
 
 namespace rankscan::protocol {
 
 // The result of an unpipelined call stays in shared memory, which the call then holds. It is copied to the call's
-// staging memory only if a later step needs the slots first.
+// staging memory only if a later execution needs the slots first.
 class ValueTransfer {
  public:
   ValueTransfer(const LaneView& lane, int rank, Statistics& statistics)
       : lane_(lane), statistics_(statistics), rank_(rank) {}
 
   // Sets run.area. Exceptions of the operator and of the input writer propagate.
-  void write_input(StepRun& run);
+  void write_input(ExecutionState& run);
 
-  // Each requires a finished step. They throw Error(kResourceExhausted).
-  void hold_result(const StepRun& run);
-  void copy_segment_result(const StepRun& run, OutputSlots slots) const;
+  // Each requires a finished execution. They throw Error(kResourceExhausted).
+  void hold_result(const ExecutionState& run);
+  void copy_segment_result(const ExecutionState& run, OutputSlots slots) const;
 
   void list_working_set(WorkingSet& working_set) const { working_set.add_members(*this, entry_holders_[1]); }
 
  private:
-  InPlaceArea choose_area(const StepRun& run);
-  PendingCall*& get_holder(const StepRun& run);
+  InPlaceArea choose_area(const ExecutionState& run);
+  PendingCall*& get_holder(const ExecutionState& run);
 
   const LaneView& lane_;
   Statistics& statistics_;
   int rank_;
-  InPlaceArea packed_area_;  // Of the latest step in a packed area, which had this stride.
+  InPlaceArea packed_area_;  // Of the latest execution in a packed area, which had this stride.
   std::uint64_t packed_stride_ = 0;
   PendingCall* packed_area_holder_ = nullptr;
   std::array<PendingCall*, kEntryCount> entry_holders_{};
   std::array<PendingCall*, kMaxBatchConcurrency> batch_area_holders_{};
-  std::array<Step, kMaxBatchConcurrency> batch_area_steps_{};  // The latest step of each area.
+  std::array<ExecutionIndex, kMaxBatchConcurrency> batch_area_executions_{};  // The latest execution of each area.
   StagingBuffer initial_operands_;
 };
 

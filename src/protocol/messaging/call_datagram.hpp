@@ -19,13 +19,13 @@ enum class DatagramKind : std::uint8_t {
   kEager = 1,    // A fragment from the sender's leader.
   kGranted = 2,  // A fragment from the sender's agent, in answer to a Grant.
   kRequest = 3,
-  // Asks for every endpoint's input of a committed kSurvivors step. `receiver` is the index of a host, whose agent gets
-  // the answer.
+  // Asks for every endpoint's input of a committed kSurvivors execution. `receiver` is the index of a host, whose agent
+  // gets the answer.
   kRepairRequest = 4,
 };
 
 struct MessageKey {
-  Step step = 0;
+  ExecutionIndex execution = 0;
   std::uint64_t hash = 0;    // Of the signature and the plan. A message of a mismatched call matches no receive.
   std::uint32_t sender = 0;  // Endpoint indices.
   std::uint32_t receiver = 0;

@@ -9,7 +9,7 @@
 namespace rankscan::protocol {
 
 // All transfers of a link share one controller, so together they compete like one TCP connection. There is no slow
-// start: the steps in flight bound the bytes, and the limit has no effect until the first congestion.
+// start: the executions in flight bound the bytes, and the limit has no effect until the first congestion.
 class CongestionController {
  public:
   static constexpr std::uint32_t kUnlimitedBytes = 1U << 30U;

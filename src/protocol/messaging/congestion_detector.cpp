@@ -10,7 +10,7 @@ constexpr Nanoseconds kMinNoiseNs = 1'000'000;
 constexpr Nanoseconds kMaxNoiseNs = 3'000'000;
 // A queue that stays longer than this would delay the agents' votes, which share the link.
 constexpr Nanoseconds kMaxStandingDelayNs = 100'000'000;
-// A long delay that outlasts this is a new route, or a step of a clock.
+// A long delay that outlasts this is a new route, or an execution of a clock.
 constexpr Nanoseconds kRouteChangeNs = 5'000'000'000;
 // NTP slews a clock by at most 500 ppm.
 constexpr Nanoseconds kClockDriftDivisor = 2000;

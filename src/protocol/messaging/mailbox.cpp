@@ -21,17 +21,17 @@ bool Mailbox::has_later_message(const MessageKey& key) const {
     return message.key.sender == key.sender && message.key.round == key.round;
   };
   return std::ranges::any_of(inboxes_, [&](const Inbox& inbox) {
-    return inbox.step > key.step && std::ranges::any_of(inbox.get_messages(), is_counterpart);
+    return inbox.execution > key.execution && std::ranges::any_of(inbox.get_messages(), is_counterpart);
   });
 }
 
-void Mailbox::reset_inbox(Inbox& inbox, Step step) {
+void Mailbox::reset_inbox(Inbox& inbox, ExecutionIndex execution) {
   const auto had_loss = [](const ReceivedMessage& message) {
     return message.repaired_bytes > 0 || message.burst_end_count == 1;
   };
-  if (std::ranges::any_of(inbox.get_messages(), had_loss)) loss_estimator_.record_loss(inbox.step);
-  loss_estimator_.record_step();
-  inbox.step = step;
+  if (std::ranges::any_of(inbox.get_messages(), had_loss)) loss_estimator_.record_loss(inbox.execution);
+  loss_estimator_.record_execution();
+  inbox.execution = execution;
   inbox.used_bytes = 0;
   inbox.message_count = 0;
 }
@@ -51,7 +51,7 @@ bool Mailbox::add_message(const FragmentHeader& header) {
 
 void Mailbox::update_loss_estimator(ReceivedMessage& message, const FragmentHeader& header, std::size_t fragment_bytes,
                                     bool is_duplicate) {
-  loss_estimator_.extend_redundancy(header.key.step, header.redundancy_duration);
+  loss_estimator_.extend_redundancy(header.key.execution, header.redundancy_duration);
   const std::uint32_t message_bytes = header.position.message_bytes;
   if (header.redundancy_duration != 0 && header.position.offset + fragment_bytes == header.burst_end) {
     ++message.burst_end_count;
@@ -65,7 +65,7 @@ void Mailbox::update_loss_estimator(ReceivedMessage& message, const FragmentHead
   } else if (!is_duplicate && header.kind == DatagramKind::kGranted &&
              header.position.offset + fragment_bytes <= message.eager_bytes) {
     message.repaired_bytes += weight;
-    loss_estimator_.record_repair(header.key.step);
+    loss_estimator_.record_repair(header.key.execution);
   }
 }
 
@@ -75,8 +75,8 @@ Mailbox::StoreResult Mailbox::store_fragment(const FragmentHeader& header, Bytes
     return {};
   }
   Inbox& inbox = inboxes_[header.key.entry];
-  if (header.key.step < inbox.step) return {};
-  if (header.key.step > inbox.step) reset_inbox(inbox, header.key.step);
+  if (header.key.execution < inbox.execution) return {};
+  if (header.key.execution > inbox.execution) reset_inbox(inbox, header.key.execution);
   const ReceivedMessage* existing = find(header.key);
   const bool is_new = existing == nullptr;
   if (is_new && !add_message(header)) return {};

@@ -1,4 +1,4 @@
-// The received messages of the steps in flight. Each key has one slot, so a duplicate is never combined twice.
+// The received messages of the executions in flight. Each key has one slot, so a duplicate is never combined twice.
 #pragma once
 
 #include <array>
@@ -40,22 +40,22 @@ class Mailbox {
 
   // Returns null if nothing of the message has arrived.
   [[nodiscard]] const ReceivedMessage* find(const MessageKey& key) const;
-  // True if part of a message with the same sender and round has arrived for a later step.
+  // True if part of a message with the same sender and round has arrived for a later execution.
   [[nodiscard]] bool has_later_message(const MessageKey& key) const;
 
  private:
-  // The messages of the step that uses one entry. A message of a later step proves that all endpoints have finished
-  // this one, since a sender reuses an entry only when it knows that.
+  // The messages of the execution that uses one entry. A message of a later execution proves that all endpoints have
+  // finished this one, since a sender reuses an entry only when it knows that.
   struct Inbox {
-    Step step = 0;
+    ExecutionIndex execution = 0;
     std::uint64_t used_bytes = 0;
     std::size_t message_count = 0;
-    std::vector<ReceivedMessage> slots;  // Those from message_count on keep their allocations for later steps.
+    std::vector<ReceivedMessage> slots;  // Those from message_count on keep their allocations for later executions.
 
     [[nodiscard]] std::span<const ReceivedMessage> get_messages() const { return {slots.data(), message_count}; }
   };
 
-  void reset_inbox(Inbox& inbox, Step step);
+  void reset_inbox(Inbox& inbox, ExecutionIndex execution);
   bool add_message(const FragmentHeader& header);
   void update_loss_estimator(ReceivedMessage& message, const FragmentHeader& header, std::size_t fragment_bytes,
                              bool is_duplicate);

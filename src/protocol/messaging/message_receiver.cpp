@@ -38,7 +38,7 @@ bool MessageReceiver::store_datagram(Nanoseconds now, const Datagram& datagram) 
   }
   InboundPath& path = activate_path(key.sender);
   path.record_datagram_size(datagram.bytes.size());
-  if (key.step == 0) return false;  // A size probe.
+  if (key.execution == 0) return false;  // A size probe.
 
   const Mailbox::StoreResult stored = mailbox_.store_fragment(*header, fragment, datagram.delivery_time);
   if (stored.message != nullptr && stored.message->content.is_complete()) {
@@ -58,7 +58,7 @@ void MessageReceiver::queue_probe(const MessageKey& key, const Signature& signat
   ++retransmission_count_;
 }
 
-// The oldest step comes first, because the later ones cannot finish before it.
+// The oldest execution comes first, because the later ones cannot finish before it.
 void MessageReceiver::queue_grants(Nanoseconds now) {
   std::uint64_t credit_bytes = controller_.get_max_bytes_in_flight();
   for (const std::uint32_t sender : active_senders_) {
@@ -68,7 +68,7 @@ void MessageReceiver::queue_grants(Nanoseconds now) {
   std::ranges::sort(ungranted_ranges_, {}, [](const UngrantedRange& ungranted) {
     const MessageKey& key = ungranted.key;
     // The receivers of a round begin with different senders.
-    return std::tuple(key.step, key.round, key.sender - key.receiver, ungranted.range.begin);
+    return std::tuple(key.execution, key.round, key.sender - key.receiver, ungranted.range.begin);
   });
   for (auto& [key, range] : ungranted_ranges_) {
     const ReceivedMessage* message = mailbox_.find(key);

@@ -12,14 +12,14 @@ std::uint32_t find_first_endpoint(const plan::Topology& topology, int host) {
 
 }  // namespace
 
-RepairFetcher::RepairFetcher(const SharedRegion& region, Network& network, Step step, int repair_host)
+RepairFetcher::RepairFetcher(const SharedRegion& region, Network& network, ExecutionIndex execution, int repair_host)
     : region_(region),
       receiver_(region, network, DatagramKind::kRepairRequest, region.get_settings().host,
                 region.get_repair_mailbox_memory()),
-      key_{.step = step,
+      key_{.execution = execution,
            .sender = find_first_endpoint(region.get_topology(), repair_host),
            .receiver = static_cast<std::uint32_t>(region.get_settings().host)},
-      probe_timer_(receiver_.get_loss_estimator().get_request_delay(step, 0), LossEstimator::kMaxRequestInterval) {
+      probe_timer_(receiver_.get_loss_estimator().get_request_delay(execution, 0), LossEstimator::kMaxRequestInterval) {
   probe_timer_.restart(0);
 }
 

@@ -11,7 +11,7 @@ namespace rankscan::protocol {
 
 class RepairFetcher {
  public:
-  RepairFetcher(const SharedRegion& region, Network& network, Step step, int repair_host);
+  RepairFetcher(const SharedRegion& region, Network& network, ExecutionIndex execution, int repair_host);
 
   // Returns true if `datagram` completed the message. SharedRegion::get_endpoint_inputs() then returns it.
   bool store_fragment(Nanoseconds now, Bytes datagram);

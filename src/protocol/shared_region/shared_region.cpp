@@ -28,16 +28,16 @@ struct TableOffsets {
 
 // Offsets inside a lane's control block, then inside the endpoint's part.
 struct EndpointOffsets {
-  std::uint64_t entered_steps, entries, descriptors, control_bytes, area_bytes, block_bytes;
+  std::uint64_t entered_executions, entries, descriptors, control_bytes, area_bytes, block_bytes;
   std::uint64_t records, mailbox, slots, input_bytes, entry_bytes, batch_areas, batch_slot_bytes, lane_batch_bytes, end;
 
   EndpointOffsets(const plan::EndpointLayout& endpoint, const EpochSettings& settings) {
     const std::uint64_t max_lane_ranks = (endpoint.rank_count + endpoint.lane_count - 1) / endpoint.lane_count;
     OffsetCounter block;
     block.reserve(sizeof(LaneControl));
-    entered_steps = block.reserve(max_lane_ranks * sizeof(Step));
+    entered_executions = block.reserve(max_lane_ranks * sizeof(ExecutionIndex));
     entries = block.reserve(kEntryCount * sizeof(EntryControl));
-    descriptors = block.reserve(kEntryCount * sizeof(StepDescriptor));
+    descriptors = block.reserve(kEntryCount * sizeof(ExecutionDescriptor));
     control_bytes = block.get_page_aligned_end();
     area_bytes = max_lane_ranks == 1 ? 0 : round_up((max_lane_ranks + 2) * settings.max_segment_bytes, kPageBytes);
     block_bytes = control_bytes + 2 * area_bytes;
@@ -70,7 +70,7 @@ struct SharedRegion::Header {
   JobRequestWord job_request;
   std::atomic<int> cause_rank_end;  // One more than the rank whose record has the cause, or 0.
   std::atomic<bool> has_timeout;
-  Step commit_index;
+  ExecutionIndex commit_index;
   std::uint64_t commit_hash;
   int repair_host;
   StatusCode code;
@@ -109,18 +109,18 @@ std::vector<std::uint64_t> compute_endpoint_bases(const EpochConfig& config) {
 
 }  // namespace
 
-std::optional<StepDescriptor> LaneView::read_descriptor(int entry, Step step) const {
-  const std::atomic<Step>& started_step = entries[entry].started_step;
-  if (step == 0 || started_step.load() != step) return std::nullopt;
-  const StepDescriptor descriptor = descriptors[entry];
+std::optional<ExecutionDescriptor> LaneView::read_descriptor(int entry, ExecutionIndex execution) const {
+  const std::atomic<ExecutionIndex>& started_execution = entries[entry].started_execution;
+  if (execution == 0 || started_execution.load() != execution) return std::nullopt;
+  const ExecutionDescriptor descriptor = descriptors[entry];
   // A read-modify-write orders the copy before the second check; an acquire load would not.
-  if (entries[entry].started_step.fetch_add(0) != step) return std::nullopt;
+  if (entries[entry].started_execution.fetch_add(0) != execution) return std::nullopt;
   return descriptor;
 }
 
-std::optional<StepDescriptor> LaneView::find_descriptor(Step step) const {
+std::optional<ExecutionDescriptor> LaneView::find_descriptor(ExecutionIndex execution) const {
   for (int entry = 0; entry < kEntryCount; ++entry) {
-    if (auto descriptor = read_descriptor(entry, step)) return descriptor;
+    if (auto descriptor = read_descriptor(entry, execution)) return descriptor;
   }
   return std::nullopt;
 }
@@ -199,9 +199,9 @@ LaneView SharedRegion::get_lane(int endpoint, int lane) const {
   const std::uint64_t block = base + offsets.get_control_offset(lane);
   const int first_rank = layout.get_first_rank(lane);
   return {.control = get_address<LaneControl>(block),
-          .entered_steps = get_address<std::atomic<Step>>(block + offsets.entered_steps),
+          .entered_executions = get_address<std::atomic<ExecutionIndex>>(block + offsets.entered_executions),
           .entries = get_address<EntryControl>(block + offsets.entries),
-          .descriptors = get_address<StepDescriptor>(block + offsets.descriptors),
+          .descriptors = get_address<ExecutionDescriptor>(block + offsets.descriptors),
           .records = get_address<RankRecord>(base + offsets.records) + (first_rank - layout.first_rank),
           .origin = get_address<std::byte>(base + offsets.slots + offsets.entry_bytes * kEntryCount * lane +
                                            offsets.input_bytes),
@@ -252,7 +252,7 @@ void SharedRegion::write_cause(int rank, const Cause& cause) const {
   }
   RankRecord& record = get_record(rank);
   record.code = cause.code;
-  record.invalid_step = cause.invalid_step;
+  record.invalid_execution = cause.invalid_execution;
   record.rank_count = static_cast<std::uint32_t>(std::min(cause.ranks.size(), record.ranks.size()));
   std::copy_n(cause.ranks.begin(), record.rank_count, record.ranks.begin());
   record.message.assign(cause.message);
@@ -267,7 +267,7 @@ Cause SharedRegion::read_cause() const {
   return {.code = record.code,
           .message = record.message.get_string(),
           .ranks = {record.ranks.begin(), record.ranks.begin() + record.rank_count},
-          .invalid_step = record.invalid_step};
+          .invalid_execution = record.invalid_execution};
 }
 
 void SharedRegion::write_decision(const Decision& decision) const {

@@ -4,7 +4,7 @@
 //   batch areas
 //   lane block: packed area 1 | lane controls | packed area 0
 //
-// Capacities are for the largest step. Small steps touch only a few pages around each entry's origin.
+// Capacities are for the largest execution. Small executions touch only a few pages around each entry's origin.
 #pragma once
 
 #include <cstddef>
@@ -23,20 +23,22 @@ constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t power_of_two
   return (value + power_of_two - 1) & ~(power_of_two - 1);
 }
 
-// Where a step of an in-place program keeps its inputs and outputs. The slots of a packed area are adjacent, so they
-// move with the stride. Those of a batch area are fixed, so a rank can reuse its own while other ranks read theirs.
+// Where an execution of an in-place program keeps its inputs and outputs. The slots of a packed area are adjacent, so
+// they move with the stride. Those of a batch area are fixed, so a rank can reuse its own while other ranks read
+// theirs.
 struct InPlaceArea {
   // A packed area's changes with the stride, so that no input overwrites another rank's output.
   std::uint8_t index = 0;
-  std::uint8_t total_index = 0;  // A packed area's changes in each step, so that a total outlives the next step.
+  // A packed area's changes in each execution, so that a total outlives the next execution.
+  std::uint8_t total_index = 0;
   bool is_batch_area = false;
 };
 
 struct LaneView {
   LaneControl* control = nullptr;
-  std::atomic<Step>* entered_steps = nullptr;  // One for each rank of the lane.
+  std::atomic<ExecutionIndex>* entered_executions = nullptr;  // One for each rank of the lane.
   EntryControl* entries = nullptr;
-  StepDescriptor* descriptors = nullptr;
+  ExecutionDescriptor* descriptors = nullptr;
   RankRecord* records = nullptr;
   std::byte* origin = nullptr;  // Of entry 0.
   std::byte* batch_areas = nullptr;
@@ -47,7 +49,7 @@ struct LaneView {
   int rank_count = 0;
 
   // Inputs grow down from the entry's origin and other slots grow up, so that inputs never overwrite the outputs of
-  // the entry's previous step, whatever the two strides.
+  // the entry's previous execution, whatever the two strides.
   [[nodiscard]] std::byte* get_slot(int entry, int slot, std::uint64_t stride) const {
     std::byte* entry_origin = origin + entry * entry_bytes;
     return slot < rank_count ? entry_origin - (slot + 1) * stride : entry_origin + (slot - rank_count) * stride;
@@ -61,10 +63,10 @@ struct LaneView {
     return area.index == 0 ? block + control_bytes + position * stride : block - (position + 1) * stride;
   }
 
-  // Returns nullopt unless the lane has started `step` in `entry` and has not reused the entry.
-  [[nodiscard]] std::optional<StepDescriptor> read_descriptor(int entry, Step step) const;
+  // Returns nullopt unless the lane has started `execution` in `entry` and has not reused the entry.
+  [[nodiscard]] std::optional<ExecutionDescriptor> read_descriptor(int entry, ExecutionIndex execution) const;
   // Searches all entries, because mismatched calls can choose different ones.
-  [[nodiscard]] std::optional<StepDescriptor> find_descriptor(Step step) const;
+  [[nodiscard]] std::optional<ExecutionDescriptor> find_descriptor(ExecutionIndex execution) const;
 };
 
 // A view of initialized shared memory. Copies refer to the same memory.

@@ -17,8 +17,8 @@ namespace rankscan::protocol {
 
 inline constexpr std::size_t kCacheLineBytes = 64;
 
-// A step uses one entry: its slots in each lane, and its inbox in each endpoint. All ranks choose the same entry.
-inline constexpr int kEntryCount = 2 * plan::kMaxWindow;
+// An execution uses one entry: its slots in each lane, and its inbox in each endpoint. All ranks choose the same entry.
+inline constexpr int kEntryCount = 2 * plan::kMaxPipelineDepth;
 
 inline constexpr std::uint32_t kUnknownCost = UINT32_MAX;
 
@@ -37,7 +37,7 @@ struct WakeWord {
 
   // The same, for sleepers that wake each other in turn.
   void notify_chain(Platform& platform, std::uint32_t chain_mask) {
-    value.fetch_add(2);  // Bit 0 remains, because processes that sleep for another step are not woken.
+    value.fetch_add(2);  // Bit 0 remains, because processes that sleep for another execution are not woken.
     platform.wake_chain(value, chain_mask);
   }
 
@@ -63,41 +63,41 @@ struct JobRequestWord {
 struct LaneControl {
   static constexpr std::uint64_t kFrozen = std::uint64_t{1} << 63U;
   static constexpr std::uint64_t kDecided = std::uint64_t{1} << 62U;
-  static constexpr std::uint64_t kStepMask = kDecided - 1;
+  static constexpr std::uint64_t kExecutionMask = kDecided - 1;
 
-  // The last prepared step, and the two flags. Freezing and preparing are atomic updates of this one word.
+  // The last prepared execution, and the two flags. Freezing and preparing are atomic updates of this one word.
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> state;
-  WakeWord finished;                            // The lane's ranks sleep here until its leader has finished a step.
-  std::atomic<bool> has_migrated_ranks;         // Set by the agent: ranks of other lanes may need this lane's core.
+  WakeWord finished;                     // The lane's ranks sleep here until its leader has finished an execution.
+  std::atomic<bool> has_migrated_ranks;  // Set by the agent: ranks of other lanes may need this lane's core.
   alignas(kCacheLineBytes) WakeWord signalled;  // Leaders sleep here until this lane signals, or has all its inputs.
   PublishedProgress progress;
-  // The sum of 1 + ((hash + step) << 20) over the ranks that have entered a step. The index is the step modulo the
-  // size, and not its entry, because mismatched calls can choose different entries.
-  alignas(kCacheLineBytes) std::array<std::atomic<std::uint64_t>, plan::kMaxWindow> arrivals;
+  // The sum of 1 + ((hash + execution) << 20) over the ranks that have entered an execution. The index is the execution
+  // modulo the size, and not its entry, because mismatched calls can choose different entries.
+  alignas(kCacheLineBytes) std::array<std::atomic<std::uint64_t>, plan::kMaxPipelineDepth> arrivals;
 };
 
-// The latest step that a leader has finished in an entry, and how.
-struct FinishedStep {
-  static constexpr Step kStepMask = (Step{1} << 56U) - 1;
+// The latest execution that a leader has finished in an entry, and how.
+struct FinishedExecution {
+  static constexpr ExecutionIndex kExecutionMask = (ExecutionIndex{1} << 56U) - 1;
 
-  Step step : 56;
+  ExecutionIndex execution : 56;
   Completion completion : 8;
 };
-static_assert(std::atomic<FinishedStep>::is_always_lock_free);
+static_assert(std::atomic<FinishedExecution>::is_always_lock_free);
 
-// One lane's state of the step that uses an entry.
+// One lane's state of the execution that uses an entry.
 struct EntryControl {
   // Used inside the lane, and by the agent.
-  alignas(kCacheLineBytes) std::atomic<Step> gathered_step;  // All inputs are present.
-  std::atomic<Step> started_step;                            // 0 while the descriptor is being rewritten.
-  std::atomic<FinishedStep> finished_step;
+  alignas(kCacheLineBytes) std::atomic<ExecutionIndex> gathered_execution;  // All inputs are present.
+  std::atomic<ExecutionIndex> started_execution;  // 0 while the descriptor is being rewritten.
+  std::atomic<FinishedExecution> finished_execution;
   std::atomic<std::uint32_t> sent_instruction_count;   // Every kSend below this index has been executed.
   std::atomic<std::uint32_t> ready_instruction_count;  // Every kSend below this index has its values in their slots.
   std::uint64_t descriptor_key;
-  std::uint32_t final_application_ns;  // For the lane's other ranks; published by finished_step.
+  std::uint32_t final_application_ns;  // For the lane's other ranks; published by finished_execution.
   std::uint32_t final_round_count;
   // Read by other lanes.
-  alignas(kCacheLineBytes) std::atomic<std::uint64_t> progress;  // The step's tag, plus the signal count.
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> progress;  // The execution's tag, plus the signal count.
   std::atomic<std::uint32_t> application_ns;                     // The least operator cost that has reached this lane.
   std::atomic<std::uint32_t> round_count;  // The most rounds that it knows the endpoint to have executed.
 };
@@ -109,8 +109,8 @@ struct alignas(8) PathLimits {
 };
 static_assert(std::atomic<PathLimits>::is_always_lock_free);
 
-// What the agent needs to rebuild a step's messages, and what lanes compare to explain a mismatch.
-struct StepDescriptor {
+// What the agent needs to rebuild an execution's messages, and what lanes compare to explain a mismatch.
+struct ExecutionDescriptor {
   std::uint64_t hash = 0;  // Of the signature and the plan.
   Signature signature;
   plan::Plan plan;
@@ -137,10 +137,10 @@ struct SharedText {
 
 // Written by its rank only, and not in the steady state.
 struct alignas(kCacheLineBytes) RankRecord {
-  // Of the latest steps that the rank has entered, by step modulo the size.
+  // Of the latest executions that the rank has entered, by execution modulo the size.
   std::array<Signature, kMaxBatchConcurrency> signatures;
   StatusCode code;
-  Step invalid_step;
+  ExecutionIndex invalid_execution;
   std::array<int, 2> ranks;
   std::uint32_t rank_count;
   SharedText message;

@@ -1,4 +1,4 @@
-// The copies that every rank makes in every step.
+// The copies that every rank makes in every execution.
 #pragma once
 
 #include <cstddef>

@@ -40,7 +40,7 @@ void merge_and_vote(ConsensusState& state, const ConsensusState& other, int own_
     state.proposal = other.proposal;
   }
   state.voters.insert(own_host);
-  state.confirmed_step = std::max(state.confirmed_step, other.confirmed_step);
+  state.confirmed_execution = std::max(state.confirmed_execution, other.confirmed_execution);
   merge_reports(state, other);
 }
 

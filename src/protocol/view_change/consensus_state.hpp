@@ -24,7 +24,7 @@ struct ConsensusState {
   std::optional<ReportSummary> reports;
   IndexSet suspected_hosts;  // Hosts of the job with which a neighbor has stopped exchanging heartbeats.
 
-  Step confirmed_step = 0;  // Every lane of the epoch has prepared this step.
+  ExecutionIndex confirmed_execution = 0;  // Every lane of the epoch has prepared this execution.
 
   [[nodiscard]] bool is_accepting() const { return proposal && proposal_ballot == ballot; }
   [[nodiscard]] bool is_well_formed() const { return proposal_ballot <= ballot && (proposal || !is_decided); }
@@ -32,7 +32,7 @@ struct ConsensusState {
   bool operator==(const ConsensusState&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.ballot, self.voters, self.proposal_ballot, self.proposal, self.is_decided, self.reports,
-                    self.suspected_hosts, self.confirmed_step);
+                    self.suspected_hosts, self.confirmed_execution);
   }
 };
 

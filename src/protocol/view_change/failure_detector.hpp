@@ -16,7 +16,8 @@ class FailureDetector {
  public:
   FailureDetector(Nanoseconds now, const EpochSettings& settings);
 
-  // The neighbors whose heartbeats are due. They are spread evenly over the period, so that no burst delays a step.
+  // The neighbors whose heartbeats are due. They are spread evenly over the period, so that no burst delays an
+  // execution.
   std::vector<int> take_due_neighbors(Nanoseconds now);
   // Every message counts as a heartbeat. `is_one_way`: `sender` has stopped receiving from this host.
   void record_message(Nanoseconds now, int sender, bool is_one_way);

@@ -43,7 +43,7 @@ class ProposalComposer {
 
   Proposal compose() {
     Cause root_cause{reports_.code, reports_.message, reports_.cause_ranks.list_below(epoch_.get_rank_count()),
-                     reports_.invalid_step};
+                     reports_.invalid_execution};
     choose_commit_index(root_cause);
     proposal_.code = root_cause.code == StatusCode::kOk ? StatusCode::kTimeout : root_cause.code;
 
@@ -58,14 +58,14 @@ class ProposalComposer {
   }
 
  private:
-  // Only the least prepared step can be mismatched: a lane begins the next one only after the confirm barrier.
+  // Only the least prepared execution can be mismatched: a lane begins the next one only after the confirm barrier.
   void choose_commit_index(Cause& root_cause) {
-    const Step least_prepared = reports_.least_prepared;
-    const Step greatest_committed = reports_.greatest_committed;
+    const ExecutionIndex least_prepared = reports_.least_prepared;
+    const ExecutionIndex greatest_committed = reports_.greatest_committed;
     std::optional<LaneCall> call = reports_.first_call;
     if (reports_.deviating_call) compare_calls(least_prepared, call, *reports_.deviating_call, root_cause);
-    const Step last_valid_step = std::max<Step>(root_cause.invalid_step, 1) - 1;
-    proposal_.commit_index = std::min(std::max(least_prepared, greatest_committed), last_valid_step);
+    const ExecutionIndex last_valid_execution = std::max<ExecutionIndex>(root_cause.invalid_execution, 1) - 1;
+    proposal_.commit_index = std::min(std::max(least_prepared, greatest_committed), last_valid_execution);
     if (proposal_.commit_index == greatest_committed && greatest_committed != 0) {
       proposal_.repair_host = reports_.repair_host;
     }
@@ -152,13 +152,14 @@ Decision expand_proposal(const EpochHosts& epoch, const Proposal& proposal) {
           .commit_hash = proposal.commit_hash};
 }
 
-Decision compose_no_quorum(const EpochHosts& epoch, int job_host_count, const Cause& local_cause, Step confirmed_step) {
+Decision compose_no_quorum(const EpochHosts& epoch, int job_host_count, const Cause& local_cause,
+                           ExecutionIndex confirmed_execution) {
   std::string message =
       fmt::format("{} did not reach a majority of the {} hosts within {}, so the outcome on other hosts is unknown",
                   format_hosts(epoch, {epoch.settings.host}), job_host_count,
                   format_duration(epoch.settings.view_change_timeout_ns));
   if (!local_cause.message.empty()) message += "; local cause: " + truncate_text(local_cause.message, kMaxCauseBytes);
-  return {confirmed_step, StatusCode::kNoQuorum, std::move(message), normalize_indices(local_cause.ranks)};
+  return {confirmed_execution, StatusCode::kNoQuorum, std::move(message), normalize_indices(local_cause.ranks)};
 }
 
 }  // namespace rankscan::protocol

@@ -10,7 +10,7 @@ inline constexpr std::size_t kMaxTextBytes = 640;
 
 // The value on which the hosts agree. It is a Decision whose failed ranks are in compact form.
 struct Proposal {
-  Step commit_index = 0;
+  ExecutionIndex commit_index = 0;
   StatusCode code = StatusCode::kOk;
   std::string message;
   IndexSet failed_ranks;
@@ -30,8 +30,9 @@ Proposal compose_proposal(const EpochHosts& epoch, const ReportSummary& reports)
 
 Decision expand_proposal(const EpochHosts& epoch, const Proposal& proposal);
 
-// What a host publishes to its own ranks when the view change times out. Every decision covers `confirmed_step`, so the
-// steps up to it succeed.
-Decision compose_no_quorum(const EpochHosts& epoch, int job_host_count, const Cause& local_cause, Step confirmed_step);
+// What a host publishes to its own ranks when the view change times out. Every decision covers `confirmed_execution`,
+// so the executions up to it succeed.
+Decision compose_no_quorum(const EpochHosts& epoch, int job_host_count, const Cause& local_cause,
+                           ExecutionIndex confirmed_execution);
 
 }  // namespace rankscan::protocol

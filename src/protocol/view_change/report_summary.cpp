@@ -13,7 +13,7 @@ void add_call(ReportSummary& summary, std::optional<LaneCall> call) {
   if (!summary.deviating_call || call->rank < summary.deviating_call->rank) summary.deviating_call = call;
 }
 
-void merge_prepared_steps(ReportSummary& summary, const ReportSummary& other) {
+void merge_prepared_executions(ReportSummary& summary, const ReportSummary& other) {
   if (other.least_prepared > summary.least_prepared) return;
   if (std::exchange(summary.least_prepared, other.least_prepared) != other.least_prepared) {
     summary.first_call.reset();
@@ -37,7 +37,7 @@ void merge_causes(ReportSummary& summary, const ReportSummary& other) {
   summary.cause_hosts.merge(other.cause_hosts);
 }
 
-void merge_entered_steps(ReportSummary& summary, const ReportSummary& other) {
+void merge_entered_executions(ReportSummary& summary, const ReportSummary& other) {
   summary.greatest_entered = std::max(summary.greatest_entered, other.greatest_entered);
   if (other.least_entered < summary.least_entered) summary.least_entered_ranks = {};
   summary.least_entered = std::min(summary.least_entered, other.least_entered);
@@ -63,7 +63,7 @@ ReportSummary summarize_report(int host, const HostReport& report) {
                         .leader_ranks = IndexSet(report.leader_ranks),
                         .greatest_committed = report.committed,
                         .repair_host = host,
-                        .invalid_step = report.cause.invalid_step,
+                        .invalid_execution = report.cause.invalid_execution,
                         .code = report.cause.code,
                         .message_host = host,
                         .message = truncate_text(report.cause.message, kMaxCauseBytes),
@@ -79,15 +79,15 @@ ReportSummary summarize_report(int host, const HostReport& report) {
 
 void merge_summary(ReportSummary& summary, const ReportSummary& other) {
   summary.hosts.merge(other.hosts);
-  merge_prepared_steps(summary, other);
+  merge_prepared_executions(summary, other);
   if (std::pair(other.greatest_committed, summary.repair_host) >
       std::pair(summary.greatest_committed, other.repair_host)) {
     summary.greatest_committed = other.greatest_committed;
     summary.repair_host = other.repair_host;
   }
-  summary.invalid_step = std::min(summary.invalid_step, other.invalid_step);
+  summary.invalid_execution = std::min(summary.invalid_execution, other.invalid_execution);
   merge_causes(summary, other);
-  merge_entered_steps(summary, other);
+  merge_entered_executions(summary, other);
   summary.stopped_ranks.merge(other.stopped_ranks);
   limit_size(summary);
 }

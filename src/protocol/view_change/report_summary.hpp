@@ -16,16 +16,16 @@ inline constexpr std::size_t kMaxRankBlockCount = 64;  // See IndexSet::truncate
 struct ReportSummary {
   IndexSet hosts;
 
-  Step least_prepared = kNoStep;
+  ExecutionIndex least_prepared = kNoExecution;
   // Of the hosts that have prepared exactly least_prepared: the call of the lowest rank, the call of the lowest rank
   // that made another, and the unfinished leaders.
   std::optional<LaneCall> first_call;
   std::optional<LaneCall> deviating_call;
   IndexSet leader_ranks;
 
-  Step greatest_committed = 0;
+  ExecutionIndex greatest_committed = 0;
   int repair_host = 0;  // The lowest host that has committed greatest_committed.
-  Step invalid_step = kNoStep;
+  ExecutionIndex invalid_execution = kNoExecution;
 
   // The cause with the highest precedence. The message is that of the lowest host that reported the code.
   StatusCode code = StatusCode::kOk;
@@ -34,15 +34,15 @@ struct ReportSummary {
   IndexSet cause_ranks;
   IndexSet cause_hosts;  // Those that named ranks.
 
-  Step least_entered = kNoStep;
-  Step greatest_entered = 0;
+  ExecutionIndex least_entered = kNoExecution;
+  ExecutionIndex greatest_entered = 0;
   IndexSet least_entered_ranks;
   IndexSet stopped_ranks;
 
   bool operator==(const ReportSummary&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.hosts, self.least_prepared, self.first_call, self.deviating_call, self.leader_ranks,
-                    self.greatest_committed, self.repair_host, self.invalid_step, self.code, self.message_host,
+                    self.greatest_committed, self.repair_host, self.invalid_execution, self.code, self.message_host,
                     self.message, self.cause_ranks, self.cause_hosts, self.least_entered, self.greatest_entered,
                     self.least_entered_ranks, self.stopped_ranks);
   }

@@ -69,7 +69,7 @@ void ViewChange::on_tick(Nanoseconds now) {
     decision_ = expand_proposal(epoch_, state.proposal.value());
   } else if (clock_ >= get_expiry_time()) {
     decision_ = compose_no_quorum(epoch_, overlay_.get_settings().host_count, report.cause,
-                                  std::max(state.confirmed_step, host_.find_confirmed_step()));
+                                  std::max(state.confirmed_execution, host_.find_confirmed_execution()));
   }
 }
 
@@ -105,7 +105,7 @@ void ViewChange::run_periodic_tasks() {
   periodic_time_ = clock_ + interval_ns_;
   const bool is_stalled = clock_ >= change_time_ + kStallIntervalCount * interval_ns_;
   update_state({.suspected_hosts = overlay_.get_detector().find_suspected_hosts(last_now_),
-                .confirmed_step = host_.find_confirmed_step()});
+                .confirmed_execution = host_.find_confirmed_execution()});
   if (!is_stalled) return;
   // A subgroup involves the job's other hosts only if its own do not all answer.
   voter_.add_peers(overlay_.get_neighbors());

@@ -16,8 +16,9 @@ namespace rankscan::protocol {
 
 struct HostCallbacks {
   std::function<HostReport()> freeze;  // Called at most once, from start or on_tick.
-  // The greatest step that a lane of the host knows every lane of the epoch to have prepared. It can grow after freeze.
-  std::function<Step()> find_confirmed_step;
+  // The greatest execution that a lane of the host knows every lane of the epoch to have prepared. It can grow after
+  // freeze.
+  std::function<ExecutionIndex()> find_confirmed_execution;
 };
 
 class ViewChange {

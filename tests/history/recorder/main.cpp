@@ -53,7 +53,7 @@ class Recorder {
     RecordedCall call(communicator_, clock_, {}, {++sequence_}, {step_, continue_flag});
     Status status = finish_call(call);
     if (!status.ok()) return status;
-    step_ = call.get_total()[0] == kNoStep ? 0 : call.get_total()[0];
+    step_ = call.get_total()[0] == kNoExecution ? 0 : call.get_total()[0];
     is_running = call.get_total()[1] != 0;
     return status;
   }
@@ -132,13 +132,13 @@ class Recorder {
     return status;
   }
 
-  static constexpr std::uint64_t kNoStep = UINT64_MAX;
+  static constexpr std::uint64_t kNoExecution = UINT64_MAX;
 
   std::filesystem::path directory_;
   Communicator communicator_ = Communicator::connect();
   HistoryLog log_;
   StopClock clock_;
-  std::uint64_t step_ = kNoStep;
+  std::uint64_t step_ = kNoExecution;
   std::uint64_t sequence_ = 0;
   std::unique_ptr<RecordedCall> deferred_call_;
 };

@@ -82,7 +82,7 @@ class SimulatedHost::Driver final : public EpochDriver {
       if (communicator_id_ != 0) job_hosts_.push_back(overlay.membership.find_host(peer.host_id).value());
     }
     view_change_.emplace(EpochHosts{.settings = settings, .endpoints = membership.endpoints, .job_hosts = job_hosts_},
-                         overlay.node, HostCallbacks{[] { return HostReport{}; }, [] { return Step{0}; }});
+                         overlay.node, HostCallbacks{[] { return HostReport{}; }, [] { return ExecutionIndex{0}; }});
     const std::vector<int> neighbors = list_neighbors(*host, settings.host_count);
     return {neighbors.begin(), neighbors.end()};
   }

@@ -14,7 +14,7 @@ class CoreBalancerTest : public testing::Test {
       now_ += kIntervalNs;
       if (is_core_idle) idle_time_ += kIntervalNs;
       cpu_time_ += static_cast<Nanoseconds>(core_share_ * kIntervalNs);
-      balancer_.record_sample(now_, ++step_, late_lanes);
+      balancer_.record_sample(now_, ++execution_, late_lanes);
     }
   }
 
@@ -26,7 +26,7 @@ class CoreBalancerTest : public testing::Test {
   Nanoseconds cpu_time_ = 0;
   Nanoseconds now_ = 0;
   Nanoseconds idle_time_ = 0;
-  protocol::Step step_ = 0;
+  protocol::ExecutionIndex execution_ = 0;
   CoreBalancer balancer_{8, [this](int /*lane*/) { return idle_time_; }, [this](int /*lane*/) { return cpu_time_; }};
 };
 
@@ -51,7 +51,7 @@ TEST_F(CoreBalancerTest, MovesALateLaneOnlyOnceItHasLostItsCore) {
   EXPECT_TRUE(get_balancer().has_vacated_lanes());
 }
 
-TEST_F(CoreBalancerTest, IgnoresStepsInProgress) {
+TEST_F(CoreBalancerTest, IgnoresExecutionsInProgress) {
   record_samples(100, {0, 1, 2, 3, 4});
   EXPECT_FALSE(get_balancer().has_vacated_lanes());
 }

@@ -9,7 +9,8 @@ constexpr Nanoseconds kIntervalNs = 10'000'000;
 
 TEST(StragglerLogTest, NamesRanksInOrderOfCost) {
   StragglerLog log(16);
-  for (protocol::Step step = 1; step <= 20; ++step) log.record_sample({step, {2}}, kIntervalNs);
+  for (protocol::ExecutionIndex execution = 1; execution <= 20; ++execution)
+    log.record_sample({execution, {2}}, kIntervalNs);
   for (int sample = 0; sample < 50; ++sample) log.record_sample({21, {9}}, kIntervalNs);
   log.record_sample({22, {4}}, kIntervalNs);
   EXPECT_EQ(log.format_summary(),
@@ -17,9 +18,10 @@ TEST(StragglerLogTest, NamesRanksInOrderOfCost) {
             "rank 2 (last in 20 sampled calls, cost 0.20 s)");
 }
 
-TEST(StragglerLogTest, IgnoresStepsInProgress) {
+TEST(StragglerLogTest, IgnoresExecutionsInProgress) {
   StragglerLog log(16);
-  for (protocol::Step step = 1; step <= 500; ++step) log.record_sample({step, {1, 2, 3, 4, 5}}, kIntervalNs);
+  for (protocol::ExecutionIndex execution = 1; execution <= 500; ++execution)
+    log.record_sample({execution, {1, 2, 3, 4, 5}}, kIntervalNs);
   EXPECT_EQ(log.format_summary(), "");
 }
 

@@ -142,7 +142,7 @@ TEST(Planner, LayoutParenthesisationIgnoresMeasuredCosts) {
     const Plan first = choose_plan({{layouts}, settings, draw_costs()}, shape);
     shape.application_ns = draw_integer(1, 1'000'000);
     Plan second = choose_plan({{layouts}, settings, draw_costs()}, shape);
-    second.window = first.window;
+    second.pipeline_depth = first.pipeline_depth;
     RC_ASSERT(second == first);
   });
 }
@@ -239,7 +239,7 @@ TEST(Planner, LongScanOnSharedCoresHasOneSegmentInFlight) {
   shape.count = 8192;
   const Plan plan = choose_plan({{layouts}, {}, kLoopbackCosts}, shape);
   EXPECT_TRUE(plan.is_pipelined);
-  EXPECT_EQ(plan.window, 1);
+  EXPECT_EQ(plan.pipeline_depth, 1);
 }
 
 TEST(Planner, MebibyteBetweenMachinesIsSplitEvenIfTheCalibrationFindsNoByteCost) {
@@ -281,7 +281,7 @@ TEST(Planner, SurvivorsIsOnePortedOrFallsBackToUniform) {
   EXPECT_EQ(choose_plan(context, shape).agreement, Agreement::kUniform);
 }
 
-TEST(Planner, PipelineWindowFitsTheReceiveBuffer) {
+TEST(Planner, PipelineDepthFitsTheReceiveBuffer) {
   const auto layouts = make_layouts(std::vector<std::pair<int, int>>(32, {2, 2}));
   const PlanningContext context{{layouts}, {}, kClusterCosts};
   CallShape shape = make_shape(Collective::kAllReduce);
@@ -289,9 +289,9 @@ TEST(Planner, PipelineWindowFitsTheReceiveBuffer) {
   const Plan plan = choose_plan(context, shape);
   ASSERT_TRUE(plan.is_pipelined);
   const PlanCounts counts = verify_plan(context.topology, plan, shape).counts;
-  EXPECT_LE(
-      static_cast<double>(plan.segment_elements * shape.element_bytes) * plan.window * counts.max_received_vectors,
-      context.costs.receive_buffer_bytes);
+  EXPECT_LE(static_cast<double>(plan.segment_elements * shape.element_bytes) * plan.pipeline_depth *
+                counts.max_received_vectors,
+            context.costs.receive_buffer_bytes);
 }
 
 TEST(Planner, RefusesInvalidCallsAndNamesTheCause) {

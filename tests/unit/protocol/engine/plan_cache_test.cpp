@@ -28,15 +28,15 @@ class PlanCacheTest : public ::testing::Test {
             .operation = sum_.get_view()};
   }
 
-  // Returns the plan of each step. Rank 0 measures `application_ns`, and another rank a greater cost.
-  std::vector<plan::Plan> run_steps(const plan::PlanSettings& settings, std::uint32_t application_ns) {
+  // Returns the plan of each execution. Rank 0 measures `application_ns`, and another rank a greater cost.
+  std::vector<plan::Plan> run_executions(const plan::PlanSettings& settings, std::uint32_t application_ns) {
     PlanCache first_cache(make_context(settings), 0);
     PlanCache other_cache(make_context(settings), 1000);
     std::vector<plan::Plan> plans;
-    for (int step = 0; step < 1000; ++step) {
+    for (int execution = 0; execution < 1000; ++execution) {
       CachedPlan& first = first_cache.find_plan(make_call(128));
       CachedPlan& other = other_cache.find_plan(make_call(128));
-      EXPECT_TRUE(first.plan == other.plan && first.hash == other.hash) << "step " << step;
+      EXPECT_TRUE(first.plan == other.plan && first.hash == other.hash) << "execution " << execution;
       plans.push_back(first.plan);
       first.measured_application_ns = application_ns;
       other.measured_application_ns = 100 * application_ns;
@@ -53,7 +53,7 @@ class PlanCacheTest : public ::testing::Test {
 };
 
 TEST_F(PlanCacheTest, AllRanksChooseOneNewPlanForTheAgreedOperatorCost) {
-  const std::vector<plan::Plan> plans = run_steps({}, kCostlyApplicationNs);
+  const std::vector<plan::Plan> plans = run_executions({}, kCostlyApplicationNs);
   EXPECT_NE(plans.front(), plans.back());
 }
 
@@ -61,7 +61,7 @@ TEST_F(PlanCacheTest, TimingChangesNoPlanThatIsForcedOrDeterminesBits) {
   for (const plan::PlanSettings& settings : {plan::PlanSettings{.algorithm = plan::Algorithm::kTree},
                                              plan::PlanSettings{.parenthesisation = Parenthesisation::kLayout}}) {
     std::set<plan::Algorithm> algorithms;
-    for (const plan::Plan& chosen : run_steps(settings, kCostlyApplicationNs)) algorithms.insert(chosen.algorithm);
+    for (const plan::Plan& chosen : run_executions(settings, kCostlyApplicationNs)) algorithms.insert(chosen.algorithm);
     EXPECT_EQ(algorithms.size(), 1U);
   }
 }

@@ -190,7 +190,7 @@ TEST(OverlappingBatches, ARankWhoseBatchIsInvalidStillFinishesAnEarlierCommitted
   PendingCall second;
   follower.start(first, call, {2, &write_input});
   leader.start(leader_call, call, {2, &write_input});
-  const Step commit_index = control.freeze().prepared;
+  const ExecutionIndex commit_index = control.freeze().prepared;
   call.count = 0;
   follower.start(second, call, {2, &write_input});
   control.publish({.commit_index = commit_index, .code = StatusCode::kInvalidArgument});

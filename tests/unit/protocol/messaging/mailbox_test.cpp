@@ -30,30 +30,31 @@ class MailboxTest : public ::testing::Test {
   Mailbox mailbox_{memory_.data(), settings_, loss_estimator_};
 };
 
-TEST_F(MailboxTest, OnlyALaterStepOfTheSameSenderAndRoundOvertakesAMessage) {
-  const MessageKey missing{.step = 5, .sender = 1, .round = 2, .entry = 1};
-  ASSERT_TRUE(store_message({.step = 4, .sender = 1, .round = 2, .entry = 0}, 8));
-  ASSERT_TRUE(store_message({.step = 6, .sender = 3, .round = 2, .entry = 2}, 8));
-  ASSERT_TRUE(store_message({.step = 6, .sender = 1, .round = 1, .entry = 2}, 8));
+TEST_F(MailboxTest, OnlyALaterExecutionOfTheSameSenderAndRoundOvertakesAMessage) {
+  const MessageKey missing{.execution = 5, .sender = 1, .round = 2, .entry = 1};
+  ASSERT_TRUE(store_message({.execution = 4, .sender = 1, .round = 2, .entry = 0}, 8));
+  ASSERT_TRUE(store_message({.execution = 6, .sender = 3, .round = 2, .entry = 2}, 8));
+  ASSERT_TRUE(store_message({.execution = 6, .sender = 1, .round = 1, .entry = 2}, 8));
   EXPECT_FALSE(get_mailbox().has_later_message(missing));
-  ASSERT_TRUE(store_message({.step = 7, .sender = 1, .round = 2, .entry = 3}, 8));
+  ASSERT_TRUE(store_message({.execution = 7, .sender = 1, .round = 2, .entry = 3}, 8));
   EXPECT_TRUE(get_mailbox().has_later_message(missing));
 }
 
-TEST_F(MailboxTest, NeedlessRetransmissionOfALongMessageDelaysGapRequestsUntilStepsPass) {
+TEST_F(MailboxTest, NeedlessRetransmissionOfALongMessageDelaysGapRequestsUntilExecutionsPass) {
   const Nanoseconds base_delay = get_gap_delay();
-  ASSERT_TRUE(store_message({.step = 1}, kFragmentBytes));
-  EXPECT_FALSE(store_message({.step = 1}, kFragmentBytes, DatagramKind::kGranted));
+  ASSERT_TRUE(store_message({.execution = 1}, kFragmentBytes));
+  EXPECT_FALSE(store_message({.execution = 1}, kFragmentBytes, DatagramKind::kGranted));
   EXPECT_GT(get_gap_delay(), base_delay);
-  for (Step step = 2; step < 10; ++step) ASSERT_TRUE(store_message({.step = step}, 8));
+  for (ExecutionIndex execution = 2; execution < 10; ++execution)
+    ASSERT_TRUE(store_message({.execution = execution}, 8));
   EXPECT_EQ(get_gap_delay(), base_delay);
 }
 
 TEST_F(MailboxTest, RepairsAndShortDuplicatesLeaveTheGapDelayUnchanged) {
   const Nanoseconds base_delay = get_gap_delay();
-  ASSERT_TRUE(store_message({.step = 1}, kFragmentBytes, DatagramKind::kGranted));
-  ASSERT_TRUE(store_message({.step = 1, .round = 1}, 8192));
-  EXPECT_FALSE(store_message({.step = 1, .round = 1}, 8192, DatagramKind::kGranted));
+  ASSERT_TRUE(store_message({.execution = 1}, kFragmentBytes, DatagramKind::kGranted));
+  ASSERT_TRUE(store_message({.execution = 1, .round = 1}, 8192));
+  EXPECT_FALSE(store_message({.execution = 1, .round = 1}, 8192, DatagramKind::kGranted));
   EXPECT_EQ(get_gap_delay(), base_delay);
 }
 

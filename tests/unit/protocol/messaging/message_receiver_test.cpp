@@ -26,9 +26,9 @@ TEST(MessageReceiver, StoresNoFragmentForAnotherReceiverOrFromAnUnknownSender) {
     receiver.store_datagram(0, {datagram});
     return receiver.get_mailbox().find(key) != nullptr;
   };
-  EXPECT_FALSE(is_stored({.step = 1, .sender = 1, .receiver = 1}));
-  EXPECT_FALSE(is_stored({.step = 1, .sender = 2, .receiver = 0}));
-  EXPECT_TRUE(is_stored({.step = 1, .sender = 1, .receiver = 0}));
+  EXPECT_FALSE(is_stored({.execution = 1, .sender = 1, .receiver = 1}));
+  EXPECT_FALSE(is_stored({.execution = 1, .sender = 2, .receiver = 0}));
+  EXPECT_TRUE(is_stored({.execution = 1, .sender = 1, .receiver = 0}));
 }
 
 }  // namespace

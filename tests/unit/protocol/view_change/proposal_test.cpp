@@ -33,12 +33,12 @@ class ComposeProposal : public testing::Test {
   std::map<int, HostReport> reports_;
 };
 
-TEST_F(ComposeProposal, CommitIndexIsTheLeastPreparedStep) {
+TEST_F(ComposeProposal, CommitIndexIsTheLeastPreparedExecution) {
   reports_[2].prepared = 4;
   EXPECT_EQ(compose_decision().commit_index, 4);
 }
 
-TEST_F(ComposeProposal, CommitIndexExcludesAStepThatMembersPreparedAsDifferentCalls) {
+TEST_F(ComposeProposal, CommitIndexExcludesAnExecutionThatMembersPreparedAsDifferentCalls) {
   for (auto& [host, report] : reports_) report.prepared_call = {2 * host, 77, {.collective = Collective::kBroadcast}};
   EXPECT_EQ(compose_decision().commit_hash, 77);
   reports_[3].prepared_call = {6, 78, {.root = 6, .collective = Collective::kBroadcast}};
@@ -49,13 +49,13 @@ TEST_F(ComposeProposal, CommitIndexExcludesAStepThatMembersPreparedAsDifferentCa
   EXPECT_THAT(decision.failed_ranks, ElementsAre(0, 6));
 }
 
-TEST_F(ComposeProposal, CommitIndexCoversAStepThatAMemberCommitted) {
+TEST_F(ComposeProposal, CommitIndexCoversAnExecutionThatAMemberCommitted) {
   reports_[2].committed = 6;
   EXPECT_EQ(compose_decision().commit_index, 6);
   EXPECT_EQ(compose_decision().repair_host, 2);
 }
 
-TEST_F(ComposeProposal, CommitIndexStaysBelowTheInvalidStepOfASecondaryCause) {
+TEST_F(ComposeProposal, CommitIndexStaysBelowTheInvalidExecutionOfASecondaryCause) {
   reports_[1].cause = {StatusCode::kMismatch, "mismatch", {2}, 5};
   reports_[2].cause = {StatusCode::kInvalidArgument, "invalid", {4}};
   EXPECT_EQ(compose_decision().commit_index, 4);

@@ -39,7 +39,7 @@ class ViewChangeCluster {
 
   struct Host {
     HostReport report{.prepared = 7};
-    Step confirmed_step = 0;
+    ExecutionIndex confirmed_execution = 0;
     std::unique_ptr<OverlayNode> overlay;
     std::map<int, std::unique_ptr<ViewChange>> view_changes;  // By communicator.
     std::map<int, Nanoseconds> decision_times;
@@ -130,7 +130,8 @@ class ViewChangeCluster {
   void add_view_change(int index, const EpochHosts& epoch) {
     Host& host = hosts[index];
     host.view_changes[static_cast<int>(epoch.settings.epoch_id)] = std::make_unique<ViewChange>(
-        epoch, *host.overlay, HostCallbacks{[&host] { return host.report; }, [&host] { return host.confirmed_step; }});
+        epoch, *host.overlay,
+        HostCallbacks{[&host] { return host.report; }, [&host] { return host.confirmed_execution; }});
     wake_host(index, host.overlay->get_next_deadline());
   }
 

@@ -70,7 +70,7 @@ TEST(ViewChange, MinorityTakesACommitOnlyFromAPeerThatItReaches) {
   ViewChangeCluster cluster(7);
   const auto get_side = [](int host) { return host / 3; };
   cluster.is_link_up = [&](int source, int destination) { return get_side(source) == get_side(destination); };
-  cluster.hosts[4].confirmed_step = 7;
+  cluster.hosts[4].confirmed_execution = 7;
   for (const int host : {0, 3, 5}) cluster.start_host(host);
   cluster.run_for(cluster.get_view_change_timeout());
   for (const int host : {0, 3, 5}) {
@@ -196,7 +196,7 @@ int expect_one_value_under_random_faults(bool is_subgroup) {
       };
       cluster.run_for(static_cast<Nanoseconds>(random() % (100 * kMillisecond)));
     }
-    std::set<std::pair<Step, std::string>> values;
+    std::set<std::pair<ExecutionIndex, std::string>> values;
     for (const int host : members) {
       const Decision decision = cluster.get_decision(host, communicator);
       if (decision.code == StatusCode::kTimeout) values.emplace(decision.commit_index, decision.message);
@@ -385,7 +385,7 @@ TEST_P(ViewChangeAtScale, MinorityTakesAPeersCommitAndThenSendsOnlyHeartbeats) {
   ViewChangeCluster cluster(host_count_);
   const int first_host = host_count_ - minority_count_;
   for (int host = 0; host < first_host; ++host) cluster.hosts[host].paused_until = kNever;
-  cluster.hosts.back().confirmed_step = 7;
+  cluster.hosts.back().confirmed_execution = 7;
   cluster.start_all_hosts();
   cluster.run_for(3 * cluster.get_view_change_timeout());
   for (int host = first_host; host < host_count_; ++host) ASSERT_EQ(cluster.get_decision(host).commit_index, 7);

@@ -1,4 +1,4 @@
-// One rank's state of one step in flight.
+// One rank's state of one execution in flight.
 #pragma once
 
 #include <cstdint>
@@ -10,17 +10,17 @@
 
 namespace rankscan::protocol {
 
-// What a step, or a rank, is waiting for.
+// What an execution, or a rank, is waiting for.
 enum class WaitReason : std::uint8_t {
   kNone,
-  kLeader,    // The lane's leader. On the leader: the agent's decision, or the preparation of an earlier step.
+  kLeader,    // The lane's leader. On the leader: the agent's decision, or the preparation of an earlier execution.
   kInputs,    // The other ranks of the lane; only its leader waits for them.
   kSignal,    // Another lane.
   kMessage,   // The endpoint's socket.
   kDelivery,  // The emulated delay of a message that has arrived.
 };
 
-struct StepRun : StepPosition {
+struct ExecutionState : ExecutionPosition {
   CachedPlan* cached = nullptr;
   PendingCall* pending = nullptr;  // Null for a barrier that belongs to no call.
   const OperatorView* operation = nullptr;
@@ -48,18 +48,18 @@ struct StepRun : StepPosition {
   std::uint32_t round_receive_count = 0;
   Nanoseconds delivery_time = 0;
 
-  // Whether a decision replaces the confirm barrier. Below the commit index a calibrating step still runs it, because
-  // it agrees the operator cost that the plans of the next steps depend on.
-  [[nodiscard]] bool can_skip_confirm(Step commit_index) const {
-    return step == commit_index || (step < commit_index && !cached->is_calibrating);
+  // Whether a decision replaces the confirm barrier. Below the commit index a calibrating execution still runs it,
+  // because it agrees the operator cost that the plans of the next executions depend on.
+  [[nodiscard]] bool can_skip_confirm(ExecutionIndex commit_index) const {
+    return execution == commit_index || (execution < commit_index && !cached->is_calibrating);
   }
-  // The ranks' work on the result is meant to overlap the messages of another step. See journal/batches.md.
+  // The ranks' work on the result is meant to overlap the messages of another execution. See journal/batches.md.
   [[nodiscard]] bool is_long_overlapping_batch() const { return is_long && cached->signature.batch_concurrency > 1; }
   // Its ranks are woken one by one. All at once, they would starve the leader and the network stack.
   [[nodiscard]] std::uint32_t get_chain_mask() const {
-    return is_long_overlapping_batch() ? 2U << (step % kMaxBatchConcurrency) : 0;
+    return is_long_overlapping_batch() ? 2U << (execution % kMaxBatchConcurrency) : 0;
   }
-  [[nodiscard]] bool is_last_of_call() const { return pending != nullptr && step == pending->outcome_step; }
+  [[nodiscard]] bool is_last_of_call() const { return pending != nullptr && execution == pending->outcome_execution; }
   // `lane` is the rank's own.
   [[nodiscard]] std::byte* get_slot(const LaneView& lane, int slot) const {
     return cached->is_in_place && slot <= lane.rank_count ? lane.get_slot(area, slot, cached->stride)
