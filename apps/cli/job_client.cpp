@@ -23,19 +23,19 @@ void add_job_client_options(CLI::App& command, JobClientOptions& options) {
 
 protocol::JobReport request_report(const JobClientOptions& options) {
   const protocol::Address agent = transport::resolve_host_and_port(options.rendezvous);
-  runtime::AgentOptions client;
+  agent::AgentOptions client;
   client.key = transport::read_key_file(options.key_file);
   client.network.socket = transport::bind_udp_socket(transport::find_route(agent).local);
   protocol::StatusRequest request{.request_id = transport::generate_random_id(), .should_stop = options.should_stop};
   std::optional<protocol::JobReport> report;
   Nanoseconds request_time = 0;
-  const auto on_message = [&](const protocol::Address& /*source*/, const runtime::ControlMessage& message) {
+  const auto on_message = [&](const protocol::Address& /*source*/, const agent::ControlMessage& message) {
     const auto* const response = std::get_if<protocol::StatusResponse>(&message);
     if (response == nullptr || response->request_id != request.request_id) return;
     if (std::exchange(request.token, response->token) != response->token) request_time = 0;
     if (response->report) report = response->report;
   };
-  runtime::AgentSocket socket(client, {[](std::uint64_t /*epoch_id*/) { return nullptr; }, on_message});
+  agent::AgentSocket socket(client, {[](std::uint64_t /*epoch_id*/) { return nullptr; }, on_message});
   const Nanoseconds deadline = add_duration(get_monotonic_time(), options.timeout_ns);
   while (!report) {
     const Nanoseconds now = get_monotonic_time();

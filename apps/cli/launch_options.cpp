@@ -10,7 +10,7 @@
 namespace rankscan::cli {
 namespace {
 
-using runtime::kMaxHostCount;
+using job::kMaxHostCount;
 
 // Adds an option that `parse` converts to an optional, and passes the value to `store`.
 template <typename Parse, typename Store>

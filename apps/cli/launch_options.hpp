@@ -10,8 +10,8 @@ namespace rankscan::cli {
 
 inline constexpr int kMaxRankCount = 1 << 20;
 
-using runtime::LaunchOptions;
-using runtime::PlanOptions;
+using job::LaunchOptions;
+using job::PlanOptions;
 
 // Adds the PLAN options, such as --algorithm. `options` must outlive `command`.
 void add_plan_options(CLI::App& command, PlanOptions& options);

@@ -59,7 +59,7 @@ void flush_standard_output() {
 void handle_termination_as_init() {
   if (::getpid() != 1) return;
   for (int signal = 1; signal < NSIG; ++signal) {
-    if (!runtime::is_termination_signal(signal)) continue;
+    if (!launcher::is_termination_signal(signal)) continue;
     const auto exit_process = [](int signal_number) { ::_exit(kSignalStatusOffset + signal_number); };
     if (std::signal(signal, exit_process) == SIG_IGN) std::signal(signal, SIG_IGN);
   }
@@ -68,7 +68,7 @@ void handle_termination_as_init() {
 int run_command(int argc, char** argv) {
   CLI::App app("Scans and reductions with an all-or-nothing outcome", "rankscan");
   app.set_version_flag("--version", fmt::format("rankscan {} (wire protocol {}, agent protocol {})", RANKSCAN_VERSION,
-                                                transport::kProtocolVersion, runtime::kAgentProtocolVersion));
+                                                transport::kProtocolVersion, job::kAgentProtocolVersion));
   app.require_subcommand(1);
   app.failure_message(describe_parse_error);
 

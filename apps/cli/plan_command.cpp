@@ -39,14 +39,14 @@ struct PlanCommandOptions {
   bool is_json = false;
 };
 
-runtime::HostCores assign_host_cores(const PlanCommandOptions& options, int host, int host_rank_count) {
+agent::HostCores assign_host_cores(const PlanCommandOptions& options, int host, int host_rank_count) {
   if (options.virtual_node_count > 0) {
-    return runtime::assign_cores(get_allowed_cores(0),
-                                 {options.rank_count, options.virtual_node_count, host, options.core_count});
+    return agent::assign_cores(get_allowed_cores(0),
+                               {options.rank_count, options.virtual_node_count, host, options.core_count});
   }
   // The machines that the plan is for can have more cores than this one.
   const std::vector<int> cores = options.core_count > 0 ? std::vector<int>(options.core_count) : get_allowed_cores(0);
-  return runtime::assign_cores(cores, {.machine_rank_count = host_rank_count});
+  return agent::assign_cores(cores, {.machine_rank_count = host_rank_count});
 }
 
 // Lays the ranks out as the launcher does, and raises `costs.lanes_per_core`.
@@ -61,10 +61,10 @@ std::vector<plan::EndpointLayout> build_layouts(const PlanCommandOptions& option
   for (int host = 0; host < host_count; ++host) {
     std::vector<int> ranks(hosts.get_rank_count(host));
     std::iota(ranks.begin(), ranks.end(), hosts.get_first_rank(host));
-    const runtime::HostCores cores = assign_host_cores(options, host, hosts.get_rank_count(host));
+    const agent::HostCores cores = assign_host_cores(options, host, hosts.get_rank_count(host));
     const auto endpoints =
-        runtime::divide_into_endpoints(ranks, options.plan.is_flat, static_cast<int>(cores.cores.size()));
-    costs.lanes_per_core = std::max(costs.lanes_per_core, runtime::compute_lanes_per_core(cores, endpoints));
+        agent::divide_into_endpoints(ranks, options.plan.is_flat, static_cast<int>(cores.cores.size()));
+    costs.lanes_per_core = std::max(costs.lanes_per_core, agent::compute_lanes_per_core(cores, endpoints));
     for (const plan::EndpointLayout& endpoint : endpoints) {
       layouts.push_back(endpoint);
       lane_count += endpoint.lane_count;

@@ -57,7 +57,7 @@ void fit_launch_to_books(std::uint64_t book_count, LaunchOptions& launch) {
   replay::JobSize size{book_count, (launch.rank_count + machine_count - 1) / machine_count,
                        static_cast<std::uint64_t>(launch.get_host_count())};
   const std::chrono::nanoseconds timeout = replay::estimate_step_timeout(size);
-  if (launch.timeout_ns == 0 && timeout.count() > runtime::kDefaultTimeoutNs) {
+  if (launch.timeout_ns == 0 && timeout.count() > job::kDefaultTimeoutNs) {
     launch.timeout_ns = timeout.count();
   }
   if (launch.local_rank_count != 0) {

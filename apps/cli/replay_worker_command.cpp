@@ -38,7 +38,7 @@ void visit_fields(Options& options, Visitor&& visit) {
 
 }  // namespace
 
-int launch_replay_workers(const runtime::LaunchOptions& launch, const replay::ReplayWorkerOptions& options) {
+int launch_replay_workers(const job::LaunchOptions& launch, const replay::ReplayWorkerOptions& options) {
   std::vector<std::string> arguments;
   visit_fields(options, [&](const char* name, const auto& field) {
     if (const std::string value = fmt::format("{}", field); !value.empty()) {

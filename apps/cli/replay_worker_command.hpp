@@ -10,7 +10,7 @@
 namespace rankscan::cli {
 
 // Returns the job's exit status.
-int launch_replay_workers(const runtime::LaunchOptions& launch, const replay::ReplayWorkerOptions& options);
+int launch_replay_workers(const job::LaunchOptions& launch, const replay::ReplayWorkerOptions& options);
 
 // The workers write a JSON object to the monitor: the result, or the key "error".
 void add_replay_worker_command(CLI::App& app, int& exit_status);

@@ -30,7 +30,7 @@ void add_run_command(CLI::App& app, int& exit_status) {
     }
     if (has_separator) arguments.erase(separator);
     arguments.insert(arguments.begin(), options->program);
-    exit_status = runtime::run_launcher(options->launch, arguments);
+    exit_status = launcher::run_launcher(options->launch, arguments);
   });
 }
 

@@ -19,7 +19,7 @@ constexpr const char* kFilterOption = "--report-filter";
 bool is_first_report(const std::string& filter_path, std::string_view message) {
   try {
     const apps::WorkerMemory memory(filter_path);
-    auto& filter = *reinterpret_cast<runtime::ReportFilter*>(memory.get_address());
+    auto& filter = *reinterpret_cast<launcher::ReportFilter*>(memory.get_address());
     return filter.record_report(std::hash<std::string_view>()(message));
   } catch (const std::exception&) {
     return true;  // A rank without free memory or descriptors must still report its error.
@@ -42,12 +42,12 @@ CLI::App* add_worker_command(CLI::App& app, const std::string& name, int& exit_s
   });
 }
 
-int launch_workers(runtime::LaunchOptions options, const std::string& name, std::vector<std::string> arguments) {
-  const apps::WorkerMemory filter(sizeof(runtime::ReportFilter));
+int launch_workers(job::LaunchOptions options, const std::string& name, std::vector<std::string> arguments) {
+  const apps::WorkerMemory filter(sizeof(launcher::ReportFilter));
   arguments.insert(arguments.begin(), {std::filesystem::read_symlink("/proc/self/exe"), name,
                                        fmt::format("{}={}", kFilterOption, filter.get_path())});
   options.is_output_labelled = false;
-  return runtime::run_launcher(options, arguments);
+  return launcher::run_launcher(options, arguments);
 }
 
 }  // namespace rankscan::cli

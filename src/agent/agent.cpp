@@ -13,7 +13,7 @@
 #include "system/timespec.hpp"
 #include "transport/keys.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 // The kernel closes a process's sockets before it reports the exit. A wrapper script may report it much later.
@@ -21,11 +21,11 @@ constexpr Nanoseconds kExitStatusDelayNs = 20'000'000;
 // On some large networks, the time to open idle paths grows with the number of hosts that do so at once.
 constexpr Nanoseconds kStartTimeoutPerHostNs = 18'000'000;
 
-protocol::JobSettings resolve_settings(const AgentOptions& options, const Hello& hello) {
-  const LaunchOptions& job = options.job;
+protocol::JobSettings resolve_settings(const AgentOptions& options, const job::Hello& hello) {
+  const job::LaunchOptions& job = options.job;
   protocol::JobSettings settings{job.rank_count,   options.host_count, job.plan.settings,
                                  job.plan.is_flat, job.timeout_ns,     job.takeover_after_ns};
-  if (job.timeout_ns == 0) settings.timeout_ns = hello.timeout_ns.value_or(kDefaultTimeoutNs);
+  if (job.timeout_ns == 0) settings.timeout_ns = hello.timeout_ns.value_or(job::kDefaultTimeoutNs);
   if (!job.has_agreement && hello.agreement) settings.plan.agreement = *hello.agreement;
   if (settings.plan.parenthesisation == Parenthesisation::kAuto)
     settings.plan.parenthesisation = hello.parenthesisation;
@@ -33,7 +33,7 @@ protocol::JobSettings resolve_settings(const AgentOptions& options, const Hello&
 }
 
 protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const HostCores& cores) {
-  const LaunchOptions& job = options.job;
+  const job::LaunchOptions& job = options.job;
   const HostNetwork& network = options.network;
   protocol::FormationOptions formation{
       .rank_count = job.rank_count,
@@ -64,13 +64,13 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
   if (!network.spans_machines && job.link.delay_ns == 0) {
     formation.costs = cores.is_oversubscribed ? plan::CostParameters{} : plan::kLoopbackCosts;
   }
-  return {std::move(formation), options.local_rank_count, get_recover_timeout(job, network.spans_machines)};
+  return {std::move(formation), options.local_rank_count, job::get_recover_timeout(job, network.spans_machines)};
 }
 
 }  // namespace
 
 HostCores Agent::assign_host_cores(std::vector<int> allowed_cores, int local_rank_count, bool may_pin) {
-  const LaunchOptions& job = options_.job;
+  const job::LaunchOptions& job = options_.job;
   const bool is_virtual = job.virtual_node_count > 0;
   HostCores cores = assign_cores(allowed_cores, {.machine_rank_count = is_virtual ? job.rank_count : local_rank_count,
                                                  .host_count = is_virtual ? job.virtual_node_count : 1,
@@ -87,7 +87,7 @@ Agent::Agent(AgentOptions options)
     : options_(std::move(options)),
       server_(std::move(options_.listener),
               {options_.is_rank_process,
-               [this](int job_rank, const RankMessage& message) {
+               [this](int job_rank, const job::RankMessage& message) {
                  std::visit([&](const auto& body) { on_message(job_rank, body); }, message);
                },
                [this](int job_rank, pid_t process) { on_disconnect(job_rank, process); }}),
@@ -171,7 +171,7 @@ bool Agent::needs_rendezvous_address() const {
          (membership != nullptr && !membership->former_hosts.empty() && membership->find_host(options_.host_id) == 0);
 }
 
-void Agent::on_message(int job_rank, const Hello& hello) {
+void Agent::on_message(int job_rank, const job::Hello& hello) {
   if (const auto node = disconnected_ranks_.extract(job_rank))
     core_.on_rank_lost(get_monotonic_time(), job_rank, node.mapped().description);
   if (is_foreign()) add_foreign_rank(job_rank);
@@ -193,23 +193,23 @@ void Agent::add_foreign_rank(int job_rank) {
   resources_.cores = assign_host_cores(host_cores, options_.local_rank_count, are_unbound);
 }
 
-void Agent::on_message(int job_rank, const AttachRequest& request) {
+void Agent::on_message(int job_rank, const job::AttachRequest& request) {
   core_.on_attach(get_monotonic_time(), job_rank, request.request_id, request.communicator_id, request.job_ranks);
 }
 
-void Agent::on_message(int job_rank, const CancelRequest& request) {
+void Agent::on_message(int job_rank, const job::CancelRequest& request) {
   core_.on_cancel(get_monotonic_time(), job_rank, request.communicator_id, request.code, request.description);
 }
 
-void Agent::on_message(int /*job_rank*/, const FailureNotice& notice) {
+void Agent::on_message(int /*job_rank*/, const job::FailureNotice& notice) {
   if (HostEpoch* const epoch = find_epoch(notice.epoch_id)) epoch->start_view_change(get_monotonic_time(), {});
 }
 
-void Agent::on_message(int job_rank, const CloseNotice& notice) {
+void Agent::on_message(int job_rank, const job::CloseNotice& notice) {
   core_.on_close(get_monotonic_time(), job_rank, notice.communicator_id);
 }
 
-void Agent::on_message(int /*job_rank*/, const CompletionNotice& /*notice*/) {
+void Agent::on_message(int /*job_rank*/, const job::CompletionNotice& /*notice*/) {
   if (!is_foreign()) declare_job_complete();
 }
 
@@ -334,4 +334,4 @@ std::optional<protocol::NetworkProblem> Agent::find_network_problem() const {
   return protocol::NetworkProblem{std::move(*mismatch), socket_.is_rejected()};
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

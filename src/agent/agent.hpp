@@ -9,7 +9,7 @@
 #include "agent/status_service.hpp"
 #include "protocol/membership/agent_core.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 class Agent final : private protocol::AgentPlatform {
  public:
@@ -79,12 +79,12 @@ class Agent final : private protocol::AgentPlatform {
     bool was_open = false;
   };
 
-  void on_message(int job_rank, const Hello& hello);
-  void on_message(int job_rank, const AttachRequest& request);
-  void on_message(int job_rank, const CancelRequest& request);
-  void on_message(int job_rank, const FailureNotice& notice);
-  void on_message(int job_rank, const CloseNotice& notice);
-  void on_message(int job_rank, const CompletionNotice& notice);
+  void on_message(int job_rank, const job::Hello& hello);
+  void on_message(int job_rank, const job::AttachRequest& request);
+  void on_message(int job_rank, const job::CancelRequest& request);
+  void on_message(int job_rank, const job::FailureNotice& notice);
+  void on_message(int job_rank, const job::CloseNotice& notice);
+  void on_message(int job_rank, const job::CompletionNotice& notice);
   void on_control_message(const protocol::Address& source, const ControlMessage& message);
   void on_disconnect(int job_rank, pid_t process);
   void on_tick();
@@ -120,4 +120,4 @@ class Agent final : private protocol::AgentPlatform {
   bool has_reported_mismatch_ = false;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 constexpr int kPortRangeSize = 4096;
@@ -38,4 +38,4 @@ HostNetwork bind_cluster_network(const std::string& rendezvous, const protocol::
           .is_rendezvous_port_taken = is_port_taken};
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -9,7 +9,7 @@
 #include "protocol/membership/durable_state.hpp"
 #include "transport/udp_socket.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 struct HostNetwork {
   FileDescriptor socket;                    // The agent's.
@@ -28,7 +28,7 @@ HostNetwork bind_loopback_network();
 HostNetwork bind_cluster_network(const std::string& rendezvous, const protocol::Address& contact, bool is_first_host);
 
 struct AgentOptions {
-  LaunchOptions job;
+  job::LaunchOptions job;
   int host_id = 0;               // The agent updates it if the host takes another identifier.
   int host_count = 0;            // 0 under a foreign launcher.
   int local_rank_count = 1;      // At the start. 0 if the host waits to be given ranks.
@@ -49,4 +49,4 @@ struct AgentOptions {
   std::function<void()> on_job_declared_complete;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

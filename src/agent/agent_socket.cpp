@@ -4,7 +4,7 @@
 #include "base/field_codec.hpp"
 #include "system/clock.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 constexpr int kMaxBatchSize = 256;
@@ -81,4 +81,4 @@ void AgentSocket::send(const protocol::Address& destination, const ControlMessag
   }
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

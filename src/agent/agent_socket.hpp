@@ -10,7 +10,7 @@
 #include "protocol/status/status_messages.hpp"
 #include "transport/control_channel.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 class EpochReceiver;
 
@@ -56,4 +56,4 @@ class AgentSocket {
   std::multimap<Nanoseconds, DelayedDatagram> delayed_;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

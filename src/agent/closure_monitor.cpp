@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 constexpr Nanoseconds kSampleIntervalNs = 10'000'000;
@@ -34,4 +34,4 @@ bool is_caused_by_closure(const protocol::Decision& decision) {
          decision.message.find(kDescription) != std::string::npos;
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -5,7 +5,7 @@
 
 #include "protocol/engine/host_control.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 // All ranks close at the end of a correct program, so a closure by itself starts no view change. One starts when a
 // rank enters a call that the closed rank never made. This host's agent may have exited by then, so one also starts if
@@ -27,4 +27,4 @@ class ClosureMonitor {
 // Such a decision is an error only for a rank that makes another call, so the launcher does not print it.
 bool is_caused_by_closure(const protocol::Decision& decision);
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -11,7 +11,7 @@
 
 #include "system/timespec.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 constexpr double kSampleWeight = 0.2;
@@ -109,4 +109,4 @@ Nanoseconds read_core_idle_time(int core) {
   return 0;
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

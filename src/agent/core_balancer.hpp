@@ -12,7 +12,7 @@
 
 #include "protocol/decision.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 class CoreBalancer {
  public:
@@ -60,4 +60,4 @@ Nanoseconds read_process_cpu_time(pid_t process);
 // Reads /proc/stat. Returns 0 if that fails.
 Nanoseconds read_core_idle_time(int core);
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

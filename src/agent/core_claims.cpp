@@ -7,7 +7,7 @@
 #include "rankscan/status.hpp"
 #include "system/unix_socket.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 std::vector<int> CoreClaims::claim_cores(std::vector<int> allowed_cores, std::size_t count) {
   for (const int core : allowed_cores) {
@@ -23,4 +23,4 @@ std::vector<int> CoreClaims::claim_cores(std::vector<int> allowed_cores, std::si
   return allowed_cores;
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -6,7 +6,7 @@
 
 #include "system/file_descriptor.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 // A claim is the name of an abstract socket, so it ends with its process. It is advisory.
 class CoreClaims {
@@ -18,4 +18,4 @@ class CoreClaims {
   std::map<int, FileDescriptor> sockets_;  // By core.
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -9,7 +9,7 @@
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 protocol::HostOffer EpochResources::make_offer(const std::vector<int>& ranks) {
   protocol::HostOffer offer = describe_host(ranks, host_.options, host_.cores);
@@ -93,10 +93,10 @@ void EpochResources::attach_rank(int rank, std::uint64_t request_id) {
   for (int earlier = 0; earlier < endpoint; ++earlier) lane += local_endpoints_[earlier].lane_count;
   const std::vector<int>& cores = host_.cores.cores;
   const std::vector<int> descriptors = epoch_->get_descriptors(endpoint);
-  const AttachReply reply{.request_id = request_id,
-                          .rank = rank,
-                          .core = host_.cores.should_pin ? cores[lane % cores.size()] : kNoCore,
-                          .descriptor_count = static_cast<int>(descriptors.size())};
+  const job::AttachReply reply{.request_id = request_id,
+                               .rank = rank,
+                               .core = host_.cores.should_pin ? cores[lane % cores.size()] : job::kNoCore,
+                               .descriptor_count = static_cast<int>(descriptors.size())};
   host_.server.send_reply(job_ranks_.at(rank), reply, descriptors);
 }
 
@@ -138,4 +138,4 @@ Nanoseconds EpochResources::get_next_deadline() const {
                    is_monitored() ? monitor_->get_next_deadline() : kNever});
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -7,7 +7,7 @@
 #include "agent/host_monitor.hpp"
 #include "protocol/membership/agent_platform.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 // What the communicators of an agent share.
 struct HostResources {
@@ -69,4 +69,4 @@ class EpochResources final : public protocol::EpochDriver {
   std::optional<ClosureMonitor> closure_monitor_;  // From the first local closure until the epoch fails.
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

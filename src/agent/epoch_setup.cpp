@@ -6,7 +6,7 @@
 #include "transport/epoch_link.hpp"
 #include "transport/keys.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 constexpr std::uint32_t kMaxPayloadBytes = 60'000;
@@ -97,4 +97,4 @@ std::set<int> list_peer_hosts(const protocol::EpochConfig& config) {
   return hosts;
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

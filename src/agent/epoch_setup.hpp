@@ -7,7 +7,7 @@
 #include "agent/placement.hpp"
 #include "protocol/membership/formation_messages.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 // The offer without its ports. `ranks` are the host's members, ascending. Throws Error(kUnavailable).
 protocol::HostOffer describe_host(const std::vector<int>& ranks, const AgentOptions& options, const HostCores& cores);
@@ -19,4 +19,4 @@ protocol::EpochConfig make_epoch_config(const protocol::Membership& membership, 
 // The hosts with which this host exchanges messages in small calls and in a view change.
 std::set<int> list_peer_hosts(const protocol::EpochConfig& config);
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

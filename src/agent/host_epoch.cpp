@@ -6,7 +6,7 @@
 
 #include "system/polling.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 // A host that runs out of memory then loses a rank, and its agent can still agree on the failure.
@@ -107,4 +107,4 @@ std::vector<int> HostEpoch::get_descriptors(std::size_t local_endpoint) const {
   return {memory_.get(), endpoint_sockets_.at(local_endpoint).get()};
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -14,7 +14,7 @@
 #include "system/shared_memory.hpp"
 #include "transport/epoch_link.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 class HostEpoch final : public EpochReceiver, private protocol::Platform {
  public:
@@ -72,4 +72,4 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   bool is_published_ = false;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -8,7 +8,7 @@
 
 #include "system/process_info.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 constexpr Nanoseconds kBalancingIntervalNs = 10'000'000;
@@ -94,4 +94,4 @@ void HostMonitor::apply_placement(const protocol::HostControl& control) {
   }
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

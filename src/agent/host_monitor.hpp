@@ -11,7 +11,7 @@
 #include "agent/straggler_log.hpp"
 #include "protocol/status/status_messages.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 class HostMonitor {
  public:
@@ -50,4 +50,4 @@ class HostMonitor {
   double total_weight_ = 0;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -4,7 +4,7 @@
 
 #include "transport/keys.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 // A host cannot know which subgroups other hosts still use. A subgroup that has outlived more recoveries of the job
@@ -86,4 +86,4 @@ Nanoseconds JobOverlays::get_next_deadline() const {
   return deadline;
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

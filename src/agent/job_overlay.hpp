@@ -7,7 +7,7 @@
 #include "protocol/view_change/overlay_node.hpp"
 #include "transport/epoch_link.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 // The receiver of the datagrams that have one epoch identifier.
 class EpochReceiver {
@@ -56,4 +56,4 @@ class JobOverlays {
   std::deque<std::shared_ptr<JobOverlay>> overlays_;  // The newest first.
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -11,16 +11,16 @@
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 AgentOptions receive_options() {
-  std::optional<Packet> packet = receive_packet(kAgentStartDescriptor);
-  const auto request = packet ? decode_fields<AgentStartRequest>(packet->bytes) : std::nullopt;
+  std::optional<Packet> packet = receive_packet(job::kAgentStartDescriptor);
+  const auto request = packet ? decode_fields<job::AgentStartRequest>(packet->bytes) : std::nullopt;
   if (!request || packet->descriptors.empty()) {
     throw Error(StatusCode::kUnavailable, "rankscan-agent must be started by the librankscan of its own version");
   }
-  AgentOptions options{.job = read_launch_options(get_process_variable),
+  AgentOptions options{.job = job::read_launch_options(job::get_process_variable),
                        .host_id = request->rank,
                        .local_rank_count = request->local_rank_count,
                        .key = request->key,
@@ -32,7 +32,8 @@ AgentOptions receive_options() {
   if (packet->descriptors.size() > 1) {
     options.network = {.socket = std::move(packet->descriptors[1]), .spans_machines = true};
   } else if (request->local_rank_count < request->rank_count) {
-    const protocol::Address contact = resolve_rendezvous(request->rendezvous, get_recover_timeout(options.job, true));
+    const protocol::Address contact =
+        resolve_rendezvous(request->rendezvous, job::get_recover_timeout(options.job, true));
     options.network = bind_cluster_network(request->rendezvous, contact, request->is_rendezvous_host);
   } else {
     options.network = bind_loopback_network();
@@ -40,8 +41,8 @@ AgentOptions receive_options() {
   return options;
 }
 
-void send_reply(const AgentStartReply& reply) {
-  if (!send_packet(kAgentStartDescriptor, encode_fields(reply))) print_diagnostic(reply.message);
+void send_reply(const job::AgentStartReply& reply) {
+  if (!send_packet(job::kAgentStartDescriptor, encode_fields(reply))) print_diagnostic(reply.message);
 }
 
 // A rank that closes its communicator waits for the agent. Once all ranks have exited, their launcher may start a new
@@ -74,10 +75,10 @@ int run_agent() {
 }
 
 }  // namespace
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent
 
 // The fork hides the agent from the application's wait calls.
 int main() {
   if (::fork() != 0) ::_exit(EXIT_SUCCESS);
-  return rankscan::runtime::run_agent();
+  return rankscan::agent::run_agent();
 }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 HostCores assign_cores(const std::vector<int>& machine_cores, const CoreRequest& request) {
   const std::int64_t core_count = std::ssize(machine_cores);
@@ -49,4 +49,4 @@ double compute_lanes_per_core(const HostCores& cores, std::span<const plan::Endp
   return std::max(1.0, lane_count * cores.users_per_core / static_cast<double>(cores.cores.size()));
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

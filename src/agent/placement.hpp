@@ -7,7 +7,7 @@
 
 #include "plan/topology.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 struct HostCores {
   std::vector<int> cores;          // Not empty. A core repeats if the host is given more cores than exist.
@@ -33,4 +33,4 @@ std::vector<plan::EndpointLayout> divide_into_endpoints(std::span<const int> ran
 // At least 1.
 double compute_lanes_per_core(const HostCores& cores, std::span<const plan::EndpointLayout> host_endpoints);
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

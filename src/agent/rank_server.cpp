@@ -10,7 +10,7 @@
 #include "system/polling.hpp"
 #include "system/system_error.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 RankServer::RankServer(FileDescriptor listener, Handlers handlers)
     : listener_(std::move(listener)),
@@ -50,7 +50,7 @@ void RankServer::accept_connections() {
 bool RankServer::read_messages(Connection& connection) {
   while (const std::optional<Packet> packet = receive_packet(connection.socket.get())) {
     if (packet->bytes.empty()) return false;
-    const std::optional<RankMessage> message = decode_fields<RankMessage>(packet->bytes);
+    const std::optional<job::RankMessage> message = decode_fields<job::RankMessage>(packet->bytes);
     if (!connection.job_rank && !admit(connection, message)) return false;
     if (!message) return false;
     handlers_.on_message(connection.job_rank.value(), *message);
@@ -58,10 +58,10 @@ bool RankServer::read_messages(Connection& connection) {
   return true;
 }
 
-bool RankServer::admit(Connection& connection, const std::optional<RankMessage>& message) {
-  const Hello* const hello = message ? std::get_if<Hello>(&*message) : nullptr;
+bool RankServer::admit(Connection& connection, const std::optional<job::RankMessage>& message) {
+  const job::Hello* const hello = message ? std::get_if<job::Hello>(&*message) : nullptr;
   std::string refusal;
-  if (hello == nullptr || hello->version != kAgentProtocolVersion) {
+  if (hello == nullptr || hello->version != job::kAgentProtocolVersion) {
     refusal = "the rankscan library and the agent have different protocol versions";
   } else if (handlers_.is_rank_process && !handlers_.is_rank_process(hello->job_rank, connection.process)) {
     refusal = fmt::format("process {} was not started as rank {} of this job", connection.process, hello->job_rank);
@@ -75,7 +75,7 @@ bool RankServer::admit(Connection& connection, const std::optional<RankMessage>&
   }
   if (!refusal.empty()) {
     send_packet(connection.socket.get(),
-                encode_fields(AttachReply{.code = StatusCode::kUnavailable, .message = refusal}));
+                encode_fields(job::AttachReply{.code = StatusCode::kUnavailable, .message = refusal}));
     return false;
   }
   connection.job_rank = hello->job_rank;
@@ -99,11 +99,12 @@ void RankServer::disconnect(int job_rank) {
   close_connection(socket);
 }
 
-void RankServer::send_reply(int job_rank, const AttachReply& reply, std::span<const int> descriptors) {
+void RankServer::send_reply(int job_rank, const job::AttachReply& reply, std::span<const int> descriptors) {
   const auto entry = sockets_by_rank_.find(job_rank);
   if (entry == sockets_by_rank_.end() || send_packet(entry->second, encode_fields(reply), descriptors)) return;
   const std::string message = "cannot pass descriptors to the rank: " + std::generic_category().message(errno);
-  send_packet(entry->second, encode_fields(AttachReply{reply.request_id, StatusCode::kResourceExhausted, message}));
+  send_packet(entry->second,
+              encode_fields(job::AttachReply{reply.request_id, StatusCode::kResourceExhausted, message}));
 }
 
 std::optional<pid_t> RankServer::get_process(int job_rank) const {
@@ -112,4 +113,4 @@ std::optional<pid_t> RankServer::get_process(int job_rank) const {
   return connections_.at(entry->second).process;
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -7,13 +7,13 @@
 #include "job/rank_messages.hpp"
 #include "system/unix_socket.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 class RankServer {
  public:
   struct Handlers {
     std::function<bool(int job_rank, pid_t process)> is_rank_process;
-    std::function<void(int job_rank, const RankMessage& message)> on_message;  // The first is an accepted Hello.
+    std::function<void(int job_rank, const job::RankMessage& message)> on_message;  // The first is an accepted Hello.
     std::function<void(int job_rank, pid_t process)> on_disconnect;
   };
 
@@ -25,7 +25,7 @@ class RankServer {
   // Handles what a rank sent before it exited, and closes its connection without calling on_disconnect.
   void disconnect(int job_rank);
   // Has no effect if the rank is not connected.
-  void send_reply(int job_rank, const AttachReply& reply, std::span<const int> descriptors = {});
+  void send_reply(int job_rank, const job::AttachReply& reply, std::span<const int> descriptors = {});
 
   [[nodiscard]] std::optional<pid_t> get_process(int job_rank) const;
   [[nodiscard]] bool has_connections() const { return !connections_.empty(); }
@@ -39,7 +39,7 @@ class RankServer {
 
   void accept_connections();
   bool read_messages(Connection& connection);
-  bool admit(Connection& connection, const std::optional<RankMessage>& message);
+  bool admit(Connection& connection, const std::optional<job::RankMessage>& message);
   void close_connection(int socket);
 
   FileDescriptor listener_;
@@ -51,4 +51,4 @@ class RankServer {
   FileDescriptor last_socket_;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -10,7 +10,7 @@
 #include "system/process_info.hpp"
 #include "transport/address.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 BackoffTimer make_lookup_timer() { return {250'000'000, 1'000'000'000}; }
@@ -64,4 +64,4 @@ std::optional<protocol::Address> RendezvousResolver::on_tick(Nanoseconds now, bo
   return std::nullopt;
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -8,7 +8,7 @@
 #include "base/backoff_timer.hpp"
 #include "protocol/epoch_config.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 // `rendezvous` is HOST:PORT. Retries for `timeout_ns`, unless the name is malformed. Throws Error.
 protocol::Address resolve_rendezvous(const std::string& rendezvous, Nanoseconds timeout_ns);
@@ -28,4 +28,4 @@ class RendezvousResolver {
   std::future<protocol::Address> lookup_;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -4,7 +4,7 @@
 
 #include "agent/epoch_resources.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 using protocol::HostPhase;
 
@@ -69,4 +69,4 @@ void StatusService::complete_report(protocol::JobReport& report) const {
   if (formation.get_membership()) report.membership.idle_hosts = formation.get_membership()->idle_hosts;
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

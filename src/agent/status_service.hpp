@@ -6,7 +6,7 @@
 #include "protocol/status/status_node.hpp"
 #include "transport/keys.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 class StatusService {
  public:
@@ -33,4 +33,4 @@ class StatusService {
   protocol::StatusNode node_;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

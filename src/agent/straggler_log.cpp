@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 // With more late ranks than this, the execution is simply in progress.
@@ -54,4 +54,4 @@ std::string StragglerLog::format_summary() const {
   return fmt::format("ranks that arrived last: {}", fmt::join(parts, ", "));
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

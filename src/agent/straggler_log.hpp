@@ -7,7 +7,7 @@
 
 #include "protocol/engine/host_control.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 
 class StragglerLog {
  public:
@@ -42,4 +42,4 @@ class StragglerLog {
   std::optional<int> costliest_rank_;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

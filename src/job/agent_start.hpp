@@ -6,7 +6,7 @@
 
 #include "protocol/epoch_config.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::job {
 
 // The agent's end of the socket pair.
 inline constexpr int kAgentStartDescriptor = 3;
@@ -36,4 +36,4 @@ struct AgentStartReply {
   static auto get_fields(auto& self) { return std::tie(self.code, self.message); }
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::job

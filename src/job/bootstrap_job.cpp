@@ -12,7 +12,7 @@
 #include "transport/keys.hpp"
 #include "transport/udp_socket.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::job {
 namespace {
 
 std::string get_host_name() {
@@ -86,4 +86,4 @@ ForeignJob exchange_job_description(const Bootstrap& bootstrap, const Environmen
   return job;
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::job

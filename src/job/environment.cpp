@@ -5,7 +5,7 @@
 #include <charconv>
 #include <cstdlib>
 
-namespace rankscan::runtime {
+namespace rankscan::job {
 namespace {
 
 template <typename Parse>
@@ -62,4 +62,4 @@ LaunchOptions read_launch_options(const Environment& environment) {
   return options;
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::job

@@ -8,7 +8,7 @@
 
 #include "job/job_options.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::job {
 
 // Returns the value of an environment variable, or nullopt if it is unset or empty.
 using Environment = std::function<std::optional<std::string>(const std::string& name)>;
@@ -23,4 +23,4 @@ LaunchOptions read_launch_options(const Environment& environment);
 // Throws Error(kInvalidArgument).
 [[noreturn]] void throw_invalid_variable(const std::string& name, std::string_view value, std::string_view expected);
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::job

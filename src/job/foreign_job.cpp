@@ -8,7 +8,7 @@
 #include "system/unix_socket.hpp"
 #include "transport/keys.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::job {
 namespace {
 
 struct LauncherVariables {
@@ -183,4 +183,4 @@ ForeignJob detect_foreign_job(const Environment& environment) {
   return job;
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::job

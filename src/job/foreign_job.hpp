@@ -7,7 +7,7 @@
 #include "job/environment.hpp"
 #include "system/file_descriptor.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::job {
 
 struct ForeignJob {
   LaunchOptions options;
@@ -28,4 +28,4 @@ ForeignJob detect_foreign_job(const Environment& environment);
 // Collective over the bootstrap's ranks. Throws Error.
 ForeignJob exchange_job_description(const Bootstrap& bootstrap, const Environment& environment);
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::job

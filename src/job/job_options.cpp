@@ -2,7 +2,7 @@
 
 #include <array>
 
-namespace rankscan::runtime {
+namespace rankscan::job {
 
 Nanoseconds get_recover_timeout(const LaunchOptions& options, bool spans_machines) {
   constexpr Nanoseconds kMinuteNs = 60'000'000'000;
@@ -10,4 +10,4 @@ Nanoseconds get_recover_timeout(const LaunchOptions& options, bool spans_machine
   return spans_machines ? 5 * kMinuteNs : kMinuteNs;
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::job

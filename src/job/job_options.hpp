@@ -9,7 +9,7 @@
 #include "plan/planner.hpp"
 #include "protocol/epoch_config.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::job {
 
 inline constexpr int kMaxHostCount = 1 << 14;
 
@@ -61,4 +61,4 @@ inline constexpr Nanoseconds kDefaultTimeoutNs = 2'000'000'000;
 
 Nanoseconds get_recover_timeout(const LaunchOptions& options, bool spans_machines);
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::job

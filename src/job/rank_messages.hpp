@@ -10,7 +10,7 @@
 #include "protocol/decision.hpp"
 #include "rankscan/options.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::job {
 
 // Covers these packets and the layout of the shared memory.
 inline constexpr std::uint32_t kAgentProtocolVersion = 4;
@@ -78,4 +78,4 @@ struct AttachReply {
   }
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::job

@@ -14,7 +14,7 @@
 #include "system/clock.hpp"
 #include "system/system_error.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::job {
 namespace {
 
 constexpr std::size_t kBufferBytes = std::size_t{32} << 10U;
@@ -154,4 +154,4 @@ void TraceWriter::flush() {
   write_buffer();
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::job

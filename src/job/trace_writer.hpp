@@ -11,7 +11,7 @@
 #include "rankscan/call.hpp"
 #include "system/file_descriptor.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::job {
 
 // The launcher passes the file's path to the ranks in this variable.
 inline constexpr const char* kTraceVariable = "RANKSCAN_TRACE";
@@ -72,4 +72,4 @@ class TraceWriter final : public protocol::Observer {
   Nanoseconds latest_call_end_ = 0;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::job

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 namespace {
 
 constexpr Nanoseconds kSampleIntervalNs = 250'000'000;
@@ -13,9 +13,9 @@ constexpr Nanoseconds kRestartTimeNs = 10'000'000'000;
 
 }  // namespace
 
-HangPolicy::HangPolicy(const LaunchOptions& options)
+HangPolicy::HangPolicy(const job::LaunchOptions& options)
     : should_restart_(options.max_restarts > 0 && options.kill_after_ns != kNever),
-      limit_ns_(get_recover_timeout(options, options.node_count > 0)) {
+      limit_ns_(job::get_recover_timeout(options, options.node_count > 0)) {
   if (!should_restart_) return;
   if (limit_ns_ != kNever) limit_ns_ -= std::min(kRestartTimeNs, limit_ns_ / 2);
   if (options.kill_after_ns != 0) limit_ns_ = std::min(limit_ns_, options.kill_after_ns);
@@ -36,4 +36,4 @@ std::string HangPolicy::describe_kill() const {
                      should_restart_ ? "--kill-after" : "--recover-timeout");
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

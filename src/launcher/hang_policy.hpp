@@ -5,12 +5,12 @@
 
 #include "job/job_options.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 // Hung time is counted in consecutive samples and not by the clock, so a pause of the whole machine counts as one.
 class HangPolicy {
  public:
-  explicit HangPolicy(const LaunchOptions& options);
+  explicit HangPolicy(const job::LaunchOptions& options);
 
   // Returns true once in each sample interval.
   bool begin_sample(Nanoseconds now);
@@ -28,4 +28,4 @@ class HangPolicy {
   Nanoseconds next_sample_time_ = 0;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

@@ -4,7 +4,7 @@
 #include "protocol/shared_region/shared_region.hpp"
 #include "system/shared_memory.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 namespace {
 
 // A rank's record is its process, or one of these.
@@ -22,7 +22,7 @@ struct HostMemory::Header {
   std::atomic<bool> are_ranks_signalled;
 };
 
-std::vector<HostMemory> HostMemory::create(const LaunchOptions& options, std::size_t local_host_count) {
+std::vector<HostMemory> HostMemory::create(const job::LaunchOptions& options, std::size_t local_host_count) {
   // Over twice the size of a membership and a proposal without compression. The memory is sparse.
   const std::size_t rank_count = options.rank_count;
   const std::size_t slot_bytes = 65536 + std::size_t{512} * options.get_host_count() + 96 * rank_count;
@@ -123,4 +123,4 @@ std::byte* HostMemory::get_slot(std::size_t index) const {
   return memory_.get() + sizeof(Header) + get_rank_records().size_bytes() + index * slot_bytes_;
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

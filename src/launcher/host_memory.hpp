@@ -12,12 +12,12 @@
 #include "job/job_options.hpp"
 #include "protocol/membership/durable_state.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 class HostMemory {
  public:
   // One for each of the `local_host_count` hosts on this machine. Throws Error(kResourceExhausted).
-  static std::vector<HostMemory> create(const LaunchOptions& options, std::size_t local_host_count);
+  static std::vector<HostMemory> create(const job::LaunchOptions& options, std::size_t local_host_count);
 
   // Atomic. A state that does not fit is replaced by an empty one.
   void store_state(Bytes encoded_state) const;
@@ -61,4 +61,4 @@ class HostMemory {
   std::size_t slot_bytes_;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

@@ -8,7 +8,7 @@
 #include "base/index_ranges.hpp"
 #include "transport/address.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -181,4 +181,4 @@ std::string describe_slow_host(const protocol::SlowHost& host) {
                      activity.busy_percent);
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

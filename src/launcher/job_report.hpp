@@ -6,11 +6,11 @@
 
 #include "protocol/status/status_messages.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 nlohmann::ordered_json convert_to_json(const protocol::JobReport& report);
 // In Prometheus's text format. The host metrics are those of the reporting host.
 std::string format_metrics(const protocol::JobReport& report);
 std::string describe_slow_host(const protocol::SlowHost& host);
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

@@ -5,7 +5,7 @@
 #include "system/process_info.hpp"
 #include "system/shared_memory.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 namespace {
 
 // Returns true if `word` was 0.
@@ -59,4 +59,4 @@ int JobStatus::get_exit_status() const {
   return has_failure() ? failure_status_.load() : EXIT_FAILURE;
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

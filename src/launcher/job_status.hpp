@@ -12,7 +12,7 @@
 #include "protocol/membership/job_outcome.hpp"
 #include "protocol/membership/termination_reason.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 enum class AgentActivity : std::uint8_t {
   kNone,
@@ -54,12 +54,12 @@ class JobStatus {
   static constexpr int kNoOutcome = -1;
 
   ReportFilter filter_;
-  std::array<std::atomic<AgentActivity>, kMaxHostCount> agent_activities_{};
-  std::array<std::atomic<bool>, kMaxHostCount> dismissed_agents_{};
+  std::array<std::atomic<AgentActivity>, job::kMaxHostCount> agent_activities_{};
+  std::array<std::atomic<bool>, job::kMaxHostCount> dismissed_agents_{};
   std::atomic<int> agreed_status_ = kNoOutcome;
   std::atomic<int> failure_status_ = 0;
   std::atomic<int> termination_signal_ = 0;
   std::atomic<bool> is_output_lost_ = false;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

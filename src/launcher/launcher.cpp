@@ -20,12 +20,12 @@
 #include "system/system_error.hpp"
 #include "transport/keys.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 namespace {
 
 constexpr int kCommandNotFoundStatus = 127;
 
-void validate_options(const LaunchOptions& options) {
+void validate_options(const job::LaunchOptions& options) {
   if (options.get_host_count() > options.rank_count) {
     throw Error(StatusCode::kInvalidArgument, fmt::format("{} hosts need at least as many ranks, but -n is {}",
                                                           options.get_host_count(), options.rank_count));
@@ -44,7 +44,7 @@ void validate_options(const LaunchOptions& options) {
   }
 }
 
-std::size_t count_required_descriptors(const LaunchOptions& options) {
+std::size_t count_required_descriptors(const job::LaunchOptions& options) {
   constexpr std::size_t kFixedCount = 32;
   const std::size_t local_rank_count =
       std::max(options.local_rank_count, (options.rank_count - 1) / options.get_host_count() + 1);
@@ -69,7 +69,7 @@ std::vector<std::string> copy_environment() {
 }
 
 // A spare has none, and a host with --local-ranks learns its ranks at the rendezvous.
-std::vector<int> list_initial_ranks(const LaunchOptions& options, int host_id) {
+std::vector<int> list_initial_ranks(const job::LaunchOptions& options, int host_id) {
   if (options.is_spare || options.local_rank_count > 0) return {};
   const int first_rank = get_block_start(options.rank_count, options.get_host_count(), host_id);
   std::vector<int> ranks(get_block_start(options.rank_count, options.get_host_count(), host_id + 1) - first_rank);
@@ -90,7 +90,7 @@ int generate_spare_host_id() {
 
 class Launcher {
  public:
-  Launcher(LaunchOptions options, RankCommand command);
+  Launcher(job::LaunchOptions options, RankCommand command);
   Launcher(const Launcher&) = delete;
   Launcher& operator=(const Launcher&) = delete;
   ~Launcher() { signal_agents(SIGKILL); }
@@ -100,7 +100,7 @@ class Launcher {
  private:
   struct Host {
     int host_id = 0;
-    HostNetwork network;  // The launcher keeps the socket, so that a restarted agent has the same address.
+    agent::HostNetwork network;  // The launcher keeps the socket, so that a restarted agent has the same address.
     int restart_count = 0;
     int hung_sample_count = 0;
     std::optional<protocol::TerminationReason> termination;  // Set once no restart remains.
@@ -118,20 +118,20 @@ class Launcher {
   void on_signal(int signal);
   void signal_agents(int signal) const;
 
-  LaunchOptions options_;
+  job::LaunchOptions options_;
   HangPolicy hang_policy_{options_};
   RankCommand command_;
   protocol::Key key_;
   // Resolved before signals_ blocks the signals, so that they end the wait for the name.
   protocol::Address rendezvous_address_ = options_.node_count > 0
-                                              ? resolve_rendezvous(options_.rendezvous,
-                                                                   get_recover_timeout(options_, true))
+                                              ? agent::resolve_rendezvous(options_.rendezvous,
+                                                                          job::get_recover_timeout(options_, true))
                                               : protocol::Address{};
   std::uint64_t launcher_id_ = transport::generate_random_id() | 1U;
   std::optional<StateFile> state_file_;  // Only with --nodes.
   std::vector<HostMemory> memories_ = HostMemory::create(options_, std::max(options_.virtual_node_count, 1));
   std::shared_ptr<JobStatus> job_status_ = JobStatus::create();
-  std::optional<TraceFile> trace_;
+  std::optional<job::TraceFile> trace_;
   FileDescriptor metrics_listener_;
   SignalSource signals_;
   std::vector<Host> hosts_;
@@ -140,7 +140,7 @@ class Launcher {
   Nanoseconds kill_time_ = kNever;
 };
 
-Launcher::Launcher(LaunchOptions options, RankCommand command)
+Launcher::Launcher(job::LaunchOptions options, RankCommand command)
     : options_(std::move(options)),
       command_(std::move(command)),
       key_(options_.node_count > 0 ? transport::read_key_file(options_.key_file) : transport::generate_key()) {
@@ -151,7 +151,7 @@ Launcher::Launcher(LaunchOptions options, RankCommand command)
   raise_descriptor_limit(count_required_descriptors(options_), fmt::format("{} ranks", options_.rank_count));
   // The lock comes first: once a killed predecessor has released it, its agent no longer uses the port.
   if (options_.node_count > 0) {
-    state_file_.emplace(find_state_directory(options_, get_process_variable), options_, key_);
+    state_file_.emplace(find_state_directory(options_, job::get_process_variable), options_, key_);
     memories_.front().store_state(encode_fields(state_file_->load_state()));
   }
   bind_networks();
@@ -162,7 +162,7 @@ Launcher::Launcher(LaunchOptions options, RankCommand command)
     const std::string suffix = options_.node_rank == 0 ? "" : fmt::format(".{}", options_.node_rank);
     const std::string path = std::filesystem::absolute(options_.trace_file + suffix);
     trace_.emplace(path);
-    command_.environment.insert(command_.environment.begin(), fmt::format("{}={}", kTraceVariable, path));
+    command_.environment.insert(command_.environment.begin(), fmt::format("{}={}", job::kTraceVariable, path));
   }
   // The ranks of a killed agent become the launcher's children, so that it can wait for them.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
@@ -171,12 +171,12 @@ Launcher::Launcher(LaunchOptions options, RankCommand command)
 void Launcher::bind_networks() {
   if (options_.node_count > 0) {
     if (options_.is_spare) options_.node_rank = generate_spare_host_id();
-    hosts_.push_back(
-        {options_.node_rank, bind_cluster_network(options_.rendezvous, rendezvous_address_, options_.node_rank == 0)});
+    hosts_.push_back({options_.node_rank,
+                      agent::bind_cluster_network(options_.rendezvous, rendezvous_address_, options_.node_rank == 0)});
     return;
   }
   for (int host_id = 0; host_id < options_.get_host_count(); ++host_id) {
-    hosts_.push_back({host_id, bind_loopback_network()});
+    hosts_.push_back({host_id, agent::bind_loopback_network()});
     const protocol::Address first_address = transport::get_bound_address(hosts_.front().network.socket.get());
     if (host_id > 0) hosts_.back().network.contacts = {first_address};
     hosts_.back().network.is_rendezvous_host = host_id == 0;
@@ -232,7 +232,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
 
   Host host = std::move(hosts_[index]);
   if (host.restart_count > 0 && hosts_.size() > 1) {
-    const HostNetwork& next_network = hosts_[(index + 1) % hosts_.size()].network;
+    const agent::HostNetwork& next_network = hosts_[(index + 1) % hosts_.size()].network;
     host.network.contacts.push_back(transport::get_bound_address(next_network.socket.get()));
   }
   for (Host& other : hosts_) other.network = {};
@@ -243,7 +243,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
       command_.environment.end(),
       {fmt::format("RANKSCAN_SIZE={}", options_.rank_count), fmt::format("RANKSCAN_HOST={}", host.host_id),
        "RANKSCAN_AGENT=" + socket_name,
-       "RANKSCAN_RECOVER_TIMEOUT=" + format_duration(get_recover_timeout(options_, host.network.spans_machines))});
+       "RANKSCAN_RECOVER_TIMEOUT=" + format_duration(job::get_recover_timeout(options_, host.network.spans_machines))});
 
   // The file comes first, so that the next agent never has a state that a reboot would lose.
   const auto store_state = [this, index](const protocol::DurableState& state) {
@@ -389,7 +389,7 @@ void Launcher::signal_agents(int signal) const {
 
 }  // namespace
 
-int run_launcher(const LaunchOptions& options, const std::vector<std::string>& arguments) {
+int run_launcher(const job::LaunchOptions& options, const std::vector<std::string>& arguments) {
   const std::optional<std::string> executable = find_executable(arguments.at(0));
   if (!executable) {
     const std::string local_path = "./" + arguments[0];
@@ -406,4 +406,4 @@ int run_launcher(const LaunchOptions& options, const std::vector<std::string>& a
       .run();
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

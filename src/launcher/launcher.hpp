@@ -6,12 +6,12 @@
 
 #include "job/job_options.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 // Runs `arguments` (the program, then its arguments) as this machine's ranks. The caller must have no other thread.
 // Returns 0 only if the hosts have agreed that the job is complete. Otherwise it returns the status of the first rank
 // that failed permanently, 143 after a stop or a drain, 128 + N after signal N, or 1.
 // Throws Error if the job cannot start.
-int run_launcher(const LaunchOptions& options, const std::vector<std::string>& arguments);
+int run_launcher(const job::LaunchOptions& options, const std::vector<std::string>& arguments);
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

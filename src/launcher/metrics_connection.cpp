@@ -6,7 +6,7 @@
 
 #include <new>
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 MetricsConnection::MetricsConnection(bufferevent* socket, std::chrono::milliseconds lifetime)
     : socket_(socket), expiry_(nullptr, ::event_free) {
@@ -43,4 +43,4 @@ void MetricsConnection::close_socket() {
   if (!is_closed()) ::bufferevent_trigger_event(socket_, BEV_EVENT_READING | BEV_EVENT_TIMEOUT, 0);
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

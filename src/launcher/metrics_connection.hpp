@@ -10,7 +10,7 @@ struct bufferevent;
 struct evbuffer_cb_entry;
 struct event;
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 class MetricsConnection {
  public:
@@ -34,4 +34,4 @@ class MetricsConnection {
   std::size_t received_bytes_ = 0;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

@@ -12,7 +12,7 @@
 #include "system/system_error.hpp"
 #include "transport/address.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 namespace {
 
 constexpr int kMaxHeaderBytes = 8192;
@@ -96,4 +96,4 @@ void MetricsServer::answer_request(evhttp_request* request) {
   ::evhttp_send_reply(request, HTTP_OK, "OK", nullptr);
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

@@ -15,7 +15,7 @@ struct event_base;
 struct evhttp;
 struct evhttp_request;
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 // `address` is HOST:PORT. Throws Error.
 FileDescriptor listen_for_metrics(const std::string& address);
@@ -48,4 +48,4 @@ class MetricsServer {
   std::thread thread_;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

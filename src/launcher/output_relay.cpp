@@ -12,7 +12,7 @@
 #include "system/polling.hpp"
 #include "system/system_error.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 namespace {
 
 constexpr std::size_t kReadBytes = 65536;           // The default capacity of a pipe.
@@ -122,4 +122,4 @@ void OutputRelay::close_stream(Stream& stream) {
   --open_pipe_count_;
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

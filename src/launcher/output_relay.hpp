@@ -11,7 +11,7 @@
 
 #include "system/file_descriptor.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 class OutputRelay {
  public:
@@ -50,4 +50,4 @@ class OutputRelay {
   std::thread thread_;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

@@ -6,9 +6,9 @@
 #include "base/assert.hpp"
 #include "system/diagnostic.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
-RankProcesses::RankProcesses(RankCommand command, Agent& agent, const HangPolicy& hang_policy, HostMemory memory,
+RankProcesses::RankProcesses(RankCommand command, agent::Agent& agent, const HangPolicy& hang_policy, HostMemory memory,
                              int host_restart_count)
     : agent_(agent),
       hang_policy_(hang_policy),
@@ -140,4 +140,4 @@ bool RankProcesses::is_rank_process(int rank, pid_t process) const {
   return entry != ranks_.end() && is_descendant(process, entry->second.process);
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

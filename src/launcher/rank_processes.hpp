@@ -11,7 +11,7 @@
 #include "launcher/rank_spawner.hpp"
 #include "system/process_info.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 struct RankExit {
   int rank = 0;
@@ -23,7 +23,7 @@ struct RankExit {
 class RankProcesses {
  public:
   // `agent` and `hang_policy` outlive the object. `host_restart_count` counts the host's earlier agents.
-  RankProcesses(RankCommand command, Agent& agent, const HangPolicy& hang_policy, HostMemory memory,
+  RankProcesses(RankCommand command, agent::Agent& agent, const HangPolicy& hang_policy, HostMemory memory,
                 int host_restart_count);
 
   // `ranks` ascend. New ones become pending, and those that have moved to another host are killed.
@@ -59,7 +59,7 @@ class RankProcesses {
 
   void kill_rank(int rank, pid_t process) const;
 
-  Agent& agent_;
+  agent::Agent& agent_;
   const HangPolicy& hang_policy_;
   HostMemory memory_;
   int host_restart_count_;
@@ -72,4 +72,4 @@ class RankProcesses {
   bool was_job_running_ = true;  // At the previous sample.
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

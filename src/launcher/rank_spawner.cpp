@@ -18,7 +18,7 @@
 #include "system/shared_memory.hpp"
 #include "system/system_error.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 namespace {
 
 constexpr int kCannotExecuteStatus = 126;
@@ -160,4 +160,4 @@ std::optional<std::string> find_executable(const std::string& program) {
   return std::nullopt;
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

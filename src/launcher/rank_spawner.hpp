@@ -12,7 +12,7 @@
 
 #include "launcher/output_relay.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 struct RankCommand {
   std::string executable;  // A path.
@@ -63,4 +63,4 @@ class RankSpawner {
 // Searches PATH as a shell does. Returns nullopt if there is no such executable file.
 std::optional<std::string> find_executable(const std::string& program);
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

@@ -5,7 +5,7 @@
 #include <atomic>
 #include <cstdint>
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 // It is placed in shared memory. Zero bytes are its initial value.
 class ReportFilter {
@@ -19,4 +19,4 @@ class ReportFilter {
   std::array<std::atomic<std::uint64_t>, 256> identifiers_{};
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

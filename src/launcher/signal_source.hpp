@@ -9,7 +9,7 @@
 #include "system/file_descriptor.hpp"
 #include "system/system_error.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 constexpr bool is_termination_signal(int signal) {
   return signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT;
@@ -52,4 +52,4 @@ class SignalSource {
   FileDescriptor descriptor_;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

@@ -15,7 +15,7 @@
 #include "system/file_io.hpp"
 #include "transport/sodium_support.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 namespace {
 
 namespace fs = std::filesystem;
@@ -86,7 +86,7 @@ FileIdentity read_identity(const FileDescriptor& file, const fs::path& path) {
 
 // A keyed hash, which reveals nothing about the key. Within a --state-directory it omits the rendezvous, because a host
 // may rejoin its job through any running host.
-std::string make_job_name(const LaunchOptions& options, const protocol::Key& key) {
+std::string make_job_name(const job::LaunchOptions& options, const protocol::Key& key) {
   const std::string job = fmt::format("rankscan state file {} {}", options.node_count,
                                       options.state_directory.empty() ? options.rendezvous : "");
   std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
@@ -164,7 +164,7 @@ void remove_expired_files(const fs::path& directory) {
 
 }  // namespace
 
-fs::path find_state_directory(const LaunchOptions& options, const Environment& environment) {
+fs::path find_state_directory(const job::LaunchOptions& options, const job::Environment& environment) {
   if (!options.state_directory.empty()) return fs::absolute(options.state_directory);
   // The XDG Base Directory Specification says to ignore a relative path.
   if (const fs::path base = environment("XDG_STATE_HOME").value_or(""); base.is_absolute()) return base / "rankscan";
@@ -172,7 +172,7 @@ fs::path find_state_directory(const LaunchOptions& options, const Environment& e
   return home.is_absolute() ? home / ".local/state/rankscan" : fs::path();
 }
 
-StateFile::StateFile(const fs::path& directory, const LaunchOptions& options, const protocol::Key& key)
+StateFile::StateFile(const fs::path& directory, const job::LaunchOptions& options, const protocol::Key& key)
     : is_new_job_forced_(options.is_new_job_forced) {
   if (directory.empty()) {
     warn_once("neither XDG_STATE_HOME nor HOME is set");
@@ -191,7 +191,7 @@ StateFile::StateFile(const fs::path& directory, const LaunchOptions& options, co
 }
 
 // Each file is a voter of its own, so it does not matter which launcher gets which.
-void StateFile::lock_free_file(const std::string& path_prefix, const LaunchOptions& options) {
+void StateFile::lock_free_file(const std::string& path_prefix, const job::LaunchOptions& options) {
   const Nanoseconds deadline = get_monotonic_time() + kLockTimeoutNs;
   for (int index = 0;; ++index) {
     path_ = index == 0 ? path_prefix + ".state" : fmt::format("{}.{}.state", path_prefix, index);
@@ -279,4 +279,4 @@ void StateFile::warn_once(std::string_view reason) {
       reason));
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

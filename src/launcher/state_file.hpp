@@ -7,17 +7,17 @@
 #include "protocol/membership/durable_state.hpp"
 #include "system/file_descriptor.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 // --state-directory, or else $XDG_STATE_HOME/rankscan or $HOME/.local/state/rankscan. Empty if none is set.
-std::filesystem::path find_state_directory(const LaunchOptions& options, const Environment& environment);
+std::filesystem::path find_state_directory(const job::LaunchOptions& options, const job::Environment& environment);
 
 class StateFile {
  public:
   // Locks the file of this job and host until the object and all its forked copies are gone. If another launcher has
   // it, the next free one is used. An unusable `directory` is a warning. Removes this node rank's expired files.
   // Throws Error if another launcher with this node rank uses the same --state-directory.
-  StateFile(const std::filesystem::path& directory, const LaunchOptions& options, const protocol::Key& key);
+  StateFile(const std::filesystem::path& directory, const job::LaunchOptions& options, const protocol::Key& key);
 
   // A missing or damaged file gives an empty state. A copy of a file, or a file that could not be locked, may lack
   // later votes, so its votes are revoked. Throws Error for another format version, unless --force-new-job is given.
@@ -29,7 +29,7 @@ class StateFile {
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
 
  private:
-  void lock_free_file(const std::string& path_prefix, const LaunchOptions& options);
+  void lock_free_file(const std::string& path_prefix, const job::LaunchOptions& options);
   void replace_file(Bytes encoded_state) const;
   [[nodiscard]] bool remove_file() const;
   void warn_once(std::string_view reason);
@@ -42,4 +42,4 @@ class StateFile {
   bool has_warned_ = false;
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

@@ -2,7 +2,7 @@
 
 #include "launcher/job_report.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 void StatusReporter::publish_report(Nanoseconds now, protocol::JobReport report) {
   constexpr Nanoseconds kWarningIntervalNs = 60'000'000'000;
@@ -20,4 +20,4 @@ void StatusReporter::publish_report(Nanoseconds now, protocol::JobReport report)
   }
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

@@ -6,7 +6,7 @@
 #include "launcher/job_status.hpp"
 #include "launcher/metrics_server.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 class StatusReporter {
  public:
@@ -23,4 +23,4 @@ class StatusReporter {
   std::map<int, Nanoseconds> warning_times_;  // By host.
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

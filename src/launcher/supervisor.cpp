@@ -6,7 +6,7 @@
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 namespace {
 
 using protocol::OutcomeKind;
@@ -22,7 +22,7 @@ constexpr Nanoseconds kSaveTimeoutNs = 20'000'000'000;
 
 }  // namespace
 
-Supervisor::Supervisor(AgentOptions options, RankCommand command, LauncherContext context)
+Supervisor::Supervisor(agent::AgentOptions options, RankCommand command, LauncherContext context)
     : context_(std::move(context)),
       job_(options.job),
       agent_index_(job_.virtual_node_count > 0 ? options.host_id : 0),
@@ -36,7 +36,7 @@ Supervisor::Supervisor(AgentOptions options, RankCommand command, LauncherContex
     record_termination({fmt::format("rank {} exited with status 0", rank)});
 }
 
-AgentOptions Supervisor::add_callbacks(AgentOptions options) {
+agent::AgentOptions Supervisor::add_callbacks(agent::AgentOptions options) {
   options.is_rank_process = [this](int rank, pid_t process) { return ranks_.is_rank_process(rank, process); };
   options.report_failure = [this](std::uint64_t identifier, const std::string& message) {
     if (phase_ < Phase::kStopping) job_status_.report_once(identifier, message);
@@ -85,7 +85,7 @@ void Supervisor::assign_ranks(const std::vector<int>& ranks) {
 
 void Supervisor::on_rank_exit(const RankExit& rank_exit) {
   const ProcessExit& exit = rank_exit.exit;
-  const Agent::RankState state = agent_.on_rank_exit(rank_exit.rank, exit.description, exit.exit_status != 0);
+  const agent::Agent::RankState state = agent_.on_rank_exit(rank_exit.rank, exit.description, exit.exit_status != 0);
   // The failure is announced before the restart, whose fork would delay it.
   if (exit.exit_status != 0) agent_.run_once(0);
   // A rank that has obeyed a stop has not failed, and the main loop may not have seen that stop yet.
@@ -105,7 +105,7 @@ void Supervisor::resolve_deferred_exits() {
   });
 }
 
-void Supervisor::resolve_rank_exit(const RankExit& rank_exit, const Agent::RankState& state) {
+void Supervisor::resolve_rank_exit(const RankExit& rank_exit, const agent::Agent::RankState& state) {
   if (phase_ == Phase::kInterrupted) return;
   const int rank = rank_exit.rank;
   const ProcessExit& exit = rank_exit.exit;
@@ -130,7 +130,7 @@ void Supervisor::resolve_rank_exit(const RankExit& rank_exit, const Agent::RankS
   }
 }
 
-std::string Supervisor::explain_no_restart(const RankExit& rank_exit, const Agent::RankState& state) const {
+std::string Supervisor::explain_no_restart(const RankExit& rank_exit, const agent::Agent::RankState& state) const {
   if (rank_exit.restart_count >= job_.max_restarts) return fmt::format("--max-restarts is {}", job_.max_restarts);
   if (state.has_closed) return "it had closed its communicator";
   if (!rank_exit.exit.is_signal && !state.is_open) return "it was not connected";
@@ -284,4 +284,4 @@ void Supervisor::record_exit_reason() {
   job_status_.record_termination_signal(signal_ == 0 ? SIGTERM : signal_);
 }
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

@@ -12,12 +12,12 @@
 #include "system/clock.hpp"
 #include "system/process_info.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 
 // The time from a termination signal to SIGKILL, unless --grace-period applies.
 inline constexpr Nanoseconds kTerminationGraceNs = 2'000'000'000;
 
-inline Nanoseconds get_kill_time(const LaunchOptions& options, int forwarded_signal) {
+inline Nanoseconds get_kill_time(const job::LaunchOptions& options, int forwarded_signal) {
   return add_duration(get_monotonic_time(),
                       forwarded_signal == SIGTERM ? options.grace_period_ns : kTerminationGraceNs);
 }
@@ -34,7 +34,7 @@ struct LauncherContext {
 
 class Supervisor {
  public:
-  Supervisor(AgentOptions options, RankCommand command, LauncherContext context);
+  Supervisor(agent::AgentOptions options, RankCommand command, LauncherContext context);
 
   // Starts no rank, and only tells the other hosts that this one has failed permanently.
   void abandon_host(const protocol::TerminationReason& termination);
@@ -52,17 +52,17 @@ class Supervisor {
   };
   struct DeferredExit {
     RankExit rank_exit;
-    Agent::RankState state;
+    agent::Agent::RankState state;
     Nanoseconds deadline = 0;
   };
 
-  AgentOptions add_callbacks(AgentOptions options);
+  agent::AgentOptions add_callbacks(agent::AgentOptions options);
   void assign_ranks(const std::vector<int>& ranks);
   void on_rank_exit(const RankExit& rank_exit);
   void resolve_deferred_exits();
-  void resolve_rank_exit(const RankExit& rank_exit, const Agent::RankState& state);
+  void resolve_rank_exit(const RankExit& rank_exit, const agent::Agent::RankState& state);
   // Returns the empty string if the rank may be restarted.
-  [[nodiscard]] std::string explain_no_restart(const RankExit& rank_exit, const Agent::RankState& state) const;
+  [[nodiscard]] std::string explain_no_restart(const RankExit& rank_exit, const agent::Agent::RankState& state) const;
   void record_termination(const protocol::TerminationReason& termination);
 
   void on_signal(int signal);
@@ -80,11 +80,11 @@ class Supervisor {
 
   LauncherContext context_;
   JobStatus& job_status_ = context_.job_status;
-  LaunchOptions job_;
+  job::LaunchOptions job_;
   HangPolicy hang_policy_{job_};
   int agent_index_;  // Among the agents of the launcher.
   std::vector<int> initial_ranks_;
-  Agent agent_;
+  agent::Agent agent_;
   RankProcesses ranks_;
   std::map<int, DeferredExit> deferred_exits_;  // By rank.
   StatusReporter status_reporter_{job_status_};
@@ -97,4 +97,4 @@ class Supervisor {
   Nanoseconds exit_time_ = kNever;  // Of a stopping host, with or without an agreed outcome.
 };
 
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

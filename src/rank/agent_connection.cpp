@@ -34,8 +34,8 @@ FileDescriptor wait_for_agent(const std::string& socket_name, Nanoseconds timeou
 AgentConnection join_foreign_job(const ConnectOptions& options) {
   // All ranks call connect() equally often, and each call gets its own agent.
   static std::atomic<std::uint64_t> connect_count = 0;
-  ForeignJob job = options.bootstrap ? exchange_job_description(*options.bootstrap, get_process_variable)
-                                     : detect_foreign_job(get_process_variable);
+  job::ForeignJob job = options.bootstrap ? job::exchange_job_description(*options.bootstrap, job::get_process_variable)
+                                          : job::detect_foreign_job(job::get_process_variable);
   // Every rank reads the file, so that every rank reports a bad one.
   if (job.spans_machines() && !job.key) job.key = transport::read_key_file(job.options.key_file);
   const std::uint64_t seed = options.bootstrap ? 0 : connect_count++;
@@ -46,7 +46,7 @@ AgentConnection join_foreign_job(const ConnectOptions& options) {
     job.options.recover_timeout_ns = kNever;
   }
   AgentConnection connection{.job_rank = job.rank,
-                             .recover_timeout_ns = get_recover_timeout(job.options, job.spans_machines()),
+                             .recover_timeout_ns = job::get_recover_timeout(job.options, job.spans_machines()),
                              .is_agent_unsupervised = true};
   if (job.is_first_local_rank) {
     const FileDescriptor listener = listen_on_unix_socket(socket_name);
@@ -60,17 +60,17 @@ AgentConnection join_foreign_job(const ConnectOptions& options) {
 }
 
 AgentConnection join_launched_job(const std::string& socket_name) {
-  const std::optional<int> rank = get_count_variable(get_process_variable, "RANKSCAN_RANK");
+  const std::optional<int> rank = job::get_count_variable(job::get_process_variable, "RANKSCAN_RANK");
   if (!rank) throw Error(StatusCode::kInvalidArgument, "RANKSCAN_AGENT is set, but RANKSCAN_RANK is not");
   return {.socket = connect_to_unix_socket(socket_name),
           .job_rank = *rank,
-          .recover_timeout_ns = get_recover_timeout(read_launch_options(get_process_variable), false)};
+          .recover_timeout_ns = job::get_recover_timeout(job::read_launch_options(job::get_process_variable), false)};
 }
 
 }  // namespace
 
 AgentConnection connect_to_agent(const ConnectOptions& options) {
-  const std::optional<std::string> socket_name = get_process_variable("RANKSCAN_AGENT");
+  const std::optional<std::string> socket_name = job::get_process_variable("RANKSCAN_AGENT");
   AgentConnection connection =
       socket_name && !options.bootstrap ? join_launched_job(*socket_name) : join_foreign_job(options);
   if (!get_trusted_peer(connection.socket.get())) {

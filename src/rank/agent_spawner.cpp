@@ -49,11 +49,11 @@ std::string find_agent_executable() {
 pid_t spawn_process(const std::string& executable, int start_socket) {
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
-  ::posix_spawn_file_actions_adddup2(&actions, start_socket, kAgentStartDescriptor);
+  ::posix_spawn_file_actions_adddup2(&actions, start_socket, job::kAgentStartDescriptor);
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     ::posix_spawn_file_actions_addopen(&actions, descriptor, "/dev/null", O_RDWR, 0);
   }
-  ::posix_spawn_file_actions_addclosefrom_np(&actions, kAgentStartDescriptor + 1);
+  ::posix_spawn_file_actions_addclosefrom_np(&actions, job::kAgentStartDescriptor + 1);
 
   posix_spawnattr_t attributes;
   ::posix_spawnattr_init(&attributes);
@@ -81,20 +81,20 @@ pid_t spawn_process(const std::string& executable, int start_socket) {
 
 }  // namespace
 
-void spawn_agent(const ForeignJob& job, int listener) {
+void spawn_agent(const job::ForeignJob& job, int listener) {
   std::array<int, 2> ends{};
   check_system_call(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()),
                     "create a socket pair for the agent");
   const FileDescriptor socket(ends[0]);
   FileDescriptor agent_end(ends[1]);
-  const AgentStartRequest request{job.rank,
-                                  job.options.rank_count,
-                                  job.local_rank_count,
-                                  job.options.recover_timeout_ns,
-                                  job.options.rendezvous,
-                                  job.key.value_or(transport::generate_key()),
-                                  job.is_rendezvous_host.value_or(job.rank == 0),
-                                  job.options.is_pinning_disabled};
+  const job::AgentStartRequest request{job.rank,
+                                       job.options.rank_count,
+                                       job.local_rank_count,
+                                       job.options.recover_timeout_ns,
+                                       job.options.rendezvous,
+                                       job.key.value_or(transport::generate_key()),
+                                       job.is_rendezvous_host.value_or(job.rank == 0),
+                                       job.options.is_pinning_disabled};
   std::vector<int> descriptors = {listener};
   if (job.agent_socket.is_open()) descriptors.push_back(job.agent_socket.get());
   check_system_call(send_packet(socket.get(), encode_fields(request), descriptors) ? 0 : -1,
@@ -105,9 +105,9 @@ void spawn_agent(const ForeignJob& job, int listener) {
 
   std::optional<Packet> packet;
   while (!(packet = receive_packet(socket.get()))) wait_until_readable(socket.get(), kNever);
-  const AgentStartReply reply =
-      decode_fields<AgentStartReply>(packet->bytes)
-          .value_or(AgentStartReply{StatusCode::kUnavailable, "rankscan-agent exited during its start-up"});
+  const job::AgentStartReply reply =
+      decode_fields<job::AgentStartReply>(packet->bytes)
+          .value_or(job::AgentStartReply{StatusCode::kUnavailable, "rankscan-agent exited during its start-up"});
   if (reply.code != StatusCode::kOk) throw Error(reply.code, reply.message);
 }
 

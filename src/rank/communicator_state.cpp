@@ -15,7 +15,7 @@ namespace rankscan::runtime {
 
 CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options)
     : session_(std::move(session)), spec_(std::move(spec)), options_(std::move(options)) {
-  trace_ = TraceWriter::open(session_->get_job_rank(), spec_.id);
+  trace_ = job::TraceWriter::open(session_->get_job_rank(), spec_.id);
   attach();
   rank_ = epoch_->get_rank();
   rank_count_ = epoch_->get_region().get_topology().get_rank_count();

@@ -59,7 +59,7 @@ class CommunicatorState {
   void flush_group();
   void wait_for_group(protocol::CallGroup& group);
 
-  std::unique_ptr<TraceWriter> trace_;  // Null unless the job is traced.
+  std::unique_ptr<job::TraceWriter> trace_;  // Null unless the job is traced.
   std::unique_ptr<RankEpoch> epoch_;
   protocol::PublishedProgress* progress_ = nullptr;  // Null unless this is the host's first rank.
   std::vector<protocol::PendingCall*> free_calls_;   // Its capacity covers calls_, so release() cannot throw.

@@ -33,22 +33,22 @@ class AgentSession final : public Session {
   [[nodiscard]] int get_job_rank() const override { return connection_.job_rank; }
   Attachment attach(const CommunicatorSpec& spec) override;
   void cancel_attachment(std::uint64_t communicator_id, const std::string& reason) override {
-    send_message(CancelRequest{communicator_id, StatusCode::kResourceExhausted, "cannot join: " + reason});
+    send_message(job::CancelRequest{communicator_id, StatusCode::kResourceExhausted, "cannot join: " + reason});
   }
   void notify_failure(std::uint64_t communicator_id, std::uint64_t epoch_id) noexcept override {
-    send_message(FailureNotice{communicator_id, epoch_id});
+    send_message(job::FailureNotice{communicator_id, epoch_id});
   }
-  void declare_job_complete() noexcept override { send_message(CompletionNotice{}); }
-  void close(std::uint64_t communicator_id) noexcept override { send_message(CloseNotice{communicator_id}); }
+  void declare_job_complete() noexcept override { send_message(job::CompletionNotice{}); }
+  void close(std::uint64_t communicator_id) noexcept override { send_message(job::CloseNotice{communicator_id}); }
 
  private:
   struct Reply {
-    AttachReply message;
+    job::AttachReply message;
     std::vector<FileDescriptor> descriptors;
   };
 
   // A lost connection is reported by the next wait for a reply.
-  bool send_message(const RankMessage& message) const {
+  bool send_message(const job::RankMessage& message) const {
     // A forked child of the rank shares the connection, and must not speak for it.
     return ::getpid() == process_ && send_packet(connection_.socket.get(), encode_fields(message));
   }
@@ -62,20 +62,20 @@ class AgentSession final : public Session {
   pid_t process_ = ::getpid();
   std::atomic<std::uint64_t> request_count_ = 0;
   std::atomic<bool> has_attached_ = false;
-  std::atomic<int> bound_core_ = kNoCore;
+  std::atomic<int> bound_core_ = job::kNoCore;
 
   std::mutex mutex_;
   std::condition_variable reader_finished_;
   bool has_reader_ = false;  // One waiting thread reads the socket for all.
   std::map<std::uint64_t, Reply> replies_;
-  std::optional<AttachReply> connection_error_;
+  std::optional<job::AttachReply> connection_error_;
 };
 
 AgentSession::AgentSession(const ConnectOptions& options)
     : on_idle_(options.on_idle),
       idle_interval_ns_(options.idle_interval.count()),
       connection_(connect_to_agent(options)) {
-  Hello hello{
+  job::Hello hello{
       .job_rank = connection_.job_rank, .agreement = options.agreement, .parenthesisation = options.parenthesisation};
   if (options.timeout) hello.timeout_ns = options.timeout->count();
   send_message(hello);
@@ -95,7 +95,7 @@ AgentSession::~AgentSession() {
 
 Attachment AgentSession::attach(const CommunicatorSpec& spec) {
   const std::uint64_t request_id = ++request_count_;
-  if (!send_message(AttachRequest{request_id, spec.id, spec.job_ranks}) && errno == EMSGSIZE) {
+  if (!send_message(job::AttachRequest{request_id, spec.id, spec.job_ranks}) && errno == EMSGSIZE) {
     throw Error(StatusCode::kResourceExhausted,
                 fmt::format("the list of {} members exceeds net.core.wmem_default", spec.job_ranks.size()));
   }
@@ -103,7 +103,7 @@ Attachment AgentSession::attach(const CommunicatorSpec& spec) {
   try {
     reply = wait_for_reply(request_id);
   } catch (...) {
-    send_message(CancelRequest{spec.id, StatusCode::kInterrupted, "was interrupted"});
+    send_message(job::CancelRequest{spec.id, StatusCode::kInterrupted, "was interrupted"});
     throw;
   }
   if (reply.message.code != StatusCode::kOk) throw Error(reply.message.code, reply.message.message);
@@ -115,7 +115,7 @@ Attachment AgentSession::attach(const CommunicatorSpec& spec) {
   has_attached_ = true;
   // A takeover can change the rank's lane, and with it its core.
   const int core = reply.message.core;
-  if (spec.id == 0 && core != kNoCore && bound_core_.exchange(core) != core) set_allowed_cores({core});
+  if (spec.id == 0 && core != job::kNoCore && bound_core_.exchange(core) != core) set_allowed_cores({core});
   reply.descriptors.resize(2);
   return {reply.message.rank, std::move(reply.descriptors[0]), std::move(reply.descriptors[1])};
 }
@@ -151,10 +151,10 @@ std::optional<AgentSession::Reply> AgentSession::try_take_reply(std::uint64_t re
 }
 
 void AgentSession::store_reply(Packet packet) {
-  const AttachReply reply =
-      decode_fields<AttachReply>(packet.bytes)
-          .value_or(AttachReply{.code = StatusCode::kUnavailable, .message = "the agent of this host has exited"});
-  if (reply.request_id == kAnyRequest) {
+  const job::AttachReply reply =
+      decode_fields<job::AttachReply>(packet.bytes)
+          .value_or(job::AttachReply{.code = StatusCode::kUnavailable, .message = "the agent of this host has exited"});
+  if (reply.request_id == job::kAnyRequest) {
     connection_error_ = reply;
   } else {
     replies_[reply.request_id] = {reply, std::move(packet.descriptors)};

@@ -14,7 +14,7 @@
 namespace rankscan::test {
 namespace {
 
-using runtime::MetricsServer;
+using launcher::MetricsServer;
 using ::testing::HasSubstr;
 
 constexpr std::string_view kRequest = "GET /metrics HTTP/1.1\r\nHost: test\r\n\r\n";

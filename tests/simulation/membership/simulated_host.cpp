@@ -53,7 +53,7 @@ class SimulatedHost::Driver final : public EpochDriver {
   Driver(SimulatedHost& host, std::uint64_t communicator_id) : host_(host), communicator_id_(communicator_id) {}
 
   HostOffer make_offer(const std::vector<int>& ranks) override {
-    HostOffer offer{.endpoints = runtime::divide_into_endpoints(ranks, false, kCoreCount),
+    HostOffer offer{.endpoints = agent::divide_into_endpoints(ranks, false, kCoreCount),
                     .max_payload_bytes = host_.job_.get_model().max_payload_bytes};
     offer.ports.assign(offer.endpoints.size(), offered_port_);
     return offer;
@@ -74,7 +74,7 @@ class SimulatedHost::Driver final : public EpochDriver {
       host_.published_action_ = JobAction::kNone;
       host_.received_probes_.clear();
     }
-    const EpochSettings settings = runtime::make_epoch_config(membership, *host, {}, {}).settings;
+    const EpochSettings settings = agent::make_epoch_config(membership, *host, {}, {}).settings;
     Overlay& overlay = communicator_id_ == 0 ? host_.add_overlay(now, membership, settings)
                                              : host_.get_overlay(membership.get_job_epoch_id());
     job_hosts_.clear();

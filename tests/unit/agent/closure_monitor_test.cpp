@@ -4,7 +4,7 @@
 
 #include "protocol/view_change/proposal.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 protocol::Decision make_no_quorum_decision(const std::string& local_cause) {
@@ -17,4 +17,4 @@ TEST(ClosureMonitor, MissingQuorumAfterAClosureIsPartOfTheEndOfAJob) {
 }
 
 }  // namespace
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 constexpr Nanoseconds kIntervalNs = 10'000'000;
@@ -69,4 +69,4 @@ TEST_F(CoreBalancerTest, VacatesAtMostAQuarterOfTheCores) {
 }
 
 }  // namespace
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

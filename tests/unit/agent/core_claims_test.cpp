@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 using testing::ElementsAre;
@@ -19,4 +19,4 @@ TEST(CoreClaims, TwoJobsGetDifferentCoresWhileAnyAreFree) {
 }
 
 }  // namespace
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

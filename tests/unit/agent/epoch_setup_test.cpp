@@ -6,7 +6,7 @@
 #include "protocol/view_change/overlay.hpp"
 #include "unit/protocol/view_change/view_change_cluster.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 TEST(ListPeerHosts, IncludesTheOverlayNeighborsAndFewOtherHosts) {
@@ -31,4 +31,4 @@ TEST(MakeEpochConfig, KeyDependsOnEachOf128RandomBitsBesidesTheEpochIdentifier) 
 }
 
 }  // namespace
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 blkcnt_t count_allocated_blocks(int descriptor) {
@@ -26,4 +26,4 @@ TEST(HostEpoch, ViewChangeAllocatesNoSharedPage) {
 }
 
 }  // namespace
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 using testing::ElementsAre;
@@ -40,4 +40,4 @@ TEST(Placement, RanksUnderACpuQuotaShareThatManyUnboundCores) {
 }
 
 }  // namespace
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

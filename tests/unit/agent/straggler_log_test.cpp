@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace rankscan::runtime {
+namespace rankscan::agent {
 namespace {
 
 constexpr Nanoseconds kIntervalNs = 10'000'000;
@@ -26,4 +26,4 @@ TEST(StragglerLogTest, IgnoresExecutionsInProgress) {
 }
 
 }  // namespace
-}  // namespace rankscan::runtime
+}  // namespace rankscan::agent

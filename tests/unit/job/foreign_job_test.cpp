@@ -4,7 +4,7 @@
 
 #include <map>
 
-namespace rankscan::runtime {
+namespace rankscan::job {
 namespace {
 
 using testing::HasSubstr;
@@ -99,4 +99,4 @@ TEST(ForeignJob, ReadsSettingsAndNamesAnInvalidVariable) {
 }
 
 }  // namespace
-}  // namespace rankscan::runtime
+}  // namespace rankscan::job

@@ -7,7 +7,7 @@
 
 #include "harness/subprocess.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 namespace {
 
 TEST(HostMemory, AnAgentThatIsKilledWhileItStoresLeavesACompleteState) {
@@ -50,4 +50,4 @@ TEST(HostMemory, AHostHasCompletedOnlyIfEachOfItsCurrentRanksHasSucceeded) {
 }
 
 }  // namespace
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 namespace {
 
 using protocol::EvictionReason;
@@ -24,4 +24,4 @@ TEST(JobReport, ListsDrainingHostsAndOnlyCurrentQuarantines) {
 }
 
 }  // namespace
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

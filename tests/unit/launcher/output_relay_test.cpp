@@ -5,7 +5,7 @@
 
 #include "harness/subprocess.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 namespace {
 
 TEST(OutputRelay, CopiesAllThatAnEnlargedPipeHoldsBeforeItEnds) {
@@ -26,4 +26,4 @@ TEST(OutputRelay, CopiesAllThatAnEnlargedPipeHoldsBeforeItEnds) {
 }
 
 }  // namespace
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher

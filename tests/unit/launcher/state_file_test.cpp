@@ -8,7 +8,7 @@
 #include "harness/subprocess.hpp"
 #include "transport/keys.hpp"
 
-namespace rankscan::runtime {
+namespace rankscan::launcher {
 namespace {
 
 namespace fs = std::filesystem;
@@ -67,7 +67,7 @@ class StateFileTest : public testing::Test {
 
   test::TemporaryDirectory root;
   fs::path directory = root.get_path() / "missing" / "state";
-  LaunchOptions options{.node_count = 3, .node_rank = 1, .rendezvous = "first:7000"};
+  job::LaunchOptions options{.node_count = 3, .node_rank = 1, .rendezvous = "first:7000"};
   protocol::Key key = transport::generate_key();
 };
 
@@ -255,7 +255,7 @@ TEST_F(StateFileTest, AnUnusableDirectoryIsAWarning) {
 
 TEST(StateDirectory, TheOptionPrecedesXdgStateHomeWhichPrecedesHome) {
   std::map<std::string, std::string> variables;
-  LaunchOptions options;
+  job::LaunchOptions options;
   const auto find_directory = [&] {
     return find_state_directory(options, [&](const std::string& name) {
       return variables.contains(name) ? std::optional(variables.at(name)) : std::nullopt;
@@ -271,4 +271,4 @@ TEST(StateDirectory, TheOptionPrecedesXdgStateHomeWhichPrecedesHome) {
 }
 
 }  // namespace
-}  // namespace rankscan::runtime
+}  // namespace rankscan::launcher
