@@ -31,7 +31,7 @@ bool is_in_generation(const Formation& formation, std::uint64_t generation) {
 bool has_packed_table(const FormationBody& body) {
   if (const auto* const join = std::get_if<Join>(&body); join != nullptr && join->history) return true;
   return std::holds_alternative<Membership>(body) || std::holds_alternative<MembershipUpdate>(body) ||
-         std::holds_alternative<Poll>(body) || std::holds_alternative<StatusBatch>(body);
+         std::holds_alternative<Poll>(body) || std::holds_alternative<ResponseBatch>(body);
 }
 
 using Disks = std::array<DurableState, kHostCount>;

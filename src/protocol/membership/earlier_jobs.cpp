@@ -19,7 +19,7 @@ EarlierJobs::Verdict EarlierJobs::examine_joins(const std::vector<const Join*>& 
     if (!join->history) continue;
     ended_job_ids_.insert(join->history->ended_job_ids.begin(), join->history->ended_job_ids.end());
     // A spare starts no job, so it neither prevents nor forces one.
-    if (join->status.peer.host_id >= kFirstSpareHostId) continue;
+    if (join->response.peer.host_id >= kFirstSpareHostId) continue;
     is_forced |= join->history->force_new_job;
     if (join->history->position) job_ids.insert(join->history->position->job_id);
   }
@@ -43,7 +43,7 @@ void EarlierJobs::examine_job(std::uint64_t job_id, const std::vector<const Join
     if (!join->history || !join->history->position || join->history->position->job_id != job_id) continue;
     if (position < *join->history->position) {
       position = *join->history->position;
-      inquiry.source_host_id = join->status.peer.host_id;
+      inquiry.source_host_id = join->response.peer.host_id;
     }
     if (newest.position < *join->history->position && !join->history->memberships.empty() &&
         std::ranges::all_of(join->history->memberships, &Membership::is_well_formed)) {

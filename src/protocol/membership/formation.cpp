@@ -14,7 +14,7 @@ constexpr unsigned kJobGenerationShift = 32;
 constexpr std::size_t kAckCopyCount = 4;
 constexpr std::uint64_t kSpareHostIdCount = 1'000'000'000;
 
-// The list of missing ranks is left out: it changes with each attachment, and travels with the next status.
+// The list of missing ranks is left out: it changes with each attachment, and travels with the next response.
 auto get_reported_fields(const HostState& state) {
   return std::tuple(state.settings, state.is_waiting, state.offer.has_value(), state.termination, state.is_finished,
                     state.result, state.declared_outcome, state.condition);
@@ -27,7 +27,7 @@ bool holds_any(const FormationBody& body) {
 
 // A TreeAck waits too: the host's ranks get the epoch only after the store, and the others' first call would time out.
 bool depends_on_state(const AddressedMessage& entry) {
-  return holds_any<Join, StatusBatch, TreeAck>(entry.message.body);
+  return holds_any<Join, ResponseBatch, TreeAck>(entry.message.body);
 }
 
 }  // namespace
@@ -85,15 +85,15 @@ void Formation::set_state(Nanoseconds now, HostState state) {
   check_settings();
 }
 
-HostStatus Formation::make_status() {
-  HostStatus status{options_.self, ++sequence_, epoch_count_, false, HostRole::kSpare, options_.capacity, state_};
-  if (options_.self.host_id < kFirstSpareHostId || record_.get_state().was_voter) status.role = HostRole::kLearner;
-  if (is_voter()) status.role = HostRole::kVoter;
+HostResponse Formation::make_response() {
+  HostResponse response{options_.self, ++sequence_, epoch_count_, false, HostRole::kSpare, options_.capacity, state_};
+  if (options_.self.host_id < kFirstSpareHostId || record_.get_state().was_voter) response.role = HostRole::kLearner;
+  if (is_voter()) response.role = HostRole::kVoter;
   // The host that had the reason may have exited, and the coordinator may have changed.
-  status.state.termination = summary_.termination;
-  status.state.declared_outcome = summary_.declared_outcome;
-  status.store_latency = record_.get_store_latency();
-  return status;
+  response.state.termination = summary_.termination;
+  response.state.declared_outcome = summary_.declared_outcome;
+  response.store_latency = record_.get_store_latency();
+  return response;
 }
 
 std::optional<std::string> Formation::find_settings_difference(const Membership& membership) const {
@@ -114,7 +114,7 @@ void Formation::exclude_host(std::string reason) {
   is_excluded_ = true;
 }
 
-void Formation::merge_summary(const StatusSummary& summary) {
+void Formation::merge_summary(const ResponseSummary& summary) {
   summary_.is_waiting = summary.is_waiting;
   summary_.missing_hosts = summary.missing_hosts;
   summary_.directive = summary.directive;
@@ -124,7 +124,7 @@ void Formation::merge_summary(const StatusSummary& summary) {
   merge_declaration(summary_.declared_outcome, summary.declared_outcome);
 }
 
-void Formation::on_progress(Nanoseconds now, const StatusSummary& summary, const std::vector<JobInquiry>& inquiries) {
+void Formation::on_progress(Nanoseconds now, const ResponseSummary& summary, const std::vector<JobInquiry>& inquiries) {
   merge_summary(summary);
   if (membership_) return;
   if (summary.have_all_responded) response_time_ = now;
@@ -184,7 +184,7 @@ void Formation::on_job_message(Nanoseconds now, const Peer& sender, const Format
 
 void Formation::on_misaddressed_message(const Peer& sender, const FormationBody& body) {
   if (const auto* const join = std::get_if<Join>(&body)) {
-    outbox_.emplace_back(sender, Challenge{join->destination, join->status.sequence});
+    outbox_.emplace_back(sender, Challenge{join->destination, join->response.sequence});
   } else if (holds_any<Query, Poll, TreeAck, Ping>(body)) {
     outbox_.emplace_back(sender, Challenge{});
   }
@@ -270,7 +270,7 @@ void Formation::on_current_message(Nanoseconds now, const Peer& sender, const Fo
   }
   if (const auto* const join = std::get_if<Join>(&message.body); join != nullptr && rendezvous_) {
     Join observed = *join;
-    observed.status.peer = sender;
+    observed.response.peer = sender;
     rendezvous_->on_join(now, observed);
   }
   if (!membership_) return;
@@ -280,11 +280,12 @@ void Formation::on_current_message(Nanoseconds now, const Peer& sender, const Fo
   }
   const std::optional<int> member = membership_->find_member(sender);
   // Only an agent that has the current membership counts, so a delayed message of a dead one ends no later epoch.
-  // If the listed agent still runs, a recovery can overtake the other's status. Only that status then ends an epoch.
+  // If the listed agent still runs, a recovery can overtake the other's response. Only that response then ends an
+  // epoch.
   if (!member && is_member() && membership_->find_host(sender.host_id) &&
       message.view.value().phase != JobPhase::kAborting &&
       (replacement_versions_.try_emplace(sender.incarnation, get_version()).first->second == get_version() ||
-       holds_any<StatusBatch, Poll>(message.body))) {
+       holds_any<ResponseBatch, Poll>(message.body))) {
     replaced_hosts_.push_back(sender.host_id);
   }
   if (member && tree_) {
@@ -357,7 +358,7 @@ void Formation::set_membership(Nanoseconds now, Membership membership) {
     state_.offer.reset();
     state_.is_waiting = false;
   }
-  reconfiguration_.emplace(now, options_, *membership_, record_, outbox_, [this] { return make_status(); });
+  reconfiguration_.emplace(now, options_, *membership_, record_, outbox_, [this] { return make_response(); });
   reconfiguration_->on_state_changed(now, state_);
   check_settings();
 }
@@ -369,10 +370,10 @@ void Formation::start_epoch(Nanoseconds now) {
 void Formation::run_rendezvous(Nanoseconds now) {
   if (join_client_.consume_expiry(now)) {
     store_state();
-    const HostStatus status = make_status();
+    const HostResponse response = make_response();
     const std::optional<HostHistory> history = record_.make_history(inquiries_);
-    if (rendezvous_) rendezvous_->on_join(now, {options_.self.address, status, history});
-    join_client_.send_join(status, history);
+    if (rendezvous_) rendezvous_->on_join(now, {options_.self.address, response, history});
+    join_client_.send_join(response, history);
     if (const auto& stored = record_.get_state().membership) join_client_.query_stored_host(now, *stored);
   }
   if (!rendezvous_) return;

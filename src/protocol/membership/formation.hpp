@@ -87,7 +87,7 @@ class Formation {
  private:
   void on_job_message(Nanoseconds now, const Peer& sender, const FormationMessage& message);
   void on_job_end(Nanoseconds now, const Peer& sender, const JobEnd& end);
-  void on_progress(Nanoseconds now, const StatusSummary& summary, const std::vector<JobInquiry>& inquiries);
+  void on_progress(Nanoseconds now, const ResponseSummary& summary, const std::vector<JobInquiry>& inquiries);
   void on_misaddressed_message(const Peer& sender, const FormationBody& body);
   bool handle_unversioned_message(Nanoseconds now, const Peer& sender, const FormationMessage& message);
   void on_older_message(Nanoseconds now, const Peer& sender, const FormationMessage& message);
@@ -102,11 +102,11 @@ class Formation {
   void run_reconfiguration(Nanoseconds now);
   void end_job(Nanoseconds now, const EndedJob& job);
   void notify_spares();
-  void merge_summary(const StatusSummary& summary);
+  void merge_summary(const ResponseSummary& summary);
   [[nodiscard]] std::optional<std::string> find_settings_difference(const Membership& membership) const;
   void check_settings();
   void exclude_host(std::string reason);
-  HostStatus make_status();
+  HostResponse make_response();
   [[nodiscard]] JobPhase get_phase() const;
   [[nodiscard]] std::string describe_awaited_hosts() const;
   void seal_messages();
@@ -119,7 +119,7 @@ class Formation {
   HostState state_;
   std::uint32_t sequence_ = 0;
   std::uint32_t epoch_count_ = 0;
-  StatusSummary summary_;
+  ResponseSummary summary_;
 
   JoinClient join_client_;
   std::optional<Rendezvous> rendezvous_;

@@ -27,29 +27,31 @@ FormationCoordinator::FormationCoordinator(Nanoseconds now, Nanoseconds start_ti
   poll_timer_.restart(now);
 }
 
-void FormationCoordinator::on_status(Nanoseconds now, const HostStatus& status) {
+void FormationCoordinator::on_response(Nanoseconds now, const HostResponse& response) {
   Entry* entry = nullptr;
-  if (const std::optional<int> host = membership_.find_host(status.peer.host_id)) {
+  if (const std::optional<int> host = membership_.find_host(response.peer.host_id)) {
     std::optional<Entry>& slot =
-        membership_.find_member(status.peer) ? hosts_[*host].member : hosts_[*host].replacement;
+        membership_.find_member(response.peer) ? hosts_[*host].member : hosts_[*host].replacement;
     entry = slot ? &*slot : &slot.emplace(Entry{});
   } else {
-    entry = &spares_[status.peer.host_id];
+    entry = &spares_[response.peer.host_id];
   }
-  if (entry->status.peer.incarnation == status.peer.incarnation && status.sequence <= entry->status.sequence) return;
-  *entry = {status, now};
-  has_new_status_ = true;
-  is_outcome_awaited_ |= status.state.result.has_value();
+  if (entry->response.peer.incarnation == response.peer.incarnation && response.sequence <= entry->response.sequence)
+    return;
+  *entry = {response, now};
+  has_new_response_ = true;
+  is_outcome_awaited_ |= response.state.result.has_value();
   // Idle voters can be a majority while all hosts with ranks continue behind a partition, and a learner proves nothing
   // about the agent that it replaces. A replacement that votes has that agent's state, so the agent is dead.
-  if (membership_.find_member(status.peer)) {
-    has_epoch_ended_ |= status.state.is_waiting || status.state.result || !status.state.condition.is_epoch_running;
-  } else if (membership_.find_host(status.peer.host_id)) {
-    has_epoch_ended_ |= status.role == HostRole::kVoter;
+  if (membership_.find_member(response.peer)) {
+    has_epoch_ended_ |=
+        response.state.is_waiting || response.state.result || !response.state.condition.is_epoch_running;
+  } else if (membership_.find_host(response.peer.host_id)) {
+    has_epoch_ended_ |= response.role == HostRole::kVoter;
   }
-  if (status.role != HostRole::kVoter) return;
-  Vote& vote = votes_[status.peer.host_id];
-  vote = {now, vote.has_accepted || status.has_accepted};
+  if (response.role != HostRole::kVoter) return;
+  Vote& vote = votes_[response.peer.host_id];
+  vote = {now, vote.has_accepted || response.has_accepted};
 }
 
 template <typename Predicate>
@@ -66,63 +68,63 @@ bool FormationCoordinator::is_recent(Nanoseconds now, const Entry& entry) const 
 
 // A replacement takes precedence, because starting it declares its predecessor dead. One that has failed must not end
 // a job that still has the member. A member's result is final.
-FormationCoordinator::RecentStatuses FormationCoordinator::list_recent_statuses(Nanoseconds now) const {
-  RecentStatuses statuses;
+FormationCoordinator::RecentResponses FormationCoordinator::list_recent_responses(Nanoseconds now) const {
+  RecentResponses responses;
   for (std::size_t index = 0; index < hosts_.size(); ++index) {
     const HostEntries& host = hosts_[index];
     const bool is_member_recent = host.member && is_recent(now, *host.member);
     const bool may_member_run =
         is_member_recent || !has_epoch_ended_ || now - election_time_ < options_.get_silence_timeout();
     if (host.replacement && is_recent(now, *host.replacement) &&
-        !(may_member_run && is_failure(host.replacement->status.state.termination))) {
-      statuses.hosts.push_back(&host.replacement->status);
-    } else if (host.member && (is_member_recent || host.member->status.state.result)) {
-      statuses.hosts.push_back(&host.member->status);
+        !(may_member_run && is_failure(host.replacement->response.state.termination))) {
+      responses.hosts.push_back(&host.replacement->response);
+    } else if (host.member && (is_member_recent || host.member->response.state.result)) {
+      responses.hosts.push_back(&host.member->response);
     } else {
-      statuses.silent_host_ids.push_back(membership_.hosts[index].host_id);
+      responses.silent_host_ids.push_back(membership_.hosts[index].host_id);
     }
   }
-  return statuses;
+  return responses;
 }
 
 std::optional<Poll> FormationCoordinator::on_tick(Nanoseconds now, const std::optional<AcceptedMembership>& accepted,
                                                   const CoordinatorContext& context) {
-  if (!std::exchange(has_new_status_, false) && now < get_next_deadline()) return std::nullopt;
+  if (!std::exchange(has_new_response_, false) && now < get_next_deadline()) return std::nullopt;
   const bool was_running = now - poll_timer_.get_deadline() < options_.get_max_poll_interval();
   const bool is_quorum_recent =
       has_quorum([&](const Vote& vote) { return now - vote.arrival_time < options_.get_silence_timeout(); });
   quorum_time_ = is_quorum_recent && was_running ? std::min(quorum_time_, now) : kNever;
 
-  const RecentStatuses statuses = list_recent_statuses(now);
+  const RecentResponses responses = list_recent_responses(now);
   const bool had_proposal = proposal_.has_value();
-  bool has_summary_changed = update_summary(summary_, statuses.hosts, statuses.silent_host_ids);
-  PolicyDecision decision = policy_.make_decision(now, make_survey(now, statuses));
+  bool has_summary_changed = update_summary(summary_, responses.hosts, responses.silent_host_ids);
+  PolicyDecision decision = policy_.make_decision(now, make_survey(now, responses));
   has_summary_changed |= std::exchange(summary_.directive, decision.directive) != decision.directive;
   if (has_summary_changed) poll_timer_.restart(now);
   if (!proposal_ && has_quorum([](const Vote&) { return true; })) {
-    proposal_ = accepted ? accepted->update : build_proposal(now, statuses, context, std::move(decision));
+    proposal_ = accepted ? accepted->update : build_proposal(now, responses, context, std::move(decision));
     if (proposal_) poll_timer_.restart(now);
   }
   is_chosen_ = proposal_ && has_quorum([](const Vote& vote) { return vote.has_accepted; });
   if (is_chosen_ || !poll_timer_.consume_expiry(now)) return std::nullopt;
   const bool is_repeated = !has_summary_changed && had_proposal == proposal_.has_value();
   if (!is_quorum_recent) {
-    describe_missing_quorum(statuses);
+    describe_missing_quorum(responses);
   } else if (summary_.is_waiting && !has_epoch_ended_) {
     summary_.missing_hosts =
         "a host with ranks that has the job's state directory; if all have lost it, restart all hosts with "
         "--force-new-job";
   }
   Poll poll = make_poll(now);
-  poll.is_flooded = poll.number > 1 && (is_repeated || !statuses.silent_host_ids.empty() || summary_.is_released);
+  poll.is_flooded = poll.number > 1 && (is_repeated || !responses.silent_host_ids.empty() || summary_.is_released);
   return poll;
 }
 
-void FormationCoordinator::describe_missing_quorum(const RecentStatuses& statuses) {
+void FormationCoordinator::describe_missing_quorum(const RecentResponses& responses) {
   const std::vector<Peer> voters = membership_.list_voters();
   std::vector<int> learner_ids;
-  for (const HostStatus* status : statuses.hosts) {
-    if (!votes_.contains(status->peer.host_id)) learner_ids.push_back(status->peer.host_id);
+  for (const HostResponse* response : responses.hosts) {
+    if (!votes_.contains(response->peer.host_id)) learner_ids.push_back(response->peer.host_id);
   }
   if (std::exchange(summary_.have_all_responded, false)) {
     summary_.missing_hosts = fmt::format("a majority of the last {} hosts", voters.size());
@@ -136,24 +138,24 @@ void FormationCoordinator::describe_missing_quorum(const RecentStatuses& statuse
       format_index_list("host", learner_ids));
 }
 
-std::optional<MembershipUpdate> FormationCoordinator::build_proposal(Nanoseconds now, const RecentStatuses& statuses,
+std::optional<MembershipUpdate> FormationCoordinator::build_proposal(Nanoseconds now, const RecentResponses& responses,
                                                                      const CoordinatorContext& context,
                                                                      PolicyDecision decision) {
-  if (std::optional<EndedJob> job = build_end(now, statuses, context.outcome_time)) {
+  if (std::optional<EndedJob> job = build_end(now, responses, context.outcome_time)) {
     return MembershipUpdate{.base_version = membership_.version, .ended_job = std::move(job)};
   }
   if (summary_.termination) return std::nullopt;
-  std::optional<Membership> next = decision.epoch_state ? build_epoch(statuses) : std::move(decision.placement);
+  std::optional<Membership> next = decision.epoch_state ? build_epoch(responses) : std::move(decision.placement);
   if (next) {
     if (!has_epoch_ended_) return std::nullopt;
     if (decision.epoch_state) next->policy = std::move(*decision.epoch_state);
     next->placement_version.reset();
     // Learners become voters at once, because a placement may remove voters on which the quorum depends.
-    for (const HostStatus* status : statuses.hosts) {
-      if (const std::optional<int> host = next->find_host(status->peer.host_id)) next->hosts[*host] = status->peer;
+    for (const HostResponse* response : responses.hosts) {
+      if (const std::optional<int> host = next->find_host(response->peer.host_id)) next->hosts[*host] = response->peer;
     }
   } else if (context.is_started) {
-    next = build_idle_host_change(now, statuses);
+    next = build_idle_host_change(now, responses);
   }
   if (!next) return std::nullopt;
   next->idle_hosts = select_idle_hosts(now, *next);
@@ -164,7 +166,7 @@ std::optional<MembershipUpdate> FormationCoordinator::build_proposal(Nanoseconds
 }
 
 // Hosts exit once they have the outcome, so it waits for the hosts that may still need their votes in a view change.
-std::optional<EndedJob> FormationCoordinator::build_end(Nanoseconds now, const RecentStatuses& statuses,
+std::optional<EndedJob> FormationCoordinator::build_end(Nanoseconds now, const RecentResponses& responses,
                                                         Nanoseconds outcome_time) const {
   // An outcome lets a new job start, so the ranks of this one must not be able to continue.
   if (!is_outcome_awaited_ || !(has_epoch_ended_ || summary_.declared_outcome)) return std::nullopt;
@@ -172,15 +174,15 @@ std::optional<EndedJob> FormationCoordinator::build_end(Nanoseconds now, const R
   if (!summary_.have_all_responded) {
     outcome_time = std::max(outcome_time, add_duration(quorum_time_, options_.get_silence_timeout()));
   }
-  if (now < outcome_time && !(summary_.have_all_responded && have_all_results(statuses.hosts))) return std::nullopt;
-  EndedJob job{membership_.job_id, derive_outcome(summary_, statuses.hosts)};
+  if (now < outcome_time && !(summary_.have_all_responded && have_all_results(responses.hosts))) return std::nullopt;
+  EndedJob job{membership_.job_id, derive_outcome(summary_, responses.hosts)};
   if (!job.outcome) return std::nullopt;
   for (const HostEntries& host : hosts_) {
-    if (host.replacement) job.unlisted_incarnations.push_back(host.replacement->status.peer.incarnation);
+    if (host.replacement) job.unlisted_incarnations.push_back(host.replacement->response.peer.incarnation);
   }
   for (const auto& [host_id, entry] : spares_) {
     const Peer* const listed = membership_.find_listed_peer(host_id);
-    const std::uint64_t incarnation = entry.status.peer.incarnation;
+    const std::uint64_t incarnation = entry.response.peer.incarnation;
     if (listed == nullptr || listed->incarnation != incarnation) job.unlisted_incarnations.push_back(incarnation);
   }
   return job;
@@ -188,12 +190,12 @@ std::optional<EndedJob> FormationCoordinator::build_end(Nanoseconds now, const R
 
 // Every host with ranks must have the current membership, because one that skipped it would miss its epoch.
 std::optional<Membership> FormationCoordinator::build_idle_host_change(Nanoseconds now,
-                                                                       const RecentStatuses& statuses) {
-  const auto is_idle = [this](const HostStatus* status) {
-    return membership_.find_member(status->peer) && !status->state.needs_coordinator();
+                                                                       const RecentResponses& responses) {
+  const auto is_idle = [this](const HostResponse* response) {
+    return membership_.find_member(response->peer) && !response->state.needs_coordinator();
   };
   const bool are_all_idle = options_.host_count > 0 && summary_.have_all_responded &&
-                            summary_.directive == JobDirective{} && std::ranges::all_of(statuses.hosts, is_idle);
+                            summary_.directive == JobDirective{} && std::ranges::all_of(responses.hosts, is_idle);
   idle_time_ = are_all_idle ? std::min(idle_time_, now) : kNever;
   if (!are_all_idle) return std::nullopt;
   // Without any change, the membership only ends the polls of an election that nobody needs any more.
@@ -215,10 +217,10 @@ std::vector<IdleHost> FormationCoordinator::select_idle_hosts(Nanoseconds now, c
     for (const IdleHost& host : membership_.idle_hosts) candidates[host.peer.host_id] = host;
   }
   for (const auto& [host_id, entry] : spares_) {
-    if (now - entry.arrival_time >= timeout_ns || entry.status.state.is_leaving()) {
+    if (now - entry.arrival_time >= timeout_ns || entry.response.state.is_leaving()) {
       candidates.erase(host_id);
     } else {
-      candidates[host_id] = {entry.status.peer, entry.status.role != HostRole::kSpare};
+      candidates[host_id] = {entry.response.peer, entry.response.role != HostRole::kSpare};
     }
   }
   std::vector<IdleHost> hosts;
@@ -228,25 +230,25 @@ std::vector<IdleHost> FormationCoordinator::select_idle_hosts(Nanoseconds now, c
   return hosts;
 }
 
-std::optional<Membership> FormationCoordinator::build_epoch(const RecentStatuses& statuses) const {
-  const auto has_offer = [](const HostStatus* status) { return status->state.offer.has_value(); };
-  if (!std::ranges::all_of(statuses.hosts, has_offer)) return std::nullopt;
+std::optional<Membership> FormationCoordinator::build_epoch(const RecentResponses& responses) const {
+  const auto has_offer = [](const HostResponse* response) { return response->state.offer.has_value(); };
+  if (!std::ranges::all_of(responses.hosts, has_offer)) return std::nullopt;
   Membership next = membership_;
-  std::ranges::transform(statuses.hosts, next.hosts.begin(), &HostStatus::peer);
-  if (!add_epoch(options_, statuses.hosts, next)) return std::nullopt;
+  std::ranges::transform(responses.hosts, next.hosts.begin(), &HostResponse::peer);
+  if (!add_epoch(options_, responses.hosts, next)) return std::nullopt;
   return next;
 }
 
-HostSurvey FormationCoordinator::make_survey(Nanoseconds now, const RecentStatuses& statuses) const {
+HostSurvey FormationCoordinator::make_survey(Nanoseconds now, const RecentResponses& responses) const {
   HostSurvey survey{
-      .hosts = statuses.hosts, .quorum_time = quorum_time_, .is_terminated = summary_.termination.has_value()};
-  for (const int host_id : statuses.silent_host_ids) {
+      .hosts = responses.hosts, .quorum_time = quorum_time_, .is_terminated = summary_.termination.has_value()};
+  for (const int host_id : responses.silent_host_ids) {
     const HostEntries& host = hosts_[membership_.find_host(host_id).value()];
     survey.silent_hosts[host_id] = std::max({start_time_, host.member ? host.member->arrival_time : 0,
                                              host.replacement ? host.replacement->arrival_time : 0});
   }
   for (const auto& [host_id, entry] : spares_) {
-    if (is_recent(now, entry)) survey.spares.push_back(&entry.status);
+    if (is_recent(now, entry)) survey.spares.push_back(&entry.response);
   }
   return survey;
 }

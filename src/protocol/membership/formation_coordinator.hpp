@@ -1,7 +1,7 @@
 // The proposer of one Paxos ballot for the successor of a membership. It polls all hosts until it can propose an epoch,
 // a placement, other idle hosts, or the outcome of the job. spec/membership.pml is its model.
 //
-// A quorum is a majority of the current membership's voters. The status of a learner never counts.
+// A quorum is a majority of the current membership's voters. The response of a learner never counts.
 #pragma once
 
 #include "protocol/membership/formation_options.hpp"
@@ -9,7 +9,7 @@
 
 namespace rankscan::protocol {
 
-// What the coordinator's own host knows beyond its status.
+// What the coordinator's own host knows beyond its response.
 struct CoordinatorContext {
   Nanoseconds outcome_time = kNever;  // From then on, a failure or a declaration ends the job without further results.
   bool is_started = true;             // The start tree of the membership is complete.
@@ -21,8 +21,8 @@ class FormationCoordinator {
   FormationCoordinator(Nanoseconds now, Nanoseconds start_time, const FormationOptions& options,
                        const Membership& membership, Nanoseconds adoption_time);
 
-  void on_status(Nanoseconds now, const HostStatus& status);
-  // `accepted` is the proposal with the greatest earlier ballot among all statuses. Returns a poll to flood.
+  void on_response(Nanoseconds now, const HostResponse& response);
+  // `accepted` is the proposal with the greatest earlier ballot among all responses. Returns a poll to flood.
   std::optional<Poll> on_tick(Nanoseconds now, const std::optional<AcceptedMembership>& accepted,
                               const CoordinatorContext& context);
 
@@ -35,7 +35,7 @@ class FormationCoordinator {
 
  private:
   struct Entry {
-    HostStatus status;
+    HostResponse response;
     Nanoseconds arrival_time = 0;
   };
   // The agents that have reported with one host identifier.
@@ -47,24 +47,24 @@ class FormationCoordinator {
     Nanoseconds arrival_time = 0;
     bool has_accepted = false;
   };
-  struct RecentStatuses {
-    StatusList hosts;
+  struct RecentResponses {
+    ResponseList hosts;
     std::vector<int> silent_host_ids;
   };
 
   template <typename Predicate>
   [[nodiscard]] bool has_quorum(Predicate has_voted) const;
   [[nodiscard]] bool is_recent(Nanoseconds now, const Entry& entry) const;
-  [[nodiscard]] RecentStatuses list_recent_statuses(Nanoseconds now) const;
-  [[nodiscard]] std::optional<Membership> build_epoch(const RecentStatuses& statuses) const;
-  [[nodiscard]] HostSurvey make_survey(Nanoseconds now, const RecentStatuses& statuses) const;
+  [[nodiscard]] RecentResponses list_recent_responses(Nanoseconds now) const;
+  [[nodiscard]] std::optional<Membership> build_epoch(const RecentResponses& responses) const;
+  [[nodiscard]] HostSurvey make_survey(Nanoseconds now, const RecentResponses& responses) const;
   [[nodiscard]] std::vector<IdleHost> select_idle_hosts(Nanoseconds now, const Membership& next) const;
-  [[nodiscard]] std::optional<EndedJob> build_end(Nanoseconds now, const RecentStatuses& statuses,
+  [[nodiscard]] std::optional<EndedJob> build_end(Nanoseconds now, const RecentResponses& responses,
                                                   Nanoseconds outcome_time) const;
-  std::optional<Membership> build_idle_host_change(Nanoseconds now, const RecentStatuses& statuses);
-  std::optional<MembershipUpdate> build_proposal(Nanoseconds now, const RecentStatuses& statuses,
+  std::optional<Membership> build_idle_host_change(Nanoseconds now, const RecentResponses& responses);
+  std::optional<MembershipUpdate> build_proposal(Nanoseconds now, const RecentResponses& responses,
                                                  const CoordinatorContext& context, PolicyDecision decision);
-  void describe_missing_quorum(const RecentStatuses& statuses);
+  void describe_missing_quorum(const RecentResponses& responses);
   Poll make_poll(Nanoseconds now);
 
   const FormationOptions& options_;
@@ -75,10 +75,10 @@ class FormationCoordinator {
   std::map<int, Vote> votes_;       // By host identifier.
   std::vector<HostEntries> hosts_;  // By host index.
   std::map<int, Entry> spares_;     // By host identifier.
-  bool has_new_status_ = false;
-  bool has_epoch_ended_ = false;     // A status proves that no further call can complete.
+  bool has_new_response_ = false;
+  bool has_epoch_ended_ = false;     // A response proves that no further call can complete.
   bool is_outcome_awaited_ = false;  // A host has reported a result.
-  StatusSummary summary_;
+  ResponseSummary summary_;
   BackoffTimer poll_timer_;
   std::uint32_t poll_count_ = 0;
   Nanoseconds quorum_time_ = kNever;  // Since when a quorum has answered, and this host has run, without interruption.

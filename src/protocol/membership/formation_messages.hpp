@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "protocol/membership/host_status.hpp"
+#include "protocol/membership/host_response.hpp"
 #include "protocol/quorum.hpp"
 
 namespace rankscan::protocol {
@@ -58,10 +58,10 @@ struct JobInquiry {
 // From a host that has no membership yet, to its contacts.
 struct Join {
   Address destination;  // The receiver's address as the sender knows it.
-  HostStatus status;
+  HostResponse response;
   std::optional<HostHistory> history;
 
-  static auto get_fields(auto& self) { return std::tie(self.destination, self.status, self.history); }
+  static auto get_fields(auto& self) { return std::tie(self.destination, self.response, self.history); }
 };
 
 // Answers a message that did not name the receiver's incarnation. The fields echo a Join, and are otherwise zero.
@@ -74,8 +74,8 @@ struct Challenge {
 
 // The rendezvous host's answer to a Join, and a released host's answer to any request.
 struct Progress {
-  std::uint32_t sequence = 0;  // Of the receiver's latest status that the sender has.
-  StatusSummary summary;
+  std::uint32_t sequence = 0;  // Of the receiver's latest response that the sender has.
+  ResponseSummary summary;
   std::vector<JobInquiry> inquiries;
 
   static auto get_fields(auto& self) {
@@ -96,14 +96,14 @@ struct QueryAck {
   static auto get_fields(auto& self) { return std::tie(self.observed_address); }
 };
 
-// From the coordinator to all hosts: Paxos phase 1a, or with a proposal phase 2a. Every host answers with its status.
+// From the coordinator to all hosts: Paxos phase 1a, or with a proposal phase 2a. Every host answers with its response.
 struct Poll {
   std::uint32_t number = 0;  // Counts the polls of a ballot.
   // If false, the poll takes only the binomial tree, which costs one message a host but tolerates no fault.
   bool is_flooded = false;
   Address coordinator_address;
-  StatusSummary summary;
-  std::vector<std::uint8_t> responded_hosts;  // A bit for each host index: the coordinator has a recent status.
+  ResponseSummary summary;
+  std::vector<std::uint8_t> responded_hosts;  // A bit for each host index: the coordinator has a recent response.
   std::optional<MembershipUpdate> proposal;
 
   void set_responded(int host) {
@@ -119,16 +119,16 @@ struct Poll {
   }
 };
 
-// Statuses on their way to the coordinator: Paxos phases 1b and 2b.
-struct StatusBatch {
+// Responses on their way to the coordinator: Paxos phases 1b and 2b.
+struct ResponseBatch {
   std::uint32_t batch_id = 0;
-  std::vector<HostStatus> statuses;
+  std::vector<HostResponse> responses;
   std::optional<AcceptedMembership> accepted;  // Of no lower ballot than what any of these hosts accepted earlier.
 
-  static auto get_fields(auto& self) { return std::tie(self.batch_id, self.statuses, self.accepted); }
+  static auto get_fields(auto& self) { return std::tie(self.batch_id, self.responses, self.accepted); }
 };
 
-struct StatusAck {
+struct ResponseAck {
   std::uint32_t batch_id = 0;
 };
 
@@ -173,7 +173,7 @@ struct JobEnd {
   static auto get_fields(auto& self) { return std::tie(self.job, self.needs_ack); }
 };
 
-using FormationBody = std::variant<Join, Challenge, Progress, Query, QueryAck, Poll, StatusBatch, StatusAck,
+using FormationBody = std::variant<Join, Challenge, Progress, Query, QueryAck, Poll, ResponseBatch, ResponseAck,
                                    MembershipRequest, Membership, MembershipUpdate, TreeAck, Start, Ping, Pong, JobEnd>;
 
 enum class JobPhase : std::uint8_t {

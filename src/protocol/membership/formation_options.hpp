@@ -72,7 +72,7 @@ struct FormationOptions {
   [[nodiscard]] Nanoseconds get_max_poll_interval() const {
     return std::max<Nanoseconds>(200'000'000, 2 * get_poll_interval());
   }
-  // Between two statuses, a host may store an accepted proposal, the next membership and a promise. If the timeouts
+  // Between two responses, a host may store an accepted proposal, the next membership and a promise. If the timeouts
   // were shorter than that, each election would cause the next, and hosts that wait for their disks would lose ranks.
   [[nodiscard]] Nanoseconds get_store_delay() const { return 3 * kStoreLatencyUnitNs * store_latency; }
   // A host or a coordinator from which nothing has arrived for this long counts as silent.

@@ -41,8 +41,8 @@ void JoinClient::query_stored_host(Nanoseconds now, const Membership& membership
   outbox_.emplace_back(voters[(options_.self.incarnation / 2 + query_count_++) % voters.size()], Query{});
 }
 
-void JoinClient::send_join(const HostStatus& status, const std::optional<HostHistory>& history) {
-  if (options_.host_count == 0 && !status.state.needs_coordinator()) {
+void JoinClient::send_join(const HostResponse& response, const std::optional<HostHistory>& history) {
+  if (options_.host_count == 0 && !response.state.needs_coordinator()) {
     timer_.stop();
     // A withdrawn offer is sent once. If that is lost, the first epoch fails at once and the ranks recover.
     if (known_contacts_.empty()) return;
@@ -51,7 +51,7 @@ void JoinClient::send_join(const HostStatus& status, const std::optional<HostHis
   for (const Address& address : options_.contacts) {
     const auto contact = std::ranges::find(known_contacts_, address, kGetAddress);
     outbox_.emplace_back(contact == known_contacts_.end() ? Peer{.address = address} : contact->peer,
-                         Join{address, status, history});
+                         Join{address, response, history});
   }
 }
 

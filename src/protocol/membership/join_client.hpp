@@ -1,4 +1,4 @@
-// Sends the status of a host that has no membership yet to its contacts.
+// Sends the response of a host that has no membership yet to its contacts.
 #pragma once
 
 #include "protocol/membership/formation_options.hpp"
@@ -11,14 +11,14 @@ class JoinClient {
   JoinClient(const FormationOptions& options, Outbox& outbox)
       : options_(options), outbox_(outbox), timer_(options.make_join_timer()) {}
 
-  // The status or the contacts have changed. Statuses from `first_sequence` on have the change.
+  // The response or the contacts have changed. Responses from `first_sequence` on have the change.
   void restart(Nanoseconds now, std::uint32_t first_sequence);
   // Starts the periodic joins, from which finished hosts learn that this one still runs.
   void start_timer(Nanoseconds now);
   void on_challenge(Nanoseconds now, const Peer& sender, const Challenge& challenge);
   void on_progress(Nanoseconds now, std::uint32_t sequence);
   bool consume_expiry(Nanoseconds now) { return timer_.consume_expiry(now); }
-  void send_join(const HostStatus& status, const std::optional<HostHistory>& history);
+  void send_join(const HostResponse& response, const std::optional<HostHistory>& history);
   // Looks for a running host of the stored membership, once the contacts have had time to answer.
   void query_stored_host(Nanoseconds now, const Membership& membership);
 

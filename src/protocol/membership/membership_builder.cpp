@@ -7,15 +7,15 @@
 namespace rankscan::protocol {
 namespace {
 
-void add_offers(const StatusList& statuses, Membership& membership) {
+void add_offers(const ResponseList& responses, Membership& membership) {
   std::multimap<int, std::pair<plan::EndpointLayout, std::uint16_t>> endpoints_by_rank;
   membership.cipher = Cipher::kAes256Gcm;
   membership.max_payload_bytes = UINT32_MAX;
   membership.costs.lanes_per_core = 1;
   membership.costs.receive_buffer_bytes = UINT64_MAX;
-  for (int host = 0; host < std::ssize(statuses); ++host) {
-    const HostOffer& offer = statuses[host]->state.offer.value();
-    membership.epoch_count = std::max(membership.epoch_count, statuses[host]->epoch_count);
+  for (int host = 0; host < std::ssize(responses); ++host) {
+    const HostOffer& offer = responses[host]->state.offer.value();
+    membership.epoch_count = std::max(membership.epoch_count, responses[host]->epoch_count);
     membership.cipher = std::min(membership.cipher, offer.cipher);
     membership.max_payload_bytes = std::min(membership.max_payload_bytes, offer.max_payload_bytes);
     membership.costs.lanes_per_core = std::max(membership.costs.lanes_per_core, offer.lanes_per_core);
@@ -36,13 +36,13 @@ void add_offers(const StatusList& statuses, Membership& membership) {
 
 }  // namespace
 
-bool add_epoch(const FormationOptions& options, const StatusList& statuses, Membership& membership) {
+bool add_epoch(const FormationOptions& options, const ResponseList& responses, Membership& membership) {
   const Membership previous = membership;
-  add_offers(statuses, membership);
+  add_offers(responses, membership);
   ++membership.epoch_count;
   if (options.communicator_id == 0) membership.job_epoch_id.reset();
   if (previous.epoch_count == 0) {
-    membership.settings = statuses.front()->state.settings.value_or(previous.settings);
+    membership.settings = responses.front()->state.settings.value_or(previous.settings);
   } else {
     membership.costs = previous.costs;
   }

@@ -104,7 +104,7 @@ void inherit_lanes(const std::vector<plan::EndpointLayout>& previous, std::vecto
 }
 
 std::optional<Membership> reassign_ranks(const Membership& current, const LostHosts& lost_hosts,
-                                         const StatusList& spares) {
+                                         const ResponseList& spares) {
   std::vector<int> rank_hosts = current.list_rank_hosts();
   std::map<int, Peer> peers;
   for (const auto* list : {&current.former_hosts, &current.hosts}) {
@@ -112,7 +112,7 @@ std::optional<Membership> reassign_ranks(const Membership& current, const LostHo
   }
   std::set<int> spare_ids;
   auto lost_id = lost_hosts.for_spares.begin();
-  for (const HostStatus* spare : spares) {
+  for (const HostResponse* spare : spares) {
     peers[spare->peer.host_id] = spare->peer;
     spare_ids.insert(spare->peer.host_id);
     if (spare->capacity.has_partial_input || lost_id == lost_hosts.for_spares.end()) continue;

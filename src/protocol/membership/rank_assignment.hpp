@@ -4,7 +4,7 @@
 #include <set>
 #include <variant>
 
-#include "protocol/membership/host_status.hpp"
+#include "protocol/membership/host_response.hpp"
 
 namespace rankscan::protocol {
 
@@ -29,7 +29,7 @@ struct LostHosts {
 // A spare takes all ranks of one host. Other ranks go to their initial host if that has returned, otherwise to their
 // backup host, and otherwise to the host with the least load.
 std::optional<Membership> reassign_ranks(const Membership& current, const LostHosts& lost_hosts,
-                                         const StatusList& spares);
+                                         const ResponseList& spares);
 
 // The hosts to which `next` moves a rank whose initial host or backup host they are not.
 std::set<int> list_hosts_with_foreign_ranks(const Membership& current, const Membership& next);

@@ -10,12 +10,12 @@ constexpr std::uint32_t kMaxTimeoutFactor = 6;
 }  // namespace
 
 Reconfiguration::Reconfiguration(Nanoseconds now, const FormationOptions& options, const Membership& membership,
-                                 DurableRecord& record, Outbox& outbox, std::function<HostStatus()> make_status)
+                                 DurableRecord& record, Outbox& outbox, std::function<HostResponse()> make_response)
     : options_(options),
       membership_(membership),
       record_(record),
       outbox_(outbox),
-      make_status_(std::move(make_status)),
+      make_response_(std::move(make_response)),
       adoption_time_(now),
       host_index_(membership.find_host(options.self.host_id)),
       is_member_(membership.find_member(options.self).has_value()),
@@ -71,8 +71,8 @@ void Reconfiguration::on_message(Nanoseconds now, const Peer& sender, const Ball
     return;
   }
   if (const auto* const poll = std::get_if<Poll>(&body); poll != nullptr && !coordinator_) on_poll(now, sender, *poll);
-  if (const auto* const batch = std::get_if<StatusBatch>(&body)) on_status_batch(now, sender, *batch);
-  if (const auto* const ack = std::get_if<StatusAck>(&body)) relay_.on_ack(ack->batch_id);
+  if (const auto* const batch = std::get_if<ResponseBatch>(&body)) on_response_batch(now, sender, *batch);
+  if (const auto* const ack = std::get_if<ResponseAck>(&body)) relay_.on_ack(ack->batch_id);
 }
 
 void Reconfiguration::on_query(Nanoseconds now, const Peer& sender, const Query& query) {
@@ -108,31 +108,31 @@ void Reconfiguration::on_poll(Nanoseconds now, const Peer& sender, const Poll& p
   relay_.set_route(sender, {get_promise().coordinator, get_promise().incarnation, poll.coordinator_address});
 }
 
-void Reconfiguration::on_status_batch(Nanoseconds now, const Peer& sender, const StatusBatch& batch) {
+void Reconfiguration::on_response_batch(Nanoseconds now, const Peer& sender, const ResponseBatch& batch) {
   if (batch.accepted && (!earlier_proposal_ || earlier_proposal_->ballot < batch.accepted->ballot)) {
     earlier_proposal_ = batch.accepted;
   }
-  for (const HostStatus& status : batch.statuses) forward_status(now, status);
-  outbox_.emplace_back(sender, StatusAck{batch.batch_id});
+  for (const HostResponse& response : batch.responses) forward_response(now, response);
+  outbox_.emplace_back(sender, ResponseAck{batch.batch_id});
 }
 
-void Reconfiguration::forward_status(Nanoseconds now, const HostStatus& status) {
+void Reconfiguration::forward_response(Nanoseconds now, const HostResponse& response) {
   if (coordinator_) {
-    coordinator_->on_status(now, status);
+    coordinator_->on_response(now, response);
   } else {
-    relay_.add_status(status);
+    relay_.add_response(response);
   }
 }
 
-void Reconfiguration::report_status(Nanoseconds now) {
+void Reconfiguration::report_response(Nanoseconds now) {
   if (!own_address_ || (!poll_ && !coordinator_) || !std::exchange(should_report_, false)) return;
-  HostStatus status = make_status_();
-  status.peer.address = *own_address_;
-  status.has_accepted = poll_ && poll_->proposal;
+  HostResponse response = make_response_();
+  response.peer.address = *own_address_;
+  response.has_accepted = poll_ && poll_->proposal;
   // The coordinator has no further use for these.
-  if (status.has_accepted) status.state.offer.reset();
-  if (membership_.epoch_count > 0) status.state.settings.reset();
-  forward_status(now, status);
+  if (response.has_accepted) response.state.offer.reset();
+  if (membership_.epoch_count > 0) response.state.settings.reset();
+  forward_response(now, response);
 }
 
 void Reconfiguration::postpone_election(Nanoseconds time) {
@@ -166,14 +166,14 @@ std::optional<MembershipUpdate> Reconfiguration::on_tick(Nanoseconds now, const 
   neighbors_.on_tick(now, host_index_ || has_idle_request_);
   if (idle_hosts_.on_tick(now)) demand_time_ = std::min(demand_time_, now);
   if (is_electing()) run_election(now);
-  report_status(now);
+  report_response(now);
   while (coordinator_) {
     std::optional<Poll> poll = coordinator_->on_tick(now, earlier_proposal_, context);
     if (const MembershipUpdate* const update = coordinator_->get_chosen_update()) return *update;
     if (!poll) break;
     poll->coordinator_address = own_address_.value();
     on_poll(now, options_.self, *poll);
-    report_status(now);
+    report_response(now);
   }
   if (poll_ && std::exchange(should_forward_poll_, false)) forward_poll(now);
   relay_.on_tick(now, earlier_proposal_);

@@ -1,5 +1,5 @@
 // One host's part in choosing the membership that follows its current one: it is a Paxos acceptor, relays polls and
-// statuses, and becomes the coordinator if no host that precedes it answers. It is idle while the epoch runs.
+// responses, and becomes the coordinator if no host that precedes it answers. It is idle while the epoch runs.
 #pragma once
 
 #include <set>
@@ -8,16 +8,16 @@
 #include "protocol/membership/formation_coordinator.hpp"
 #include "protocol/membership/idle_host_monitor.hpp"
 #include "protocol/membership/neighbor_table.hpp"
-#include "protocol/membership/status_relay.hpp"
+#include "protocol/membership/response_relay.hpp"
 
 namespace rankscan::protocol {
 
 class Reconfiguration {
  public:
   // The references outlive this object. `record` has `membership`, and the caller stores it before it sends a
-  // StatusBatch or uses a chosen update. Each call of `make_status` returns a greater sequence.
+  // ResponseBatch or uses a chosen update. Each call of `make_response` returns a greater sequence.
   Reconfiguration(Nanoseconds now, const FormationOptions& options, const Membership& membership, DurableRecord& record,
-                  Outbox& outbox, std::function<HostStatus()> make_status);
+                  Outbox& outbox, std::function<HostResponse()> make_response);
 
   void on_state_changed(Nanoseconds now, const HostState& state);
   // `sender` has the same membership. The caller puts the record's promise on the outbox's messages before the next
@@ -25,7 +25,7 @@ class Reconfiguration {
   void on_message(Nanoseconds now, const Peer& sender, const Ballot& ballot, const FormationBody& body);
   // Returns the next membership, if this host is the coordinator and a quorum has accepted it.
   std::optional<MembershipUpdate> on_tick(Nanoseconds now, const CoordinatorContext& context);
-  // Discards every status that this host holds, because its own vote could not be stored.
+  // Discards every response that this host holds, because its own vote could not be stored.
   void withdraw_vote();
 
   [[nodiscard]] Nanoseconds get_next_deadline() const;
@@ -40,11 +40,11 @@ class Reconfiguration {
   void on_query(Nanoseconds now, const Peer& sender, const Query& query);
   void on_query_ack(Nanoseconds now, const Peer& sender, const QueryAck& ack);
   void on_poll(Nanoseconds now, const Peer& sender, const Poll& poll);
-  void on_status_batch(Nanoseconds now, const Peer& sender, const StatusBatch& batch);
+  void on_response_batch(Nanoseconds now, const Peer& sender, const ResponseBatch& batch);
   void postpone_election(Nanoseconds time);
   void run_election(Nanoseconds now);
-  void report_status(Nanoseconds now);
-  void forward_status(Nanoseconds now, const HostStatus& status);
+  void report_response(Nanoseconds now);
+  void forward_response(Nanoseconds now, const HostResponse& response);
   void forward_poll(Nanoseconds now);
   void poll_silent_hosts(Nanoseconds now);
   void query_idle_voters();
@@ -56,7 +56,7 @@ class Reconfiguration {
   const Membership& membership_;
   DurableRecord& record_;
   Outbox& outbox_;
-  std::function<HostStatus()> make_status_;
+  std::function<HostResponse()> make_response_;
   Nanoseconds adoption_time_;
   std::optional<int> host_index_;  // Absent on a spare.
   bool is_member_;
@@ -65,12 +65,12 @@ class Reconfiguration {
   std::optional<Address> own_address_;  // As other hosts see it.
   NeighborTable neighbors_;
   IdleHostMonitor idle_hosts_;
-  StatusRelay relay_;
+  ResponseRelay relay_;
   bool has_idle_request_ = false;  // To enter or leave the idle hosts, or to stop the job.
 
   Nanoseconds response_time_ = 0;
   std::optional<Poll> poll_;  // A proposal in it is accepted.
-  // Of the greatest ballot that this host, or one whose status it relays, accepted before poll_.
+  // Of the greatest ballot that this host, or one whose response it relays, accepted before poll_.
   std::optional<AcceptedMembership> earlier_proposal_;
   std::set<std::uint64_t> poll_senders_;  // Incarnations that have poll_.
   bool should_forward_poll_ = false;

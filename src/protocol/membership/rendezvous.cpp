@@ -14,25 +14,26 @@ constexpr Nanoseconds kDuplicateTimeoutNs = 3'000'000'000;
 constexpr int kMaxMissedJoinCount = 10;
 constexpr std::uint32_t kProvisionalPayloadBytes = 1232;
 
-bool has_requested_ranks(const StatusList& statuses) {
-  return std::ranges::any_of(statuses, [](const auto* status) { return status->capacity.requested_rank_count != 0; });
+bool has_requested_ranks(const ResponseList& responses) {
+  return std::ranges::any_of(responses,
+                             [](const auto* response) { return response->capacity.requested_rank_count != 0; });
 }
 
 }  // namespace
 
 void Rendezvous::on_join(Nanoseconds now, const Join& join) {
-  const Peer& sender = join.status.peer;
+  const Peer& sender = join.response.peer;
   if (options_.host_count > 0 && sender.host_id >= kFirstSpareHostId) {
     spares_[sender.host_id] = join;
-    has_new_status_ |= join.history.has_value();
+    has_new_response_ |= join.history.has_value();
     send_progress(join);
     return;
   }
   JoinedHost& host = hosts_[sender.host_id];
-  const HostStatus& known = host.join.status;
-  if (known.peer.incarnation == sender.incarnation && join.status.sequence < known.sequence) return;
+  const HostResponse& known = host.join.response;
+  if (known.peer.incarnation == sender.incarnation && join.response.sequence < known.sequence) return;
   if (known.peer.incarnation != sender.incarnation && known.peer.incarnation != 0) detect_duplicate(now, host, sender);
-  has_new_status_ = true;
+  has_new_response_ = true;
   const bool is_self = sender.incarnation == options_.self.incarnation;
   if (known.peer.incarnation == options_.self.incarnation && !is_self) return;
   host.join = join;
@@ -41,7 +42,7 @@ void Rendezvous::on_join(Nanoseconds now, const Join& join) {
 }
 
 void Rendezvous::detect_duplicate(Nanoseconds now, JoinedHost& host, const Peer& sender) {
-  const Peer& known = host.join.status.peer;
+  const Peer& known = host.join.response.peer;
   const bool has_returned = sender == host.displaced_peer && now - host.displacement_time >= kDuplicateTimeoutNs;
   if (has_returned || sender.host_id == options_.self.host_id) {
     terminate({fmt::format("two hosts have --node-rank {}", sender.host_id), EXIT_FAILURE});
@@ -63,24 +64,24 @@ void Rendezvous::terminate(const TerminationReason& reason) {
 std::optional<Membership> Rendezvous::on_tick(Nanoseconds now) {
   if (calibrator_) calibrator_->on_tick(now);
   // Answers would delay the pongs, and the job would keep that delay as its latency.
-  if (calibrator_ ? !calibrator_->is_complete() : !has_new_status_) return std::nullopt;
-  has_new_status_ = false;
-  StatusList statuses;
-  for (const auto& [host_id, host] : hosts_) statuses.push_back(&host.join.status);
-  update_progress(now, statuses);
-  const bool are_hosts_ready = is_complete(statuses);
+  if (calibrator_ ? !calibrator_->is_complete() : !has_new_response_) return std::nullopt;
+  has_new_response_ = false;
+  ResponseList responses;
+  for (const auto& [host_id, host] : hosts_) responses.push_back(&host.join.response);
+  update_progress(now, responses);
+  const bool are_hosts_ready = is_complete(responses);
   if (are_hosts_ready) check_earlier_jobs();
   describe_earlier_jobs();
   if (are_hosts_ready && verdict_.inquiries.empty()) {
     if (!options_.costs && !calibrator_ && hosts_.size() > 1 && !summary_.termination) {
       std::vector<Peer> peers;
-      for (const HostStatus* status : statuses) {
-        if (status->peer.host_id != options_.self.host_id) peers.push_back(status->peer);
+      for (const HostResponse* response : responses) {
+        if (response->peer.host_id != options_.self.host_id) peers.push_back(response->peer);
       }
       calibrator_.emplace(now, std::move(peers), outbox_);
       return std::nullopt;
     }
-    if (std::optional<Membership> membership = build_membership(statuses)) return membership;
+    if (std::optional<Membership> membership = build_membership(responses)) return membership;
   }
   // This host may exit before it could retransmit a release, so it sends two copies.
   for (int copy = std::exchange(should_notify_all_, false) ? 2 : 0; copy > 0; --copy) {
@@ -92,21 +93,21 @@ std::optional<Membership> Rendezvous::on_tick(Nanoseconds now) {
 }
 
 void Rendezvous::send_progress(const Join& join) {
-  if (join.status.peer.host_id == options_.self.host_id) return;
-  outbox_.emplace_back(join.status.peer, Progress{join.status.sequence, summary_, verdict_.inquiries});
+  if (join.response.peer.host_id == options_.self.host_id) return;
+  outbox_.emplace_back(join.response.peer, Progress{join.response.sequence, summary_, verdict_.inquiries});
 }
 
-void Rendezvous::update_progress(Nanoseconds now, const StatusList& statuses) {
+void Rendezvous::update_progress(Nanoseconds now, const ResponseList& responses) {
   std::vector<int> silent_host_ids;
   const Nanoseconds timeout_ns = kMaxMissedJoinCount * options_.get_max_join_interval();
   for (int host_id = 0; host_id < options_.host_count; ++host_id) {
     const auto host = hosts_.find(host_id);
     if (host == hosts_.end() || now - host->second.arrival_time > timeout_ns) silent_host_ids.push_back(host_id);
   }
-  const StatusSummary previous = summary_;
-  update_summary(summary_, statuses, silent_host_ids);
+  const ResponseSummary previous = summary_;
+  update_summary(summary_, responses, silent_host_ids);
   // A job that fails before its first membership has no voters.
-  summary_.is_released |= summary_.has_failed() && summary_.have_all_responded && have_all_results(statuses);
+  summary_.is_released |= summary_.has_failed() && summary_.have_all_responded && have_all_results(responses);
   // Under a foreign launcher on several machines, further hosts may still arrive and need the reason.
   summary_.is_released &= options_.host_count > 0 || options_.costs;
   should_notify_all_ |= summary_.termination != previous.termination || summary_.is_released != previous.is_released;
@@ -134,18 +135,19 @@ void Rendezvous::describe_earlier_jobs() {
 
 // Hosts that wait for their ranks need a placement. Those whose ranks have exited without connect() need one to agree
 // on the outcome.
-bool Rendezvous::is_placement_first(const StatusList& statuses) const {
-  return options_.host_count > 0 && (summary_.termination ? have_all_results(statuses) : has_requested_ranks(statuses));
+bool Rendezvous::is_placement_first(const ResponseList& responses) const {
+  return options_.host_count > 0 &&
+         (summary_.termination ? have_all_results(responses) : has_requested_ranks(responses));
 }
 
-bool Rendezvous::is_complete(const StatusList& statuses) const {
+bool Rendezvous::is_complete(const ResponseList& responses) const {
   if (!hosts_.contains(options_.self.host_id) || summary_.has_failed()) return false;
-  if (is_placement_first(statuses)) return std::ssize(statuses) >= options_.host_count;
+  if (is_placement_first(responses)) return std::ssize(responses) >= options_.host_count;
   if (summary_.termination) return false;
   std::int64_t rank_count = 0;
-  for (const HostStatus* status : statuses) {
-    if (!status->state.offer) return false;
-    for (const plan::EndpointLayout& endpoint : status->state.offer->endpoints) rank_count += endpoint.rank_count;
+  for (const HostResponse* response : responses) {
+    if (!response->state.offer) return false;
+    for (const plan::EndpointLayout& endpoint : response->state.offer->endpoints) rank_count += endpoint.rank_count;
   }
   return rank_count >= options_.rank_count;
 }
@@ -161,13 +163,13 @@ std::vector<Peer> Rendezvous::list_peers() const {
   }
   std::vector<Peer> peers;
   for (const auto& [host_id, host] : hosts_) {
-    Peer& peer = peers.emplace_back(host.join.status.peer);
+    Peer& peer = peers.emplace_back(host.join.response.peer);
     peer.address = host_id == options_.self.host_id ? own_address : make_routable(peer.address, own_address);
   }
   return peers;
 }
 
-std::optional<Membership> Rendezvous::build_membership(const StatusList& statuses) {
+std::optional<Membership> Rendezvous::build_membership(const ResponseList& responses) {
   Membership membership{
       .job_id = options_.generate_random_id() | 1U,
       .rendezvous_hash = options_.rendezvous_hash,
@@ -179,12 +181,12 @@ std::optional<Membership> Rendezvous::build_membership(const StatusList& statuse
       .store_latency = summary_.store_latency};
   advance_version(options_, membership);
   for (const auto& [host_id, spare] : spares_) {
-    Peer& peer = membership.idle_hosts.emplace_back(IdleHost{spare.status.peer}).peer;
+    Peer& peer = membership.idle_hosts.emplace_back(IdleHost{spare.response.peer}).peer;
     peer.address = make_routable(peer.address, membership.hosts[membership.proposer].address);
   }
   if (options_.host_count > 0) {
     std::vector<int> requested_counts;
-    for (const HostStatus* status : statuses) requested_counts.push_back(status->capacity.requested_rank_count);
+    for (const HostResponse* response : responses) requested_counts.push_back(response->capacity.requested_rank_count);
     auto counts = divide_ranks(options_.rank_count, std::move(requested_counts));
     if (const auto* const reason = std::get_if<TerminationReason>(&counts)) {
       terminate(*reason);
@@ -192,13 +194,13 @@ std::optional<Membership> Rendezvous::build_membership(const StatusList& statuse
     }
     membership.initial_rank_counts = std::get<std::vector<int>>(std::move(counts));
   }
-  if (is_placement_first(statuses)) {
+  if (is_placement_first(responses)) {
     std::vector<int> rank_hosts;
-    for (std::size_t host = 0; host < statuses.size(); ++host) {
-      rank_hosts.insert(rank_hosts.end(), membership.initial_rank_counts[host], statuses[host]->peer.host_id);
+    for (std::size_t host = 0; host < responses.size(); ++host) {
+      rank_hosts.insert(rank_hosts.end(), membership.initial_rank_counts[host], responses[host]->peer.host_id);
     }
     set_placement(membership, rank_hosts);
-  } else if (!add_epoch(options_, statuses, membership)) {
+  } else if (!add_epoch(options_, responses, membership)) {
     terminate({"the hosts do not provide each rank of the communicator exactly once", EXIT_FAILURE});
     return std::nullopt;
   }

@@ -1,4 +1,4 @@
-// The start of a job, when hosts know only the rendezvous address: the host at that address collects the statuses of
+// The start of a job, when hosts know only the rendezvous address: the host at that address collects the responses of
 // all others, measures the network and builds the first membership. It has no special part afterwards.
 #pragma once
 
@@ -13,7 +13,7 @@ class Rendezvous {
   // Both arguments outlive this object.
   Rendezvous(const FormationOptions& options, Outbox& outbox) : options_(options), outbox_(outbox) {}
 
-  // join.status.peer has the sender's address. This host's own status comes this way too.
+  // join.response.peer has the sender's address. This host's own response comes this way too.
   void on_join(Nanoseconds now, const Join& join);
   void on_pong(Nanoseconds now, std::uint32_t round);
   // Returns the first membership once all hosts are present, and no job that they remember can be running.
@@ -22,7 +22,7 @@ class Rendezvous {
   [[nodiscard]] Nanoseconds get_next_deadline() const {
     return calibrator_ ? calibrator_->get_next_deadline() : kNever;
   }
-  [[nodiscard]] const StatusSummary& get_summary() const { return summary_; }
+  [[nodiscard]] const ResponseSummary& get_summary() const { return summary_; }
   [[nodiscard]] const std::vector<JobInquiry>& get_inquiries() const { return verdict_.inquiries; }
 
  private:
@@ -34,14 +34,14 @@ class Rendezvous {
   };
 
   void detect_duplicate(Nanoseconds now, JoinedHost& host, const Peer& sender);
-  void update_progress(Nanoseconds now, const StatusList& statuses);
+  void update_progress(Nanoseconds now, const ResponseList& responses);
   void check_earlier_jobs();
   void describe_earlier_jobs();
   void send_progress(const Join& join);
-  [[nodiscard]] bool is_placement_first(const StatusList& statuses) const;
-  [[nodiscard]] bool is_complete(const StatusList& statuses) const;
+  [[nodiscard]] bool is_placement_first(const ResponseList& responses) const;
+  [[nodiscard]] bool is_complete(const ResponseList& responses) const;
   [[nodiscard]] std::vector<Peer> list_peers() const;
-  std::optional<Membership> build_membership(const StatusList& statuses);
+  std::optional<Membership> build_membership(const ResponseList& responses);
   void terminate(const TerminationReason& reason);
 
   const FormationOptions& options_;
@@ -52,8 +52,8 @@ class Rendezvous {
   EarlierJobs::Verdict verdict_;
   std::vector<int> unanswered_host_ids_;
   std::optional<Calibrator> calibrator_;
-  StatusSummary summary_;
-  bool has_new_status_ = false;
+  ResponseSummary summary_;
+  bool has_new_response_ = false;
   bool should_notify_all_ = false;
 };
 

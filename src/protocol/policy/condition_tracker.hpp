@@ -19,7 +19,7 @@ class ConditionTracker {
   void record_message(const FormationMessage& message, const Formation& job);
   // For each subgroup, before on_tick.
   void observe_communicator(std::uint64_t communicator_id, const HostedCommunicator& communicator);
-  // Before and after each tick of `job`, so that no status has the condition of an earlier membership.
+  // Before and after each tick of `job`, so that no response has the condition of an earlier membership.
   void on_tick(Nanoseconds now, HostedCommunicator& job);
 
   [[nodiscard]] Nanoseconds get_next_deadline() const { return deadline_; }

@@ -7,9 +7,9 @@ namespace {
 
 bool has_all_input(const Membership& current, const Membership& next, const HostSurvey& survey) {
   std::set<int> partial_ids;
-  for (const StatusList* statuses : {&survey.hosts, &survey.spares}) {
-    for (const HostStatus* status : *statuses) {
-      if (status->capacity.has_partial_input) partial_ids.insert(status->peer.host_id);
+  for (const ResponseList* responses : {&survey.hosts, &survey.spares}) {
+    for (const HostResponse* response : *responses) {
+      if (response->capacity.has_partial_input) partial_ids.insert(response->peer.host_id);
     }
   }
   return std::ranges::none_of(list_hosts_with_foreign_ranks(current, next),
@@ -33,10 +33,10 @@ bool keeps_majority(const Membership& current, const Membership& next, const Hos
 bool keeps_quorum(Membership next, const HostSurvey& survey) {
   std::set<int> responding_ids;
   std::set<int> leaving_ids;
-  for (const StatusList* statuses : {&survey.hosts, &survey.spares}) {
-    for (const HostStatus* status : *statuses) {
-      responding_ids.insert(status->peer.host_id);
-      if (status->state.is_leaving()) leaving_ids.insert(status->peer.host_id);
+  for (const ResponseList* responses : {&survey.hosts, &survey.spares}) {
+    for (const HostResponse* response : *responses) {
+      responding_ids.insert(response->peer.host_id);
+      if (response->state.is_leaving()) leaving_ids.insert(response->peer.host_id);
     }
   }
   std::erase_if(next.idle_hosts, [&](const IdleHost& host) {
@@ -50,14 +50,14 @@ bool keeps_quorum(Membership next, const HostSurvey& survey) {
 std::optional<Membership> move_ranks(const Membership& current, const PolicyState& state, const HostSurvey& survey,
                                      LostHosts lost_hosts) {
   if (current.initial_rank_counts.empty()) return std::nullopt;
-  StatusList spares = survey.spares;
-  std::erase_if(spares, [&](const HostStatus* spare) {
+  ResponseList spares = survey.spares;
+  std::erase_if(spares, [&](const HostResponse* spare) {
     return spare->state.termination || spare->state.condition.is_draining ||
            state.get_record(spare->peer.host_id).quarantine_ns > 0;
   });
   for (const auto& [host_id, response_time] : survey.silent_hosts) lost_hosts.unavailable_ids.insert(host_id);
-  for (const HostStatus* status : survey.hosts) {
-    if (status->state.condition.is_draining) lost_hosts.unavailable_ids.insert(status->peer.host_id);
+  for (const HostResponse* response : survey.hosts) {
+    if (response->state.condition.is_draining) lost_hosts.unavailable_ids.insert(response->peer.host_id);
   }
   std::optional<Membership> next = reassign_ranks(current, lost_hosts, spares);
   if (!next) return std::nullopt;

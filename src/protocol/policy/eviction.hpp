@@ -7,10 +7,10 @@ namespace rankscan::protocol {
 
 // What the coordinator knows of the hosts at one instant.
 struct HostSurvey {
-  StatusList hosts;  // The hosts with ranks that have responded recently.
+  ResponseList hosts;  // The hosts with ranks that have responded recently.
   // The other hosts with ranks, by identifier: when each last responded, or when the coordinator began to wait.
   std::map<int, Nanoseconds> silent_hosts;
-  StatusList spares;                 // The hosts without ranks that have responded recently, voters or not.
+  ResponseList spares;               // The hosts without ranks that have responded recently, voters or not.
   Nanoseconds quorum_time = kNever;  // Since when a quorum that may move ranks has responded. kNever without one.
   bool is_terminated = false;        // No further epoch can form.
 };

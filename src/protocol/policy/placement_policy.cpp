@@ -22,16 +22,17 @@ constexpr int kProbeTimeoutFactor = 5;
 constexpr int kQuarantineCrashCount = 3;
 
 bool is_any_host_waiting(const HostSurvey& survey) {
-  return std::ranges::any_of(survey.hosts, [](const HostStatus* status) { return status->state.is_waiting; });
+  return std::ranges::any_of(survey.hosts, [](const HostResponse* response) { return response->state.is_waiting; });
 }
 
 bool is_epoch_running(const HostSurvey& survey) {
   return std::ranges::all_of(survey.hosts,
-                             [](const HostStatus* status) { return status->state.condition.is_epoch_running; });
+                             [](const HostResponse* response) { return response->state.condition.is_epoch_running; });
 }
 
 bool have_all_offers(const HostSurvey& survey) {
-  return std::ranges::all_of(survey.hosts, [](const HostStatus* status) { return status->state.offer.has_value(); });
+  return std::ranges::all_of(survey.hosts,
+                             [](const HostResponse* response) { return response->state.offer.has_value(); });
 }
 
 }  // namespace
@@ -75,17 +76,17 @@ bool PlacementPolicy::has_reached(Nanoseconds time) {
 
 void PlacementPolicy::observe_hosts(const HostSurvey& survey) {
   std::set<int> draining_ids;
-  for (const HostStatus* status : survey.hosts) {
-    const Peer& peer = status->peer;
+  for (const HostResponse* response : survey.hosts) {
+    const Peer& peer = response->peer;
     earlier_silences_.erase(peer.host_id);
     if (!membership_.find_member(peer)) new_incarnations_[peer.host_id].insert(peer.incarnation);
-    if (status->state.condition.is_draining) draining_ids.insert(peer.host_id);
+    if (response->state.condition.is_draining) draining_ids.insert(peer.host_id);
   }
   if (!std::ranges::includes(draining_ids_, draining_ids)) last_request_time_ = now_;
   first_request_time_ = draining_ids.empty() ? kNever : std::min(first_request_time_, now_);
   draining_ids_ = std::move(draining_ids);
 
-  const auto requests_stop = [](const HostStatus* status) { return status->state.condition.is_stop_requested; };
+  const auto requests_stop = [](const HostResponse* response) { return response->state.condition.is_stop_requested; };
   if (std::ranges::any_of(survey.hosts, requests_stop) || std::ranges::any_of(survey.spares, requests_stop)) {
     stop_time_ = std::min(stop_time_, now_);
   }
@@ -106,7 +107,7 @@ bool PlacementPolicy::decide_drain(const HostSurvey& survey, PolicyDecision& dec
   if (draining_ids_.empty() || stop_time_ != kNever) return false;
   const bool is_stop_certain = survey.is_terminated || membership_.initial_rank_counts.empty() ||
                                draining_ids_.size() == survey.hosts.size() + survey.silent_hosts.size();
-  // The wait also lets the statuses of spares and of the hosts beyond the first quorum arrive.
+  // The wait also lets the responses of spares and of the hosts beyond the first quorum arrive.
   const Nanoseconds decision_time =
       std::max(std::min(last_request_time_ + kCoalescingIntervalNs, first_request_time_ + kMaxCoalescingNs),
                survey.quorum_time + kCoalescingIntervalNs);
@@ -135,11 +136,11 @@ bool PlacementPolicy::may_late_hosts_allow_drain(HostSurvey survey) const {
   if (survey.spares.size() < membership_.idle_hosts.size()) return true;
   // After a failed call, a silent host is probably lost, and the checkpoint needs its takeover soon.
   if (!is_epoch_running(survey)) return false;
-  std::vector<HostStatus> statuses;
+  std::vector<HostResponse> responses;
   for (const auto& [host_id, response_time] : std::exchange(survey.silent_hosts, {})) {
-    statuses.push_back({.peer = {host_id}});
+    responses.push_back({.peer = {host_id}});
   }
-  for (const HostStatus& status : statuses) survey.hosts.push_back(&status);
+  for (const HostResponse& response : responses) survey.hosts.push_back(&response);
   return evict_hosts(membership_, state_, survey, draining_ids_, EvictionReason::kDrain).has_value();
 }
 
@@ -180,9 +181,9 @@ std::optional<Membership> PlacementPolicy::build_takeover(const HostSurvey& surv
 
 bool PlacementPolicy::decide_quarantine(const HostSurvey& survey, PolicyDecision& decision) const {
   std::vector<std::pair<std::int64_t, int>> crash_counts;  // With the host identifier.
-  for (const HostStatus* status : survey.hosts) {
-    const std::int64_t restart_count = state_.get_record(status->peer.host_id).crash_count;
-    crash_counts.emplace_back(restart_count + status->state.condition.crash_count, status->peer.host_id);
+  for (const HostResponse* response : survey.hosts) {
+    const std::int64_t restart_count = state_.get_record(response->peer.host_id).crash_count;
+    crash_counts.emplace_back(restart_count + response->state.condition.crash_count, response->peer.host_id);
   }
   const auto [greatest_count, host_id] = std::ranges::max(crash_counts);
   const auto median = crash_counts.begin() + (std::ssize(crash_counts) - 1) / 2;
@@ -194,7 +195,7 @@ bool PlacementPolicy::decide_quarantine(const HostSurvey& survey, PolicyDecision
 
 bool PlacementPolicy::decide_links(const HostSurvey& survey, PolicyDecision& decision) {
   const bool is_timeout_repeated = std::ranges::any_of(
-      survey.hosts, [](const HostStatus* status) { return status->state.condition.has_repeated_timeout; });
+      survey.hosts, [](const HostResponse* response) { return response->state.condition.has_repeated_timeout; });
   // Only the agents of the failed epoch have its sockets.
   if (!is_timeout_repeated || survey.hosts.size() < 2 || !new_incarnations_.empty() || !have_all_offers(survey)) {
     probe_time_ = kNever;
@@ -203,8 +204,8 @@ bool PlacementPolicy::decide_links(const HostSurvey& survey, PolicyDecision& dec
   probe_time_ = std::min(probe_time_, now_);
   decision.directive.should_probe_links = true;
   std::map<int, std::vector<UnreachablePeer>> reports;
-  for (const HostStatus* status : survey.hosts) {
-    if (const auto& peers = status->state.condition.unreachable_peers) reports[status->peer.host_id] = *peers;
+  for (const HostResponse* response : survey.hosts) {
+    if (const auto& peers = response->state.condition.unreachable_peers) reports[response->peer.host_id] = *peers;
   }
   const Nanoseconds duration_ns = kLinkProbeCount * options_.retransmission_interval_ns;
   if (reports.size() < survey.hosts.size() && !has_reached(probe_time_ + kProbeTimeoutFactor * duration_ns))

@@ -19,7 +19,7 @@ class PlacementPolicy {
   // `options` and `membership` outlive this object. This host adopted `membership` at `adoption_time`.
   PlacementPolicy(const FormationOptions& options, const Membership& membership, Nanoseconds adoption_time);
 
-  // Call it after each new status, and at get_next_deadline().
+  // Call it after each new response, and at get_next_deadline().
   PolicyDecision make_decision(Nanoseconds now, const HostSurvey& survey);
   [[nodiscard]] Nanoseconds get_next_deadline() const { return deadline_; }
 

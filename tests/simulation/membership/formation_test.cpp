@@ -229,7 +229,7 @@ TEST(Formation, IgnoresAMessageForAnotherIncarnation) {
 TEST(FormationCodec, RejectsEveryTruncationAndTrailingBytes) {
   const FormationNetwork network(2, {});
   std::vector<std::byte> bytes =
-      encode_fields(FormationMessage{.body = Join{.status = {.state = network.make_ready_state(1)}}});
+      encode_fields(FormationMessage{.body = Join{.response = {.state = network.make_ready_state(1)}}});
   EXPECT_EQ(encode_fields(decode_fields<FormationMessage>(bytes).value()), bytes);
   for (std::size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_FALSE(decode_fields<FormationMessage>(Bytes(bytes).first(size))) << size;

@@ -18,14 +18,14 @@ constexpr int kHostCount = 5;
 constexpr int kRanksPerHost = 4;
 constexpr int kSpareId = kFirstSpareHostId;
 
-// A running job whose survivors take over after 2 s. Each host in `statuses` responds.
+// A running job whose survivors take over after 2 s. Each host in `responses` responds.
 class Policy : public testing::Test {
  protected:
   Policy() {
     std::vector<int> rank_hosts;
     for (int host_id = 0; host_id < kHostCount; ++host_id) {
       add_host(host_id).state.condition.is_epoch_running = true;
-      membership.hosts.push_back(statuses[host_id].peer);
+      membership.hosts.push_back(responses[host_id].peer);
       membership.initial_rank_counts.push_back(kRanksPerHost);
       rank_hosts.insert(rank_hosts.end(), kRanksPerHost, host_id);
     }
@@ -34,25 +34,25 @@ class Policy : public testing::Test {
     policy.emplace(options, membership, now);
   }
 
-  HostStatus& add_host(int host_id) { return statuses[host_id] = {.peer = {host_id, 1}}; }
-  HostCondition& get_condition(int host_id) { return statuses.at(host_id).state.condition; }
+  HostResponse& add_host(int host_id) { return responses[host_id] = {.peer = {host_id, 1}}; }
+  HostCondition& get_condition(int host_id) { return responses.at(host_id).state.condition; }
 
   void leave_epoch() {
-    for (auto& [host_id, status] : statuses) {
-      status.state.is_waiting = true;
-      status.state.offer.emplace();
-      status.state.condition.is_epoch_running = false;
+    for (auto& [host_id, response] : responses) {
+      response.state.is_waiting = true;
+      response.state.offer.emplace();
+      response.state.condition.is_epoch_running = false;
     }
   }
 
   PolicyDecision decide_after(Nanoseconds delay_ns) {
     now += delay_ns;
     HostSurvey survey{.quorum_time = quorum_time};
-    for (const auto& [host_id, status] : statuses) {
-      (membership.find_host(host_id) ? survey.hosts : survey.spares).push_back(&status);
+    for (const auto& [host_id, response] : responses) {
+      (membership.find_host(host_id) ? survey.hosts : survey.spares).push_back(&response);
     }
     for (const Peer& peer : membership.hosts) {
-      if (!statuses.contains(peer.host_id)) survey.silent_hosts[peer.host_id] = election_time;
+      if (!responses.contains(peer.host_id)) survey.silent_hosts[peer.host_id] = election_time;
     }
     return policy->make_decision(now, survey);
   }
@@ -68,18 +68,18 @@ class Policy : public testing::Test {
     get_condition(0).has_repeated_timeout = true;
     const PolicyDecision decision = decide_after(0);
     EXPECT_TRUE(decision.directive.should_probe_links && !decision.epoch_state);
-    for (auto& [host_id, status] : statuses) status.state.condition.unreachable_peers.emplace();
+    for (auto& [host_id, response] : responses) response.state.condition.unreachable_peers.emplace();
     for (const auto& [first, second] : links) get_condition(first).unreachable_peers->push_back({second});
     return decide_after(kSecondNs);
   }
 
   // Returns the decision for the recovery, after adopting its epoch if it has one.
   PolicyDecision restart_host(int host_id, Nanoseconds delay_ns) {
-    ++statuses.at(host_id).peer.incarnation;
+    ++responses.at(host_id).peer.incarnation;
     leave_epoch();
     PolicyDecision decision = decide_after(delay_ns);
     if (decision.epoch_state) {
-      membership.hosts[membership.find_host(host_id).value()] = statuses.at(host_id).peer;
+      membership.hosts[membership.find_host(host_id).value()] = responses.at(host_id).peer;
       membership.policy = *decision.epoch_state;
       policy.emplace(options, membership, now);
     }
@@ -92,7 +92,7 @@ class Policy : public testing::Test {
 
   FormationOptions options{.rank_count = kHostCount * kRanksPerHost, .host_count = kHostCount};
   Membership membership;
-  std::map<int, HostStatus> statuses;
+  std::map<int, HostResponse> responses;
   std::optional<PlacementPolicy> policy;
   Nanoseconds now = 0;
   Nanoseconds election_time = 0;
@@ -126,13 +126,13 @@ TEST_F(Policy, CountsTheMajorityFromTheInitialNodesAfterEarlierDrains) {
   leave_epoch();
   membership = drain_hosts({3, 4}).placement.value();
   policy.emplace(options, membership, now);
-  for (auto& [host_id, status] : statuses)
-    status.state = {.condition = {.is_draining = host_id > 2, .is_epoch_running = true}};
+  for (auto& [host_id, response] : responses)
+    response.state = {.condition = {.is_draining = host_id > 2, .is_epoch_running = true}};
   EXPECT_EQ(drain_hosts({2}).directive.action, JobAction::kStop);
 }
 
 TEST_F(Policy, StopsAtOnceWhenAllHostsDrain) {
-  for (auto& [host_id, status] : statuses) status.state.condition.is_draining = true;
+  for (auto& [host_id, response] : responses) response.state.condition.is_draining = true;
   EXPECT_EQ(decide_after(0).directive.action, JobAction::kStop);
 }
 
@@ -153,7 +153,7 @@ TEST_F(Policy, SpareTakesTheRanksOfADrainingHost) {
 TEST_F(Policy, StopsIfTheQuorumNeedsTheVoteOfADrainingHost) {
   membership.settings.takeover_after_ns = kNever;
   membership.idle_hosts.push_back({add_host(kSpareId).peer, true});
-  for (const int host_id : {2, 3, 4}) statuses.erase(host_id);
+  for (const int host_id : {2, 3, 4}) responses.erase(host_id);
   leave_epoch();
   EXPECT_EQ(describe_placement(drain_hosts({1})), "");
   EXPECT_EQ(decide_after(4 * kSecondNs).directive.action, JobAction::kStop);
@@ -162,23 +162,23 @@ TEST_F(Policy, StopsIfTheQuorumNeedsTheVoteOfADrainingHost) {
 TEST_F(Policy, DrainedTieBreakerPassesItsRoleToAHostThatResponds) {
   membership.idle_hosts.push_back({{kSpareId + 1, 1}, true});
   add_host(kSpareId);
-  for (const int host_id : {1, 2}) statuses.erase(host_id);
+  for (const int host_id : {1, 2}) responses.erase(host_id);
   leave_epoch();
   const Membership next = drain_hosts({0}).placement.value();
   EXPECT_EQ(next.hosts[next.tie_breaker].host_id, 3);
 }
 
 TEST_F(Policy, WaitsForALateHostWithWhichADrainKeepsAMajority) {
-  auto late_host = statuses.extract(4);
+  auto late_host = responses.extract(4);
   EXPECT_EQ(drain_hosts({1, 2}).directive.action, JobAction::kNone);
   EXPECT_EQ(decide_after(kSecondNs).directive.action, JobAction::kNone);
-  statuses.insert(std::move(late_host));
+  responses.insert(std::move(late_host));
   EXPECT_EQ(decide_after(0).directive.action, JobAction::kDrain);
 }
 
 TEST_F(Policy, DoesNotWaitForASilentHostThatCouldNotPreventTheStop) {
   membership.settings.takeover_after_ns = kNever;
-  statuses.erase(4);
+  responses.erase(4);
   drain_hosts({1, 2});
   EXPECT_EQ(decide_after(options.get_max_poll_interval()).directive.action, JobAction::kStop);
 }
@@ -191,20 +191,20 @@ TEST_F(Policy, WaitsForAListedSpareBeforeItStops) {
 }
 
 TEST_F(Policy, StopsIfTheOnlyOtherCopyOfARanksInputDrainsToo) {
-  for (auto& [host_id, status] : statuses) status.capacity.has_partial_input = true;
+  for (auto& [host_id, response] : responses) response.capacity.has_partial_input = true;
   EXPECT_EQ(drain_hosts({1}).directive.action, JobAction::kDrain);
   EXPECT_EQ(drain_hosts({2}).directive.action, JobAction::kStop);
 }
 
 TEST_F(Policy, MinorityNeitherAcknowledgesADrainNorStops) {
   quorum_time = kNever;
-  for (const int host_id : {2, 3, 4}) statuses.erase(host_id);
+  for (const int host_id : {2, 3, 4}) responses.erase(host_id);
   drain_hosts({0, 1});
   EXPECT_EQ(decide_after(60 * kSecondNs).directive, JobDirective{});
 }
 
 TEST_F(Policy, TakeoverGivesNoRankToADrainingHost) {
-  statuses.erase(3);
+  responses.erase(3);
   leave_epoch();
   get_condition(1).is_draining = true;
   EXPECT_EQ(describe_placement(decide_after(2 * kSecondNs)),
@@ -212,13 +212,13 @@ TEST_F(Policy, TakeoverGivesNoRankToADrainingHost) {
 }
 
 TEST_F(Policy, DrainDoesNotWaitForASilentHostAndGivesItNoRank) {
-  statuses.erase(3);
+  responses.erase(3);
   leave_epoch();
   EXPECT_EQ(describe_placement(drain_hosts({1})), "drain: moving ranks 4-7 from host 1 to hosts 0, 2, 4");
 }
 
 TEST_F(Policy, DrainDoesNotRestartTheWaitForASilentHost) {
-  statuses.erase(3);
+  responses.erase(3);
   leave_epoch();
   membership = drain_hosts({1}).placement.value();
   policy.emplace(options, membership, now);
@@ -229,7 +229,7 @@ TEST_F(Policy, DrainDoesNotRestartTheWaitForASilentHost) {
 
 TEST_F(Policy, StopShortensATakeoverThatACheckpointNeeds) {
   membership.settings.takeover_after_ns = 600 * kSecondNs;
-  statuses.erase(3);
+  responses.erase(3);
   get_condition(1).is_stop_requested = true;
   EXPECT_EQ(decide_after(0).directive.action, JobAction::kNone);
   EXPECT_THAT(decide_after(kSecondNs).placement.value().list_ranks(3), IsEmpty());
@@ -237,7 +237,7 @@ TEST_F(Policy, StopShortensATakeoverThatACheckpointNeeds) {
 
 TEST_F(Policy, StopDoesNotWaitForAHostThatCannotBeTakenOver) {
   membership.settings.takeover_after_ns = kNever;
-  statuses.erase(3);
+  responses.erase(3);
   get_condition(1).is_stop_requested = true;
   decide_after(0);
   EXPECT_EQ(decide_after(options.get_max_poll_interval()).directive.action, JobAction::kStop);
@@ -288,7 +288,7 @@ TEST_F(Policy, QuarantinesAHostAtItsThirdRestartAndGivesItNoRanksUntilThatEnds) 
   EXPECT_THAT(describe_placement(decision), HasSubstr("quarantine: host 3 keeps crashing"));
   membership = decision.placement.value();
   policy.emplace(options, membership, now);
-  statuses.erase(4);
+  responses.erase(4);
   EXPECT_THAT(decide_after(kFirstQuarantineNs - 1).placement.value().list_ranks(3), IsEmpty());
   EXPECT_EQ(decide_after(1).placement.value().list_ranks(3), membership.list_ranks(4));
 }
@@ -299,7 +299,7 @@ TEST_F(Policy, RareRestartsCauseNoQuarantine) {
 
 TEST_F(Policy, JudgesCrashesOfRanksAgainstTheOtherHosts) {
   leave_epoch();
-  for (auto& [host_id, status] : statuses) status.state.condition.crash_count = 10;
+  for (auto& [host_id, response] : responses) response.state.condition.crash_count = 10;
   get_condition(2).crash_count = 12;
   EXPECT_TRUE(decide_after(0).epoch_state);
   get_condition(2).crash_count = 13;

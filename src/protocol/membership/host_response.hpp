@@ -58,12 +58,12 @@ struct HostCapacity {
 enum class HostRole : std::uint8_t {
   kSpare,    // It has never had ranks in this job, and needs no vote.
   kLearner,  // It does not vote in the current membership, but should in the next.
-  kVoter,    // Its status is a promise, and with has_accepted an acceptance.
+  kVoter,    // Its response is a promise, and with has_accepted an acceptance.
 };
 
-struct HostStatus {
+struct HostResponse {
   Peer peer;
-  std::uint32_t sequence = 0;     // Orders the statuses of one incarnation.
+  std::uint32_t sequence = 0;     // Orders the responses of one incarnation.
   std::uint32_t epoch_count = 0;  // The greatest that the host has seen.
   bool has_accepted = false;      // The proposal of the message's ballot.
   HostRole role = HostRole::kSpare;
@@ -78,9 +78,9 @@ struct HostStatus {
 };
 
 // By ascending host identifier, one for each.
-using StatusList = std::vector<const HostStatus*>;
+using ResponseList = std::vector<const HostResponse*>;
 
-struct StatusSummary {
+struct ResponseSummary {
   bool is_waiting = false;  // On any host.
   std::string missing_hosts;
   std::optional<TerminationReason> termination;
@@ -88,7 +88,7 @@ struct StatusSummary {
   bool have_all_responded = false;
   bool is_released = false;  // Every host is finished, and there is no outcome to agree on.
   JobDirective directive;
-  StoreLatency store_latency = 0;  // The greatest of any status so far.
+  StoreLatency store_latency = 0;  // The greatest of any response so far.
 
   [[nodiscard]] bool has_failed() const { return is_failure(termination); }
   static auto get_fields(auto& self) {
@@ -100,13 +100,13 @@ struct StatusSummary {
 
 // Unequal settings terminate the communicator. Returns true if `termination`, `declared_outcome` or `is_released`
 // changed.
-bool update_summary(StatusSummary& summary, const StatusList& statuses, const std::vector<int>& silent_host_ids);
+bool update_summary(ResponseSummary& summary, const ResponseList& responses, const std::vector<int>& silent_host_ids);
 
-// Whether every host of `statuses` has a result.
-bool have_all_results(const StatusList& statuses);
+// Whether every host of `responses` has a result.
+bool have_all_results(const ResponseList& responses);
 
-// The outcome that follows from the statuses of the hosts with ranks, or nullopt if that needs further results.
+// The outcome that follows from the responses of the hosts with ranks, or nullopt if that needs further results.
 // In order of precedence: a declaration, a stop without a failed host, the first failure or stop, and completion.
-std::optional<JobOutcome> derive_outcome(const StatusSummary& summary, const StatusList& statuses);
+std::optional<JobOutcome> derive_outcome(const ResponseSummary& summary, const ResponseList& responses);
 
 }  // namespace rankscan::protocol

@@ -1,22 +1,22 @@
-// Carries statuses one hop towards the coordinator, to the neighbor from which the latest poll came first.
-// Statuses that arrive while a batch is unacknowledged share the next one, as in Nagle's algorithm.
+// Carries responses one hop towards the coordinator, to the neighbor from which the latest poll came first.
+// Responses that arrive while a batch is unacknowledged share the next one, as in Nagle's algorithm.
 #pragma once
 
 #include "protocol/membership/formation_options.hpp"
 
 namespace rankscan::protocol {
 
-class StatusRelay {
+class ResponseRelay {
  public:
   // `outbox` outlives the relay.
-  StatusRelay(const FormationOptions& options, Outbox& outbox)
+  ResponseRelay(const FormationOptions& options, Outbox& outbox)
       : outbox_(outbox), timer_(options.make_retransmission_timer()) {}
 
-  // Discards the route and all statuses, which belong to an earlier ballot.
+  // Discards the route and all responses, which belong to an earlier ballot.
   void reset();
   // A batch that `parent` does not acknowledge goes to `coordinator` directly.
   void set_route(const Peer& parent, const Peer& coordinator) { route_ = {parent, coordinator}; }
-  void add_status(const HostStatus& status);
+  void add_response(const HostResponse& response);
   void on_ack(std::uint32_t batch_id) { unacknowledged_batches_.erase(batch_id); }
   void on_tick(Nanoseconds now, const std::optional<AcceptedMembership>& accepted);
 
@@ -33,8 +33,8 @@ class StatusRelay {
   Outbox& outbox_;
   BackoffTimer timer_;
   std::optional<Route> route_;
-  std::map<std::uint64_t, HostStatus> pending_statuses_;  // By incarnation.
-  std::map<std::uint32_t, StatusBatch> unacknowledged_batches_;
+  std::map<std::uint64_t, HostResponse> pending_responses_;  // By incarnation.
+  std::map<std::uint32_t, ResponseBatch> unacknowledged_batches_;
   std::uint32_t batch_count_ = 0;
   int transmission_count_ = 0;
 };

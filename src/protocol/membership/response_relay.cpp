@@ -1,26 +1,26 @@
-#include "protocol/membership/status_relay.hpp"
+#include "protocol/membership/response_relay.hpp"
 
 namespace rankscan::protocol {
 namespace {
 
 constexpr std::size_t kMaxBatchSize = 32;
-// The last one goes to the coordinator. Statuses that are still lost are repeated for the next poll.
+// The last one goes to the coordinator. Responses that are still lost are repeated for the next poll.
 constexpr int kMaxTransmissionCount = 3;
 
 }  // namespace
 
-void StatusRelay::reset() {
+void ResponseRelay::reset() {
   route_.reset();
-  pending_statuses_.clear();
+  pending_responses_.clear();
   unacknowledged_batches_.clear();
 }
 
-void StatusRelay::add_status(const HostStatus& status) {
-  HostStatus& pending = pending_statuses_[status.peer.incarnation];
-  if (status.sequence >= pending.sequence) pending = status;
+void ResponseRelay::add_response(const HostResponse& response) {
+  HostResponse& pending = pending_responses_[response.peer.incarnation];
+  if (response.sequence >= pending.sequence) pending = response;
 }
 
-void StatusRelay::on_tick(Nanoseconds now, const std::optional<AcceptedMembership>& accepted) {
+void ResponseRelay::on_tick(Nanoseconds now, const std::optional<AcceptedMembership>& accepted) {
   if (!route_) return;
   if (!unacknowledged_batches_.empty()) {
     if (!timer_.consume_expiry(now)) return;
@@ -31,10 +31,10 @@ void StatusRelay::on_tick(Nanoseconds now, const std::optional<AcceptedMembershi
     if (!is_last) return;
     unacknowledged_batches_.clear();
   }
-  while (!pending_statuses_.empty()) {
-    StatusBatch batch{.batch_id = ++batch_count_, .accepted = accepted};
-    while (!pending_statuses_.empty() && batch.statuses.size() < kMaxBatchSize) {
-      batch.statuses.push_back(std::move(pending_statuses_.extract(pending_statuses_.begin()).mapped()));
+  while (!pending_responses_.empty()) {
+    ResponseBatch batch{.batch_id = ++batch_count_, .accepted = accepted};
+    while (!pending_responses_.empty() && batch.responses.size() < kMaxBatchSize) {
+      batch.responses.push_back(std::move(pending_responses_.extract(pending_responses_.begin()).mapped()));
     }
     outbox_.emplace_back(route_->parent, batch);
     unacknowledged_batches_.emplace(batch_count_, std::move(batch));

@@ -1,0 +1,84 @@
+#include "protocol/membership/host_response.hpp"
+
+#include <fmt/format.h>
+
+#include "base/index_ranges.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr std::size_t kMaxDescribedHostCount = 3;
+
+std::string format_host(const HostResponse& response) { return fmt::format("host {}", response.peer.host_id); }
+
+std::optional<TerminationReason> compare_settings(const ResponseList& responses) {
+  const HostResponse* first = nullptr;
+  for (const HostResponse* response : responses) {
+    if (!response->state.settings) continue;
+    if (first == nullptr) first = response;
+    if (first->state.settings == response->state.settings) continue;
+    const auto difference = describe_difference(*first->state.settings, format_host(*first), *response->state.settings,
+                                                format_host(*response));
+    return TerminationReason{difference.value(), EXIT_FAILURE};
+  }
+  return std::nullopt;
+}
+
+std::string describe_missing_hosts(const ResponseList& responses, const std::vector<int>& silent_host_ids) {
+  std::vector<std::string> parts;
+  if (!silent_host_ids.empty()) parts.push_back(format_index_list("host", silent_host_ids));
+  std::vector<int> present_host_ids;
+  for (const HostResponse* response : responses) {
+    present_host_ids.push_back(response->peer.host_id);
+    if (!response->state.missing_ranks.empty() && parts.size() < kMaxDescribedHostCount) {
+      parts.push_back(fmt::format("{} on {}", response->state.missing_ranks, format_host(*response)));
+    }
+  }
+  // Under a foreign launcher the hosts are unknown until they report, and their identifiers are ranks.
+  if (parts.empty()) return "all hosts except those of " + format_index_list("rank", present_host_ids);
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
+}  // namespace
+
+bool update_summary(ResponseSummary& summary, const ResponseList& responses, const std::vector<int>& silent_host_ids) {
+  bool has_changed = merge_termination(summary.termination, compare_settings(responses));
+  bool are_all_finished = silent_host_ids.empty();
+  summary.is_waiting = false;
+  for (const HostResponse* response : responses) {
+    has_changed |= merge_termination(summary.termination, response->state.termination);
+    has_changed |= merge_declaration(summary.declared_outcome, response->state.declared_outcome);
+    summary.store_latency = std::max(summary.store_latency, response->store_latency);
+    summary.is_waiting |= response->state.is_waiting;
+    are_all_finished &= response->state.is_finished && !response->state.result;
+  }
+  summary.have_all_responded = silent_host_ids.empty();
+  if (summary.is_waiting || !summary.have_all_responded) {
+    summary.missing_hosts = describe_missing_hosts(responses, silent_host_ids);
+  }
+  return std::exchange(summary.is_released, are_all_finished) != are_all_finished || has_changed;
+}
+
+bool have_all_results(const ResponseList& responses) {
+  return std::ranges::all_of(responses,
+                             [](const HostResponse* response) { return response->state.result.has_value(); });
+}
+
+std::optional<JobOutcome> derive_outcome(const ResponseSummary& summary, const ResponseList& responses) {
+  if (summary.declared_outcome) return summary.declared_outcome;
+  std::optional<JobOutcome> worst;
+  for (const HostResponse* response : responses) {
+    const std::optional<JobOutcome>& result = response->state.result;
+    if (result && (!worst || result->kind < worst->kind)) worst = result;
+  }
+  if (worst && worst->kind == OutcomeKind::kStopped) return worst;
+  // The first failure or stop is the cause of the others.
+  if (const std::optional<TerminationReason>& reason = summary.termination; reason && reason->exit_status != 0) {
+    return make_outcome(*reason);
+  }
+  if (worst && worst->is_complete() && !(summary.have_all_responded && have_all_results(responses)))
+    return std::nullopt;
+  return worst;
+}
+
+}  // namespace rankscan::protocol
