@@ -107,9 +107,9 @@ LOOP_MUTATIONS = [
     Mutation("misprediction-is-kept", "../loop/speculator.cpp", "!are_equal(entry.parameters, parameters)", "false"),
     Mutation("predicted-fold-fails-the-loop", "../loop/speculator.cpp",
              "entry.fold_error = convert_current_exception(StatusCode::kOperatorFailed);",
-             "applier_.record_failure(execution, ExecutionPhase::kFold, convert_repeatable_exception());"),
-    Mutation("failed-prefix-is-applied", "../loop/execution_applier.cpp", "!get_header(prefix).has_vector()", "false"),
-    Mutation("failed-apply-is-ignored", "../loop/execution_applier.cpp", "record_failure(accepted.execution,",
-             "return true; record_failure(accepted.execution,"),
+             "applier_.record_failure(step, StepPhase::kFold, convert_repeatable_exception());"),
+    Mutation("failed-prefix-is-applied", "../loop/step_applier.cpp", "!get_header(prefix).has_vector()", "false"),
+    Mutation("failed-apply-is-ignored", "../loop/step_applier.cpp", "record_failure(accepted.step,",
+             "return true; record_failure(accepted.step,"),
     Mutation("folds-have-no-budget", "../loop/speculator.cpp", "!budget_.try_reserve_fold()", "false"),
 ]
