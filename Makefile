@@ -1,5 +1,7 @@
 # A thin wrapper over the CMake presets. Each target first installs the Debian packages that it needs (packages.txt).
 JOBS ?= $(shell nproc)
+TEST_PRESET ?= release
+TEST_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
 PREFIX ?= /usr/local
 RANKSCAN := build/release/bin/rankscan
 
@@ -8,7 +10,7 @@ RANKS ?= $(shell echo $$((16 * $$(nproc))))
 STEPS ?= 1000
 TRADES ?= $(shell echo $$((150000 * $(STEPS))))
 
-.PHONY: build configure command test replay benchmark install package lint format fuzz clean
+.PHONY: build configure command test-packages test replay benchmark install package lint format fuzz clean
 .DEFAULT_GOAL := build
 .NOTPARALLEL:
 
@@ -23,10 +25,11 @@ build: configure
 command: configure
 	cmake --build --preset release --parallel $(JOBS) --target rankscan_cli
 
-test:
+test-packages:
 	@scripts/install-packages build bindings test
-	@$(MAKE) --no-print-directory build
-	ctest --preset release --parallel $(shell echo $$((($(JOBS) + 1) / 2)))
+
+test: test-packages build
+	ctest --preset $(TEST_PRESET) --parallel $(TEST_JOBS)
 
 replay: command
 	$(RANKSCAN) replay -n $(RANKS) --virtual-nodes 4 --generate $(TRADES) --steps $(STEPS) --verify
