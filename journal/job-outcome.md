@@ -16,6 +16,10 @@ still lingering, and exited with it, 13 to 80 times in 80 s.
 A majority of complete hosts is not enough for an arbitrary program: the missing host's ranks may have had work left. So
 completion needs a result from every host with ranks, or a rank's declaration for the whole job.
 
+At first only the coordinator had those results, so its loss failed a job whose other ranks were still computing. Each poll
+now has a bit for each member with a complete result. A bit is no vote, and it expires with its membership, because the next
+one may give the host more ranks.
+
 ## Who may take it
 "A launcher that starts afterwards begins a new job" cannot be decided locally. A new launcher can fetch the membership from
 a host that is cut off and has not learned the outcome, and would then exit with 0 without having run anything. The proof

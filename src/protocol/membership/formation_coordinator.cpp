@@ -54,6 +54,17 @@ void FormationCoordinator::on_response(Nanoseconds now, const HostResponse& resp
   vote = {now, vote.has_accepted || response.has_accepted};
 }
 
+// The entry is no vote and is never recent. Its sequence is 0, so any response of the member replaces it.
+void FormationCoordinator::inherit_complete_result(int host) {
+  const Peer& peer = membership_.hosts.at(host);
+  const HostState state{
+      .termination = TerminationReason{fmt::format("the ranks of host {} exited with status 0", peer.host_id)},
+      .is_finished = true,
+      .result = JobOutcome{OutcomeKind::kComplete, "the job is complete", EXIT_SUCCESS}};
+  hosts_[host].member =
+      Entry{.response = {.peer = peer, .role = HostRole::kVoter, .state = state}, .arrival_time = -kNever / 2};
+}
+
 template <typename Predicate>
 bool FormationCoordinator::has_quorum(Predicate has_voted) const {
   return membership_.is_quorum([&](const Peer& voter) {
@@ -124,7 +135,9 @@ void FormationCoordinator::describe_missing_quorum(const RecentResponses& respon
   const std::vector<Peer> voters = membership_.list_voters();
   std::vector<int> learner_ids;
   for (const HostResponse* response : responses.hosts) {
-    if (!votes_.contains(response->peer.host_id)) learner_ids.push_back(response->peer.host_id);
+    if (response->role != HostRole::kVoter && !votes_.contains(response->peer.host_id)) {
+      learner_ids.push_back(response->peer.host_id);
+    }
   }
   if (std::exchange(summary_.have_all_responded, false)) {
     summary_.missing_hosts = fmt::format("a majority of the last {} hosts", voters.size());
@@ -257,7 +270,13 @@ Poll FormationCoordinator::make_poll(Nanoseconds now) {
   Poll poll{.number = ++poll_count_, .summary = summary_, .proposal = proposal_};
   for (int host = 0; host < std::ssize(hosts_); ++host) {
     const auto has_responded = [&](const std::optional<Entry>& entry) { return entry && is_recent(now, *entry); };
-    if (has_responded(hosts_[host].member) || has_responded(hosts_[host].replacement)) poll.set_responded(host);
+    if (has_responded(hosts_[host].member) || has_responded(hosts_[host].replacement)) {
+      set_host_bit(poll.responded_hosts, host);
+    }
+    const std::optional<Entry>& member = hosts_[host].member;
+    if (member && member->response.state.result && member->response.state.result->is_complete()) {
+      set_host_bit(poll.completed_hosts, host);
+    }
   }
   return poll;
 }

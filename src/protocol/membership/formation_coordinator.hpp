@@ -22,6 +22,8 @@ class FormationCoordinator {
                        const Membership& membership, Nanoseconds adoption_time);
 
   void on_response(Nanoseconds now, const HostResponse& response);
+  // Before any response: a poll of an earlier ballot had the index `host` in `completed_hosts`.
+  void inherit_complete_result(int host);
   // `accepted` is the proposal with the greatest earlier ballot among all responses. Returns a poll to flood.
   std::optional<Poll> on_tick(Nanoseconds now, const std::optional<AcceptedMembership>& accepted,
                               const CoordinatorContext& context);

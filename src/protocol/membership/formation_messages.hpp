@@ -96,6 +96,18 @@ struct QueryAck {
   static auto get_fields(auto& self) { return std::tie(self.observed_address); }
 };
 
+// A bit for each host index. Trailing zero bytes are omitted.
+using HostBitmap = std::vector<std::uint8_t>;
+
+inline void set_host_bit(HostBitmap& bitmap, int host) {
+  bitmap.resize(std::max<std::size_t>(bitmap.size(), host / 8 + 1));
+  bitmap[host / 8] |= static_cast<std::uint8_t>(1U << (host % 8));
+}
+
+inline bool has_host_bit(const HostBitmap& bitmap, int host) {
+  return host / 8 < std::ssize(bitmap) && (bitmap[host / 8] & (1U << (host % 8))) != 0;
+}
+
 // From the coordinator to all hosts: Paxos phase 1a, or with a proposal phase 2a. Every host answers with its response.
 struct Poll {
   std::uint32_t number = 0;  // Counts the polls of a ballot.
@@ -103,19 +115,14 @@ struct Poll {
   bool is_flooded = false;
   Address coordinator_address;
   ResponseSummary summary;
-  std::vector<std::uint8_t> responded_hosts;  // A bit for each host index: the coordinator has a recent response.
+  HostBitmap responded_hosts;  // The coordinator has a recent response.
+  HostBitmap completed_hosts;  // The member has reported a complete result under this membership.
   std::optional<MembershipUpdate> proposal;
 
-  void set_responded(int host) {
-    responded_hosts.resize(std::max<std::size_t>(responded_hosts.size(), host / 8 + 1));
-    responded_hosts[host / 8] |= static_cast<std::uint8_t>(1U << (host % 8));
-  }
-  [[nodiscard]] bool has_responded(int host) const {
-    return host / 8 < std::ssize(responded_hosts) && (responded_hosts[host / 8] & (1U << (host % 8))) != 0;
-  }
+  [[nodiscard]] bool has_responded(int host) const { return has_host_bit(responded_hosts, host); }
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.number, self.is_flooded, self.coordinator_address, self.summary, self.proposal),
-                          std::make_tuple(Packed(self.responded_hosts)));
+                          std::tuple(Packed(self.responded_hosts), Packed(self.completed_hosts)));
   }
 };
 

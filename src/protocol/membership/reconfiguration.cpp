@@ -100,6 +100,9 @@ void Reconfiguration::on_poll(Nanoseconds now, const Peer& sender, const Poll& p
   }
   has_followed_coordinator_ |= has_responded;
   poll_ = poll;
+  for (int host = 0; host < std::ssize(membership_.hosts); ++host) {
+    if (has_host_bit(poll.completed_hosts, host)) set_host_bit(completed_hosts_, host);
+  }
   if (poll.proposal) record_.accept_proposal(*poll.proposal);
   if (poll.summary.have_all_responded) response_time_ = now;
   poll_senders_ = {sender.incarnation};
@@ -157,6 +160,9 @@ void Reconfiguration::run_election(Nanoseconds now) {
   promise_ballot({get_promise().round + 1, options_.self.host_id, options_.self.incarnation});
   // An earlier coordinator may have heard from any host until now.
   coordinator_.emplace(now, has_followed_coordinator_ ? now : demand_time_, options_, membership_, adoption_time_);
+  for (int host = 0; host < std::ssize(membership_.hosts); ++host) {
+    if (has_host_bit(completed_hosts_, host)) coordinator_->inherit_complete_result(host);
+  }
   direct_poll_time_ = now + options_.get_max_poll_interval();
   should_report_ = true;
 }

@@ -73,6 +73,7 @@ class Reconfiguration {
   // Of the greatest ballot that this host, or one whose response it relays, accepted before poll_.
   std::optional<AcceptedMembership> earlier_proposal_;
   std::set<std::uint64_t> poll_senders_;  // Incarnations that have poll_.
+  HostBitmap completed_hosts_;            // The union over the polls of all ballots.
   bool should_forward_poll_ = false;
   bool should_report_ = false;
 

@@ -406,6 +406,22 @@ TEST(Outcome, IsNotCompleteWhileAHostWithRanksHasNotReported) {
   EXPECT_THAT(job.get_exits().at(3).message, HasSubstr("at the end of the job for host 1"));
 }
 
+TEST(Outcome, KeepsTheCompleteResultsOfLostCoordinators) {
+  for (const JobOutcome& last_result : {make_complete(), make_stopped(), make_failed()}) {
+    RunningJob job(5);
+    job.pause_agent(5, 20 * kSecondNs);
+    job.get_host(5).end_ranks(last_result);
+    for (const std::uint16_t port : Ports{1, 2, 3, 4}) job.get_host(port).end_ranks(make_complete());
+    for (const std::uint16_t port : Ports{1, 2}) {
+      job.run_for(5 * kSecondNs);
+      job.kill_host(port);
+    }
+    ASSERT_FALSE(job.run_until([&] { return !job.get_exits().empty(); }, 5 * kSecondNs));
+    ASSERT_TRUE(job.run_until_exited({3, 4, 5}));
+    job.expect_exit_status({3, 4, 5}, last_result.exit_status);
+  }
+}
+
 TEST(Outcome, WaitsForAnAgentThatIsPausedOrRestartedAtTheEnd) {
   for (const bool should_restart : {false, true}) {
     RunningJob job(3);
