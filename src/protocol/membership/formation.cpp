@@ -138,7 +138,11 @@ void Formation::on_progress(Nanoseconds now, const ResponseSummary& summary, con
 
 void Formation::on_message(Nanoseconds now, const Address& source, const FormationMessage& message) {
   resume_job(now);
-  if (is_excluded_ || message.sender_incarnation == options_.self.incarnation) return;
+  if (is_excluded_) return;
+  if (message.sender_incarnation == options_.self.incarnation) {
+    if (reconfiguration_) reconfiguration_->on_own_message(message.receiver_incarnation);
+    return;
+  }
   const Peer sender{message.sender_host_id, message.sender_incarnation, source};
   const EndedJob* const ended_job = message.view ? record_.get_state().find_ended_job(message.view->job_id) : nullptr;
   const bool is_other_job = membership_ && message.view && message.view->job_id != membership_->job_id;

@@ -75,6 +75,15 @@ void Reconfiguration::on_message(Nanoseconds now, const Peer& sender, const Ball
   if (const auto* const ack = std::get_if<ResponseAck>(&body)) relay_.on_ack(ack->batch_id);
 }
 
+// A new launcher may have another address than its predecessor. This message proves that it has the same one.
+void Reconfiguration::on_own_message(std::uint64_t receiver_incarnation) {
+  const Peer* const listed = membership_.find_listed_peer(options_.self.host_id);
+  if (!own_address_ && listed != nullptr && listed->incarnation == receiver_incarnation &&
+      record_.is_own_agent(*listed)) {
+    own_address_ = listed->address;
+  }
+}
+
 void Reconfiguration::on_query(Nanoseconds now, const Peer& sender, const Query& query) {
   outbox_.emplace_back(sender, QueryAck{make_routable(sender.address, own_address_.value_or(sender.address))});
   if (query.needs_coordinator) demand_time_ = std::min(demand_time_, now);

@@ -23,6 +23,8 @@ class Reconfiguration {
   // `sender` has the same membership. The caller puts the record's promise on the outbox's messages before the next
   // call.
   void on_message(Nanoseconds now, const Peer& sender, const Ballot& ballot, const FormationBody& body);
+  // This agent has received a message that it had itself sent to the address of `receiver_incarnation`.
+  void on_own_message(std::uint64_t receiver_incarnation);
   // Returns the next membership, if this host is the coordinator and a quorum has accepted it.
   std::optional<MembershipUpdate> on_tick(Nanoseconds now, const CoordinatorContext& context);
   // Discards every response that this host holds, because its own vote could not be stored.

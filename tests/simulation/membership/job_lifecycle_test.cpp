@@ -157,6 +157,21 @@ TEST(DurableVotes, HostThatCannotReplaceItsStoredStateDoesNotVote) {
   }
 }
 
+// Host 1 is lost before it can answer a query with the address of host 0.
+TEST(DurableVotes, RebootedTieBreakerContinuesAloneOnceItHasTheMembership) {
+  RunningJob job(2);
+  const std::uint64_t job_id = job.get_job_id();
+  job.restart_launchers({1});
+  job.set_partition([&](std::uint16_t source, std::uint16_t destination) {
+    return source != destination && job.get_host(1).get_membership() != nullptr;
+  });
+  ASSERT_TRUE(job.run_until_step());
+  EXPECT_EQ(job.get_job_id(), job_id);
+  EXPECT_EQ(job.get_host(1).get_rank_count(), 8);
+  job.set_partition(nullptr);
+  job.expect_completion({1, 2});
+}
+
 TEST(IdleHosts, ReturnedHostVotesWithoutRanksAndWithoutANewEpoch) {
   RunningJob job(3);
   job.pause_agent(3, 5 * kSecondNs);
