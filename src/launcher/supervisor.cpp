@@ -244,6 +244,10 @@ bool Supervisor::try_finish() {
     // The coordinator waits for a slow or lost host for most of the linger time, and then needs this host's vote.
     exit_time_ = std::min(exit_time_, now + agent_.get_linger_time());
   }
+  // Another virtual node has given the launcher the outcome, and may have exited before this one received it.
+  if (job_status_.has_agreed_outcome() && !agent_.get_outcome()) {
+    exit_time_ = std::min(exit_time_, now + agent_.get_linger_time());
+  }
   return now >= exit_time_ || (!is_awaiting_ranks && agent_.is_done());
 }
 
