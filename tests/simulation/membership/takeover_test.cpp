@@ -42,6 +42,9 @@ TEST_P(SeededFaults, ViolateNoProperty) {
 
 INSTANTIATE_TEST_SUITE_P(Takeover, SeededFaults, testing::Range<std::uint64_t>(1, 301, kSeedsPerTest));
 
+// In this scenario, spares outlive a job whose hosts have all lost their state and begun another job.
+TEST(Takeover, SparesOfADeadJobDoNotKeepAReturnedHostFromTheRunningJob) { EXPECT_NO_THROW(run_fault_scenario(6497)); }
+
 TEST(Takeover, RanksMoveToTheirBackupsWhicheverHostIsLost) {
   constexpr int kHostCount = 7;
   for (int victim = 0; victim < kHostCount; ++victim) {
