@@ -87,7 +87,7 @@ MEMBERSHIP_MUTATIONS = [
              "entry.response.role != HostRole::kSpare", "false"),
     Mutation("idle-voters-move-running-ranks", "membership/formation_coordinator.cpp", "!has_epoch_ended_", "false"),
     Mutation("idle-voters-end-a-running-job", "membership/formation_coordinator.cpp",
-             "has_epoch_ended_ || summary_.declared_outcome", "true"),
+             "has_epoch_ended_ ||", "true ||"),
     Mutation("new-job-ignores-the-old", "membership/earlier_jobs.cpp", "is_forced = false", "is_forced = true"),
     Mutation("minority-ends-a-job", "membership/earlier_jobs.cpp", "membership.is_quorum(is_included)", "true"),
     Mutation("later-launcher-inherits-the-outcome", "membership/formation.cpp", "has_taken_part ?", "true ?"),
