@@ -14,6 +14,19 @@
 
 namespace rankscan::history {
 
+// Orders agents by their start. A process identifier alone does not, because it wraps around.
+inline std::uint64_t read_parent_identifier() {
+  constexpr int kStartTimeField = 22;  // See proc(5). The agent's name has no space.
+  constexpr unsigned kProcessIdBits = 22;
+  const pid_t parent = ::getppid();
+  std::ifstream fields(fmt::format("/proc/{}/stat", parent));
+  std::string skipped_field;
+  for (int field = 1; field < kStartTimeField; ++field) fields >> skipped_field;
+  std::uint64_t start_ticks = 0;
+  fields >> start_ticks;
+  return start_ticks << kProcessIdBits | static_cast<std::uint64_t>(parent);
+}
+
 class HistoryLog {
  public:
   // Creates a file in `directory`. The variable HISTORY_MACHINE names the machine.
@@ -29,7 +42,7 @@ class HistoryLog {
     write_record({{"event", "start"},
                   {"rank", communicator.rank()},
                   {"rank_count", communicator.size()},
-                  {"lineage", machine == nullptr && communicator.get_host_count() == 1 ? ::getppid() : 0},
+                  {"lineage", machine == nullptr && communicator.get_host_count() == 1 ? read_parent_identifier() : 0},
                   {"machine", machine == nullptr ? "" : machine},
                   {"clock_offset_ns", clock_offset_ns}});
   }
