@@ -260,8 +260,8 @@ bool Formation::may_join(const Peer& sender, JobPhase phase, const Membership& m
   // A spare that has outlived its job must not prevent a new job with other options.
   if (!membership.find_host(sender.host_id) && find_settings_difference(membership)) return false;
   // Restarted hosts and spares without votes would otherwise pass a dead job on to each other forever.
-  const bool has_vote = listed != nullptr && record_.is_own_agent(*listed);
-  if (!has_vote && std::ranges::count(membership.list_voters(), sender.host_id, &Peer::host_id) == 0) return false;
+  const bool has_vote = listed != nullptr && record_.is_own_agent(*listed) && membership.is_voter(listed->host_id);
+  if (!has_vote && !membership.is_voter(sender.host_id)) return false;
   // The successor of a dead rendezvous host may be building another first membership with this host's offer.
   if (join_client_.is_superseded(sender) && !is_stored_job) return false;
   // A job queries the addresses of its lost hosts, at which another job with the same key may have started.
