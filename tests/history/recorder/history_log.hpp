@@ -20,6 +20,7 @@ inline std::uint64_t read_parent_identifier() {
   constexpr unsigned kProcessIdBits = 22;
   const pid_t parent = ::getppid();
   std::ifstream fields(fmt::format("/proc/{}/stat", parent));
+  fields.exceptions(std::ios::failbit | std::ios::badbit);
   std::string skipped_field;
   for (int field = 1; field < kStartTimeField; ++field) fields >> skipped_field;
   std::uint64_t start_ticks = 0;
