@@ -251,11 +251,14 @@ Snapshot BatchPipeline::settle_steps() {
   }
   const StepEnvironment environment{context_.communicator, context_.program, context_.operation, is_in_place(context_),
                                     scanner_.is_fused()};
-  const StepVerdict verdict = agree_on_verdict(environment, applier_, [this] {
+  const StepVerdict verdict = agree_on_verdict(environment, applier_, [this, has_waited = false]() mutable {
     if (needs_verdict_ && context_.store) {
       context_.store->wait_for_disks();
     }
-    budget_.start_backlog_period();
+    // No wait precedes the first round, so it belongs to the period of the last batch.
+    if (std::exchange(has_waited, true)) {
+      budget_.start_backlog_period();
+    }
     applier_.apply_pending_steps();
     report_progress();
   });
