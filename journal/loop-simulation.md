@@ -34,6 +34,10 @@ A seed runs its program three times: in lockstep, with its own windows, and with
 | With the verdict, and a stricter check for exact operators | 167 of 4,000 | Among them 15 wrong digests and 3 ignored failures. They vanished with the next commit, which also restored a dropped signal |
 | With the work budget | 120 of 4,000 | None by timeouts |
 | With the log of earlier loops | 0 of 4,000 | |
+| The same, once a recovery without a fault counted as a violation | 8 of 50,000 | A costly `apply` in the last batches got two work periods without a wait between them |
+| With one period there | 0 of 50,016 | |
+
+Before that last change, 1,000 seeds passed on real processes.
 
 The simulator has no disk, subgroup, drain or takeover. Ranks on one core do not compete for it, so it cannot show the stalls of
 [slow-start.md](slow-start.md).

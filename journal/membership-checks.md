@@ -79,3 +79,16 @@ processes.
 Rebuilding a copy of the tree for each mutation in turn was too slow for CI. The script now compiles only the mutated
 object, at `-O1`, and links it before the build's archives. All mutations run at once, and one that survives gets more
 cores. 31 mutations took 77 s on 6 cores. A violation counts only if the same seeds pass without the mutation.
+
+## The last sweeps
+
+Seed 6497 showed that restarted spares and a returned host can pass a dead job's membership to each other forever, while another
+job runs. A launcher without a vote therefore no longer joins on the answer of a spare without one.
+
+With that rule, 2 of seeds 1 to 20,000 fail: in 8747 and 17584, a host's expired `--recover-timeout` ends a job that had
+completed a call shortly before. Before the rule, 2 of 10,000 seeds from 1,000,000 failed: 1002245 by the same check, and
+1003265 because it needed `--force-new-job`. None of the four breaks a safety property. Their causes were not traced, and they are
+not fixed.
+
+Two guards keep idle voters from ending a job whose ranks may run. The mutation removes both, because removing only the one in
+`build_end` was not found in 6,500 seeds, nor by two directed scenarios. That guard has no test of its own.

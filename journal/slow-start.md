@@ -47,6 +47,17 @@ build it. Seconds for 5,000 steps of 4,096 ranks on 4 machines of 2 cores, alter
 None of these nine runs timed out, so they do not show that the timeout is gone. On a slower cluster, 0.2.0 and the work
 budget alone had each timed out in their one run.
 
+The whole night on a third cluster of four machines, with the first two rows alternating:
+
+| Code | Seconds | Longest gap between steps | Runs with a timeout |
+|---|---|---|---|
+| 0.2.0 | 46.9, 48.6, 46.6, 51.3 | 1.6, 2.3, 1.9, 2.0 s | 1 of 4 |
+| Both changes | 46.3, 48.5, 50.5, 56.6 | 2.8, 0.5, 0.6, 0.5 s | **1 of 4**, within the last 600 steps |
+| Also with one work period before the verdict | 43.5, 47.9, 54.9, 56.7, 52.5 | 0.8, 0.7, 0.5, 0.5, 0.6 s | 0 of 5 |
+
+That timeout resembles the ones that [the simulator](loop-simulation.md) found at the end of a loop. It was not traced, and five
+runs do not prove that it is gone.
+
 ## The cost
 
 On one idle machine of 32 cores, the night of 4,096 ranks took 9.9, 10.5, 10.1 and 10.4 s with all changes to the loop, against

@@ -255,7 +255,7 @@ Snapshot BatchPipeline::settle_steps() {
     if (needs_verdict_ && context_.store) {
       context_.store->wait_for_disks();
     }
-    // No wait precedes the first round, so it belongs to the period of the last batch.
+    // The first round may follow the last batch without a wait, so it belongs to that period.
     if (std::exchange(has_waited, true)) {
       budget_.start_backlog_period();
     }
