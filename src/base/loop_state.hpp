@@ -4,12 +4,15 @@
 #include <cstdint>
 #include <memory>
 
+#include "base/loop_reporter.hpp"
+
 namespace rankscan::detail {
 
 struct LoopState {
   bool is_subgroup = false;
   std::uint64_t first_recovery_count = 0;  // Of the epoch in which this process joined the communicator.
   std::shared_ptr<void> result_log{};      // A loop::ResultLog, or null before the first loop.
+  std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
 };
 
 }  // namespace rankscan::detail

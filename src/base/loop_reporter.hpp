@@ -1,0 +1,71 @@
+// What the step loops of a host tell its agent, so that the placement policy can judge the host.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <utility>
+
+namespace rankscan {
+
+enum class LoopSignal : std::uint8_t {
+  kRecoverable,    // The rank is in a loop that recovers from a failed epoch, so the policy may end the epoch.
+  kDiskOperation,  // An operation on an output file is in progress.
+  kDiskWait,       // The rank cannot continue until such an operation of its own has ended.
+  kDiskFailure,    // An operation on an output file has failed or timed out.
+};
+inline constexpr std::size_t kLoopSignalCount = 4;
+
+// In a host's shared memory: for each signal, how often the host's ranks currently raise it.
+struct LoopSignalCounts {
+  std::array<std::atomic<std::int32_t>, kLoopSignalCount> counts;
+
+  [[nodiscard]] int get_count(LoopSignal signal) const { return counts[static_cast<std::size_t>(signal)].load(); }
+};
+
+// One rank's signals. They outlast an epoch, and any thread may raise them.
+class LoopReporter {
+ public:
+  // Publishes the raised signals in the shared memory of a new epoch. Null ends the publication.
+  void set_shared_counts(LoopSignalCounts* shared_counts) {
+    const std::scoped_lock lock(mutex_);
+    shared_counts_ = shared_counts;
+    for (std::size_t index = 0; shared_counts_ != nullptr && index < kLoopSignalCount; ++index) {
+      if (counts_[index] != 0) shared_counts_->counts[index] += counts_[index];
+    }
+  }
+
+  void add_to_count(LoopSignal signal, std::int32_t difference) {
+    const auto index = static_cast<std::size_t>(signal);
+    const std::scoped_lock lock(mutex_);
+    counts_[index] += difference;
+    if (shared_counts_ != nullptr) shared_counts_->counts[index] += difference;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::array<std::int32_t, kLoopSignalCount> counts_{};
+  LoopSignalCounts* shared_counts_ = nullptr;
+};
+
+// Raises `signal` for its lifetime. `reporter` may be null.
+class ScopedLoopSignal {
+ public:
+  ScopedLoopSignal(std::shared_ptr<LoopReporter> reporter, LoopSignal signal)
+      : reporter_(std::move(reporter)), signal_(signal) {
+    if (reporter_) reporter_->add_to_count(signal_, 1);
+  }
+  ~ScopedLoopSignal() {
+    if (reporter_) reporter_->add_to_count(signal_, -1);
+  }
+  ScopedLoopSignal(const ScopedLoopSignal&) = delete;
+  ScopedLoopSignal& operator=(const ScopedLoopSignal&) = delete;
+
+ private:
+  std::shared_ptr<LoopReporter> reporter_;
+  LoopSignal signal_;
+};
+
+}  // namespace rankscan
