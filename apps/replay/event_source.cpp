@@ -98,9 +98,10 @@ std::uint64_t EventSource::choose_step_count(std::optional<std::uint64_t> rank_c
                  : get_standard_step_count(event_count_));
 }
 
-Partition EventSource::select_rank(std::uint64_t step_count, std::uint64_t rank_count, std::uint64_t rank) {
+Partition EventSource::select_steps(std::uint64_t step_count, std::uint64_t rank_count, std::uint64_t rank,
+                                    std::uint64_t first_step, std::uint64_t end_step) {
   const Partition partition{event_count_, step_count, rank_count, is_generated()};
-  reader_->prepare_reads({partition, rank, host_count_});
+  reader_->prepare_reads({partition, rank, host_count_, first_step, end_step});
   return partition;
 }
 

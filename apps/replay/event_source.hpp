@@ -40,7 +40,12 @@ class EventSource {
 
   // Returns the job's partition, and reads ahead of the events of `rank` from now on. Throws InputError if a shard that
   // holds them is missing, foreign or truncated.
-  Partition select_rank(std::uint64_t step_count, std::uint64_t rank_count, std::uint64_t rank);
+  Partition select_rank(std::uint64_t step_count, std::uint64_t rank_count, std::uint64_t rank) {
+    return select_steps(step_count, rank_count, rank, 0, step_count);
+  }
+  // The same for the steps [first_step, end_step), of any rank. Each call replaces the previous selection.
+  Partition select_steps(std::uint64_t step_count, std::uint64_t rank_count, std::uint64_t rank,
+                         std::uint64_t first_step, std::uint64_t end_step);
 
   // Returns the events at the start of the nonempty `range`: at least one, valid until the next read.
   [[nodiscard]] std::span<const Event> read_events(EventRange range);

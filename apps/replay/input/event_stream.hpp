@@ -40,6 +40,8 @@ struct ReadPlan {
   Partition partition;
   std::uint64_t rank = 0;
   std::uint64_t host_count = 1;  // Only a hint of which ranks share a page cache.
+  std::uint64_t first_step = 0;
+  std::uint64_t end_step = partition.step_count;
 };
 
 // Not thread-safe. Throws InputError for missing or corrupt data, and std::system_error if a file cannot be read.
