@@ -172,6 +172,12 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
       fmt::format("Time that a recovery waits for a lost host or a spare before the surviving hosts take its ranks, or "
                   "never (default: {})",
                   options.takeover_after_ns == kNever ? "never" : format_duration(options.takeover_after_ns)));
+  command
+      .add_option_function<std::string>(
+          "--evict-slow-hosts",
+          [&options](const std::string& value) { options.should_evict_slow_hosts = value == "auto"; },
+          "Move the ranks of a slow host, if survivors may take over and that saves time (default: auto)")
+      ->check(CLI::IsMember({"auto", "never"}));
   add_duration_option(command, "--grace-period", options.grace_period_ns,
                       "Time limit of a drain or a stop, after which ranks are killed (default: 25s)");
   command.add_option("--cores", options.core_count, "Cores that each host uses (default: its affinity mask)")

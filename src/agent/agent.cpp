@@ -23,8 +23,8 @@ constexpr Nanoseconds kStartTimeoutPerHostNs = 18'000'000;
 
 protocol::JobSettings resolve_settings(const AgentOptions& options, const job::Hello& hello) {
   const job::LaunchOptions& job = options.job;
-  protocol::JobSettings settings{job.rank_count,   options.host_count, job.plan.settings,
-                                 job.plan.is_flat, job.timeout_ns,     job.takeover_after_ns};
+  protocol::JobSettings settings{job.rank_count, options.host_count,    job.plan.settings,          job.plan.is_flat,
+                                 job.timeout_ns, job.takeover_after_ns, job.should_evict_slow_hosts};
   if (job.timeout_ns == 0) settings.timeout_ns = hello.timeout_ns.value_or(job::kDefaultTimeoutNs);
   if (!job.has_agreement && hello.agreement) settings.plan.agreement = *hello.agreement;
   if (settings.plan.parenthesisation == Parenthesisation::kAuto)

@@ -36,6 +36,25 @@ struct Packed {
   Rows& rows;
 };
 
+// The version of a stored format that FieldWriter writes, whatever its number is. Messages always have it.
+inline constexpr std::uint64_t kCurrentFormatVersion = UINT64_MAX;
+
+template <std::uint64_t kFirstVersion, typename Field>
+struct AddedField {
+  Field field;
+};
+
+// In get_fields, marks a field that stored data has only from format version `kFirstVersion` on. A reader of an earlier
+// version leaves it unchanged. `field` is a member, or a wrapper such as Packed.
+template <std::uint64_t kFirstVersion, typename Field>
+AddedField<kFirstVersion, Field> mark_added_in(Field&& field) {
+  return {std::forward<Field>(field)};
+}
+
+// In get_fields, stands for a `Value` that stored data has only before format version `kEndVersion`.
+template <std::uint64_t kEndVersion, typename Value>
+struct RemovedField {};
+
 template <typename Value>
 std::vector<std::byte> encode_fields(const Value& value);
 
@@ -73,6 +92,12 @@ class FieldWriter {
     write(static_cast<std::uint32_t>(packed.size()));
     bytes_.insert(bytes_.end(), packed.begin(), packed.end());
   }
+  template <std::uint64_t kFirstVersion, typename Field>
+  void write(const AddedField<kFirstVersion, Field>& value) {
+    write(value.field);
+  }
+  template <std::uint64_t kEndVersion, typename Value>
+  void write(const RemovedField<kEndVersion, Value>& /*value*/) {}
 
   std::vector<std::byte> take_bytes() { return std::move(bytes_); }
 
@@ -83,7 +108,8 @@ class FieldWriter {
 // Each read returns false if the input is truncated or malformed. Memory use is proportional to the input size.
 class FieldReader {
  public:
-  explicit FieldReader(Bytes bytes) : bytes_(bytes) {}
+  explicit FieldReader(Bytes bytes, std::uint64_t format_version = kCurrentFormatVersion)
+      : bytes_(bytes), format_version_(format_version) {}
 
   template <typename Value>
   bool read(Value& value) {
@@ -120,21 +146,41 @@ class FieldReader {
   }
   template <typename Row>
   bool read(Packed<std::vector<Row>>& value) {
-    static const std::size_t row_bytes = encode_fields(Row{}).size();
+    const std::size_t row_bytes = get_row_bytes<Row>();
     std::uint32_t packed_bytes = 0;
     if (!read(packed_bytes) || packed_bytes > bytes_.size()) return false;
     const std::optional<std::vector<std::byte>> table = unpack_columns(bytes_.first(packed_bytes), row_bytes);
     if (!table) return false;
     bytes_ = bytes_.subspan(packed_bytes);
     value.rows.resize(table->size() / row_bytes);
-    FieldReader reader(*table);
+    FieldReader reader(*table, format_version_);
     return std::ranges::all_of(value.rows, [&reader](Row& row) { return reader.read(row); });
+  }
+  template <std::uint64_t kFirstVersion, typename Field>
+  bool read(AddedField<kFirstVersion, Field>& value) {
+    return format_version_ < kFirstVersion || read(value.field);
+  }
+  template <std::uint64_t kEndVersion, typename Value>
+  bool read(RemovedField<kEndVersion, Value>& /*value*/) {
+    Value discarded{};
+    return format_version_ >= kEndVersion || read(discarded);
   }
 
   [[nodiscard]] Bytes get_remaining_bytes() const { return bytes_; }
 
  private:
+  template <typename Row>
+  [[nodiscard]] std::size_t get_row_bytes() const {
+    static const std::vector<std::byte> zeros(encode_fields(Row{}).size());
+    if (format_version_ == kCurrentFormatVersion) return zeros.size();
+    FieldReader reader(zeros, format_version_);
+    Row row{};
+    reader.read(row);
+    return zeros.size() - reader.bytes_.size();
+  }
+
   Bytes bytes_;
+  std::uint64_t format_version_;
 };
 
 template <typename Value>
@@ -145,8 +191,8 @@ std::vector<std::byte> encode_fields(const Value& value) {
 }
 
 template <typename Value>
-std::optional<Value> decode_fields(Bytes bytes) {
-  FieldReader reader(bytes);
+std::optional<Value> decode_fields(Bytes bytes, std::uint64_t format_version = kCurrentFormatVersion) {
+  FieldReader reader(bytes, format_version);
   Value value;
   if (!reader.read(value) || !reader.get_remaining_bytes().empty()) return std::nullopt;
   return value;

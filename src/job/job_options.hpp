@@ -29,6 +29,7 @@ struct LaunchOptions {
   Nanoseconds kill_after_ns = 0;  // 0 waits for a hung process until the recovery would otherwise fail.
   Nanoseconds grace_period_ns = 25'000'000'000;  // From SIGTERM or a stop to SIGKILL.
   Nanoseconds takeover_after_ns = kNever;        // From the start of a recovery until a silent host loses its ranks.
+  bool should_evict_slow_hosts = true;
 
   int virtual_node_count = 0;  // 0 unless --virtual-nodes is given.
   protocol::LinkEmulation link;

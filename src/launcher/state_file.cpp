@@ -20,8 +20,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Increase it with each change to StoredState, or to the encoding of protocol::DurableState.
-constexpr std::uint64_t kFormatVersion = 1;
+// Increase it with each change to StoredState, or to the encoding of protocol::DurableState. All earlier
+// versions stay readable, so mark the changed fields with mark_added_in or RemovedField.
+constexpr std::uint64_t kFormatVersion = 2;
 // The agent of a killed launcher holds the lock until it has exited too.
 constexpr Nanoseconds kLockTimeoutNs = 1'000'000'000;
 constexpr std::chrono::milliseconds kLockRetryInterval(10);
@@ -116,7 +117,7 @@ fs::path replace_extension(fs::path path, const char* extension) { return path.r
 
 struct FileContents {
   std::uint64_t version = kFormatVersion;
-  std::optional<StoredState> stored;  // Absent if the file is damaged or unreadable, or has another version.
+  std::optional<StoredState> stored;  // Absent if the file is damaged or unreadable, or has a later version.
 };
 
 FileContents read_state_file(const fs::path& path) {
@@ -127,7 +128,8 @@ FileContents read_state_file(const fs::path& path) {
   if (!reader.read(header) || header.magic != FileHeader().magic) return {};
   const Bytes body = reader.get_remaining_bytes();
   if (header.checksum != XXH3_64bits_withSeed(body.data(), body.size(), header.version)) return {};
-  return {header.version, header.version == kFormatVersion ? decode_fields<StoredState>(body) : std::nullopt};
+  return {header.version,
+          header.version <= kFormatVersion ? decode_fields<StoredState>(body, header.version) : std::nullopt};
 }
 
 // A state that still has a membership never expires, because its job may be running.
@@ -208,12 +210,13 @@ void StateFile::lock_free_file(const std::string& path_prefix, const job::Launch
 protocol::DurableState StateFile::load_state() const {
   if (std::error_code error; !fs::exists(path_, error)) return {};
   auto [version, stored] = read_state_file(path_);
-  if (version != kFormatVersion) {
+  if (version > kFormatVersion) {
     if (is_new_job_forced_) return {};
-    throw Error(StatusCode::kInvalidArgument,
-                fmt::format("the state file '{}' has format version {}, expected {}; use the rankscan that wrote it, "
-                            "or --force-new-job if its job no longer runs",
-                            path_.string(), version, kFormatVersion));
+    throw Error(
+        StatusCode::kInvalidArgument,
+        fmt::format("the state file '{}' has format version {}, expected at most {}; use the rankscan that wrote it, "
+                    "or --force-new-job if its job no longer runs",
+                    path_.string(), version, kFormatVersion));
   }
   if (!stored) {
     print_diagnostic(fmt::format(

@@ -20,7 +20,7 @@ class StateFile {
   StateFile(const std::filesystem::path& directory, const job::LaunchOptions& options, const protocol::Key& key);
 
   // A missing or damaged file gives an empty state. A copy of a file, or a file that could not be locked, may lack
-  // later votes, so its votes are revoked. Throws Error for another format version, unless --force-new-job is given.
+  // later votes, so its votes are revoked. Throws Error for a later format version, unless --force-new-job is given.
   [[nodiscard]] protocol::DurableState load_state() const;
   // Replaces the file atomically and durably with the encoded state, or else removes it. Returns false if a later
   // launcher could still vote with an older state.

@@ -99,7 +99,7 @@ HostResponse Formation::make_response() {
 std::optional<std::string> Formation::find_settings_difference(const Membership& membership) const {
   JobSettings settings = membership.settings;
   if (membership.epoch_count > 0) settings = state_.settings.value_or(options_.apply_local_settings(settings));
-  settings.takeover_after_ns = membership.settings.takeover_after_ns;
+  settings = inherit_placement_settings(settings, membership.settings);
   if (options_.communicator_id == 0) settings.rank_count = options_.rank_count;
   return describe_difference(membership.settings, "the running job", settings, "this host");
 }

@@ -17,6 +17,8 @@ std::vector<std::pair<std::string_view, std::string>> list_settings(const JobSet
           {"--nodes", std::to_string(settings.host_count)},
           {"--timeout", format_seconds(settings.timeout_ns, "none")},
           {"--takeover-after", format_seconds(settings.takeover_after_ns, "never")},
+          {"--evict-slow-hosts", settings.should_evict_slow_hosts ? "auto" : "never"},
+          {"--start-timeout", settings.needs_node_majority ? "a duration" : "never"},
           {"--algorithm", std::string(plan::get_algorithm_name(settings.plan.algorithm))},
           {"--agreement", std::string(get_agreement_name(settings.plan.agreement))},
           {"--max-ports", std::to_string(settings.plan.max_ports)},
@@ -29,6 +31,13 @@ std::vector<std::pair<std::string_view, std::string>> list_settings(const JobSet
 }
 
 }  // namespace
+
+JobSettings inherit_placement_settings(JobSettings settings, const JobSettings& job) {
+  settings.takeover_after_ns = job.takeover_after_ns;
+  settings.should_evict_slow_hosts = job.should_evict_slow_hosts;
+  settings.needs_node_majority = job.needs_node_majority;
+  return settings;
+}
 
 Nanoseconds get_linger_time(const JobSettings& settings) {
   constexpr Nanoseconds kLeastLingerNs = 5'000'000'000;

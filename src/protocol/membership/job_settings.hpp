@@ -5,6 +5,7 @@
 #include <string>
 #include <tuple>
 
+#include "base/field_codec.hpp"
 #include "protocol/epoch_config.hpp"
 
 namespace rankscan::protocol {
@@ -15,16 +16,24 @@ struct JobSettings {
   plan::PlanSettings plan;
   bool is_flat = false;
   Nanoseconds timeout_ns = 0;
-  Nanoseconds takeover_after_ns = kNever;  // A host that joins a running job inherits it.
+  // A host that joins a running job inherits the remaining settings.
+  Nanoseconds takeover_after_ns = kNever;
+  bool should_evict_slow_hosts = true;  // False for --evict-slow-hosts never.
+  bool needs_node_majority = false;     // The hosts with ranks must always include a majority of the node ranks.
 
   bool operator==(const JobSettings&) const = default;
   static auto get_fields(auto& self) {
     // A copy of the whole PlanSettings would include its uninitialized padding.
     auto& [algorithm, agreement, max_ports, radix, lane_shape, lane_radix, segment_bytes, parenthesisation] = self.plan;
-    return std::tie(self.rank_count, self.host_count, algorithm, agreement, max_ports, radix, lane_shape, lane_radix,
-                    segment_bytes, parenthesisation, self.is_flat, self.timeout_ns, self.takeover_after_ns);
+    return std::tuple_cat(
+        std::tie(self.rank_count, self.host_count, algorithm, agreement, max_ports, radix, lane_shape, lane_radix,
+                 segment_bytes, parenthesisation, self.is_flat, self.timeout_ns, self.takeover_after_ns),
+        std::tuple(mark_added_in<2>(self.should_evict_slow_hosts), mark_added_in<2>(self.needs_node_majority)));
   }
 };
+
+// Returns `settings` with the rules of `job` for moving ranks.
+JobSettings inherit_placement_settings(JobSettings settings, const JobSettings& job);
 
 // How long a finished host stays for the others. It covers their last call's timeout, and the agreement on its failure.
 Nanoseconds get_linger_time(const JobSettings& settings);
