@@ -23,7 +23,7 @@ std::vector<std::byte> encode_state(std::uint64_t job_id) {
 }
 
 // Every optional part is present, so that a change to the encoding of any of them changes the bytes.
-protocol::DurableState make_complete_state() {
+protocol::DurableState make_version_1_state() {
   const protocol::Membership membership{
       .job_id = 42,
       .rendezvous_hash = 11,
@@ -61,6 +61,14 @@ protocol::DurableState make_complete_state() {
   return state;
 }
 
+protocol::DurableState make_complete_state() {
+  protocol::DurableState state = make_version_1_state();
+  protocol::JobSettings& settings = state.membership.value().settings;
+  settings.should_evict_slow_hosts = false;
+  settings.needs_node_majority = true;
+  return state;
+}
+
 class StateFileTest : public testing::Test {
  public:
   [[nodiscard]] StateFile open_file() const { return {directory, options, key}; }
@@ -80,14 +88,22 @@ TEST_F(StateFileTest, TheNextLauncherLoadsTheLatestState) {
 }
 
 // If this fails, increase kFormatVersion and store a file of the new version.
-TEST_F(StateFileTest, AStoredFileOfFormatVersion1KeepsItsMeaning) {
+TEST_F(StateFileTest, AStoredFileOfFormatVersion2KeepsItsMeaning) {
   const StateFile file = open_file();
-  fs::copy_file(RANKSCAN_SOURCE_DIRECTORY "/tests/unit/launcher/stored/version-1.state", file.get_path());
+  fs::copy_file(RANKSCAN_SOURCE_DIRECTORY "/tests/unit/launcher/stored/version-2.state", file.get_path());
   protocol::DurableState expected = make_complete_state();
   const std::vector<std::byte> encoded = encode_fields(expected);
   EXPECT_THAT(test::read_file(file.get_path()),
               testing::EndsWith(std::string(reinterpret_cast<const char*>(encoded.data()), encoded.size())));
   expected.revoke_votes();  // The file is a copy.
+  EXPECT_EQ(encode_fields(file.load_state()), encode_fields(expected));
+}
+
+TEST_F(StateFileTest, AStoredFileOfFormatVersion1KeepsItsMeaning) {
+  const StateFile file = open_file();
+  fs::copy_file(RANKSCAN_SOURCE_DIRECTORY "/tests/unit/launcher/stored/version-1.state", file.get_path());
+  protocol::DurableState expected = make_version_1_state();
+  expected.revoke_votes();
   EXPECT_EQ(encode_fields(file.load_state()), encode_fields(expected));
 }
 
