@@ -23,6 +23,7 @@ namespace rankscan {
 class Communicator;
 
 namespace detail {
+class Lane;
 struct LoopState;
 LoopState& get_loop_state(Communicator& communicator) noexcept;
 }  // namespace detail
@@ -185,6 +186,7 @@ class RANKSCAN_EXPORT Communicator {
   [[nodiscard]] Request start_barrier(Commit commit = Commit::kBlocking) { return start({.commit = commit}); }
 
  private:
+  friend class detail::Lane;
   friend detail::LoopState& detail::get_loop_state(Communicator& communicator) noexcept;
   explicit Communicator(std::shared_ptr<runtime::CommunicatorState> state) noexcept;
 

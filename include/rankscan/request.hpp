@@ -19,6 +19,7 @@ namespace protocol {
 struct PendingCall;
 }
 namespace detail {
+class Lane;
 // Throws Error(kInvalidArgument) if both types are known and differ.
 RANKSCAN_EXPORT void check_view_type(const std::type_info* view_type, const std::type_info* element_type);
 }  // namespace detail
@@ -75,6 +76,7 @@ class RANKSCAN_EXPORT Request {
 
  private:
   friend class Communicator;
+  friend class detail::Lane;
   Request(std::shared_ptr<runtime::CommunicatorState> state, protocol::PendingCall* call,
           std::shared_ptr<const void> owner = nullptr) noexcept;
 

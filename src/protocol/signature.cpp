@@ -43,6 +43,8 @@ auto list_parameters(const Signature& signature) {
       {"data type or operator name hash", fmt::format("{:016x}", signature.operator_hash)},
       {"commit", signature.commit == Commit::kDeferred ? "deferred" : "blocking"},
       {"batch concurrency", std::to_string(signature.batch_concurrency)},
+      {"batch scope", std::to_string(static_cast<int>(signature.batch_scope))},
+      {"batch format", signature.has_format != 0 ? "set" : "null"},
       {"element alignment", std::to_string(signature.element_alignment)},
       {"operator can_fail", format_flag(signature.can_fail)},
       {"operator is_exact", format_flag(signature.is_exact)},

@@ -24,6 +24,7 @@ struct ExecutionState : ExecutionPosition {
   CachedPlan* cached = nullptr;
   PendingCall* pending = nullptr;  // Null for a barrier that belongs to no call.
   const OperatorView* operation = nullptr;
+  const ElementFormat* format = nullptr;  // Batch::format.
   std::uint64_t first_element = 0;
   std::uint64_t element_count = 0;
   std::uint64_t value_bytes = 0;

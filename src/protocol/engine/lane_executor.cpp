@@ -122,8 +122,13 @@ WaitReason LaneExecutor::execute(ExecutionState& run, const plan::Instruction& i
 
 void LaneExecutor::copy(const ExecutionState& run, const plan::Instruction& instruction) const {
   const plan::Extent extent = run.get_extent(instruction);
-  std::memcpy(get_value(run, instruction.result) + extent.offset, get_value(run, instruction.lower) + extent.offset,
-              extent.byte_count);
+  const std::byte* source = get_value(run, instruction.lower) + extent.offset;
+  std::byte* destination = get_value(run, instruction.result) + extent.offset;
+  if (run.format != nullptr) {
+    run.format->copy_elements(source, destination, extent.element_count);
+  } else {
+    std::memcpy(destination, source, extent.byte_count);
+  }
 }
 
 void LaneExecutor::combine(ExecutionState& run, const plan::Instruction& instruction, RoundingDetector& rounding) {
@@ -177,7 +182,7 @@ void LaneExecutor::execute_tiled(ExecutionState& run) {
     tiled_loop_.add_operation(operation);
   }
   const Nanoseconds start_time = observer_ != nullptr ? platform_.get_time() : 0;
-  tiled_loop_.run_operations(*run.operation, run.element_count);
+  tiled_loop_.run_operations(*run.operation, run.format, run.element_count);
   if (observer_ != nullptr) observer_->on_application(start_time, platform_.get_time());
 }
 

@@ -132,7 +132,11 @@ PendingCall::Destinations PendingCall::reserve_staging() {
     const Destinations copies = reserve_staging();
     const auto move_value = [&](const std::byte*& value, std::byte* destination) {
       if (value == nullptr || value == destination) return;
-      copy_vector(destination, value, get_byte_count());
+      if (batch.format != nullptr) {
+        batch.format->copy_elements(value, destination, call.count);
+      } else {
+        copy_vector(destination, value, get_byte_count());
+      }
       value = destination;
     };
     move_value(prefix_value, copies.prefix);
@@ -170,6 +174,14 @@ bool PendingCall::write_first_prefix(std::byte* destination, std::uint64_t first
   const std::uint64_t byte_count = get_byte_count();
   if (prefix_value != nullptr && call.prefix != nullptr) copy_result(call.prefix, prefix_value, byte_count, byte_count);
   if (total_value != nullptr && call.total != nullptr) copy_result(call.total, total_value, byte_count, byte_count);
+}
+
+Signature make_signature(const Call& call, const BatchInput& batch) {
+  Signature signature = make_signature(call);
+  signature.batch_concurrency = static_cast<std::uint8_t>(batch.concurrency);
+  signature.batch_scope = batch.scope;
+  signature.has_format = batch.format != nullptr ? 1 : 0;
+  return signature;
 }
 
 [[gnu::hot]] bool gets_total(const Call& call, int rank) {

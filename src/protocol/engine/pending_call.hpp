@@ -8,7 +8,9 @@
 #include <string>
 
 #include "base/aligned_buffer.hpp"
+#include "base/lane_types.hpp"
 #include "protocol/decision.hpp"
+#include "protocol/signature.hpp"
 #include "rankscan/batch.hpp"
 #include "rankscan/call.hpp"
 
@@ -32,6 +34,8 @@ struct PendingCall;
 struct BatchInput {
   int concurrency = 0;                       // 0 for any other call.
   const InputWriter* write_input = nullptr;  // Replaces Call::input. Valid until the call reaches Goal::kInputWritten.
+  const ElementFormat* format = nullptr;
+  detail::BatchScope scope = detail::BatchScope::kRanks;
 };
 
 enum class CallStage : std::uint8_t {
@@ -103,6 +107,8 @@ struct PendingCall : CallProgress {
   bool write_first_prefix(std::byte* destination, std::uint64_t first_element, std::uint64_t element_count) const;
   void write_outputs() const;
 };
+
+Signature make_signature(const Call& call, const BatchInput& batch);
 
 bool gets_total(const Call& call, int rank);
 

@@ -30,12 +30,14 @@ bool has_same_name(std::string_view first, std::string_view second) {
 }
 
 // Equivalent to comparing with make_signature(call), without hashing the operator's name.
-[[gnu::hot]] bool matches(const CachedPlan& cached, const Call& call, int batch_concurrency) {
+[[gnu::hot]] bool matches(const CachedPlan& cached, const Call& call, const BatchInput& batch) {
   const Signature& signature = cached.signature;
   if (!uses_operator(call.collective)) return signature == make_signature(call);
   const OperatorView& operation = call.operation;
   return signature.collective == call.collective && signature.commit == call.commit && signature.count == call.count &&
-         signature.batch_concurrency == batch_concurrency && signature.element_bytes == operation.element_bytes &&
+         signature.batch_concurrency == batch.concurrency && signature.batch_scope == batch.scope &&
+         (signature.has_format != 0) == (batch.format != nullptr) &&
+         signature.element_bytes == operation.element_bytes &&
          signature.element_alignment == operation.element_alignment &&
          (call.collective != Collective::kReduce || signature.root == call.root) &&
          (signature.can_fail != 0) == operation.can_fail && (signature.is_exact != 0) == operation.is_exact &&
@@ -61,15 +63,13 @@ PlanCache::PlanCache(const plan::PlanningContext& context, int rank)
       rank_index_(rank - context.topology.endpoints[endpoint_].get_first_rank(lane_)),
       lane_rank_count_(context.topology.endpoints[endpoint_].get_rank_count(lane_)) {}
 
-[[gnu::hot]] CachedPlan& PlanCache::find_plan(const Call& call, int batch_concurrency) {
-  if (latest_plan_ == nullptr || !matches(*latest_plan_, call, batch_concurrency))
-    latest_plan_ = &find_other_plan(call, batch_concurrency);
+[[gnu::hot]] CachedPlan& PlanCache::find_plan(const Call& call, const BatchInput& batch) {
+  if (latest_plan_ == nullptr || !matches(*latest_plan_, call, batch)) latest_plan_ = &find_other_plan(call, batch);
   return *latest_plan_;
 }
 
-CachedPlan& PlanCache::find_other_plan(const Call& call, int batch_concurrency) {
-  Signature signature = make_signature(call);
-  signature.batch_concurrency = static_cast<std::uint8_t>(batch_concurrency);
+CachedPlan& PlanCache::find_other_plan(const Call& call, const BatchInput& batch) {
+  const Signature signature = make_signature(call, batch);
   Signature planned = signature;
   planned.count = plan::round_up_count(context_.settings, make_call_shape(signature));
   const std::uint64_t key = XXH3_64bits(&planned, sizeof planned);

@@ -10,6 +10,7 @@
 
 #include "plan/planner.hpp"
 #include "protocol/engine/exactness_check.hpp"
+#include "protocol/engine/pending_call.hpp"
 #include "protocol/shared_region/shared_state.hpp"
 #include "protocol/signature.hpp"
 
@@ -52,7 +53,7 @@ class PlanCache {
   PlanCache(const plan::PlanningContext& context, int rank);
 
   // The results of the latest kMaxBatchConcurrency lookups are valid. Throws Error if no plan can serve the call.
-  CachedPlan& find_plan(const Call& call, int batch_concurrency = 0);
+  CachedPlan& find_plan(const Call& call, const BatchInput& batch = {});
   CachedPlan& get_commit_plan();
 
   // Call it when a calibrating execution of `cached` has finished, with the least cost that any lane had measured.
@@ -66,7 +67,7 @@ class PlanCache {
     std::unique_ptr<CachedPlan> cached;
   };
 
-  CachedPlan& find_other_plan(const Call& call, int batch_concurrency);
+  CachedPlan& find_other_plan(const Call& call, const BatchInput& batch);
   std::unique_ptr<CachedPlan> create_plan(const Signature& signature, const Call& call) const;
   [[nodiscard]] std::vector<plan::LaneProgram> build_programs(const plan::Plan& chosen) const;
   void install_plan(CachedPlan& cached, const plan::Plan& chosen) const;

@@ -170,7 +170,7 @@ void RankEngine::halt_at(ExecutionIndex execution, const Cause& cause) {
 
 [[gnu::hot]] void RankEngine::begin_call(PendingCall& pending) {
   validate_call(pending, rank_, rank_count_);
-  CachedPlan& cached = plans_.find_plan(pending.call, pending.batch.concurrency);
+  CachedPlan& cached = plans_.find_plan(pending.call, pending.batch);
   const plan::Plan& plan = cached.plan;
   RANKSCAN_ASSERT(pending.batch.concurrency == 0 || (plan.is_synchronizing && !plan.is_pipelined));
   if (pending.get_max_depth() == 1) sequencer_.add_fence();
@@ -199,6 +199,7 @@ void RankEngine::halt_at(ExecutionIndex execution, const Cause& cause) {
   CachedPlan& cached = *entering_plan_;
   const std::uint64_t index = entered_segment_count_++;
   ExecutionState run{sequencer_.append_execution(cached.plan, max_depth), &cached, &pending, &pending.call.operation};
+  run.format = pending.batch.format;
   run.first_element = index * cached.segment_elements;
   run.element_count = std::min(cached.segment_elements, cached.signature.count - run.first_element);
   run.value_bytes = run.element_count * cached.signature.element_bytes;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "rankscan/batch.hpp"
 #include "rankscan/operator.hpp"
 
 namespace rankscan::protocol {
@@ -23,7 +24,7 @@ class TiledLoop {
   void clear_operations();
   void add_operation(const Operation& operation);
   // Exceptions of the operator propagate.
-  void run_operations(const OperatorView& view, std::uint64_t element_count) const;
+  void run_operations(const OperatorView& view, const ElementFormat* format, std::uint64_t element_count) const;
 
  private:
   std::vector<Operation> operations_;
