@@ -54,6 +54,7 @@ void verify_result(const replay::ReplayConfig& config, nlohmann::ordered_json& r
 }
 
 int report_result(const ReplayOptions& options, nlohmann::ordered_json result) {
+  result["wall_seconds"] = apps::get_seconds_since_launch();
   if (options.is_verified) {
     verify_result(options.config, result);
   }

@@ -96,6 +96,8 @@ LoopReport gather_loop_report(Communicator& communicator, const CallSummary& cal
                                                      .loop_seconds = timer.get_loop_seconds(),
                                                      .startup_seconds = startup_seconds});
   const Statistics sums = gather_sums(communicator, calls.statistics);
+  std::uint64_t sent_bytes = calls.earlier_sent_bytes + calls.statistics.bytes;
+  reduce_in_place(communicator, "report-bytes", std::span(&sent_bytes, 1), std::plus<>());
   durations_us = gather_slowest_durations(communicator, std::move(durations_us), maxima.sample_count);
   Latency latency = compute_latency(maxima.loop_seconds, maxima.step_count, std::move(durations_us));
   latency.max_us = std::max(latency.max_us, maxima.max_interval_us);
@@ -117,6 +119,7 @@ LoopReport gather_loop_report(Communicator& communicator, const CallSummary& cal
           .mean_rounds = static_cast<double>(maxima.statistics.rounds) / static_cast<double>(call_count),
           .barrier_count = maxima.statistics.barriers,
           .retransmission_request_count = sums.retransmission_requests,
+          .sent_bytes = sent_bytes,
           .latency = latency,
           .loop_seconds = maxima.loop_seconds,
           .startup_seconds = maxima.startup_seconds,
@@ -137,6 +140,7 @@ nlohmann::ordered_json convert_to_json(const LoopReport& report) {
           {"total_applications", report.total_applications},
           {"total_messages", report.total_messages},
           {"total_bytes", report.total_bytes},
+          {"sent_bytes", report.sent_bytes},
           {"barrier_count", report.barrier_count},
           {"retransmission_request_count", report.retransmission_request_count},
           {"mean_us", round_to_thousandths(report.latency.mean_us)},

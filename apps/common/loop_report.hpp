@@ -37,6 +37,7 @@ struct LoopReport {
   double mean_rounds = 0;
   std::uint64_t barrier_count = 0;                 // In the whole loop; the maximum over ranks.
   std::uint64_t retransmission_request_count = 0;  // In the whole loop; the sum over ranks.
+  std::uint64_t sent_bytes = 0;                    // The same, with CallSummary::earlier_sent_bytes.
   // Maxima over ranks. A percentile is over steps, of the slowest rank's duration of that step.
   Latency latency;
   double loop_seconds = 0;
@@ -51,6 +52,7 @@ struct CallSummary {
 
   Statistics statistics;
   std::string algorithm;
+  std::uint64_t earlier_sent_bytes = 0;  // In the attempts of the loop before the latest reset_statistics.
 };
 
 // Collective; every rank gets the same report. Throws Error.

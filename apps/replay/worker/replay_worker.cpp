@@ -97,6 +97,8 @@ class ReplayWorker {
     }
     if (!std::exchange(is_timer_started_, true)) {
       timer_.start();
+    } else {
+      earlier_sent_bytes_ += communicator_.get_statistics().bytes;
     }
     timer_.set_next_step(first_step);
     step_calls_.reset();
@@ -107,7 +109,7 @@ class ReplayWorker {
     timer_.record_steps(progress.step_count);
     if (progress.step_count == options_.config.step_count && !step_calls_) {
       timer_.stop();
-      step_calls_.emplace(communicator_);
+      step_calls_.emplace(communicator_).earlier_sent_bytes = earlier_sent_bytes_;
     }
     if (is_reporter()) {
       monitor_->on_progress(progress);
@@ -160,6 +162,7 @@ class ReplayWorker {
   apps::StepTimer timer_;
   bool is_timer_started_ = false;
   bool is_complete_ = false;
+  std::uint64_t earlier_sent_bytes_ = 0;         // Before the latest recovery.
   std::optional<apps::CallSummary> step_calls_;  // Of the steps since the latest recovery; set after the last step.
   std::optional<ReplayMonitor> monitor_;
   std::optional<ReplayProgressBar> progress_bar_;  // Only a reporting rank has one.
