@@ -129,7 +129,7 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
     config.step_count = replay::read_resumed_step_count(config).value_or(
         source.choose_step_count(config.surcharge.is_enabled() ? std::nullopt : std::optional(launch.rank_count)));
   }
-  replay::check_resumed_step_division(config, source);
+  replay::prepare_resumed_output(config, source);
   if (is_verified) {
     try {
       source.select_rank(config.step_count, 1, 0);

@@ -2,9 +2,6 @@
 
 #include <utility>
 
-#include "loop/migrating_loop.hpp"
-#include "replay/output/output_options.hpp"
-
 namespace rankscan::replay {
 
 ReplayRules::ReplayRules(const ReplayConfig& config, int rank, int rank_count)
@@ -27,11 +24,8 @@ StepLoopSummary ReplayRules::run_loop(Communicator& communicator, StepLoopOption
   };
   auto apply = [this](std::uint64_t step, const SurchargedBooks& books, std::span<AffineMap> state,
                       StepOutput& output) { apply_step(step, books, state, output); };
-  rankscan::detail::TypedStepProgram<AffineMap, decltype(get_parameters), decltype(fold), decltype(apply)> program(
-      get_parameters, fold, apply);
-  return loop::run_migrating_loop(communicator, make_affine_operator().get_view(), program,
-                                  std::as_writable_bytes(std::span(initial)), options,
-                                  make_version_1_converter(options.output.identity));
+  return StepLoop(communicator, make_affine_operator(), std::move(options))
+      .run(std::move(initial), get_parameters, fold, apply);
 }
 
 [[gnu::hot]] ReplayRules::SurchargedBooks ReplayRules::find_surcharged_books(std::span<const AffineMap> carry) const {

@@ -11,7 +11,6 @@
 #include "loop/batch_pipeline.hpp"
 #include "loop/configuration_check.hpp"
 #include "loop/loop_entry.hpp"
-#include "loop/migrating_loop.hpp"
 #include "loop/output_repair.hpp"
 #include "loop/recovery_policy.hpp"
 #include "rankscan/builtin_operators.hpp"
@@ -33,10 +32,8 @@ struct SnapshotOffer {
 class LoopRunner {
  public:
   LoopRunner(Communicator& communicator, const OperatorView& operation, StepProgram& program,
-             std::span<const std::byte> initial, const StepLoopOptions& options,
-             std::shared_ptr<const storage::Version1Converter> converter)
+             std::span<const std::byte> initial, const StepLoopOptions& options)
       : context_{communicator, program, options, {operation, initial.size()}},
-        converter_(std::move(converter)),
         configuration_(describe_configuration(operation, initial.size(), options)),
         call_(program, context_.operation, options, initial, configuration_.result_hash, communicator.rank()),
         key_{.configuration = configuration_.result_hash},
@@ -62,7 +59,6 @@ class LoopRunner {
 
   LoopContext context_;
   std::optional<BatchPipeline> pipeline_;
-  std::shared_ptr<const storage::Version1Converter> converter_;
   LoopConfiguration configuration_;
   LoopCall call_;
   LoopKey key_;
@@ -103,7 +99,7 @@ bool LoopRunner::run_epoch() {
     const OperatorView& operation = context_.operation.get_vector_operator();
     context_.store = std::make_unique<storage::OutputStore>(
         context_.communicator, extend_identity(options.output, operation, call_.hash_vector(key_.initial)),
-        options.step_count, operation.is_exact, get_result_log(context_.communicator).get_end_index(), converter_);
+        options.step_count, operation.is_exact, get_result_log(context_.communicator).get_end_index());
   }
   Snapshot start = restore_state(context_.store ? context_.store->open().begin : options.step_count);
   context_.progress.step_count = start.step;
@@ -226,15 +222,15 @@ bool LoopRunner::complete_output() {
 }
 
 }  // namespace
+}  // namespace loop
 
-StepLoopSummary run_migrating_loop(Communicator& communicator, const OperatorView& operation, StepProgram& program,
-                                   std::span<std::byte> carry, const StepLoopOptions& options,
-                                   const std::shared_ptr<const storage::Version1Converter>& converter) {
-  std::optional<LoopRunner> runner;
+StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& operation, StepProgram& program,
+                              std::span<std::byte> carry, const StepLoopOptions& options) {
+  std::optional<loop::LoopRunner> runner;
   const auto run_attempt = [&] {
     if (!runner) {
-      check_loop_arguments(operation, carry.size());
-      runner.emplace(communicator, operation, program, carry, options, converter);
+      loop::check_loop_arguments(operation, carry.size());
+      runner.emplace(communicator, operation, program, carry, options);
     }
     runner->run_attempt();
   };
@@ -243,18 +239,11 @@ StepLoopSummary run_migrating_loop(Communicator& communicator, const OperatorVie
   if (!runner) {
     throw Error(status);
   }
-  const LoopRecord& record = runner->record_outcome(status);
+  const loop::LoopRecord& record = runner->record_outcome(status);
   record.get_status().throw_if_failed();
   RANKSCAN_ASSERT(record.carry.size() == carry.size());
   std::ranges::copy(record.carry, carry.begin());
   return record.summary;
-}
-
-}  // namespace loop
-
-StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& operation, StepProgram& program,
-                              std::span<std::byte> carry, const StepLoopOptions& options) {
-  return loop::run_migrating_loop(communicator, operation, program, carry, options, nullptr);
 }
 
 }  // namespace rankscan

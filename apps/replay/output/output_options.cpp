@@ -45,17 +45,18 @@ std::optional<RunIdentity> read_stored_identity(const storage::Directory& direct
   return run ? std::optional(make_identity(decode_version_1_identity(run->identity))) : std::nullopt;
 }
 
-}  // namespace
-
-std::shared_ptr<const storage::Version1Converter> make_version_1_converter(const RunIdentity& expected) {
-  const auto check_identity = [expected](const storage::Version1Identity& identity, std::string_view origin) {
-    storage::check_same_identity(make_identity(decode_version_1_identity(identity)), expected, origin);
-  };
-  const auto convert_state = [](const storage::Checkpoint& checkpoint) {
-    return encode_checkpoint_state(decode_version_1_checkpoint(checkpoint));
-  };
-  return std::make_shared<storage::Version1Converter>(storage::Version1Converter{check_identity, convert_state});
+void migrate_directory(const storage::Directory& directory, const OutputOptions& options, std::uint64_t step_count) {
+  if (storage::read_manifest(directory)) return;
+  std::optional<storage::Version1Run> run = storage::read_version_1_run(directory);
+  if (!run) return;
+  const RunParameters stored = decode_version_1_identity(run->identity);
+  storage::check_same_identity(make_identity(stored), options.identity, directory.get_path());
+  if (run->checkpoint) run->checkpoint->state = encode_checkpoint_state(decode_version_1_checkpoint(*run->checkpoint));
+  storage::migrate_version_1_run(directory, *run,
+                                 storage::make_manifest(options, step_count, static_cast<int>(stored.rank_count)));
 }
+
+}  // namespace
 
 OutputOptions make_output_options(const ReplayConfig& config, const EventSource& source) {
   RunIdentity identity = make_identity({.input_fingerprint = source.get_fingerprint(),
@@ -99,20 +100,21 @@ std::optional<std::uint64_t> read_resumed_step_count(const ReplayConfig& config)
   }
 }
 
-void check_resumed_step_division(const ReplayConfig& config, const EventSource& source) {
+void prepare_resumed_output(const ReplayConfig& config, const EventSource& source) {
   if (!config.is_resumed) return;
   const Partition partition{source.get_event_count(), config.step_count, 1, source.is_generated()};
-  const auto check_division =
-      [partition, expected = make_output_options(config, source).identity](const storage::Directory& directory) {
-        const std::optional<RunIdentity> stored = read_stored_identity(directory);
-        const auto is_stored = [&](const auto& parameter) { return std::ranges::count(*stored, parameter) != 0; };
-        // The ranks name any other parameter that differs.
-        if (!stored || (std::ranges::all_of(expected, is_stored) && !is_stored(describe_step_division(false)) &&
-                        !is_stored(describe_step_division(true)))) {
-          check_stored_step_division(directory, partition);
-        }
-      };
-  inspect_output_directory(config, std::nullopt, check_division);
+  const auto prepare_directory = [partition,
+                                  options = make_output_options(config, source)](const storage::Directory& directory) {
+    const std::optional<RunIdentity> stored = read_stored_identity(directory);
+    const auto is_stored = [&](const auto& parameter) { return std::ranges::count(*stored, parameter) != 0; };
+    // The ranks name any other parameter that differs.
+    if (!stored || (std::ranges::all_of(options.identity, is_stored) && !is_stored(describe_step_division(false)) &&
+                    !is_stored(describe_step_division(true)))) {
+      check_stored_step_division(directory, partition);
+    }
+    migrate_directory(directory, options, partition.step_count);
+  };
+  inspect_output_directory(config, std::nullopt, prepare_directory);
 }
 
 }  // namespace rankscan::replay

@@ -10,11 +10,19 @@
 #include "loop/storage/checkpoint_file.hpp"
 #include "loop/storage/checksum.hpp"
 #include "loop/storage/part_reader.hpp"
+#include "loop/storage/version_1.hpp"
 
 namespace rankscan::storage {
 namespace {
 
-// Without a manifest, only the files themselves tell whose directory it is.
+// Some rank has thrown, and fails the next call with its message.
+[[noreturn]] void wait_for_failure(RankGroup& group) {
+  group.reduce_max(0);
+  throw std::logic_error("a rank that refused the output directory did not fail the next call");
+}
+
+}  // namespace
+
 void check_files_belong_to_run(const Directory& directory, const std::vector<std::string>& names,
                                const Manifest& manifest) {
   for (const std::string& name : names) {
@@ -29,25 +37,6 @@ void check_files_belong_to_run(const Directory& directory, const std::vector<std
     if (is_foreign) throw std::runtime_error(fmt::format("{} belongs to another run", directory.get_path(name)));
   }
 }
-
-// Adds the directory's files of format version 1 to `manifest`, and returns their converted checkpoint.
-std::optional<Checkpoint> plan_migration(const Directory& directory, const Version1Converter* converter,
-                                         Manifest& manifest) {
-  const std::optional<Version1Run> run = converter != nullptr ? read_version_1_run(directory) : std::nullopt;
-  if (!run) return std::nullopt;
-  converter->check_identity(run->identity, directory.get_path());
-  manifest.version_1_parts = run->get_parts();
-  if (!run->checkpoint) return std::nullopt;
-  return Checkpoint{run->checkpoint->step, converter->convert_state(*run->checkpoint)};
-}
-
-// Some rank has thrown, and fails the next call with its message.
-[[noreturn]] void wait_for_failure(RankGroup& group) {
-  group.reduce_max(0);
-  throw std::logic_error("a rank that refused the output directory did not fail the next call");
-}
-
-}  // namespace
 
 struct DirectorySurvey::LeaderReport {
   std::uint32_t rank = 0;
@@ -71,11 +60,10 @@ struct DirectorySurvey::Inspection {
 };
 
 DirectorySurvey::DirectorySurvey(const CollectiveIo& io, std::shared_ptr<const Directory> directory, Manifest manifest,
-                                 bool is_resumed, Launch launch, std::shared_ptr<const Version1Converter> converter)
+                                 bool is_resumed, Launch launch)
     : io_(io),
       directory_(std::move(directory)),
       manifest_(std::make_shared<Manifest>(std::move(manifest))),
-      converter_(std::move(converter)),
       launch_id_(launch.id),
       may_continue_run_(is_resumed),
       may_have_created_directory_(launch.is_restarted) {}
@@ -98,8 +86,7 @@ SurveyResult DirectorySurvey::open_directories() {
 }
 
 DirectorySurvey::Inspection DirectorySurvey::inspect_directory(const Directory& directory, const Manifest& expected,
-                                                               std::uint64_t launch_id,
-                                                               const Version1Converter* converter) {
+                                                               std::uint64_t launch_id) {
   Inspection inspection;
   LeaderReport& report = inspection.report;
   const std::vector<std::string> names = directory.list_files();
@@ -121,9 +108,7 @@ DirectorySurvey::Inspection DirectorySurvey::inspect_directory(const Directory& 
       report.version_1_parts = manifest->version_1_parts.value_or(Version1Parts());
       inspection.is_from_this_launch = std::ranges::count(manifest->launch_ids, launch_id) > 0;
     } else {
-      Manifest migrated = expected;
-      std::ignore = plan_migration(directory, converter, migrated);
-      check_files_belong_to_run(directory, names, migrated);
+      check_files_belong_to_run(directory, names, expected);
     }
   } catch (const std::system_error&) {
     throw;
@@ -138,9 +123,9 @@ DirectorySurvey::Inspection DirectorySurvey::inspect_directory(const Directory& 
 }
 
 std::vector<DirectorySurvey::LeaderReport> DirectorySurvey::inspect_directories(bool is_leader) {
-  Inspection inspection = io_.run_task(
-      [is_leader, directory = directory_, manifest = manifest_, launch_id = launch_id_, converter = converter_] {
-        return is_leader ? inspect_directory(*directory, *manifest, launch_id, converter.get()) : Inspection();
+  Inspection inspection =
+      io_.run_task([is_leader, directory = directory_, manifest = manifest_, launch_id = launch_id_] {
+        return is_leader ? inspect_directory(*directory, *manifest, launch_id) : Inspection();
       });
   LeaderReport& report = inspection.report;
   report.rank = io_.group.get_rank();
@@ -171,12 +156,8 @@ void DirectorySurvey::create_directories(const std::vector<LeaderReport>& report
     for (const LeaderReport& report : reports) launch_ids.insert(report.launch_id);
     manifest.emplace(*manifest_).launch_ids.assign(launch_ids.begin(), launch_ids.end());
   }
-  io_.run_task([directory = directory_, manifest = std::move(manifest), converter = converter_]() mutable {
-    if (!manifest) return;
-    if (const std::optional<Checkpoint> checkpoint = plan_migration(*directory, converter.get(), *manifest)) {
-      CheckpointWriter(*directory, manifest->run_id, manifest->step_count).ensure_checkpoint(*checkpoint);
-    }
-    publish_manifest(*directory, *manifest);
+  io_.run_task([directory = directory_, manifest = std::move(manifest)] {
+    if (manifest) publish_manifest(*directory, *manifest);
   });
 }
 

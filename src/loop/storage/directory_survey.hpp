@@ -7,7 +7,6 @@
 
 #include "loop/storage/collective_io.hpp"
 #include "loop/storage/manifest.hpp"
-#include "loop/storage/version_1.hpp"
 
 namespace rankscan::storage {
 
@@ -28,12 +27,16 @@ struct SurveyResult {
   std::uint32_t host_rank_count = 0;                                 // Those among them on this rank's host.
 };
 
+// Without a manifest, only the files themselves tell whose directory it is. Throws if one of `names` is another run's.
+void check_files_belong_to_run(const Directory& directory, const std::vector<std::string>& names,
+                               const Manifest& manifest);
+
 // Only the first of consecutive ranks on a host, their leader, reads the directory. No rank creates anything before all
 // leaders have accepted their directories.
 class DirectorySurvey {
  public:
   DirectorySurvey(const CollectiveIo& io, std::shared_ptr<const Directory> directory, Manifest manifest,
-                  bool is_resumed, Launch launch, std::shared_ptr<const Version1Converter> converter);
+                  bool is_resumed, Launch launch);
 
   // Collective. Throws on a leader whose directory holds another run, or an earlier run unless is_resumed.
   SurveyResult open_directories();
@@ -42,8 +45,7 @@ class DirectorySurvey {
   struct LeaderReport;
   struct Inspection;
 
-  static Inspection inspect_directory(const Directory& directory, const Manifest& expected, std::uint64_t launch_id,
-                                      const Version1Converter* converter);
+  static Inspection inspect_directory(const Directory& directory, const Manifest& expected, std::uint64_t launch_id);
   std::vector<LeaderReport> inspect_directories(bool is_leader);
   void create_directories(const std::vector<LeaderReport>& reports);
   [[nodiscard]] SurveyResult summarize_reports(const std::vector<LeaderReport>& reports) const;
@@ -51,7 +53,6 @@ class DirectorySurvey {
   CollectiveIo io_;
   std::shared_ptr<const Directory> directory_;
   std::shared_ptr<const Manifest> manifest_;
-  std::shared_ptr<const Version1Converter> converter_;
   std::uint64_t launch_id_;
   bool may_continue_run_;
   bool may_have_created_directory_;

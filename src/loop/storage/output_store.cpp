@@ -32,13 +32,11 @@ std::optional<std::uint64_t> read_launch_id() {
 }
 
 OutputStore::OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
-                         bool is_operator_exact, std::uint64_t loop_index,
-                         std::shared_ptr<const Version1Converter> version_1_converter)
+                         bool is_operator_exact, std::uint64_t loop_index)
     : OutputStore({.group = make_rank_group(communicator),
                    .launch = read_launch(communicator, loop_index),
                    .max_blocking_time = std::min(communicator.get_timeout() / kBlockingTimeDivisor, kMaxBlockingTime),
-                   .is_operator_exact = is_operator_exact,
-                   .version_1_converter = std::move(version_1_converter)},
+                   .is_operator_exact = is_operator_exact},
                   options, step_count) {}
 
 OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count)
@@ -54,8 +52,7 @@ OutputStore::OutputStore(StoreEnvironment& environment, const OutputOptions& opt
       checkpointer_(io_, files_, options.checkpoint_interval),
       is_operator_exact_(environment.is_operator_exact),
       step_count_(manifest.step_count),
-      survey_(io_, {files_, &files_->directory}, std::move(manifest), options.resume, environment.launch,
-              environment.version_1_converter) {
+      survey_(io_, {files_, &files_->directory}, std::move(manifest), options.resume, environment.launch) {
   if (options.io_timeout < std::chrono::milliseconds(1)) throw std::invalid_argument("io_timeout is less than 1 ms");
 }
 

@@ -45,8 +45,6 @@ struct StoreEnvironment {
   std::chrono::nanoseconds max_blocking_time{};
   // A state log is of no use to an operator that rounds, whose bits depend on all lower ranks' partial results.
   bool is_operator_exact = false;
-  // Without it, a directory of format version 1 is refused.
-  std::shared_ptr<const Version1Converter> version_1_converter{};
 };
 
 // It orders the work of its four parts: DirectorySurvey, OutputAppender, Checkpointer and OutputAuditor.
@@ -55,8 +53,7 @@ class OutputStore {
   // Does no I/O. The store outlives recoveries. The identity and the step count are equal on all ranks.
   // loop_index counts the earlier loops on the communicator.
   OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
-              bool is_operator_exact, std::uint64_t loop_index,
-              std::shared_ptr<const Version1Converter> version_1_converter);
+              bool is_operator_exact, std::uint64_t loop_index);
   OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count);
 
   // Collective. The job may start at any step up to `begin`; `end` is the step count.

@@ -4,6 +4,7 @@
 
 #include <stdexcept>
 
+#include "loop/storage/directory_survey.hpp"
 #include "loop/storage/part_format.hpp"
 
 namespace rankscan::storage {
@@ -37,6 +38,14 @@ std::optional<Version1Run> read_version_1_run(const Directory& directory) {
     }
   }
   return std::nullopt;
+}
+
+void migrate_version_1_run(const Directory& directory, const Version1Run& run, Manifest manifest) {
+  manifest.version_1_parts = run.get_parts();
+  check_files_belong_to_run(directory, directory.list_files(), manifest);
+  if (run.checkpoint)
+    CheckpointWriter(directory, manifest.run_id, manifest.step_count).ensure_checkpoint(*run.checkpoint);
+  publish_manifest(directory, manifest);
 }
 
 }  // namespace rankscan::storage

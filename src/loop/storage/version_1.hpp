@@ -3,7 +3,6 @@
 #pragma once
 
 #include <array>
-#include <functional>
 #include <optional>
 
 #include "loop/storage/checkpoint_file.hpp"
@@ -58,11 +57,9 @@ struct Version1Run {
 // Returns nullopt if the directory has no file of format version 1. Throws if its checkpoint is corrupt.
 [[nodiscard]] std::optional<Version1Run> read_version_1_run(const Directory& directory);
 
-// The program's part of a migration. Both functions run on the I/O thread.
-struct Version1Converter {
-  // Throws std::runtime_error, naming `origin`, unless the identity is that of the present run.
-  std::function<void(const Version1Identity& identity, std::string_view origin)> check_identity;
-  std::function<std::vector<std::byte>(const Checkpoint& checkpoint)> convert_state;
-};
+// Turns a directory without a manifest into one of the run that `manifest` describes. The caller has compared the
+// identity of `run`, and has converted its checkpoint's state. The manifest comes last, so a migration that is
+// interrupted can be repeated, and several processes may migrate one directory at once.
+void migrate_version_1_run(const Directory& directory, const Version1Run& run, Manifest manifest);
 
 }  // namespace rankscan::storage
