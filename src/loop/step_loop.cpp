@@ -16,6 +16,7 @@
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
 #include "rankscan/step_program.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan {
 namespace loop {
@@ -43,13 +44,16 @@ class LoopRunner {
   void run_attempt();
   // Returns false if the loop must not recover from the transient `failure`.
   bool handle_failure(const Status& failure) {
+    report_disk_failure();
     return recovery_policy_.should_recover(failure, context_.progress.step_count);
   }
   // Returns the loop's record in the communicator's log. `status` is that of the last attempt.
   const LoopRecord& record_outcome(const Status& status);
 
  private:
+  bool report_disk_failure();
   bool run_epoch();
+  bool run_and_save_steps();
   Snapshot select_snapshot(std::uint64_t max_step);
   Snapshot restore_state(std::uint64_t max_step);
   Snapshot run_steps(Snapshot start, std::uint64_t end_step);
@@ -67,6 +71,7 @@ class LoopRunner {
   const LoopRecord* replayed_record_ = nullptr;  // Set if the loop had already ended on other ranks.
   Snapshot result_;
   StepLoopSummary summary_;
+  std::optional<ScopedLoopSignal> disk_failure_signal_;
   std::uint64_t failed_repair_count_ = 0;
 };
 
@@ -92,8 +97,35 @@ void LoopRunner::run_attempt() {
   }
 }
 
-// Runs steps until the loop is complete or halts, and saves the state after them. Returns true if it is complete.
+// Asks the next recovery to move this host's ranks if its disk has failed. Returns false if there is nothing new to
+// report: a rank that has outlived that recovery cannot move, and fails the job with the disk's error.
+bool LoopRunner::report_disk_failure() {
+  const detail::LoopState& state = detail::get_loop_state(context_.communicator);
+  if (disk_failure_signal_ || state.is_subgroup || context_.communicator.get_host_count() == 1 || !context_.store ||
+      !context_.store->has_local_disk_failed()) {
+    return false;
+  }
+  disk_failure_signal_.emplace(state.reporter, LoopSignal::kDiskFailure);
+  return true;
+}
+
+// Returns true if the loop is complete.
 bool LoopRunner::run_epoch() {
+  const ScopedLoopSignal signal(detail::get_loop_state(context_.communicator).reporter, LoopSignal::kRecoverable);
+  try {
+    return run_and_save_steps();
+  } catch (const Error&) {
+    throw;
+  } catch (const std::exception& error) {
+    if (!report_disk_failure()) throw;
+    print_diagnostic(fmt::format("rank {}: {}", context_.communicator.rank(), error.what()));
+    // This rank's recover() fails the epoch on the others.
+    throw Error(StatusCode::kRankFailed, error.what());
+  }
+}
+
+// Runs steps until the loop is complete or halts, and saves the state after them. Returns true if it is complete.
+bool LoopRunner::run_and_save_steps() {
   const StepLoopOptions& options = context_.options;
   if (!options.output.directory.empty() && !context_.store) {
     const OperatorView& operation = context_.operation.get_vector_operator();

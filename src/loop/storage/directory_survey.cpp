@@ -176,6 +176,7 @@ SurveyResult DirectorySurvey::summarize_reports(const std::vector<LeaderReport>&
       result.rank_ranges.emplace_back(report.rank, 0);
     result.rank_ranges.back().second = end_rank;
     if (report.host_index == own_leader.host_index) result.host_rank_count += end_rank - report.rank;
+    result.is_shared = result.is_shared || report.host_index != own_leader.host_index;
   }
   return result;
 }

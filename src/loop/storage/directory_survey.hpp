@@ -25,6 +25,7 @@ struct SurveyResult {
   Version1Parts version_1_parts;
   std::vector<std::pair<std::uint32_t, std::uint32_t>> rank_ranges;  // The ranks that use it, as maximal ranges.
   std::uint32_t host_rank_count = 0;                                 // Those among them on this rank's host.
+  bool is_shared = false;                                            // Ranks of another host use it too.
 };
 
 // Without a manifest, only the files themselves tell whose directory it is. Throws if one of `names` is another run's.

@@ -5,6 +5,7 @@
 #include <deque>
 #include <exception>
 #include <mutex>
+#include <stdexcept>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -24,19 +25,23 @@ void block_signals() {
 }  // namespace
 
 struct IoThread::TaskQueue {
+  explicit TaskQueue(std::shared_ptr<LoopReporter> loop_reporter) : reporter(std::move(loop_reporter)) {}
+
+  std::shared_ptr<LoopReporter> reporter;
   std::mutex mutex;
   std::condition_variable submission;
   std::condition_variable completion;
   std::deque<std::function<void()>> tasks;
+  Ticket submitted_count = 0;
   Ticket completed_count = 0;
   bool is_running_task = false;
   bool is_closed = false;
   std::exception_ptr error;
 };
 
-IoThread::IoThread(std::shared_ptr<IoWatchdog> watchdog)
+IoThread::IoThread(std::shared_ptr<IoWatchdog> watchdog, std::shared_ptr<LoopReporter> reporter)
     : watchdog_(std::move(watchdog)),
-      queue_(std::make_shared<TaskQueue>()),
+      queue_(std::make_shared<TaskQueue>(std::move(reporter))),
       thread_([queue = queue_] { run_tasks(*queue); }) {}
 
 IoThread::~IoThread() {
@@ -49,22 +54,42 @@ IoThread::~IoThread() {
 }
 
 IoThread::Ticket IoThread::submit_task(std::function<void()> task) {
-  {
-    const std::scoped_lock lock(queue_->mutex);
-    queue_->tasks.push_back(std::move(task));
-  }
+  std::unique_lock lock(queue_->mutex);
+  queue_->tasks.push_back(std::move(task));
+  const Ticket ticket = ++queue_->submitted_count;
+  lock.unlock();
   queue_->submission.notify_one();
-  return ++submitted_count_;
+  return ticket;
 }
 
 bool IoThread::wait_for_task(Ticket ticket, std::chrono::nanoseconds timeout) {
-  RANKSCAN_ASSERT(ticket <= submitted_count_);
-  watchdog_->check_operation();
+  if (try_wait_for_task(ticket, timeout)) return true;
+  throw_if_failed();
+  return false;
+}
+
+bool IoThread::try_wait_for_task(Ticket ticket, std::chrono::nanoseconds timeout) {
+  if (!watchdog_->check_operation()) return false;
   std::unique_lock lock(queue_->mutex);
+  RANKSCAN_ASSERT(ticket <= queue_->submitted_count);
   const auto has_ended = [&] { return queue_->completed_count >= ticket || queue_->error; };
-  if (timeout.count() > 0) queue_->completion.wait_for(lock, timeout, has_ended);
-  if (queue_->error) std::rethrow_exception(queue_->error);
-  return has_ended();
+  if (timeout.count() > 0 && !has_ended()) {
+    const ScopedLoopSignal signal(std::this_thread::get_id() == owner_id_ ? queue_->reporter : nullptr,
+                                  LoopSignal::kDiskWait);
+    queue_->completion.wait_for(lock, timeout, has_ended);
+  }
+  return queue_->completed_count >= ticket && !queue_->error;
+}
+
+std::exception_ptr IoThread::find_failure() const {
+  if (!watchdog_->check_operation())
+    return std::make_exception_ptr(std::runtime_error(watchdog_->get_timeout_message()));
+  const std::scoped_lock lock(queue_->mutex);
+  return queue_->error;
+}
+
+void IoThread::throw_if_failed() const {
+  if (const std::exception_ptr failure = find_failure()) std::rethrow_exception(failure);
 }
 
 void IoThread::run_tasks(TaskQueue& queue) {
@@ -78,6 +103,7 @@ void IoThread::run_tasks(TaskQueue& queue) {
     queue.is_running_task = true;
     lock.unlock();
     try {
+      const ScopedLoopSignal signal(queue.reporter, LoopSignal::kDiskOperation);
       std::exchange(task, {})();
       lock.lock();
       ++queue.completed_count;
@@ -86,7 +112,7 @@ void IoThread::run_tasks(TaskQueue& queue) {
       queue.error = std::current_exception();
     }
     queue.is_running_task = false;
-    queue.completion.notify_one();
+    queue.completion.notify_all();
   }
 }
 

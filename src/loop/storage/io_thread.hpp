@@ -2,21 +2,25 @@
 #pragma once
 
 #include <chrono>
+#include <exception>
 #include <functional>
 #include <memory>
 #include <thread>
 
+#include "base/loop_reporter.hpp"
 #include "loop/storage/io_watchdog.hpp"
 
 namespace rankscan::storage {
 
 // After a task throws, no later task runs: a file whose write or fsync has failed is never used again. The destructor
 // discards the tasks that have not started and abandons one that is blocked, so a task must own all that it uses.
+// Any thread may submit tasks and wait for them.
 class IoThread {
  public:
   using Ticket = std::uint64_t;  // The number of tasks submitted so far.
 
-  explicit IoThread(std::shared_ptr<IoWatchdog> watchdog);
+  // `reporter` is told when a task runs, and when the constructing thread waits for one. It may be null.
+  explicit IoThread(std::shared_ptr<IoWatchdog> watchdog, std::shared_ptr<LoopReporter> reporter = {});
   IoThread(const IoThread&) = delete;
   IoThread& operator=(const IoThread&) = delete;
   ~IoThread();
@@ -25,14 +29,21 @@ class IoThread {
   // Returns false if the task is incomplete after `timeout`. Throws the exception of a failed task or of the watchdog.
   bool wait_for_task(Ticket ticket, std::chrono::nanoseconds timeout);
   [[nodiscard]] bool is_complete(Ticket ticket) { return wait_for_task(ticket, {}); }
+  // Like wait_for_task, but returns false at once instead of throwing.
+  bool try_wait_for_task(Ticket ticket, std::chrono::nanoseconds timeout);
+
+  // True once a task has thrown, or a file operation has exceeded the watchdog's timeout.
+  [[nodiscard]] bool has_failed() const { return find_failure() != nullptr; }
+  void throw_if_failed() const;
 
  private:
   struct TaskQueue;
   static void run_tasks(TaskQueue& queue);
+  [[nodiscard]] std::exception_ptr find_failure() const;
 
   std::shared_ptr<IoWatchdog> watchdog_;
   std::shared_ptr<TaskQueue> queue_;
-  Ticket submitted_count_ = 0;
+  std::thread::id owner_id_ = std::this_thread::get_id();
   std::thread thread_;
 };
 

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <cstdio>
-#include <stdexcept>
 
 #include "system/diagnostic.hpp"
 
@@ -30,17 +29,17 @@ void IoWatchdog::end_operation() {
   verb_ = nullptr;
 }
 
-void IoWatchdog::check_operation() {
+bool IoWatchdog::check_operation() {
   const std::scoped_lock lock(mutex_);
-  if (!timeout_message_.empty()) throw std::runtime_error(timeout_message_);
-  if (verb_ == nullptr) return;
+  if (!timeout_message_.empty()) return false;
+  if (verb_ == nullptr) return true;
   // One check counts for at most the warning time, so that a process that was stopped does not blame its disk.
   const std::chrono::nanoseconds warning_time = timeout_ / kWarningTimeDivisor;
   const Clock::time_point now = Clock::now();
   const bool was_slow = blocked_time_ >= warning_time;
   blocked_time_ += std::min<std::chrono::nanoseconds>(now - check_time_, warning_time);
   check_time_ = now;
-  if (!was_slow || (is_reported_ && blocked_time_ < timeout_)) return;
+  if (!was_slow || (is_reported_ && blocked_time_ < timeout_)) return true;
 
   utsname system{};
   ::uname(&system);
@@ -48,10 +47,11 @@ void IoWatchdog::check_operation() {
                                           std::chrono::duration<double>(blocked_time_).count(), verb_, *path_);
   if (blocked_time_ >= timeout_) {
     timeout_message_ = message + ", which exceeds the I/O timeout";
-    throw std::runtime_error(timeout_message_);
+    return false;
   }
   is_reported_ = true;
   print_diagnostic(message);
+  return true;
 }
 
 }  // namespace rankscan::storage

@@ -15,8 +15,11 @@ class IoWatchdog {
   void begin_operation(const char* verb, const std::string& path);
   void end_operation();
 
-  // For the watching thread. Reports a slow operation on standard error, and throws once it has exceeded the timeout.
-  void check_operation();
+  // For the watching thread. Reports a slow operation on standard error, and returns false once one has exceeded
+  // the timeout.
+  [[nodiscard]] bool check_operation();
+  // Requires that check_operation() has returned false.
+  [[nodiscard]] const std::string& get_timeout_message() const noexcept { return timeout_message_; }
 
  private:
   using Clock = std::chrono::steady_clock;

@@ -50,7 +50,10 @@ void OutputQueue::begin_steps(std::uint64_t first_step) {
 
 [[gnu::hot]] bool OutputQueue::poll_congestion() {
   remaining_blocking_time_ = max_blocking_time_;
-  if (!wait_for_writes({})) return is_congested_;
+  if (!wait_for_writes({})) {
+    io_thread_.throw_if_failed();
+    return is_congested_;
+  }
   is_congested_ = false;
   const bool is_small = current_block_->get_encoded_bytes() < kSmallBlockBytes;
   if (Clock::now() - block_start_time_ >= (is_small ? kMaxSmallBlockAge : kMaxBlockAge)) submit_steps();
@@ -58,8 +61,8 @@ void OutputQueue::begin_steps(std::uint64_t first_step) {
 }
 
 bool OutputQueue::wait_for_writes(std::chrono::nanoseconds timeout) {
-  if (!submitted_blocks_.empty()) io_thread_.wait_for_task(submitted_blocks_.back().ticket, timeout);
-  while (!submitted_blocks_.empty() && io_thread_.is_complete(submitted_blocks_.front().ticket)) {
+  if (!submitted_blocks_.empty()) io_thread_.try_wait_for_task(submitted_blocks_.back().ticket, timeout);
+  while (!submitted_blocks_.empty() && io_thread_.try_wait_for_task(submitted_blocks_.front().ticket, {})) {
     free_blocks_.push_back(std::move(submitted_blocks_.front().block));
     submitted_blocks_.pop_front();
   }

@@ -33,6 +33,7 @@ class OutputQueue {
   // Passes the steps that have ended to the I/O thread, without waiting.
   void submit_steps();
   // Submits an old block. Returns true if the disk is still behind after the blocking time was used up.
+  // It is the only method that throws the disk's failure, which inside `apply` would count as the program's.
   [[nodiscard]] bool poll_congestion();
   // Returns false if a submitted block is still unwritten after `timeout`.
   bool wait_for_writes(std::chrono::nanoseconds timeout);

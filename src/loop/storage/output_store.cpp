@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "base/loop_state.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -36,7 +37,8 @@ OutputStore::OutputStore(Communicator& communicator, const OutputOptions& option
     : OutputStore({.group = make_rank_group(communicator),
                    .launch = read_launch(communicator, loop_index),
                    .max_blocking_time = std::min(communicator.get_timeout() / kBlockingTimeDivisor, kMaxBlockingTime),
-                   .is_operator_exact = is_operator_exact},
+                   .is_operator_exact = is_operator_exact,
+                   .reporter = detail::get_loop_state(communicator).reporter},
                   options, step_count) {}
 
 OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count)
@@ -46,7 +48,7 @@ OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& opti
 OutputStore::OutputStore(StoreEnvironment& environment, const OutputOptions& options, Manifest manifest)
     : group_(std::move(environment.group)),
       files_(std::make_shared<RankFiles>(*environment.file_system, *group_, options, manifest)),
-      io_thread_(files_->watchdog),
+      io_thread_(files_->watchdog, environment.reporter),
       appender_(io_thread_, files_, environment.max_blocking_time),
       io_{*group_, io_thread_, environment.max_blocking_time},
       checkpointer_(io_, files_, options.checkpoint_interval),

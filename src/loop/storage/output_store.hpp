@@ -45,6 +45,7 @@ struct StoreEnvironment {
   std::chrono::nanoseconds max_blocking_time{};
   // A state log is of no use to an operator that rounds, whose bits depend on all lower ranks' partial results.
   bool is_operator_exact = false;
+  std::shared_ptr<LoopReporter> reporter{};
 };
 
 // It orders the work of its four parts: DirectorySurvey, OutputAppender, Checkpointer and OutputAuditor.
@@ -89,6 +90,9 @@ class OutputStore {
   [[nodiscard]] bool writes_checkpoints() const noexcept { return checkpointer_.is_writer(); }
   // Collective: polls with short calls until no rank's disk is behind.
   void wait_for_disks();
+  // True if a file operation has failed in a directory that no other host is known to use. The store is then unusable,
+  // but the job can continue without this host.
+  [[nodiscard]] bool has_local_disk_failed() const { return !survey_result_.is_shared && io_thread_.has_failed(); }
   // Returns false if file operations of this rank are still pending after `timeout`.
   bool wait_until_idle(std::chrono::nanoseconds timeout) {
     return io_thread_.wait_for_task(io_thread_.submit_task([] {}), timeout);
