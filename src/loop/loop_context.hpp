@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 
 #include "loop/block_operator.hpp"
@@ -20,6 +21,7 @@ struct LoopContext {
   BlockOperator operation;
   std::unique_ptr<storage::OutputStore> store{};  // Null without an output directory.
   StepLoopProgress progress{};
+  std::function<std::uint64_t()> count_missing_output{};  // Set while steps run again to restore lost output.
   SnapshotHistory history{};
   TimeoutHistory timeouts{};
   JobRequest halt_request = JobRequest::kNone;  // The greatest that this rank has seen and the loop has not answered.
@@ -32,6 +34,12 @@ struct LoopContext {
   }
 
   void notify_progress() {
+    if (count_missing_output) progress.missing_output_count = count_missing_output();
+    std::uint64_t step_count = progress.step_count;
+    if (progress.missing_output_count > 0) {
+      step_count -= std::min(step_count, (progress.missing_output_count - 1) / communicator.size() + 1);
+    }
+    communicator.report_progress(step_count, options.step_count);
     if (options.on_progress) invoke_callback(options.on_progress, progress);
   }
 

@@ -56,6 +56,21 @@ void BlockBuffer::reset(std::uint64_t first_step) noexcept {
   closed_bytes_ += std::exchange(open_bytes_, 0);
 }
 
+void BlockBuffer::split_at(std::uint64_t step, BlockBuffer& tail) {
+  RANKSCAN_ASSERT(first_step_ <= step && step < get_steps().end);
+  const std::span<const IndexEntry> moved_entries = std::span(index_).subspan(step - first_step_);
+  for (const IndexEntry& entry : moved_entries) closed_bytes_ -= entry.byte_count;
+  const std::byte* extent = data_ + sizeof(BlockHeader) + closed_bytes_;
+  tail.reset(step);
+  for (const IndexEntry& entry : moved_entries) {
+    std::copy_n(extent, entry.byte_count, tail.extend_extent(entry.byte_count).begin());
+    tail.close_extent();
+    extent += entry.byte_count;
+  }
+  index_.resize(step - first_step_);
+  open_bytes_ = 0;
+}
+
 std::span<const std::byte> BlockBuffer::encode_block(BlockHeader header, std::uint64_t file_offset) noexcept {
   RANKSCAN_ASSERT(index_.size() <= kMaxBlockStepCount && get_encoded_bytes() <= capacity_bytes_);
   RANKSCAN_ASSERT(file_offset % kBlockAlignment == 0);

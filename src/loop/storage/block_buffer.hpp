@@ -34,6 +34,8 @@ class BlockBuffer {
   // Extends the open extent, and the capacity if necessary. Returns the new bytes.
   [[nodiscard]] std::span<std::byte> extend_extent(std::size_t byte_count);
   void close_extent();
+  // Moves the closed extents from `step` on into `tail`, and discards the open extent. `step` is one of get_steps().
+  void split_at(std::uint64_t step, BlockBuffer& tail);
 
   // Returns the block of the closed extents. `header` supplies the run, the rank and the rank count.
   [[nodiscard]] std::span<const std::byte> encode_block(BlockHeader header, std::uint64_t file_offset) noexcept;

@@ -24,9 +24,18 @@ class OutputAppender {
   [[nodiscard]] StateLog* get_state_log() const noexcept { return state_log_.get(); }
   void set_state_log(std::unique_ptr<StateLog> state_log) noexcept { state_log_ = std::move(state_log); }
 
-  // These four apply OutputQueue's method to the output and to the state log.
+  // These apply OutputQueue's method to the output and to the state log.
   void begin_steps(std::uint64_t first_step) {
     visit_queues([&](OutputQueue& queue) { queue.begin_steps(first_step); });
+  }
+  void set_verified_step_count(std::uint64_t step_count) {
+    visit_queues([&](OutputQueue& queue) { queue.set_verified_step_count(step_count); });
+  }
+  void discard_unverified_steps() {
+    visit_queues([](OutputQueue& queue) { queue.discard_unverified_steps(); });
+  }
+  void set_host_rank_count(std::uint32_t rank_count) {
+    visit_queues([&](OutputQueue& queue) { queue.set_host_rank_count(rank_count); });
   }
   void submit_steps() {
     visit_queues([](OutputQueue& queue) { queue.submit_steps(); });

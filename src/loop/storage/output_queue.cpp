@@ -21,17 +21,18 @@ OutputQueue::OutputQueue(IoThread& io_thread, std::shared_ptr<PartSet> parts,
       parts_(std::move(parts)),
       max_blocking_time_(max_blocking_time),
       remaining_blocking_time_(max_blocking_time),
+      turn_blocking_time_(max_blocking_time),
       current_block_(std::make_shared<BlockBuffer>(kBlockCapacityBytes)) {}
 
 void OutputQueue::begin_steps(std::uint64_t first_step) {
-  submit_steps();
+  close_block();
   current_block_->reset(first_step);
   block_start_time_ = Clock::now();
 }
 
 [[gnu::hot]] std::span<std::byte> OutputQueue::append(std::size_t byte_count) {
   if (!current_block_->has_capacity_for(byte_count)) [[unlikely]] {
-    submit_full_block();
+    close_full_block();
   }
   appended_bytes_ += byte_count;
   return current_block_->extend_extent(byte_count);
@@ -40,23 +41,43 @@ void OutputQueue::begin_steps(std::uint64_t first_step) {
 [[gnu::hot]] void OutputQueue::end_step() {
   const std::uint64_t step = get_next_step();
   if (needs_output(step)) {
-    if (!current_block_->has_capacity_for(0)) submit_full_block();
+    if (!current_block_->has_capacity_for(0)) close_full_block();
     current_block_->close_extent();
   } else {
-    submit_steps();
+    close_block();
     current_block_->reset(step + 1);
   }
 }
 
+[[gnu::hot]] void OutputQueue::set_verified_step_count(std::uint64_t step_count) {
+  verified_step_count_ = step_count;
+  submit_verified_blocks();
+}
+
+void OutputQueue::discard_unverified_steps() {
+  submit_steps();
+  unverified_blocks_.clear();
+  verified_step_count_ = UINT64_MAX;
+}
+
+void OutputQueue::set_host_rank_count(std::uint32_t rank_count) noexcept {
+  turn_blocking_time_ = max_blocking_time_ / std::max(rank_count / 2, 1U);
+}
+
 [[gnu::hot]] bool OutputQueue::poll_congestion() {
   remaining_blocking_time_ = max_blocking_time_;
+  if (holds_unverified_steps() && !submitted_blocks_.empty()) {
+    // A batch's blocks are submitted together. The disk has one batch's time for all but the last of them.
+    is_congested_ = !io_thread_.try_wait_for_task(due_ticket_, turn_blocking_time_);
+    if (submitted_blocks_.size() > 1) due_ticket_ = submitted_blocks_[submitted_blocks_.size() - 2].ticket;
+  }
   if (!wait_for_writes({})) {
     io_thread_.throw_if_failed();
     return is_congested_;
   }
   is_congested_ = false;
   const bool is_small = current_block_->get_encoded_bytes() < kSmallBlockBytes;
-  if (Clock::now() - block_start_time_ >= (is_small ? kMaxSmallBlockAge : kMaxBlockAge)) submit_steps();
+  if (Clock::now() - block_start_time_ >= (is_small ? kMaxSmallBlockAge : kMaxBlockAge)) close_block();
   return false;
 }
 
@@ -69,27 +90,53 @@ bool OutputQueue::wait_for_writes(std::chrono::nanoseconds timeout) {
   return submitted_blocks_.empty();
 }
 
-void OutputQueue::submit_full_block() {
-  if (current_block_->get_steps().is_empty()) return;
-  const Clock::time_point start_time = Clock::now();
-  is_congested_ = !wait_for_writes(remaining_blocking_time_);
-  remaining_blocking_time_ -= Clock::now() - start_time;
-  submit_steps();
+OutputQueue::Block OutputQueue::take_free_block() {
+  wait_for_writes({});
+  if (free_blocks_.empty()) return std::make_shared<BlockBuffer>(kBlockCapacityBytes);
+  Block block = std::move(free_blocks_.back());
+  free_blocks_.pop_back();
+  return block;
 }
 
-void OutputQueue::submit_steps() {
+void OutputQueue::close_full_block() {
   if (current_block_->get_steps().is_empty()) return;
-  wait_for_writes({});
-  if (free_blocks_.empty()) free_blocks_.push_back(std::make_shared<BlockBuffer>(kBlockCapacityBytes));
-  const Block block = std::exchange(current_block_, std::move(free_blocks_.back()));
-  free_blocks_.pop_back();
+  if (!holds_unverified_steps()) {
+    const Clock::time_point start_time = Clock::now();
+    is_congested_ = !wait_for_writes(remaining_blocking_time_);
+    remaining_blocking_time_ -= Clock::now() - start_time;
+  }
+  close_block();
+}
+
+void OutputQueue::close_block() {
+  if (current_block_->get_steps().is_empty()) return;
+  const Block& block = unverified_blocks_.emplace_back(std::exchange(current_block_, take_free_block()));
   // The open extent moves to the next block.
   const std::span<const std::byte> open_extent = block->get_open_extent();
   current_block_->reset(block->get_steps().end);
   std::ranges::copy(open_extent, current_block_->extend_extent(open_extent.size()).begin());
   block_start_time_ = Clock::now();
-  submitted_blocks_.push_back(
-      {block, io_thread_.submit_task([parts = parts_, block] { parts->append_block(*block); })});
+  submit_verified_blocks();
+}
+
+void OutputQueue::submit_block(Block block) {
+  const IoThread::Ticket ticket = io_thread_.submit_task([parts = parts_, block] { parts->append_block(*block); });
+  submitted_blocks_.push_back({std::move(block), ticket});
+}
+
+void OutputQueue::submit_verified_blocks() {
+  while (!unverified_blocks_.empty() && unverified_blocks_.front()->get_steps().end <= verified_step_count_) {
+    submit_block(std::move(unverified_blocks_.front()));
+    unverified_blocks_.pop_front();
+  }
+}
+
+void OutputQueue::submit_steps() {
+  close_block();
+  if (unverified_blocks_.empty() || unverified_blocks_.front()->get_steps().begin >= verified_step_count_) return;
+  Block block = std::exchange(unverified_blocks_.front(), take_free_block());
+  block->split_at(verified_step_count_, *unverified_blocks_.front());
+  submit_block(std::move(block));
 }
 
 }  // namespace rankscan::storage

@@ -26,11 +26,18 @@ class OutputQueue {
   }
   [[nodiscard]] std::span<std::byte> append(std::size_t byte_count);
   void end_step();
+  void set_verified_step_count(std::uint64_t step_count);
+  // Submits the verified steps and discards the others. All later steps are verified, until the next count is set.
+  void discard_unverified_steps();
+  // The waits of ranks that take turns on a core add up, so with unverified steps each gets a share of the blocking
+  // time.
+  void set_host_rank_count(std::uint32_t rank_count) noexcept;
 
   [[nodiscard]] std::uint64_t get_next_step() const noexcept { return current_block_->get_steps().end; }
+  [[nodiscard]] std::uint64_t get_verified_step_count() const noexcept { return verified_step_count_; }
   [[nodiscard]] std::uint64_t get_appended_bytes() const noexcept { return appended_bytes_; }
 
-  // Passes the steps that have ended to the I/O thread, without waiting.
+  // Passes the verified steps that have ended to the I/O thread, without waiting.
   void submit_steps();
   // Submits an old block. Returns true if the disk is still behind after the blocking time was used up.
   // It is the only method that throws the disk's failure, which inside `apply` would count as the program's.
@@ -47,13 +54,22 @@ class OutputQueue {
     IoThread::Ticket ticket = 0;
   };
 
-  void submit_full_block();
+  [[nodiscard]] bool holds_unverified_steps() const noexcept { return verified_step_count_ != UINT64_MAX; }
+  Block take_free_block();
+  void close_full_block();
+  void close_block();
+  void submit_block(Block block);
+  void submit_verified_blocks();
 
   IoThread& io_thread_;
   std::shared_ptr<PartSet> parts_;
   std::chrono::nanoseconds max_blocking_time_;
   std::chrono::nanoseconds remaining_blocking_time_;
+  std::chrono::nanoseconds turn_blocking_time_;
   bool is_congested_ = false;
+  std::uint64_t verified_step_count_ = UINT64_MAX;
+  IoThread::Ticket due_ticket_ =
+      0;  // With unverified steps: the disk is behind unless this is complete at the next poll.
   StepSet stored_steps_;
   std::uint64_t appended_bytes_ = 0;
 
@@ -61,6 +77,7 @@ class OutputQueue {
   std::vector<Block> free_blocks_;
   Block current_block_;
   Clock::time_point block_start_time_;
+  std::deque<Block> unverified_blocks_;
   std::deque<SubmittedBlock> submitted_blocks_;
 };
 

@@ -61,8 +61,9 @@ OutputStore::OutputStore(StoreEnvironment& environment, const OutputOptions& opt
 StepRange OutputStore::open() {
   stage_ = Stage::kClosed;
   auditor_.reset();
-  appender_.submit_steps();
+  appender_.discard_unverified_steps();
   survey_result_ = survey_.open_directories();
+  appender_.set_host_rank_count(survey_result_.host_rank_count);
   checkpointer_.begin_epoch(survey_result_.rank_ranges.front().first == group_->get_rank());
   const std::uint64_t first_step = step_count_ - group_->reduce_max(step_count_ - open_own_files());
   stage_ = Stage::kRunning;
@@ -129,6 +130,7 @@ void OutputStore::submit_output_before(std::uint64_t checkpoint_step) {
   // A checkpoint never covers a step that this rank has not ended.
   RANKSCAN_ASSERT(stage_ == Stage::kRepairing ||
                   (stage_ == Stage::kRunning && checkpoint_step <= appender_.get_output().get_next_step()));
+  RANKSCAN_ASSERT(checkpoint_step <= appender_.get_output().get_verified_step_count());
   appender_.submit_steps();
 }
 

@@ -74,6 +74,9 @@ class OutputStore {
   }
   // Once for every step, in order, with or without output.
   void end_step() { appender_.get_output().end_step(); }
+  // The output and the log entries of later steps stay in memory, and open() and the destructor discard them. After
+  // open() the count is UINT64_MAX. It must reach a checkpoint's step before start_checkpoint(), save() or finish().
+  void set_verified_step_count(std::uint64_t step_count) { appender_.set_verified_step_count(step_count); }
 
   // If true, the caller passes every step to log_state() before it ends that step.
   [[nodiscard]] bool has_state_log() const noexcept { return appender_.get_state_log() != nullptr; }
