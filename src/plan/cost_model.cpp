@@ -75,11 +75,13 @@ CostModel::CostModel(const PlanningContext& context, EndpointSize size, const Ca
     : costs_(context.costs),
       size_(size),
       element_count_(static_cast<double>(element_count)),
-      bytes_(static_cast<double>(element_count * shape.element_bytes)),
+      bytes_(static_cast<double>(element_count * shape.get_encoded_element_bytes())),
       has_network_(context.topology.get_endpoint_count() > 1),
-      is_long_vector_(shape.count * shape.element_bytes >= kMinPipelinedBytes),
+      is_long_vector_(shape.count * shape.get_encoded_element_bytes() >= kMinPipelinedBytes),
       is_sustained_(is_long_vector_ || shape.concurrency > 1),
       is_pipelined_(element_count < shape.count),
+      is_batch_(shape.is_batch),
+      is_overlapping_batch_(shape.concurrency > 1),
       sliced_application_ns_(shape.sliced_application_ns) {
   if (element_count == 0 || shape.collective == Collective::kBroadcast) return;
   const double default_ns = kDefaultApplicationNs + kDefaultApplicationByteNs * bytes_;
@@ -202,7 +204,8 @@ Duration CostModel::estimate_whole_vectors(LaneOption option, const PatternNeeds
 }
 
 Duration CostModel::estimate_endpoints(const PatternCounts& counts) const {
-  const bool overflows = counts.round_vectors * bytes_ > get_usable_buffer_bytes(costs_);
+  // A batch cannot be cut into segments that fit the buffer. Its receivers' grants pace it instead.
+  const bool overflows = !is_batch_ && counts.round_vectors * bytes_ > get_usable_buffer_bytes(costs_);
   const double vector_ns = bytes_ * get_link_byte_ns() * (overflows ? kOverflowFactor : 1);
   const auto estimate_load = [&](const PatternCounts::Load& load) {
     return load.messages * costs_.message_overhead_ns + load.vectors * vector_ns +
@@ -216,6 +219,13 @@ Duration CostModel::estimate_endpoints(const PatternCounts& counts) const {
                            costs_.message_overhead_ns / kFabricParallelism;
   return {counts.hops * transit_ns + estimate_load(counts.critical_path) + contention_ns + fabric_ns,
           estimate_load(counts.busiest_endpoint) + contention_ns};
+}
+
+double CostModel::estimate_lane_overlap_ns(LaneOption option, const PatternNeeds& needs, Duration network) const {
+  if (!is_overlapping_batch_ || !has_network_ || size_.lane_count == 1 || costs_.lanes_per_core > 1) return 0;
+  // In these two shapes, lane 0 applies no operator. In any shape, the other lanes extend the endpoint's prefix.
+  const bool spares_network_lane = option.shape == LaneShape::kChain || option.shape == LaneShape::kSklansky;
+  return std::min(network.busy_ns, spares_network_lane ? estimate_lanes(option, needs).busy_ns : application_ns_);
 }
 
 LaneShape CostModel::choose_confirm_lane_shape() const {

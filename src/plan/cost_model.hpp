@@ -46,6 +46,10 @@ class CostModel {
   [[nodiscard]] Duration estimate_lanes(LaneOption option, const PatternNeeds& needs) const;
   [[nodiscard]] Duration estimate_confirm_lanes() const;
   [[nodiscard]] Duration estimate_endpoints(const PatternCounts& counts) const;
+  // The time by which the other lanes' work on one batch overlaps `network`, the network lane's work on another.
+  [[nodiscard]] double estimate_lane_overlap_ns(LaneOption option, const PatternNeeds& needs, Duration network) const;
+  // What a chained batch saves its caller: carry·prefix and carry·total on every lane.
+  [[nodiscard]] double estimate_lane_chaining_ns() const { return 2 * costs_.lanes_per_core * network_application_ns_; }
   // With `pipeline_depth` segments in flight.
   [[nodiscard]] Duration estimate_cache_misses(int pipeline_depth) const;
   [[nodiscard]] LaneShape choose_confirm_lane_shape() const;
@@ -67,6 +71,8 @@ class CostModel {
   bool is_long_vector_;
   bool is_sustained_;  // The links are busy for longer than a burst.
   bool is_pipelined_;
+  bool is_batch_;
+  bool is_overlapping_batch_;
   bool is_costly_ = false;
   double application_ns_ = 0;
   double sliced_application_ns_;

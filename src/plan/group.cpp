@@ -55,11 +55,11 @@ std::vector<Range> EndpointGroup::list_runs(Range members) const {
 }
 
 void EndpointGroup::send_values(int member, std::span<const Value> values) {
-  get_algebra().get_builder().send(get_endpoint(member), round_, values);
+  get_algebra().get_builder().send(get_peer(member), round_, values);
 }
 
 void EndpointGroup::receive_values(int member, std::span<const Value> values) {
-  get_algebra().get_builder().receive_into(get_endpoint(member), round_, values);
+  get_algebra().get_builder().receive_into(get_peer(member), round_, values);
 }
 
 void EndpointGroup::send(int member, std::initializer_list<Partial> partials) {

@@ -3,6 +3,7 @@
 
 #include <initializer_list>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "plan/runs.hpp"
@@ -59,6 +60,10 @@ class EndpointGroup final : public Group {
   // The member that sends and receives for `endpoint`.
   [[nodiscard]] int find_member(int endpoint) const;
 
+  [[nodiscard]] int get_endpoint(int member) const { return gateways_.empty() ? member : gateways_[member]; }
+  // For a group whose topology is not the communicator's: `endpoints` has the endpoint that runs each member.
+  void redirect_messages(std::vector<int> endpoints) { redirections_ = std::move(endpoints); }
+
   void advance_rounds(int round_count) { round_ += round_count; }
   [[nodiscard]] int get_round() const { return round_; }
 
@@ -77,10 +82,13 @@ class EndpointGroup final : public Group {
                 int first_round);
 
   [[nodiscard]] int get_first_rank(int member) const override;
-  [[nodiscard]] int get_endpoint(int member) const { return gateways_.empty() ? member : gateways_[member]; }
+  [[nodiscard]] int get_peer(int member) const {
+    return redirections_.empty() ? get_endpoint(member) : redirections_[member];
+  }
 
   Topology topology_;
   std::vector<int> gateways_;  // Empty if each endpoint is a member.
+  std::vector<int> redirections_;
   int round_;
 };
 

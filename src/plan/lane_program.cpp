@@ -69,7 +69,8 @@ class LaneComposer {
         lane_total = algebra_.combine(lane_total, input);
       }
       algebra_.list_values({&lane_total, 1});  // Computes the canonical nodes while all inputs are intact.
-      const ScanResult result = scan_lane_totals(lane_total);
+      ScanResult result = scan_lane_totals(lane_total);
+      result.prefix = algebra_.restrict_prefix(result.prefix, lane_total);
       if (plan_.payload != Payload::kNone) {
         emit_outputs(inputs, result);
       }

@@ -23,7 +23,7 @@ int get_first_node_size(Range ranks) {
 // Passes the end of each prefix that count_prefix_values describes to `visit`.
 template <typename Visit>
 void visit_prefix_ends(const Plan& plan, Range run, Visit visit) {
-  if (!has_prefix(plan.collective) || run.first == 0) return;
+  if (!has_prefix(plan.collective) || run.first == plan.get_origin()) return;
   if (plan.payload == Payload::kCombined) visit(run.first);
   if (plan.payload != Payload::kCanonical) return;
   // An inclusive scan extends no prefix of odd length.
@@ -87,6 +87,12 @@ Partial PartialAlgebra::combine(const Partial& lower, const Partial& upper) {
   return {{lower.ranks.first, upper.ranks.end}, builder_.combine(lower.value, upper.value)};
 }
 
+Partial PartialAlgebra::restrict_prefix(const Partial& prefix, const Partial& run) {
+  if (plan_.chaining != Chaining::kRestrictedPrefixes) return prefix;
+  assert(prefix.ranks.end == run.ranks.first);
+  return {prefix.ranks, builder_.restrict_prefix(prefix.value, run.value)};
+}
+
 Partial PartialAlgebra::assemble(Range ranks, std::span<const Value> values) {
   if (!is_canonical() || values.empty()) {
     return {ranks, values.empty() ? kNoValue : values.front()};
@@ -123,7 +129,7 @@ std::vector<Value> PartialAlgebra::list_values(std::span<const Partial> partials
 
 Partial PartialAlgebra::assemble_prefix(Range run, std::span<const Value> values) {
   if (!has_prefix(plan_.collective)) return {};
-  if (!is_canonical()) return assemble({0, run.first}, values);
+  if (!is_canonical()) return assemble({plan_.get_origin(), run.first}, values);
   auto value = values.begin();
   visit_prefix_ends(plan_, run, [&](int end) { canonical_values_.emplace(make_key({0, end}), *value++); });
   return {{0, run.first}};

@@ -26,8 +26,8 @@ std::vector<Range> list_canonical_nodes(Range ranks);
 int count_canonical_nodes(Range ranks);
 
 // The vectors from which the holder of a run's inputs derives the prefixes of all its ranks. That is one prefix, unless
-// the run starts at rank 0. In a canonical plan it is each prefix that ends in the run with a node that starts before
-// it.
+// the run starts at the plan's origin. In a canonical plan it is each prefix that ends in the run with a node that
+// starts before it.
 int count_prefix_values(const Plan& plan, Range run);
 
 // The vectors that represent `ranks` in a plan of `rank_count` ranks.
@@ -51,6 +51,8 @@ class PartialAlgebra {
 
   // The operands are adjacent, or one is empty.
   Partial combine(const Partial& lower, const Partial& upper);
+  // The part of `prefix` that the ranks of `run` need. That is all of it, unless the plan restricts prefixes.
+  Partial restrict_prefix(const Partial& prefix, const Partial& run);
   // `values` has count_values(ranks) entries.
   Partial assemble(Range ranks, std::span<const Value> values);
   void append_values(const Partial& partial, std::vector<Value>& values);

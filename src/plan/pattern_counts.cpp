@@ -94,8 +94,9 @@ class BlockCounter {
     counts_.received_messages += factor - 1;
     counts_.received_vectors += get_share() * factor * (level.part_prefixes + total_count);
     counts_.slots += level.block_prefixes + (factor > 1 ? level.part_prefixes + total_count : 0);
-    const int block_totals = needs_.is_reduce ? 1 : total_count * level.radix;
-    add_messages(level.radix, leader_count, level.part_prefixes + total_count, level.block_prefixes + block_totals, 0);
+    const int part_totals = needs_.is_chained ? 0 : total_count;
+    const int block_totals = needs_.is_reduce ? 1 : part_totals * level.radix;
+    add_messages(level.radix, leader_count, level.part_prefixes + part_totals, level.block_prefixes + block_totals, 0);
   }
 
  private:
@@ -153,7 +154,8 @@ void count_tree(PatternGeometry& geometry, const PatternNeeds& needs, int max_sl
                                        : choose_slice_factors(counts.endpoint_count, counts.radix, max_slice_count);
   const bool only_gathers = needs.is_reduce && !needs.synchronization && std::ranges::max(factors) == 1;
   for (std::size_t index = 0; index < levels.size(); ++index) {
-    if (index + 1 < levels.size() || factors[index] > 1 || only_gathers || counts.algorithm == Algorithm::kStar) {
+    if (index + 1 < levels.size() || factors[index] > 1 || only_gathers || needs.is_chained ||
+        counts.algorithm == Algorithm::kStar) {
       counter.add_gather(levels[index], factors[index], !only_gathers);
     } else {
       counter.add_exchange(levels[index], levels[index].radix - 1);
@@ -234,6 +236,34 @@ PatternCounts count_pattern(Algorithm algorithm, PatternGeometry& geometry, int 
   }
   if (!is_block_pattern(algorithm)) count_range_vectors(geometry, counts);
   if (counts.hops == 0) counts.hops = counts.rounds;
+  return counts;
+}
+
+PatternCounts add_carry_chain(PatternCounts counts, int summary_radix, std::uint64_t element_count) {
+  // The summary, the carries, the reports, and the prefixes before their restriction.
+  constexpr int kChainSlotCount = 5;
+  PatternCounts scan{kSummaryAlgorithm, summary_radix, counts.slice_count};
+  if (counts.slice_count > 1) count_interval_scan(counts.slice_count, {.prefix = true}, scan);
+  const double element_share = 1 / static_cast<double>(element_count);
+  // An owner applies the operator to each total for the summary, unless it is the only owner, and for the next carry.
+  Load load = make_load(scan.received_messages, scan.received_vectors * element_share,
+                        (counts.slice_count > 1 ? 2.0 : 1.0) / counts.slice_count + scan.applications * element_share);
+  counts.summary_radix = summary_radix;
+  counts.rounds += scan.rounds;
+  counts.hops += scan.rounds;
+  counts.ports = std::max(counts.ports, scan.ports);
+  counts.received_messages += scan.received_messages;
+  counts.received_vectors += load.vectors;
+  counts.applications += load.applications;
+  counts.slots += scan.received_messages + 2 * scan.rounds + kChainSlotCount;
+  counts.mean_endpoint =
+      add_loads(counts.mean_endpoint, load, static_cast<double>(counts.slice_count) / counts.endpoint_count);
+  // The last report holds the next batch's carry. The leaders of its slice send it, and receive nothing in return.
+  for (const int radix : choose_level_radices(counts.endpoint_count, counts.radix)) {
+    load.vectors += (radix - 1) * element_share / 2;
+  }
+  counts.critical_path = add_loads(counts.critical_path, load);
+  counts.busiest_endpoint = add_loads(counts.busiest_endpoint, load);
   return counts;
 }
 

@@ -10,6 +10,7 @@ struct PatternNeeds {
   bool total = false;
   bool synchronization = false;
   bool is_reduce = false;
+  bool is_chained = false;  // The total is a report, which takes a slot but hardly any bytes.
 };
 
 // For one segment. A slice counts as its fraction of a vector, or of an application.
@@ -19,6 +20,7 @@ struct PatternCounts {
   int endpoint_count = 1;  // The members of the pattern.
   int endpoints_per_member = 1;
   int slice_count = 1;
+  int summary_radix = 2;
 
   // Upper bounds on any endpoint. For a canonical plan that is no block pattern, the vector counts are estimates.
   int rounds = 0;
@@ -53,5 +55,8 @@ constexpr bool is_block_pattern(Algorithm algorithm) {
 // `max_slice_count` applies to Algorithm::kSlicedTree.
 PatternCounts count_pattern(Algorithm algorithm, PatternGeometry& geometry, int radix, const PatternNeeds& needs,
                             int max_slice_count = 1);
+
+// Completes the counts of a chained tree for vectors of `element_count` elements.
+PatternCounts add_carry_chain(PatternCounts counts, int summary_radix, std::uint64_t element_count);
 
 }  // namespace rankscan::plan

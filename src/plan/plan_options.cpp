@@ -73,6 +73,29 @@ std::vector<int> list_slice_counts(const CallShape& shape, Algorithm algorithm, 
   return counts;
 }
 
+// Only the sliced tree has an owner for each slice. Summaries change the parenthesisation, so the operator is exact.
+std::vector<PatternCounts> list_chained_patterns(const PlanSettings& settings, const CallShape& shape, const Plan& plan,
+                                                 PatternGeometry& geometry) {
+  constexpr Algorithm kAlgorithm = Algorithm::kSlicedTree;
+  const int member_count = geometry.get_member_count();
+  if (member_count == 1 || !shape.is_exact || plan.payload != Payload::kCombined ||
+      (settings.algorithm != Algorithm::kAuto && settings.algorithm != kAlgorithm)) {
+    return {};
+  }
+  const int round_bound = compute_round_bound(plan.collective, geometry.get_rank_count());
+  std::vector<PatternCounts> patterns;
+  for (const int radix : list_radices(member_count, settings.radix)) {
+    for (const int slice_count : list_slice_counts(shape, kAlgorithm, member_count, radix)) {
+      const PatternCounts tree = count_pattern(kAlgorithm, geometry, radix, get_pattern_needs(plan), slice_count);
+      for (const int summary_radix : list_radices(tree.slice_count, 0)) {
+        const PatternCounts counts = add_carry_chain(tree, summary_radix, shape.count);
+        if (counts.rounds <= round_bound) add_pattern(settings, counts, patterns);
+      }
+    }
+  }
+  return patterns;
+}
+
 bool can_slice(const Topology& topology, const CallShape& shape, const Plan& plan) {
   const bool has_operator = plan.payload == Payload::kCombined || plan.payload == Payload::kCanonical;
   return has_operator && shape.is_element_wise && plan.agreement != Agreement::kSurvivors &&
@@ -89,11 +112,13 @@ PatternNeeds get_pattern_needs(const Plan& plan) {
   return {.prefix = has_prefix(plan.collective),
           .total = has_total(plan.collective),
           .synchronization = plan.synchronizes_compute,
-          .is_reduce = plan.collective == Collective::kReduce};
+          .is_reduce = plan.collective == Collective::kReduce,
+          .is_chained = plan.is_chained()};
 }
 
 std::vector<PatternCounts> list_compute_patterns(const PlanSettings& settings, const CallShape& shape, const Plan& plan,
                                                  PatternGeometry& geometry) {
+  if (plan.is_chained()) return list_chained_patterns(settings, shape, plan, geometry);
   const int member_count = geometry.get_member_count();
   // Each endpoint of the circulant graph parenthesises the total differently.
   const bool excludes_circulant = shape.needs_uniform_total() && plan.payload == Payload::kCombined &&
@@ -156,7 +181,7 @@ std::vector<LaneOption> list_lane_options(const PlanningContext& context, const 
 
 bool can_run_unpipelined(const PlanningContext& context, const CallShape& shape) {
   const bool is_forced = context.settings.segment_bytes > 0 && !list_segment_sizes(context, shape).empty();
-  return !is_forced && shape.count * shape.element_bytes <= kMaxSegmentBytes;
+  return !is_forced && shape.count * shape.element_bytes <= shape.memory_scale * kMaxSegmentBytes;
 }
 
 std::vector<std::uint64_t> list_segment_sizes(const PlanningContext& context, const CallShape& shape) {

@@ -61,6 +61,7 @@ Plan complete_plan(Plan plan, const PatternCounts& counts, LaneOption lanes, int
   plan.algorithm = counts.algorithm;
   plan.radix = counts.radix;
   plan.endpoint_slice_count = counts.slice_count;
+  plan.summary_radix = counts.summary_radix;
   plan.pipeline_depth = pipeline_depth;
   plan.variant_count = plan.is_pipelined && counts.algorithm == Algorithm::kTwoTree ? 2 : 1;
   plan.lane_shape = lanes.shape;
@@ -184,6 +185,10 @@ class PlanSearch {
     PatternCounts largest_slices = counts;
     largest_slices.critical_path.vectors *= imbalance;
     largest_slices.busiest_endpoint.vectors *= imbalance;
+    if (shape_.is_batch) {
+      largest_slices.critical_path.applications *= imbalance;
+      largest_slices.busiest_endpoint.applications *= imbalance;
+    }
     const Duration network = model.estimate_endpoints(largest_slices);
     const auto vector_bytes = static_cast<double>(prototype.segment_elements * shape_.element_bytes);
     // The pipeline depth affects no bit, so it follows the real buffer even if the estimate uses fixed costs.
@@ -194,10 +199,12 @@ class PlanSearch {
     for (const auto& [option, local, lane_applications] : lane_options) {
       const int max_depth = model.get_max_pipeline_depth(option);
       const int pipeline_depth = choose_pipeline_depth(capacity, max_depth);
-      double estimated_ns = estimate_call(
-          prototype, counts, local + network + model.estimate_cache_misses(pipeline_depth), pipeline_depth);
+      Duration segment = local + network + model.estimate_cache_misses(pipeline_depth);
+      segment.busy_ns -= model.estimate_lane_overlap_ns(option, get_pattern_needs(prototype), network);
+      double estimated_ns = estimate_call(prototype, counts, segment, pipeline_depth);
       if (prototype.is_pipelined && capacity < 1) estimated_ns *= kOverflowFactor / capacity;
       const int excess_applications = count_excess_applications(imbalance * counts.applications + lane_applications);
+      if (prototype.is_chained() && excess_applications > 0) continue;
       const bool is_better = !best || std::pair(excess_applications, estimated_ns) <
                                           std::pair(best->excess_applications, best->estimated_ns);
       if (is_better && fits_memory(prototype, counts, option)) {

@@ -12,6 +12,7 @@
 
 #include "base/rounding_mode.hpp"
 #include "plan/collective_traits.hpp"
+#include "plan/cost_model.hpp"
 #include "plan/limits.hpp"
 #include "plan/pattern_counts.hpp"
 #include "plan/plan_search.hpp"
@@ -84,6 +85,7 @@ std::vector<bool> list_gateway_uses(const PlanningContext& context, Agreement ag
 
 Plan make_prototype(const CallShape& shape, Payload payload, Agreement agreement) {
   Plan plan{.collective = shape.collective, .root = shape.root, .agreement = agreement, .payload = payload};
+  plan.chaining = shape.chaining;
   plan.has_confirm = agreement == Agreement::kUniform && shape.commit == Commit::kBlocking;
   // A deferred call confirms its predecessor only if every lane depends on every lane.
   plan.synchronizes_compute = (has_total(shape.collective) && shape.collective != Collective::kReduce) ||
@@ -133,11 +135,11 @@ std::vector<Candidate> find_candidates(const PlanningContext& context, const Cal
   const PlanSettings& settings = context.settings;
   throw Error(
       StatusCode::kInvalidArgument,
-      fmt::format("no plan with algorithm {}, max_ports {}, radix {} and lane shape {} serves {} elements of {} "
+      fmt::format("no {}plan with algorithm {}, max_ports {}, radix {} and lane shape {} serves {} elements of {} "
                   "bytes on {} endpoints within the limits on ports, messages and memory",
-                  get_algorithm_name(settings.algorithm), settings.max_ports, settings.radix,
-                  get_lane_shape_name(settings.lane_shape), shape.count, shape.element_bytes,
-                  context.topology.get_endpoint_count()));
+                  shape.chaining == Chaining::kNone ? "" : "chained ", get_algorithm_name(settings.algorithm),
+                  settings.max_ports, settings.radix, get_lane_shape_name(settings.lane_shape), shape.count,
+                  shape.element_bytes, context.topology.get_endpoint_count()));
 }
 
 // Keeps the first of equally good candidates.
@@ -185,7 +187,8 @@ std::uint64_t hash_plan(const Plan& plan) {
                      plan.is_pipelined, plan.segment_count, plan.segment_elements, plan.pipeline_depth,
                      plan.variant_count, plan.agreement, plan.payload, plan.has_compute, plan.synchronizes_compute,
                      plan.uses_gateways, plan.radix, plan.lane_shape, plan.lane_radix, plan.slice_elements,
-                     plan.endpoint_slice_count, plan.confirm_algorithm, plan.confirm_radix, plan.confirm_lane_shape);
+                     plan.endpoint_slice_count, plan.chaining, plan.summary_radix, plan.confirm_algorithm,
+                     plan.confirm_radix, plan.confirm_lane_shape);
 }
 
 std::uint64_t round_up_count(const PlanSettings& settings, const CallShape& shape) {
@@ -217,11 +220,22 @@ Plan choose_plan(const PlanningContext& context, const CallShape& shape) {
   return rank_candidates(context, shape).front().plan;
 }
 
+bool is_chaining_faster(const PlanningContext& context, const CallShape& shape) {
+  const ScopedRoundToNearest rounding;
+  const std::vector<Candidate> chained = search_payloads(context, shape, MemoryCheck::kUpperBound);
+  if (chained.empty()) return false;
+  CallShape unchained = shape;
+  unchained.chaining = Chaining::kNone;
+  const CostModel model(context, find_largest_endpoint(context.topology), shape, shape.count);
+  return std::ranges::min(chained, {}, &Candidate::estimated_ns).estimated_ns <
+         rank_candidates(context, unchained).front().estimated_ns + model.estimate_lane_chaining_ns();
+}
+
 std::uint64_t find_max_batch_elements(const PlanningContext& context, CallShape shape) {
   const ScopedRoundToNearest rounding;
   shape.is_batch = true;
   shape.commit = Commit::kDeferred;
-  for (shape.count = kMaxSegmentBytes / shape.element_bytes; shape.count > 1; shape.count /= 2) {
+  for (shape.count = shape.memory_scale * kMaxSegmentBytes / shape.element_bytes; shape.count > 1; shape.count /= 2) {
     // Fixed costs of a slow network rank the plans, so that the size does not exclude those that send few bytes.
     const PlanningContext reference{context.topology, context.settings, kSlowNetworkCosts};
     const std::vector<Candidate> fitting = search_payloads(reference, shape, MemoryCheck::kUpperBound);

@@ -52,6 +52,12 @@ enum class Payload : std::uint8_t {
   kCanonical,  // One vector for each maximal aligned power-of-two block of a rank range.
 };
 
+// See base/batch_chain.hpp.
+enum class Chaining : std::uint8_t { kNone, kWholePrefixes, kRestrictedPrefixes };
+
+// The scan of a chained plan's summaries.
+inline constexpr Algorithm kSummaryAlgorithm = Algorithm::kTwoPhase;
+
 std::string_view get_algorithm_name(Algorithm algorithm);
 std::optional<Algorithm> parse_algorithm(std::string_view name);
 std::vector<std::string> list_algorithm_names();
@@ -105,7 +111,13 @@ struct CallShape {
   // canonical tree, so that no bit depends on the batch size.
   bool is_batch = false;
   int concurrency = 1;  // Calls of this shape in flight. The planner minimises the interval between their ends.
+  std::uint64_t memory_scale = 1;  // Multiplies the size of an unpipelined vector, and the memory of program.hpp.
+  Chaining chaining = Chaining::kNone;
+  std::uint64_t encoded_element_bytes = 0;  // The mean size of an element in a message, or 0 for element_bytes.
 
+  [[nodiscard]] std::uint64_t get_encoded_element_bytes() const noexcept {
+    return encoded_element_bytes == 0 ? element_bytes : std::min(encoded_element_bytes, element_bytes);
+  }
   // If true, all ranks parenthesise the total alike. The operator of a batch can then mark a failure in its result,
   // and all ranks find the same mark in the total.
   [[nodiscard]] bool needs_uniform_total() const noexcept { return !is_exact || (is_batch && can_fail); }
@@ -139,10 +151,15 @@ struct Plan {
   int lane_radix = 2;
   std::uint64_t slice_elements = 0;  // LaneShape::kSliced only.
   int endpoint_slice_count = 1;      // The slices, of nearly equal size, of the pattern between endpoints.
+  Chaining chaining = Chaining::kNone;
+  int summary_radix = 2;
   Algorithm confirm_algorithm = Algorithm::kCirculant;
   int confirm_radix = 2;
   LaneShape confirm_lane_shape = LaneShape::kCentral;  // kButterfly is all-to-all, and needs a single endpoint.
 
+  [[nodiscard]] bool is_chained() const { return chaining != Chaining::kNone; }
+  // Where every prefix starts.
+  [[nodiscard]] int get_origin() const { return is_chained() ? kCarryRank : 0; }
   bool operator==(const Plan&) const = default;
 };
 
@@ -160,6 +177,7 @@ struct Extent {
 inline Extent get_extent(const Plan& plan, const Instruction& instruction, std::uint64_t element_count,
                          std::uint64_t element_bytes) {
   if (instruction.slices.is_empty()) return {0, element_count * element_bytes, element_count};
+  if (instruction.slices == kSummarySlices) return {0, element_bytes, 1};
   const auto get_first_element = [&](std::uint64_t slice) {
     return plan.slice_elements != 0 ? std::min(slice * plan.slice_elements, element_count)
                                     : slice * element_count / plan.endpoint_slice_count;
@@ -183,8 +201,12 @@ std::uint64_t round_up_count(const PlanSettings& settings, const CallShape& shap
 Plan choose_plan(const PlanningContext& context, const CallShape& shape);
 
 // The greatest `count` of a batch of this shape at which the limits on memory exclude no plan that is much faster. It
-// is a power-of-two fraction of kMaxSegmentBytes, at least 1, and depends on no measured cost.
+// is a power-of-two fraction of memory_scale * kMaxSegmentBytes, at least 1, and depends on no measured cost.
 std::uint64_t find_max_batch_elements(const PlanningContext& context, CallShape shape);
+
+// Whether a batch has a chained plan within the round bound, the application bound and the limits on memory, and that
+// plan is faster than an unchained one after which each lane combines the carry with its prefix and with the total.
+bool is_chaining_faster(const PlanningContext& context, const CallShape& shape);
 
 // A plan that the planner considered.
 struct Candidate {

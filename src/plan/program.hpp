@@ -40,7 +40,23 @@ enum class Opcode : std::uint8_t {
   kSend,     // Sends `values` to endpoint `peer`. At most one message for each (round, peer).
   kReceive,  // Blocks for the message of endpoint `peer` in `round`, and stores it in `values`.
   kPrepare,  // The lane has its outputs and has done its part of all others'. Only payload-free stages follow.
+  // The methods of BatchChain.
+  kSummarize,  // result = the summary of `lower`, which holds the totals of one slice.
+  // From the totals of one slice in `upper`, and the summary of all earlier slices, if any, in `lower`: result = the
+  // slice's carries, and values[0] = its reports. Blocks until the lane has the carry before the batch.
+  kResolve,
+  kRestrict,  // result = the part of the prefix `lower` that is needed by the ranks that `upper` combines.
 };
+
+// Each counts as one application on its extent. For m steps, kSummarize makes m - 1 and kResolve at most m + 1.
+constexpr bool applies_operator(Opcode opcode) {
+  return opcode == Opcode::kCombine || opcode == Opcode::kSummarize || opcode == Opcode::kResolve;
+}
+
+// As Instruction::slices: the vectors are summaries, each of which is one element at the start of its slot.
+inline constexpr Range kSummarySlices{-1, 0};
+// In the rank ranges of a chained plan, the carry counts as the input of this rank.
+inline constexpr int kCarryRank = -1;
 
 struct Instruction {
   Opcode opcode = Opcode::kPrepare;

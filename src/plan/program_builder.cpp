@@ -80,24 +80,40 @@ void ProgramBuilder::add_operation(Opcode opcode, Value result, Value lower, Val
     if (location.lane == lane_ && Range{0, input_count_}.contains(location.slot))
       last_input_reads_[location.slot] = index;
   }
-  if (opcode == Opcode::kCombine) definitions_[result].operation = index;
+  if (opcode != Opcode::kCopy) definitions_[result].operation = index;
   operations_.push_back({{.opcode = opcode, .slices = slices_}, result, lower, upper});
+}
+
+Value ProgramBuilder::compute_value(Opcode opcode, Value lower, Value upper) {
+  const Value result = define_value();
+  add_operation(opcode, result, lower, upper);
+  return result;
 }
 
 Value ProgramBuilder::combine(Value lower, Value upper) {
   if (lower == kNoValue || upper == kNoValue) {
     return lower == kNoValue ? upper : lower;
   }
-  const Value result = define_value();
-  add_operation(Opcode::kCombine, result, lower, upper);
-  return result;
+  return compute_value(Opcode::kCombine, lower, upper);
 }
 
-Value ProgramBuilder::copy_value(Value value) {
-  const Value result = define_value();
-  copy_into(result, value);
-  return result;
+Value ProgramBuilder::summarize_slice(Value totals) { return compute_value(Opcode::kSummarize, totals, kNoValue); }
+
+ProgramBuilder::Resolution ProgramBuilder::resolve_slice(Value preceding, Value totals) {
+  const Resolution resolution{compute_value(Opcode::kResolve, preceding, totals), define_value()};
+  Instruction& instruction = operations_.back().instruction;
+  instruction.first_value = static_cast<int>(message_values_.size());
+  instruction.value_count = 1;
+  message_values_.push_back(resolution.reports);
+  definitions_[resolution.reports].is_retained = true;
+  return resolution;
 }
+
+Value ProgramBuilder::restrict_prefix(Value prefix, Value inputs) {
+  return compute_value(Opcode::kRestrict, prefix, inputs);
+}
+
+Value ProgramBuilder::copy_value(Value value) { return compute_value(Opcode::kCopy, value, kNoValue); }
 
 void ProgramBuilder::copy_into(Value destination, Value source) {
   add_operation(Opcode::kCopy, destination, source, kNoValue);

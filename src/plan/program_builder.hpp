@@ -23,6 +23,14 @@ class ProgramBuilder {
   // A kNoValue operand is the identity, and costs no application.
   Value combine(Value lower, Value upper);
   Value copy_value(Value value);
+  // For a chained plan; see the opcodes. `preceding` is kNoValue for the first slice.
+  struct Resolution {
+    Value carries = kNoValue;
+    Value reports = kNoValue;
+  };
+  Value summarize_slice(Value totals);
+  Resolution resolve_slice(Value preceding, Value totals);
+  Value restrict_prefix(Value prefix, Value inputs);
   // Stores `value` in `slot`, whose index other lanes or the agent can compute. Returns the stored value.
   Value export_value(Value value, int slot);
   void export_values(std::span<const Value> values, int first_slot);
@@ -51,7 +59,7 @@ class ProgramBuilder {
     ValueRef location;         // The slot is kAbsent until it is allocated.
     bool is_retained = false;  // The slot is never reused.
     int last_use = -1;         // Index into operations_.
-    int operation = -1;        // The kCombine that computes it.
+    int operation = -1;        // The one that computes it, unless that is a copy.
   };
   struct Operation {
     Instruction instruction;
@@ -62,6 +70,7 @@ class ProgramBuilder {
 
   Value define_value();
   void add_operation(Opcode opcode, Value result, Value lower, Value upper);
+  Value compute_value(Opcode opcode, Value lower, Value upper);
   Value retain_output(Value value, int in_place_slot);
   void add_message(Opcode opcode, int endpoint, int round, std::span<const Value> values);
   [[nodiscard]] bool is_used(const Operation& operation) const;

@@ -20,7 +20,7 @@ enum class PrefixDemand : std::uint8_t {
 // Joins adjacent runs on the way up a hierarchy, and remembers what precedes each run for the way down.
 class RunFolder {
  public:
-  // Prefixes start at `origin`, the first rank of the group.
+  // Prefixes start at `origin`, the first rank of the group or kCarryRank.
   explicit RunFolder(PartialAlgebra& algebra, int origin = 0) : algebra_(algebra), origin_(origin) {}
 
   // `runs` can be in any order. Adjacent ones are combined from left to right.

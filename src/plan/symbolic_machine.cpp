@@ -8,14 +8,35 @@
 #include <numeric>
 
 namespace rankscan::plan {
+namespace {
+
+// Checks that `upper` can follow `lower`: a restricted prefix lacks what the ranks beyond its restriction need.
+void check_operands(const Symbol& lower, const Symbol& upper) {
+  check_rule(lower.kind == upper.kind && lower.kind != SymbolKind::kReport,
+             "the operands are neither both vectors nor both summaries");
+  check_rule(lower.ranks.end == upper.ranks.first, "operands [{}, {}) and [{}, {}) are not adjacent", lower.ranks.first,
+             lower.ranks.end, upper.ranks.first, upper.ranks.end);
+  check_rule(upper.restriction.is_empty() && (lower.restriction.is_empty() || upper.ranks.end <= lower.restriction.end),
+             "an operand is restricted to fewer ranks than [{}, {})", upper.ranks.first, upper.ranks.end);
+}
+
+Symbol restrict_symbol(Symbol prefix, const Symbol& inputs) {
+  check_operands(prefix, inputs);
+  check_rule(prefix.ranks.first == kCarryRank, "restricts [{}, {}), which is not a prefix", prefix.ranks.first,
+             prefix.ranks.end);
+  prefix.restriction = inputs.ranks;
+  return prefix;
+}
+
+}  // namespace
 
 Symbol make_input_symbol(int rank) { return {{rank, rank + 1}, static_cast<std::uint64_t>(rank) + 1}; }
 
 Symbol combine_symbols(const Symbol& lower, const Symbol& upper) {
-  check_rule(lower.ranks.end == upper.ranks.first, "operands [{}, {}) and [{}, {}) are not adjacent", lower.ranks.first,
-             lower.ranks.end, upper.ranks.first, upper.ranks.end);
+  check_operands(lower, upper);
   const std::array hashes{lower.hash, upper.hash};
-  return {{lower.ranks.first, upper.ranks.end}, XXH3_64bits(hashes.data(), sizeof(hashes))};
+  return {
+      {lower.ranks.first, upper.ranks.end}, XXH3_64bits(hashes.data(), sizeof(hashes)), lower.kind, lower.restriction};
 }
 
 double get_vector_share(const Plan& plan, const Instruction& instruction) {
@@ -92,6 +113,9 @@ void SymbolicMachine::run() {
                lane.next_instruction);
   }
   check_rule(in_flight_.empty(), "{} messages have no receive", in_flight_.size());
+  // With one owner, all lanes have the same report.
+  check_rule(resolve_count_ == (plan_.is_chained() ? 1 : 0), "slice {} has {} kResolve instructions", slice_,
+             resolve_count_);
 }
 
 void SymbolicMachine::resume_lanes(int endpoint) {
@@ -119,21 +143,25 @@ void SymbolicMachine::run_lane(LaneState& lane) {
 
 bool SymbolicMachine::execute(LaneState& lane, const Instruction& instruction) {
   const bool is_message = instruction.opcode == Opcode::kSend || instruction.opcode == Opcode::kReceive;
-  if (!touches_slice(instruction) && !(is_message && slice_ == 0)) return true;
+  if (!touches_slice(instruction) && !(is_message && slice_ == 0) && instruction.opcode != Opcode::kSummarize) {
+    return true;
+  }
   // A sliced copy cannot fail, and its source was written before its owner's kPrepare.
   const bool is_sliced_copy = instruction.opcode == Opcode::kCopy && !instruction.slices.is_empty();
   const bool has_payload = instruction.result.slot >= 0 || instruction.value_count > 0;
   check_rule(lane.prepare_count == 0 || !has_payload || is_sliced_copy, "touches a slot after kPrepare");
+  check_rule(instruction.result.slot < 0 ||
+                 (instruction.result != instruction.lower && instruction.result != instruction.upper),
+             "result slot {} is also an operand", instruction.result.slot);
   switch (instruction.opcode) {
     case Opcode::kCombine:
-      check_rule(instruction.result != instruction.lower && instruction.result != instruction.upper,
-                 "result slot {} is also an operand", instruction.result.slot);
       write_slot(lane, instruction.result,
-                 combine_symbols(read_slot(lane, instruction.lower), read_slot(lane, instruction.upper)));
+                 combine_symbols(read_operand(lane, instruction, instruction.lower),
+                                 read_operand(lane, instruction, instruction.upper)));
       ++lane.history.application_depth;
       break;
     case Opcode::kCopy:
-      write_slot(lane, instruction.result, read_slot(lane, instruction.lower));
+      write_slot(lane, instruction.result, read_operand(lane, instruction, instruction.lower));
       break;
     case Opcode::kSignal:
       ++lane.history.signal_counts[lane.host_lane];
@@ -152,8 +180,53 @@ bool SymbolicMachine::execute(LaneState& lane, const Instruction& instruction) {
       lane.started_at_prepare = lane.history.started.get_size();
       lane.history.prepared.insert(first_lanes_[lane.endpoint] + lane.lane);
       break;
+    case Opcode::kSummarize:
+      execute_summarize(lane, instruction);
+      break;
+    case Opcode::kResolve:
+      execute_resolve(lane, instruction);
+      break;
+    case Opcode::kRestrict:
+      write_slot(lane, instruction.result,
+                 restrict_symbol(read_operand(lane, instruction, instruction.lower),
+                                 read_operand(lane, instruction, instruction.upper)));
+      break;
   }
   return true;
+}
+
+void SymbolicMachine::check_slice_totals(LaneState& lane, const Instruction& instruction, ValueRef totals) {
+  check_rule(instruction.slices == (plan_.endpoint_slice_count == 1 ? Range{} : Range{slice_, slice_ + 1}),
+             "chains slices [{}, {}), expected a single one", instruction.slices.first, instruction.slices.end);
+  const Symbol symbol = read_slot(lane, totals);
+  check_rule(symbol.kind == SymbolKind::kVector && symbol.ranks == Range{0, lanes_.back().ranks.end},
+             "chains [{}, {}), which is not the total", symbol.ranks.first, symbol.ranks.end);
+}
+
+// The operand of another slice's summary is checked when that slice is executed.
+void SymbolicMachine::execute_summarize(LaneState& lane, const Instruction& instruction) {
+  if (touches_slice(instruction)) check_slice_totals(lane, instruction, instruction.lower);
+  Symbol summary = make_input_symbol(instruction.slices.first);
+  summary.kind = SymbolKind::kSummary;
+  write_slot(lane, instruction.result, summary);
+  ++lane.history.application_depth;
+}
+
+void SymbolicMachine::execute_resolve(LaneState& lane, const Instruction& instruction) {
+  check_slice_totals(lane, instruction, instruction.upper);
+  const Symbol preceding = instruction.lower.slot == ValueRef::kAbsent ? Symbol{.kind = SymbolKind::kSummary}
+                                                                       : read_slot(lane, instruction.lower);
+  check_rule(preceding.kind == SymbolKind::kSummary && preceding.ranks == Range{0, slice_},
+             "slice {} is not resolved with the summary of all earlier slices", slice_);
+  check_rule(instruction.value_count == 1 && instruction.first_value < std::ssize(lane.program->message_values),
+             "kResolve has {} values, expected 1", instruction.value_count);
+  const ValueRef reports = lane.program->message_values[instruction.first_value];
+  check_rule(reports != instruction.result && reports != instruction.lower && reports != instruction.upper,
+             "report slot {} is also an operand or the result", reports.slot);
+  write_slot(lane, instruction.result, make_input_symbol(kCarryRank));
+  write_slot(lane, reports, {.ranks = {0, lanes_.back().ranks.end}, .kind = SymbolKind::kReport});
+  ++lane.history.application_depth;
+  ++resolve_count_;
 }
 
 bool SymbolicMachine::execute_await(LaneState& lane, const Instruction& instruction) {
@@ -186,12 +259,12 @@ void SymbolicMachine::execute_send(LaneState& lane, const Instruction& instructi
   ++message.history.hops;
   MessageRecord record{instruction.round, lane.endpoint, instruction.peer, lane.prepare_count > 0};
   for (const ValueRef location : check_message(lane, instruction)) {
-    message.values.push_back(touches_slice(instruction) ? read_slot(lane, location, true) : Symbol{});
+    message.values.push_back(touches_slice(instruction) ? read_operand(lane, instruction, location) : Symbol{});
     record.values.push_back(message.values.back().ranks);
   }
   in_flight_.emplace(MessageKey{instruction.round, lane.endpoint, instruction.peer}, std::move(message));
   record.share = get_vector_share(plan_, instruction);
-  if (instruction.slices.first == slice_) records_.push_back(std::move(record));
+  if (std::max(instruction.slices.first, 0) == slice_) records_.push_back(std::move(record));
   runnable_endpoints_.push_back(instruction.peer);
 }
 
@@ -221,6 +294,13 @@ LaneState& SymbolicMachine::find_lane(int endpoint, int lane) {
   const std::vector<int>& linked = linked_endpoints_[endpoint];
   check_rule(lane >= 0 && linked_index < std::ssize(linked), "lane {} does not exist", lane);
   return lanes_[linked_index < 0 ? first_lanes_[endpoint] + lane : first_lanes_[linked[linked_index]]];
+}
+
+Symbol SymbolicMachine::read_operand(LaneState& reader, const Instruction& instruction, ValueRef location) {
+  const Symbol symbol = read_slot(reader, location, instruction.opcode == Opcode::kSend);
+  check_rule((symbol.kind == SymbolKind::kSummary) == (instruction.slices == kSummarySlices),
+             "reads slot {} of lane {} with the extent of another kind of value", location.slot, location.lane);
+  return symbol;
 }
 
 Symbol SymbolicMachine::read_slot(LaneState& reader, ValueRef location, bool must_retain) {

@@ -19,13 +19,17 @@ void check_rule(bool holds, fmt::format_string<Arguments...> format, Arguments&&
   }
 }
 
+enum class SymbolKind : std::uint8_t { kVector, kSummary, kReport };
+
 struct Symbol {
-  Range ranks;             // Empty in a slot that was never written.
+  Range ranks;             // For a summary, its slices. Empty in a slot that was never written.
   std::uint64_t hash = 0;  // Of the parenthesisation.
+  SymbolKind kind = SymbolKind::kVector;
+  Range restriction;  // Unless it is empty, the vector has only the part that these ranks need.
 };
 
 Symbol make_input_symbol(int rank);
-// Throws VerificationError unless the operands are adjacent.
+// Throws VerificationError unless the operands are adjacent vectors or adjacent summaries.
 Symbol combine_symbols(const Symbol& lower, const Symbol& upper);
 
 // The fraction of a vector that `instruction` touches.
@@ -77,7 +81,8 @@ struct LaneState {
 class SymbolicMachine {
  public:
   // Of a sliced plan, it executes the instructions that touch `slice`. For slice 0 the other messages are sent too,
-  // without their values, which proves that they are matched and cause no deadlock.
+  // without their values, which proves that they are matched and cause no deadlock. The scan of a chained plan's
+  // summaries is executed with every slice.
   SymbolicMachine(const Topology& topology, const Plan& plan, const ProgramSet& programs, int slice);
 
   // Throws VerificationError on a violated rule, a deadlock, or a message without a receive.
@@ -100,19 +105,24 @@ class SymbolicMachine {
   bool execute_await(LaneState& lane, const Instruction& instruction);
   bool execute_receive(LaneState& lane, const Instruction& instruction);
   void execute_send(LaneState& lane, const Instruction& instruction);
+  void execute_summarize(LaneState& lane, const Instruction& instruction);
+  void execute_resolve(LaneState& lane, const Instruction& instruction);
+  void check_slice_totals(LaneState& lane, const Instruction& instruction, ValueRef totals);
 
   [[nodiscard]] bool touches_slice(const Instruction& instruction) const {
-    return instruction.slices.is_empty() || instruction.slices.contains(slice_);
+    return instruction.slices.is_empty() || instruction.slices == kSummarySlices || instruction.slices.contains(slice_);
   }
   void run_lane(LaneState& lane);
   void resume_lanes(int endpoint);
   LaneState& find_lane(int endpoint, int lane);
   std::span<const ValueRef> check_message(LaneState& lane, const Instruction& instruction) const;
+  Symbol read_operand(LaneState& reader, const Instruction& instruction, ValueRef location);
   Symbol read_slot(LaneState& reader, ValueRef location, bool must_retain = false);
   static void write_slot(LaneState& writer, ValueRef location, const Symbol& symbol);
 
   Plan plan_;
   int slice_;
+  int resolve_count_ = 0;
   std::vector<std::vector<int>> linked_endpoints_;
   std::vector<LaneState> lanes_;
   std::vector<int> first_lanes_;  // By endpoint, with one entry after the last.

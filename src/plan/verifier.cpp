@@ -42,7 +42,8 @@ class OutputChecker {
                lane.ranks.first, program.prefixes.size(), prefix_count);
     for (int index = 0; index < prefix_count; ++index) {
       const int end = lane.ranks.first + index + (is_exclusive_scan(plan_.collective) ? 0 : 1);
-      verification.prefix_hashes.push_back(check_output(lane, program.prefixes[index], index, {0, end}));
+      verification.prefix_hashes.push_back(
+          check_output(lane, program.prefixes[index], index, {plan_.get_origin(), end}));
     }
     if (has_outputs && has_total(plan_.collective) &&
         (plan_.collective != Collective::kReduce || lane.ranks.contains(plan_.root))) {
@@ -70,6 +71,13 @@ class OutputChecker {
     const Symbol& symbol = lane.slots[location.slot].symbol;
     check_rule(symbol.ranks == expected, "an output of the lane of rank {} is [{}, {}), expected [{}, {})",
                lane.ranks.first, symbol.ranks.first, symbol.ranks.end, expected.first, expected.end);
+    const bool is_report = plan_.is_chained() && expected.first != kCarryRank;
+    check_rule(symbol.kind == (is_report ? SymbolKind::kReport : SymbolKind::kVector),
+               "an output of the lane of rank {} is not a {}", lane.ranks.first, is_report ? "report" : "vector");
+    const bool is_restricted = plan_.chaining == Chaining::kRestrictedPrefixes && !is_report;
+    check_rule(symbol.restriction == (is_restricted ? lane.ranks : Range{}),
+               "an output of the lane of rank {} is restricted to ranks [{}, {})", lane.ranks.first,
+               symbol.restriction.first, symbol.restriction.end);
     check_rule(!lane.program->is_in_place || location.slot == in_place_slot, "in-place output slot {}, expected {}",
                location.slot, in_place_slot);
     check_rule(canonical_prefixes_.empty() || symbol.hash == canonical_prefixes_[expected.end].hash,
@@ -102,7 +110,7 @@ void count_lane(const Plan& plan, const LaneState& lane, PlanCounts& counts) {
   int application_count = 0;
   double extra_applications = -2.0 * lane.ranks.get_size();
   for (const Instruction& instruction : lane.program->instructions) {
-    if (instruction.opcode != Opcode::kCombine) continue;
+    if (!applies_operator(instruction.opcode)) continue;
     ++application_count;
     extra_applications += get_vector_share(plan, instruction);
   }

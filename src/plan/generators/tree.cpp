@@ -10,6 +10,9 @@
 //   slices, and the slices between two members share a message. With f = k every member sends and receives fewer than
 //   3 + (k - 1) / k^(R - 1) vectors, in the same 2R - 1 rounds. If the top level is sliced too, it gathers and
 //   scatters like the others: fewer than 3 vectors, in 2R rounds.
+// - A chained sliced tree always gathers and scatters at the top level, so one member owns each slice. The owners chain
+//   the carry in between, every prefix starts with it, and the reports take the place of the total.
+#include <algorithm>
 #include <utility>
 
 #include "plan/blocks.hpp"
@@ -17,6 +20,8 @@
 
 namespace rankscan::plan {
 namespace {
+
+int get_first_rank(const Partial& run) { return run.ranks.first; }
 
 class TreeScan {
  public:
@@ -27,7 +32,7 @@ class TreeScan {
         builder_(algebra_.get_builder()),
         request_(request),
         leader_(leader),
-        folder_(algebra_),
+        folder_(algebra_, algebra_.get_plan().get_origin()),
         runs_(folder_.fold_runs(request.list_inputs(), PrefixDemand::kAll)) {
     const std::vector<int> factors = choose_slice_factors(group.get_size(), request.radix, request.slice_count);
     Range slices = request.slice_count > 1 ? Range{0, request.slice_count} : Range{};
@@ -69,6 +74,19 @@ class TreeScan {
     fold_parts(level_index, PrefixDemand::kFew);
   }
 
+  // Follows the gather of the top level.
+  void emit_chain() {
+    if (levels_.back().is_leader()) {
+      std::vector<int> owners(request_.slice_count);
+      for (int slice = 0; slice < request_.slice_count; ++slice) owners[slice] = find_owner(slice);
+      const int own_slice = levels_.back().get_slices(levels_.back().block.own_part).first;
+      const auto [carries, reports] = emit_carry_chain(group_, owners, own_slice, runs_.front().value);
+      folder_.set_prefix({{kCarryRank, 0}, carries});
+      set_total({group_.get_all_ranks(), reports});
+    }
+    group_.advance_rounds(compute_ceil_log(algebra_.get_plan().summary_radix, request_.slice_count));
+  }
+
   void emit_scatter(int level_index) {
     Level& level = levels_[level_index];
     group_.advance_rounds(1);
@@ -88,6 +106,7 @@ class TreeScan {
     Range leading_parts;
     // Those that are valid on all of `slices`, while the member works on fewer.
     PartialAlgebra::CanonicalValues canonical_values;
+    Runs part_runs;  // Those that a leader has folded, in rank order.
 
     [[nodiscard]] bool is_leader() const { return is_active && leading_parts.contains(block.own_part); }
     [[nodiscard]] bool is_split() const { return leading_parts.get_size() > 1; }
@@ -109,6 +128,17 @@ class TreeScan {
     return members.first;
   }
 
+  // The member that leads `slice` at the top level, which selects its least significant digit.
+  [[nodiscard]] int find_owner(int slice) const {
+    Range members{0, group_.get_size()};
+    for (int index = get_level_count() - 1; index >= 0; --index) {
+      const int factor = levels_[index].leading_parts.get_size();
+      members = make_block(members, levels_[index].block.radix).get_part(slice % factor);
+      slice /= factor;
+    }
+    return members.first;
+  }
+
   [[nodiscard]] Range get_total_ranks(Range members) const {
     const bool is_needed = request_.needs_total && (request_.root < 0 || members.contains(request_.root));
     return is_needed ? group_.get_all_ranks() : Range{};
@@ -119,14 +149,17 @@ class TreeScan {
     for (const int part : block.list_other_parts()) {
       fetch_needed_runs(group_, request_, find_peer(level_index, part), block.get_part(part), runs_);
     }
+    std::ranges::sort(runs_, {}, get_first_rank);
+    levels_[level_index].part_runs = runs_;
     runs_ = folder_.fold_runs(std::move(runs_), demand);
   }
 
   // The prefix of each run of `members`, then the total.
-  std::vector<Value> list_results(Range members) {
+  std::vector<Value> list_results(const Level& level, Range members) {
     std::vector<Value> values;
     for (const Range run : request_.needs_prefix ? group_.list_runs(members) : std::vector<Range>{}) {
-      algebra_.append_prefix_values(folder_.get_prefix(run.first), run, values);
+      const Partial& inputs = *std::ranges::lower_bound(level.part_runs, run.first, {}, get_first_rank);
+      algebra_.append_prefix_values(algebra_.restrict_prefix(folder_.get_prefix(run.first), inputs), run, values);
     }
     if (!get_total_ranks(members).is_empty()) algebra_.append_values(runs_.front(), values);
     return values;
@@ -137,7 +170,7 @@ class TreeScan {
     const Block& block = levels_[level_index].block;
     std::vector<std::pair<int, std::vector<Value>>> messages;
     for (const int part : block.list_other_parts()) {
-      messages.emplace_back(find_peer(level_index, part), list_results(block.get_part(part)));
+      messages.emplace_back(find_peer(level_index, part), list_results(levels_[level_index], block.get_part(part)));
     }
     for (const auto& [peer, values] : messages) group_.send_values(peer, values);
   }
@@ -147,7 +180,7 @@ class TreeScan {
     Level& level = levels_[level_index];
     const Range members = level.block.get_part(level.block.own_part);
     const std::vector<Range> runs = request_.needs_prefix ? group_.list_runs(members) : std::vector<Range>{};
-    const std::vector<Value> own_values = level.is_leader() ? list_results(members) : std::vector<Value>{};
+    const std::vector<Value> own_values = level.is_leader() ? list_results(level, members) : std::vector<Value>{};
     int value_count = algebra_.count_values(get_total_ranks(members));
     for (const Range run : runs) value_count += algebra_.count_prefix_values(run);
     const std::vector<Value> values = builder_.define_values(value_count);
@@ -186,9 +219,11 @@ ScanResult emit_tree(EndpointGroup& group, const ScanRequest& request, Algorithm
   const int leader = request.slice_count == 1 ? request.root : -1;
   TreeScan tree(group, request, leader);
   const bool only_gathers = leader >= 0 && !request.must_synchronize;
-  const bool has_exchange = algorithm != Algorithm::kStar && !tree.is_top_split() && !only_gathers;
+  const bool is_chained = group.get_algebra().get_plan().is_chained();
+  const bool has_exchange = algorithm != Algorithm::kStar && !tree.is_top_split() && !only_gathers && !is_chained;
   const int gather_count = tree.get_level_count() - (has_exchange ? 1 : 0);
   for (int level = 0; level < gather_count; ++level) tree.emit_gather(level);
+  if (is_chained) tree.emit_chain();
   if (has_exchange) tree.emit_exchange(gather_count);
   for (int level = gather_count - 1; level >= 0 && !only_gathers; --level) tree.emit_scatter(level);
   return tree.get_result();

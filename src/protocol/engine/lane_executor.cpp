@@ -115,6 +115,8 @@ WaitReason LaneExecutor::execute(ExecutionState& run, const plan::Instruction& i
     case plan::Opcode::kPrepare:
       reason = prepare(run, commit_index);
       break;
+    default:
+      RANKSCAN_ASSERT(!run.cached->plan.is_chained());
   }
   if (reason == WaitReason::kNone) ++run.instruction_index;
   return reason;

@@ -81,9 +81,7 @@ class EndpointEvaluator {
       case plan::Opcode::kReceive:
         copy_message(get_message_values(state.program, instruction), instruction.round);
         break;
-      case plan::Opcode::kAwait:
-      case plan::Opcode::kSend:
-      case plan::Opcode::kPrepare:
+      default:  // The all-gather is never chained.
         break;
     }
   }
