@@ -114,6 +114,13 @@ void Formation::exclude_host(std::string reason) {
   is_excluded_ = true;
 }
 
+// The job may have completed calls behind a partition for all that time, so its own recovery may only have begun.
+void Formation::on_wait_expired(std::string reason) {
+  if (options_.communicator_id == 0 && membership_ && !is_member() && !is_spare() && !is_voter()) {
+    exclude_host(std::move(reason));
+  }
+}
+
 void Formation::merge_summary(const ResponseSummary& summary) {
   summary_.is_waiting = summary.is_waiting;
   summary_.missing_hosts = summary.missing_hosts;
@@ -175,7 +182,8 @@ void Formation::on_job_message(Nanoseconds now, const Peer& sender, const Format
     on_misaddressed_message(sender, message.body);
     return;
   }
-  if (!membership_ || membership_->find_host(sender.host_id)) contact_time_ = now;
+  // A launcher that has not joined the job is no sign that the job runs.
+  if (!membership_ || (message.view && membership_->find_host(sender.host_id))) contact_time_ = now;
   const bool is_handled = handle_unversioned_message(now, sender, message);
   if (message.get_version() > get_version()) {
     on_newer_message(now, sender, message);

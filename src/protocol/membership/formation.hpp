@@ -33,6 +33,8 @@ class Formation {
   void set_contacts(Nanoseconds now, std::vector<Address> contacts);
   // An offer's ports stay bound until an epoch is adopted, even if the offer is withdrawn. Adoption withdraws it.
   void set_state(Nanoseconds now, HostState state);
+  // The ranks have waited for --recover-timeout. A learner that replaces a host then leaves, without failing the job.
+  void on_wait_expired(std::string reason);
   void on_message(Nanoseconds now, const Address& source, const FormationMessage& message);
   void on_tick(Nanoseconds now);
   // The messages that depend on no stored state. Sending them first keeps the disk's latency out of each hop of a tree.
@@ -53,7 +55,8 @@ class Formation {
   [[nodiscard]] bool is_member() const { return membership_ && membership_->find_member(options_.self); }
   [[nodiscard]] bool is_spare() const { return membership_ && !membership_->find_host(options_.self.host_id); }
   [[nodiscard]] bool is_voter() const { return record_.is_voter(); }
-  // This host has other settings than the job, or was replaced and cannot become a spare. It stays silent.
+  // This host has other settings than the job, was not admitted in time, or was replaced and cannot become a spare. It
+  // stays silent.
   [[nodiscard]] bool is_excluded() const { return is_excluded_; }
 
   // For the epoch of the newest membership; see StartTree.

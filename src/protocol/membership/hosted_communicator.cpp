@@ -288,6 +288,7 @@ void HostedCommunicator::check_wait(Nanoseconds now) {
 
 void HostedCommunicator::fail_wait(const std::string& message) {
   if (members_.empty()) record_termination({message, EXIT_FAILURE});
+  formation_.on_wait_expired(message);
   wait_error_ = message;
   fail_waiting_members(message);
 }
