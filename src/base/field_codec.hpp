@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -35,6 +36,18 @@ struct Packed {
   explicit Packed(Rows& vector) : rows(vector) {}
   Rows& rows;
 };
+
+// In get_fields, encodes up to 8 bool members as the bits of one byte.
+template <typename Flag, std::size_t kCount>
+struct PackedFlags {
+  static_assert(kCount <= 8);
+  std::array<Flag*, kCount> flags;
+};
+
+template <typename Flag, typename... Others>
+PackedFlags<Flag, 1 + sizeof...(Others)> pack_flags(Flag& first, Others&... others) {
+  return {{&first, &others...}};
+}
 
 // The version of a stored format that FieldWriter writes, whatever its number is. Messages always have it.
 inline constexpr std::uint64_t kCurrentFormatVersion = UINT64_MAX;
@@ -91,6 +104,12 @@ class FieldWriter {
     const std::vector<std::byte> packed = pack_columns(table.bytes_, encode_fields(Row{}).size());
     write(static_cast<std::uint32_t>(packed.size()));
     bytes_.insert(bytes_.end(), packed.begin(), packed.end());
+  }
+  template <std::size_t kCount>
+  void write(const PackedFlags<const bool, kCount>& value) {
+    unsigned bits = 0;
+    for (std::size_t index = 0; index < kCount; ++index) bits |= *value.flags[index] ? 1U << index : 0;
+    write(static_cast<std::uint8_t>(bits));
   }
   template <std::uint64_t kFirstVersion, typename Field>
   void write(const AddedField<kFirstVersion, Field>& value) {
@@ -155,6 +174,13 @@ class FieldReader {
     value.rows.resize(table->size() / row_bytes);
     FieldReader reader(*table, format_version_);
     return std::ranges::all_of(value.rows, [&reader](Row& row) { return reader.read(row); });
+  }
+  template <std::size_t kCount>
+  bool read(PackedFlags<bool, kCount>& value) {
+    std::uint8_t bits = 0;
+    if (!read(bits)) return false;
+    for (std::size_t index = 0; index < kCount; ++index) *value.flags[index] = (bits & 1U << index) != 0;
+    return bits < 1U << kCount;
   }
   template <std::uint64_t kFirstVersion, typename Field>
   bool read(AddedField<kFirstVersion, Field>& value) {
