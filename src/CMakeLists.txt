@@ -9,7 +9,7 @@ add_layer(transport rankscan_protocol rankscan_system PkgConfig::sodium)
 add_layer(job rankscan_transport nlohmann_json::nlohmann_json)
 add_layer(rank rankscan_job)
 # These two see only the public headers of the layers that implement them.
-add_layer(loop rankscan_system nlohmann_json::nlohmann_json)
+add_layer(loop rankscan_operators rankscan_system nlohmann_json::nlohmann_json)
 target_link_libraries(rankscan_loop INTERFACE $<LINK_ONLY:rankscan_rank>)
 add_layer(c_api)
 add_layer(agent rankscan_job)

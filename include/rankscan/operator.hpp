@@ -2,7 +2,9 @@
 // function that is the same on all ranks. The first operand always comes from the lower ranks.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <climits>
 #include <concepts>
 #include <cstddef>
 #include <functional>
@@ -14,6 +16,8 @@
 #include <typeinfo>
 #include <utility>
 
+#include "rankscan/padding.hpp"
+
 namespace rankscan {
 
 struct OperatorOptions {
@@ -22,6 +26,8 @@ struct OperatorOptions {
   // Element i of the result depends only on element i of the operands, so a long vector can be cut into segments.
   // Read by the whole-vector overload only.
   bool is_element_wise = false;
+  // x·identity and identity·x have the bits of x, so the library may copy x instead. `is_exact` implies it.
+  bool has_exact_identity = false;
 };
 
 // A non-owning, type-erased operator.
@@ -43,6 +49,11 @@ struct OperatorView {
   const std::type_info* element_type = nullptr;
   // Optional; compares two elements. With it, a call fails if it finds operands that contradict `is_exact`.
   bool (*is_equal)(const void* first, const void* second) = nullptr;
+  bool has_exact_identity = false;
+  // An application costs no more than a comparison with the identity, so the library never omits one.
+  bool is_builtin = false;
+  // Optional. One element in which exactly the padding bits are 0. Without it, comparisons of bytes include them.
+  const void* value_mask = nullptr;
 };
 
 namespace detail {
@@ -74,6 +85,27 @@ bool is_equal(const void* first, const void* second) {
   return equals(left, right) || (!equals(left, left) && !equals(right, right));
 }
 
+// OperatorView::value_mask. Null if T has no padding, or if the compiler cannot find it.
+template <typename T>
+const void* get_value_mask() noexcept {
+  if constexpr (std::has_unique_object_representations_v<T> || !can_clear_padding<T>()) {
+    return nullptr;
+  } else {
+    struct Mask {
+      alignas(T) std::array<unsigned char, sizeof(T)> bytes;
+      bool has_padding;
+
+      Mask() noexcept {
+        bytes.fill(UCHAR_MAX);
+        clear_padding(*reinterpret_cast<std::remove_cv_t<T>*>(bytes.data()));
+        has_padding = std::ranges::any_of(bytes, [](unsigned char byte) { return byte != UCHAR_MAX; });
+      }
+    };
+    static const Mask mask;
+    return mask.has_padding ? mask.bytes.data() : nullptr;
+  }
+}
+
 }  // namespace detail
 
 template <typename T>
@@ -96,6 +128,7 @@ class Operator {
 
   // The view is valid while this object or a copy of it exists.
   [[nodiscard]] OperatorView get_view() const noexcept {
+    constexpr bool kIsBuiltin = requires { Function::kIsBuiltin; };
     OperatorView view{.name = state_->name,
                       .apply = &apply,
                       .context = &state_->function,
@@ -105,8 +138,10 @@ class Operator {
                       .can_fail = !is_noexcept(),
                       .is_exact = state_->options.is_exact,
                       .is_element_wise = state_->options.is_element_wise || ElementFunction<Function, T>,
-                      .element_type = detail::get_type_info<T>()};
-    constexpr bool kIsBuiltin = requires { Function::kIsBuiltin; };
+                      .element_type = detail::get_type_info<T>(),
+                      .has_exact_identity = state_->options.has_exact_identity,
+                      .is_builtin = kIsBuiltin,
+                      .value_mask = detail::get_value_mask<T>()};
     if constexpr (detail::kHasExactnessCheck<T> && !kIsBuiltin) {
       if (view.is_exact) view.is_equal = &detail::is_equal<T>;
     }

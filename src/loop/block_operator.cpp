@@ -3,24 +3,32 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/assert.hpp"
+#include "loop/element_cursor.hpp"
 #include "loop/exception_status.hpp"
 
 namespace rankscan::loop {
 namespace {
 
-constexpr std::size_t kMinAlignment = 64;
-// Copies of a constant size are inlined, so that a step touches no page of the C library.
-constexpr std::size_t kInlineCopyBytes = 64;
-static_assert(sizeof(BlockHeader) <= kMinAlignment);
+std::size_t align_size(std::size_t byte_count, std::size_t alignment) {
+  return (byte_count + alignment - 1) / alignment * alignment;
+}
+
+bool has_elements(const std::byte* block) {
+  return get_header(block).has_vector() && get_header(block).form != BlockForm::kHeaderOnly;
+}
 
 }  // namespace
 
-BlockOperator::BlockOperator(const OperatorView& operation, std::size_t vector_bytes)
+BlockOperator::BlockOperator(const OperatorView& operation, std::size_t vector_bytes, bool is_sparse)
     : operation_(operation),
       element_count_(vector_bytes / operation.element_bytes),
       vector_bytes_(vector_bytes),
-      alignment_(std::max(kMinAlignment, operation.element_alignment)),
-      block_bytes_(alignment_ + (vector_bytes + alignment_ - 1) / alignment_ * alignment_) {}
+      alignment_(std::max(operators::kOperandAlignment, operation.element_alignment)),
+      vector_offset_(align_size(sizeof(BlockHeader), alignment_)),
+      index_offset_(vector_offset_ + align_size(vector_bytes, alignment_)),
+      index_bytes_(is_sparse ? align_size(element_count_ * sizeof(std::uint32_t), alignment_) : 0),
+      block_bytes_(index_offset_ + 2 * index_bytes_) {}
 
 OperatorView BlockOperator::get_view() const noexcept {
   return {.name = operation_.name,
@@ -40,11 +48,9 @@ OperatorView BlockOperator::get_view() const noexcept {
   const auto* const identity = static_cast<const std::byte*>(operation_.identity);
   if (identity == nullptr) {
     std::memset(vector, 0, vector_bytes_);
-  } else if (element_bytes % kInlineCopyBytes == 0) {
+  } else if (element_bytes % operators::kInlineCopyBytes == 0) {
     for (std::byte *element = vector, *end = vector + vector_bytes_; element < end; element += element_bytes) {
-      for (std::size_t offset = 0; offset < element_bytes; offset += kInlineCopyBytes) {
-        std::memcpy(element + offset, identity + offset, kInlineCopyBytes);
-      }
+      operators::copy_element(identity, element, element_bytes);
     }
   } else {
     std::memcpy(vector, identity, element_bytes);
@@ -54,39 +60,109 @@ OperatorView BlockOperator::get_view() const noexcept {
   }
 }
 
-[[gnu::hot]] BlockHeader BlockOperator::combine_headers(const BlockHeader& lower, const BlockHeader& upper) noexcept {
-  return {.step = lower.step,
-          .is_fold_skipped = lower.is_fold_skipped || upper.is_fold_skipped,
-          .has_fold_failed = lower.has_fold_failed || upper.has_fold_failed,
-          .has_operator_failed = lower.has_operator_failed || upper.has_operator_failed,
-          .has_step_mismatch = lower.has_step_mismatch || upper.has_step_mismatch || lower.step != upper.step,
-          .signals = {.time_ns = lower.signals.time_ns,
-                      .digest = lower.signals.digest + upper.signals.digest,
-                      .storage_signals = lower.signals.storage_signals + upper.signals.storage_signals,
-                      .output_bytes = std::max(lower.signals.output_bytes, upper.signals.output_bytes),
-                      .window_limit = std::min(lower.signals.window_limit, upper.signals.window_limit),
-                      .must_halt = lower.signals.must_halt || upper.signals.must_halt,
-                      .needs_verdict = lower.signals.needs_verdict || upper.signals.needs_verdict}};
+[[gnu::hot]] void BlockOperator::initialize_input(std::uint64_t step, std::byte* block) const noexcept {
+  if (is_sparse()) {
+    new (block) BlockHeader{.step = step, .form = BlockForm::kSparse};
+  } else {
+    initialize_block(step, block);
+  }
+}
+
+[[gnu::hot]] void BlockOperator::copy_block(const std::byte* source, std::byte* destination) const noexcept {
+  std::memcpy(destination, source, vector_offset_ + get_stored_count(source) * operation_.element_bytes);
+  if (get_header(source).form == BlockForm::kSparse) {
+    std::ranges::copy(get_indices(source), get_indices(destination).begin());
+  }
+}
+
+[[gnu::hot]] void BlockOperator::combine_block(const std::byte* lower, const std::byte* upper,
+                                               std::byte* result) const {
+  const BlockForm lower_form = get_header(lower).form;
+  const BlockForm upper_form = get_header(upper).form;
+  auto* header = new (result) BlockHeader(combine_headers(get_header(lower), get_header(upper)));
+  if (!header->has_vector()) return;
+  try {
+    if (lower_form == BlockForm::kDense && upper_form == BlockForm::kDense) {
+      combine_vectors(get_vector(lower), get_vector(upper), get_vector(result));
+    } else if (lower_form == BlockForm::kHeaderOnly || upper_form == BlockForm::kHeaderOnly) {
+      header->form = BlockForm::kHeaderOnly;
+    } else {
+      merge_elements(lower, upper, result);
+    }
+  } catch (...) {
+    header->has_operator_failed = true;
+    record_current_exception(header->step);
+  }
 }
 
 [[gnu::hot]] void BlockOperator::combine_blocks(const void* context, const void* lower, const void* upper, void* result,
                                                 std::size_t block_count) {
   const auto& self = *static_cast<const BlockOperator*>(context);
   for (std::size_t offset = 0; offset < block_count * self.block_bytes_; offset += self.block_bytes_) {
-    const std::byte* lower_block = static_cast<const std::byte*>(lower) + offset;
-    const std::byte* upper_block = static_cast<const std::byte*>(upper) + offset;
-    std::byte* result_block = static_cast<std::byte*>(result) + offset;
-    auto* header = new (result_block) BlockHeader(combine_headers(get_header(lower_block), get_header(upper_block)));
-    if (!header->has_vector()) {
-      continue;
-    }
-    try {
-      self.combine_vectors(self.get_vector(lower_block), self.get_vector(upper_block), self.get_vector(result_block));
-    } catch (...) {
-      header->has_operator_failed = true;
-      self.record_current_exception(header->step);
-    }
+    self.combine_block(static_cast<const std::byte*>(lower) + offset, static_cast<const std::byte*>(upper) + offset,
+                       static_cast<std::byte*>(result) + offset);
   }
+}
+
+[[gnu::hot]] void BlockOperator::seed_state(std::uint64_t step, const std::byte* carry, const std::byte* prefix,
+                                            const std::byte* input, std::byte* state) const {
+  RANKSCAN_ASSERT(prefix == nullptr || has_elements(prefix));
+  new (state) BlockHeader{.step = step, .is_state = true};
+  if (is_sparse() && input != nullptr && get_header(input).form == BlockForm::kSparse) {
+    seed_sparse_state(carry, prefix, input, state);
+  } else if (prefix != nullptr && get_header(prefix).is_state) {
+    RANKSCAN_ASSERT(get_stored_count(prefix) == element_count_);
+    std::copy_n(get_vector(prefix), vector_bytes_, get_vector(state));
+  } else if (prefix != nullptr && get_header(prefix).form == BlockForm::kDense) {
+    combine_vectors(carry, get_vector(prefix), get_vector(state));
+  } else {
+    std::copy_n(carry, vector_bytes_, get_vector(state));
+    if (prefix != nullptr) advance_sparse_carry(get_vector(state), prefix);
+  }
+}
+
+[[gnu::hot]] void BlockOperator::seed_next_state(const std::byte* carry, const std::byte* previous_prefix,
+                                                 const std::byte* previous_state, const std::byte* prefix,
+                                                 std::byte* state) const {
+  RANKSCAN_ASSERT(get_stored_count(prefix) == element_count_ && !get_header(prefix).is_state);
+  RANKSCAN_ASSERT(has_elements(previous_prefix) && has_elements(previous_state));
+  new (state) BlockHeader{.step = get_header(prefix).step, .is_state = true};
+  combiner_.combine_vectors(operation_, {carry, get_vector(prefix), get_vector(state), element_count_,
+                                         get_vector(previous_prefix), get_vector(previous_state)});
+}
+
+[[gnu::hot]] void BlockOperator::advance_carry(std::byte* carry, const std::byte* total) const {
+  RANKSCAN_ASSERT(has_elements(total));
+  if (get_header(total).form == BlockForm::kSparse) {
+    advance_sparse_carry(carry, total);
+  } else if (get_header(total).is_state) {
+    std::copy_n(get_vector(total), vector_bytes_, carry);
+  } else {
+    std::byte* const next_carry = get_scratch_vector();
+    combine_vectors(carry, get_vector(total), next_carry);
+    std::copy_n(next_carry, vector_bytes_, carry);
+  }
+}
+
+[[gnu::hot]] std::optional<std::size_t> BlockOperator::find_difference(const std::byte* first,
+                                                                       const std::byte* second) const {
+  RANKSCAN_ASSERT(has_elements(first) && has_elements(second));
+  ElementReader first_reader(*this, first);
+  ElementReader second_reader(*this, second);
+  while (first_reader.get_index() == second_reader.get_index()) {
+    const std::size_t index = first_reader.get_index();
+    if (index == ElementReader::kEnd) return std::nullopt;
+    const std::byte* const first_element = first_reader.read_element();
+    const std::byte* const second_element = second_reader.read_element();
+    if (operators::have_equal_bits(operation_, first_element, second_element)) continue;
+    if (operation_.is_equal == nullptr || !operation_.is_equal(first_element, second_element)) return index;
+  }
+  return std::min(first_reader.get_index(), second_reader.get_index());
+}
+
+std::byte* BlockOperator::get_scratch_vector() const {
+  if (scratch_vector_ == nullptr) scratch_vector_ = allocate_vector();
+  return scratch_vector_.get();
 }
 
 void BlockOperator::record_current_exception(std::uint64_t step) const {

@@ -1,68 +1,67 @@
 // A block is one step of a batch: a header, then the step's vector. A batch is a single scan whose elements are blocks.
+//
+// All blocks of a loop have one size. A sparse block has its elements at the start of the vector's memory, and their
+// indices after that memory, so it never accesses most of its pages.
 #pragma once
 
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <span>
+#include <vector>
 
 #include "base/aligned_buffer.hpp"
 #include "base/prefetch.hpp"
+#include "loop/block_header.hpp"
+#include "operators/pair_combiner.hpp"
+#include "operators/selective_combiner.hpp"
 #include "rankscan/operator.hpp"
+#include "rankscan/sparse_view.hpp"
 #include "rankscan/status.hpp"
 
 namespace rankscan::loop {
 
-// What the ranks tell each other with each batch. The comments say how two ranks' values are combined.
-struct BatchSignals {
-  std::int64_t time_ns = 0;                 // The lower rank's, so the total has rank 0's clock.
-  std::uint64_t digest = 0;                 // The sum.
-  std::uint64_t storage_signals = 0;        // The sum.
-  std::uint64_t output_bytes = 0;           // The maximum.
-  std::uint32_t window_limit = UINT32_MAX;  // The minimum.
-  bool must_halt = false;                   // The disjunction. Set for a stop request.
-  bool needs_verdict = false;               // The disjunction. Set by a rank that has a backlog, or is blocked.
-};
-
-struct BlockHeader {
-  std::uint64_t step = 0;
-  // The vector is undefined if any of these four is set. has_operator_failed depends on the parenthesisation, so it can
-  // differ between the totals of two ranks, unless the batch has a uniform total. The others cannot.
-  bool is_fold_skipped = false;  // A rank had no time for the step, or was blocked.
-  bool has_fold_failed = false;
-  bool has_operator_failed = false;
-  bool has_step_mismatch = false;
-  bool is_state = false;   // In a sequential step: the vector includes the carry and the inputs of all lower ranks.
-  BatchSignals signals{};  // Used in the first block of a batch.
-
-  [[nodiscard]] bool has_vector() const noexcept {
-    return !is_fold_skipped && !has_fold_failed && !has_operator_failed && !has_step_mismatch;
-  }
-};
-
-[[nodiscard]] inline const BlockHeader& get_header(const std::byte* block) noexcept {
-  return *reinterpret_cast<const BlockHeader*>(block);
-}
-[[nodiscard]] inline BlockHeader& get_header(std::byte* block) noexcept {
-  return *reinterpret_cast<BlockHeader*>(block);
-}
-
 // Lifts the user's operator to blocks. An exception in a speculated step must not fail the call, so it becomes a flag
 // of that step's header. Only a lack of resources fails the call.
+//
+// Unless a method says otherwise, its result overlaps none of its arguments.
 class BlockOperator {
  public:
-  BlockOperator(const OperatorView& operation, std::size_t vector_bytes);
+  // With `is_sparse`, the programs that the methods receive must be SparseStepPrograms.
+  BlockOperator(const OperatorView& operation, std::size_t vector_bytes, bool is_sparse = false);
   BlockOperator(const BlockOperator&) = delete;
   BlockOperator& operator=(const BlockOperator&) = delete;
 
   [[nodiscard]] OperatorView get_view() const noexcept;
   [[nodiscard]] const OperatorView& get_vector_operator() const noexcept { return operation_; }
+  [[nodiscard]] bool is_sparse() const noexcept { return index_bytes_ != 0; }
   [[nodiscard]] std::size_t get_element_count() const noexcept { return element_count_; }
   [[nodiscard]] std::size_t get_vector_bytes() const noexcept { return vector_bytes_; }
   [[nodiscard]] std::size_t get_block_bytes() const noexcept { return block_bytes_; }
+
+  // The stored elements, which are contiguous in every form, and their number.
   template <typename Byte>
   [[nodiscard]] Byte* get_vector(Byte* block) const noexcept {
-    return block + alignment_;
+    return block + vector_offset_;
+  }
+  [[nodiscard]] std::size_t get_stored_count(const std::byte* block) const noexcept {
+    const BlockHeader& header = get_header(block);
+    if (!header.has_vector() || header.form == BlockForm::kHeaderOnly) return 0;
+    return header.form == BlockForm::kDense ? element_count_ : header.sparse_count;
+  }
+  // The indices of a sparse block's stored elements. They ascend, except between fold_block and seal_block.
+  [[nodiscard]] std::span<std::uint32_t> get_indices(std::byte* block) const noexcept {
+    return {reinterpret_cast<std::uint32_t*>(block + index_offset_), get_stored_count(block)};
+  }
+  [[nodiscard]] std::span<const std::uint32_t> get_indices(const std::byte* block) const noexcept {
+    return {reinterpret_cast<const std::uint32_t*>(block + index_offset_), get_stored_count(block)};
+  }
+  // The bytes that copy_block copies.
+  [[nodiscard]] std::size_t get_used_bytes(const std::byte* block) const noexcept {
+    const std::size_t index_bytes = get_header(block).form == BlockForm::kSparse ? sizeof(std::uint32_t) : 0;
+    return vector_offset_ + get_stored_count(block) * (operation_.element_bytes + index_bytes);
   }
 
   [[nodiscard]] AlignedBuffer allocate_vector() const { return allocate_aligned(vector_bytes_, alignment_); }
@@ -83,16 +82,57 @@ class BlockOperator {
     prefetch<false>(vector, std::min<std::uint64_t>(vector_bytes_, kMaxPrefetchBytes));
   }
 
-  // Writes the header of `step` and identity elements.
+  // Writes the header of `step` and a dense vector of identity elements.
   void initialize_block(std::uint64_t step, std::byte* block) const noexcept;
-  // Throws what the user's operator throws.
-  void combine_vectors(const std::byte* lower, const std::byte* upper, std::byte* result) const {
-    operation_.apply(operation_.context, lower, upper, result, element_count_);
+  // The same value in the loop's own form.
+  void initialize_input(std::uint64_t step, std::byte* block) const noexcept;
+  // Calls `fold` on a block that has been initialized, and neither copied nor sealed since. Throws what `fold` throws.
+  void fold_block(StepProgram& program, std::uint64_t step, const void* parameters, std::byte* block) const {
+    if (get_header(block).form != BlockForm::kDense) return fold_sparse_block(program, step, parameters, block);
+    program.fold(step, parameters, {get_vector(block), vector_bytes_});
   }
-  [[nodiscard]] static BlockHeader combine_headers(const BlockHeader& lower, const BlockHeader& upper) noexcept;
+  // Call it once between the last fold_block and any other use of the block.
+  void seal_block(std::byte* block) const {
+    if (get_header(block).form == BlockForm::kSparse) sort_elements(block);
+  }
+  // Calls `apply` on a state. Throws what `apply` throws.
+  void apply_block(StepProgram& program, std::uint64_t step, const void* parameters, std::byte* state,
+                   StepOutput& output) const {
+    if (get_header(state).form != BlockForm::kDense)
+      return apply_sparse_block(program, step, parameters, state, output);
+    program.apply(step, parameters, {get_vector(state), vector_bytes_}, output);
+  }
+
+  void copy_block(const std::byte* source, std::byte* destination) const noexcept;
+  // Copies the elements of `source` that a sparse `input` has, or all if `input` is dense. `result` may be `source`.
+  void restrict_block(const std::byte* source, const std::byte* input, std::byte* result) const noexcept;
+  // The operator's exception sets has_operator_failed. If an operand has only a header, so has the result.
+  void combine_block(const std::byte* lower, const std::byte* upper, std::byte* result) const;
   // The function of get_view(). `context` is a BlockOperator.
   static void combine_blocks(const void* context, const void* lower, const void* upper, void* result,
                              std::size_t block_count);
+  [[nodiscard]] static BlockHeader combine_headers(const BlockHeader& lower, const BlockHeader& upper) noexcept {
+    return loop::combine_headers(lower, upper);
+  }
+
+  // The following methods require blocks that have their vectors, and throw what the user's operator throws.
+  // A carry is a dense vector without a header.
+
+  void combine_vectors(const std::byte* lower, const std::byte* upper, std::byte* result) const {
+    combiner_.combine_vectors(operation_, {lower, upper, result, element_count_});
+  }
+  // Writes the block carry·prefix for the ranks whose combined input is `input`; if that is sparse, only its elements.
+  // `prefix` is null for the first rank. If it is a state already, `carry` is not read. A null `input` counts as dense.
+  void seed_state(std::uint64_t step, const std::byte* carry, const std::byte* prefix, const std::byte* input,
+                  std::byte* state) const;
+  // The same for dense blocks, where `previous_state` is carry·previous_prefix. It keeps a rounding operator's bits.
+  void seed_next_state(const std::byte* carry, const std::byte* previous_prefix, const std::byte* previous_state,
+                       const std::byte* prefix, std::byte* state) const;
+  // Replaces `carry` with carry·total or, if `total` is a state, with its elements. An exception leaves it unchanged.
+  void advance_carry(std::byte* carry, const std::byte* total) const;
+  // The index of the first element that only one block has, or whose values differ. Padding does not count, nor do
+  // bits that the element's operator== ignores, if the operator has is_equal.
+  [[nodiscard]] std::optional<std::size_t> find_difference(const std::byte* first, const std::byte* second) const;
 
   // Call it in a catch block, for the operator's exception in the scan of `step`. Throws Error for a lack of resources.
   void record_current_exception(std::uint64_t step) const;
@@ -103,12 +143,33 @@ class BlockOperator {
   }
 
  private:
+  // sparse_blocks.cpp defines these.
+  [[nodiscard]] SparseVector::Storage get_storage(std::byte* block) const noexcept;
+  void fold_sparse_block(StepProgram& program, std::uint64_t step, const void* parameters, std::byte* block) const;
+  void apply_sparse_block(StepProgram& program, std::uint64_t step, const void* parameters, std::byte* state,
+                          StepOutput& output) const;
+  void sort_indices(std::span<std::uint32_t> indices) const;
+  void sort_elements(std::byte* block) const;
+  void merge_elements(const std::byte* lower, const std::byte* upper, std::byte* result) const;
+  void seed_sparse_state(const std::byte* carry, const std::byte* prefix, const std::byte* input,
+                         std::byte* state) const;
+  void advance_sparse_carry(std::byte* carry, const std::byte* total) const;
+
+  [[nodiscard]] std::byte* get_scratch_vector() const;
+
   OperatorView operation_;
   std::size_t element_count_;
   std::size_t vector_bytes_;
-  std::size_t alignment_;  // Also the offset of the vector in its block.
+  std::size_t alignment_;
+  std::size_t vector_offset_;
+  std::size_t index_offset_;
+  std::size_t index_bytes_;  // Of the indices, and of the table of positions after them. 0 if all blocks are dense.
   std::size_t block_bytes_;
-  mutable std::map<std::uint64_t, Status> errors_;  // By step.
+  mutable operators::SelectiveCombiner combiner_;
+  mutable operators::PairCombiner pairs_;
+  mutable AlignedBuffer scratch_vector_;
+  mutable std::vector<std::uint64_t> index_bitmap_;  // All zero between calls.
+  mutable std::map<std::uint64_t, Status> errors_;   // By step.
 };
 
 }  // namespace rankscan::loop

@@ -127,7 +127,8 @@ OperatorView make_view(BuiltinOperator kind, InstructionSet instruction_set) {
           .element_alignment = alignof(T),
           .can_fail = false,
           .is_exact = Definition::kIsExact,
-          .is_element_wise = true};
+          .is_element_wise = true,
+          .is_builtin = true};
 }
 
 template <typename T>

@@ -1,0 +1,69 @@
+// The start of each block: its step, its flags, and the signals of its batch.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+
+namespace rankscan::loop {
+
+// What the ranks tell each other with each batch. The comments say how two ranks' values are combined.
+struct BatchSignals {
+  std::int64_t time_ns = 0;                 // The lower rank's, so the total has rank 0's clock.
+  std::uint64_t digest = 0;                 // The sum.
+  std::uint64_t storage_signals = 0;        // The sum.
+  std::uint64_t output_bytes = 0;           // The maximum.
+  std::uint32_t window_limit = UINT32_MAX;  // The minimum.
+  bool must_halt = false;                   // The disjunction. Set for a stop request.
+  bool needs_verdict = false;               // The disjunction. Set by a rank that has a backlog, or is blocked.
+};
+
+enum class BlockForm : std::uint8_t {
+  kDense,       // All elements.
+  kSparse,      // Some elements, with their indices. The others are the identity or, in a state, unknown.
+  kHeaderOnly,  // The vector has been omitted, because the receiver does not need it.
+};
+
+struct BlockHeader {
+  std::uint64_t step = 0;
+  // The vector is undefined if any of these four is set. has_operator_failed depends on the parenthesisation, so it can
+  // differ between the totals of two ranks, unless the batch has a uniform total. The others cannot.
+  bool is_fold_skipped = false;  // A rank had no time for the step, or was blocked.
+  bool has_fold_failed = false;
+  bool has_operator_failed = false;
+  bool has_step_mismatch = false;
+  bool is_state = false;  // The vector includes the carry and the inputs of all lower ranks.
+  // BlockOperator sets these two.
+  BlockForm form = BlockForm::kDense;
+  std::uint32_t sparse_count = 0;  // The elements of a sparse block.
+  BatchSignals signals{};          // Used in the first block of a batch.
+
+  [[nodiscard]] bool has_vector() const noexcept {
+    return !is_fold_skipped && !has_fold_failed && !has_operator_failed && !has_step_mismatch;
+  }
+};
+
+[[nodiscard]] inline const BlockHeader& get_header(const std::byte* block) noexcept {
+  return *reinterpret_cast<const BlockHeader*>(block);
+}
+[[nodiscard]] inline BlockHeader& get_header(std::byte* block) noexcept {
+  return *reinterpret_cast<BlockHeader*>(block);
+}
+
+[[nodiscard]] inline BlockHeader combine_headers(const BlockHeader& lower, const BlockHeader& upper) noexcept {
+  return {.step = lower.step,
+          .is_fold_skipped = lower.is_fold_skipped || upper.is_fold_skipped,
+          .has_fold_failed = lower.has_fold_failed || upper.has_fold_failed,
+          .has_operator_failed = lower.has_operator_failed || upper.has_operator_failed,
+          .has_step_mismatch = lower.has_step_mismatch || upper.has_step_mismatch || lower.step != upper.step,
+          .is_state = lower.is_state,
+          .signals = {.time_ns = lower.signals.time_ns,
+                      .digest = lower.signals.digest + upper.signals.digest,
+                      .storage_signals = lower.signals.storage_signals + upper.signals.storage_signals,
+                      .output_bytes = std::max(lower.signals.output_bytes, upper.signals.output_bytes),
+                      .window_limit = std::min(lower.signals.window_limit, upper.signals.window_limit),
+                      .must_halt = lower.signals.must_halt || upper.signals.must_halt,
+                      .needs_verdict = lower.signals.needs_verdict || upper.signals.needs_verdict}};
+}
+
+}  // namespace rankscan::loop

@@ -1,0 +1,143 @@
+// The methods of BlockOperator for sparse blocks. Their time is proportional to the stored elements.
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "base/assert.hpp"
+#include "loop/block_operator.hpp"
+#include "loop/element_cursor.hpp"
+
+namespace rankscan::loop {
+
+SparseVector::Storage BlockOperator::get_storage(std::byte* block) const noexcept {
+  const BlockHeader& header = get_header(block);
+  RANKSCAN_ASSERT(is_sparse() && header.form == BlockForm::kSparse);
+  return {.elements = get_vector(block),
+          .indices = get_indices(block).data(),
+          .positions = reinterpret_cast<std::uint32_t*>(block + index_offset_ + index_bytes_),
+          .count = header.sparse_count,
+          .identity = header.is_state ? nullptr : operation_.identity};
+}
+
+[[gnu::hot]] void BlockOperator::fold_sparse_block(StepProgram& program, std::uint64_t step, const void* parameters,
+                                                   std::byte* block) const {
+  SparseVector vector(element_count_, operation_.element_bytes, get_storage(block));
+  static_cast<SparseStepProgram&>(program).fold_sparse(step, parameters, vector);
+  vector.throw_if_failed();
+  get_header(block).sparse_count = vector.get_storage().count;
+}
+
+[[gnu::hot]] void BlockOperator::apply_sparse_block(StepProgram& program, std::uint64_t step, const void* parameters,
+                                                    std::byte* state, StepOutput& output) const {
+  RANKSCAN_ASSERT(get_header(state).is_state);
+  SparseVector vector(element_count_, operation_.element_bytes, get_storage(state));
+  static_cast<SparseStepProgram&>(program).apply_sparse(step, parameters, vector, output);
+  vector.throw_if_failed();
+}
+
+void BlockOperator::sort_indices(std::span<std::uint32_t> indices) const {
+  constexpr std::size_t kWordBits = 64;
+  // A comparison sort takes as long for one index as a bitmap does for this many words.
+  constexpr std::size_t kWordsPerIndex = 16;
+  const std::size_t word_count = (element_count_ + kWordBits - 1) / kWordBits;
+  if (word_count > kWordsPerIndex * indices.size()) {
+    std::ranges::sort(indices);
+    return;
+  }
+  index_bitmap_.resize(word_count);
+  for (const std::uint32_t index : indices) index_bitmap_[index / kWordBits] |= std::uint64_t{1} << index % kWordBits;
+  std::size_t position = 0;
+  for (std::size_t word = 0; word < word_count; ++word) {
+    for (std::uint64_t bits = std::exchange(index_bitmap_[word], 0); bits != 0; bits &= bits - 1) {
+      indices[position++] = static_cast<std::uint32_t>(word * kWordBits + std::countr_zero(bits));
+    }
+  }
+  RANKSCAN_ASSERT(position == indices.size());
+}
+
+void BlockOperator::sort_elements(std::byte* block) const {
+  const std::span<std::uint32_t> indices = get_indices(block);
+  if (std::ranges::is_sorted(indices)) return;
+  const SparseVector::Storage storage = get_storage(block);
+  const std::size_t element_bytes = operation_.element_bytes;
+  std::byte* const unsorted = get_scratch_vector();
+  std::copy_n(storage.elements, indices.size() * element_bytes, unsorted);
+  sort_indices(indices);
+  for (std::size_t position = 0; position < indices.size(); ++position) {
+    operators::copy_element(unsorted + storage.positions[indices[position]] * element_bytes,
+                            storage.elements + position * element_bytes, element_bytes);
+  }
+}
+
+void BlockOperator::merge_elements(const std::byte* lower, const std::byte* upper, std::byte* result) const {
+  // An element that a state lacks is unknown, and so is its successor.
+  const bool is_state = get_header(lower).is_state;
+  ElementReader lower_reader(*this, lower);
+  ElementReader upper_reader(*this, upper);
+  ElementWriter writer(*this, result);
+  pairs_.clear_pairs();
+  while (true) {
+    const std::size_t lower_index = lower_reader.get_index();
+    const std::size_t upper_index = upper_reader.get_index();
+    if (lower_index < upper_index) {
+      writer.append_element(lower_index, lower_reader.read_element());
+    } else if (upper_index < lower_index) {
+      const std::byte* const element = upper_reader.read_element();
+      if (!is_state) writer.append_element(upper_index, element);
+    } else if (lower_index != ElementReader::kEnd) {
+      pairs_.add_pair(lower_reader.read_element(), upper_reader.read_element(), writer.append_index(lower_index));
+    } else {
+      break;
+    }
+  }
+  pairs_.combine_pairs(operation_);
+}
+
+void BlockOperator::restrict_block(const std::byte* source, const std::byte* input, std::byte* result) const noexcept {
+  if (!is_sparse() || get_stored_count(input) == element_count_ || get_stored_count(source) == 0) {
+    if (result != source) copy_block(source, result);
+    return;
+  }
+  ElementReader reader(*this, source);
+  if (result != source) new (result) BlockHeader(get_header(source));
+  ElementWriter writer(*this, result);
+  for (const std::uint32_t index : get_indices(input)) {
+    if (const std::byte* const element = reader.find_element(index)) writer.append_element(index, element);
+  }
+}
+
+void BlockOperator::seed_sparse_state(const std::byte* carry, const std::byte* prefix, const std::byte* input,
+                                      std::byte* state) const {
+  const bool has_carry = prefix != nullptr && get_header(prefix).is_state;
+  ElementReader reader = prefix == nullptr ? ElementReader() : ElementReader(*this, prefix);
+  ElementWriter writer(*this, state);
+  pairs_.clear_pairs();
+  for (const std::uint32_t index : get_indices(input)) {
+    const std::byte* const element = reader.find_element(index);
+    if (has_carry) {
+      RANKSCAN_ASSERT(element != nullptr);
+      writer.append_element(index, element);
+    } else if (element == nullptr) {
+      writer.append_element(index, carry + index * operation_.element_bytes);
+    } else {
+      pairs_.add_pair(carry + index * operation_.element_bytes, element, writer.append_index(index));
+    }
+  }
+  pairs_.combine_pairs(operation_);
+}
+
+void BlockOperator::advance_sparse_carry(std::byte* carry, const std::byte* total) const {
+  const bool is_state = get_header(total).is_state;
+  pairs_.clear_pairs();
+  for (ElementReader reader(*this, total); reader.get_index() != ElementReader::kEnd;) {
+    std::byte* const element = carry + reader.get_index() * operation_.element_bytes;
+    if (is_state) {
+      operators::copy_element(reader.read_element(), element, operation_.element_bytes);
+    } else {
+      pairs_.add_pair(element, reader.read_element(), element);
+    }
+  }
+  pairs_.combine_pairs(operation_);
+}
+
+}  // namespace rankscan::loop

@@ -1,0 +1,152 @@
+#include "operators/selective_combiner.hpp"
+
+#include <algorithm>
+#include <chrono>
+#include <cstring>
+
+namespace rankscan::operators {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// The minimum of several timings excludes page faults and preemptions.
+constexpr std::uint32_t kSampleCount = 3;
+// A selection that does not pay is repeated so rarely that it costs the reciprocal of this.
+constexpr std::uint64_t kRetryFactor = 64;
+constexpr std::uint64_t kMaxUntimedCount = 4096;
+// Bounds the memory of the gathered operands.
+constexpr std::size_t kMaxRangeBytes = std::size_t{32} << 10U;
+
+// Timings are integers, because floating-point arithmetic would raise the flag that the check of `is_exact` reads.
+std::uint64_t get_elapsed_ps(Clock::time_point start) {
+  return std::chrono::duration<std::uint64_t, std::pico>(Clock::now() - start).count();
+}
+
+// Reading the clock, and comparing, gathering and scattering the elements.
+std::uint64_t estimate_selection_ps(std::size_t count, std::size_t element_bytes) {
+  return 200'000 + count * (8'000 + 100 * element_bytes);
+}
+
+// -0.0 + 0.0 is 0.0, so an operator that is exact by value can still change these bits. The pattern is that of a float,
+// and of the high half of a double.
+bool has_negative_zero(const OperatorView& operation, const std::byte* element) noexcept {
+  constexpr std::uint32_t kSignBit = 1U << 31U;
+  const auto* const identity = static_cast<const std::byte*>(operation.identity);
+  std::uint32_t match_count = 0;
+  for (std::size_t offset = 0; offset + sizeof kSignBit <= operation.element_bytes; offset += sizeof kSignBit) {
+    std::uint32_t word = 0;
+    std::uint32_t identity_word = 0;
+    std::memcpy(&word, element + offset, sizeof word);
+    std::memcpy(&identity_word, identity + offset, sizeof word);
+    match_count += static_cast<std::uint32_t>(word == kSignBit) & static_cast<std::uint32_t>(identity_word != kSignBit);
+  }
+  return match_count != 0;
+}
+
+}  // namespace
+
+bool have_equal_bits(const OperatorView& operation, const void* first, const void* second) noexcept {
+  if (operation.value_mask == nullptr) return std::memcmp(first, second, operation.element_bytes) == 0;
+  std::byte difference{};
+  for (std::size_t offset = 0; offset < operation.element_bytes; ++offset) {
+    difference |= (static_cast<const std::byte*>(first)[offset] ^ static_cast<const std::byte*>(second)[offset]) &
+                  static_cast<const std::byte*>(operation.value_mask)[offset];
+  }
+  return difference == std::byte{};
+}
+
+void SelectiveCombiner::combine_with_timing(const OperatorView& operation, const Combination& vectors) {
+  if (!can_select(operation) || vectors.count == 0) {
+    untimed_count_ = can_select(operation) ? 0 : UINT32_MAX;
+    combine_all(operation, vectors);
+    return;
+  }
+  const std::uint64_t selection_ps = estimate_selection_ps(vectors.count, operation.element_bytes);
+  const Clock::time_point start = Clock::now();
+  if (sample_count_ < kSampleCount) {
+    combine_all(operation, vectors);
+    const std::uint64_t sample_ps = get_elapsed_ps(start) / vectors.count;
+    application_ps_ = sample_count_ == 0 ? sample_ps : std::min(application_ps_, sample_ps);
+    ++sample_count_;
+    if (application_ps_ * vectors.count > 2 * selection_ps) return;
+  } else {
+    const std::size_t application_count = combine_selected(operation, vectors);
+    const std::uint64_t elapsed_ps = get_elapsed_ps(start);
+    // The operator may have become cheaper since it was timed.
+    if (application_count > 0) application_ps_ = std::min(application_ps_, elapsed_ps / application_count);
+    if (elapsed_ps < application_ps_ * vectors.count) return;
+  }
+  untimed_count_ = static_cast<std::uint32_t>(
+      std::min(kRetryFactor * selection_ps / (application_ps_ * vectors.count + 1), kMaxUntimedCount));
+  // For a very costly operator the selection is negligible, and new timings would waste more.
+  if (untimed_count_ < kSampleCount) {
+    untimed_count_ = 0;
+  } else {
+    sample_count_ = 0;
+  }
+}
+
+std::size_t SelectiveCombiner::combine_selected(const OperatorView& operation, const Combination& vectors) {
+  const std::size_t range_count = std::max<std::size_t>(kMaxRangeBytes / operation.element_bytes, 1);
+  std::size_t application_count = 0;
+  for (std::size_t begin = 0; begin < vectors.count; begin += range_count) {
+    application_count += combine_range(operation, vectors, begin, std::min(begin + range_count, vectors.count));
+  }
+  return application_count;
+}
+
+std::size_t SelectiveCombiner::combine_range(const OperatorView& operation, const Combination& vectors,
+                                             std::size_t begin, std::size_t end) {
+  const std::size_t element_bytes = operation.element_bytes;
+  pairs_.clear_pairs();
+  for (auto& checks : pending_checks_) checks.clear();
+  for (std::size_t offset = begin * element_bytes; offset < end * element_bytes; offset += element_bytes) {
+    if (const std::byte* const known_result = find_known_result(operation, vectors, offset)) {
+      copy_element(known_result, vectors.result + offset, element_bytes);
+    } else {
+      pairs_.add_pair(vectors.lower + offset, vectors.upper + offset, vectors.result + offset);
+    }
+  }
+  const std::size_t application_count = pairs_.get_pair_count();
+  if (application_count == vectors.count) {
+    combine_all(operation, vectors);
+  } else {
+    try {
+      pairs_.combine_pairs(operation);
+    } catch (...) {
+      combine_all(operation, vectors);  // The message may name the element's index, which gathering has changed.
+      throw;
+    }
+  }
+  for (std::size_t operands = 0; operands < pending_checks_.size(); ++operands) {
+    for (const IdentityCheck& check : pending_checks_[operands]) {
+      is_identity_neutral_ = is_identity_neutral_ && have_equal_bits(operation, check.result, check.expected);
+      if (remaining_check_counts_[operands] > 0) --remaining_check_counts_[operands];
+    }
+  }
+  return application_count;
+}
+
+const std::byte* SelectiveCombiner::find_known_result(const OperatorView& operation, const Combination& vectors,
+                                                      std::size_t offset) {
+  const std::byte* const lower = vectors.lower + offset;
+  const std::byte* const upper = vectors.upper + offset;
+  if (vectors.previous_upper != nullptr && have_equal_bits(operation, upper, vectors.previous_upper + offset)) {
+    return vectors.previous_result + offset;
+  }
+  if (operation.identity == nullptr || !is_identity_neutral_) return nullptr;
+  const bool is_lower_identity = have_equal_bits(operation, lower, operation.identity);
+  const bool is_upper_identity = have_equal_bits(operation, upper, operation.identity);
+  if (!is_lower_identity && !is_upper_identity) return nullptr;
+  const std::byte* const other = is_upper_identity ? lower : upper;
+  IdentityOperands operands = kBoth;
+  if (is_lower_identity != is_upper_identity) {
+    if (!operation.has_exact_identity && (!operation.is_exact || has_negative_zero(operation, other))) return nullptr;
+    operands = is_lower_identity ? kLower : kUpper;
+  }
+  if (remaining_check_counts_[operands] == 0) return other;
+  pending_checks_[operands].push_back({vectors.result + offset, other});
+  return nullptr;
+}
+
+}  // namespace rankscan::operators

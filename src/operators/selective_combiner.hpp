@@ -1,0 +1,79 @@
+// Combines two vectors, and applies a costly element-wise operator only to the elements whose result is not known.
+// A result is known if an operand is the identity, or if an earlier combination had the same operands.
+//
+// Finding those elements costs more than a cheap operator, so the combiner times both methods and uses the faster.
+// They give the same bits. journal/identity-elements.md has the measurements.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "operators/pair_combiner.hpp"
+#include "rankscan/operator.hpp"
+
+namespace rankscan::operators {
+
+// Compares the bytes of two elements, except for the padding that operation.value_mask declares.
+[[nodiscard]] bool have_equal_bits(const OperatorView& operation, const void* first, const void* second) noexcept;
+
+// The arguments of OperatorView::apply.
+struct Combination {
+  const std::byte* lower = nullptr;
+  const std::byte* upper = nullptr;
+  std::byte* result = nullptr;
+  std::size_t count = 0;
+  // Optional: previous_result is lower·previous_upper. Neither overlaps `result`.
+  const std::byte* previous_upper = nullptr;
+  const std::byte* previous_result = nullptr;
+};
+
+// It learns the properties of one operator, so all calls must pass the same one.
+class SelectiveCombiner {
+ public:
+  [[nodiscard]] static bool can_select(const OperatorView& operation) noexcept {
+    return operation.is_element_wise && !operation.is_builtin;
+  }
+
+  // Throws what the operator throws for the whole vectors.
+  void combine_vectors(const OperatorView& operation, const Combination& vectors) {
+    if (untimed_count_ == 0) {
+      combine_with_timing(operation, vectors);
+      return;
+    }
+    --untimed_count_;
+    combine_all(operation, vectors);
+  }
+
+  // The selective method, whatever it costs. Requires can_select(operation). Returns the number of applications.
+  std::size_t combine_selected(const OperatorView& operation, const Combination& vectors);
+
+ private:
+  enum IdentityOperands : std::uint8_t { kLower, kUpper, kBoth };
+
+  struct IdentityCheck {
+    const std::byte* result;
+    const std::byte* expected;
+  };
+
+  static void combine_all(const OperatorView& operation, const Combination& vectors) {
+    operation.apply(operation.context, vectors.lower, vectors.upper, vectors.result, vectors.count);
+  }
+  void combine_with_timing(const OperatorView& operation, const Combination& vectors);
+  std::size_t combine_range(const OperatorView& operation, const Combination& vectors, std::size_t begin,
+                            std::size_t end);
+  const std::byte* find_known_result(const OperatorView& operation, const Combination& vectors, std::size_t offset);
+
+  std::uint32_t untimed_count_ = 0;   // The next combinations that use combine_all, and do not read the clock.
+  std::uint32_t sample_count_ = 0;    // The timings of combine_all since then.
+  std::uint64_t application_ps_ = 0;  // Their minimum, for one element.
+  bool is_identity_neutral_ = true;
+  // By IdentityOperands. The operator is still applied to the first identities, in case the declared value is not
+  // neutral. It is a pure function, so one check settles identity·identity, even if it rounds.
+  std::array<std::uint8_t, 3> remaining_check_counts_{16, 16, 1};
+  std::array<std::vector<IdentityCheck>, 3> pending_checks_;
+  PairCombiner pairs_;
+};
+
+}  // namespace rankscan::operators
