@@ -115,6 +115,7 @@ class SparseStepProgram : public StepProgram {
     apply_sparse(step, parameters, vector, output);
     vector.throw_if_failed();
   }
+  SparseStepProgram* get_sparse_program() noexcept final { return this; }
 
  protected:
   explicit SparseStepProgram(std::size_t element_bytes) noexcept : element_bytes_(element_bytes) {}

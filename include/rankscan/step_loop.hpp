@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "rankscan/padding.hpp"
+#include "rankscan/sparse_view.hpp"
 #include "rankscan/step_program.hpp"
 
 namespace rankscan {
@@ -30,51 +31,100 @@ struct StepLoopResult : StepLoopSummary {
 
 namespace detail {
 
-template <typename T, typename GetParameters, typename Fold, typename Apply>
-class TypedStepProgram final : public StepProgram {
+template <typename Target, typename Byte>
+std::span<Target> cast_elements(std::span<Byte> bytes) noexcept {
+  return {reinterpret_cast<Target*>(bytes.data()), bytes.size() / sizeof(Target)};
+}
+
+template <typename T, typename GetParameters>
+using ParameterType = std::remove_cvref_t<std::invoke_result_t<GetParameters&, std::uint64_t, std::span<const T>>>;
+
+// The methods of `Base`, which is StepProgram or SparseStepProgram, that are the same for both.
+template <typename Base, typename T, typename GetParameters>
+class TypedParameters : public Base {
  public:
-  using Value = std::remove_cvref_t<std::invoke_result_t<GetParameters&, std::uint64_t, std::span<const T>>>;
+  using Value = ParameterType<T, GetParameters>;
   static_assert(std::equality_comparable<Value>, "get_parameters must return a type with operator==");
   static_assert(!std::ranges::borrowed_range<Value> && !std::is_pointer_v<Value>,
                 "get_parameters must return a value, because the carry changes while the parameters are in use");
 
-  TypedStepProgram(GetParameters& parameter_function, Fold& fold_function, Apply& apply_function)
-      : get_parameters_(parameter_function), fold_(fold_function), apply_(apply_function) {}
-
-  [[gnu::hot]] Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry,
-                                         const Parameters& candidate) override {
+  [[gnu::hot]] StepProgram::Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry,
+                                                      const StepProgram::Parameters& candidate) final {
     Value value = get_parameters_(step, cast_elements<const T>(carry));
     if (candidate != nullptr && get_value(candidate.get()) == value) {
       return candidate;
     }
     return std::make_shared<const Value>(std::move(value));
   }
-  bool are_equal(const void* first_parameters, const void* second_parameters) override {
+  bool are_equal(const void* first_parameters, const void* second_parameters) final {
     return get_value(first_parameters) == get_value(second_parameters);
   }
-  [[gnu::hot]] void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) override {
-    fold_(step, get_value(parameters), cast_elements<T>(input));
-  }
-  [[gnu::hot]] void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state,
-                          StepOutput& output) override {
-    apply_(step, get_value(parameters), cast_elements<T>(state), output);
-  }
-  bool clear_padding(std::span<std::byte> vector) noexcept override {
+  bool clear_padding(std::span<std::byte> vector) noexcept final {
     for (T& element : cast_elements<T>(vector)) detail::clear_padding(element);
     return can_clear_padding<T>();
   }
 
- private:
+ protected:
+  explicit TypedParameters(GetParameters& parameter_function, auto... base_arguments)
+      : Base(base_arguments...), get_parameters_(parameter_function) {}
+  ~TypedParameters() = default;
+
   static const Value& get_value(const void* parameters) noexcept { return *static_cast<const Value*>(parameters); }
-  template <typename Target, typename Byte>
-  static std::span<Target> cast_elements(std::span<Byte> bytes) noexcept {
-    return {reinterpret_cast<Target*>(bytes.data()), bytes.size() / sizeof(T)};
+
+ private:
+  GetParameters& get_parameters_;
+};
+
+template <typename T, typename GetParameters, typename Fold, typename Apply>
+class TypedStepProgram final : public TypedParameters<StepProgram, T, GetParameters> {
+ public:
+  TypedStepProgram(GetParameters& parameter_function, Fold& fold_function, Apply& apply_function)
+      : TypedParameters<StepProgram, T, GetParameters>(parameter_function),
+        fold_(fold_function),
+        apply_(apply_function) {}
+
+  [[gnu::hot]] void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) override {
+    fold_(step, this->get_value(parameters), cast_elements<T>(input));
+  }
+  [[gnu::hot]] void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state,
+                          StepOutput& output) override {
+    apply_(step, this->get_value(parameters), cast_elements<T>(state), output);
   }
 
-  GetParameters& get_parameters_;
+ private:
   Fold& fold_;
   Apply& apply_;
 };
+
+template <typename T, typename GetParameters, typename Fold, typename Apply>
+class TypedSparseProgram final : public TypedParameters<SparseStepProgram, T, GetParameters> {
+ public:
+  static_assert(
+      std::invocable<Apply&, std::uint64_t, const ParameterType<T, GetParameters>&, SparseView<T>, StepOutput&>,
+      "if fold takes a SparseView, apply must take one too");
+
+  TypedSparseProgram(GetParameters& parameter_function, Fold& fold_function, Apply& apply_function)
+      : TypedParameters<SparseStepProgram, T, GetParameters>(parameter_function, sizeof(T)),
+        fold_(fold_function),
+        apply_(apply_function) {}
+
+  [[gnu::hot]] void fold_sparse(std::uint64_t step, const void* parameters, SparseVector& input) override {
+    fold_(step, this->get_value(parameters), SparseView<T>(input));
+  }
+  [[gnu::hot]] void apply_sparse(std::uint64_t step, const void* parameters, SparseVector& state,
+                                 StepOutput& output) override {
+    apply_(step, this->get_value(parameters), SparseView<T>(state), output);
+  }
+
+ private:
+  Fold& fold_;
+  Apply& apply_;
+};
+
+// A generic `fold` gets a span, and is not instantiated for a view.
+template <typename Fold, typename T, typename Parameters>
+concept SparseFold = !std::invocable<Fold&, std::uint64_t, const Parameters&, std::span<T>> &&
+                     std::invocable<Fold&, std::uint64_t, const Parameters&, SparseView<T>>;
 
 }  // namespace detail
 
@@ -95,16 +145,30 @@ class StepLoop {
   //
   // get_parameters and fold are also called with predicted arguments, in any order. apply sees true arguments only, in
   // step order; a recovery repeats some steps. Recovers from transient failures, and throws Error for any other.
+  //
+  // fold and apply may both take a SparseView<T> instead of the span. That implies StepLoopOptions::is_in_place.
   template <typename GetParameters, typename Fold, typename Apply>
   StepLoopResult<ElementType> run(std::vector<ElementType> initial, GetParameters&& get_parameters, Fold&& fold,
                                   Apply&& apply) {
-    detail::TypedStepProgram<ElementType, GetParameters, Fold, Apply> program(get_parameters, fold, apply);
-    const StepLoopSummary summary = run_step_loop(communicator_, operation_.get_view(), program,
-                                                  std::as_writable_bytes(std::span(initial)), options_);
-    return {summary, std::move(initial)};
+    if constexpr (detail::SparseFold<Fold, ElementType, detail::ParameterType<ElementType, GetParameters>>) {
+      detail::TypedSparseProgram<ElementType, GetParameters, Fold, Apply> program(get_parameters, fold, apply);
+      StepLoopOptions options = options_;
+      options.is_in_place = true;
+      return run_program(std::move(initial), program, options);
+    } else {
+      detail::TypedStepProgram<ElementType, GetParameters, Fold, Apply> program(get_parameters, fold, apply);
+      return run_program(std::move(initial), program, options_);
+    }
   }
 
  private:
+  StepLoopResult<ElementType> run_program(std::vector<ElementType> carry, StepProgram& program,
+                                          const StepLoopOptions& options) {
+    const StepLoopSummary summary =
+        run_step_loop(communicator_, operation_.get_view(), program, std::as_writable_bytes(std::span(carry)), options);
+    return {summary, std::move(carry)};
+  }
+
   Operation operation_;
   Communicator& communicator_;
   StepLoopOptions options_;

@@ -93,6 +93,8 @@ class StepOutput {
   ~StepOutput() = default;
 };
 
+class SparseStepProgram;
+
 // The three pure functions of a loop. Vectors have the size of the carry, and are aligned as an operator's operands.
 class StepProgram {
  public:
@@ -110,6 +112,8 @@ class StepProgram {
   // Sets the elements' padding bytes to zero, in a copy that the loop hashes to recognise a run or a loop.
   // Returns false if the element type may have padding that it does not clear. `vector` can be empty.
   virtual bool clear_padding(std::span<std::byte> /*vector*/) noexcept { return false; }
+  // Null unless this is a SparseStepProgram. The library does not rely on run-time type information.
+  virtual SparseStepProgram* get_sparse_program() noexcept { return nullptr; }
 
  protected:
   ~StepProgram() = default;

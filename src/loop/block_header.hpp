@@ -9,13 +9,15 @@ namespace rankscan::loop {
 
 // What the ranks tell each other with each batch. The comments say how two ranks' values are combined.
 struct BatchSignals {
-  std::int64_t time_ns = 0;                 // The lower rank's, so the total has rank 0's clock.
-  std::uint64_t digest = 0;                 // The sum.
-  std::uint64_t storage_signals = 0;        // The sum.
-  std::uint64_t output_bytes = 0;           // The maximum.
-  std::uint32_t window_limit = UINT32_MAX;  // The minimum.
-  bool must_halt = false;                   // The disjunction. Set for a stop request.
-  bool needs_verdict = false;               // The disjunction. Set by a rank that has a backlog, or is blocked.
+  std::int64_t time_ns = 0;                         // The lower rank's, so the total has rank 0's clock.
+  std::uint64_t digest = 0;                         // The sum.
+  std::uint64_t storage_signals = 0;                // The sum.
+  std::uint64_t output_bytes = 0;                   // The maximum.
+  std::uint32_t window_limit = UINT32_MAX;          // The minimum.
+  bool must_halt = false;                           // The disjunction. Set for a stop request.
+  bool needs_verdict = false;                       // The disjunction. Set by a rank that has a backlog, or is blocked.
+  std::uint8_t application_cost_level = UINT8_MAX;  // The minimum.
+  std::uint8_t encoded_size_level = UINT8_MAX;      // The minimum.
 };
 
 enum class BlockForm : std::uint8_t {
@@ -32,7 +34,8 @@ struct BlockHeader {
   bool has_fold_failed = false;
   bool has_operator_failed = false;
   bool has_step_mismatch = false;
-  bool is_state = false;  // The vector includes the carry and the inputs of all lower ranks.
+  bool is_state = false;      // The vector includes the carry and the inputs of all lower ranks.
+  bool is_validated = false;  // The true carry gives the parameters that the step was folded with.
   // BlockOperator sets these two.
   BlockForm form = BlockForm::kDense;
   std::uint32_t sparse_count = 0;  // The elements of a sparse block.
@@ -51,19 +54,23 @@ struct BlockHeader {
 }
 
 [[nodiscard]] inline BlockHeader combine_headers(const BlockHeader& lower, const BlockHeader& upper) noexcept {
-  return {.step = lower.step,
-          .is_fold_skipped = lower.is_fold_skipped || upper.is_fold_skipped,
-          .has_fold_failed = lower.has_fold_failed || upper.has_fold_failed,
-          .has_operator_failed = lower.has_operator_failed || upper.has_operator_failed,
-          .has_step_mismatch = lower.has_step_mismatch || upper.has_step_mismatch || lower.step != upper.step,
-          .is_state = lower.is_state,
-          .signals = {.time_ns = lower.signals.time_ns,
-                      .digest = lower.signals.digest + upper.signals.digest,
-                      .storage_signals = lower.signals.storage_signals + upper.signals.storage_signals,
-                      .output_bytes = std::max(lower.signals.output_bytes, upper.signals.output_bytes),
-                      .window_limit = std::min(lower.signals.window_limit, upper.signals.window_limit),
-                      .must_halt = lower.signals.must_halt || upper.signals.must_halt,
-                      .needs_verdict = lower.signals.needs_verdict || upper.signals.needs_verdict}};
+  return {
+      .step = lower.step,
+      .is_fold_skipped = lower.is_fold_skipped || upper.is_fold_skipped,
+      .has_fold_failed = lower.has_fold_failed || upper.has_fold_failed,
+      .has_operator_failed = lower.has_operator_failed || upper.has_operator_failed,
+      .has_step_mismatch = lower.has_step_mismatch || upper.has_step_mismatch || lower.step != upper.step,
+      .is_state = lower.is_state,
+      .signals = {.time_ns = lower.signals.time_ns,
+                  .digest = lower.signals.digest + upper.signals.digest,
+                  .storage_signals = lower.signals.storage_signals + upper.signals.storage_signals,
+                  .output_bytes = std::max(lower.signals.output_bytes, upper.signals.output_bytes),
+                  .window_limit = std::min(lower.signals.window_limit, upper.signals.window_limit),
+                  .must_halt = lower.signals.must_halt || upper.signals.must_halt,
+                  .needs_verdict = lower.signals.needs_verdict || upper.signals.needs_verdict,
+                  .application_cost_level =
+                      std::min(lower.signals.application_cost_level, upper.signals.application_cost_level),
+                  .encoded_size_level = std::min(lower.signals.encoded_size_level, upper.signals.encoded_size_level)}};
 }
 
 }  // namespace rankscan::loop

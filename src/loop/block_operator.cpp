@@ -104,6 +104,17 @@ OperatorView BlockOperator::get_view() const noexcept {
   }
 }
 
+[[gnu::hot]] void BlockOperator::combine_elements(const std::byte* lower, const std::byte* upper,
+                                                  std::byte* result) const {
+  RANKSCAN_ASSERT(has_elements(lower) && has_elements(upper));
+  new (result) BlockHeader(get_header(lower));
+  if (get_header(lower).form == BlockForm::kDense && get_header(upper).form == BlockForm::kDense) {
+    combine_vectors(get_vector(lower), get_vector(upper), get_vector(result));
+  } else {
+    merge_elements(lower, upper, result);
+  }
+}
+
 [[gnu::hot]] void BlockOperator::seed_state(std::uint64_t step, const std::byte* carry, const std::byte* prefix,
                                             const std::byte* input, std::byte* state) const {
   RANKSCAN_ASSERT(prefix == nullptr || has_elements(prefix));

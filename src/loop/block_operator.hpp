@@ -23,6 +23,9 @@
 
 namespace rankscan::loop {
 
+[[nodiscard]] bool can_use_sparse_blocks(const OperatorView& operation, std::size_t vector_bytes, StepProgram& program,
+                                         const StepLoopOptions& options) noexcept;
+
 // Lifts the user's operator to blocks. An exception in a speculated step must not fail the call, so it becomes a flag
 // of that step's header. Only a lack of resources fails the call.
 //
@@ -121,6 +124,8 @@ class BlockOperator {
   void combine_vectors(const std::byte* lower, const std::byte* upper, std::byte* result) const {
     combiner_.combine_vectors(operation_, {lower, upper, result, element_count_});
   }
+  // Writes lower·upper with the header of `lower`, so the operands may belong to different steps.
+  void combine_elements(const std::byte* lower, const std::byte* upper, std::byte* result) const;
   // Writes the block carry·prefix for the ranks whose combined input is `input`; if that is sparse, only its elements.
   // `prefix` is null for the first rank. If it is a state already, `carry` is not read. A null `input` counts as dense.
   void seed_state(std::uint64_t step, const std::byte* carry, const std::byte* prefix, const std::byte* input,

@@ -9,6 +9,13 @@
 
 namespace rankscan::loop {
 
+bool can_use_sparse_blocks(const OperatorView& operation, std::size_t vector_bytes, StepProgram& program,
+                           const StepLoopOptions& options) noexcept {
+  return program.get_sparse_program() != nullptr && options.is_in_place && operation.is_exact &&
+         operation.is_element_wise && operation.identity != nullptr &&
+         vector_bytes / operation.element_bytes <= UINT32_MAX;
+}
+
 SparseVector::Storage BlockOperator::get_storage(std::byte* block) const noexcept {
   const BlockHeader& header = get_header(block);
   RANKSCAN_ASSERT(is_sparse() && header.form == BlockForm::kSparse);
@@ -22,7 +29,7 @@ SparseVector::Storage BlockOperator::get_storage(std::byte* block) const noexcep
 [[gnu::hot]] void BlockOperator::fold_sparse_block(StepProgram& program, std::uint64_t step, const void* parameters,
                                                    std::byte* block) const {
   SparseVector vector(element_count_, operation_.element_bytes, get_storage(block));
-  static_cast<SparseStepProgram&>(program).fold_sparse(step, parameters, vector);
+  program.get_sparse_program()->fold_sparse(step, parameters, vector);
   vector.throw_if_failed();
   get_header(block).sparse_count = vector.get_storage().count;
 }
@@ -31,7 +38,7 @@ SparseVector::Storage BlockOperator::get_storage(std::byte* block) const noexcep
                                                     std::byte* state, StepOutput& output) const {
   RANKSCAN_ASSERT(get_header(state).is_state);
   SparseVector vector(element_count_, operation_.element_bytes, get_storage(state));
-  static_cast<SparseStepProgram&>(program).apply_sparse(step, parameters, vector, output);
+  program.get_sparse_program()->apply_sparse(step, parameters, vector, output);
   vector.throw_if_failed();
 }
 
