@@ -6,6 +6,7 @@
 #include <fstream>
 #include <memory>
 #include <numeric>
+#include <utility>
 
 #include "agent/placement.hpp"
 #include "bench/element_model.hpp"
@@ -29,6 +30,7 @@ struct PlanCommandOptions {
   int node_count = 1;
   int virtual_node_count = 0;
   int core_count = 0;
+  std::uint64_t batch_step_count = 0;
   CallOptions call;
   Nanoseconds latency_ns = static_cast<Nanoseconds>(plan::CostParameters().latency_ns);
   Nanoseconds message_overhead_ns = static_cast<Nanoseconds>(plan::CostParameters().message_overhead_ns);
@@ -97,6 +99,22 @@ plan::CallShape make_shape(const CallOptions& options) {
           .sliced_application_ns = static_cast<double>(options.operator_cost_ns)};
 }
 
+// The batch of a step loop, in which the call's vector is that of one step.
+plan::CallShape make_batch_shape(const plan::PlanningContext& context, plan::CallShape shape,
+                                 std::uint64_t step_count) {
+  if (shape.count == 0 || shape.count > kMaxSegmentBytes / shape.element_bytes / step_count) {
+    throw CLI::ValidationError("--batch", fmt::format("{} steps of {} elements are not between 1 and {} bytes",
+                                                      step_count, shape.count, kMaxSegmentBytes));
+  }
+  shape.element_bytes *= std::exchange(shape.count, step_count);
+  shape.application_ns = shape.sliced_application_ns *= static_cast<double>(step_count);
+  shape.is_batch = true;
+  shape.concurrency = 2;
+  shape.chaining = plan::Chaining::kWholePrefixes;
+  if (!plan::should_chain(context, shape)) shape.chaining = plan::Chaining::kNone;
+  return shape;
+}
+
 // Unless an option sets a cost between endpoints, a job on one machine has the costs that its agents would use.
 plan::CostParameters resolve_costs(const PlanCommandOptions& options) {
   plan::CostParameters costs = options.costs;
@@ -115,6 +133,8 @@ void show_plan(const PlanCommandOptions& options) {
   plan::CostParameters costs = resolve_costs(options);
   const std::vector<plan::EndpointLayout> layouts = build_layouts(options, costs);
   PlanReport report{options.call.collective, {{layouts}, options.plan.settings, costs}, make_shape(options.call)};
+  if (options.batch_step_count > 0)
+    report.shape = make_batch_shape(report.context, report.shape, options.batch_step_count);
   report.candidates = plan::rank_candidates(report.context, report.shape);
   report.verification = plan::verify_plan(report.context.topology, report.get_plan(), report.shape);
   if (!options.svg_path.empty()) {
@@ -158,6 +178,9 @@ void add_plan_command(CLI::App& app) {
   CLI::App* const command = app.add_subcommand("plan", "Show the plan of a call, and why it is chosen");
   add_layout_options(*command, *options);
   add_call_options(*command, options->call);
+  command->add_option("--batch", options->batch_step_count, "Plan a batch of this many steps of a step loop")
+      ->transform(make_integer_range(std::uint64_t{1}, kMaxSegmentBytes))
+      ->excludes("--collective", "--commit");
   add_plan_options(*command, options->plan);
   add_cost_options(*command, *options);
   command->add_option("--svg", options->svg_path, "Draw the schedule into this file")->type_name("FILE");
@@ -165,6 +188,10 @@ void add_plan_command(CLI::App& app) {
   command->callback([command, options] {
     options->has_link_costs =
         command->count("--latency") + command->count("--message-overhead") + command->count("--byte-ns") > 0;
+    if (options->batch_step_count > 0) {
+      options->call.collective = "exclusive-scan-with-total";
+      options->call.commit = "deferred";
+    }
     show_plan(*options);
   });
 }

@@ -55,12 +55,15 @@ int get_round_bound(const PlanReport& report) {
   return plan::compute_round_bound(report.shape.collective, report.context.topology.get_rank_count());
 }
 
-std::string describe_payload(const std::vector<plan::Range>& values) {
+std::string describe_payload(const plan::MessageRecord& message) {
+  const std::vector<plan::Range>& values = message.values;
   if (values.empty()) return "no payload";
+  if (message.has_report) return "prefix and report";
   if (values.size() > 1) return fmt::format("{} vectors", values.size());
   const plan::Range ranks = values.front();
-  return ranks.get_size() == 1 ? fmt::format("rank {}", ranks.first)
-                               : fmt::format("ranks {}-{}", ranks.first, ranks.end - 1);
+  const std::string_view unit = message.is_summary ? "slice" : "rank";
+  return ranks.get_size() == 1 ? fmt::format("{} {}", unit, ranks.first)
+                               : fmt::format("{}s {}-{}", unit, ranks.first, ranks.end - 1);
 }
 
 std::string describe_example(const RoundSummary& round) {
@@ -70,7 +73,7 @@ std::string describe_example(const RoundSummary& round) {
       parts.push_back(fmt::format("{} more", round.received.size() - kMaxPrintedSenders));
       break;
     }
-    parts.push_back(fmt::format("{} ({})", message->sender, describe_payload(message->values)));
+    parts.push_back(fmt::format("{} ({})", message->sender, describe_payload(*message)));
   }
   return parts.empty() ? "" : fmt::format("{} <- {}", round.receiver, fmt::join(parts, ", "));
 }
@@ -111,6 +114,7 @@ std::string format_summary(const PlanReport& report) {
                            ? apps::kSharedMemoryPlanName
                            : fmt::format("{}, radix {}", get_algorithm_name(chosen.algorithm), chosen.radix));
   if (chosen.endpoint_slice_count > 1) add_row("slices", std::to_string(chosen.endpoint_slice_count));
+  if (chosen.is_chained()) add_row("carry", fmt::format("chained, with summaries of radix {}", chosen.summary_radix));
   add_row("lanes", describe_lanes(report));
   add_row("agreement", describe_agreement(report));
   if (chosen.payload == plan::Payload::kCanonical) add_row("bits", "canonical tree");
@@ -202,6 +206,7 @@ std::string format_plan_json(const PlanReport& report) {
       {"agreement", get_agreement_name(chosen.agreement)},
       {"radix", chosen.radix},
       {"slice_count", chosen.endpoint_slice_count},
+      {"is_chained", chosen.is_chained()},
       {"lane_shape", get_lane_shape_name(chosen.lane_shape)},
       {"is_canonical", chosen.payload == plan::Payload::kCanonical},
       {"segment_count", chosen.segment_count},

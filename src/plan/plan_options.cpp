@@ -47,6 +47,7 @@ std::vector<int> list_algorithm_radices(const PlanSettings& settings, Algorithm 
 std::vector<Algorithm> list_algorithms(const PlanSettings& settings, const Plan& plan) {
   using enum Algorithm;
   if (plan.agreement == Agreement::kSurvivors) return {kAllGather};
+  if (settings.algorithm == kChainedTree) return {kSlicedTree};
   if (settings.algorithm != kAuto) return {settings.algorithm};
   if (has_total(plan.collective))
     return {kCirculant, kButterfly, kTree, kSlicedTree, kStar, kLinear, kTwoTree, kBinaryTree};
@@ -79,7 +80,7 @@ std::vector<PatternCounts> list_chained_patterns(const PlanSettings& settings, c
   constexpr Algorithm kAlgorithm = Algorithm::kSlicedTree;
   const int member_count = geometry.get_member_count();
   if (member_count == 1 || !shape.is_exact || plan.payload != Payload::kCombined ||
-      (settings.algorithm != Algorithm::kAuto && settings.algorithm != kAlgorithm)) {
+      (settings.algorithm != Algorithm::kAuto && settings.algorithm != Algorithm::kChainedTree)) {
     return {};
   }
   const int round_bound = compute_round_bound(plan.collective, geometry.get_rank_count());
@@ -136,7 +137,8 @@ std::vector<PatternCounts> list_compute_patterns(const PlanSettings& settings, c
           counts.critical_path.applications = counts.mean_endpoint.applications = counts.received_messages;
         }
         // With one slice it is the tree.
-        if (algorithm == Algorithm::kSlicedTree && counts.slice_count == 1 && settings.algorithm != algorithm) continue;
+        if (algorithm == Algorithm::kSlicedTree && counts.slice_count == 1 && settings.algorithm == Algorithm::kAuto)
+          continue;
         add_pattern(settings, counts, patterns);
       }
     }

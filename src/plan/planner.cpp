@@ -78,7 +78,8 @@ std::vector<Agreement> list_agreements(const PlanSettings& settings, const CallS
 std::vector<bool> list_gateway_uses(const PlanningContext& context, Agreement agreement) {
   const Algorithm algorithm = context.settings.algorithm;
   const bool allows_gateways =
-      agreement != Agreement::kSurvivors && (algorithm == Algorithm::kAuto || is_block_pattern(algorithm));
+      agreement != Agreement::kSurvivors &&
+      (algorithm == Algorithm::kAuto || algorithm == Algorithm::kChainedTree || is_block_pattern(algorithm));
   if (allows_gateways && context.topology.has_attached_endpoints()) return {true, false};
   return {false};
 }
@@ -220,10 +221,10 @@ Plan choose_plan(const PlanningContext& context, const CallShape& shape) {
   return rank_candidates(context, shape).front().plan;
 }
 
-bool is_chaining_faster(const PlanningContext& context, const CallShape& shape) {
+bool should_chain(const PlanningContext& context, const CallShape& shape) {
   const ScopedRoundToNearest rounding;
   const std::vector<Candidate> chained = search_payloads(context, shape, MemoryCheck::kUpperBound);
-  if (chained.empty()) return false;
+  if (chained.empty() || context.settings.algorithm == Algorithm::kChainedTree) return !chained.empty();
   CallShape unchained = shape;
   unchained.chaining = Chaining::kNone;
   const CostModel model(context, find_largest_endpoint(context.topology), shape, shape.count);

@@ -31,6 +31,7 @@ enum class Algorithm : std::uint8_t {
   kTwoTree,
   kLinear,
   kAllGather,
+  kChainedTree,  // Only as a setting: the sliced tree, which chains every batch that it can.
 };
 
 // The pattern between the lanes of an endpoint.
@@ -206,7 +207,8 @@ std::uint64_t find_max_batch_elements(const PlanningContext& context, CallShape 
 
 // Whether a batch has a chained plan within the round bound, the application bound and the limits on memory, and that
 // plan is faster than an unchained one after which each lane combines the carry with its prefix and with the total.
-bool is_chaining_faster(const PlanningContext& context, const CallShape& shape);
+// A setting that names an algorithm overrides the estimates.
+bool should_chain(const PlanningContext& context, const CallShape& shape);
 
 // A plan that the planner considered.
 struct Candidate {

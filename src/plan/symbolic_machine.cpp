@@ -257,10 +257,12 @@ void SymbolicMachine::execute_send(LaneState& lane, const Instruction& instructi
   Message message{.history = lane.history, .slices = instruction.slices};
   message.history.signal_counts.clear();
   ++message.history.hops;
-  MessageRecord record{instruction.round, lane.endpoint, instruction.peer, lane.prepare_count > 0};
+  MessageRecord record{instruction.round, lane.endpoint, instruction.peer, lane.prepare_count > 0,
+                       instruction.slices == kSummarySlices};
   for (const ValueRef location : check_message(lane, instruction)) {
     message.values.push_back(touches_slice(instruction) ? read_operand(lane, instruction, location) : Symbol{});
-    record.values.push_back(message.values.back().ranks);
+    record.has_report = message.values.back().kind == SymbolKind::kReport;
+    if (!record.has_report) record.values.push_back(message.values.back().ranks);
   }
   in_flight_.emplace(MessageKey{instruction.round, lane.endpoint, instruction.peer}, std::move(message));
   record.share = get_vector_share(plan_, instruction);

@@ -23,7 +23,9 @@ struct MessageRecord {
   int sender = 0;
   int receiver = 0;
   bool is_confirm = false;
-  std::vector<Range> values;  // The ranks that each vector of the payload combines.
+  bool is_summary = false;
+  bool has_report = false;    // It has hardly any bytes, and is not among `values`.
+  std::vector<Range> values;  // The ranks that each vector of the payload combines, or the slices of a summary.
   double share = 1;           // The fraction of each vector that it carries.
 
   [[nodiscard]] double count_vectors() const { return share * static_cast<double>(values.size()); }

@@ -33,6 +33,19 @@ TEST(PlanCommand, SaysWhenThePortLimitBreaksTheRoundBound) {
   EXPECT_THAT(run_rankscan("plan -n 64 --flat --max-ports 1").standard_output, HasSubstr("raise --max-ports"));
 }
 
+TEST(PlanCommand, ChainsABatchOfAnExactCostlyOperator) {
+  const auto plan_batch = [](const std::string& options) {
+    const std::string command = "plan -n 32 --nodes 16 --cores 2 --batch 128 --operator-cost 1ms --json ";
+    return nlohmann::json::parse(run_rankscan(command + options).standard_output);
+  };
+  const nlohmann::json chained = plan_batch("");
+  const nlohmann::json unchained = plan_batch("--algorithm sliced-tree");
+  EXPECT_EQ(chained.at("is_chained"), true);
+  EXPECT_EQ(unchained.at("is_chained"), false);
+  EXPECT_LT(chained.at("max_sent_bytes").get<double>(), 0.75 * unchained.at("max_sent_bytes").get<double>());
+  EXPECT_EQ(plan_batch("--parenthesisation canonical").at("is_chained"), false);
+}
+
 TEST(PlanCommand, DrawsAnArrowForEachMessage) {
   const TemporaryDirectory directory;
   const std::string path = directory.get_path() / "schedule.svg";

@@ -78,7 +78,7 @@ TEST(ChainedPlan, IsRefusedWhereNoPlanMeetsTheRulesOrTheSettings) {
     CallShape shape = make_chained_shape(32);
     shape.is_exact = is_exact;
     shape.application_ns = 1e8;
-    EXPECT_FALSE(is_chaining_faster({{layouts}, settings, kMachineCosts}, shape));
+    EXPECT_FALSE(should_chain({{layouts}, settings, kMachineCosts}, shape));
     EXPECT_THAT(
         [&] {
           choose_plan({{layouts}, settings, kMachineCosts}, shape);
@@ -88,7 +88,7 @@ TEST(ChainedPlan, IsRefusedWhereNoPlanMeetsTheRulesOrTheSettings) {
   expect_refusal(make_block_layouts(64, 1), {}, true);
   expect_refusal(make_block_layouts(128, 64), {}, false);
   expect_refusal(make_block_layouts(128, 64), {.max_ports = 1}, true);  // It would take 12 rounds; the bound is 8.
-  expect_refusal(make_block_layouts(128, 64), {.algorithm = Algorithm::kButterfly}, true);
+  expect_refusal(make_block_layouts(128, 64), {.algorithm = Algorithm::kSlicedTree}, true);
   expect_refusal(make_block_layouts(128, 64), {.parenthesisation = Parenthesisation::kCanonical}, true);
 }
 
@@ -97,9 +97,20 @@ TEST(ChainedPlan, IsPreferredOnlyIfItsSavingsExceedItsRounds) {
   const PlanningContext context{{layouts}, {}, kMachineCosts};
   CallShape shape = make_chained_shape(64);
   shape.element_bytes = 128;
-  EXPECT_FALSE(is_chaining_faster(context, shape));
+  EXPECT_FALSE(should_chain(context, shape));
+  EXPECT_TRUE(should_chain({{layouts}, {.algorithm = Algorithm::kChainedTree}, kMachineCosts}, shape));
   shape.application_ns = 64 * 1.5e6;
-  EXPECT_TRUE(is_chaining_faster(context, shape));
+  EXPECT_TRUE(should_chain(context, shape));
+}
+
+TEST(ChainedPlan, SendsAboutTwoVectorsThroughAHost) {
+  for (const int host_count : {8, 16, 32, 56, 64, 256, 1000}) {
+    const auto layouts = make_block_layouts(2 * host_count, host_count);
+    CallShape shape = make_chained_shape(512);
+    shape.memory_scale = 64;
+    const PlanCounts counts = verify_plan({layouts}, choose_plan({{layouts}, {}, kMachineCosts}, shape), shape).counts;
+    EXPECT_LE(std::max(counts.max_sent_vectors, counts.max_received_vectors), 2.3) << host_count << " hosts";
+  }
 }
 
 TEST(ChainedPlan, DividesTheApplicationsOfACostlyOperatorBetweenTwoLanes) {
