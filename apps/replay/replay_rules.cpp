@@ -23,7 +23,7 @@ StepLoopSummary ReplayRules::run_loop(Communicator& communicator, StepLoopOption
     kernel_.fold_events(partition_.get_range(step, rank_), get_fee_rates(books), maps);
   };
   auto apply = [this](std::uint64_t step, const SurchargedBooks& books, std::span<AffineMap> state,
-                      StepOutput& output) { apply_step(step, books, state, output); };
+                      StepOutput& output) { apply_step(step, rank_, books, state, output); };
   return StepLoop(communicator, make_affine_operator(), std::move(options))
       .run(std::move(initial), get_parameters, fold, apply);
 }
@@ -53,10 +53,10 @@ StepLoopSummary ReplayRules::run_loop(Communicator& communicator, StepLoopOption
   return surcharged_rates_;
 }
 
-[[gnu::hot]] void ReplayRules::apply_step(std::uint64_t step, const SurchargedBooks& books, std::span<AffineMap> state,
-                                          StepOutput& output) {
+[[gnu::hot]] void ReplayRules::apply_step(std::uint64_t step, std::uint64_t rank, const SurchargedBooks& books,
+                                          std::span<AffineMap> state, StepOutput& output) {
   records_.clear();
-  output.add_to_digest(kernel_.replay_events(partition_.get_range(step, rank_), get_fee_rates(books), state,
+  output.add_to_digest(kernel_.replay_events(partition_.get_range(step, rank), get_fee_rates(books), state,
                                              output.is_stored() ? &records_ : nullptr));
   output.append_bytes(std::as_bytes(std::span(records_)));
 }

@@ -19,17 +19,20 @@ class ReplayRules {
   ReplayRules(const ReplayConfig& config, int rank, int rank_count);
 
   [[nodiscard]] const EventSource& get_source() const noexcept { return kernel_.get_source(); }
+  [[nodiscard]] EventSource& get_source() noexcept { return kernel_.get_source(); }
 
   // Collective. Throws rankscan::Error.
   StepLoopSummary run_loop(Communicator& communicator, StepLoopOptions options);
 
- private:
   // A step's parameters: the books whose absolute position exceeds the limit at its start, in ascending order.
   using SurchargedBooks = std::vector<std::uint32_t>;
 
   [[nodiscard]] SurchargedBooks find_surcharged_books(std::span<const AffineMap> carry) const;
+  void apply_step(std::uint64_t step, std::uint64_t rank, const SurchargedBooks& books, std::span<AffineMap> state,
+                  StepOutput& output);
+
+ private:
   std::span<const FeeRate> get_fee_rates(const SurchargedBooks& books);
-  void apply_step(std::uint64_t step, const SurchargedBooks& books, std::span<AffineMap> state, StepOutput& output);
 
   StepKernel kernel_;
   Partition partition_;
