@@ -43,7 +43,8 @@ struct RoundingAffineComposition {
 using RoundingAffineOperator = Operator<RoundingAffineMap, RoundingAffineComposition>;
 
 [[nodiscard]] inline RoundingAffineOperator make_rounding_affine_operator() {
-  return make_operator("rounding_affine", RoundingAffineMap{}, RoundingAffineComposition{}, {.is_element_wise = true});
+  return make_operator("rounding_affine", RoundingAffineMap{}, RoundingAffineComposition{},
+                       {.is_element_wise = true, .has_exact_identity = true});
 }
 
 }  // namespace rankscan

@@ -7,8 +7,6 @@
 namespace rankscan::operators {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
 // The minimum of several timings excludes page faults and preemptions.
 constexpr std::uint32_t kSampleCount = 3;
 // A selection that does not pay is repeated so rarely that it costs the reciprocal of this.
@@ -18,9 +16,7 @@ constexpr std::uint64_t kMaxUntimedCount = 4096;
 constexpr std::size_t kMaxRangeBytes = std::size_t{32} << 10U;
 
 // Timings are integers, because floating-point arithmetic would raise the flag that the check of `is_exact` reads.
-std::uint64_t get_elapsed_ps(Clock::time_point start) {
-  return std::chrono::duration<std::uint64_t, std::pico>(Clock::now() - start).count();
-}
+constexpr std::uint64_t kPicosecondsPerNanosecond = 1000;
 
 // Reading the clock, and comparing, gathering and scattering the elements.
 std::uint64_t estimate_selection_ps(std::size_t count, std::size_t element_bytes) {
@@ -55,6 +51,10 @@ bool have_equal_bits(const OperatorView& operation, const void* first, const voi
   return difference == std::byte{};
 }
 
+std::int64_t SelectiveCombiner::read_steady_clock() {
+  return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
+
 void SelectiveCombiner::combine_with_timing(const OperatorView& operation, const Combination& vectors) {
   if (!can_select(operation) || vectors.count == 0) {
     untimed_count_ = can_select(operation) ? 0 : UINT32_MAX;
@@ -62,16 +62,16 @@ void SelectiveCombiner::combine_with_timing(const OperatorView& operation, const
     return;
   }
   const std::uint64_t selection_ps = estimate_selection_ps(vectors.count, operation.element_bytes);
-  const Clock::time_point start = Clock::now();
+  const auto get_elapsed_ps = [this, start_ns = clock_()] { return (clock_() - start_ns) * kPicosecondsPerNanosecond; };
   if (sample_count_ < kSampleCount) {
     combine_all(operation, vectors);
-    const std::uint64_t sample_ps = get_elapsed_ps(start) / vectors.count;
+    const std::uint64_t sample_ps = get_elapsed_ps() / vectors.count;
     application_ps_ = sample_count_ == 0 ? sample_ps : std::min(application_ps_, sample_ps);
     ++sample_count_;
     if (application_ps_ * vectors.count > 2 * selection_ps) return;
   } else {
     const std::size_t application_count = combine_selected(operation, vectors);
-    const std::uint64_t elapsed_ps = get_elapsed_ps(start);
+    const std::uint64_t elapsed_ps = get_elapsed_ps();
     // The operator may have become cheaper since it was timed.
     if (application_count > 0) application_ps_ = std::min(application_ps_, elapsed_ps / application_count);
     if (elapsed_ps < application_ps_ * vectors.count) return;

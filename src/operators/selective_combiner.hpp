@@ -8,6 +8,8 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <utility>
 #include <vector>
 
 #include "operators/pair_combiner.hpp"
@@ -32,6 +34,11 @@ struct Combination {
 // It learns the properties of one operator, so all calls must pass the same one.
 class SelectiveCombiner {
  public:
+  // Returns nanoseconds since any fixed time.
+  using Clock = std::function<std::int64_t()>;
+
+  explicit SelectiveCombiner(Clock clock = &read_steady_clock) : clock_(std::move(clock)) {}
+
   [[nodiscard]] static bool can_select(const OperatorView& operation) noexcept {
     return operation.is_element_wise && !operation.is_builtin;
   }
@@ -46,9 +53,6 @@ class SelectiveCombiner {
     combine_all(operation, vectors);
   }
 
-  // The selective method, whatever it costs. Requires can_select(operation). Returns the number of applications.
-  std::size_t combine_selected(const OperatorView& operation, const Combination& vectors);
-
  private:
   enum IdentityOperands : std::uint8_t { kLower, kUpper, kBoth };
 
@@ -57,10 +61,13 @@ class SelectiveCombiner {
     const std::byte* expected;
   };
 
+  static std::int64_t read_steady_clock();
   static void combine_all(const OperatorView& operation, const Combination& vectors) {
     operation.apply(operation.context, vectors.lower, vectors.upper, vectors.result, vectors.count);
   }
   void combine_with_timing(const OperatorView& operation, const Combination& vectors);
+  // Both return the number of applications.
+  std::size_t combine_selected(const OperatorView& operation, const Combination& vectors);
   std::size_t combine_range(const OperatorView& operation, const Combination& vectors, std::size_t begin,
                             std::size_t end);
   const std::byte* find_known_result(const OperatorView& operation, const Combination& vectors, std::size_t offset);
@@ -74,6 +81,7 @@ class SelectiveCombiner {
   std::array<std::uint8_t, 3> remaining_check_counts_{16, 16, 1};
   std::array<std::vector<IdentityCheck>, 3> pending_checks_;
   PairCombiner pairs_;
+  Clock clock_;
 };
 
 }  // namespace rankscan::operators
