@@ -2,7 +2,7 @@
 # In a project of your own: find_package(rankscan), then link rankscan::rankscan.
 include(${PROJECT_SOURCE_DIR}/cmake/binding_tests.cmake)
 
-foreach(source IN ITEMS scan.cpp recovery.cpp margin_accounts.cpp deferred_commit.cpp offsets.c)
+foreach(source IN ITEMS scan.cpp recovery.cpp margin_accounts.cpp deferred_commit.cpp transfers.cpp offsets.c)
   get_filename_component(name ${source} NAME_WE)
   add_executable(example_${name} ${source})
   target_link_libraries(example_${name} PRIVATE rankscan::rankscan)
@@ -14,6 +14,7 @@ set(run $<TARGET_FILE:rankscan_cli> run -n 4)
 add_binding_test(example.scan EXPECT "rank 3: prefix 123, total 1234" COMMAND ${run} -- $<TARGET_FILE:example_scan>)
 add_binding_test(example.deferred_commit EXPECT "total 10.*total 46.*total 190"
                  COMMAND ${run} --virtual-nodes 2 -- $<TARGET_FILE:example_deferred_commit>)
+add_binding_test(example.transfers EXPECT "10505 transfers overdrew" COMMAND ${run} -- $<TARGET_FILE:example_transfers>)
 add_binding_test(example.offsets EXPECT "rank 3: offset 60 of 100" COMMAND ${run} -- $<TARGET_FILE:example_offsets>)
 
 if(RANKSCAN_PYTHON)
