@@ -3,15 +3,29 @@
 #include <utility>
 
 namespace rankscan::replay {
+namespace {
+
+// Up to this count a core touches most books in each step, and only dense states let a host log those of its neighbour.
+constexpr std::size_t kMaxDenseBookCount = 256;
+
+}  // namespace
 
 ReplayRules::ReplayRules(const ReplayConfig& config, int rank, int rank_count)
     : kernel_(config.input),
       partition_(kernel_.get_source().select_rank(config.step_count, rank_count, rank)),
       rank_(rank),
       surcharge_(config.surcharge),
-      base_rates_(get_source().get_book_count(), config.input.fee_rate) {}
+      base_rate_(config.input.fee_rate) {}
 
 StepLoopSummary ReplayRules::run_loop(Communicator& communicator, StepLoopOptions options) {
+  if (get_source().get_book_count() <= kMaxDenseBookCount) {
+    return run_loop_on<std::span<AffineMap>>(communicator, std::move(options));
+  }
+  return run_loop_on<SparseView<AffineMap>>(communicator, std::move(options));
+}
+
+template <typename Maps>
+StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOptions options) {
   std::vector<AffineMap> initial;
   load_initial_value({.books = get_source().get_opening_books()}, initial);
   // A map's coefficients have 64 bits, so a rank's map can overflow although its books do not.
@@ -19,11 +33,12 @@ StepLoopSummary ReplayRules::run_loop(Communicator& communicator, StepLoopOption
   auto get_parameters = [this](std::uint64_t /*step*/, std::span<const AffineMap> carry) {
     return find_surcharged_books(carry);
   };
-  auto fold = [this](std::uint64_t step, const SurchargedBooks& books, std::span<AffineMap> maps) {
+  auto fold = [this](std::uint64_t step, const SurchargedBooks& books, Maps maps) {
     kernel_.fold_events(partition_.get_range(step, rank_), get_fee_rates(books), maps);
   };
-  auto apply = [this](std::uint64_t step, const SurchargedBooks& books, std::span<AffineMap> state,
-                      StepOutput& output) { apply_step(step, rank_, books, state, output); };
+  auto apply = [this](std::uint64_t step, const SurchargedBooks& books, Maps state, StepOutput& output) {
+    apply_events(partition_.get_range(step, rank_), books, state, output);
+  };
   return StepLoop(communicator, make_affine_operator(), std::move(options))
       .run(std::move(initial), get_parameters, fold, apply);
 }
@@ -33,7 +48,8 @@ StepLoopSummary ReplayRules::run_loop(Communicator& communicator, StepLoopOption
   if (!surcharge_.is_enabled()) {
     return books;
   }
-  for (std::uint32_t book = 0; book < base_rates_.size(); ++book) {
+  for (std::uint32_t book = 0, count = static_cast<std::uint32_t>(get_source().get_book_count()); book < count;
+       ++book) {
     const Int128 position = carry[book].translation[kPosition];
     if (position > surcharge_.position_limit || position < -surcharge_.position_limit) {
       books.push_back(book);
@@ -44,21 +60,29 @@ StepLoopSummary ReplayRules::run_loop(Communicator& communicator, StepLoopOption
 
 [[gnu::hot]] std::span<const FeeRate> ReplayRules::get_fee_rates(const SurchargedBooks& books) {
   if (books.empty()) {
-    return base_rates_;
+    return {&base_rate_, 1};
   }
-  surcharged_rates_ = base_rates_;
-  for (const std::uint32_t book : books) {
-    surcharged_rates_[book].numerator += surcharge_.rate.numerator;
+  if (books != surcharged_books_) {
+    book_rates_.resize(get_source().get_book_count(), base_rate_);
+    for (const std::uint32_t book : surcharged_books_) book_rates_[book] = base_rate_;
+    surcharged_books_ = books;
+    for (const std::uint32_t book : books) book_rates_[book].numerator += surcharge_.rate.numerator;
   }
-  return surcharged_rates_;
+  return book_rates_;
 }
 
-[[gnu::hot]] void ReplayRules::apply_step(std::uint64_t step, std::uint64_t rank, const SurchargedBooks& books,
-                                          std::span<AffineMap> state, StepOutput& output) {
+template <typename Maps>
+[[gnu::hot]] void ReplayRules::apply_events(EventRange range, const SurchargedBooks& books, Maps state,
+                                            StepOutput& output) {
+  const bool is_stored = output.is_stored();
   records_.clear();
-  output.add_to_digest(kernel_.replay_events(partition_.get_range(step, rank), get_fee_rates(books), state,
-                                             output.is_stored() ? &records_ : nullptr));
-  output.append_bytes(std::as_bytes(std::span(records_)));
+  output.add_to_digest(kernel_.replay_events(range, get_fee_rates(books), state, is_stored ? &records_ : nullptr));
+  if (is_stored) output.append_bytes(std::as_bytes(std::span(records_)));
+}
+
+void ReplayRules::apply_step(std::uint64_t step, std::uint64_t rank, const SurchargedBooks& books,
+                             std::span<AffineMap> state, StepOutput& output) {
+  apply_events(partition_.get_range(step, rank), books, state, output);
 }
 
 }  // namespace rankscan::replay

@@ -32,14 +32,20 @@ class ReplayRules {
                   StepOutput& output);
 
  private:
+  // `Maps` is a span or a SparseView.
+  template <typename Maps>
+  StepLoopSummary run_loop_on(Communicator& communicator, StepLoopOptions options);
+  template <typename Maps>
+  void apply_events(EventRange range, const SurchargedBooks& books, Maps state, StepOutput& output);
   std::span<const FeeRate> get_fee_rates(const SurchargedBooks& books);
 
   StepKernel kernel_;
   Partition partition_;
   std::uint64_t rank_;
   Surcharge surcharge_;
-  std::vector<FeeRate> base_rates_;
-  std::vector<FeeRate> surcharged_rates_;
+  FeeRate base_rate_;
+  SurchargedBooks surcharged_books_;  // The latest nonempty argument of get_fee_rates.
+  std::vector<FeeRate> book_rates_;   // Its result.
   std::vector<Record> records_;
 };
 

@@ -10,7 +10,7 @@ namespace {
 inline void price_trade(std::span<const FeeRate> fee_rates, std::size_t index, EventBlock& block) {
   const Event event = block.get_event(index);
   block.notionals[index] = Int128{event.quantity} * event.price;
-  block.fees[index] = compute_fee(event.quantity, event.price, fee_rates[event.book]);
+  block.fees[index] = compute_fee(event.quantity, event.price, fee_rates[fee_rates.size() == 1 ? 0 : event.book]);
 }
 
 #if defined(__x86_64__)
@@ -38,7 +38,8 @@ RANKSCAN_TARGET_AVX512 void store_products(WordVector low_words, __m512d estimat
     const __m512i quantities = _mm512_maskz_load_epi64(valid, &block.quantities[first]);
     const __m512i prices = _mm512_maskz_load_epi64(valid, &block.prices[first]);
     const __m512i tags = _mm512_maskz_load_epi64(valid, &block.tags[first]);
-    const WordVector rates = look_up_words(fee_rates, WordVector(tags) & UINT32_MAX);
+    const WordVector rates = fee_rates.size() == 1 ? WordVector{} + fee_rates[0].numerator
+                                                   : look_up_words(fee_rates, WordVector(tags) & UINT32_MAX);
     const __m512d quantity_estimates = _mm512_cvtepi64_pd(quantities);
     const __m512d price_estimates = _mm512_cvtepi64_pd(prices);
     const __m512d notionals = quantity_estimates * price_estimates;

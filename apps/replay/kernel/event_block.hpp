@@ -40,7 +40,7 @@ struct EventBlock {
   }
 };
 
-// Sets the notionals and the fees. `fee_rates` has one rate for each book.
+// Sets the notionals and the fees. `fee_rates` has one rate for each book, or one for all.
 void price_trades(std::span<const FeeRate> fee_rates, EventBlock& block) noexcept;
 
 }  // namespace rankscan::replay

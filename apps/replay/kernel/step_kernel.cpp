@@ -94,14 +94,12 @@ struct RecordHasher {
 };
 
 template <typename RecordSink>
-void apply_trade(const EventBlock& block, std::size_t index, std::uint64_t event_index, std::span<AffineMap> maps,
+void apply_trade(const EventBlock& block, std::size_t index, std::uint64_t event_index, AffineState& state,
                  RecordSink& sink) {
-  const std::uint64_t book = block.tags[index];  // The kind of a trade is 0.
-  AffineState& state = maps[book].translation;
   add_checked(state[kPosition], Int128{block.quantities[index]});
   subtract_checked(state[kCash], block.notionals[index]);
   add_checked(state[kFees], block.fees[index]);
-  sink.add_record(true, event_index, book, state);
+  sink.add_record(true, event_index, block.tags[index], state);
 }
 
 template <typename RecordSink>
@@ -140,17 +138,17 @@ void load_initial_value(const Snapshot& snapshot, std::vector<AffineMap>& initia
 
 StepKernel::StepKernel(const InputConfig& config) : source_(config) {}
 
-template <typename RecordSink>
-void StepKernel::apply_events(EventRange range, std::span<const FeeRate> fee_rates, std::span<AffineMap> maps,
-                              RecordSink& sink) {
+template <typename Maps, typename RecordSink>
+void StepKernel::apply_events(EventRange range, std::span<const FeeRate> fee_rates, Maps maps, RecordSink& sink) {
   for (EventBlock block; range.begin < range.end; range.begin += block.event_count) {
     source_.read_block(range, block);
     price_trades(fee_rates, block);
     std::size_t index = 0;
     try {
       for (const std::size_t event_count = block.event_count; index < event_count; ++index) {
-        if (block.tags[index] <= UINT32_MAX) [[likely]] {
-          apply_trade(block, index, range.begin + index, maps, sink);
+        // The kind of a trade is 0, so its tag is its book.
+        if (const std::uint64_t tag = block.tags[index]; tag <= UINT32_MAX) [[likely]] {
+          apply_trade(block, index, range.begin + index, maps[tag].translation, sink);
         } else {
           const Event event = block.get_event(index);
           apply_book_event(event, range.begin + index, maps[event.book], sink);
@@ -164,22 +162,44 @@ void StepKernel::apply_events(EventRange range, std::span<const FeeRate> fee_rat
   }
 }
 
-[[gnu::hot, gnu::flatten]] void StepKernel::fold_events(EventRange range, std::span<const FeeRate> fee_rates,
-                                                        std::span<AffineMap> maps) {
+template <typename Maps>
+void StepKernel::fold_onto_maps(EventRange range, std::span<const FeeRate> fee_rates, Maps maps) {
   RecordCounter counter;
   apply_events(range, fee_rates, maps, counter);
   maps[kRecordCounter].counter += counter.record_count;
 }
 
+template <typename Maps>
+std::uint64_t StepKernel::replay_on_state(EventRange range, std::span<const FeeRate> fee_rates, Maps state,
+                                          std::vector<Record>* records) {
+  alignas(sizeof(Record)) std::array<std::byte, RecordHasher::kBufferBytes> buffer;  // Not initialized.
+  std::int64_t& record_count = state[kRecordCounter].counter;
+  RecordHasher hasher{reinterpret_cast<Record*>(buffer.data()), records, static_cast<std::uint64_t>(record_count)};
+  apply_events(range, fee_rates, state, hasher);
+  record_count = static_cast<std::int64_t>(hasher.offset);
+  return hasher.digest;
+}
+
+[[gnu::hot, gnu::flatten]] void StepKernel::fold_events(EventRange range, std::span<const FeeRate> fee_rates,
+                                                        std::span<AffineMap> maps) {
+  fold_onto_maps(range, fee_rates, maps);
+}
+
+[[gnu::hot, gnu::flatten]] void StepKernel::fold_events(EventRange range, std::span<const FeeRate> fee_rates,
+                                                        SparseView<AffineMap> maps) {
+  fold_onto_maps(range, fee_rates, maps);
+}
+
 [[gnu::hot, gnu::flatten]] std::uint64_t StepKernel::replay_events(EventRange range, std::span<const FeeRate> fee_rates,
                                                                    std::span<AffineMap> state,
                                                                    std::vector<Record>* records) {
-  alignas(sizeof(Record)) std::array<std::byte, RecordHasher::kBufferBytes> buffer;  // Not initialized.
-  RecordHasher hasher{reinterpret_cast<Record*>(buffer.data()), records,
-                      static_cast<std::uint64_t>(state[kRecordCounter].counter)};
-  apply_events(range, fee_rates, state, hasher);
-  state[kRecordCounter].counter = static_cast<std::int64_t>(hasher.offset);
-  return hasher.digest;
+  return replay_on_state(range, fee_rates, state, records);
+}
+
+[[gnu::hot, gnu::flatten]] std::uint64_t StepKernel::replay_events(EventRange range, std::span<const FeeRate> fee_rates,
+                                                                   SparseView<AffineMap> state,
+                                                                   std::vector<Record>* records) {
+  return replay_on_state(range, fee_rates, state, records);
 }
 
 }  // namespace rankscan::replay

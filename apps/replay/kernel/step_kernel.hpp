@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "rankscan/affine.hpp"
+#include "rankscan/sparse_view.hpp"
 #include "replay/config.hpp"
 #include "replay/event_source.hpp"
 #include "replay/record.hpp"
@@ -33,17 +34,25 @@ class StepKernel {
   [[nodiscard]] EventSource& get_source() noexcept { return source_; }
 
   // Composes the events onto `maps`, and adds the number of their records to kRecordCounter.
-  // `fee_rates` has one rate for each book.
+  // `fee_rates` has one rate for each book, or one for all.
   void fold_events(EventRange range, std::span<const FeeRate> fee_rates, std::span<AffineMap> maps);
+  void fold_events(EventRange range, std::span<const FeeRate> fee_rates, SparseView<AffineMap> maps);
 
   // Applies the events to the translations of the constant maps `state`, whose kRecordCounter is the offset of the
   // next record. Returns the digest of the records, and appends them to `records` unless it is null.
   std::uint64_t replay_events(EventRange range, std::span<const FeeRate> fee_rates, std::span<AffineMap> state,
                               std::vector<Record>* records);
+  std::uint64_t replay_events(EventRange range, std::span<const FeeRate> fee_rates, SparseView<AffineMap> state,
+                              std::vector<Record>* records);
 
  private:
-  template <typename RecordSink>
-  void apply_events(EventRange range, std::span<const FeeRate> fee_rates, std::span<AffineMap> maps, RecordSink& sink);
+  template <typename Maps, typename RecordSink>
+  void apply_events(EventRange range, std::span<const FeeRate> fee_rates, Maps maps, RecordSink& sink);
+  template <typename Maps>
+  void fold_onto_maps(EventRange range, std::span<const FeeRate> fee_rates, Maps maps);
+  template <typename Maps>
+  std::uint64_t replay_on_state(EventRange range, std::span<const FeeRate> fee_rates, Maps state,
+                                std::vector<Record>* records);
 
   EventSource source_;
 };
