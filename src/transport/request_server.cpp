@@ -1,0 +1,134 @@
+#include "transport/request_server.hpp"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <chrono>
+#include <string_view>
+#include <system_error>
+
+#include "base/assert.hpp"
+#include "system/clock.hpp"
+#include "system/polling.hpp"
+
+namespace rankscan::transport {
+namespace {
+
+constexpr Nanoseconds kIdleTimeoutNs = 60'000'000'000;
+// A client has this long to send its first request, or to take a reply, before another may replace it.
+constexpr Nanoseconds kEvictionDelayNs = 1'000'000'000;
+constexpr std::chrono::milliseconds kRetryInterval{10};
+constexpr std::size_t kMaxRefusalBytes = 1024;
+
+// The last byte of a reply.
+constexpr std::byte kResult{0};
+constexpr std::byte kRefusal{1};
+
+std::vector<std::byte> make_reply(const RequestHandler& handle_request, Bytes request) {
+  std::vector<std::byte> reply;
+  try {
+    reply = handle_request(request);
+    reply.push_back(kResult);
+  } catch (const RequestRefusal& refusal) {
+    const Bytes text = std::as_bytes(std::span(std::string_view(refusal.what()).substr(0, kMaxRefusalBytes)));
+    reply.assign(text.begin(), text.end());
+    reply.push_back(kRefusal);
+  }
+  return reply;
+}
+
+}  // namespace
+
+std::vector<std::byte> send_request(SecureStream& stream, Bytes request, std::size_t max_reply_bytes,
+                                    const WaitLimit& limit) {
+  RANKSCAN_ASSERT(request.size() <= kMaxRequestBytes);
+  stream.send_message(request, limit);
+  std::vector<std::byte> reply = stream.receive_message(std::max(max_reply_bytes, kMaxRefusalBytes) + 1, limit);
+  if (reply.empty()) throw StreamError("a reply has no status byte");
+  const bool is_refusal = reply.back() != kResult;
+  reply.pop_back();
+  if (is_refusal) throw RequestRefusal(std::string(reinterpret_cast<const char*>(reply.data()), reply.size()));
+  return reply;
+}
+
+RequestServer::RequestServer(FileDescriptor listener, const protocol::Key& key, RequestHandler handle_request,
+                             std::size_t max_connection_count)
+    : listener_(std::move(listener)),
+      key_(key),
+      handle_request_(std::move(handle_request)),
+      max_connection_count_(max_connection_count),
+      acceptor_([this](const std::stop_token& stop_token) { accept_connections(stop_token); }) {}
+
+RequestServer::~RequestServer() {
+  acceptor_.request_stop();
+  ::shutdown(listener_.get(), SHUT_RDWR);
+  acceptor_.join();
+  for (const Connection& connection : connections_) ::shutdown(connection.socket.get(), SHUT_RDWR);
+}
+
+void RequestServer::accept_connections(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    if (!wait_until_readable(listener_.get(), kNever)) continue;
+    wait_for_free_connection(stop_token);
+    FileDescriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (socket.is_open()) {
+      start_connection(std::move(socket));
+    } else {
+      // The listener stays readable while there is no free descriptor.
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+  }
+}
+
+void RequestServer::wait_for_free_connection(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  while (!stop_token.stop_requested()) {
+    connections_.remove_if([](const Connection& connection) { return connection.is_closed; });
+    if (connections_.size() < max_connection_count_) return;
+    const Connection& oldest = *std::ranges::min_element(connections_, {}, &Connection::eviction_time);
+    if (oldest.eviction_time <= get_monotonic_time()) ::shutdown(oldest.socket.get(), SHUT_RDWR);
+    changed_.wait_for(lock, kRetryInterval);
+  }
+}
+
+void RequestServer::start_connection(FileDescriptor socket) {
+  Connection& connection = connections_.emplace_back();
+  connection.socket = std::move(socket);
+  set_eviction_delay(connection, kEvictionDelayNs);
+  try {
+    connection.thread = std::jthread([this, &connection] { serve_connection(connection); });
+  } catch (const std::system_error&) {
+    connections_.pop_back();
+  }
+}
+
+void RequestServer::serve_connection(Connection& connection) {
+  try {
+    const WaitLimit limit{kIdleTimeoutNs};
+    SecureStream stream =
+        SecureStream::accept(FileDescriptor(::fcntl(connection.socket.get(), F_DUPFD_CLOEXEC, 0)), key_, limit);
+    while (true) {
+      const std::vector<std::byte> request = stream.receive_message(kMaxRequestBytes, limit);
+      set_eviction_delay(connection, kNever);
+      const std::vector<std::byte> reply = make_reply(handle_request_, request);
+      set_eviction_delay(connection, kEvictionDelayNs);
+      stream.send_message(reply, limit);
+      set_eviction_delay(connection, 0);
+    }
+  } catch (const std::exception&) {
+    // Every connection ends this way. A client that still needs a reply asks again, or asks another host.
+    ::shutdown(connection.socket.get(), SHUT_RDWR);
+  }
+  const std::lock_guard lock(mutex_);
+  connection.is_closed = true;
+  changed_.notify_one();
+}
+
+void RequestServer::set_eviction_delay(Connection& connection, Nanoseconds delay_ns) {
+  const std::lock_guard lock(mutex_);
+  connection.eviction_time = add_duration(get_monotonic_time(), delay_ns);
+  changed_.notify_one();
+}
+
+}  // namespace rankscan::transport

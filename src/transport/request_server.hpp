@@ -1,0 +1,66 @@
+// Answers requests on secure streams, with one thread for each connection, and a bounded number of both.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "transport/secure_stream.hpp"
+
+namespace rankscan::transport {
+
+inline constexpr std::size_t kMaxRequestBytes = 256;
+
+// The server cannot answer the request, and a repetition would not change that.
+class RequestRefusal : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Returns the reply, or throws RequestRefusal, which the client receives. Any other exception closes the connection.
+// Calls are concurrent, and `request` is authentic.
+using RequestHandler = std::function<std::vector<std::byte>(Bytes request)>;
+
+// Throws StreamError; or RequestRefusal, after which `stream` is still usable.
+std::vector<std::byte> send_request(SecureStream& stream, Bytes request, std::size_t max_reply_bytes,
+                                    const WaitLimit& limit);
+
+class RequestServer {
+ public:
+  static constexpr std::size_t kMaxConnectionCount = 256;
+
+  // At the limit, a new connection waits in the kernel's backlog until it can replace one that is idle.
+  RequestServer(FileDescriptor listener, const protocol::Key& key, RequestHandler handle_request,
+                std::size_t max_connection_count = kMaxConnectionCount);
+  RequestServer(const RequestServer&) = delete;
+  RequestServer& operator=(const RequestServer&) = delete;
+  // Closes all connections, and waits for the running handlers.
+  ~RequestServer();
+
+ private:
+  struct Connection {
+    FileDescriptor socket;  // A duplicate of the stream's, so that shutdown() cannot reach a reused descriptor.
+    Nanoseconds eviction_time = kNever;  // From then on, a new connection may replace it.
+    bool is_closed = false;
+    std::jthread thread;
+  };
+
+  void accept_connections(const std::stop_token& stop_token);
+  void wait_for_free_connection(const std::stop_token& stop_token);
+  void start_connection(FileDescriptor socket);
+  void serve_connection(Connection& connection);
+  void set_eviction_delay(Connection& connection, Nanoseconds delay_ns);
+
+  FileDescriptor listener_;
+  protocol::Key key_;
+  RequestHandler handle_request_;
+  std::size_t max_connection_count_;
+  std::mutex mutex_;  // Guards eviction_time and is_closed. Only acceptor_ changes the list itself.
+  std::condition_variable changed_;
+  std::list<Connection> connections_;
+  std::jthread acceptor_;
+};
+
+}  // namespace rankscan::transport

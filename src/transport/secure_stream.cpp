@@ -1,0 +1,177 @@
+#include "transport/secure_stream.hpp"
+
+#include <fmt/core.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+
+#include <array>
+#include <cstring>
+#include <system_error>
+
+#include "base/assert.hpp"
+#include "base/duration.hpp"
+#include "system/clock.hpp"
+#include "system/polling.hpp"
+#include "transport/address.hpp"
+#include "transport/keys.hpp"
+#include "transport/sodium_support.hpp"
+
+namespace rankscan::transport {
+namespace {
+
+constexpr Nanoseconds kStopPollIntervalNs = 20'000'000;
+
+// The first bytes in each direction. Both salts enter the keys, so neither side accepts a recorded connection.
+struct Greeting {
+  std::array<char, 8> magic{'R', 'S', 'S', 'T', 'R', 'M', '0', '1'};  // The last two are the protocol version.
+  std::array<std::uint64_t, 2> salt{};
+};
+
+// A message travels as its length, its ciphertext and its tag.
+using MessageLength = std::uint32_t;
+
+[[noreturn]] void throw_stream_error() { throw StreamError(std::generic_category().message(errno)); }
+
+void enable_option(int socket, int level, int name) {
+  const int is_enabled = 1;
+  ::setsockopt(socket, level, name, &is_enabled, sizeof is_enabled);
+}
+
+FileDescriptor open_socket(const SocketAddress& address) {
+  FileDescriptor socket(::socket(address.get_family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket.is_open()) throw_stream_error();
+  // Neither a closed connection nor a client's ephemeral port then keeps a server from binding its port.
+  enable_option(socket.get(), SOL_SOCKET, SO_REUSEADDR);
+  return socket;
+}
+
+// Call it after send() or recv() has failed.
+void wait_for_socket(int socket, short event, const WaitLimit& limit) {
+  if (errno != EAGAIN && errno != EINTR) throw_stream_error();
+  const Nanoseconds deadline = add_duration(get_monotonic_time(), limit.idle_timeout_ns);
+  while (!limit.stop_token.stop_requested()) {
+    // The clock is read first, so a pause of this process alone is no timeout.
+    const Nanoseconds now = get_monotonic_time();
+    const Nanoseconds poll_time = limit.stop_token.stop_possible() ? now + kStopPollIntervalNs : kNever;
+    if (wait_for_event(socket, event, std::min(deadline, poll_time))) return;
+    if (now >= deadline) throw StreamTimeout("no response within " + format_duration(limit.idle_timeout_ns));
+  }
+  throw StreamError("the transfer was cancelled");
+}
+
+std::array<unsigned char, kNonceBytes> make_nonce(std::uint64_t message_index) {
+  std::array<unsigned char, kNonceBytes> nonce{};
+  std::memcpy(nonce.data(), &message_index, sizeof message_index);
+  return nonce;
+}
+
+}  // namespace
+
+protocol::Key derive_stream_key(const protocol::Key& job_key) {
+  // The salts of memberships are 128 random bits, so none equals this one.
+  return derive_salted_key(job_key, {1, 1});
+}
+
+FileDescriptor listen_for_streams(const protocol::Address& local) {
+  SocketAddress address(local);
+  FileDescriptor listener = open_socket(address);
+  if (!is_ipv4(local)) enable_option(listener.get(), IPPROTO_IPV6, IPV6_V6ONLY);
+  if (::bind(listener.get(), address.get_pointer(), address.get_length()) != 0 ||
+      ::listen(listener.get(), SOMAXCONN) != 0) {
+    throw_stream_error();
+  }
+  return listener;
+}
+
+SecureStream::SecureStream(FileDescriptor socket, const protocol::Key& key, bool is_server, const WaitLimit& limit)
+    : socket_(std::move(socket)) {
+  enable_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY);
+  const Greeting own{.salt = {generate_random_id(), generate_random_id()}};
+  send_bytes(std::as_bytes(std::span(&own, 1)), limit);
+  Greeting peer;
+  receive_bytes(std::as_writable_bytes(std::span(&peer, 1)), limit);
+  if (peer.magic != own.magic) throw StreamError("the peer is another program, or has another protocol version");
+  const protocol::Key connection_key =
+      derive_salted_key(derive_salted_key(key, (is_server ? peer : own).salt), (is_server ? own : peer).salt);
+  // Every CPU has this cipher, so nothing is negotiated.
+  constexpr protocol::Cipher kCipher = protocol::Cipher::kChaCha20Poly1305;
+  outbound_.aead = make_aead(kCipher, derive_datagram_key(connection_key, is_server ? 1 : 0));
+  inbound_.aead = make_aead(kCipher, derive_datagram_key(connection_key, is_server ? 0 : 1));
+}
+
+SecureStream SecureStream::connect(const protocol::Address& server, std::uint32_t interface, const protocol::Key& key,
+                                   const WaitLimit& limit) {
+  SocketAddress address(server);
+  if (!is_ipv4(server)) reinterpret_cast<sockaddr_in6*>(address.get_pointer())->sin6_scope_id = interface;
+  FileDescriptor socket = open_socket(address);
+  // The first send() waits for the connection, and reports its error.
+  if (::connect(socket.get(), address.get_pointer(), address.get_length()) != 0 && errno != EINPROGRESS) {
+    throw_stream_error();
+  }
+  SecureStream stream(std::move(socket), key, false, limit);
+  stream.receive_message(0, limit);
+  return stream;
+}
+
+SecureStream SecureStream::accept(FileDescriptor socket, const protocol::Key& key, const WaitLimit& limit) {
+  SecureStream stream(std::move(socket), key, true, limit);
+  stream.send_message({}, limit);
+  return stream;
+}
+
+void SecureStream::send_message(Bytes message, const WaitLimit& limit) {
+  RANKSCAN_ASSERT(message.size() <= UINT32_MAX);
+  const auto length = static_cast<MessageLength>(message.size());
+  std::vector<std::byte> frame(sizeof length + message.size() + kTagBytes);
+  std::memcpy(frame.data(), &length, sizeof length);
+  std::ranges::copy(message, &frame[sizeof length]);
+  unsigned char* const header = as_unsigned_chars(frame.data());
+  unsigned char* const body = header + sizeof length;
+  outbound_.aead->seal(
+      {make_nonce(outbound_.message_count++).data(), header, sizeof length, body, length, body + length});
+  send_bytes(frame, limit);
+}
+
+std::vector<std::byte> SecureStream::receive_message(std::size_t max_bytes, const WaitLimit& limit) {
+  MessageLength length = 0;
+  const std::span header = std::as_writable_bytes(std::span(&length, 1));
+  receive_bytes(header, limit);
+  if (length > max_bytes)
+    throw StreamError(fmt::format("a message has {} bytes, expected at most {}", length, max_bytes));
+  std::vector<std::byte> message(std::size_t{length} + kTagBytes);
+  receive_bytes(message, limit);
+  unsigned char* const body = as_unsigned_chars(message.data());
+  if (!inbound_.aead->open({make_nonce(inbound_.message_count).data(), as_unsigned_chars(header.data()), header.size(),
+                            body, length, body + length})) {
+    throw StreamError(inbound_.message_count == 0 ? "the peer uses a different job key"
+                                                  : "a message failed authentication");
+  }
+  ++inbound_.message_count;
+  message.resize(length);
+  return message;
+}
+
+void SecureStream::send_bytes(Bytes bytes, const WaitLimit& limit) const {
+  while (!bytes.empty()) {
+    const ssize_t byte_count = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (byte_count < 0) {
+      wait_for_socket(socket_.get(), POLLOUT, limit);
+    } else {
+      bytes = bytes.subspan(byte_count);
+    }
+  }
+}
+
+void SecureStream::receive_bytes(std::span<std::byte> buffer, const WaitLimit& limit) const {
+  while (!buffer.empty()) {
+    const ssize_t byte_count = ::recv(socket_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+    if (byte_count == 0) throw StreamError("the peer closed the connection");
+    if (byte_count < 0) {
+      wait_for_socket(socket_.get(), POLLIN, limit);
+    } else {
+      buffer = buffer.subspan(byte_count);
+    }
+  }
+}
+
+}  // namespace rankscan::transport

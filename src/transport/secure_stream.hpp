@@ -1,0 +1,69 @@
+// A TCP connection that carries encrypted, authenticated messages. docs/security.md describes the protocol.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <stdexcept>
+#include <stop_token>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+#include "system/file_descriptor.hpp"
+#include "transport/aead.hpp"
+
+namespace rankscan::transport {
+
+// The connection is unusable afterwards.
+class StreamError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+class StreamTimeout : public StreamError {
+ public:
+  using StreamError::StreamError;
+};
+
+struct WaitLimit {
+  // The longest time without a transferred byte. A slow link that makes progress therefore does not time out.
+  Nanoseconds idle_timeout_ns = kNever;
+  std::stop_token stop_token;
+};
+
+// Streams use this key, so that a process can have it without the job key.
+protocol::Key derive_stream_key(const protocol::Key& job_key);
+
+// Returns a non-blocking listener. Throws StreamError.
+FileDescriptor listen_for_streams(const protocol::Address& local);
+
+// All functions throw StreamError.
+class SecureStream {
+ public:
+  // Returns once the server has proved that it has `key`. `interface` is needed for a link-local IPv6 address.
+  static SecureStream connect(const protocol::Address& server, std::uint32_t interface, const protocol::Key& key,
+                              const WaitLimit& limit);
+  // The client has proved that it has `key` only once its first message has been received.
+  static SecureStream accept(FileDescriptor socket, const protocol::Key& key, const WaitLimit& limit);
+
+  void send_message(Bytes message, const WaitLimit& limit);
+  // A message of more than `max_bytes` is an error, and causes no allocation.
+  std::vector<std::byte> receive_message(std::size_t max_bytes, const WaitLimit& limit);
+
+ private:
+  struct Direction {
+    std::unique_ptr<Aead> aead;
+    std::uint64_t message_count = 0;  // The nonce of the next message.
+  };
+
+  SecureStream(FileDescriptor socket, const protocol::Key& key, bool is_server, const WaitLimit& limit);
+
+  void send_bytes(Bytes bytes, const WaitLimit& limit) const;
+  void receive_bytes(std::span<std::byte> buffer, const WaitLimit& limit) const;
+
+  FileDescriptor socket_;
+  Direction outbound_;
+  Direction inbound_;
+};
+
+}  // namespace rankscan::transport
