@@ -90,7 +90,7 @@ int generate_spare_host_id() {
 
 class Launcher {
  public:
-  Launcher(job::LaunchOptions options, RankCommand command);
+  Launcher(job::LaunchOptions options, RankCommand command, HostService* service);
   Launcher(const Launcher&) = delete;
   Launcher& operator=(const Launcher&) = delete;
   ~Launcher() { signal_agents(SIGKILL); }
@@ -121,6 +121,7 @@ class Launcher {
   job::LaunchOptions options_;
   HangPolicy hang_policy_{options_};
   RankCommand command_;
+  HostService* service_;  // May be null.
   protocol::Key key_;
   // Resolved before signals_ blocks the signals, so that they end the wait for the name.
   protocol::Address rendezvous_address_ = options_.node_count > 0
@@ -140,9 +141,10 @@ class Launcher {
   Nanoseconds kill_time_ = kNever;
 };
 
-Launcher::Launcher(job::LaunchOptions options, RankCommand command)
+Launcher::Launcher(job::LaunchOptions options, RankCommand command, HostService* service)
     : options_(std::move(options)),
       command_(std::move(command)),
+      service_(service),
       key_(options_.node_count > 0 ? transport::read_key_file(options_.key_file) : transport::generate_key()) {
   command_.on_output_error = [this](int error_number) {
     job_status_->record_output_loss("cannot write the ranks' output: " + std::generic_category().message(error_number));
@@ -184,6 +186,7 @@ void Launcher::bind_networks() {
 }
 
 int Launcher::run() {
+  if (service_ != nullptr) service_->start_server(key_, hosts_.front().network.socket.get(), options_.node_count);
   for (std::size_t index = 0; index < hosts_.size(); ++index) start_agent(index);
   while (!hosts_by_process_.empty()) {
     wait_until_readable(signals_.get_descriptor(), std::min(kill_time_, hang_policy_.get_next_sample_time()));
@@ -252,19 +255,20 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
     if (is_stored) memories_[index].store_state(encoded_state);
     return is_stored;
   };
-  Supervisor supervisor({.job = options_,
-                         .host_id = host.host_id,
-                         .host_count = options_.get_host_count(),
-                         .local_rank_count = static_cast<int>(ranks.size()),
-                         .local_ranks = ranks,
-                         .key = key_,
-                         .network = std::move(host.network),
-                         .listener = listen_on_unix_socket(socket_name),
-                         .durable_state = memories_[index].load_state(),
-                         .launcher_id = launcher_id_,
-                         .store_state = store_state},
-                        std::move(command_),
-                        {launcher, *job_status_, signals_, memories_[index], host.restart_count, host.completed_ranks});
+  Supervisor supervisor(
+      {.job = options_,
+       .host_id = host.host_id,
+       .host_count = options_.get_host_count(),
+       .local_rank_count = static_cast<int>(ranks.size()),
+       .local_ranks = ranks,
+       .key = key_,
+       .network = std::move(host.network),
+       .listener = listen_on_unix_socket(socket_name),
+       .durable_state = memories_[index].load_state(),
+       .launcher_id = launcher_id_,
+       .store_state = store_state},
+      std::move(command_),
+      {launcher, *job_status_, signals_, memories_[index], host.restart_count, host.completed_ranks, service_});
   if (host.termination) supervisor.abandon_host(*host.termination);
   if (index == 0 && metrics_listener_.is_open()) supervisor.serve_metrics(metrics_listener_.get());
   supervisor.run();
@@ -297,6 +301,7 @@ void Launcher::reap_agents() {
     const auto host = hosts_by_process_.find(::getpgid(child.si_pid));
     if (host == hosts_by_process_.end()) {
       ::waitpid(child.si_pid, nullptr, 0);
+      if (service_ != nullptr) service_->on_child_reaped(child.si_pid);
       continue;
     }
     const auto [agent, index] = *host;
@@ -389,7 +394,7 @@ void Launcher::signal_agents(int signal) const {
 
 }  // namespace
 
-int run_launcher(const job::LaunchOptions& options, const std::vector<std::string>& arguments) {
+int run_launcher(const job::LaunchOptions& options, const std::vector<std::string>& arguments, HostService* service) {
   const std::optional<std::string> executable = find_executable(arguments.at(0));
   if (!executable) {
     const std::string local_path = "./" + arguments[0];
@@ -399,10 +404,12 @@ int run_launcher(const job::LaunchOptions& options, const std::vector<std::strin
   }
   validate_options(options);
   std::fflush(nullptr);
-  return Launcher(options, {.executable = *executable,
-                            .arguments = arguments,
-                            .environment = copy_environment(),
-                            .is_output_labelled = options.is_output_labelled})
+  return Launcher(options,
+                  {.executable = *executable,
+                   .arguments = arguments,
+                   .environment = copy_environment(),
+                   .is_output_labelled = options.is_output_labelled},
+                  service)
       .run();
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "agent/agent.hpp"
+#include "launcher/host_service.hpp"
 #include "launcher/job_status.hpp"
 #include "launcher/rank_processes.hpp"
 #include "launcher/signal_source.hpp"
@@ -30,6 +31,7 @@ struct LauncherContext {
   HostMemory memory;
   int host_restart_count;            // The earlier agents of this host under the same launcher.
   std::vector<int> completed_ranks;  // If not empty, all ranks of the host, which succeeded under an earlier agent.
+  HostService* service = nullptr;
 };
 
 class Supervisor {
