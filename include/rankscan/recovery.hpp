@@ -2,11 +2,19 @@
 #pragma once
 
 #include <functional>
+#include <stdexcept>
 
 #include "rankscan/communicator.hpp"
 #include "rankscan/export.h"
 
 namespace rankscan {
+
+// One rank's transient problem, such as input that it cannot reach. If `attempt`, or a function or callback of a step
+// loop, throws it, all ranks treat that as a kTimeout: they recover and try again.
+class RANKSCAN_EXPORT RecoveryRequest : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 // Calls `attempt`, and after a transient failure `on_failure`, recover() and `attempt` again. `attempt` reports a
 // failed call by throwing its Error. Any other exception of either function fails the job on all ranks, with its

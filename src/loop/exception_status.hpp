@@ -9,8 +9,12 @@ namespace rankscan::loop {
 // otherwise `default_code`. The unwinding of a cancelled thread is rethrown.
 Status convert_current_exception(StatusCode default_code);
 
-// The same, for a function that several ranks evaluate alike, and whose exception they all act on without a message.
-// A lack of resources is particular to this rank, so such an exception is rethrown, and fails the loop at once.
+// Returns `failure` as a kTimeout if a RecoveryRequest on some rank has caused it, and otherwise unchanged.
+Status resolve_recovery_request(const Status& failure);
+
+// Like convert_current_exception, for a function that several ranks evaluate alike, and whose exception they all act on
+// without a message. A lack of resources is particular to this rank, so such an exception is rethrown, and fails the
+// loop at once.
 Status convert_repeatable_exception();
 
 // Returns the exception of one of the program's functions, or an ok status.

@@ -23,7 +23,9 @@ Status run_with_recovery(Communicator& communicator, const std::function<void()>
     if (!local_error.ok()) {
       // If another fault is agreed first, the error is raised again after the recovery.
       status = communicator.fail_call(local_error);
+      if (loop::resolve_recovery_request(local_error).is_transient()) local_error = {};
     }
+    status = loop::resolve_recovery_request(status);
     bool must_recover = status.is_transient();
     if (must_recover && on_failure) {
       // A call in on_failure returns the transient failure again.
