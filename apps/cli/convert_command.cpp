@@ -69,13 +69,19 @@ void add_shard_options(CLI::App& command, replay::ShardOptions& shards) {
       .add_option("--steps", shards.step_count, "The number of steps of the replay; by default one for 150,000 events")
       ->transform(make_integer_range(std::uint64_t{1}, replay::kMaxStepCount))
       ->needs(ranks);
-  CLI::Option* const nodes =
-      command.add_option("--nodes", shards.host_count, "Number of machines; each gets its shards and second copies")
-          ->transform(make_integer_range(1U, replay::kMaxShardCount))
-          ->needs(ranks);
+  CLI::Option* const nodes = command
+                                 .add_option("--nodes", shards.host_count,
+                                             "Number of machines; each gets its ranks' shards and copies of others")
+                                 ->transform(make_integer_range(1U, replay::kMaxShardCount))
+                                 ->needs(ranks);
   command
       .add_option("--node-rank", shards.host, "Write only this machine's shards, instead of a subdirectory for each")
       ->transform(make_integer_range(0U, replay::kMaxShardCount))
+      ->needs(nodes);
+  command
+      .add_option("--copies", shards.copy_count, "Number of machines that store each shard, or all if there are fewer")
+      ->transform(make_integer_range(1U, replay::kMaxCopyCount))
+      ->capture_default_str()
       ->needs(nodes);
 }
 

@@ -42,12 +42,12 @@ void check_output_paths(const ReplayInputOptions& options, const LaunchOptions& 
   }
 }
 
-// The job does not need second copies until a host is lost, so it starts without them.
-void report_second_copies(const replay::ShardReader& shards) {
-  const std::vector<std::string> messages = shards.check_second_copies();
+// Other hosts may have copies, so the job starts without these.
+void report_unusable_shards(const replay::ShardReader& shards) {
+  const std::vector<std::string> messages = shards.list_shard_errors();
   if (!messages.empty()) {
-    print_diagnostic(fmt::format("warning: this host cannot take over {} of the ranks that it backs up: {}",
-                                 messages.size(), messages.front()));
+    print_diagnostic(
+        fmt::format("warning: this host cannot use {} of its shards: {}", messages.size(), messages.front()));
   }
 }
 
@@ -139,8 +139,9 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
   }
   if (std::filesystem::is_directory(input.trade_file)) {
     const replay::ShardReader shards(input.trade_file);
-    report_second_copies(shards);
-    launch.has_partial_input = shards.is_host_share();
+    const replay::ShardSelection& selection = shards.get_manifest().selection;
+    if (selection.is_host_share()) report_unusable_shards(shards);
+    launch.has_partial_input = selection.is_host_share() && selection.copy_count == 1;
   }
 }
 

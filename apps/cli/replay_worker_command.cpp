@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cli/worker_job.hpp"
+#include "replay/input/shards/shard_transfer.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -23,6 +24,8 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--opening", config.input.opening_file);
   visit("--hosts", config.input.host_count);
   visit("--input-id", config.input.input_id);
+  visit("--host-table", config.input.host_table);
+  visit("--input-timeout-ns", config.input_timeout_ns);
   visit("--steps", config.step_count);
   visit("--blocking", config.is_blocking);
   visit("--window", config.window);
@@ -38,14 +41,24 @@ void visit_fields(Options& options, Visitor&& visit) {
 
 }  // namespace
 
-int launch_replay_workers(const job::LaunchOptions& launch, const replay::ReplayWorkerOptions& options) {
+int launch_replay_workers(const job::LaunchOptions& launch, replay::ReplayWorkerOptions options) {
+  replay::ReplayConfig& config = options.config;
+  std::optional<launcher::HostService> shard_service;
+  if (launch.node_count > 0 && !config.input.trade_file.empty()) {
+    // Another host may have the same events as shards, even if this one has them in one file.
+    config.input_timeout_ns = job::get_recover_timeout(launch, true);
+    if (std::filesystem::is_directory(config.input.trade_file)) {
+      config.input.host_table =
+          shard_service.emplace(replay::make_shard_handler(config.input.trade_file)).get_table_path();
+    }
+  }
   std::vector<std::string> arguments;
   visit_fields(options, [&](const char* name, const auto& field) {
     if (const std::string value = fmt::format("{}", field); !value.empty()) {
       arguments.push_back(fmt::format("{}={}", name, value));
     }
   });
-  return launch_workers(launch, kCommandName, std::move(arguments));
+  return launch_workers(launch, kCommandName, std::move(arguments), shard_service ? &*shard_service : nullptr);
 }
 
 void add_replay_worker_command(CLI::App& app, int& exit_status) {

@@ -9,8 +9,8 @@
 
 namespace rankscan::cli {
 
-// Returns the job's exit status.
-int launch_replay_workers(const job::LaunchOptions& launch, const replay::ReplayWorkerOptions& options);
+// Serves this host's shards to the other hosts meanwhile. Returns the job's exit status.
+int launch_replay_workers(const job::LaunchOptions& launch, replay::ReplayWorkerOptions options);
 
 // The workers write a JSON object to the monitor: the result, or the key "error".
 void add_replay_worker_command(CLI::App& app, int& exit_status);

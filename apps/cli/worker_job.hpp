@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "job/job_options.hpp"
+#include "launcher/host_service.hpp"
 
 namespace rankscan::cli {
 
@@ -15,6 +16,7 @@ namespace rankscan::cli {
 CLI::App* add_worker_command(CLI::App& app, const std::string& name, int& exit_status, std::function<int()> run_rank);
 
 // Runs the subcommand `name` on every rank, with unlabelled output. Returns the job's exit status.
-int launch_workers(job::LaunchOptions options, const std::string& name, std::vector<std::string> arguments);
+int launch_workers(job::LaunchOptions options, const std::string& name, std::vector<std::string> arguments,
+                   launcher::HostService* service = nullptr);
 
 }  // namespace rankscan::cli

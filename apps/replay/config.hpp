@@ -18,6 +18,7 @@ struct InputConfig {
   std::string opening_file;      // The books before event 0. If empty, all are zero.
   std::uint32_t host_count = 1;  // Affects only how far ranks read ahead.
   std::uint64_t input_id = 0;    // Of trade_file when the launcher checked it, or 0 for any.
+  std::string host_table;        // The path of a job::HostTable, if shards may come from other hosts.
 };
 
 struct ReplayConfig {
@@ -30,6 +31,8 @@ struct ReplayConfig {
   bool is_resumed = false;
   std::int64_t checkpoint_interval_ns = 5'000'000'000;
   std::int64_t io_timeout_ns = 60'000'000'000;
+  // How long the ranks wait for a host that has a shard. It is 0 on all hosts or on none, since the wait is collective.
+  std::int64_t input_timeout_ns = 0;
 };
 
 }  // namespace rankscan::replay

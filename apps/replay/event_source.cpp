@@ -7,6 +7,7 @@
 #include "replay/hash.hpp"
 #include "replay/input/csv/books_file.hpp"
 #include "replay/input/csv/symbol_table.hpp"
+#include "replay/input/shards/cluster_shard_reader.hpp"
 #include "replay/input/trade_input.hpp"
 
 namespace rankscan::replay {
@@ -46,7 +47,10 @@ std::unique_ptr<EventReader> open_event_reader(const InputConfig& config) {
   if (config.trade_file.empty()) {
     return std::make_unique<GeneratedEvents>(config);
   }
-  std::unique_ptr<EventReader> reader = open_stored_events(config.trade_file);
+  std::unique_ptr<EventReader> reader =
+      config.host_table.empty()
+          ? open_stored_events(config.trade_file)
+          : std::make_unique<ClusterShardReader>(config.trade_file, job::HostTable(config.host_table));
   if (config.input_id != 0) {
     check_same_input(config.trade_file, reader->get_summary(), config.input_id);
   }

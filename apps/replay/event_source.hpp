@@ -39,13 +39,17 @@ class EventSource {
   [[nodiscard]] std::uint64_t choose_step_count(std::optional<std::uint64_t> rank_count) const;
 
   // Returns the job's partition, and reads ahead of the events of `rank` from now on. Throws InputError if a shard that
-  // holds them is missing, foreign or truncated.
+  // holds them is missing, foreign or truncated, unless InputConfig::host_table lets it come from another host.
   Partition select_rank(std::uint64_t step_count, std::uint64_t rank_count, std::uint64_t rank) {
     return select_steps(step_count, rank_count, rank, 0, step_count);
   }
   // The same for the steps [first_step, end_step), of any rank. Each call replaces the previous selection.
   Partition select_steps(std::uint64_t step_count, std::uint64_t rank_count, std::uint64_t rank,
                          std::uint64_t first_step, std::uint64_t end_step);
+  // See EventReader. A read that cannot reach a host with its events throws RecoveryRequest instead of waiting long.
+  [[nodiscard]] std::optional<std::string> wait_for_step(std::uint64_t step, std::chrono::nanoseconds timeout) const {
+    return reader_->wait_for_step(step, timeout);
+  }
 
   // Returns the events at the start of the nonempty `range`: at least one, valid until the next read.
   [[nodiscard]] std::span<const Event> read_events(EventRange range);

@@ -6,6 +6,6 @@ find_library(RANKSCAN_ZSTD_LIBRARY NAMES libzstd.a zstd REQUIRED)
 file(GLOB_RECURSE input_sources CONFIGURE_DEPENDS *.cpp)
 add_library(rankscan_replay_input STATIC ${input_sources})
 target_include_directories(rankscan_replay_input PUBLIC ${PROJECT_SOURCE_DIR}/apps ${PROJECT_SOURCE_DIR}/include)
-target_link_libraries(rankscan_replay_input
-                      PRIVATE rankscan_system PkgConfig::xxhash ${RANKSCAN_CSV_LIBRARY}
+target_link_libraries(rankscan_replay_input PUBLIC rankscan_job
+                      PRIVATE PkgConfig::xxhash ${RANKSCAN_CSV_LIBRARY}
                               ${RANKSCAN_UTF8PROC_LIBRARY} ${RANKSCAN_ZLIB_LIBRARY} ${RANKSCAN_ZSTD_LIBRARY})

@@ -1,6 +1,7 @@
 // The two ends between which events move: a source with random access, and a consumer that takes them in order.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -62,6 +63,12 @@ class EventReader {
 
   // Checks that the events of `plan` are available, and reads ahead of them from now on.
   virtual void prepare_reads(const ReadPlan& /*plan*/) {}
+  // Waits up to `timeout` for events that come from other hosts. Returns nullopt once the plan's events of `step` have
+  // arrived and no transfer of later ones is blocked, and otherwise the cause.
+  [[nodiscard]] virtual std::optional<std::string> wait_for_step(std::uint64_t /*step*/,
+                                                                 std::chrono::nanoseconds /*timeout*/) {
+    return std::nullopt;
+  }
 
   void copy_events(EventRange range, const EventSink& sink);
 

@@ -16,6 +16,7 @@
 #include "rankscan/recovery.hpp"
 #include "replay/output/output_options.hpp"
 #include "replay/replay_rules.hpp"
+#include "replay/worker/input_wait.hpp"
 #include "replay/worker/replay_monitor.hpp"
 #include "replay/worker/replay_progress_bar.hpp"
 #include "replay/worker/replay_report.hpp"
@@ -91,6 +92,10 @@ class ReplayWorker {
       progress_bar_.reset();
     } else if (!progress_bar_) {
       progress_bar_.emplace(get_monitor(), options_.config.step_count);
+    }
+    if (const std::chrono::nanoseconds timeout(options_.config.input_timeout_ns); timeout.count() != 0) {
+      wait_for_input(communicator_, rules_->get_source(), first_step,
+                     {timeout, is_reporter(), [] { return is_stop_requested.load(); }});
     }
     if (is_reporter()) {
       monitor_->on_start(first_step);

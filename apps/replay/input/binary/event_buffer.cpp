@@ -15,6 +15,10 @@ namespace {
                                file.get_name(), file.get_size(), expected_size));
 }
 
+std::size_t round_up(std::size_t byte_count, std::size_t alignment) {
+  return (byte_count + alignment - 1) / alignment * alignment;
+}
+
 }  // namespace
 
 void throw_corrupt(const File& file, std::string_view cause) {
@@ -51,19 +55,29 @@ std::vector<std::string> read_symbol_table(const File& file, std::uint64_t offse
   return names;
 }
 
-void EventBuffer::load_events(const EventArray& array, EventRange range) {
+std::span<Event> EventBuffer::reserve_events(EventRange range) {
   RANKSCAN_ASSERT(range.begin < range.end);
-  const std::size_t count = range.end - range.begin;
-  const std::size_t byte_count = count * sizeof(StoredEvent);
-  const auto round_up = [&](std::size_t alignment) { return (byte_count + alignment - 1) / alignment * alignment; };
+  const std::size_t byte_count = round_up((range.end - range.begin) * sizeof(Event), kDirectIoAlignment);
   range_ = {};
   if (!memory_ || capacity_bytes_ < byte_count) {
-    memory_ = allocate_aligned(round_up(kDirectIoAlignment), kDirectIoAlignment);
-    capacity_bytes_ = round_up(kDirectIoAlignment);
+    memory_ = allocate_aligned(byte_count, kDirectIoAlignment);
+    capacity_bytes_ = byte_count;
   }
-  const std::span<Event> events(get_data(), count);
+  return {get_data(), range.end - range.begin};
+}
+
+bool EventBuffer::fill_events(EventRange range, const std::function<bool(std::span<Event>)>& write_events) {
+  if (!write_events(reserve_events(range))) return false;
+  range_ = range;
+  return true;
+}
+
+void EventBuffer::load_events(const EventArray& array, EventRange range) {
+  const std::span<Event> events = reserve_events(range);
+  const std::size_t count = events.size();
+  const std::size_t byte_count = count * sizeof(StoredEvent);
   const std::uint64_t offset = array.byte_offset + range.begin * sizeof(StoredEvent);
-  const std::span request(std::as_writable_bytes(events).data(), round_up(array.file.get_read_alignment()));
+  const std::span request(std::as_writable_bytes(events).data(), round_up(byte_count, array.file.get_read_alignment()));
   if (array.file.read_at(offset, request) < byte_count) {
     throw_truncated(array.file, offset + byte_count);
   }

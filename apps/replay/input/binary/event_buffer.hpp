@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -37,6 +38,9 @@ class EventBuffer {
  public:
   // Replaces the contents with the elements `range` of `array`. The buffer is empty after an exception.
   void load_events(const EventArray& array, EventRange range);
+  // Replaces the contents with the events `range` that `write_events` writes, and returns its result. The buffer is
+  // empty if that is false.
+  bool fill_events(EventRange range, const std::function<bool(std::span<Event>)>& write_events);
 
   [[nodiscard]] bool contains_event(std::uint64_t index) const noexcept {
     return index >= range_.begin && index < range_.end;
@@ -47,6 +51,8 @@ class EventBuffer {
   }
 
  private:
+  // Empties the buffer. The memory continues to the next multiple of kDirectIoAlignment.
+  [[nodiscard]] std::span<Event> reserve_events(EventRange range);
   [[nodiscard]] Event* get_data() const noexcept { return reinterpret_cast<Event*>(memory_.get()); }
 
   AlignedBuffer memory_;  // Aligned for direct reads.

@@ -15,34 +15,76 @@ ShardBuffer::ShardBuffer(std::uint64_t event_count, const ShardBufferSizes& size
   RANKSCAN_ASSERT(sizes.chunk_event_count > 0 && sizes.ahead_chunk_count < sizes.max_chunk_count);
 }
 
+// It is empty or reversed for a chunk outside the planned range.
 EventRange ShardBuffer::get_chunk_range(std::uint64_t index) const noexcept {
-  return {index * sizes_.chunk_event_count, std::min(event_count_, (index + 1) * sizes_.chunk_event_count)};
+  return {std::max(sizes_.planned_range.begin, index * sizes_.chunk_event_count),
+          std::min({event_count_, sizes_.planned_range.end, (index + 1) * sizes_.chunk_event_count})};
 }
 
 std::span<const Event> ShardBuffer::read_events(EventRange range) {
-  const std::uint64_t index = range.begin / sizes_.chunk_event_count;
-  cover_chunk(index);
-  RANKSCAN_ASSERT(index >= first_index_ && index + sizes_.ahead_chunk_count < first_index_ + chunks_.size());
-  for (std::uint64_t next = index + 1; next <= index + sizes_.ahead_chunk_count; ++next) {
-    Chunk& chunk = chunks_[next - first_index_];
-    const EventRange next_range = get_chunk_range(next);
-    if (!chunk.pending.valid() && !chunk.buffer.contains_event(next_range.begin) && next_range.begin < event_count_) {
-      // If no thread can be started, the chunk is read when it is needed.
-      chunk.pending = std::async(std::launch::async | std::launch::deferred,
-                                 [this, next_range, buffer = std::exchange(chunk.buffer, {})]() mutable {
-                                   load_events_(next_range, buffer);
-                                   return std::move(buffer);
-                                 });
-    }
-  }
+  const std::uint64_t index = seek_event(range.begin);
+  read_ahead(index);
   Chunk& chunk = chunks_[index - first_index_];
   if (chunk.pending.valid()) {
-    chunk.buffer = chunk.pending.get();
+    finish_load(index);
   }
   if (!chunk.buffer.contains_event(range.begin)) {
     load_events_(get_chunk_range(index), chunk.buffer);
   }
   return chunk.buffer.get_events(range);
+}
+
+bool ShardBuffer::wait_for_event(std::uint64_t event_index, std::chrono::steady_clock::time_point deadline) {
+  const std::uint64_t index = seek_event(event_index);
+  Chunk& chunk = chunks_[index - first_index_];
+  while (!chunk.buffer.contains_event(event_index)) {
+    start_load(index);
+    read_ahead(index);
+    if (chunk.pending.wait_until(deadline) == std::future_status::timeout) return false;
+    finish_load(index);
+  }
+  return true;
+}
+
+// Returns the index of the event's chunk, which chunks_ then spans.
+std::uint64_t ShardBuffer::seek_event(std::uint64_t event_index) {
+  RANKSCAN_ASSERT(event_index < event_count_);
+  if (event_index < sizes_.planned_range.begin || event_index >= sizes_.planned_range.end) {
+    sizes_.planned_range = {0, event_count_};
+  }
+  const std::uint64_t index = event_index / sizes_.chunk_event_count;
+  cover_chunk(index);
+  RANKSCAN_ASSERT(index >= first_index_ && index + sizes_.ahead_chunk_count < first_index_ + chunks_.size());
+  return index;
+}
+
+void ShardBuffer::read_ahead(std::uint64_t index) {
+  for (std::uint64_t next = index + 1; next <= index + sizes_.ahead_chunk_count; ++next) start_load(next);
+}
+
+void ShardBuffer::start_load(std::uint64_t index) {
+  Chunk& chunk = chunks_[index - first_index_];
+  const EventRange range = get_chunk_range(index);
+  if (chunk.pending.valid() || range.begin >= range.end ||
+      (chunk.buffer.contains_event(range.begin) && chunk.buffer.contains_event(range.end - 1))) {
+    return;
+  }
+  chunk.pending_index = index;
+  // If no thread can be started, the chunk is read when it is needed.
+  chunk.pending = std::async(std::launch::async | std::launch::deferred,
+                             [this, range, buffer = std::exchange(chunk.buffer, {})]() mutable {
+                               load_events_(range, buffer);
+                               return std::move(buffer);
+                             });
+}
+
+void ShardBuffer::finish_load(std::uint64_t index) {
+  Chunk& chunk = chunks_[index - first_index_];
+  if (chunk.pending_index == index) {
+    chunk.buffer = chunk.pending.get();
+  } else {
+    chunk.pending = {};  // An error of that read belongs to other events.
+  }
 }
 
 // Makes chunks_ span `index` and the chunks ahead of it. An element that now stands for another chunk keeps its stale

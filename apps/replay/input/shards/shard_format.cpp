@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <system_error>
 
-#include "base/rank_placement.hpp"
+#include "base/copy_placement.hpp"
 #include "replay/hash.hpp"
 #include "replay/input/binary/event_buffer.hpp"
 #include "replay/input/binary/time_table.hpp"
@@ -15,18 +16,27 @@
 namespace rankscan::replay {
 namespace {
 
-// The symbol table and the time table follow it.
+// The symbol table, the time table and the trailer follow it.
 struct ManifestHeader {
   std::array<char, 8> magic = kManifestMagic;
   std::uint32_t version = kManifestFormatVersion;
   std::uint32_t symbol_table_bytes = 0;
   ShardLayout layout;
   std::uint64_t fingerprint = 0;
-  ShardSelection selection;
+  std::uint32_t host_count = 1;
+  std::uint32_t host = 0;
   std::uint64_t symbol_table_checksum = 0;
   std::uint64_t header_checksum = 0;  // Of the preceding fields.
 };
 static_assert(sizeof(ManifestHeader) == 72);
+
+struct ManifestTrailer {
+  std::uint64_t copy_count = 0;
+  std::uint64_t checksum = 0;  // Of copy_count.
+};
+
+// Manifests without a trailer were written with this many copies.
+constexpr std::uint32_t kVersion2CopyCount = 2;
 
 template <typename Header>
 std::uint64_t hash_header(const Header& header) {
@@ -83,6 +93,13 @@ ShardLocation ShardLayout::locate_events(EventRange range) const noexcept {
   return {shard, {begin, begin + (std::min(range.end, part_end) - range.begin)}};
 }
 
+EventRange ShardLayout::find_shard_range(EventRange range, std::uint32_t shard) const noexcept {
+  if (range.begin >= range.end) return {};
+  const Partition partition = get_partition();
+  return {count_events_before(partition.find_step(range.begin), shard),
+          count_events_before(partition.find_step(range.end - 1) + 1, shard)};
+}
+
 std::vector<std::uint32_t> ShardLayout::list_rank_shards(std::uint64_t rank_count, std::uint64_t rank) const {
   std::vector<std::uint32_t> shards;
   for (const std::uint64_t step_length : {event_count / step_count, (event_count + step_count - 1) / step_count}) {
@@ -101,17 +118,15 @@ std::vector<std::uint32_t> ShardLayout::list_rank_shards(std::uint64_t rank_coun
   return shards;
 }
 
-bool ShardSelection::is_home_shard(std::uint64_t shard_count, std::uint32_t shard) const noexcept {
-  return find_block(static_cast<int>(shard_count), static_cast<int>(host_count), static_cast<int>(shard)) ==
-         static_cast<int>(host);
+std::vector<int> ShardSelection::list_hosts(std::uint64_t shard_count, std::uint32_t shard) const {
+  return list_default_copy_hosts(static_cast<int>(shard_count), static_cast<int>(host_count), static_cast<int>(shard),
+                                 static_cast<int>(copy_count));
 }
 
 std::vector<std::uint32_t> ShardSelection::list_shards(std::uint64_t shard_count) const {
   std::vector<std::uint32_t> shards;
   for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
-    const int backup_host =
-        get_default_backup_host(static_cast<int>(shard_count), static_cast<int>(host_count), static_cast<int>(shard));
-    if (is_home_shard(shard_count, shard) || backup_host == static_cast<int>(host)) {
+    if (std::ranges::count(list_hosts(shard_count, shard), static_cast<int>(host)) != 0) {
       shards.push_back(shard);
     }
   }
@@ -146,16 +161,39 @@ ShardHeader read_shard_header(const File& file, const ShardManifest& manifest, s
   return header;
 }
 
+OpenShard open_shard(const std::filesystem::path& directory, const ShardManifest& manifest, std::uint32_t shard) {
+  const std::filesystem::path path = get_shard_path(directory, shard);
+  try {
+    File file = File::open_for_reading(path);
+    const std::uint64_t checksum_seed = read_shard_header(file, manifest, shard).checksum_seed;
+    return {std::move(file), checksum_seed};
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory) {
+      throw;
+    }
+  }
+  const ShardSelection& selection = manifest.selection;
+  throw InputError(fmt::format("the shard {} is missing; the directory was written for --ranks {} --steps {}{}",
+                               path.string(), manifest.layout.shard_count, manifest.layout.step_count,
+                               selection.is_host_share()
+                                   ? fmt::format(" --nodes {} --node-rank {}", selection.host_count, selection.host)
+                                   : ""));
+}
+
 void write_manifest(const std::filesystem::path& directory, const ShardManifest& manifest) {
   const std::string table = encode_book_names(manifest.summary.book_names);
   File file = File::create_new(get_manifest_path(directory));
   file.write_at(sizeof(ManifestHeader), std::as_bytes(std::span(table)));
   file.write_at(sizeof(ManifestHeader) + table.size(),
                 encode_time_table(manifest.summary.time_ranges, manifest.summary.book_names.size()));
+  const std::uint64_t copy_count = manifest.selection.copy_count;
+  const ManifestTrailer trailer{copy_count, hash_object(copy_count)};
+  file.write_at(file.get_size(), std::as_bytes(std::span(&trailer, 1)));
   write_header(file, ManifestHeader{.symbol_table_bytes = static_cast<std::uint32_t>(table.size()),
                                     .layout = manifest.layout,
                                     .fingerprint = manifest.summary.fingerprint,
-                                    .selection = manifest.selection,
+                                    .host_count = manifest.selection.host_count,
+                                    .host = manifest.selection.host,
                                     .symbol_table_checksum = compute_symbol_table_checksum(table)});
   file.sync();
   sync_parent_directory(get_manifest_path(directory));
@@ -172,8 +210,8 @@ ShardManifest read_manifest(const std::filesystem::path& directory) {
   const auto header = read_header<ManifestHeader>(file);
   const ShardLayout& layout = header.layout;
   if (layout.event_count > kMaxEventCount || layout.step_count - 1 >= kMaxStepCount ||
-      layout.shard_count - 1 >= kMaxShardCount || header.selection.host_count > layout.shard_count ||
-      header.selection.host >= header.selection.host_count || header.symbol_table_bytes > kMaxSymbolTableBytes) {
+      layout.shard_count - 1 >= kMaxShardCount || header.host_count > layout.shard_count ||
+      header.host >= header.host_count || header.symbol_table_bytes > kMaxSymbolTableBytes) {
     throw_corrupt(file, "a count in the header is out of range");
   }
   EventSummary summary{
@@ -184,8 +222,17 @@ ShardManifest read_manifest(const std::filesystem::path& directory) {
     summary.time_ranges = read_time_table(file, offset, summary.book_names.size());
     offset += get_time_table_bytes(summary.book_names.size());
   }
+  ManifestTrailer trailer{std::min(kVersion2CopyCount, header.host_count)};
+  if (header.version >= 3) {
+    read_exactly(file, offset, std::as_writable_bytes(std::span(&trailer, 1)));
+    if (trailer.checksum != hash_object(trailer.copy_count) ||
+        trailer.copy_count - 1 >= std::min(header.host_count, kMaxCopyCount)) {
+      throw_corrupt(file, "the copy count is invalid");
+    }
+    offset += sizeof(trailer);
+  }
   check_file_size(file, offset);
-  return {layout, header.selection, std::move(summary)};
+  return {layout, {header.host_count, header.host, static_cast<std::uint32_t>(trailer.copy_count)}, std::move(summary)};
 }
 
 }  // namespace rankscan::replay

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "replay/input/binary/event_buffer.hpp"
 #include "replay/input/event_stream.hpp"
 #include "replay/input/file.hpp"
 #include "replay/input/partition.hpp"
@@ -17,8 +18,10 @@ namespace rankscan::replay {
 inline constexpr std::array<char, 8> kManifestMagic{'\x89', 'R', 'S', 'M', 'A', 'N', '\r', '\n'};
 inline constexpr std::array<char, 8> kShardMagic{'\x89', 'R', 'S', 'S', 'H', 'D', '\r', '\n'};
 inline constexpr std::uint32_t kShardFormatVersion = 1;
-inline constexpr std::uint32_t kManifestFormatVersion = 2;  // Version 2 added the time table.
+// Version 2 added the time table, and version 3 the copy count.
+inline constexpr std::uint32_t kManifestFormatVersion = 3;
 inline constexpr std::uint32_t kMaxShardCount = 1 << 20;
+inline constexpr std::uint32_t kMaxCopyCount = 16;
 
 struct ShardLocation {
   std::uint32_t shard = 0;
@@ -39,19 +42,24 @@ struct ShardLayout {
   }
   // Locates the longest start of the nonempty `range` that is in one step of one shard.
   [[nodiscard]] ShardLocation locate_events(EventRange range) const noexcept;
+  // The indices within `shard` of its events in the steps that overlap `range`, which may be empty.
+  [[nodiscard]] EventRange find_shard_range(EventRange range, std::uint32_t shard) const noexcept;
   // The shards, ascending, that hold the events of `rank` in a job with the same steps and `rank_count` ranks.
   [[nodiscard]] std::vector<std::uint32_t> list_rank_shards(std::uint64_t rank_count, std::uint64_t rank) const;
 
   friend bool operator==(const ShardLayout&, const ShardLayout&) = default;
 };
 
-// The shards that a directory holds: those of one host's ranks, and of the ranks whose backup host it is.
+// The shards that a directory holds: those of which list_default_copy_hosts gives `host` a copy.
 struct ShardSelection {
   std::uint32_t host_count = 1;  // A single host has all shards.
   std::uint32_t host = 0;
+  std::uint32_t copy_count = 1;  // At most host_count.
 
+  [[nodiscard]] bool is_host_share() const noexcept { return host_count > 1; }
   [[nodiscard]] std::vector<std::uint32_t> list_shards(std::uint64_t shard_count) const;
-  [[nodiscard]] bool is_home_shard(std::uint64_t shard_count, std::uint32_t shard) const noexcept;
+  // The hosts that store `shard`.
+  [[nodiscard]] std::vector<int> list_hosts(std::uint64_t shard_count, std::uint32_t shard) const;
 };
 
 struct ShardManifest {
@@ -63,6 +71,13 @@ struct ShardManifest {
 // Zeros follow the header up to this offset, and then the events of the shard, as StoredEvent.
 inline constexpr std::uint64_t kShardHeaderBytes = 4096;
 static_assert(kShardHeaderBytes % kDirectIoAlignment == 0);
+
+// Rounds the index of a shard's event down to one at which a direct read can begin.
+constexpr std::uint64_t align_event_index(std::uint64_t index) noexcept {
+  constexpr std::uint64_t kAlignedEventCount = 512;
+  static_assert(kAlignedEventCount * sizeof(StoredEvent) % kDirectIoAlignment == 0);
+  return index / kAlignedEventCount * kAlignedEventCount;
+}
 
 struct ShardHeader {
   std::array<char, 8> magic = kShardMagic;
@@ -85,6 +100,19 @@ static_assert(sizeof(ShardHeader) == 64);
 void write_shard_header(File& file, ShardHeader header);
 // Returns the header, after checking that `file` is `shard` of the input of `manifest`, and has the right size.
 [[nodiscard]] ShardHeader read_shard_header(const File& file, const ShardManifest& manifest, std::uint32_t shard);
+
+struct OpenShard {
+  File file;
+  std::uint64_t checksum_seed = 0;
+
+  [[nodiscard]] EventArray get_events(const ShardManifest& manifest) const noexcept {
+    return {file, kShardHeaderBytes, checksum_seed, manifest.summary.book_names.size()};
+  }
+};
+
+// Makes the checks of read_shard_header.
+[[nodiscard]] OpenShard open_shard(const std::filesystem::path& directory, const ShardManifest& manifest,
+                                   std::uint32_t shard);
 
 // Creates the manifest and synchronises it, which completes the directory.
 void write_manifest(const std::filesystem::path& directory, const ShardManifest& manifest);

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 #include <random>
-#include <system_error>
 
+#include "base/assert.hpp"
 #include "replay/input/binary/trade_format.hpp"
 #include "replay/input/input_error.hpp"
 
@@ -16,7 +16,7 @@ namespace {
 constexpr std::uint64_t kCachedChunkEventCount = 4096;
 constexpr std::uint64_t kDirectChunkEventCount = 12'288;
 static_assert(kDirectChunkEventCount * sizeof(StoredEvent) % kDirectIoAlignment == 0);
-constexpr std::size_t kDirectAheadChunkCount = 2;
+constexpr std::size_t kAheadChunkCount = 2;
 constexpr std::uint64_t kScatteredChunkEventCount = 256;
 constexpr std::uint64_t kMaxReaderEventCount = 2 << 20;  // In the buffers of a reader of all events.
 constexpr std::uint64_t kMaxHostEventCount = 16 << 20;   // In the buffers of all ranks of a host,
@@ -46,39 +46,31 @@ ShardReader::ShardReader(std::filesystem::path directory)
       manifest_(read_manifest(directory_)),
       pattern_{manifest_.layout.shard_count, kMaxReaderEventCount / manifest_.layout.shard_count} {}
 
-ShardReader::OpenShard ShardReader::open_shard(std::uint32_t index) const {
-  const std::filesystem::path path = get_shard_path(directory_, index);
+std::optional<std::string> ShardReader::find_shard_error(std::uint32_t index) const {
   try {
-    File file = File::open_for_reading(path);
-    const std::uint64_t checksum_seed = read_shard_header(file, manifest_, index).checksum_seed;
-    return {std::move(file), checksum_seed};
-  } catch (const std::system_error& error) {
-    if (error.code() != std::errc::no_such_file_or_directory) {
-      throw;
-    }
+    std::ignore = open_shard(directory_, manifest_, index);
+    return std::nullopt;
+  } catch (const std::runtime_error& error) {
+    return error.what();
   }
-  const ShardSelection& selection = manifest_.selection;
-  throw InputError(fmt::format(
-      "the shard {} is missing; the directory was written for --ranks {} --steps {}{}", path.string(),
-      manifest_.layout.shard_count, manifest_.layout.step_count,
-      selection.host_count > 1 ? fmt::format(" --nodes {} --node-rank {}", selection.host_count, selection.host) : ""));
 }
 
-std::vector<std::string> ShardReader::check_second_copies() const {
+std::vector<std::string> ShardReader::list_shard_errors() const {
   std::vector<std::string> messages;
   for (const std::uint32_t index : manifest_.selection.list_shards(manifest_.layout.shard_count)) {
-    try {
-      if (!manifest_.selection.is_home_shard(manifest_.layout.shard_count, index)) {
-        std::ignore = open_shard(index);
-      }
-    } catch (const std::runtime_error& error) {
-      messages.emplace_back(error.what());
-    }
+    if (std::optional<std::string> message = find_shard_error(index)) messages.push_back(std::move(*message));
   }
   return messages;
 }
 
 void ShardReader::prepare_reads(const ReadPlan& plan) {
+  for (const std::uint32_t index : set_plan(plan)) {
+    std::ignore = open_shard(directory_, manifest_, index);
+  }
+}
+
+std::vector<std::uint32_t> ShardReader::set_plan(const ReadPlan& plan) {
+  RANKSCAN_ASSERT(plan.first_step <= plan.end_step && plan.end_step <= plan.partition.step_count);
   const ShardLayout& layout = manifest_.layout;
   const bool is_sequential = plan.partition.step_count == layout.step_count || plan.partition.rank_count == 1;
   if (!is_sequential && plan.partition.rank_count * layout.shard_count > kMaxRankShardPairCount) {
@@ -88,25 +80,36 @@ void ShardReader::prepare_reads(const ReadPlan& plan) {
         directory_.string(), layout.step_count, plan.partition.step_count, plan.partition.rank_count,
         layout.shard_count));
   }
-  const std::vector<std::uint32_t> indices =
+  std::vector<std::uint32_t> indices =
       is_sequential ? layout.list_rank_shards(plan.partition.rank_count, plan.rank) : layout.list_rank_shards(1, 0);
-  for (const std::uint32_t index : indices) {
-    std::ignore = open_shard(index);
-  }
   const std::uint64_t shard_count = std::max<std::uint64_t>(indices.size(), 1);
   const std::uint64_t rank_event_count =
       std::max(kMinRankEventCount, kMaxHostEventCount * plan.host_count / plan.partition.rank_count);
   const std::uint64_t window_event_count = layout.event_count / plan.partition.rank_count *
                                            std::min(kMaxWindowStepCount, plan.partition.step_count) /
                                            plan.partition.step_count;
-  const std::uint64_t margin_event_count = shard_count * (kDirectAheadChunkCount + 3) * kDirectChunkEventCount;
+  const std::uint64_t margin_event_count = shard_count * (kAheadChunkCount + 3) * kDirectChunkEventCount;
   buffers_.clear();
   pattern_ = {shard_count, rank_event_count / shard_count + 1, is_sequential,
               is_sequential && window_event_count + margin_event_count <= rank_event_count};
+  planned_events_ = {plan.partition.get_step_begin(plan.first_step), plan.partition.get_step_begin(plan.end_step)};
+  return indices;
+}
+
+ShardBufferSizes ShardReader::choose_read_ahead_sizes(std::uint32_t index, std::uint64_t max_chunk_event_count) const {
+  constexpr std::uint64_t kMinChunkCount = 8;
+  const std::uint64_t chunk_event_count =
+      std::clamp(pattern_.max_buffered_event_count / kMinChunkCount, kScatteredChunkEventCount, max_chunk_event_count);
+  const std::size_t ahead_chunk_count = pattern_.shard_count <= kMaxOpenShardCount ? kAheadChunkCount : 0;
+  return {chunk_event_count, std::max(ahead_chunk_count + 2, pattern_.max_buffered_event_count / chunk_event_count),
+          ahead_chunk_count, manifest_.layout.find_shard_range(planned_events_, index)};
 }
 
 std::span<const Event> ShardReader::read_valid_range(EventRange range) {
-  const ShardLocation location = manifest_.layout.locate_events(range);
+  return read_located_events(manifest_.layout.locate_events(range));
+}
+
+std::span<const Event> ShardReader::read_located_events(const ShardLocation& location) {
   std::unique_ptr<ShardBuffer>& buffer = buffers_[location.shard];
   if (!buffer) {
     buffer = make_buffer(location.shard);
@@ -114,36 +117,36 @@ std::span<const Event> ShardReader::read_valid_range(EventRange range) {
   return buffer->read_events(location.range);
 }
 
-void ShardReader::load_events(const OpenShard& shard, EventRange range, EventBuffer& buffer) const {
-  buffer.load_events({shard.file, kShardHeaderBytes, shard.checksum_seed, manifest_.summary.book_names.size()}, range);
-}
-
 std::unique_ptr<ShardBuffer> ShardReader::make_buffer(std::uint32_t index) const {
   const std::uint64_t event_count = manifest_.layout.count_events(index);
   ShardBufferSizes sizes{std::min(pattern_.max_buffered_event_count,
                                   pattern_.is_sequential ? kCachedChunkEventCount : kScatteredChunkEventCount)};
+  EventRange& planned_range = sizes.planned_range = manifest_.layout.find_shard_range(planned_events_, index);
+  planned_range.begin = align_event_index(planned_range.begin);
   if (pattern_.shard_count > kMaxOpenShardCount) {
     // The kernel's read-ahead does not outlive a descriptor.
     return std::make_unique<ShardBuffer>(event_count, sizes, [this, index](EventRange range, EventBuffer& buffer) {
-      const OpenShard shard = open_shard(index);
+      const OpenShard shard = open_shard(directory_, manifest_, index);
       constexpr std::uint64_t kHintChunkCount = 16;
       const std::uint64_t hint_event_count = kHintChunkCount * (range.end - range.begin);
       if (range.begin % hint_event_count == 0) {
         shard.file.prefetch_range(kShardHeaderBytes + range.begin * sizeof(StoredEvent),
                                   2 * hint_event_count * sizeof(StoredEvent));
       }
-      load_events(shard, range, buffer);
+      buffer.load_events(shard.get_events(manifest_), range);
     });
   }
-  const auto shard = std::make_shared<OpenShard>(open_shard(index));
+  const auto shard = std::make_shared<OpenShard>(open_shard(directory_, manifest_, index));
   // Filling the page cache with data that is read once can take longer than the disk does.
-  if (pattern_.is_read_once && event_count > kDirectChunkEventCount && !is_mostly_cached(shard->file)) {
+  if (pattern_.is_read_once && planned_range.end - planned_range.begin > kDirectChunkEventCount &&
+      !is_mostly_cached(shard->file)) {
     shard->file.try_direct_reads();
-    sizes = {.chunk_event_count = kDirectChunkEventCount, .ahead_chunk_count = kDirectAheadChunkCount};
+    sizes = {.chunk_event_count = kDirectChunkEventCount, .ahead_chunk_count = kAheadChunkCount};
   }
   sizes.max_chunk_count = pattern_.is_read_once ? pattern_.max_buffered_event_count / sizes.chunk_event_count : 2;
-  return std::make_unique<ShardBuffer>(
-      event_count, sizes, [this, shard](EventRange range, EventBuffer& buffer) { load_events(*shard, range, buffer); });
+  return std::make_unique<ShardBuffer>(event_count, sizes, [this, shard](EventRange range, EventBuffer& buffer) {
+    buffer.load_events(shard->get_events(manifest_), range);
+  });
 }
 
 }  // namespace rankscan::replay

@@ -27,16 +27,21 @@ class ShardReader final : public EventReader {
   }
   void prepare_reads(const ReadPlan& plan) override;
 
-  // Whether the directory was written for one of several hosts.
-  [[nodiscard]] bool is_host_share() const noexcept { return manifest_.selection.host_count > 1; }
-  // One message for each second copy in the directory that is missing, foreign or of the wrong size.
-  [[nodiscard]] std::vector<std::string> check_second_copies() const;
+  [[nodiscard]] const ShardManifest& get_manifest() const noexcept { return manifest_; }
+  // Returns why the shard cannot be opened: it is missing, foreign or of the wrong size.
+  [[nodiscard]] std::optional<std::string> find_shard_error(std::uint32_t index) const;
+  // One such message for each unusable shard that the directory should have.
+  [[nodiscard]] std::vector<std::string> list_shard_errors() const;
+
+  // The parts of prepare_reads and read_events, for a reader that gets some shards elsewhere.
+  // set_plan returns the shards of `plan`, and does not check them.
+  std::vector<std::uint32_t> set_plan(const ReadPlan& plan);
+  [[nodiscard]] std::span<const Event> read_located_events(const ShardLocation& location);
+  // The largest chunks, up to `max_chunk_event_count`, with which the plan's memory lets the shard be read ahead.
+  [[nodiscard]] ShardBufferSizes choose_read_ahead_sizes(std::uint32_t index,
+                                                         std::uint64_t max_chunk_event_count) const;
 
  private:
-  struct OpenShard {
-    File file;
-    std::uint64_t checksum_seed = 0;
-  };
   struct ReadPattern {
     std::uint64_t shard_count = 1;               // That are read in turns.
     std::uint64_t max_buffered_event_count = 0;  // Of each of them.
@@ -45,13 +50,12 @@ class ShardReader final : public EventReader {
   };
 
   [[nodiscard]] std::span<const Event> read_valid_range(EventRange range) override;
-  [[nodiscard]] OpenShard open_shard(std::uint32_t index) const;
   [[nodiscard]] std::unique_ptr<ShardBuffer> make_buffer(std::uint32_t index) const;
-  void load_events(const OpenShard& shard, EventRange range, EventBuffer& buffer) const;
 
   std::filesystem::path directory_;
   ShardManifest manifest_;
   ReadPattern pattern_;
+  EventRange planned_events_{0, manifest_.layout.event_count};  // Of all ranks, in the planned steps.
   std::unordered_map<std::uint32_t, std::unique_ptr<ShardBuffer>> buffers_;
 };
 

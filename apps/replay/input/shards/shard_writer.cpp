@@ -148,11 +148,16 @@ class ShardGroupWriter {
   EventRange part_;  // What that writer lacks of that step.
 };
 
-void link_host_directories(const std::filesystem::path& directory, ShardManifest manifest, std::uint32_t host_count) {
-  for (std::uint32_t host = 0; host < host_count; ++host) {
+ShardSelection select_share(const ShardOptions& options, std::uint32_t host) {
+  return {options.host_count, host, std::min(options.copy_count, options.host_count)};
+}
+
+void link_host_directories(const std::filesystem::path& directory, ShardManifest manifest,
+                           const ShardOptions& options) {
+  for (std::uint32_t host = 0; host < options.host_count; ++host) {
     const std::filesystem::path host_directory = directory / fmt::format("host-{}", host);
     std::filesystem::create_directory(host_directory);
-    manifest.selection = {host_count, host};
+    manifest.selection = select_share(options, host);
     for (const std::uint32_t shard : manifest.selection.list_shards(manifest.layout.shard_count)) {
       std::filesystem::create_hard_link(get_shard_path(directory, shard), get_shard_path(host_directory, shard));
     }
@@ -172,10 +177,10 @@ EventSummary fill_directory(const std::filesystem::path& directory, const ShardL
   const std::filesystem::path marker_path = directory / "incomplete";
   std::ignore = File::create_new(marker_path);
   try {
-    ShardManifest manifest{layout, options.host ? ShardSelection{options.host_count, *options.host} : ShardSelection{}};
+    ShardManifest manifest{layout, options.host ? select_share(options, *options.host) : ShardSelection{}};
     manifest.summary = write_files(manifest.selection.list_shards(layout.shard_count));
     if (!options.host && options.host_count > 1) {
-      link_host_directories(directory, manifest, options.host_count);
+      link_host_directories(directory, manifest, options);
     }
     std::filesystem::remove(marker_path);
     write_manifest(directory, manifest);

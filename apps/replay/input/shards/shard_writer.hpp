@@ -10,6 +10,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/copy_placement.hpp"
 #include "replay/input/event_stream.hpp"
 
 namespace rankscan::replay {
@@ -19,9 +20,10 @@ struct ShardOptions {
   std::uint32_t rank_count = 1;
   std::uint64_t step_count = 0;  // 0 for that of shards that are converted again, or else the standard one.
   std::uint32_t host_count = 1;  // At most rank_count.
-  // If set, only this host's shards and second copies are written. Otherwise all are, and each of several hosts gets a
+  // If set, only the shards that this host stores are written. Otherwise all are, and each of several hosts gets a
   // subdirectory with hard links to its own.
   std::optional<std::uint32_t> host;
+  std::uint32_t copy_count = kDefaultCopyCount;  // The hosts that store each shard, or all if there are fewer.
 };
 
 // Several threads each open a reader, and read only the events of the selected shards. All readers must have the same

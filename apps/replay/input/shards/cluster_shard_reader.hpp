@@ -1,0 +1,45 @@
+// The events of a job on several machines: from this host's shards, or else from any other host that has a copy.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <stop_token>
+
+#include "job/replica_client.hpp"
+#include "replay/input/shards/shard_reader.hpp"
+
+namespace rankscan::replay {
+
+// A read throws RecoveryRequest if no host answers that may have its events, and InputError if all hosts lack them.
+class ClusterShardReader final : public EventReader {
+ public:
+  ClusterShardReader(std::filesystem::path directory, job::HostTable hosts);
+
+  [[nodiscard]] const EventSummary& get_summary() const noexcept override { return local_.get_summary(); }
+  [[nodiscard]] std::optional<std::uint64_t> get_stored_step_count() const noexcept override {
+    return local_.get_stored_step_count();
+  }
+  void prepare_reads(const ReadPlan& plan) override;
+  [[nodiscard]] std::optional<std::string> wait_for_step(std::uint64_t step, std::chrono::nanoseconds timeout) override;
+
+ private:
+  struct RemoteShard {
+    RemoteShard(ClusterShardReader& reader, std::uint32_t index);
+    RemoteShard(const RemoteShard&) = delete;
+    RemoteShard& operator=(const RemoteShard&) = delete;
+    ~RemoteShard() { stop_source.request_stop(); }
+
+    std::stop_source stop_source;  // Ends the fetches, for which the buffer's destructor waits.
+    ShardBuffer buffer;
+  };
+
+  [[nodiscard]] std::span<const Event> read_valid_range(EventRange range) override;
+  [[nodiscard]] std::span<const Event> read_remote_events(const ShardLocation& location);
+
+  ShardReader local_;
+  job::ReplicaClient client_;
+  ReadPlan plan_;
+  std::map<std::uint32_t, RemoteShard> remote_shards_;
+};
+
+}  // namespace rankscan::replay

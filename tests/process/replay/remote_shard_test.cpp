@@ -1,0 +1,232 @@
+// Launchers that each have their own directory of shards read from one another what they lack.
+#include <fmt/core.h>
+
+#include <csignal>
+#include <fstream>
+#include <memory>
+
+#include "base/copy_placement.hpp"
+#include "launcher/job_output.hpp"
+#include "replay/input/shards/shard_format.hpp"
+#include "replay/replay_job.hpp"
+#include "transport/address.hpp"
+#include "transport/secure_stream.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class RemoteShards : public testing::Test {
+ protected:
+  void convert_input(int host_count, int rank_count, const std::string& options = "") {
+    host_count_ = host_count;
+    rank_count_ = rank_count;
+    const ProcessResult result = run_rankscan(
+        fmt::format("convert {} -n {} --nodes {} {}", events_, rank_count, host_count, options), {get_path("shards")});
+    ASSERT_EQ(result.exit_status, 0) << result;
+  }
+
+  [[nodiscard]] std::filesystem::path get_path(const std::string& name) const { return directory_.get_path() / name; }
+  [[nodiscard]] std::filesystem::path get_share(int host) const {
+    return get_path(fmt::format("shards/host-{}", host));
+  }
+  [[nodiscard]] std::filesystem::path get_shard(int host, int shard) const {
+    return replay::get_shard_path(get_share(host), shard);
+  }
+
+  void start_host(int host, const std::string& options = "") {
+    const std::string role = host < host_count_ ? fmt::format("--node-rank {}", host) : "--spare";
+    hosts_[host] = std::make_unique<Subprocess>(
+        make_rankscan_command(fmt::format("replay -n {} --nodes {} {} --rendezvous {} --fee-bps 2.5 --json --window 1 "
+                                          "--checkpoint-interval 20ms {}",
+                                          rank_count_, host_count_, role, make_rendezvous(), options),
+                              {"--trades", get_share(host), "--key-file", key_file_, "--output", get_path("output"),
+                               "--state-directory", get_path("state")}));
+  }
+
+  void start_hosts(const std::string& options = "") {
+    for (int host = 0; host < host_count_; ++host) start_host(host, options);
+  }
+
+  void kill_hosts(const std::vector<int>& hosts) {
+    wait_for_next_checkpoint(get_path("output"));
+    for (const int host : hosts) ::kill(hosts_.at(host)->get_pid(), SIGKILL);
+    for (const int host : hosts) hosts_.extract(host).mapped()->wait();
+  }
+
+  [[nodiscard]] pid_t find_server(int host) const {
+    for (const pid_t process : find_descendants(hosts_.at(host)->get_pid())) {
+      std::string name;
+      if (std::ifstream(fmt::format("/proc/{}/comm", process)) >> name && name == "rankscan-server") return process;
+    }
+    return 0;
+  }
+
+  pid_t signal_server(int host, int signal) const {
+    pid_t server = 0;
+    if (wait_until([&] { return (server = find_server(host)) != 0; })) ::kill(server, signal);
+    EXPECT_NE(server, 0);
+    return server;
+  }
+
+  void wait_for_message(int host, const std::string& text) const {
+    ASSERT_TRUE(wait_until([&] { return hosts_.at(host)->read_standard_error().find(text) != std::string::npos; }))
+        << hosts_.at(host)->read_standard_error();
+  }
+
+  // Returns the standard error of all hosts.
+  std::string expect_success() {
+    const nlohmann::json expected = run_replay(fmt::format("-n 1 {}", events_), {"--output", get_path("expected")});
+    std::string errors;
+    for (const auto& [host, process] : hosts_) {
+      const ProcessResult result = process->wait();
+      errors += result.standard_error;
+      EXPECT_EQ(result.exit_status, 0) << result;
+      // A host that ends as a spare prints no result.
+      if (!result.standard_output.empty()) result_ = parse_replay_result(result);
+    }
+    EXPECT_EQ(result_["digest"], expected["digest"]);
+    EXPECT_EQ(describe_records(get_path("output")), describe_records(get_path("expected")));
+    EXPECT_THAT(errors, Not(HasSubstr("hung")));
+    return errors;
+  }
+
+  void expect_failure(const std::string& message) {
+    for (const auto& [host, process] : hosts_) {
+      const ProcessResult result = process->wait();
+      EXPECT_EQ(result.exit_status, 1) << result;
+      EXPECT_THAT(result.standard_error, HasSubstr(message));
+    }
+  }
+
+  // Each shard has several chunks, so reads continue throughout the job.
+  std::string events_ = "--generate 600000 --steps 6000";
+  TemporaryDirectory directory_;
+  std::string key_file_ = create_key_file(directory_);
+  int host_count_ = 0;
+  int rank_count_ = 0;
+  std::map<int, std::unique_ptr<Subprocess>> hosts_;
+  nlohmann::json result_;
+};
+
+TEST_F(RemoteShards, TheJobFinishesWithoutHostZeroAndItsBackup) {
+  convert_input(5, 7);
+  start_hosts();
+  kill_hosts({0, get_default_backup_host(7, 5, 0)});
+  expect_success();
+}
+
+TEST_F(RemoteShards, TheJobFinishesWithoutThreeConsecutiveHosts) {
+  events_ = "--generate 600000 --steps 1500";
+  convert_input(7, 21);
+  start_hosts();
+  kill_hosts({3, 4, 5});
+  expect_success();
+}
+
+TEST_F(RemoteShards, ASpareNeedsOnlyAManifest) {
+  convert_input(3, 6, "--copies 2");
+  std::filesystem::create_directory(get_share(3));
+  std::filesystem::copy(get_share(0) / "manifest", get_share(3));
+  start_host(3, "--takeover-after never");
+  start_hosts("--takeover-after never");
+  kill_hosts({1});
+  expect_success();
+}
+
+TEST_F(RemoteShards, HostsMayHaveTheSharesOfOtherNodeRanks) {
+  convert_input(3, 6, "--copies 1");
+  std::filesystem::rename(get_share(0), get_share(3));
+  for (const int host : {0, 1, 2}) std::filesystem::rename(get_share(host + 1), get_share(host));
+  rank_count_ = 4;
+  start_hosts();
+  expect_success();
+}
+
+TEST_F(RemoteShards, TheJobWaitsForTheLastCopyToReturn) {
+  convert_input(3, 6, "--copies 1");
+  start_hosts();
+  kill_hosts({2});
+  wait_for_message(0, "no reachable host has a copy of shard-00005, which was written to host 2");
+  start_host(2);
+  expect_success();
+}
+
+TEST_F(RemoteShards, TheJobFailsAfterTheRecoverTimeoutWithoutACopy) {
+  convert_input(3, 3, "--copies 1");
+  start_hosts("--recover-timeout 6s");
+  kill_hosts({2});
+  expect_failure(
+      "after 6s (--recover-timeout), no reachable host has a copy of shard-00002, which was written to host 2");
+}
+
+TEST_F(RemoteShards, AStopRequestEndsTheWaitForACopy) {
+  convert_input(3, 3, "--copies 1");
+  start_hosts();
+  kill_hosts({2});
+  wait_for_message(0, "no reachable host has a copy");
+  ASSERT_EQ(run_rankscan("stop --rendezvous " + make_rendezvous(), {"--key-file", key_file_}).exit_status, 0);
+  for (const auto& [host, process] : hosts_) {
+    const ProcessResult result = process->wait();
+    EXPECT_EQ(result.exit_status, 143) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("was stopped while no reachable host has a copy"));
+  }
+}
+
+TEST_F(RemoteShards, CopiesThatAreDamagedAtDifferentEventsGiveTheResultWithoutARecovery) {
+  convert_input(2, 2);
+  for (const int host : {0, 1}) {
+    // The shares are hard links.
+    std::filesystem::remove(get_shard(host, 1));
+    std::filesystem::copy(replay::get_shard_path(get_path("shards"), 1), get_shard(host, 1));
+    corrupt_file(get_shard(host, 1), host == 1 ? 1'000'000 : 5'000'000);
+  }
+  std::filesystem::remove(get_shard(0, 0));
+  start_hosts("--timeout 30s");
+  const std::string errors = expect_success();
+  EXPECT_THAT(errors, HasSubstr("host-0/shard-00000 is missing"));
+  EXPECT_THAT(errors, HasSubstr("host-1/shard-00001 is corrupt"));
+  EXPECT_EQ(result_["recovery_count"], 0);
+}
+
+TEST_F(RemoteShards, TheJobFailsWithoutWaitingIfEveryCopyIsDamaged) {
+  convert_input(3, 3, "--copies 2");
+  corrupt_file(get_shard(1, 1), 1'000'000);
+  start_hosts("--recover-timeout none");
+  expect_failure("no host has an intact copy of shard-00001, which was written to hosts 1-2");
+}
+
+class RemoteShardServerFault : public RemoteShards, public testing::WithParamInterface<int> {};
+
+// Without a call timeout, only the reading rank itself can start the recovery in which the job waits.
+TEST_P(RemoteShardServerFault, TheJobContinuesOnceTheOnlyServerDoes) {
+  convert_input(2, 2);
+  std::filesystem::remove(get_shard(0, 0));
+  start_hosts("--timeout none");
+  wait_for_next_checkpoint(get_path("output"));
+  // A stopped rank keeps the job from finishing before the fault.
+  signal_rank(*hosts_.at(1), 1, SIGSTOP);
+  const pid_t server = signal_server(1, GetParam());
+  signal_rank(*hosts_.at(1), 1, SIGCONT);
+  if (GetParam() == SIGSTOP) {
+    wait_for_message(1, "waiting up to 5min (--recover-timeout), because no reachable host has a copy of shard-00000");
+    ASSERT_EQ(signal_server(1, SIGCONT), server);
+  }
+  expect_success();
+}
+
+INSTANTIATE_TEST_SUITE_P(Signals, RemoteShardServerFault, testing::Values(SIGKILL, SIGSTOP));
+
+TEST_F(RemoteShards, ATakenTcpPortIsOnlyAWarning) {
+  convert_input(2, 2);
+  const FileDescriptor listener = transport::listen_for_streams(transport::resolve_host_and_port(make_rendezvous()));
+  start_host(0);
+  wait_for_message(0, "other hosts cannot read this host's input");
+  start_host(1);
+  expect_success();
+}
+
+}  // namespace
+}  // namespace rankscan::test
