@@ -159,18 +159,18 @@ TEST_F(ShardTest, TheBufferGrowsUntilEachChunkIsLoadedOnceAndStaysCorrectAtItsLi
   }
 }
 
-TEST_F(ShardTest, AHostHasItsRanksShardsAndThoseThatItBacksUp) {
+TEST_F(ShardTest, WithTwoCopiesAHostHasItsRanksShardsAndThoseThatItBacksUp) {
   constexpr int kRankCount = 14;
   constexpr int kHostCount = 4;
   const Partition partition{500, 5, kRankCount};
   const std::string text = make_csv_text(partition.event_count);
-  const std::filesystem::path all_hosts = write_directory(text, {kRankCount, 5, kHostCount});
+  const std::filesystem::path all_hosts = write_directory(text, {kRankCount, 5, kHostCount, std::nullopt, 2});
   for (int host = 0; host < kHostCount; ++host) {
-    const ShardOptions options{kRankCount, 5, kHostCount, host};
+    const ShardOptions options{kRankCount, 5, kHostCount, host, 2};
     for (const auto& directory : {all_hosts / fmt::format("host-{}", host), write_directory(text, options),
                                   write_directory(text, options, partition.event_count)}) {
       ShardReader reader(directory);
-      EXPECT_THAT(reader.check_second_copies(), testing::IsEmpty());
+      EXPECT_THAT(reader.list_shard_errors(), testing::IsEmpty());
       for (int rank = 0; rank < kRankCount; ++rank) {
         const auto prepare = [&] { reader.prepare_reads({partition, static_cast<std::uint64_t>(rank)}); };
         if (host == find_block(kRankCount, kHostCount, rank) ||
@@ -195,7 +195,7 @@ TEST_F(ShardTest, AMissingForeignOrTruncatedShardFailsBeforeAnyRead) {
           ShardReader(directory).prepare_reads({{40, 4, 2}, 1});
         },
         throws_input_error("shard-00001 " + message));
-    EXPECT_THAT(ShardReader(directory).check_second_copies(), testing::ElementsAre(testing::HasSubstr(message)));
+    EXPECT_THAT(ShardReader(directory).list_shard_errors(), testing::ElementsAre(testing::HasSubstr(message)));
   };
   std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
   expect_failure("is truncated");
