@@ -45,7 +45,8 @@ def main() -> None:
     metadata = json.loads((directories[0] / "manifest.json").read_bytes())["metadata"]
     record_type = np.dtype(metadata["record_type"])
     latest = np.empty(0, record_type)
-    for path in (path for directory in directories for path in directory.glob("part-*")):
+    patterns = ("part-*", "recomputed-*")
+    for path in (path for directory in directories for pattern in patterns for path in directory.glob(pattern)):
         for block in map_blocks(path, record_type):
             records = np.concatenate([latest, block])
             records = records[np.lexsort((records["leg"], records["event"]))[::-1]]

@@ -11,8 +11,9 @@
 #include "loop/batch_pipeline.hpp"
 #include "loop/configuration_check.hpp"
 #include "loop/loop_entry.hpp"
-#include "loop/output_repair.hpp"
 #include "loop/recovery_policy.hpp"
+#include "loop/repair/background_repair.hpp"
+#include "loop/repair/group_repair.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
 #include "rankscan/step_program.hpp"
@@ -34,7 +35,10 @@ class LoopRunner {
  public:
   LoopRunner(Communicator& communicator, const OperatorView& operation, StepProgram& program,
              std::span<const std::byte> initial, const StepLoopOptions& options)
-      : context_{communicator, program, options, {operation, initial.size()}},
+      : context_{communicator,
+                 program,
+                 options,
+                 {operation, initial.size(), can_use_sparse_blocks(operation, initial.size(), program, options)}},
         configuration_(describe_configuration(operation, initial.size(), options)),
         call_(program, context_.operation, options, initial, configuration_.result_hash, communicator.rank()),
         key_{.configuration = configuration_.result_hash},
@@ -57,11 +61,14 @@ class LoopRunner {
   Snapshot select_snapshot(std::uint64_t max_step);
   Snapshot restore_state(std::uint64_t max_step);
   Snapshot run_steps(Snapshot start, std::uint64_t end_step);
+  [[nodiscard]] VectorDescription describe_vectors() const;
   bool complete_output();
+  bool repeat_steps(storage::StepRange steps);
   JobRequest agree_on_halt_request();
   void deliver_result(bool is_stopped);
 
   LoopContext context_;
+  BackgroundRepair background_repair_{context_};
   std::optional<BatchPipeline> pipeline_;
   LoopConfiguration configuration_;
   LoopCall call_;
@@ -127,11 +134,14 @@ bool LoopRunner::run_epoch() {
 // Runs steps until the loop is complete or halts, and saves the state after them. Returns true if it is complete.
 bool LoopRunner::run_and_save_steps() {
   const StepLoopOptions& options = context_.options;
+  background_repair_.cancel_round();
+  context_.count_missing_output = nullptr;
   if (!options.output.directory.empty() && !context_.store) {
     const OperatorView& operation = context_.operation.get_vector_operator();
     context_.store = std::make_unique<storage::OutputStore>(
         context_.communicator, extend_identity(options.output, operation, call_.hash_vector(key_.initial)),
-        options.step_count, operation.is_exact, get_result_log(context_.communicator).get_end_index());
+        options.step_count, operation.is_exact && !context_.operation.is_sparse(),
+        get_result_log(context_.communicator).get_end_index());
   }
   Snapshot start = restore_state(context_.store ? context_.store->open().begin : options.step_count);
   context_.progress.step_count = start.step;
@@ -139,6 +149,7 @@ bool LoopRunner::run_and_save_steps() {
   if (options.on_start) {
     context_.invoke_callback(options.on_start, start.step);
   }
+  if (context_.store) background_repair_.begin_epoch(start.step, describe_vectors());
   result_ = run_steps(std::move(start), options.step_count);
   context_.history.add_snapshot(result_);
   key_.is_finishing = key_.is_finishing || result_.step == options.step_count;
@@ -146,6 +157,7 @@ bool LoopRunner::run_and_save_steps() {
   const bool is_complete = result_.step == options.step_count && (!context_.store || complete_output());
   if (context_.store) {
     if (!is_complete) {
+      background_repair_.cancel_round();
       context_.store->save({result_.step, encode_checkpoint_state(result_)});
     }
     context_.progress.saved_step_count = result_.step;
@@ -235,22 +247,38 @@ Snapshot LoopRunner::run_steps(Snapshot start, std::uint64_t end_step) {
   return end;
 }
 
-// Runs the steps again whose output was lost with a disk. Returns false if the loop halts first.
+VectorDescription LoopRunner::describe_vectors() const {
+  constexpr std::size_t kMinOperandAlignment = 64;
+  return {key_.initial, std::max(kMinOperandAlignment, context_.operation.get_vector_operator().element_alignment)};
+}
+
+// Recomputes the output that is still missing, in the cheapest way that works. Returns false if the loop halts first.
 bool LoopRunner::complete_output() {
-  while (true) {
+  while (background_repair_.wait_for_round()) {
     const storage::StepRange steps = context_.store->finish({result_.step, encode_checkpoint_state(result_)});
     if (steps.is_empty()) {
+      context_.progress.missing_output_count = 0;
       return true;
     }
-    const RepairOutcome outcome = run_repair_groups(context_, failed_repair_count_);
-    if (outcome == RepairOutcome::kStopped) {
-      failed_repair_count_ = 0;
-      return false;
-    }
-    if (outcome == RepairOutcome::kFailed && run_steps(restore_state(steps.begin), steps.end).step < steps.end) {
-      return false;
-    }
+    RepairOutcome outcome = background_repair_.start_round(context_.store->get_missing_output());
+    if (outcome == RepairOutcome::kFailed)
+      outcome = run_repair_groups(context_, describe_vectors(), failed_repair_count_);
+    if (outcome == RepairOutcome::kStopped || (outcome == RepairOutcome::kFailed && !repeat_steps(steps))) break;
   }
+  return false;
+}
+
+// Runs `steps` again on all ranks. Returns false if the loop halts first.
+bool LoopRunner::repeat_steps(storage::StepRange steps) {
+  // An estimate, which takes the gaps to be spread evenly over `steps`.
+  context_.count_missing_output = [&store = *context_.store, steps] {
+    const storage::StepRange remaining{std::max(store.get_next_step(), steps.begin), steps.end};
+    return static_cast<std::uint64_t>(__uint128_t{store.get_missing_output().extent_count} * remaining.get_length() /
+                                      steps.get_length());
+  };
+  const bool is_complete = run_steps(restore_state(steps.begin), steps.end).step == steps.end;
+  context_.count_missing_output = nullptr;
+  return is_complete;
 }
 
 }  // namespace
@@ -262,6 +290,8 @@ StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& op
   const auto run_attempt = [&] {
     if (!runner) {
       loop::check_loop_arguments(operation, carry.size());
+      if (options.output.recomputer && !options.is_in_place)
+        throw std::invalid_argument("output.recomputer requires the option is_in_place");
       runner.emplace(communicator, operation, program, carry, options);
     }
     runner->run_attempt();

@@ -61,6 +61,12 @@ void ReplayMonitor::on_progress(const StepLoopProgress& loop_progress) {
     progress_.saved_step_count = loop_progress.saved_step_count;
   }
   const std::uint64_t step_count = loop_progress.step_count;
+  const std::uint64_t missing_count = loop_progress.missing_output_count;
+  if (missing_count > progress_.missing_output_count || (missing_count > 0 && step_count != progress_.step_count)) {
+    progress_.repair_start_count = missing_count;
+    progress_.repair_start_seconds = get_elapsed_seconds();
+  }
+  progress_.missing_output_count.store(missing_count, std::memory_order_relaxed);
   progress_.step_count.store(step_count, std::memory_order_relaxed);
   if (step_count <= progress_.furthest_step_count) {
     return;

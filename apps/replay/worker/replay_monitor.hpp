@@ -29,6 +29,11 @@ struct ReplayProgress {
   std::atomic<double> recovery_seconds;
   std::atomic<std::uint64_t> furthest_step_count;
   std::atomic<double> furthest_seconds;
+  std::atomic<std::uint64_t> missing_output_count;
+  // That count at the latest step or when it last grew, and that time. They give the speed of a repair after the last
+  // step.
+  std::atomic<std::uint64_t> repair_start_count;
+  std::atomic<double> repair_start_seconds;
   std::atomic<bool> is_recovering;
   std::atomic<bool> is_stopped;  // By SIGTERM or `rankscan stop`.
   std::atomic<bool> has_error;

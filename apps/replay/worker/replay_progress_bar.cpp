@@ -25,9 +25,10 @@ std::string format_clock_time(double seconds) {
 
 }  // namespace
 
-ReplayProgressBar::ReplayProgressBar(const ReplayMonitor& monitor, std::uint64_t step_count)
+ReplayProgressBar::ReplayProgressBar(const ReplayMonitor& monitor, std::uint64_t step_count, int rank_count)
     : monitor_(monitor),
       step_count_(step_count),
+      rank_count_(rank_count),
       thread_([this](const std::stop_token& stop_token) { print_until_stopped(stop_token); }) {}
 
 void ReplayProgressBar::print_until_stopped(const std::stop_token& stop_token) const {
@@ -59,14 +60,29 @@ void ReplayProgressBar::print_bar() const {
 }
 
 std::string ReplayProgressBar::describe_progress() const {
-  const ReplayProgress& progress = monitor_.get_progress();
+  return format_progress(monitor_.get_progress(), monitor_.get_elapsed_seconds(), step_count_, rank_count_);
+}
+
+std::string format_progress(const ReplayProgress& progress, double elapsed_seconds, std::uint64_t step_count,
+                            int rank_count) {
   const std::uint64_t done_count = progress.step_count;
-  std::string line = fmt::format("step {}/{}", done_count, step_count_);
-  if (done_count > progress.first_step) {
-    const double step_seconds = (monitor_.get_elapsed_seconds() - progress.start_seconds) /
-                                static_cast<double>(done_count - progress.first_step);
+  const std::uint64_t missing_count = progress.missing_output_count;
+  const std::uint64_t repair_start_count = progress.repair_start_count;
+  // The output of one rank in rank_count steps is as much work as one step.
+  const std::uint64_t missing_step_count = (missing_count + rank_count - 1) / rank_count;
+  std::string line = fmt::format("step {}/{}", done_count, step_count);
+  if (missing_count > 0) line += fmt::format("  {} to recompute", missing_step_count);
+  if (done_count == step_count && missing_count > 0) {
+    if (missing_count < repair_start_count) {
+      line += "  ETA " +
+              format_clock_time((elapsed_seconds - progress.repair_start_seconds) * static_cast<double>(missing_count) /
+                                static_cast<double>(repair_start_count - missing_count));
+    }
+  } else if (done_count > progress.first_step) {
+    const double step_seconds =
+        (elapsed_seconds - progress.start_seconds) / static_cast<double>(done_count - progress.first_step);
     line += fmt::format("  {:.0f} steps/s  ETA ", 1 / step_seconds) +
-            format_clock_time(step_seconds * static_cast<double>(step_count_ - done_count));
+            format_clock_time(step_seconds * static_cast<double>(step_count - done_count + missing_step_count));
   }
   if (progress.saved_step_count > 0) {
     line += fmt::format("  saved {}", progress.saved_step_count.load());

@@ -9,10 +9,14 @@
 
 namespace rankscan::replay {
 
+// Returns, for example, "step 1200/20000  950 steps/s  ETA 0:19  saved 1000". `elapsed_seconds` counts from the launch.
+[[nodiscard]] std::string format_progress(const ReplayProgress& progress, double elapsed_seconds,
+                                          std::uint64_t step_count, int rank_count);
+
 // It prints from its own thread, so a terminal that blocks does not delay the steps.
 class ReplayProgressBar {
  public:
-  ReplayProgressBar(const ReplayMonitor& monitor, std::uint64_t step_count);
+  ReplayProgressBar(const ReplayMonitor& monitor, std::uint64_t step_count, int rank_count);
 
  private:
   void print_until_stopped(const std::stop_token& stop_token) const;
@@ -21,6 +25,7 @@ class ReplayProgressBar {
 
   const ReplayMonitor& monitor_;
   std::uint64_t step_count_;
+  int rank_count_;
   std::jthread thread_;
 };
 

@@ -19,6 +19,7 @@
 #include "replay/worker/input_wait.hpp"
 #include "replay/worker/replay_monitor.hpp"
 #include "replay/worker/replay_progress_bar.hpp"
+#include "replay/worker/replay_recomputer.hpp"
 #include "replay/worker/replay_report.hpp"
 #include "system/process_info.hpp"
 
@@ -64,9 +65,11 @@ class ReplayWorker {
  private:
   StepLoopOptions make_loop_options() {
     const ReplayConfig& config = options_.config;
+    OutputOptions output = make_output_options(config, rules_->get_source());
+    output.recomputer = make_replay_recomputer(config, communicator_.rank(), communicator_.size());
     return {.step_count = config.step_count,
             .window = config.window,
-            .output = make_output_options(config, rules_->get_source()),
+            .output = std::move(output),
             .commit = config.is_blocking ? Commit::kBlocking : Commit::kDeferred,
             .is_stop_requested = [] { return is_stop_requested.load(std::memory_order_relaxed); },
             .on_start = std::bind_front(&ReplayWorker::on_start, this),
@@ -91,7 +94,7 @@ class ReplayWorker {
     if (!elect_reporter()) {
       progress_bar_.reset();
     } else if (!progress_bar_) {
-      progress_bar_.emplace(get_monitor(), options_.config.step_count);
+      progress_bar_.emplace(get_monitor(), options_.config.step_count, communicator_.size());
     }
     if (const std::chrono::nanoseconds timeout(options_.config.input_timeout_ns); timeout.count() != 0) {
       wait_for_input(communicator_, rules_->get_source(), first_step,

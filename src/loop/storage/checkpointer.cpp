@@ -5,21 +5,6 @@
 #include "base/assert.hpp"
 
 namespace rankscan::storage {
-namespace {
-
-// The signal word has three rank counts, and rank 0's request in its highest bit. Each phase has a count of its own, so
-// a term that was added during an earlier phase cannot end a later one.
-constexpr unsigned kCountBits = 21;
-constexpr std::uint64_t kSyncedRank = 1;
-constexpr std::uint64_t kCheckpointedRank = kSyncedRank << kCountBits;
-constexpr std::uint64_t kCongestedRank = kCheckpointedRank << kCountBits;
-constexpr std::uint64_t kCheckpointRequest = kCongestedRank << kCountBits;
-
-std::uint64_t extract_count(std::uint64_t total, std::uint64_t unit) {
-  return total / unit % (std::uint64_t{1} << kCountBits);
-}
-
-}  // namespace
 
 void Checkpointer::begin_epoch(bool is_writer) noexcept {
   RANKSCAN_ASSERT(io_.group.get_rank_count() < kCheckpointedRank);
@@ -44,20 +29,19 @@ void Checkpointer::save_checkpoint(Checkpoint checkpoint) {
   io_.run_task(make_write_task(std::move(checkpoint), true));
 }
 
-[[gnu::hot]] std::uint64_t Checkpointer::get_signals(bool may_request_checkpoint, bool is_congested) {
-  const std::uint64_t congestion = is_congested ? kCongestedRank : 0;
+[[gnu::hot]] std::uint64_t Checkpointer::get_signals(bool may_request_checkpoint) {
   if (phase_ == Phase::kIdle) {
     const bool is_due = is_writer_ && io_.group.get_rank() == 0 && may_request_checkpoint &&
                         std::chrono::steady_clock::now() - saved_time_ >= interval_;
-    return congestion + (is_due ? kCheckpointRequest : 0);
+    return is_due ? kCheckpointRequest : 0;
   }
-  if (phase_ == Phase::kRequested || !io_.io_thread.is_complete(phase_ticket_)) return congestion;
-  return congestion + (phase_ == Phase::kSyncingOutput ? kSyncedRank : kCheckpointedRank);
+  if (phase_ == Phase::kRequested || !io_.io_thread.is_complete(phase_ticket_)) return 0;
+  return phase_ == Phase::kSyncingOutput ? kSyncedRank : kCheckpointedRank;
 }
 
 [[gnu::hot]] SignalActions Checkpointer::on_signals(std::uint64_t total) {
-  SignalActions actions{.must_pause = extract_count(total, kCongestedRank) > 0};
-  if (phase_ == Phase::kIdle && total >= kCheckpointRequest) {
+  SignalActions actions;
+  if (phase_ == Phase::kIdle && (total & kCheckpointRequest) != 0) {
     phase_ = Phase::kRequested;
     actions.must_checkpoint = true;
   } else if (phase_ == Phase::kSyncingOutput && extract_count(total, kSyncedRank) == io_.group.get_rank_count()) {

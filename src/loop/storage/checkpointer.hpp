@@ -10,15 +10,9 @@
 
 #include "loop/storage/collective_io.hpp"
 #include "loop/storage/rank_files.hpp"
+#include "loop/storage/storage_signals.hpp"
 
 namespace rankscan::storage {
-
-// Equal on all ranks.
-struct SignalActions {
-  bool must_checkpoint = false;  // Call start_checkpoint() now or in a later batch, with one step on all ranks.
-  bool must_pause = false;       // Call wait_for_disks() now or after the batches in flight, at one point on all ranks.
-  std::optional<std::uint64_t> saved_step;  // A checkpoint that has just become durable in every directory.
-};
 
 // OutputStore documents the methods that it forwards. The output before a checkpoint must have been submitted.
 class Checkpointer {
@@ -35,7 +29,7 @@ class Checkpointer {
   void save_checkpoint(Checkpoint checkpoint);
 
   // A periodic checkpoint advances with the signals of the batches, and delays no step.
-  [[nodiscard]] std::uint64_t get_signals(bool may_request_checkpoint, bool is_congested);
+  [[nodiscard]] std::uint64_t get_signals(bool may_request_checkpoint);
   SignalActions on_signals(std::uint64_t total);
   void start_checkpoint(Checkpoint checkpoint);
 

@@ -1,8 +1,10 @@
 #include "loop/storage/directory_survey.hpp"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <stdexcept>
 #include <system_error>
@@ -47,10 +49,11 @@ struct DirectorySurvey::LeaderReport {
   Version1Parts version_1_parts;
   std::uint32_t generation_count = 0;
   std::uint32_t part_rank_count = 0;
+  std::uint16_t core_count = 0;
   // Flags, in fields that leave no padding.
   std::uint16_t has_run = 0;
   std::uint16_t is_refused = 0;
-  std::uint32_t may_continue_run = 0;
+  std::uint16_t may_continue_run = 0;
 };
 
 struct DirectorySurvey::Inspection {
@@ -130,6 +133,7 @@ std::vector<DirectorySurvey::LeaderReport> DirectorySurvey::inspect_directories(
   LeaderReport& report = inspection.report;
   report.rank = io_.group.get_rank();
   report.host_index = io_.group.get_host_index();
+  report.core_count = static_cast<std::uint16_t>(::sysconf(_SC_NPROCESSORS_ONLN));
   report.launch_id = launch_id_;
   report.may_continue_run =
       may_continue_run_ || (may_have_created_directory_ && inspection.is_from_this_launch) ? 1 : 0;
@@ -161,17 +165,41 @@ void DirectorySurvey::create_directories(const std::vector<LeaderReport>& report
   });
 }
 
+std::uint32_t DirectorySurvey::get_end_rank(const std::vector<LeaderReport>& reports, std::size_t index) const {
+  return index + 1 < reports.size() ? reports[index + 1].rank : io_.group.get_rank_count();
+}
+
+std::vector<std::uint32_t> DirectorySurvey::select_worker_ranks(const std::vector<LeaderReport>& reports) const {
+  const auto count_ranks = [&](std::size_t index) { return get_end_rank(reports, index) - reports[index].rank; };
+  std::map<std::int32_t, std::size_t> longest_ranges;  // By host: the index of the report with the most ranks.
+  for (std::size_t index = 0; index < reports.size(); ++index) {
+    std::size_t& longest = longest_ranges.try_emplace(reports[index].host_index, index).first->second;
+    if (count_ranks(index) > count_ranks(longest)) longest = index;
+  }
+  std::vector<std::uint32_t> ranks;
+  for (std::uint32_t core = 0; !longest_ranges.empty(); ++core) {
+    for (auto entry = longest_ranges.begin(); entry != longest_ranges.end();) {
+      const std::size_t index = entry->second;
+      const std::uint32_t core_count = std::min<std::uint32_t>(reports[index].core_count, count_ranks(index));
+      // Consecutive ranks share a core.
+      ranks.push_back(reports[index].rank + (2 * core + 1) * count_ranks(index) / (2 * core_count));
+      entry = core + 1 < core_count ? std::next(entry) : longest_ranges.erase(entry);
+    }
+  }
+  return ranks;
+}
+
 SurveyResult DirectorySurvey::summarize_reports(const std::vector<LeaderReport>& reports) const {
   const LeaderReport& own_leader =
       *std::prev(std::ranges::upper_bound(reports, io_.group.get_rank(), {}, &LeaderReport::rank));
-  SurveyResult result{.version_1_parts = own_leader.version_1_parts};
+  SurveyResult result{.worker_ranks = select_worker_ranks(reports), .version_1_parts = own_leader.version_1_parts};
   for (std::size_t index = 0; index < reports.size(); ++index) {
     const LeaderReport& report = reports[index];
     result.checkpoint_step = std::max(result.checkpoint_step, report.checkpoint_step);
     result.generation_count = std::max(result.generation_count, report.generation_count);
     result.part_rank_count = std::max(result.part_rank_count, report.part_rank_count);
     if (report.directory_key != own_leader.directory_key) continue;
-    const std::uint32_t end_rank = index + 1 < reports.size() ? reports[index + 1].rank : io_.group.get_rank_count();
+    const std::uint32_t end_rank = get_end_rank(reports, index);
     if (result.rank_ranges.empty() || result.rank_ranges.back().second != report.rank)
       result.rank_ranges.emplace_back(report.rank, 0);
     result.rank_ranges.back().second = end_rank;

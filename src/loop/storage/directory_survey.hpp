@@ -21,6 +21,9 @@ struct SurveyResult {
   std::uint32_t generation_count = 0;
   std::uint32_t part_rank_count = 0;  // Exceeds the rank in every part's name.
 
+  // One rank for each core of the job. Neighbours in this list are on different hosts, as far as possible.
+  std::vector<std::uint32_t> worker_ranks;
+
   // Of this rank's directory.
   Version1Parts version_1_parts;
   std::vector<std::pair<std::uint32_t, std::uint32_t>> rank_ranges;  // The ranks that use it, as maximal ranges.
@@ -49,6 +52,8 @@ class DirectorySurvey {
   static Inspection inspect_directory(const Directory& directory, const Manifest& expected, std::uint64_t launch_id);
   std::vector<LeaderReport> inspect_directories(bool is_leader);
   void create_directories(const std::vector<LeaderReport>& reports);
+  [[nodiscard]] std::uint32_t get_end_rank(const std::vector<LeaderReport>& reports, std::size_t index) const;
+  [[nodiscard]] std::vector<std::uint32_t> select_worker_ranks(const std::vector<LeaderReport>& reports) const;
   [[nodiscard]] SurveyResult summarize_reports(const std::vector<LeaderReport>& reports) const;
 
   CollectiveIo io_;

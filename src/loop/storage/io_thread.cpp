@@ -15,14 +15,13 @@ namespace {
 
 constexpr std::chrono::seconds kJoinTimeout{1};
 
-// The program's handlers run on its own threads, and SIGXFSZ becomes the error EFBIG.
+}  // namespace
+
 void block_signals() {
   sigset_t signals;
   ::sigfillset(&signals);
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
-
-}  // namespace
 
 struct IoThread::TaskQueue {
   explicit TaskQueue(std::shared_ptr<LoopReporter> loop_reporter) : reporter(std::move(loop_reporter)) {}

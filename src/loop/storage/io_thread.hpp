@@ -12,6 +12,9 @@
 
 namespace rankscan::storage {
 
+// For a thread of the library. The program's handlers then run on its own threads, and SIGXFSZ becomes the error EFBIG.
+void block_signals();
+
 // After a task throws, no later task runs: a file whose write or fsync has failed is never used again. The destructor
 // discards the tasks that have not started and abandons one that is blocked, so a task must own all that it uses.
 // Any thread may submit tasks and wait for them.

@@ -68,29 +68,75 @@ MergedOutput::MergedOutput(std::vector<Directory> directories, std::optional<Sav
 }
 
 void MergedOutput::open_parts() {
-  std::vector<std::pair<std::string, const Directory*>> files;
   for (const Directory& directory : directories_) {
     for (std::string& name : directory.list_files()) {
       const std::optional<PartName> part = parse_part_name(name);
-      if (part && part->kind == PartKind::kOutput) files.emplace_back(std::move(name), &directory);
+      if (part && part->kind != PartKind::kStateLog) files_.emplace_back(std::move(name), &directory);
     }
   }
-  std::ranges::sort(files);
-  const std::size_t buffer_bytes =
-      std::max(std::bit_floor(kTotalBufferBytes / std::max<std::size_t>(files.size(), 1)), kBlockAlignment);
+  std::ranges::sort(files_);
+  buffer_bytes_ =
+      std::max(std::bit_floor(kTotalBufferBytes / std::max<std::size_t>(files_.size(), 1)), kBlockAlignment);
   const std::size_t max_open_file_count = get_max_open_file_count();
-  for (std::size_t index = 0; index < files.size(); ++index) {
-    PartCursor cursor(PartReader(*files[index].second, files[index].first, buffer_bytes, index < max_open_file_count));
+  for (std::size_t index = 0; index < files_.size(); ++index) {
+    if (parse_part_name(files_[index].first).value_or(PartName()).kind == PartKind::kRecomputed) {
+      add_segments(index);
+      continue;
+    }
+    PartCursor cursor(make_reader(index, index < max_open_file_count));
     if (const std::optional<StoredBlock> block = cursor.block; block && block->belongs_to(manifest_)) {
-      layouts_[block->header.rank_count][block->header.rank].push_back(std::move(cursor));
+      RankParts& parts = layouts_[block->header.rank_count][block->header.rank];
+      parts.cursors.push_back(std::move(cursor));
+      ++parts.part_file_count;
     }
   }
+  for (auto& [rank_count, layout] : layouts_) {
+    for (auto& [rank, parts] : layout) {
+      std::ranges::sort(parts.later_segments, std::greater(),
+                        [](const Segment& segment) { return segment.steps.begin; });
+    }
+  }
+}
+
+PartReader MergedOutput::make_reader(std::size_t file_index, bool keeps_file_open) const {
+  return {*files_[file_index].second, files_[file_index].first, buffer_bytes_, keeps_file_open};
+}
+
+void MergedOutput::add_segments(std::size_t file_index) {
+  PartReader reader = make_reader(file_index, true);
+  while (const std::optional<StoredBlock> block = reader.read_next_block()) {
+    const BlockHeader& header = block->header;
+    if (header.step_count == 0 || !block->belongs_to(manifest_)) continue;
+    std::vector<Segment>& segments = layouts_[header.rank_count][header.rank].later_segments;
+    if (segments.empty() || segments.back().file_index != file_index ||
+        segments.back().end_offset != block->file_offset || segments.back().steps.end > header.first_step) {
+      segments.push_back({.file_index = file_index, .begin_offset = block->file_offset, .steps = block->get_steps()});
+    }
+    segments.back().end_offset = block->file_offset + get_block_bytes(header.payload_bytes, header.step_count);
+    segments.back().steps.end = block->get_steps().end;
+  }
+}
+
+FoundExtent MergedOutput::find_current_extent(RankParts& parts, bool must_be_intact) {
+  std::vector<PartCursor>& cursors = parts.cursors;
+  for (auto& segments = parts.later_segments; !segments.empty() && segments.back().steps.begin <= step_;
+       segments.pop_back()) {
+    if (segments.back().steps.end <= step_) continue;
+    const auto first_segment = cursors.begin() + static_cast<std::ptrdiff_t>(parts.part_file_count);
+    std::for_each(first_segment, cursors.end(), [&](PartCursor& cursor) { cursor.advance_to_step(manifest_, step_); });
+    cursors.erase(std::remove_if(first_segment, cursors.end(), [](const PartCursor& cursor) { return !cursor.block; }),
+                  cursors.end());
+    PartReader reader = make_reader(segments.back().file_index, false);
+    reader.select_blocks(segments.back().begin_offset, segments.back().end_offset);
+    cursors.emplace_back(std::move(reader));
+  }
+  return find_extent(cursors, manifest_, step_, must_be_intact);
 }
 
 std::uint32_t MergedOutput::count_present_ranks(Layout& layout, bool verifies_extents) {
   std::uint32_t count = 0;
   for (auto& [rank, parts] : layout) {
-    if (rank != count || find_extent(parts, manifest_, step_, verifies_extents).reader == nullptr) break;
+    if (rank != count || find_current_extent(parts, verifies_extents).reader == nullptr) break;
     ++count;
   }
   return count;
@@ -125,7 +171,7 @@ bool MergedOutput::advance_to_unread_bytes() {
       select_layout();
     }
     const bool has_parts = rank_ != layouts_[rank_count_].end() && rank_->first == rank;
-    unread_ = has_parts ? find_extent(rank_->second, manifest_, step_, false) : FoundExtent();
+    unread_ = has_parts ? find_current_extent(rank_->second, false) : FoundExtent();
     if (unread_.reader == nullptr) throw_missing_extent(rank_count_, rank);
     is_extent_verified_ = false;
   }
@@ -134,7 +180,7 @@ bool MergedOutput::advance_to_unread_bytes() {
 
 void MergedOutput::verify_extent() {
   const std::uint64_t unread_bytes = unread_.extent.byte_count;
-  unread_ = find_extent(rank_->second, manifest_, step_, true);
+  unread_ = find_current_extent(rank_->second, true);
   if (unread_.reader == nullptr || unread_.extent.byte_count < unread_bytes)
     throw_missing_extent(rank_count_, rank_->first);
   unread_.extent.file_offset += unread_.extent.byte_count - unread_bytes;
@@ -177,7 +223,7 @@ void MergedOutput::throw_missing_extent(std::uint32_t rank_count, std::uint32_t 
                                          describe_directories(directories_), kAdvice));
   }
   std::string paths;
-  for (const PartCursor& part : layout->second.at(rank)) {
+  for (const PartCursor& part : layout->second.at(rank).cursors) {
     if (part.block && part.block->header.first_step <= step_) {
       throw std::runtime_error(
           fmt::format("{} is truncated or corrupt in step {}, in the block at byte {}; resume the run to recompute it",
@@ -185,8 +231,8 @@ void MergedOutput::throw_missing_extent(std::uint32_t rank_count, std::uint32_t 
     }
     paths += (paths.empty() ? "" : ", ") + part.reader.get_path();
   }
-  throw std::runtime_error(
-      fmt::format("the output of rank {} in step {} is missing from {}; {}", rank, step_, paths, kAdvice));
+  throw std::runtime_error(fmt::format("the output of rank {} in step {} is missing from {}; {}", rank, step_,
+                                       paths.empty() ? describe_directories(directories_) : paths, kAdvice));
 }
 
 }  // namespace rankscan::storage

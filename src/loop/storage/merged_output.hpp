@@ -37,10 +37,27 @@ class MergedOutput {
   std::uint64_t skip(std::uint64_t byte_count);
 
  private:
+  // Adjacent blocks of one rank in a file of recomputed output, with ascending steps.
+  struct Segment {
+    std::size_t file_index = 0;
+    std::uint64_t begin_offset = 0;
+    std::uint64_t end_offset = 0;
+    StepRange steps;
+  };
+  // A rank can have a segment on each core of the job, so a segment has a cursor only while its steps are read.
+  struct RankParts {
+    std::vector<PartCursor> cursors;  // Those of the part files come first.
+    std::size_t part_file_count = 0;
+    std::vector<Segment> later_segments;  // In descending order of their first steps.
+  };
   // The files that jobs of one rank count have written, by rank.
-  using Layout = std::map<std::uint32_t, std::vector<PartCursor>>;
+  using Layout = std::map<std::uint32_t, RankParts>;
 
   void open_parts();
+  void add_segments(std::size_t file_index);
+  [[nodiscard]] PartReader make_reader(std::size_t file_index, bool keeps_file_open) const;
+  // Finds the rank's extent of the current step.
+  FoundExtent find_current_extent(RankParts& parts, bool must_be_intact);
   // The number of leading ranks whose extents of the current step exist.
   std::uint32_t count_present_ranks(Layout& layout, bool verifies_extents);
   void select_layout();
@@ -53,6 +70,8 @@ class MergedOutput {
   std::vector<Directory> directories_;
   Manifest manifest_;
   Checkpoint checkpoint_;
+  std::vector<std::pair<std::string, const Directory*>> files_;
+  std::size_t buffer_bytes_ = 0;             // Of each file.
   std::map<std::uint32_t, Layout> layouts_;  // By rank count.
 
   std::uint64_t step_ = 0;

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
+#include <set>
+#include <utility>
 
-#include "loop/storage/state_log.hpp"
+#include "loop/storage/state_codec.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -11,86 +14,83 @@ namespace {
 // A pass starts at a checkpoint before its first step, so a shorter gap than this fraction of the run is not skipped.
 constexpr std::uint64_t kMinGapDivisor = 8;
 
-StepSet find_complete_steps(std::vector<StoredSteps>& entries, std::uint64_t step_count) {
-  struct Layout {
-    std::uint32_t found_rank_count = 0;
-    StepSet missing_steps;
-  };
-  const auto get_writer = [](const StoredSteps& entry) { return std::pair(entry.rank_count, entry.rank); };
-  std::ranges::sort(entries, {}, get_writer);
-  std::map<std::uint32_t, Layout> layouts;
-  for (auto entry = entries.begin(); entry != entries.end();) {
-    const auto writer = get_writer(*entry);
-    StepSet steps;
-    for (; entry != entries.end() && get_writer(*entry) == writer; ++entry) steps.insert(entry->steps);
-    Layout& layout = layouts[writer.first];
-    ++layout.found_rank_count;
-    layout.missing_steps.insert(steps.get_complement(step_count));
+// Returns each rank's missing steps in a job of rank_count ranks, other than complete_steps.
+std::vector<StepSet> find_gaps(std::span<const StoredSteps> parts, const StepSet& complete_steps,
+                               std::uint64_t end_step, std::uint32_t rank_count) {
+  std::vector<StepSet> steps(rank_count, complete_steps);
+  for (const StoredSteps& part : parts) {
+    if (part.rank_count != rank_count) continue;
+    for (std::uint32_t rank = part.first_rank; rank < part.end_rank; ++rank) steps.at(rank).insert(part.steps);
   }
-  StepSet complete_steps;
-  for (const auto& [rank_count, layout] : layouts) {
-    if (layout.found_rank_count == rank_count) complete_steps.insert(layout.missing_steps.get_complement(step_count));
-  }
-  return complete_steps;
+  for (StepSet& set : steps) set = set.get_complement(end_step);
+  return steps;
 }
 
-// Fills in the counts of `missing`, whose stored steps are the complete ones. Returns, for each rank, the smallest
-// range that contains all of its missing steps.
-std::vector<StepRange> find_gaps(const std::vector<StoredSteps>& sorted_entries, std::uint64_t step_count,
-                                 std::uint32_t rank_count, MissingOutput& missing) {
-  std::vector<StepRange> gaps(rank_count);
-  auto entry = std::ranges::lower_bound(sorted_entries, rank_count, {}, &StoredSteps::rank_count);
+StepSet unite_sets(std::span<const StepSet> sets) {
   StepSet steps;
-  for (std::uint32_t rank = 0; rank < rank_count; ++rank) {
-    steps = missing.stored_steps;
-    for (; entry != sorted_entries.end() && entry->rank_count == rank_count && entry->rank == rank; ++entry) {
-      steps.insert(entry->steps);
-    }
-    steps = steps.get_complement(step_count);
-    for (const StepRange range : steps.get_ranges()) missing.missing_extent_count += range.end - range.begin;
-    gaps[rank] = steps.get_hull();
-    if (!gaps[rank].is_empty()) missing.incomplete_ranks.push_back(rank);
-  }
-  return gaps;
+  for (const StepSet& set : sets) steps.insert(set);
+  return steps;
 }
 
-// Each group extends from a rank with a gap down to the nearest log that covers the gaps of all its members.
-std::vector<RepairGroup> find_repair_groups(const std::vector<StepRange>& gaps, const std::vector<StoredSteps>& logs) {
-  const auto rank_count = static_cast<std::uint32_t>(gaps.size());
-  std::multimap<std::uint32_t, const StoredSteps*> logs_by_first_rank;
-  for (const StoredSteps& log : logs) {
-    if (log.rank_count == rank_count) logs_by_first_rank.emplace(log.rank + 1 == rank_count ? 0 : log.rank, &log);
+// The steps that are complete in any rank count but rank_count.
+StepSet find_steps_of_other_rank_counts(std::span<const StoredSteps> parts, std::uint64_t end_step,
+                                        std::uint32_t rank_count) {
+  std::set<std::uint32_t> other_counts;
+  for (const StoredSteps& part : parts) {
+    if (part.rank_count != rank_count && part.end_rank == part.rank_count) other_counts.insert(part.rank_count);
   }
+  StepSet steps;
+  for (const std::uint32_t count : other_counts)
+    steps.insert(unite_sets(find_gaps(parts, {}, end_step, count)).get_complement(end_step));
+  return steps;
+}
+
+struct GroupSearch {
   std::vector<RepairGroup> groups;
-  StepSet steps;
-  std::uint32_t last_rank = 0;
-  for (std::uint32_t rank = rank_count; rank-- > 0;) {
-    if (steps.get_ranges().empty()) last_rank = rank;
-    if (!gaps[rank].is_empty()) steps.insert({get_key_step(gaps[rank].begin), gaps[rank].end});
-    const StepRange hull = steps.get_hull();
-    for (auto [position, end] = logs_by_first_rank.equal_range(rank); position != end && !hull.is_empty(); ++position) {
-      const StoredSteps& log = *position->second;
-      if (log.steps.begin > hull.begin || log.steps.end < hull.end) continue;
-      groups.push_back({rank, last_rank, hull, log.rank, static_cast<std::uint32_t>(log.reader_rank)});
-      steps = {};
-      break;
-    }
+  std::optional<std::uint32_t> uncovered_rank;  // The last member of a group for which no log was left.
+};
+
+// Visits all ranks once, from top_rank downwards and then from the job's last rank. Each group extends from a rank with
+// a gap down to the nearest log that covers the gaps of all its members.
+GroupSearch search_repair_groups(const std::vector<StepSet>& gaps, std::span<const StoredSteps> logs,
+                                 std::uint32_t top_rank) {
+  const auto rank_count = static_cast<std::uint32_t>(gaps.size());
+  std::multimap<std::uint32_t, const StoredSteps*> logs_by_rank;
+  for (const StoredSteps& log : logs) {
+    if (log.rank_count != rank_count) continue;
+    for (std::uint32_t rank = log.first_rank; rank < log.end_rank; ++rank) logs_by_rank.emplace(rank, &log);
   }
-  return steps.get_ranges().empty() ? groups : std::vector<RepairGroup>();
+  GroupSearch search;
+  RepairGroup group{.rank_count = rank_count};
+  for (std::uint32_t distance = 0; distance < rank_count; ++distance) {
+    group.first_rank = (top_rank + rank_count - distance) % rank_count;
+    group.steps.insert(gaps[group.first_rank]);
+    if (group.steps.get_ranges().empty()) continue;
+    ++group.member_count;
+    const StepRange needed = group.get_logged_steps(group.steps.get_hull());
+    const auto [begin, end] = logs_by_rank.equal_range(group.first_rank);
+    const auto log = std::find_if(begin, end, [&](const auto& entry) {
+      return entry.second->steps.begin <= needed.begin && needed.end <= entry.second->steps.end;
+    });
+    if (log == end) continue;
+    group.reader_rank = log->second->reader_rank;
+    search.groups.push_back(std::exchange(group, {.rank_count = rank_count}));
+  }
+  if (group.member_count > 0) search.uncovered_rank = group.get_member_rank(group.member_count - 1);
+  return search;
 }
 
-// A group that needs a rank of an earlier one waits for the next pass.
-void remove_overlapping_groups(std::vector<RepairGroup>& groups) {
-  for (auto group = groups.begin(); group != groups.end();) {
-    const bool overlaps = std::any_of(groups.begin(), group, [&](const RepairGroup& earlier) {
-      return earlier.reader_rank == group->reader_rank || earlier.has_member(group->reader_rank) ||
-             group->has_member(earlier.reader_rank);
-    });
-    group = overlaps ? groups.erase(group) : std::next(group);
-  }
+std::vector<RepairGroup> find_repair_groups(const std::vector<StepSet>& gaps, std::span<const StoredSteps> logs) {
+  GroupSearch search = search_repair_groups(gaps, logs, static_cast<std::uint32_t>(gaps.size() - 1));
+  if (search.uncovered_rank) search = search_repair_groups(gaps, logs, *search.uncovered_rank);
+  return search.uncovered_rank ? std::vector<RepairGroup>() : std::move(search.groups);
 }
 
 }  // namespace
+
+StepRange RepairGroup::get_logged_steps(StepRange range) const noexcept {
+  return {get_key_step(is_wrapped() && range.begin > 0 ? range.begin - 1 : range.begin), range.end};
+}
 
 std::vector<std::uint32_t> assign_orphaned_ranks(const SurveyResult& survey, std::uint32_t rank) {
   std::uint32_t user_count = 0;
@@ -109,22 +109,20 @@ std::vector<std::uint32_t> assign_orphaned_ranks(const SurveyResult& survey, std
   return orphaned_ranks;
 }
 
-MissingOutput find_missing_output(std::vector<StoredSteps> entries, const std::vector<StoredSteps>& logs,
-                                  std::uint64_t step_count, std::uint32_t rank_count, std::uint32_t rank) {
-  MissingOutput missing{.stored_steps = find_complete_steps(entries, step_count)};
-  const StepSet incomplete_steps = missing.stored_steps.get_complement(step_count);
+MissingOutput find_missing_output(std::span<const StoredSteps> parts, std::span<const StoredSteps> logs,
+                                  std::uint64_t end_step, std::uint32_t rank_count) {
+  MissingOutput missing{
+      .gaps = find_gaps(parts, find_steps_of_other_rank_counts(parts, end_step, rank_count), end_step, rank_count)};
+  for (const StepSet& steps : missing.gaps) missing.extent_count += steps.count_steps();
+  const StepSet incomplete_steps = unite_sets(missing.gaps);
   for (const StepRange range : incomplete_steps.get_ranges()) {
     if (missing.next_steps.is_empty()) {
       missing.next_steps = range;
-    } else if (range.begin - missing.next_steps.end <= step_count / kMinGapDivisor) {
+    } else if (range.begin - missing.next_steps.end <= end_step / kMinGapDivisor) {
       missing.next_steps.end = range.end;
     }
   }
-  missing.groups = find_repair_groups(find_gaps(entries, step_count, rank_count, missing), logs);
-  remove_overlapping_groups(missing.groups);
-  for (const StoredSteps& entry : entries) {
-    if (entry.rank_count == rank_count && entry.rank == rank) missing.stored_steps.insert(entry.steps);
-  }
+  missing.groups = find_repair_groups(missing.gaps, logs);
   return missing;
 }
 

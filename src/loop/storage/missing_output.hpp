@@ -12,31 +12,42 @@ namespace rankscan::storage {
 // The files of ranks that do not use a directory are divided among those that do. Returns the share of `rank`.
 [[nodiscard]] std::vector<std::uint32_t> assign_orphaned_ranks(const SurveyResult& survey, std::uint32_t rank);
 
-// Consecutive ranks that recompute their output from a state log.
+// Consecutive ranks whose output can be recomputed from the state log of the first one.
+//
+// A group wraps if it continues from the job's last rank to rank 0. The states of the members after the wrap then
+// follow from the log's entry of the previous step.
 struct RepairGroup {
-  std::uint32_t first_rank = 0;  // The log has this rank's states.
-  std::uint32_t last_rank = 0;
-  StepRange steps;                // It begins at a key step.
-  std::uint32_t log_rank = 0;     // The rank that wrote the log.
-  std::uint32_t reader_rank = 0;  // The rank that has the log now. It joins the group, unless it is a member.
+  std::uint32_t rank_count = 0;  // Of the job.
+  std::uint32_t first_rank = 0;
+  std::uint32_t member_count = 0;
+  std::uint32_t reader_rank = 0;  // The rank that has the log now.
+  StepSet steps;                  // Those that any member lacks.
 
-  [[nodiscard]] bool has_member(std::uint32_t rank) const noexcept { return first_rank <= rank && rank <= last_rank; }
-  friend bool operator==(const RepairGroup&, const RepairGroup&) = default;
+  [[nodiscard]] std::uint32_t get_member_rank(std::uint32_t index) const noexcept {
+    return (first_rank + index) % rank_count;
+  }
+  [[nodiscard]] std::uint32_t get_member_index(std::uint32_t rank) const noexcept {
+    return (rank + rank_count - first_rank) % rank_count;
+  }
+  [[nodiscard]] bool has_member(std::uint32_t rank) const noexcept { return get_member_index(rank) < member_count; }
+  [[nodiscard]] bool is_wrapped() const noexcept { return first_rank + member_count > rank_count; }
+  // The steps whose log entries are needed to recompute `range`.
+  [[nodiscard]] StepRange get_logged_steps(StepRange range) const noexcept;
 };
 
+// Equal on all ranks.
 struct MissingOutput {
-  StepSet stored_steps;  // The steps whose output `rank` need not write.
-  std::vector<std::uint32_t> incomplete_ranks;
-  std::uint64_t missing_extent_count = 0;
-  // Two ways to restore some or all of the output, equal on all ranks. Either all ranks run next_steps, which is empty
-  // only if nothing is missing, or the groups run theirs. They are disjoint, and exist only if logs cover every gap.
+  std::vector<StepSet> gaps;       // By rank: the steps whose output is missing.
+  std::uint64_t extent_count = 0;  // The steps in all gaps.
+  // Two ways to restore some or all of the output. Either all ranks run next_steps, which is empty only if nothing is
+  // missing, or the groups' steps are recomputed. The groups are disjoint, and exist only if logs cover every gap.
   StepRange next_steps;
   std::vector<RepairGroup> groups;
 };
 
-// A step is complete if, for some rank count, the output of all ranks is stored. Other steps are completed in
-// `rank_count`.
-[[nodiscard]] MissingOutput find_missing_output(std::vector<StoredSteps> entries, const std::vector<StoredSteps>& logs,
-                                                std::uint64_t step_count, std::uint32_t rank_count, std::uint32_t rank);
+// Considers the steps before end_step. A step is complete if, for some rank count, the output of all ranks is stored.
+// Other steps are completed in `rank_count`.
+[[nodiscard]] MissingOutput find_missing_output(std::span<const StoredSteps> parts, std::span<const StoredSteps> logs,
+                                                std::uint64_t end_step, std::uint32_t rank_count);
 
 }  // namespace rankscan::storage

@@ -14,9 +14,9 @@ namespace rankscan::storage {
 
 class OutputAppender {
  public:
-  OutputAppender(IoThread& io_thread, const std::shared_ptr<RankFiles>& files,
+  OutputAppender(IoThread& io_thread, const std::shared_ptr<RankFiles>& files, std::uint32_t rank,
                  std::chrono::nanoseconds max_blocking_time)
-      : output_(io_thread, {files, &files->parts}, max_blocking_time) {}
+      : output_(io_thread, {files, &files->parts}, rank, max_blocking_time) {}
 
   [[nodiscard]] OutputQueue& get_output() noexcept { return output_; }
   [[nodiscard]] const OutputQueue& get_output() const noexcept { return output_; }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <iterator>
 #include <stdexcept>
 #include <utility>
 
@@ -15,45 +16,55 @@ namespace {
 // Ends a job whose files are removed as fast as it writes them.
 constexpr int kMaxStalledRepairCount = 5;
 
+void check_files(PartSet& set, bool is_final) {
+  set.close_cursors();
+  if (is_final) {
+    set.verify_files();
+    set.sync_files();
+  } else {
+    set.drop_damaged_files();
+  }
+}
+
 }  // namespace
 
-std::optional<MissingOutput> OutputAuditor::audit_output() {
+MissingOutput OutputAuditor::gather_missing_output(std::uint64_t end_step, bool is_final) {
   log_entries_.reset();
-  const bool is_complete = io_.run_task([files = files_] {
-    files->parts.verify_files();
-    files->parts.sync_files();
-    return files->parts.get_own_steps().contains({0, files->manifest.step_count});
+  const bool is_complete = io_.run_task([files = files_, end_step, is_final] {
+    check_files(files->parts, is_final);
+    return files->parts.get_own_steps().contains({0, end_step});
   });
-  if (io_.group.reduce_max(is_complete ? 0 : 1) == 0) return std::nullopt;
-  MissingOutput missing = gather_missing_output();
+  if (io_.group.reduce_max(is_complete ? 0 : 1) == 0) return {};
+
+  const auto [own_parts, own_logs] =
+      io_.run_task([files = files_, ranks = assign_orphaned_ranks(survey_, io_.group.get_rank()), is_final] {
+        for (PartSet* const set : files->get_part_sets()) {
+          for (const std::uint32_t rank : ranks) set->inherit_orphaned_files(rank);
+          check_files(*set, is_final);
+        }
+        std::vector<StoredSteps> parts = files->parts.list_stored_steps();
+        std::ranges::copy(files->recomputed.list_stored_steps(), std::back_inserter(parts));
+        return std::pair(std::move(parts), files->logs.list_stored_steps());
+      });
+  const std::vector<StoredSteps> parts = io_.group.all_gather<StoredSteps>(own_parts);
+  MissingOutput missing =
+      find_missing_output(parts, io_.group.all_gather<StoredSteps>(own_logs), end_step, io_.group.get_rank_count());
   // The job succeeds if there are no steps to run, which must mean that no rank has a gap.
-  RANKSCAN_ASSERT(missing.next_steps.is_empty() == missing.incomplete_ranks.empty());
+  RANKSCAN_ASSERT(missing.next_steps.is_empty() == (missing.extent_count == 0));
+  if (is_final) {
+    stalled_repair_count_ = missing.extent_count < min_missing_extent_count_ ? 0 : stalled_repair_count_ + 1;
+    min_missing_extent_count_ = std::min(min_missing_extent_count_, missing.extent_count);
+  }
   report_missing_output(missing);
   return missing;
 }
 
-MissingOutput OutputAuditor::gather_missing_output() {
-  const auto [own_parts, own_logs] =
-      io_.run_task([files = files_, ranks = assign_orphaned_ranks(survey_, io_.group.get_rank())] {
-        for (const std::uint32_t rank : ranks) {
-          files->parts.inherit_orphaned_files(rank);
-          files->logs.inherit_orphaned_files(rank);
-        }
-        files->logs.verify_files();
-        return std::pair(files->parts.list_stored_steps(), files->logs.list_stored_steps());
-      });
-  std::vector<StoredSteps> parts = io_.group.all_gather<StoredSteps>(own_parts);
-  return find_missing_output(std::move(parts), io_.group.all_gather<StoredSteps>(own_logs), step_count_,
-                             io_.group.get_rank_count(), io_.group.get_rank());
-}
-
-void OutputAuditor::report_missing_output(const MissingOutput& missing) {
-  stalled_repair_count_ = missing.missing_extent_count < min_missing_extent_count_ ? 0 : stalled_repair_count_ + 1;
-  min_missing_extent_count_ = std::min(min_missing_extent_count_, missing.missing_extent_count);
-  if (missing.incomplete_ranks.empty() || missing.incomplete_ranks.front() != io_.group.get_rank()) return;
+void OutputAuditor::report_missing_output(const MissingOutput& missing) const {
+  const auto has_steps = [](const StepSet& steps) { return !steps.get_ranges().empty(); };
+  if (std::ranges::find_if(missing.gaps, has_steps) - missing.gaps.begin() != io_.group.get_rank()) return;
   const std::string description =
       fmt::format("output of {} of {} ranks is missing or corrupt from step {} on; the lowest is rank {}, in {}",
-                  missing.incomplete_ranks.size(), io_.group.get_rank_count(), missing.next_steps.begin,
+                  std::ranges::count_if(missing.gaps, has_steps), io_.group.get_rank_count(), missing.next_steps.begin,
                   io_.group.get_rank(), files_->directory.get_path());
   if (stalled_repair_count_ >= kMaxStalledRepairCount) {
     throw std::runtime_error(
@@ -62,11 +73,12 @@ void OutputAuditor::report_missing_output(const MissingOutput& missing) {
   print_diagnostic(fmt::format("{}; recomputing it", description));
 }
 
-std::optional<LogEntries> OutputAuditor::read_state_log(std::uint32_t log_rank, StepRange steps) {
+std::optional<LogEntries> OutputAuditor::read_state_log(std::uint32_t log_rank, StepRange steps,
+                                                        std::size_t max_bytes) {
   if (!log_entries_) {
     log_entries_ = std::make_shared<LogEntries>();
-    log_ticket_ = io_.io_thread.submit_task([files = files_, entries = log_entries_, log_rank, steps] {
-      *entries = files->logs.read_extents(log_rank, steps);
+    log_ticket_ = io_.io_thread.submit_task([files = files_, entries = log_entries_, log_rank, steps, max_bytes] {
+      *entries = files->logs.read_extents(log_rank, steps, max_bytes);
     });
   }
   if (!io_.io_thread.wait_for_task(log_ticket_, io_.max_blocking_time)) return std::nullopt;

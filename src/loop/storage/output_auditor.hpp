@@ -1,4 +1,4 @@
-// After the last step, verifies all ranks' output, and finds what must be recomputed and the state logs to do so from.
+// Finds which of all ranks' output must be recomputed, and reads the state logs to do so from.
 #pragma once
 
 #include <cstdint>
@@ -17,22 +17,27 @@ using LogEntries = std::vector<std::vector<std::byte>>;
 // It is valid until the next recovery.
 class OutputAuditor {
  public:
-  OutputAuditor(const CollectiveIo& io, std::shared_ptr<RankFiles> files, SurveyResult survey, std::uint64_t step_count)
-      : io_(io), files_(std::move(files)), survey_(std::move(survey)), step_count_(step_count) {}
+  OutputAuditor(const CollectiveIo& io, std::shared_ptr<RankFiles> files, SurveyResult survey)
+      : io_(io), files_(std::move(files)), survey_(std::move(survey)) {}
 
-  // Collective. Returns nullopt if every rank has all of its own output. Throws if repeated repairs gain nothing.
-  std::optional<MissingOutput> audit_output();
-  // OutputStore documents it.
-  std::optional<LogEntries> read_state_log(std::uint32_t log_rank, StepRange steps);
+  [[nodiscard]] const SurveyResult& get_survey() const noexcept { return survey_; }
+
+  // Collective: the gaps before end_step, whose output must have been submitted. It reads only the headers of blocks.
+  MissingOutput find_gaps(std::uint64_t end_step) { return gather_missing_output(end_step, false); }
+  // Collective, after the last step. It also verifies inherited files, and counts only durable output. Throws if
+  // repeated repairs gain nothing.
+  MissingOutput audit_output(std::uint64_t step_count) { return gather_missing_output(step_count, true); }
+  // For a group's reader: the entries of `steps`, up to about max_bytes. Returns nullopt if the disk is slow; the
+  // caller then repeats the request. Returns no entries if one is corrupt.
+  std::optional<LogEntries> read_state_log(std::uint32_t log_rank, StepRange steps, std::size_t max_bytes);
 
  private:
-  MissingOutput gather_missing_output();
-  void report_missing_output(const MissingOutput& missing);
+  MissingOutput gather_missing_output(std::uint64_t end_step, bool is_final);
+  void report_missing_output(const MissingOutput& missing) const;
 
   CollectiveIo io_;
   std::shared_ptr<RankFiles> files_;
   SurveyResult survey_;
-  std::uint64_t step_count_;
   std::uint64_t min_missing_extent_count_ = UINT64_MAX;
   int stalled_repair_count_ = 0;
   std::shared_ptr<LogEntries> log_entries_;  // The result of a pending read.

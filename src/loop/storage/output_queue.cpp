@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/assert.hpp"
+
 namespace rankscan::storage {
 namespace {
 
@@ -15,10 +17,11 @@ constexpr std::size_t kSmallBlockBytes = std::size_t{16} << 10U;
 
 }  // namespace
 
-OutputQueue::OutputQueue(IoThread& io_thread, std::shared_ptr<PartSet> parts,
+OutputQueue::OutputQueue(IoThread& io_thread, std::shared_ptr<PartSet> parts, std::uint32_t rank,
                          std::chrono::nanoseconds max_blocking_time)
     : io_thread_(io_thread),
       parts_(std::move(parts)),
+      rank_(rank),
       max_blocking_time_(max_blocking_time),
       remaining_blocking_time_(max_blocking_time),
       turn_blocking_time_(max_blocking_time),
@@ -28,6 +31,12 @@ void OutputQueue::begin_steps(std::uint64_t first_step) {
   close_block();
   current_block_->reset(first_step);
   block_start_time_ = Clock::now();
+}
+
+void OutputQueue::set_rank(std::uint32_t rank) {
+  close_block();
+  RANKSCAN_ASSERT(unverified_blocks_.empty());
+  rank_ = rank;
 }
 
 [[gnu::hot]] std::span<std::byte> OutputQueue::append(std::size_t byte_count) {
@@ -120,7 +129,8 @@ void OutputQueue::close_block() {
 }
 
 void OutputQueue::submit_block(Block block) {
-  const IoThread::Ticket ticket = io_thread_.submit_task([parts = parts_, block] { parts->append_block(*block); });
+  const IoThread::Ticket ticket =
+      io_thread_.submit_task([parts = parts_, block, rank = rank_] { parts->append_block(*block, rank); });
   submitted_blocks_.push_back({std::move(block), ticket});
 }
 

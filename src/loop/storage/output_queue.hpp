@@ -16,11 +16,14 @@ class OutputQueue {
  public:
   // When the disk is behind, the stepping thread waits for at most max_blocking_time between two poll_congestion().
   // After that the queue grows.
-  OutputQueue(IoThread& io_thread, std::shared_ptr<PartSet> parts, std::chrono::nanoseconds max_blocking_time);
+  OutputQueue(IoThread& io_thread, std::shared_ptr<PartSet> parts, std::uint32_t rank,
+              std::chrono::nanoseconds max_blocking_time);
 
   // The steps whose output is discarded, because it is stored already.
   void set_stored_steps(StepSet steps) { stored_steps_ = std::move(steps); }
   void begin_steps(std::uint64_t first_step);
+  // Later steps have the output of `rank`. All steps so far must be verified.
+  void set_rank(std::uint32_t rank);
   [[nodiscard]] bool needs_output(std::uint64_t step) const noexcept {
     return !stored_steps_.contains({step, step + 1});
   }
@@ -42,6 +45,8 @@ class OutputQueue {
   // Submits an old block. Returns true if the disk is still behind after the blocking time was used up.
   // It is the only method that throws the disk's failure, which inside `apply` would count as the program's.
   [[nodiscard]] bool poll_congestion();
+  // True if the blocking time was used up, and no poll_congestion() has found the disk idle since.
+  [[nodiscard]] bool is_congested() const noexcept { return is_congested_; }
   // Returns false if a submitted block is still unwritten after `timeout`.
   bool wait_for_writes(std::chrono::nanoseconds timeout);
 
@@ -63,6 +68,7 @@ class OutputQueue {
 
   IoThread& io_thread_;
   std::shared_ptr<PartSet> parts_;
+  std::uint32_t rank_;
   std::chrono::nanoseconds max_blocking_time_;
   std::chrono::nanoseconds remaining_blocking_time_;
   std::chrono::nanoseconds turn_blocking_time_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstdlib>
 #include <stdexcept>
-#include <tuple>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -33,11 +32,11 @@ std::optional<std::uint64_t> read_launch_id() {
 }
 
 OutputStore::OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
-                         bool is_operator_exact, std::uint64_t loop_index)
+                         bool can_log_states, std::uint64_t loop_index)
     : OutputStore({.group = make_rank_group(communicator),
                    .launch = read_launch(communicator, loop_index),
                    .max_blocking_time = std::min(communicator.get_timeout() / kBlockingTimeDivisor, kMaxBlockingTime),
-                   .is_operator_exact = is_operator_exact,
+                   .can_log_states = can_log_states,
                    .reporter = detail::get_loop_state(communicator).reporter},
                   options, step_count) {}
 
@@ -49,10 +48,11 @@ OutputStore::OutputStore(StoreEnvironment& environment, const OutputOptions& opt
     : group_(std::move(environment.group)),
       files_(std::make_shared<RankFiles>(*environment.file_system, *group_, options, manifest)),
       io_thread_(files_->watchdog, environment.reporter),
-      appender_(io_thread_, files_, environment.max_blocking_time),
+      appender_(io_thread_, files_, group_->get_rank(), environment.max_blocking_time),
       io_{*group_, io_thread_, environment.max_blocking_time},
+      pause_controller_(io_, appender_),
       checkpointer_(io_, files_, options.checkpoint_interval),
-      is_operator_exact_(environment.is_operator_exact),
+      can_log_states_(environment.can_log_states),
       step_count_(manifest.step_count),
       survey_(io_, {files_, &files_->directory}, std::move(manifest), options.resume, environment.launch) {
   if (options.io_timeout < std::chrono::milliseconds(1)) throw std::invalid_argument("io_timeout is less than 1 ms");
@@ -62,33 +62,32 @@ StepRange OutputStore::open() {
   stage_ = Stage::kClosed;
   auditor_.reset();
   appender_.discard_unverified_steps();
-  survey_result_ = survey_.open_directories();
-  appender_.set_host_rank_count(survey_result_.host_rank_count);
-  checkpointer_.begin_epoch(survey_result_.rank_ranges.front().first == group_->get_rank());
-  const std::uint64_t first_step = step_count_ - group_->reduce_max(step_count_ - open_own_files());
+  pause_controller_.begin_epoch();
+  auditor_ = std::make_unique<OutputAuditor>(io_, files_, survey_.open_directories());
+  const SurveyResult& survey = auditor_->get_survey();
+  appender_.set_host_rank_count(survey.host_rank_count);
+  checkpointer_.begin_epoch(survey.rank_ranges.front().first == group_->get_rank());
+  const std::uint64_t first_step = step_count_ - group_->reduce_max(step_count_ - open_own_files(survey));
   stage_ = Stage::kRunning;
   return {first_step, step_count_};
 }
 
 // Returns OpenedFiles::max_first_step.
-std::uint64_t OutputStore::open_own_files() {
+std::uint64_t OutputStore::open_own_files(const SurveyResult& survey) {
   const std::uint32_t rank = group_->get_rank();
   const auto range =
-      std::ranges::upper_bound(survey_result_.rank_ranges, rank, {}, [](const auto& ranks) { return ranks.second; });
-  RANKSCAN_ASSERT(range != survey_result_.rank_ranges.end() && range->first <= rank);
+      std::ranges::upper_bound(survey.rank_ranges, rank, {}, [](const auto& ranks) { return ranks.second; });
+  RANKSCAN_ASSERT(range != survey.rank_ranges.end() && range->first <= rank);
   const std::uint32_t disk_rank_count = range->second - range->first;
   const bool is_last_on_disk = range->second == rank + 1 && disk_rank_count < group_->get_rank_count();
 
-  OpenedFiles opened =
-      io_.run_task([files = files_, survey = survey_result_, needs_log = is_operator_exact_ && is_last_on_disk] {
-        return files->open_files(survey, needs_log);
-      });
+  OpenedFiles opened = io_.run_task([files = files_, survey, needs_log = can_log_states_ && is_last_on_disk] {
+    return files->open_files(survey, needs_log);
+  });
   RANKSCAN_ASSERT(opened.max_first_step <= step_count_);
   appender_.get_output().set_stored_steps(std::move(opened.output_steps));
-  if (opened.has_log && is_operator_exact_ && !has_state_log()) {
-    appender_.set_state_log(
-        std::make_unique<StateLog>(OutputQueue(io_thread_, {files_, &files_->logs}, io_.max_blocking_time),
-                                   disk_rank_count, rank + 1 == group_->get_rank_count()));
+  if (opened.has_log && can_log_states_ && !has_state_log()) {
+    appender_.set_state_log(std::make_unique<StateLog>(make_queue(files_->logs), disk_rank_count));
   }
   if (has_state_log()) appender_.get_state_log()->get_queue().set_stored_steps(std::move(opened.log_steps));
   return opened.max_first_step;
@@ -105,20 +104,18 @@ void OutputStore::begin_steps(std::uint64_t first_step) {
 }
 
 [[gnu::hot]] std::uint64_t OutputStore::get_signals() {
-  return checkpointer_.get_signals(stage_ == Stage::kRunning, appender_.poll_congestion());
+  return checkpointer_.get_signals(stage_ == Stage::kRunning) + pause_controller_.get_signals();
+}
+
+[[gnu::hot]] SignalActions OutputStore::on_signals(std::uint64_t total) {
+  SignalActions actions = checkpointer_.on_signals(total);
+  actions.must_pause = pause_controller_.on_signals(total);
+  return actions;
 }
 
 void OutputStore::start_checkpoint(Checkpoint checkpoint) {
   submit_output_before(checkpoint.step);
   checkpointer_.start_checkpoint(std::move(checkpoint));
-}
-
-void OutputStore::wait_for_disks() {
-  bool is_written = false;
-  do {
-    is_written = appender_.wait_for_writes(io_.max_blocking_time);
-    std::ignore = appender_.poll_congestion();
-  } while (group_->reduce_max(is_written ? 0 : 1) != 0);
 }
 
 void OutputStore::save(Checkpoint checkpoint) {
@@ -138,21 +135,14 @@ StepRange OutputStore::finish(Checkpoint checkpoint) {
   if (stage_ != Stage::kRepairing) {
     if (checkpoint.step != step_count_) throw std::logic_error("finish() was called before the last step");
     final_checkpoint_ = writes_checkpoints() ? std::move(checkpoint) : Checkpoint{.step = step_count_};
-    auditor_.emplace(io_, files_, survey_result_, step_count_);
   }
   save(final_checkpoint_);
   stage_ = Stage::kRepairing;
-  std::optional<MissingOutput> missing = auditor_->audit_output();
-  if (!missing) return {};
-  appender_.get_output().set_stored_steps(std::move(missing->stored_steps));
+  missing_output_ = auditor_->audit_output(step_count_);
+  if (missing_output_.extent_count == 0) return {};
+  appender_.get_output().set_stored_steps(missing_output_.gaps[group_->get_rank()].get_complement(step_count_));
   appender_.set_state_log(nullptr);
-  repair_groups_ = std::move(missing->groups);
-  return missing->next_steps;
-}
-
-std::optional<LogEntries> OutputStore::read_state_log(std::uint32_t log_rank, StepRange steps) {
-  RANKSCAN_ASSERT(stage_ == Stage::kRepairing);
-  return auditor_->read_state_log(log_rank, steps);
+  return missing_output_.next_steps;
 }
 
 }  // namespace rankscan::storage

@@ -14,7 +14,7 @@
 // Output goes to the disk before its step is committed. That is safe, because a provisional value is exact, so a step
 // that is repeated gives the same bytes. Readers see it only after a checkpoint, which follows the commit.
 //
-// Output that was lost with a disk does not delay the job: finish() returns its steps, and they run again at the end.
+// Output that was lost with a disk does not delay the job: it is recomputed meanwhile, or finish() returns its steps.
 // A failed call is thrown as rankscan::Error. Any other exception is a permanent failure of this rank alone, which the
 // caller passes to Communicator::fail_call.
 #pragma once
@@ -29,6 +29,7 @@
 #include "loop/storage/directory_survey.hpp"
 #include "loop/storage/output_appender.hpp"
 #include "loop/storage/output_auditor.hpp"
+#include "loop/storage/pause_controller.hpp"
 #include "rankscan/communicator.hpp"
 #include "rankscan/output.hpp"
 
@@ -43,18 +44,18 @@ struct StoreEnvironment {
   Launch launch;
   // How long a rank may wait for its disk between two calls.
   std::chrono::nanoseconds max_blocking_time{};
-  // A state log is of no use to an operator that rounds, whose bits depend on all lower ranks' partial results.
-  bool is_operator_exact = false;
+  // False for sparse states, and for an operator that rounds, whose bits depend on all lower ranks' partial results.
+  bool can_log_states = false;
   std::shared_ptr<LoopReporter> reporter{};
 };
 
-// It orders the work of its four parts: DirectorySurvey, OutputAppender, Checkpointer and OutputAuditor.
+// It orders the work of its parts: DirectorySurvey, OutputAppender, PauseController, Checkpointer and OutputAuditor.
 class OutputStore {
  public:
   // Does no I/O. The store outlives recoveries. The identity and the step count are equal on all ranks.
   // loop_index counts the earlier loops on the communicator.
-  OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
-              bool is_operator_exact, std::uint64_t loop_index);
+  OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count, bool can_log_states,
+              std::uint64_t loop_index);
   OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count);
 
   // Collective. The job may start at any step up to `begin`; `end` is the step count.
@@ -63,6 +64,7 @@ class OutputStore {
   std::optional<Checkpoint> load_checkpoint(std::uint64_t max_step);
   // The next end_step() is that of first_step.
   void begin_steps(std::uint64_t first_step);
+  [[nodiscard]] std::uint64_t get_next_step() const noexcept { return appender_.get_output().get_next_step(); }
 
   // False if this rank's output of `step` is stored already. What is appended in such a step is discarded.
   [[nodiscard]] bool needs_output(std::uint64_t step) const noexcept {
@@ -78,7 +80,9 @@ class OutputStore {
   // open() the count is UINT64_MAX. It must reach a checkpoint's step before start_checkpoint(), save() or finish().
   void set_verified_step_count(std::uint64_t step_count) { appender_.set_verified_step_count(step_count); }
 
-  // If true, the caller passes every step to log_state() before it ends that step.
+  // If true, the caller passes every step to log_state() before it ends that step. `state` is empty if it is not
+  // dense. `carry` is read only if has_new_parameters, and is any from which get_parameters derives the true
+  // parameters.
   [[nodiscard]] bool has_state_log() const noexcept { return appender_.get_state_log() != nullptr; }
   void log_state(std::span<const std::byte> state, std::span<const std::byte> carry, bool has_new_parameters) {
     appender_.get_state_log()->log_step(state, carry, has_new_parameters, appender_.get_output().get_appended_bytes());
@@ -86,16 +90,16 @@ class OutputStore {
 
   // This rank's term of a sum over all ranks. Any number of sums may be in flight, if they arrive in order.
   [[nodiscard]] std::uint64_t get_signals();
-  SignalActions on_signals(std::uint64_t total) { return checkpointer_.on_signals(total); }
+  SignalActions on_signals(std::uint64_t total);
   // All steps before checkpoint.step are ended and committed. Its state is read only if writes_checkpoints().
   void start_checkpoint(Checkpoint checkpoint);
   // True on the lowest rank of each directory.
   [[nodiscard]] bool writes_checkpoints() const noexcept { return checkpointer_.is_writer(); }
-  // Collective: polls with short calls until no rank's disk is behind.
-  void wait_for_disks();
+  // Collective: runs the pause that on_signals() has asked for, or else waits until no rank's disk is behind.
+  void wait_for_disks() { pause_controller_.run_pause(); }
   // True if a file operation has failed in a directory that no other host is known to use. The store is then unusable,
   // but the job can continue without this host.
-  [[nodiscard]] bool has_local_disk_failed() const { return !survey_result_.is_shared && io_thread_.has_failed(); }
+  [[nodiscard]] bool has_local_disk_failed() const { return !is_directory_shared_ && io_thread_.has_failed(); }
   // Returns false if file operations of this rank are still pending after `timeout`.
   bool wait_until_idle(std::chrono::nanoseconds timeout) {
     return io_thread_.wait_for_task(io_thread_.submit_task([] {}), timeout);
@@ -106,18 +110,24 @@ class OutputStore {
   // Collective: saves the checkpoint of the last step, then returns steps whose output is missing on some rank. If
   // there are none, the run is complete. After such steps, `checkpoint` is ignored.
   StepRange finish(Checkpoint checkpoint);
-  // If there are any, they can run their steps instead of all ranks running those that finish() has returned.
-  [[nodiscard]] const std::vector<RepairGroup>& get_repair_groups() const noexcept { return repair_groups_; }
-  // For a group's reader. Returns nullopt if the disk is slow; the caller then repeats the request. Returns no entries
-  // if one is corrupt.
-  std::optional<LogEntries> read_state_log(std::uint32_t log_rank, StepRange steps);
+
+  // The parts that a repair of lost output uses. The auditor is valid from open() until the next recovery.
+  [[nodiscard]] OutputAuditor& get_auditor() noexcept { return *auditor_; }
+  [[nodiscard]] PauseController& get_pause_controller() noexcept { return pause_controller_; }
+  // What the latest finish() has found.
+  [[nodiscard]] const MissingOutput& get_missing_output() const noexcept { return missing_output_; }
+  // For the output of any ranks. Another thread may use it while the store exists.
+  [[nodiscard]] OutputQueue make_recomputed_queue() { return make_queue(files_->recomputed); }
 
  private:
   // open() passes through kClosed to kRunning, and the first finish() after it begins kRepairing.
   enum class Stage : std::uint8_t { kClosed, kRunning, kRepairing };
 
   OutputStore(StoreEnvironment& environment, const OutputOptions& options, Manifest manifest);
-  std::uint64_t open_own_files();
+  [[nodiscard]] OutputQueue make_queue(PartSet& parts) {
+    return {io_thread_, {files_, &parts}, group_->get_rank(), io_.max_blocking_time};
+  }
+  std::uint64_t open_own_files(const SurveyResult& survey);
   void submit_output_before(std::uint64_t checkpoint_step);
 
   std::unique_ptr<RankGroup> group_;
@@ -125,16 +135,17 @@ class OutputStore {
   IoThread io_thread_;
   OutputAppender appender_;
   CollectiveIo io_;
+  PauseController pause_controller_;
   Checkpointer checkpointer_;
   Stage stage_ = Stage::kClosed;
-  bool is_operator_exact_;
+  bool can_log_states_;
   std::uint64_t step_count_;
   DirectorySurvey survey_;
-  SurveyResult survey_result_;
-  // These three are valid in kRepairing.
+  bool is_directory_shared_ = false;
+  std::unique_ptr<OutputAuditor> auditor_;
+  // Both are valid in kRepairing.
   Checkpoint final_checkpoint_;
-  std::optional<OutputAuditor> auditor_;
-  std::vector<RepairGroup> repair_groups_;
+  MissingOutput missing_output_;
 };
 
 }  // namespace rankscan::storage

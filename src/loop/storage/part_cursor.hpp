@@ -11,6 +11,8 @@ namespace rankscan::storage {
 struct PartCursor {
   explicit PartCursor(PartReader part_reader) : reader(std::move(part_reader)), block(reader.read_next_block()) {}
 
+  void advance_to_step(const Manifest& manifest, std::uint64_t step);
+
   PartReader reader;
   std::optional<StoredBlock> block;  // The first that ends after the latest step.
   std::vector<Extent> extents;       // Of `block`.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "loop/storage/checksum.hpp"
@@ -13,7 +14,8 @@ namespace {
 constexpr std::uint32_t kMaxGeneration = 99'999;
 constexpr std::uint32_t kMaxRank = 1U << 20U;
 
-std::string_view get_name_prefix(PartKind kind) { return kind == PartKind::kOutput ? "part-" : "states-"; }
+// By PartKind. The 2 is the version of the state log's entries; logs of version 1 are ignored.
+constexpr std::array<std::string_view, 3> kNamePrefixes{"part-", "states2-", "recomputed-"};
 
 }  // namespace
 
@@ -22,16 +24,17 @@ std::uint64_t BlockHeader::compute_header_checksum(std::uint64_t file_offset) co
 }
 
 std::string format_part_name(PartName part) {
-  const std::string name = fmt::format("{}{:05}", get_name_prefix(part.kind), part.rank);
+  const std::string name = fmt::format("{}{:05}", kNamePrefixes.at(static_cast<std::size_t>(part.kind)), part.rank);
   return part.generation == 0 ? name : fmt::format("{}.{}", name, part.generation);
 }
 
 std::optional<PartName> parse_part_name(std::string_view name) {
-  PartName part{.kind = name.starts_with(get_name_prefix(PartKind::kOutput)) ? PartKind::kOutput : PartKind::kStateLog};
-  const std::string_view prefix = get_name_prefix(part.kind);
-  if (!name.starts_with(prefix)) return std::nullopt;
+  const auto* const prefix =
+      std::ranges::find_if(kNamePrefixes, [&](std::string_view text) { return name.starts_with(text); });
+  if (prefix == kNamePrefixes.end()) return std::nullopt;
+  PartName part{.kind = static_cast<PartKind>(prefix - kNamePrefixes.begin())};
   const char* const name_end = name.data() + name.size();
-  const char* const rank_end = std::from_chars(name.data() + prefix.size(), name_end, part.rank).ptr;
+  const char* const rank_end = std::from_chars(name.data() + prefix->size(), name_end, part.rank).ptr;
   if (rank_end != name_end) std::from_chars(rank_end + 1, name_end, part.generation);
   if (part.rank > kMaxRank || part.generation > kMaxGeneration || format_part_name(part) != name) return std::nullopt;
   return part;

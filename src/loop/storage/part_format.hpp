@@ -50,10 +50,12 @@ static_assert(sizeof(BlockHeader) == 64);
   return (used_bytes + kBlockAlignment - 1) / kBlockAlignment * kBlockAlignment;
 }
 
-enum class PartKind : std::uint32_t { kOutput, kStateLog };
+// A file of kRecomputed is named after the rank that wrote it, and holds blocks of any ranks and steps.
+enum class PartKind : std::uint32_t { kOutput, kStateLog, kRecomputed };
 
-// part-RANK in generation 0, and part-RANK.GENERATION later; a state log has "states" in place of "part". The files
-// that a job creates after a recovery or a resume have a higher generation than any that it found, on any of its disks.
+// part-RANK in generation 0, and part-RANK.GENERATION later; the other kinds have "states2" and "recomputed" in place
+// of "part". The files that a job creates after a recovery or a resume have a higher generation than any that it found,
+// on any of its disks.
 struct PartName {
   std::uint32_t rank = 0;
   std::uint32_t generation = 0;

@@ -1,6 +1,7 @@
 // Reads a part file of either format version with bounded memory. An unreadable sector counts as corruption.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <string>
@@ -43,6 +44,12 @@ class PartReader {
   [[nodiscard]] std::string get_path() const { return directory_->get_path(name_); }
   // As of the construction. The reader ignores what is appended later.
   [[nodiscard]] const std::optional<FileStatus>& get_status() const noexcept { return status_; }
+
+  // Restricts the reader to the blocks between two file offsets.
+  void select_blocks(std::uint64_t begin_offset, std::uint64_t end_offset) noexcept {
+    next_block_offset_ = begin_offset;
+    file_bytes_ = std::min(file_bytes_, end_offset);
+  }
 
   // Returns nullopt at the end of the file.
   [[nodiscard]] std::optional<StoredBlock> read_next_block();

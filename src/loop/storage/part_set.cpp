@@ -27,6 +27,10 @@ bool PartSet::open(const Manifest& manifest, std::uint32_t generation_count, boo
   return true;
 }
 
+bool PartSet::has_own_files() const noexcept {
+  return std::ranges::any_of(parts_, [&](const auto& entry) { return entry.second.rank == rank_; });
+}
+
 void PartSet::inherit_own_files() {
   std::vector<std::pair<std::string, std::vector<StoredBlock>>> unsynced_files;
   for (std::uint32_t generation = 0; generation < generation_count_; ++generation) {
@@ -48,24 +52,25 @@ std::vector<StoredBlock> PartSet::scan_file(PartReader& reader, Part& part, bool
   part = {.rank = part.rank, .status = reader.get_status().value_or(FileStatus()), .is_verified = verifies_extents};
   const std::uint64_t version_1_step_count = manifest_.version_1_parts.value_or(Version1Parts()).durable_step_count;
   std::vector<StoredBlock> unsynced_blocks;
-  StepSet unsynced_steps;
+  std::map<std::uint32_t, StepSet> unsynced_steps;
   while (const std::optional<StoredBlock> block = reader.read_next_block()) {
     const BlockHeader& header = block->header;
-    if (!block->belongs_to(manifest_) || header.rank != part.rank) break;
+    if (!block->belongs_to(manifest_) || (header.rank != part.rank && kind_ != PartKind::kRecomputed)) break;
     if (header.version == 1 && header.first_step >= version_1_step_count) break;
     part.rank_count = header.rank_count;
     if (verifies_extents) {
       std::uint64_t step = header.first_step;
       for (const Extent& extent : reader.read_index(*block)) {
-        if (reader.verify_extent(*block, extent)) unsynced_steps.insert({step, step + 1});
+        if (reader.verify_extent(*block, extent)) unsynced_steps[header.rank].insert({step, step + 1});
         ++step;
       }
-    } else {
-      unsynced_steps.insert(block->get_steps());
+    } else if (header.step_count > 0) {
+      unsynced_steps[header.rank].insert(block->get_steps());
     }
     unsynced_blocks.push_back(*block);
     if (header.step_count == 0 || header.version == 1) {
-      part.steps.insert(std::exchange(unsynced_steps, {}));
+      for (const auto& [rank, steps] : unsynced_steps) part.steps[rank].insert(steps);
+      unsynced_steps.clear();
       unsynced_blocks.clear();
     }
   }
@@ -75,10 +80,9 @@ std::vector<StoredBlock> PartSet::scan_file(PartReader& reader, Part& part, bool
 }
 
 void PartSet::copy_blocks(PartReader& reader, const std::vector<StoredBlock>& blocks) {
-  const StepSet own_steps = get_own_steps();
   BlockBuffer buffer;
   for (const StoredBlock& block : blocks) {
-    if (own_steps.contains(block.get_steps())) continue;
+    if (get_steps(block.header.rank).contains(block.get_steps())) continue;
     buffer.reset(block.header.first_step);
     for (Extent extent : reader.read_index(block)) {
       for (auto chunk = reader.read_chunk(extent); !chunk.empty(); chunk = reader.read_chunk(extent)) {
@@ -88,7 +92,7 @@ void PartSet::copy_blocks(PartReader& reader, const std::vector<StoredBlock>& bl
       buffer.close_extent();
     }
     if (buffer.get_steps() != block.get_steps()) return;
-    append_block(buffer);
+    append_block(buffer, block.header.rank);
   }
 }
 
@@ -106,23 +110,23 @@ void PartSet::create_file() {
   }
 }
 
-void PartSet::append_block(BlockBuffer& block) {
+void PartSet::append_block(BlockBuffer& block, std::uint32_t rank) {
   // A block without steps would be read as a sync marker.
   RANKSCAN_ASSERT(is_open_ && !block.get_steps().is_empty() && block.get_steps().end <= manifest_.step_count);
-  const std::span<const StepRange> ranges = file_ ? current_part_->steps.get_ranges() : std::span<const StepRange>();
-  if (!ranges.empty() && block.get_steps().begin < ranges.back().end) {
+  RANKSCAN_ASSERT(rank == rank_ || (kind_ == PartKind::kRecomputed && rank < rank_count_));
+  if (file_ && kind_ != PartKind::kRecomputed && block.get_steps().begin < current_part_->steps[rank].get_hull().end) {
     sync_files();
     file_.reset();
   }
   create_file();
-  write_block(block);
-  current_part_->steps.insert(block.get_steps());
+  write_block(block, rank);
+  current_part_->steps[rank].insert(block.get_steps());
   unsynced_bytes_ += block.get_encoded_bytes();
   if (unsynced_bytes_ >= kMaxUnsyncedBytes) sync_files();
 }
 
-void PartSet::write_block(BlockBuffer& block) {
-  const BlockHeader header{.run_id = manifest_.run_id, .rank = rank_, .rank_count = rank_count_};
+void PartSet::write_block(BlockBuffer& block, std::uint32_t rank) {
+  const BlockHeader header{.run_id = manifest_.run_id, .rank = rank, .rank_count = rank_count_};
   const std::span<const std::byte> bytes = block.encode_block(header, current_part_->status.byte_count);
   file_->append(bytes);
   current_part_->status.byte_count += bytes.size();
@@ -132,9 +136,13 @@ void PartSet::sync_files() {
   if (std::exchange(unsynced_bytes_, 0) > 0) {
     RANKSCAN_ASSERT(file_ != nullptr);
     file_->sync();
-    write_block(sync_marker_);
+    write_block(sync_marker_, rank_);
     file_->sync();
   }
+  drop_damaged_files();
+}
+
+void PartSet::drop_damaged_files() {
   std::erase_if(parts_, [&](const auto& entry) {
     const Part& part = entry.second;
     const bool is_current = file_ && &part == current_part_;
@@ -153,46 +161,61 @@ void PartSet::inherit_orphaned_files(std::uint32_t rank) {
     const std::string name = format_part_name({rank, generation, kind_});
     if (parts_.contains(name)) continue;
     PartReader reader(directory_, name);
-    if (reader.get_status()) scan_file(reader, parts_[name] = {.rank = rank}, true);
+    if (reader.get_status()) scan_file(reader, parts_[name] = {.rank = rank}, false);
   }
 }
 
 void PartSet::verify_files() {
   for (auto& [name, part] : parts_) {
-    if (part.is_verified || part.steps.get_ranges().empty()) continue;
+    if (part.is_verified || part.steps.empty()) continue;
     PartReader reader(directory_, name);
     scan_file(reader, part, true);
   }
 }
 
-StepSet PartSet::get_own_steps() const {
+StepSet PartSet::get_steps(std::uint32_t rank) const {
   StepSet steps;
   for (const auto& [name, part] : parts_) {
-    if (part.rank == rank_ && part.rank_count == rank_count_) steps.insert(part.steps);
+    const auto entry = part.steps.find(rank);
+    if (entry != part.steps.end() && part.rank_count == rank_count_) steps.insert(entry->second);
   }
   return steps;
 }
 
 std::vector<StoredSteps> PartSet::list_stored_steps() const {
-  std::map<std::pair<std::uint32_t, std::uint32_t>, StepSet> steps_by_writer;
-  for (const auto& [name, part] : parts_) steps_by_writer[{part.rank_count, part.rank}].insert(part.steps);
+  std::map<std::pair<std::uint32_t, std::uint32_t>, StepSet> steps_by_rank;
+  for (const auto& [name, part] : parts_) {
+    for (const auto& [rank, steps] : part.steps) steps_by_rank[{part.rank_count, rank}].insert(steps);
+  }
   std::vector<StoredSteps> entries;
-  for (const auto& [writer, steps] : steps_by_writer) {
-    for (const StepRange range : steps.get_ranges()) entries.push_back({writer.first, writer.second, range, rank_});
+  std::map<std::pair<std::uint64_t, std::uint64_t>, std::size_t> latest_indices;  // In `entries`, by range.
+  for (const auto& [key, steps] : steps_by_rank) {
+    const auto [rank_count, rank] = key;
+    for (const StepRange range : steps.get_ranges()) {
+      const auto [latest, is_new] = latest_indices.try_emplace({range.begin, range.end});
+      if (is_new || entries[latest->second].rank_count != rank_count || entries[latest->second].end_rank != rank) {
+        latest->second = entries.size();
+        entries.push_back({rank_count, rank, rank, rank_, range});
+      }
+      ++entries[latest->second].end_rank;
+    }
   }
   return entries;
 }
 
-std::vector<std::vector<std::byte>> PartSet::read_extents(std::uint32_t rank, StepRange steps) {
-  if (std::exchange(cursor_position_, {rank, steps.end}) != std::pair(rank, steps.begin)) {
+std::vector<std::vector<std::byte>> PartSet::read_extents(std::uint32_t rank, StepRange steps, std::size_t max_bytes) {
+  if (cursors_.empty() || cursor_position_ != std::pair(rank, steps.begin)) {
     cursors_.clear();
     for (const auto& [name, part] : parts_) {
       if (part.rank == rank && part.rank_count == rank_count_) cursors_.emplace_back(PartReader(directory_, name));
     }
   }
   std::vector<std::vector<std::byte>> extents;
-  for (std::uint64_t step = steps.begin; step < steps.end; ++step) {
+  std::size_t total_bytes = 0;
+  for (std::uint64_t step = steps.begin; step < steps.end && total_bytes <= max_bytes; ++step) {
+    cursor_position_ = {rank, step + 1};
     FoundExtent found = find_extent(cursors_, manifest_, step, true);
+    total_bytes += found.extent.byte_count;
     std::vector<std::byte>& bytes = extents.emplace_back();
     while (found.reader == nullptr || found.extent.byte_count > 0) {
       const auto chunk =

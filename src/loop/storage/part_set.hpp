@@ -11,12 +11,13 @@
 
 namespace rankscan::storage {
 
-// Steps whose output of one rank, in a job of rank_count ranks, is stored.
+// Steps whose output of the ranks [first_rank, end_rank), in a job of rank_count ranks, is stored.
 struct StoredSteps {
   std::uint32_t rank_count = 0;
-  std::uint32_t rank = 0;
+  std::uint32_t first_rank = 0;
+  std::uint32_t end_rank = 0;
+  std::uint32_t reader_rank = 0;  // The rank that is responsible for the files.
   StepRange steps;
-  std::uint64_t reader_rank = 0;  // The rank that is responsible for the files.
 };
 
 // An inherited block counts only if a sync marker follows it. The page cache can serve any other block although the
@@ -29,40 +30,48 @@ class PartSet {
   // Calls after the first only update the generation of new files, and return false.
   bool open(const Manifest& manifest, std::uint32_t generation_count, bool uses_direct_io);
   // False if the directory holds no trace of this rank.
-  [[nodiscard]] bool has_files() const noexcept { return !parts_.empty(); }
+  [[nodiscard]] bool has_own_files() const noexcept;
   // Creates the file to append to, unless one is open.
   void create_file();
 
-  void append_block(BlockBuffer& block);
-  // Makes the appended blocks durable, and forgets the files that were removed, replaced or truncated.
+  // The block has the output of `rank`, which is this rank unless the kind is kRecomputed.
+  void append_block(BlockBuffer& block, std::uint32_t rank);
+  // Makes the appended blocks durable, and then calls drop_damaged_files().
   void sync_files();
+  // Ceases to count the files that were removed, replaced or truncated.
+  void drop_damaged_files();
 
-  // Inherits and verifies the files of a rank that now uses another directory, or no longer exists.
+  // Inherits the files of a rank that now uses another directory, or no longer exists.
   void inherit_orphaned_files(std::uint32_t rank);
   // Reads each inherited file once, and forgets the extents that are corrupt.
   void verify_files();
 
   // The steps of this rank in this job's rank count.
-  [[nodiscard]] StepSet get_own_steps() const;
+  [[nodiscard]] StepSet get_own_steps() const { return get_steps(rank_); }
   [[nodiscard]] std::vector<StoredSteps> list_stored_steps() const;
 
-  // Returns the extents of a rank in `steps`, or none unless all are intact.
-  [[nodiscard]] std::vector<std::vector<std::byte>> read_extents(std::uint32_t rank, StepRange steps);
+  // Returns the extents of a rank in `steps` up to the one that exceeds max_bytes in total, or none unless all are
+  // intact.
+  [[nodiscard]] std::vector<std::vector<std::byte>> read_extents(std::uint32_t rank, StepRange steps,
+                                                                 std::size_t max_bytes);
+  // Lets the next read_extents() see the blocks that were appended since the previous one.
+  void close_cursors() noexcept { cursors_.clear(); }
 
  private:
   struct Part {
-    std::uint32_t rank = 0;
+    std::uint32_t rank = 0;  // In its name.
     std::uint32_t rank_count = 0;
     FileStatus status;
-    StepSet steps;
-    bool is_verified = false;  // This process has written or read all extents of `steps`.
+    std::map<std::uint32_t, StepSet> steps;  // By the rank whose output it is.
+    bool is_verified = false;                // This process has written or read all extents of `steps`.
   };
 
   // Sets the steps of `part` to its durable ones. Returns the consecutive blocks after the last sync marker.
   std::vector<StoredBlock> scan_file(PartReader& reader, Part& part, bool verifies_extents) const;
+  [[nodiscard]] StepSet get_steps(std::uint32_t rank) const;
   void inherit_own_files();
   void copy_blocks(PartReader& reader, const std::vector<StoredBlock>& blocks);
-  void write_block(BlockBuffer& block);
+  void write_block(BlockBuffer& block, std::uint32_t rank);
 
   const Directory& directory_;
   PartKind kind_;

@@ -11,7 +11,7 @@ namespace {
 // The latest step at which the job can start without leaving a new gap in this rank's output. A rank that has lost its
 // disk has a gap anyway, and does not make the job repeat anything now.
 std::uint64_t get_max_first_step(const PartSet& parts, std::uint64_t checkpoint_step, std::uint64_t step_count) {
-  if (!parts.has_files()) return step_count;
+  if (!parts.has_own_files()) return step_count;
   const StepSet steps = parts.get_own_steps();
   if (steps.get_ranges().empty()) return checkpoint_step;
   const std::uint64_t end_step = steps.get_ranges().back().end;
@@ -29,6 +29,7 @@ RankFiles::RankFiles(FileSystem& file_system, const RankGroup& group, const Outp
                .added_identity = run.added_identity},
       parts(directory, PartKind::kOutput, group.get_rank(), group.get_rank_count()),
       logs(directory, PartKind::kStateLog, group.get_rank(), group.get_rank_count()),
+      recomputed(directory, PartKind::kRecomputed, group.get_rank(), group.get_rank_count()),
       checkpoint_writer(directory, run.run_id, run.step_count) {}
 
 OpenedFiles RankFiles::open_files(const SurveyResult& survey, bool needs_log) {
@@ -36,10 +37,11 @@ OpenedFiles RankFiles::open_files(const SurveyResult& survey, bool needs_log) {
   // The page cache lets a few ranks keep a disk busy, but takes up to ten times the processor time of direct I/O.
   const bool uses_direct_io = survey.host_rank_count > ::sysconf(_SC_NPROCESSORS_ONLN);
   parts.open(manifest, survey.generation_count, uses_direct_io);
+  recomputed.open(manifest, survey.generation_count, uses_direct_io);
   const bool is_new_process = logs.open(manifest, survey.generation_count, uses_direct_io);
   // A log continues after its rank has ceased to be the last on the disk, so that it covers all steps.
   OpenedFiles opened{get_max_first_step(parts, survey.checkpoint_step, manifest.step_count), parts.get_own_steps(),
-                     needs_log || logs.has_files(), logs.get_own_steps()};
+                     needs_log || logs.has_own_files(), logs.get_own_steps()};
   if (is_new_process) {
     opened.max_first_step =
         std::min(opened.max_first_step, get_max_first_step(logs, survey.checkpoint_step, manifest.step_count));
@@ -53,8 +55,7 @@ OpenedFiles RankFiles::open_files(const SurveyResult& survey, bool needs_log) {
 }
 
 void RankFiles::sync_files() {
-  logs.sync_files();
-  parts.sync_files();
+  for (PartSet* const set : get_part_sets()) set->sync_files();
 }
 
 void RankFiles::check_manifest() const {

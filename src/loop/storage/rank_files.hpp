@@ -1,6 +1,7 @@
 // The files of one rank. The tasks of its I/O thread share this object, and no other thread uses it.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 
@@ -21,6 +22,7 @@ struct RankFiles {
   RankFiles(FileSystem& file_system, const RankGroup& group, const OutputOptions& options, const Manifest& run);
 
   OpenedFiles open_files(const SurveyResult& survey, bool needs_log);
+  [[nodiscard]] std::array<PartSet*, 3> get_part_sets() noexcept { return {&logs, &recomputed, &parts}; }
   void sync_files();
   // Throws if the directory's manifest was removed, or replaced by that of another run.
   void check_manifest() const;
@@ -30,6 +32,7 @@ struct RankFiles {
   Manifest manifest;
   PartSet parts;
   PartSet logs;
+  PartSet recomputed;
   CheckpointWriter checkpoint_writer;
 };
 

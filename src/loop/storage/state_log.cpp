@@ -15,12 +15,13 @@ void StateLog::log_step(std::span<const std::byte> state, std::span<const std::b
                         std::uint64_t output_bytes) {
   const std::uint64_t step = queue_.get_next_step();
   if (queue_.needs_output(step) &&
-      queue_.get_appended_bytes() > kBaseLogBytes + output_bytes * rank_count_ / kOutputDivisor) {
+      (state.empty() || queue_.get_appended_bytes() > kBaseLogBytes + output_bytes * rank_count_ / kOutputDivisor)) {
     queue_.set_stored_steps(StepSet().get_complement(UINT64_MAX));
   }
+  if (has_new_parameters) encoder_.set_parameter_carry(step, carry);
   if (queue_.needs_output(step)) {
-    std::ranges::copy(is_last_rank_ ? carry : state, queue_.append(state.size()).begin());
-    if (has_new_parameters || step == get_key_step(step)) std::ranges::copy(carry, queue_.append(carry.size()).begin());
+    const std::span<const std::byte> entry = encoder_.encode_entry(step, state);
+    std::ranges::copy(entry, queue_.append(entry.size()).begin());
   }
   queue_.end_step();
 }

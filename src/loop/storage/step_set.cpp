@@ -21,6 +21,13 @@ bool StepSet::contains(StepRange range) const noexcept {
   return range.is_empty() || (candidate != ranges_.end() && candidate->begin <= range.begin);
 }
 
+std::uint64_t StepSet::count_steps(StepRange range) const noexcept {
+  std::uint64_t count = 0;
+  for (const StepRange own : ranges_)
+    count += StepRange{std::max(own.begin, range.begin), std::min(own.end, range.end)}.get_length();
+  return count;
+}
+
 StepSet StepSet::get_complement(std::uint64_t step_count) const {
   StepSet complement;
   std::uint64_t begin = 0;

@@ -12,6 +12,7 @@ struct StepRange {
   std::uint64_t end = 0;
 
   [[nodiscard]] bool is_empty() const noexcept { return begin >= end; }
+  [[nodiscard]] std::uint64_t get_length() const noexcept { return is_empty() ? 0 : end - begin; }
   friend bool operator==(const StepRange&, const StepRange&) = default;
 };
 
@@ -27,6 +28,8 @@ class StepSet {
     return ranges_.empty() ? StepRange() : StepRange{ranges_.front().begin, ranges_.back().end};
   }
   [[nodiscard]] bool contains(StepRange range) const noexcept;
+  // The number of the set's steps that lie in `range`.
+  [[nodiscard]] std::uint64_t count_steps(StepRange range = {0, UINT64_MAX}) const noexcept;
   // The steps below step_count that are not in the set.
   [[nodiscard]] StepSet get_complement(std::uint64_t step_count) const;
 

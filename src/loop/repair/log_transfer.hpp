@@ -1,0 +1,36 @@
+// Sends the entries of a state log from the rank that has the file to the ranks that recompute output.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "loop/repair/repair_outcome.hpp"
+#include "loop/storage/output_auditor.hpp"
+
+namespace rankscan::loop {
+
+// Encoded entries of consecutive steps.
+struct LogSegment {
+  storage::StepRange steps;                      // Those that it is meant to hold.
+  std::deque<std::vector<std::byte>> entries{};  // From steps.begin on.
+
+  [[nodiscard]] std::uint64_t get_received_end() const noexcept { return steps.begin + entries.size(); }
+};
+
+struct LogSource {
+  Communicator& communicator;
+  int reader_index;  // In `communicator`.
+  storage::OutputAuditor& auditor;
+  std::uint32_t log_rank;
+};
+
+// Collective: broadcasts the first entries of `steps`, removes their steps from it, and appends them to those of
+// `segments` that need them next. It sends none if the reader's disk is slow. Returns kStopped if any rank passes
+// must_stop, kFailed if the log is corrupt, and otherwise kRunning.
+[[nodiscard]] RepairOutcome transfer_log_entries(const LogSource& source, storage::StepRange& steps,
+                                                 std::span<LogSegment* const> segments, bool must_stop);
+
+}  // namespace rankscan::loop

@@ -1,0 +1,114 @@
+#include "loop/repair/repair_worker.hpp"
+
+#include <algorithm>
+#include <functional>
+#include <tuple>
+#include <utility>
+
+#include "loop/exception_status.hpp"
+
+namespace rankscan::loop {
+namespace {
+
+// Runs the members one after the other, so that it reads each one's input sequentially and fills whole blocks.
+class TaskRunner final : private StepOutput {
+ public:
+  TaskRunner(WorkerAssignment assignment, std::stop_token stop_token, std::atomic<std::uint64_t>& extent_count)
+      : assignment_(std::move(assignment)), stop_token_(std::move(stop_token)), extent_count_(extent_count) {}
+
+  void run_tasks() {
+    for (const WorkerTask& task : assignment_.tasks) {
+      if (!stop_token_.stop_requested()) run_task(task);
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_stored() const override { return is_stored_; }
+  void append_bytes(std::span<const std::byte> bytes) override {
+    if (is_stored_) std::ranges::copy(bytes, assignment_.queue.append(bytes.size()).begin());
+  }
+  void add_to_digest(std::uint64_t /*value*/) noexcept override {}
+
+  void run_task(const WorkerTask& task) {
+    const storage::RepairGroup& group = task.group;
+    LoggedSteps logged(group, task.steps, task.log, {assignment_.initial, assignment_.alignment},
+                       std::bind_front(&OutputRecomputer::get_parameters, assignment_.recomputer));
+    std::uint32_t member_count = group.member_count;
+    while (member_count > 0 && assignment_.gaps[group.get_member_rank(member_count - 1)].count_steps(task.steps) == 0)
+      --member_count;
+    for (std::uint32_t index = 0; index < member_count && !stop_token_.stop_requested(); ++index) {
+      const std::uint32_t rank = group.get_member_rank(index);
+      storage::StepSet stored_steps = assignment_.gaps[rank].get_complement(task.steps.end);
+      stored_steps.insert({0, task.steps.begin});
+      assignment_.queue.set_stored_steps(std::move(stored_steps));
+      run_member(rank, logged);
+    }
+  }
+
+  void run_member(std::uint32_t rank, LoggedSteps& logged) {
+    const storage::StepRange steps = logged.get_steps(rank);
+    storage::OutputQueue& queue = assignment_.queue;
+    queue.set_rank(rank);
+    queue.begin_steps(steps.begin);
+    assignment_.recomputer->select_steps(static_cast<int>(rank), steps.begin, steps.end);
+    for (std::uint64_t step = steps.begin; step < steps.end && !stop_token_.stop_requested(); ++step) {
+      is_stored_ = queue.needs_output(step);
+      assignment_.recomputer->apply(static_cast<int>(rank), step, logged.get_parameters(step),
+                                    logged.get_state(logged.get_row(rank, step)), *this);
+      queue.end_step();
+      if (is_stored_) extent_count_.fetch_add(1, std::memory_order_relaxed);
+      if (queue.is_congested()) wait_for_disk();
+    }
+    wait_for_disk();
+    queue.submit_steps();
+  }
+
+  // Throws if the disk has failed.
+  void wait_for_disk() {
+    bool is_written = false;
+    while (!is_written && !stop_token_.stop_requested()) {
+      is_written = assignment_.queue.wait_for_writes(std::chrono::milliseconds(100));
+      std::ignore = assignment_.queue.poll_congestion();
+    }
+  }
+
+  WorkerAssignment assignment_;
+  std::stop_token stop_token_;
+  std::atomic<std::uint64_t>& extent_count_;
+  bool is_stored_ = false;
+};
+
+}  // namespace
+
+void RepairWorker::start_assignment(WorkerAssignment assignment) {
+  cancel_assignment();
+  std::promise<Status> promise;
+  result_ = promise.get_future();
+  extent_count_ = std::make_shared<std::atomic<std::uint64_t>>();
+  thread_ =
+      std::jthread([assignment = std::move(assignment), promise = std::move(promise), extent_count = extent_count_,
+                    previous_thread = std::move(thread_)](const std::stop_token& stop_token) mutable {
+        storage::block_signals();
+        // The recomputer gets one call at a time.
+        if (previous_thread.joinable()) previous_thread.join();
+        try {
+          TaskRunner(std::move(assignment), stop_token, *extent_count).run_tasks();
+          promise.set_value({});
+        } catch (...) {
+          promise.set_value(convert_current_exception(StatusCode::kOperatorFailed));
+        }
+      });
+}
+
+void RepairWorker::cancel_assignment() {
+  thread_.request_stop();
+  result_ = {};
+}
+
+RepairStatus RepairWorker::wait_for_status(std::chrono::nanoseconds timeout) const {
+  if (!result_.valid()) return {};
+  if (result_.wait_for(timeout) != std::future_status::ready) return {RepairOutcome::kRunning, *extent_count_};
+  return {result_.get().ok() ? RepairOutcome::kComplete : RepairOutcome::kFailed, *extent_count_};
+}
+
+}  // namespace rankscan::loop

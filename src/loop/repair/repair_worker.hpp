@@ -1,0 +1,53 @@
+// A background thread that recomputes other ranks' output with the program's OutputRecomputer.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <future>
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "loop/repair/logged_steps.hpp"
+#include "loop/repair/repair_outcome.hpp"
+#include "loop/storage/output_queue.hpp"
+#include "rankscan/output_recomputer.hpp"
+
+namespace rankscan::loop {
+
+struct WorkerTask {
+  storage::RepairGroup group;
+  storage::StepRange steps;
+  LogSegment log;
+};
+
+struct WorkerAssignment {
+  std::vector<WorkerTask> tasks;
+  std::vector<storage::StepSet> gaps;  // By rank. Only their output is stored.
+  std::shared_ptr<OutputRecomputer> recomputer;
+  std::vector<std::byte> initial;
+  std::size_t alignment = 0;
+  storage::OutputQueue queue;
+};
+
+// The destructor waits for the current call of the recomputer. The store of the queue must exist until then.
+class RepairWorker {
+ public:
+  // Cancels the previous assignment. It does not block.
+  void start_assignment(WorkerAssignment assignment);
+  // Ends the assignment after the current call of the recomputer, without waiting for it. Its output so far stays
+  // valid.
+  void cancel_assignment();
+  // Waits for at most `timeout`. Without an assignment the outcome is kComplete.
+  [[nodiscard]] RepairStatus wait_for_status(std::chrono::nanoseconds timeout) const;
+  // Requires that the outcome is kFailed.
+  [[nodiscard]] std::string get_error_message() const { return result_.get().message(); }
+
+ private:
+  std::shared_ptr<std::atomic<std::uint64_t>> extent_count_;
+  std::shared_future<Status> result_;
+  std::jthread thread_;
+};
+
+}  // namespace rankscan::loop

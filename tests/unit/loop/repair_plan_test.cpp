@@ -1,0 +1,56 @@
+#include "loop/repair/repair_plan.hpp"
+
+#include <gmock/gmock.h>
+
+namespace rankscan::loop {
+namespace {
+
+storage::RepairGroup make_group(std::uint32_t member_count, const std::vector<storage::StepRange>& ranges) {
+  storage::RepairGroup group{.rank_count = 4096, .member_count = member_count};
+  for (const storage::StepRange range : ranges) group.steps.insert(range);
+  return group;
+}
+
+// In calls of `apply`.
+std::vector<std::uint64_t> compute_loads(const RepairPlan& plan, std::span<const storage::RepairGroup> groups,
+                                         std::size_t worker_count) {
+  std::vector<std::uint64_t> loads(worker_count);
+  for (const RepairTask& task : plan.tasks)
+    loads.at(task.worker_index) += task.steps.get_length() * groups[task.group_index].member_count;
+  return loads;
+}
+
+TEST(RepairPlan, OneLostHostIsDividedEquallyAmongAllCores) {
+  const std::vector groups{make_group(65, {{0, 10'000}})};
+  EXPECT_THAT(compute_loads(plan_repair(groups, 126, 8192), groups, 126), testing::Each(testing::Le(80 * 65)));
+}
+
+TEST(RepairPlan, EveryStepOfEveryGroupHasOneTaskAndNoWorkerHasTwiceTheMeanLoad) {
+  const std::vector groups{make_group(513, {{0, 7000}}), make_group(65, {{80, 160}, {4000, 4001}}),
+                           make_group(17, {{5, 9000}})};
+  const RepairPlan plan = plan_repair(groups, 100, 1024);
+  EXPECT_FALSE(plan.is_partial);
+  std::vector<storage::StepSet> planned_steps(groups.size());
+  for (const RepairTask& task : plan.tasks) {
+    EXPECT_EQ(planned_steps[task.group_index].count_steps(task.steps), 0);
+    planned_steps[task.group_index].insert(task.steps);
+  }
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    EXPECT_TRUE(std::ranges::equal(planned_steps[index].get_ranges(), groups[index].steps.get_ranges()));
+  }
+  EXPECT_THAT(compute_loads(plan, groups, 100),
+              testing::Each(testing::Le(2 * (513 * 7000 + 65 * 81 + 17 * 8995) / 100)));
+}
+
+TEST(RepairPlan, TheWorkersMemoryBoundsARound) {
+  constexpr std::size_t kVectorBytes = 512 << 10;
+  const std::vector groups{make_group(1, {{0, 1'000'000}})};
+  const RepairPlan plan = plan_repair(groups, 2, kVectorBytes);
+  EXPECT_TRUE(plan.is_partial);
+  EXPECT_THAT(compute_loads(plan, groups, 2),
+              testing::Each(
+                  testing::AllOf(testing::Gt(0), testing::Le(kMaxTasksPerWorker * kMaxTaskStateBytes / kVectorBytes))));
+}
+
+}  // namespace
+}  // namespace rankscan::loop

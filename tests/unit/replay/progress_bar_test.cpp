@@ -1,0 +1,28 @@
+#include <gtest/gtest.h>
+
+#include "replay/worker/replay_progress_bar.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+TEST(ReplayProgressLine, TheEtaIncludesOutputThatMustBeRecomputed) {
+  ReplayProgress progress{};
+  progress.step_count = 500;
+  EXPECT_EQ(format_progress(progress, 50, 1000, 8), "step 500/1000  10 steps/s  ETA 0:50");
+  progress.missing_output_count = 2000;
+  EXPECT_EQ(format_progress(progress, 50, 1000, 8), "step 500/1000  250 to recompute  10 steps/s  ETA 1:15");
+}
+
+TEST(ReplayProgressLine, AfterTheLastStepTheEtaFollowsTheSpeedOfTheRepair) {
+  ReplayMonitor monitor;
+  monitor.on_start(0);
+  monitor.on_progress({.step_count = 1000, .missing_output_count = 4000});
+  const ReplayProgress& progress = monitor.get_progress();
+  const double elapsed_seconds = progress.repair_start_seconds + 10.1;
+  EXPECT_EQ(format_progress(progress, elapsed_seconds, 1000, 8), "step 1000/1000  500 to recompute");
+  monitor.on_progress({.step_count = 1000, .missing_output_count = 3000});
+  EXPECT_EQ(format_progress(progress, elapsed_seconds, 1000, 8), "step 1000/1000  375 to recompute  ETA 0:30");
+}
+
+}  // namespace
+}  // namespace rankscan::replay
