@@ -82,7 +82,7 @@ TEST_F(LostDisk, OnlyItsRanksAndTheirPredecessorFoldAgain) {
 
 TEST_F(LostDisk, TheFirstAndAnotherDiskAreRepairedSeparately) {
   resume_without({"0", "2"});
-  EXPECT_THAT(folding_ranks, testing::ElementsAre(0, 1, 2, 5, 6, 7, 8));
+  EXPECT_THAT(folding_ranks, testing::ElementsAre(0, 1, 2, 5, 6, 7, 8, 11));
 }
 
 TEST_F(LostDisk, TheRanksOfAResumedJobUseTheFilesOfOtherRanks) {
@@ -92,12 +92,17 @@ TEST_F(LostDisk, TheRanksOfAResumedJobUseTheFilesOfOtherRanks) {
 }
 
 TEST_F(LostDisk, WithoutItsStateLogAnEarlierOneIsUsed) {
-  resume_without({"2", "1/states-00005"});
+  resume_without({"2", "1/states2-00005"});
   EXPECT_THAT(folding_ranks, testing::ElementsAre(2, 3, 4, 5, 6, 7, 8));
 }
 
-TEST_F(LostDisk, WithoutAnyStateLogAllRanksFoldAgain) {
+TEST_F(LostDisk, TheLastAndTheFirstDiskAreRepairedTogether) {
   resume_without({"0", "3"});
+  EXPECT_THAT(folding_ranks, testing::ElementsAre(0, 1, 2, 8, 9, 10, 11));
+}
+
+TEST_F(LostDisk, WithoutAnyStateLogAllRanksFoldAgain) {
+  resume_without({"0", "3", "1/states2-00005", "2/states2-00008"});
   EXPECT_THAT(folding_ranks, testing::SizeIs(kRankCount));
 }
 

@@ -29,15 +29,21 @@ std::vector<std::byte> make_state(std::uint64_t step, std::uint32_t rank) {
 
 // The job repairs its output on all ranks, so this only checks that the groups could do it.
 void check_state_logs(storage::OutputStore& store, std::uint32_t rank, const std::atomic<bool>& is_stopped) {
-  for (const storage::RepairGroup& group : store.get_repair_groups()) {
+  for (const storage::RepairGroup& group : store.get_missing_output().groups) {
     if (group.reader_rank != rank) continue;
-    storage::LogEntries expected;
-    for (std::uint64_t step = group.steps.begin; step < group.steps.end; ++step)
-      expected.push_back(make_state(step, group.first_rank));
-    std::ranges::copy(make_state(0, 0), std::back_inserter(expected.at(0)));
+    const storage::StepRange steps = group.get_logged_steps(group.steps.get_hull());
     std::optional<storage::LogEntries> entries;
-    while (!entries && !is_stopped) entries = store.read_state_log(group.log_rank, group.steps);
-    EXPECT_TRUE(entries == expected || is_stopped);
+    while (!entries && !is_stopped) entries = store.get_auditor().read_state_log(group.first_rank, steps, SIZE_MAX);
+    if (!entries || is_stopped) return;
+    ASSERT_EQ(entries->size(), steps.get_length());
+    storage::StateDecoder decoder(make_state(0, 0).size());
+    for (std::uint64_t step = steps.begin; step < steps.end; ++step) {
+      decoder.decode_entry(entries->at(step - steps.begin));
+      EXPECT_TRUE(std::ranges::equal(decoder.get_state(), make_state(step, group.first_rank)));
+      const std::optional<std::uint64_t> parameter_step = decoder.get_parameter_step();
+      EXPECT_TRUE(parameter_step ? std::ranges::equal(decoder.get_parameter_carry(), make_state(*parameter_step, 0))
+                                 : step > steps.begin);
+    }
   }
 }
 
@@ -182,7 +188,7 @@ void ModelJob::run_attempt(Process& process) {
     steps = store.finish(make_checkpoint(config, steps.end));
     if (steps.is_empty()) return;
     if (process.group->get_rank() == 0) ++repair_count;
-    if (store.get_repair_groups().empty()) has_needed_all_ranks = true;
+    if (store.get_missing_output().groups.empty()) has_needed_all_ranks = true;
     check_state_logs(store, process.group->get_rank(), process.is_stopped);
   }
 }
@@ -205,7 +211,7 @@ std::uint64_t ModelJob::run_steps(Process& process, storage::StepRange steps) {
         std::ranges::copy(std::span(output).subspan(begin, end - begin), store.append(end - begin).begin());
       }
       if (store.needs_output(step)) ++written_step_counts[rank];
-      if (store.has_state_log()) store.log_state(make_state(step, rank), make_state(step, 0), false);
+      if (store.has_state_log()) store.log_state(make_state(step, rank), make_state(step, 0), step == steps.begin);
       store.end_step();
     }
     storage::SignalActions actions = exchange_signals(process, delayed_signals);
