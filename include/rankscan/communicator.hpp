@@ -23,6 +23,7 @@ namespace rankscan {
 class Communicator;
 
 namespace detail {
+enum class BatchScope : std::uint8_t;
 class Lane;
 struct LoopState;
 LoopState& get_loop_state(Communicator& communicator) noexcept;
@@ -189,6 +190,8 @@ class RANKSCAN_EXPORT Communicator {
   friend class detail::Lane;
   friend detail::LoopState& detail::get_loop_state(Communicator& communicator) noexcept;
   explicit Communicator(std::shared_ptr<runtime::CommunicatorState> state) noexcept;
+  [[nodiscard]] Request start_batch(const Batch& batch, detail::BatchScope scope, const InputWriter& write_input);
+  [[nodiscard]] std::uint64_t find_max_batch_count(const Batch& batch, detail::BatchScope scope) const;
 
   std::shared_ptr<runtime::CommunicatorState> state_;
 };

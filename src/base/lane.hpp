@@ -22,16 +22,16 @@ class Lane {
   // Page-aligned memory that the lane's ranks share, at a different address in each. It is zero after connect() and
   // recover(), and only touched pages are resident. It has room for kLaneMemoryBatchCount of the longest batches with
   // BatchScope::kLane, plus kLaneMemoryBytesPerRank for each rank of the lane.
-  [[nodiscard]] std::span<std::byte> get_memory() const noexcept;
+  [[nodiscard]] std::span<std::byte> get_memory() const noexcept { return memory_; }
 
-  // Like the methods of Communicator. Every rank starts every batch and completes its request, but a follower need not
-  // read the value. Once the leader has a value, the followers get it without sleeping.
+  // Like the methods of Communicator. Every rank starts every batch and completes its request. Once the leader has a
+  // value, the followers get it without sleeping. With kLedRanks they should, because an unread value is copied.
   [[nodiscard]] Request start_batch(const Batch& batch, BatchScope scope, const InputWriter& write_input);
   [[nodiscard]] std::uint64_t find_max_batch_count(const Batch& batch, BatchScope scope) const;
 
   // For the leader, after a successful wait_provisional() of a batch with BatchScope::kLedRanks: the prefix of the
-  // lane's rank `rank_index`, which is empty for rank 0 of the communicator. It is valid until the leader or that rank
-  // starts another call, or the request completes.
+  // lane's rank `rank_index`, which is empty for rank 0 of the communicator. It is valid until the request
+  // completes, or a rank of the lane starts a call that does not overlap the batch.
   [[nodiscard]] std::span<const std::byte> get_rank_prefix(const Request& request, int rank_index) const;
 
   // In a turn, each rank of the lane runs once. The leader works, calls pass_turn(), and later wait_for_followers(). A
@@ -52,6 +52,7 @@ class Lane {
  private:
   Communicator& communicator_;
   LaneGeometry geometry_;
+  std::span<std::byte> memory_;
 };
 
 }  // namespace rankscan::detail

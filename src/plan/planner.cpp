@@ -236,6 +236,7 @@ std::uint64_t find_max_batch_elements(const PlanningContext& context, CallShape 
   const ScopedRoundToNearest rounding;
   shape.is_batch = true;
   shape.commit = Commit::kDeferred;
+  if (shape.element_bytes > kMaxSegmentBytes) return 0;
   for (shape.count = shape.memory_scale * kMaxSegmentBytes / shape.element_bytes; shape.count > 1; shape.count /= 2) {
     // Fixed costs of a slow network rank the plans, so that the size does not exclude those that send few bytes.
     const PlanningContext reference{context.topology, context.settings, kSlowNetworkCosts};

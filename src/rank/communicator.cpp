@@ -16,6 +16,10 @@ Call make_batch_call(const Batch& batch) {
           .operation = batch.operation};
 }
 
+protocol::BatchInput make_batch_input(const Batch& batch, detail::BatchScope scope, const InputWriter* write_input) {
+  return {.concurrency = batch.concurrency, .write_input = write_input, .format = batch.format, .scope = scope};
+}
+
 }  // namespace
 
 Communicator::Communicator(std::shared_ptr<runtime::CommunicatorState> state) noexcept : state_(std::move(state)) {}
@@ -86,7 +90,12 @@ void Communicator::begin_group() noexcept { state_->begin_group(); }
 void Communicator::end_group() { state_->end_group(); }
 
 [[gnu::hot]] Request Communicator::start_batch(const Batch& batch, const InputWriter& write_input) {
-  protocol::PendingCall& pending = state_->start(make_batch_call(batch), {batch.concurrency, &write_input});
+  return start_batch(batch, detail::BatchScope::kRanks, write_input);
+}
+
+[[gnu::hot]] Request Communicator::start_batch(const Batch& batch, detail::BatchScope scope,
+                                               const InputWriter& write_input) {
+  protocol::PendingCall& pending = state_->start(make_batch_call(batch), make_batch_input(batch, scope, &write_input));
   Request request(state_, &pending);
   state_->get_epoch().wait_until(pending, protocol::Goal::kInputWritten);
   state_->get_epoch().rethrow_idle_exception();
@@ -94,11 +103,17 @@ void Communicator::end_group() { state_->end_group(); }
 }
 
 std::uint64_t Communicator::find_max_batch_count(const Batch& batch) const {
+  return find_max_batch_count(batch, detail::BatchScope::kRanks);
+}
+
+std::uint64_t Communicator::find_max_batch_count(const Batch& batch, detail::BatchScope scope) const {
   const protocol::SharedRegion& region = state_->get_epoch().get_region();
-  protocol::Signature signature = protocol::make_signature(make_batch_call(batch));
-  signature.batch_concurrency = static_cast<std::uint8_t>(std::clamp(batch.concurrency, 1, kMaxBatchConcurrency));
-  return plan::find_max_batch_elements({region.get_topology(), region.get_settings().plan, region.get_settings().costs},
-                                       protocol::make_call_shape(signature));
+  protocol::BatchInput input = make_batch_input(batch, scope, nullptr);
+  input.concurrency = std::clamp(batch.concurrency, 1, kMaxBatchConcurrency);
+  return plan::find_max_batch_elements(
+      region.get_planning_context(scope),
+      protocol::make_call_shape(protocol::make_signature(make_batch_call(batch), input),
+                                region.get_settings().lane_entry_scale));
 }
 
 Status Communicator::fail_call(const Status& cause) {

@@ -40,6 +40,13 @@ void check_file_size_limit(std::size_t byte_count) {
 
 }  // namespace
 
+bool has_mapping_limit() {
+  rlimit address_space{};
+  rlimit file_size{};
+  return ::getrlimit(RLIMIT_AS, &address_space) != 0 || ::getrlimit(RLIMIT_FSIZE, &file_size) != 0 ||
+         address_space.rlim_cur != RLIM_INFINITY || file_size.rlim_cur != RLIM_INFINITY;
+}
+
 FileDescriptor create_shared_memory(std::size_t byte_count) {
   check_file_size_limit(byte_count);
   FileDescriptor memory(::memfd_create("rankscan", MFD_CLOEXEC | MFD_ALLOW_SEALING));

@@ -9,6 +9,9 @@
 
 namespace rankscan {
 
+// True if this process has a limit on its address space or on file sizes. Both count pages that are never touched.
+bool has_mapping_limit();
+
 // Returns a sparse memfd of `byte_count` zero bytes. Throws Error(kResourceExhausted).
 FileDescriptor create_shared_memory(std::size_t byte_count);
 

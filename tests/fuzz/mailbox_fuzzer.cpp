@@ -12,7 +12,8 @@ using namespace protocol;
 
 constexpr std::uint32_t kEndpoint = 1;
 // Small, so that messages have many fragments and can fill an inbox.
-const EpochSettings kSettings{.max_datagram_bytes = sizeof(FragmentHeader) + 16, .max_segment_bytes = 64};
+const EpochSettings kSettings{
+    .max_datagram_bytes = sizeof(FragmentHeader) + 16, .max_segment_bytes = 64, .lane_entry_scale = 1};
 
 std::vector<ByteVector> make_fragments() {
   RecordingNetwork network;

@@ -6,7 +6,9 @@
 // applications on one slice (2L in a canonical plan), which is the work of one application on a whole vector.
 //
 // Every application precedes the kPrepare of the lane that makes it. So once all lanes have prepared, which is what a
-// commit means within one host, each can derive its outputs alone, and the copies may follow kPrepare.
+// commit means within one host, each can derive its outputs alone, and the copies may follow kPrepare. That makes the
+// second signals a confirm barrier. A plan without one prepares last, so that the lane's other ranks can rely on its
+// outputs.
 #include "plan/generators/sliced.hpp"
 
 #include <algorithm>
@@ -104,7 +106,7 @@ LaneProgram build_sliced_program(const Plan& plan, int lane_count, int lane) {
     }
   }
   // A lane without a slice prepares before its only signal, so the second signals confirm all lanes.
-  if (!plan.is_pipelined) program.instructions.push_back({.opcode = Opcode::kPrepare});
+  if (!plan.is_pipelined && plan.has_confirm) program.instructions.push_back({.opcode = Opcode::kPrepare});
   program.instructions.push_back({.opcode = Opcode::kSignal});
   emit_awaits(program, lane, slice_count, 2);
 
@@ -115,6 +117,7 @@ LaneProgram build_sliced_program(const Plan& plan, int lane_count, int lane) {
   if (has_total(plan.collective) && (plan.collective != Collective::kReduce || plan.root == lane)) {
     program.total = emit_output(program, {lane, kTotalSlot}, slice_count, lane_count);
   }
+  if (!plan.is_pipelined && !plan.has_confirm) program.instructions.push_back({.opcode = Opcode::kPrepare});
   return program;
 }
 

@@ -12,6 +12,8 @@ constexpr unsigned kArrivalCountBits = 20;
 constexpr std::uint64_t kArrivalCountMask = (std::uint64_t{1} << kArrivalCountBits) - 1;
 // A leader sleeps on its oldest execution's blocker only, so it looks at its other executions this often.
 constexpr Nanoseconds kPipelinePollInterval = 200'000;
+// The datagram that wakes a leader can be lost.
+constexpr Nanoseconds kSocketPollInterval = 2'000'000;
 constexpr std::uint64_t kMaxShortExecutionBytes = 16384;  // It shrinks with the simulator's segments.
 constexpr Nanoseconds kMaxPostponementNs = 100'000'000;
 
@@ -52,6 +54,7 @@ ExecutionQueue::ExecutionQueue(const SharedRegion& region, const LaneView& lane,
   counter.store(0, std::memory_order_relaxed);
   lane_.entries[run.entry].gathered_execution.store(run.execution);
   lane_.control->signalled.notify(platform_);
+  if (run.is_led() && !is_leader()) executor_.get_waker().wake_leader(lane_);
   return std::nullopt;
 }
 
@@ -136,7 +139,20 @@ bool ExecutionQueue::advance_led_executions(ExecutionIndex commit_index) {
   return is_decided ? Completion::kByDecision : Completion::kPending;
 }
 
+bool ExecutionQueue::has_wait_reason(WaitReason reason) const {
+  for (int index = 0; index < size_; ++index) {
+    if (get_run(index).wait_reason == reason) return true;
+  }
+  return false;
+}
+
 [[gnu::hot]] Blocker ExecutionQueue::get_blocker() const {
+  if (awaits_several_events()) {
+    const bool is_lane_busy = awaits_followers_ || has_wait_reason(WaitReason::kInputs);
+    return {.word = has_wait_reason(WaitReason::kMessage) ? nullptr : &lane_.control->leader_event,
+            .is_leader = !is_lane_busy,
+            .is_turn = is_lane_busy};
+  }
   const ExecutionState& run = runs_[oldest_];
   if (size_ == 0) return {.word = &lane_.control->finished};
   const bool is_lane_idle =
@@ -145,7 +161,7 @@ bool ExecutionQueue::advance_led_executions(ExecutionIndex commit_index) {
     case WaitReason::kInputs:
       return {.word = &lane_.control->signalled};
     case WaitReason::kSignal:
-      return {.word = &executor_.get_signal_word(run), .is_leader = is_lane_idle};
+      return {.word = &executor_.get_awaited_lane(run).control->signalled, .is_leader = is_lane_idle};
     case WaitReason::kMessage:
       return {.is_leader = is_lane_idle};
     case WaitReason::kDelivery:
@@ -160,7 +176,7 @@ bool ExecutionQueue::advance_led_executions(ExecutionIndex commit_index) {
   working_set.add(lane_.control, kCacheLineBytes);
   working_set.add_members(*this, runs_.front());
   working_set.add_members(run.cached->hash, run.cached->plan.agreement);
-  working_set.add_vector(run.get_slot(lane_, rank_index_), run.value_bytes);
+  working_set.add_vector(run.get_slot(lane_, run.cached->input_slot), run.value_bytes);
 }
 
 [[gnu::hot]] ExecutionQueue::TimerResult ExecutionQueue::run_timers(Nanoseconds now) {
@@ -188,14 +204,37 @@ bool ExecutionQueue::advance_led_executions(ExecutionIndex commit_index) {
     lane_.control->finished.notify(platform_);
   result.next_time = std::min({result.next_time, mismatch_timer_.get_deadline(),
                                messenger.run_timers(now, std::span(waiting_runs).first(waiting_count))});
-  if (size_ > 1) {
+  if (size_ > 1 || awaits_followers_) {
     // A rank may start its next batch only after another rank has got this result.
     if (get_oldest().is_postponed && now - stall_time_ >= max_postponement_ns_)
       overdue_execution_ = get_run(size_ - 1).execution;
-    // The interval grows with the stall, so that a long wait is not a busy one.
-    result.next_time = std::min(result.next_time, now + std::max(kPipelinePollInterval, (now - stall_time_) / 4));
+    result.next_time = std::min(result.next_time, awaits_several_events() ? subscribe_to_events(now)
+                                                                          : get_poll_time(now, kPipelinePollInterval));
   }
   return result;
+}
+
+// The interval grows with the stall, so that a long wait is not a busy one.
+Nanoseconds ExecutionQueue::get_poll_time(Nanoseconds now, Nanoseconds min_interval_ns) const {
+  return now + std::max(min_interval_ns, (now - stall_time_) / 4);
+}
+
+Nanoseconds ExecutionQueue::subscribe_to_events(Nanoseconds now) const {
+  Nanoseconds poll_time = kNever;
+  bool has_new_subscription = false;
+  if (has_wait_reason(WaitReason::kMessage)) {
+    has_new_subscription = subscribe_to_datagram(lane_);
+    poll_time = get_poll_time(now, kSocketPollInterval);
+  }
+  for (int index = 0; index < size_; ++index) {
+    const ExecutionState& run = get_run(index);
+    if (!run.is_led()) {
+      poll_time = get_poll_time(now, kPipelinePollInterval);
+    } else if (run.wait_reason == WaitReason::kSignal) {
+      has_new_subscription |= subscribe_to_signals(lane_, executor_.get_awaited_lane(run));
+    }
+  }
+  return has_new_subscription ? now : poll_time;
 }
 
 }  // namespace rankscan::protocol

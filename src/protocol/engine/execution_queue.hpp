@@ -5,22 +5,13 @@
 #include <optional>
 
 #include "base/backoff_timer.hpp"
+#include "protocol/engine/blocker.hpp"
 #include "protocol/engine/execution_state.hpp"
 #include "protocol/engine/lane_executor.hpp"
 #include "protocol/shared_region/shared_region.hpp"
 #include "protocol/shared_region/working_set.hpp"
 
 namespace rankscan::protocol {
-
-// What the runtime sleeps on when the engine cannot advance.
-struct Blocker {
-  WakeWord* word = nullptr;  // Null for the endpoint's socket.
-  bool is_leader = false;    // The lane's other ranks are waiting for this one, so its core is otherwise idle.
-  // If not 0, the leader wakes only one sleeper with this mask, and each that wakes must wake the next.
-  std::uint32_t chain_mask = 0;
-
-  bool operator==(const Blocker&) const = default;
-};
 
 class ExecutionQueue {
  public:
@@ -45,6 +36,9 @@ class ExecutionQueue {
   // The caller cannot continue until the executions up to this one have finished.
   void set_awaited_execution(ExecutionIndex execution) { awaited_execution_ = execution; }
 
+  // The leader also waits for its followers to pass a turn.
+  void set_awaits_followers(bool awaits_followers) { awaits_followers_ = awaits_followers; }
+
   // The next request for missing messages has no backoff.
   void reset_backoff() { stall_time_ = 0; }
 
@@ -63,6 +57,17 @@ class ExecutionQueue {
  private:
   [[nodiscard]] bool is_leader() const { return rank_index_ == 0; }
   [[nodiscard]] ExecutionState& get_run(int index) { return runs_[(oldest_ + index) % plan::kMaxPipelineDepth]; }
+  [[nodiscard]] const ExecutionState& get_run(int index) const {
+    return runs_[(oldest_ + index) % plan::kMaxPipelineDepth];
+  }
+  [[nodiscard]] bool has_wait_reason(WaitReason reason) const;
+  // If true, the leader sleeps as leader_waker.hpp describes.
+  [[nodiscard]] bool awaits_several_events() const {
+    return awaits_followers_ || (size_ > 1 && is_leader() && get_oldest().is_led());
+  }
+  // Returns when the leader must poll again at the latest.
+  [[nodiscard]] Nanoseconds subscribe_to_events(Nanoseconds now) const;
+  [[nodiscard]] Nanoseconds get_poll_time(Nanoseconds now, Nanoseconds min_interval_ns) const;
   [[nodiscard]] std::optional<Cause> count_arrival(ExecutionState& run);
   [[nodiscard]] Cause describe_lane_mismatch(const ExecutionState& run) const;
   [[nodiscard]] bool should_postpone(const ExecutionState& run, ExecutionIndex commit_index);
@@ -74,6 +79,7 @@ class ExecutionQueue {
   int rank_index_;
   int oldest_ = 0;
   int size_ = 0;
+  bool awaits_followers_ = false;
   std::uint64_t progress_count_ = 0;
   std::array<std::uint64_t, kMaxBatchConcurrency> published_hashes_{};  // Of RankRecord::signatures.
   std::uint64_t max_short_execution_bytes_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 
 #include "base/assert.hpp"
 #include "protocol/engine/commit_rule.hpp"
@@ -26,7 +27,7 @@ class ExecutionSequencer {
 
   [[nodiscard]] bool has_free_entries(int max_depth, int entry_count) const {
     const ExecutionIndex released_execution = find_released_execution(get_predecessor(max_depth));
-    for (const ExecutionIndex execution : entry_executions_) {
+    for (const ExecutionIndex execution : std::span(entry_executions_).first(kOrdinaryEntryCount)) {
       if (execution <= released_execution && --entry_count == 0) return true;
     }
     return false;
@@ -34,15 +35,16 @@ class ExecutionSequencer {
 
   // Requires a free entry. It takes the lowest, so that synchronizing executions cycle through few entries, which stay
   // in the cache.
-  ExecutionPosition append_execution(const plan::Plan& plan, int max_depth) {
+  ExecutionPosition append_execution(const plan::Plan& plan, int max_depth, bool uses_lane_entry = false) {
     fence_execution_ = get_predecessor(max_depth);
     const ExecutionIndex released_execution = find_released_execution(fence_execution_);
     ExecutionPosition position{.execution = last_execution_ + 1,
-                               .depth = static_cast<int>(last_execution_ + 1 - fence_execution_)};
+                               .depth = static_cast<int>(last_execution_ + 1 - fence_execution_),
+                               .entry = uses_lane_entry ? kOrdinaryEntryCount : 0};
     RANKSCAN_ASSERT(position.depth <= plan::kMaxPipelineDepth);
     while (entry_executions_[position.entry] > released_execution) {
       ++position.entry;
-      RANKSCAN_ASSERT(position.entry < kEntryCount);
+      RANKSCAN_ASSERT(position.entry < (uses_lane_entry ? kEntryCount : kOrdinaryEntryCount));
     }
     entry_executions_[position.entry] = position.execution;
     if (max_depth > 1) earlier_released_executions_[last_execution_ % plan::kMaxPipelineDepth] = released_execution_;

@@ -54,8 +54,12 @@ struct ExecutionState : ExecutionPosition {
   [[nodiscard]] bool can_skip_confirm(ExecutionIndex commit_index) const {
     return execution == commit_index || (execution < commit_index && !cached->is_calibrating);
   }
+  // The followers wait in turns, not for this execution.
+  [[nodiscard]] bool is_led() const { return cached->signature.batch_scope != detail::BatchScope::kRanks; }
   // The ranks' work on the result is meant to overlap the messages of another execution. See journal/batches.md.
-  [[nodiscard]] bool is_long_overlapping_batch() const { return is_long && cached->signature.batch_concurrency > 1; }
+  [[nodiscard]] bool is_long_overlapping_batch() const {
+    return is_long && cached->signature.batch_concurrency > 1 && !is_led();
+  }
   // Its ranks are woken one by one. All at once, they would starve the leader and the network stack.
   [[nodiscard]] std::uint32_t get_chain_mask() const {
     return is_long_overlapping_batch() ? 2U << (execution % kMaxBatchConcurrency) : 0;

@@ -4,6 +4,8 @@
 #include <map>
 #include <utility>
 
+#include "protocol/engine/lane_turns.hpp"
+
 namespace rankscan::protocol {
 namespace {
 
@@ -21,17 +23,27 @@ ExecutionIndex find_finished_execution(const LaneView& lane) {
 
 void add_rank_progress(const LaneView& lane, HostReport& report) {
   // A leader that has entered an execution blocks it even before it starts the program, while it waits for the inputs.
-  if (lane.entered_executions[0].load() > std::min(get_prepared_execution(lane), find_finished_execution(lane))) {
-    report.leader_ranks.push_back(lane.first_rank);
-  }
+  const bool is_leader_executing =
+      lane.entered_executions[0].load() > std::min(get_prepared_execution(lane), find_finished_execution(lane));
+  if (is_leader_executing || has_open_turn(lane)) report.leader_ranks.push_back(lane.first_rank);
+  ExecutionIndex least_entered = kNoExecution;
+  for (int index = 0; index < lane.rank_count; ++index)
+    least_entered = std::min(least_entered, lane.entered_executions[index].load());
+  const std::vector<bool> is_awaited = find_awaited_ranks(lane);
   for (int index = 0; index < lane.rank_count; ++index) {
-    const ExecutionIndex entered = lane.entered_executions[index].load();
+    ExecutionIndex entered = lane.entered_executions[index].load();
     report.greatest_entered = std::max(report.greatest_entered, entered);
+    // A rank that keeps the turn is late in place of those that wait for it, and delays the lane's next execution.
+    const bool is_blocked = is_blocked_in_turn(lane, index);
+    if (is_awaited[index] && !is_blocked && (index != 0 || !is_leader_executing)) {
+      entered = least_entered;
+      report.greatest_entered = std::max(report.greatest_entered, entered + 1);
+    }
     if (entered < report.least_entered) {
       report.least_entered = entered;
       report.least_entered_ranks.clear();
     }
-    if (entered == report.least_entered) report.least_entered_ranks.push_back(lane.first_rank + index);
+    if (entered == report.least_entered && !is_blocked) report.least_entered_ranks.push_back(lane.first_rank + index);
   }
 }
 
@@ -77,7 +89,7 @@ HostReport HostControl::freeze() {
   }
   report.cause = region_.read_cause();
   for (const LaneView& lane : local_lanes_) {
-    if (is_waiting_in_execution(lane, report.least_entered)) {
+    if (is_waiting_in_execution(lane, report.least_entered) && !has_open_turn(lane)) {
       std::erase_if(report.least_entered_ranks,
                     [&](int rank) { return rank >= lane.first_rank && rank < lane.first_rank + lane.rank_count; });
     }
@@ -143,6 +155,8 @@ void HostControl::wake_ranks() {
   for (const LaneView& lane : local_lanes_) {
     lane.control->signalled.notify_unconditionally(platform_);
     lane.control->finished.notify_unconditionally(platform_);
+    lane.control->leader_event.notify_unconditionally(platform_);
+    wake_followers(lane, platform_);
   }
 }
 

@@ -37,7 +37,8 @@ LaneExecutor::LaneExecutor(const SharedRegion& region, int rank, Platform& platf
       statistics_(statistics),
       lanes_(region.list_lanes(region.get_topology().find_endpoint(rank))),
       lane_(lanes_[find_lane(region.get_topology(), rank)]),
-      messenger_(region, region.get_topology().find_endpoint(rank), lanes_, platform, network, statistics) {}
+      messenger_(region, region.get_topology().find_endpoint(rank), lanes_, platform, network, statistics),
+      waker_(region, platform, network) {}
 
 void LaneExecutor::advance(ExecutionState& run, ExecutionIndex commit_index) {
   if (!run.is_started) start(run);
@@ -53,6 +54,7 @@ void LaneExecutor::advance(ExecutionState& run, ExecutionIndex commit_index) {
     // where the lane has nothing else to do.
     std::atomic_thread_fence(std::memory_order_seq_cst);
     lane_.control->signalled.notify(platform_);
+    if (run.is_led()) waker_.wake_subscribers(lane_, lanes_);
   }
   if (run.wait_reason == WaitReason::kNone) finish(run);
 }
@@ -207,6 +209,7 @@ void LaneExecutor::signal(ExecutionState& run) {
   entry.round_count.store(run.round_count, std::memory_order_relaxed);
   entry.progress.store(get_tag(run) + ++run.signal_count, std::memory_order_release);
   lane_.control->signalled.notify(platform_);
+  if (run.is_led()) waker_.wake_subscribers(lane_, lanes_);
   if (run.signal_count == 1 && run.cached->plan.slice_elements != 0) prefetch_results(run);
 }
 
@@ -279,10 +282,6 @@ void LaneExecutor::finish(const ExecutionState& run) {
   } else {
     lane_.control->finished.notify(platform_);
   }
-}
-
-WakeWord& LaneExecutor::get_signal_word(const ExecutionState& run) const {
-  return get_awaited_lane(run).control->signalled;
 }
 
 std::optional<Cause> LaneExecutor::find_mismatch(const ExecutionState& run) const {

@@ -6,6 +6,7 @@
 
 #include "protocol/engine/exactness_check.hpp"
 #include "protocol/engine/execution_state.hpp"
+#include "protocol/engine/leader_waker.hpp"
 #include "protocol/engine/messenger.hpp"
 #include "protocol/engine/rounding_detector.hpp"
 #include "protocol/engine/tiled_loop.hpp"
@@ -26,22 +27,22 @@ class LaneExecutor {
   // then dead.
   void advance(ExecutionState& run, ExecutionIndex commit_index);
 
-  // The word that a run with WaitReason::kSignal sleeps on.
-  [[nodiscard]] WakeWord& get_signal_word(const ExecutionState& run) const;
+  // The lane that a run with WaitReason::kSignal waits for.
+  [[nodiscard]] const LaneView& get_awaited_lane(const ExecutionState& run) const {
+    return lanes_[run.get_program().instructions[run.instruction_index].peer];
+  }
 
   // Returns a cause if the lane that the run awaits is executing another call in the same execution.
   [[nodiscard]] std::optional<Cause> find_mismatch(const ExecutionState& run) const;
 
   [[nodiscard]] Messenger& get_messenger() { return messenger_; }
+  [[nodiscard]] const LeaderWaker& get_waker() const { return waker_; }
 
  private:
   [[nodiscard]] std::byte* get_value(const ExecutionState& run, const plan::ValueRef& value) const {
     const LaneView& owner = lanes_[value.lane];
     return &owner == &lane_ ? run.get_slot(owner, value.slot)
                             : owner.get_slot(run.entry, value.slot, run.cached->stride);
-  }
-  [[nodiscard]] const LaneView& get_awaited_lane(const ExecutionState& run) const {
-    return lanes_[run.get_program().instructions[run.instruction_index].peer];
   }
 
   void start(ExecutionState& run);
@@ -66,6 +67,7 @@ class LaneExecutor {
   std::vector<LaneView> lanes_;
   const LaneView& lane_;
   Messenger messenger_;
+  LeaderWaker waker_;
   ExactnessCheck exactness_check_;
   TiledLoop tiled_loop_;
 };

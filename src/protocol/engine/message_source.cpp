@@ -66,8 +66,8 @@ const plan::LaneProgram& MessageSource::find_program(int endpoint, const Executi
   const std::tuple key(endpoint, descriptor.hash, descriptor.variant);
   if (const auto found = programs_.find(key); found != programs_.end()) return found->second;
   if (programs_.size() == kMaxProgramCount) programs_.clear();
-  return programs_[key] = plan::build_lane_program(region_.get_topology(), descriptor.plan, descriptor.variant,
-                                                   endpoint, plan::kNetworkLane);
+  return programs_[key] = plan::build_lane_program(region_.get_topology(descriptor.signature.batch_scope),
+                                                   descriptor.plan, descriptor.variant, endpoint, plan::kNetworkLane);
 }
 
 // If the lane reuses the entry before the bytes are sent, they are garbage; but then the receiver has finished the

@@ -82,7 +82,10 @@ bool overlaps(const void* first, const void* second, std::uint64_t byte_count) {
   if (pending.batch.concurrency != pending.get_max_depth()) {
     refuse("the concurrency of a batch is {}; expected 1 to {}", pending.batch.concurrency, kMaxBatchConcurrency);
   }
-  if (pending.get_byte_count() == 0 || pending.get_byte_count() > kMaxSegmentBytes) {
+  // The planner checks the length of a lane's batch, whose limit depends on the layout.
+  const bool is_lane_batch = pending.batch.scope == detail::BatchScope::kLane;
+  if (is_lane_batch && !pending.call.operation.is_exact) refuse("the operator of a lane's batch is not exact");
+  if (pending.get_byte_count() == 0 || (pending.get_byte_count() > kMaxSegmentBytes && !is_lane_batch)) {
     refuse("a batch with count {} has {} bytes; expected 1 to {}", pending.call.count, pending.get_byte_count(),
            kMaxSegmentBytes);
   }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/aligned_buffer.hpp"
 #include "base/lane_types.hpp"
@@ -82,6 +83,8 @@ struct PendingCall : CallProgress {
     std::byte* total;
   };
   Destinations destinations{};  // Of a pipelined call's segments: staging memory, or the caller's outputs.
+  // On the leader, while a batch with BatchScope::kLedRanks holds shared memory. Null for an empty prefix.
+  std::vector<const std::byte*> rank_prefixes;
 
   // Prepares the object for a new call. It keeps its staging memory.
   void reset(const Call& new_call, BatchInput new_batch, std::uint64_t new_sequence);

@@ -45,8 +45,8 @@ bool has_same_name(std::string_view first, std::string_view second) {
          has_same_name(cached.operator_name, operation.name);
 }
 
-plan::CallShape make_planned_shape(const CachedPlan& cached) {
-  plan::CallShape shape = make_call_shape(cached.signature);
+plan::CallShape make_planned_shape(const CachedPlan& cached, std::uint64_t lane_entry_scale) {
+  plan::CallShape shape = make_call_shape(cached.signature, lane_entry_scale);
   shape.count = cached.planned_count;
   shape.application_ns = cached.application_ns;
   shape.sliced_application_ns = cached.sliced_application_ns;
@@ -62,6 +62,11 @@ PlanCache::PlanCache(const plan::PlanningContext& context, int rank)
       lane_(context.topology.endpoints[endpoint_].find_lane(rank)),
       rank_index_(rank - context.topology.endpoints[endpoint_].get_first_rank(lane_)),
       lane_rank_count_(context.topology.endpoints[endpoint_].get_rank_count(lane_)) {}
+
+PlanCache::PlanCache(const SharedRegion& region, const LaneView& lane)
+    : PlanCache(region.get_planning_context(detail::BatchScope::kLane), lane.index) {
+  lane_entry_scale_ = region.get_settings().lane_entry_scale;
+}
 
 [[gnu::hot]] CachedPlan& PlanCache::find_plan(const Call& call, const BatchInput& batch) {
   if (latest_plan_ == nullptr || !matches(*latest_plan_, call, batch)) latest_plan_ = &find_other_plan(call, batch);
@@ -95,9 +100,11 @@ CachedPlan& PlanCache::find_other_plan(const Call& call, const BatchInput& batch
 std::unique_ptr<CachedPlan> PlanCache::create_plan(const Signature& signature, const Call& call) const {
   auto cached = std::make_unique<CachedPlan>();
   cached->signature = signature;
+  cached->uses_lane_entry = lane_entry_scale_ != 0;
+  cached->input_slot = rank_index_;
   cached->planned_count = signature.count;
   cached->operator_name = call.operation.name;
-  install_plan(*cached, plan::choose_plan(context_, make_planned_shape(*cached)));
+  install_plan(*cached, plan::choose_plan(context_, make_planned_shape(*cached, lane_entry_scale_)));
   // Adapting replaces the plan, which an overlapping batch could be executing.
   cached->is_calibrating = signature.batch_concurrency <= 1 && uses_operator(call.collective) && call.count != 0 &&
                            can_calibrate(cached->plan);
@@ -119,7 +126,7 @@ void PlanCache::record_calibration(CachedPlan& cached, std::uint32_t agreed_appl
   if (cached.use_count >= kMinCalibrationUses && agreed_application_ns != kUnknownCost) {
     const bool was_sliced = cached.plan.slice_elements != 0;
     cached.application_ns = std::max(agreed_application_ns, 1U);
-    install_plan(cached, plan::choose_plan(context_, make_planned_shape(cached)));
+    install_plan(cached, plan::choose_plan(context_, make_planned_shape(cached, lane_entry_scale_)));
     cached.is_calibrating = was_sliced && cached.plan.slice_elements == 0 && can_calibrate(cached.plan);
     if (cached.is_calibrating) {
       cached.sliced_application_ns = cached.application_ns;
@@ -146,7 +153,8 @@ OutputSlots PlanCache::get_output_slots(const CachedPlan& cached, int variant) c
   return outputs;
 }
 
-plan::CallShape make_call_shape(const Signature& signature) {
+plan::CallShape make_call_shape(const Signature& signature, std::uint64_t lane_entry_scale) {
+  const bool uses_lane_entry = signature.batch_scope == detail::BatchScope::kLane && lane_entry_scale != 0;
   return {.collective = signature.collective,
           .commit = signature.commit,
           .root = signature.root,
@@ -157,7 +165,8 @@ plan::CallShape make_call_shape(const Signature& signature) {
           .is_exact = signature.is_exact != 0,
           .is_element_wise = signature.is_element_wise != 0,
           .is_batch = signature.batch_concurrency != 0,
-          .concurrency = std::max<int>(signature.batch_concurrency, 1)};
+          .concurrency = std::max<int>(signature.batch_concurrency, 1),
+          .memory_scale = uses_lane_entry ? lane_entry_scale : 1};
 }
 
 std::vector<plan::LaneProgram> PlanCache::build_programs(const plan::Plan& chosen) const {

@@ -11,7 +11,7 @@
 #include "plan/planner.hpp"
 #include "protocol/engine/exactness_check.hpp"
 #include "protocol/engine/pending_call.hpp"
-#include "protocol/shared_region/shared_state.hpp"
+#include "protocol/shared_region/shared_region.hpp"
 #include "protocol/signature.hpp"
 
 namespace rankscan::protocol {
@@ -28,6 +28,8 @@ struct CachedPlan {
   std::uint64_t segment_elements = 0;
   OutputSlots first_outputs;  // Of variant 0, here so that a rank that is not the leader reads no program.
   bool is_in_place = false;   // Likewise.
+  bool uses_lane_entry = false;
+  int input_slot = 0;
   // The operator's cost is measured in the first calls, agreed through their messages, and then used to plan again.
   bool is_calibrating = false;
   std::uint32_t use_count = 0;
@@ -44,13 +46,15 @@ struct CachedPlan {
   std::vector<plan::LaneProgram> programs;
 };
 
-plan::CallShape make_call_shape(const Signature& signature);
+plan::CallShape make_call_shape(const Signature& signature, std::uint64_t lane_entry_scale = 0);
 
 class PlanCache {
  public:
   static constexpr int kMaxPlanCount = 128;
 
   PlanCache(const plan::PlanningContext& context, int rank);
+  // For the batches with BatchScope::kLane, in which each rank of `lane` has the plans of the lane's only rank.
+  PlanCache(const SharedRegion& region, const LaneView& lane);
 
   // The results of the latest kMaxBatchConcurrency lookups are valid. Throws Error if no plan can serve the call.
   CachedPlan& find_plan(const Call& call, const BatchInput& batch = {});
@@ -81,6 +85,7 @@ class PlanCache {
   int lane_;
   int rank_index_;  // In the lane, whose leader has 0.
   int lane_rank_count_;
+  std::uint64_t lane_entry_scale_ = 0;
   std::minstd_rand eviction_random_;  // The same sequence on all ranks.
   std::vector<Entry> plans_;          // The most recently used is first.
   std::unique_ptr<CachedPlan> commit_plan_;

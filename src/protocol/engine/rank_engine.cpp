@@ -17,9 +17,11 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
       lane_(region.find_lane(rank)),
       values_(lane_, rank, statistics),
       failure_(region, *lane_.control, rank, platform),
-      plans_({region.get_topology(), region.get_settings().plan, region.get_settings().costs}, rank),
+      turns_(region, lane_, rank, platform, network),
+      plans_(region.get_planning_context(), rank),
       region_(region),
-      executions_(region, lane_, rank, platform, network, statistics) {}
+      executions_(region, lane_, rank, platform, network, statistics),
+      lane_plans_(region, lane_) {}
 
 [[gnu::hot]] void RankEngine::start(PendingCall& pending, const Call& call, BatchInput batch) {
   pending.reset(call, batch, ++call_count_);
@@ -31,6 +33,12 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
 
 [[gnu::hot]] bool RankEngine::poll(PendingCall& pending, Goal goal) {
   if (failure_.is_failed()) return true;
+  if (goal == Goal::kTurn) {
+    // In this order, so that a leader sends what its followers have written before it returns.
+    const bool is_blocked = turns_.is_blocked();
+    advance(0);
+    return !is_blocked || failure_.is_failed();
+  }
   const auto has_reached_goal = [&] {
     if (goal == Goal::kOutcome) return is_committed(pending);
     return pending.stage >= (goal == Goal::kValue ? CallStage::kFinished : CallStage::kEntered);
@@ -60,6 +68,12 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
 }
 
 [[gnu::hot]] Nanoseconds RankEngine::run_timers(PendingCall& pending, Nanoseconds now) {
+  Nanoseconds next_time = run_execution_timers(now);
+  if (turns_.get_wait() == TurnWait::kFollowers) next_time = std::min(next_time, turns_.run_timer(now));
+  return std::min(next_time, failure_.run_timer(pending, now));
+}
+
+[[gnu::hot]] Nanoseconds RankEngine::run_execution_timers(Nanoseconds now) {
   ExecutionQueue::TimerResult result;
   try {
     result = executions_.run_timers(now);
@@ -70,7 +84,43 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
     halt_at(result.cause->invalid_execution, *result.cause);
     return now;
   }
-  return std::min(result.next_time, failure_.run_timer(pending, now));
+  return result.next_time;
+}
+
+void RankEngine::advance_calls(Nanoseconds now) {
+  if (!failure_.is_failed()) advance(0);
+  if (!failure_.is_failed()) run_execution_timers(now);
+}
+
+[[gnu::hot]] void RankEngine::pass_turn(detail::TurnOrder order) noexcept {
+  if (failure_.is_failed()) return;
+  try {
+    turns_.pass_turn(order);
+  } catch (...) {
+    failure_.raise_current_exception();
+  }
+}
+
+[[gnu::hot]] PendingCall& RankEngine::begin_turn_wait(TurnWait wait) {
+  turn_wait_.deadline = 0;
+  turns_.set_wait(wait);
+  executions_.set_awaits_followers(wait == TurnWait::kFollowers);
+  return turn_wait_;
+}
+
+[[gnu::hot]] Status RankEngine::end_turn_wait() {
+  turns_.set_wait(TurnWait::kNone);
+  executions_.set_awaits_followers(false);
+  if (!failure_.is_failed()) return {};
+  turn_wait_.sequence = call_count_ + 1;
+  return failure_.get_failure(turn_wait_);
+}
+
+[[gnu::hot]] Blocker RankEngine::get_blocker() const {
+  const bool awaits_turn = turns_.get_wait() == TurnWait::kPreviousRank || turns_.get_wait() == TurnWait::kLeader;
+  // After a decision, the wait ends when the executions up to its commit index have finished.
+  return awaits_turn && (!failure_.is_catching_up() || executions_.get_size() == 0) ? turns_.get_blocker()
+                                                                                    : executions_.get_blocker();
 }
 
 [[gnu::hot]] void RankEngine::list_working_set(WorkingSet& working_set) const {
@@ -80,7 +130,7 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
   sequencer_.list_working_set(working_set);
   values_.list_working_set(working_set);
   failure_.list_working_set(working_set);
-  working_set.add(&plans_, sizeof(void*));
+  working_set.add(&turns_, sizeof turns_ + sizeof(void*));  // And the start of plans_.
   executions_.list_working_set(working_set);
   working_set.add_members(pending->outcome_execution, pending->outcome);
   working_set.add_members(statistics_.calls, statistics_.max_rounds);
@@ -95,7 +145,8 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
   if (failure_.is_failed() && !is_committed(pending)) return {.status = failure_.get_failure(pending)};
   RANKSCAN_ASSERT(pending.stage == CallStage::kFinished);
   // A call that has been started but not entered could reuse the slots while the caller still reads them.
-  if (pending.holder != nullptr && calls_.get_first_unentered() != nullptr) pending.release_shared_memory();
+  if (pending.holder != nullptr && !failure_.is_failed() && calls_.get_first_unentered() != nullptr)
+    pending.release_shared_memory();
   pending.is_value_read = true;
   const auto make_view = [&](const std::byte* value) {
     return value == nullptr ? Bytes() : Bytes(value, pending.get_byte_count());
@@ -170,12 +221,12 @@ void RankEngine::halt_at(ExecutionIndex execution, const Cause& cause) {
 
 [[gnu::hot]] void RankEngine::begin_call(PendingCall& pending) {
   validate_call(pending, rank_, rank_count_);
-  CachedPlan& cached = plans_.find_plan(pending.call, pending.batch);
+  CachedPlan& cached = get_plans(pending.batch.scope).find_plan(pending.call, pending.batch);
   const plan::Plan& plan = cached.plan;
   RANKSCAN_ASSERT(pending.batch.concurrency == 0 || (plan.is_synchronizing && !plan.is_pipelined));
   if (pending.get_max_depth() == 1) sequencer_.add_fence();
   // One entry always stays free, for the barrier that frees the others.
-  if (!sequencer_.has_free_entries(pending.get_max_depth(), plan.pipeline_depth + 1)) {
+  if (!cached.uses_lane_entry && !sequencer_.has_free_entries(pending.get_max_depth(), plan.pipeline_depth + 1)) {
     sequencer_.request_barrier();
     return;
   }
@@ -198,7 +249,8 @@ void RankEngine::halt_at(ExecutionIndex execution, const Cause& cause) {
 [[gnu::hot]] void RankEngine::enter_segment(PendingCall& pending, int max_depth) {
   CachedPlan& cached = *entering_plan_;
   const std::uint64_t index = entered_segment_count_++;
-  ExecutionState run{sequencer_.append_execution(cached.plan, max_depth), &cached, &pending, &pending.call.operation};
+  ExecutionState run{sequencer_.append_execution(cached.plan, max_depth, cached.uses_lane_entry), &cached, &pending,
+                     &pending.call.operation};
   run.format = pending.batch.format;
   run.first_element = index * cached.segment_elements;
   run.element_count = std::min(cached.segment_elements, cached.signature.count - run.first_element);
@@ -261,7 +313,7 @@ void RankEngine::enter_barrier(PendingCall* pending) {
   if (run.is_last_of_call()) calls_.mark_finished(*run.pending);
   if (cached.is_calibrating) {
     RANKSCAN_ASSERT(executions_.get_size() == 1);  // No other execution executes the programs that this replaces.
-    plans_.record_calibration(cached, run.application_ns);
+    get_plans(cached.signature.batch_scope).record_calibration(cached, run.application_ns);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "protocol/engine/execution_queue.hpp"
 #include "protocol/engine/execution_sequencer.hpp"
 #include "protocol/engine/failure_tracker.hpp"
+#include "protocol/engine/lane_turns.hpp"
 #include "protocol/engine/pending_call.hpp"
 #include "protocol/engine/plan_cache.hpp"
 #include "protocol/engine/value_transfer.hpp"
@@ -17,7 +18,7 @@
 
 namespace rankscan::protocol {
 
-enum class Goal : std::uint8_t { kInputWritten, kValue, kOutcome };
+enum class Goal : std::uint8_t { kInputWritten, kValue, kOutcome, kTurn };
 
 class RankEngine {
  public:
@@ -34,7 +35,15 @@ class RankEngine {
   // Returns when to call poll() again at the latest.
   Nanoseconds run_timers(PendingCall& pending, Nanoseconds now);
 
-  [[nodiscard]] Blocker get_blocker() const { return executions_.get_blocker(); }
+  // Advances all queued calls and requests lost messages, without starting a timeout.
+  void advance_calls(Nanoseconds now);
+
+  // The turns of base/lane.hpp. A wait begins, polls the result for Goal::kTurn like a call, and ends.
+  void pass_turn(detail::TurnOrder order) noexcept;
+  PendingCall& begin_turn_wait(TurnWait wait);
+  Status end_turn_wait();
+
+  [[nodiscard]] Blocker get_blocker() const;
   // Adds what finishing the current call touches, and starting a similar one.
   void list_working_set(WorkingSet& working_set) const;
 
@@ -53,6 +62,7 @@ class RankEngine {
   [[nodiscard]] plan::Algorithm get_latest_algorithm() const { return latest_algorithm_; }
 
  private:
+  Nanoseconds run_execution_timers(Nanoseconds now);
   void request_commit(PendingCall& pending);
   [[nodiscard]] bool is_committed(const PendingCall& pending) const;
 
@@ -64,6 +74,7 @@ class RankEngine {
   [[nodiscard]] bool can_enter_execution(int max_depth) const {
     return sequencer_.get_predecessor(max_depth) <= finished_execution_;
   }
+  PlanCache& get_plans(detail::BatchScope scope) { return scope == detail::BatchScope::kLane ? lane_plans_ : plans_; }
   void begin_call(PendingCall& pending);
   void enter_segment(PendingCall& pending, int max_depth);
   void enter_barrier(PendingCall* pending);
@@ -93,9 +104,12 @@ class RankEngine {
   ExecutionSequencer sequencer_;
   ValueTransfer values_;
   FailureTracker failure_;
+  LaneTurns turns_;
   PlanCache plans_;
   SharedRegion region_;
   ExecutionQueue executions_;
+  PlanCache lane_plans_;
+  PendingCall turn_wait_;  // It has only a deadline and a sequence number.
 };
 
 }  // namespace rankscan::protocol

@@ -38,7 +38,7 @@ namespace rankscan::protocol {
 
   const Call& call = run.pending->call;
   if (call.collective == Collective::kBroadcast && call.root != rank_) return;
-  std::byte* slot = run.get_slot(lane_, rank_ - lane_.first_rank);
+  std::byte* slot = run.get_slot(lane_, run.cached->input_slot);
   if (const InputWriter* writer = run.pending->batch.write_input) {
     (*writer)({slot, run.value_bytes});
     return;
@@ -65,9 +65,18 @@ namespace rankscan::protocol {
     RANKSCAN_ASSERT(*pending.holder == nullptr);
     *pending.holder = &pending;
   }
-  if (slots.prefix == plan::ValueRef::kIdentity) {
+  if (pending.batch.scope == detail::BatchScope::kLedRanks && rank_ == lane_.first_rank) list_rank_prefixes(run);
+  if (slots.prefix == plan::ValueRef::kIdentity && pending.batch.scope == detail::BatchScope::kRanks) {
     std::byte* prefix = pending.reserve_staging().prefix;
     if (pending.write_first_prefix(prefix, 0, run.element_count)) pending.prefix_value = prefix;
+  }
+}
+
+void ValueTransfer::list_rank_prefixes(const ExecutionState& run) const {
+  std::vector<const std::byte*>& prefixes = run.pending->rank_prefixes;
+  prefixes.clear();
+  for (const plan::ValueRef& prefix : run.get_program().prefixes) {
+    prefixes.push_back(prefix.slot < 0 ? nullptr : run.get_slot(lane_, prefix.slot));
   }
 }
 

@@ -29,6 +29,7 @@ class ValueTransfer {
  private:
   InPlaceArea choose_area(const ExecutionState& run);
   PendingCall*& get_holder(const ExecutionState& run);
+  void list_rank_prefixes(const ExecutionState& run) const;
 
   const LaneView& lane_;
   Statistics& statistics_;

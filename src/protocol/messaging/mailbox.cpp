@@ -8,7 +8,13 @@
 namespace rankscan::protocol {
 
 Mailbox::Mailbox(std::byte* memory, const EpochSettings& settings, LossEstimator& loss_estimator)
-    : memory_(memory), inbox_bytes_(get_mailbox_bytes(settings) / kEntryCount), loss_estimator_(loss_estimator) {}
+    : memory_(memory), loss_estimator_(loss_estimator) {
+  for (int entry = 0; entry < kEntryCount; ++entry) {
+    const ByteRange range = get_inbox_range(settings, entry);
+    inboxes_[entry].offset = range.offset;
+    inboxes_[entry].capacity_bytes = range.byte_count;
+  }
+}
 
 const ReceivedMessage* Mailbox::find(const MessageKey& key) const {
   const std::span<const ReceivedMessage> messages = inboxes_[key.entry].get_messages();
@@ -40,11 +46,12 @@ bool Mailbox::add_message(const FragmentHeader& header) {
   Inbox& inbox = inboxes_[header.key.entry];
   const std::uint32_t message_bytes = header.position.message_bytes;
   const std::uint64_t slot_bytes = round_up(message_bytes, kCacheLineBytes);
-  if (inbox.message_count == plan::kMaxReceiveCount || slot_bytes > inbox_bytes_ - inbox.used_bytes) return false;
+  if (inbox.message_count == plan::kMaxReceiveCount || slot_bytes > inbox.capacity_bytes - inbox.used_bytes)
+    return false;
   if (inbox.message_count == inbox.slots.size()) inbox.slots.emplace_back();
   ReceivedMessage& message = inbox.slots[inbox.message_count++];
   message = {.key = header.key, .eager_bytes = message_bytes, .content = std::move(message.content)};
-  message.content.reset({memory_ + header.key.entry * inbox_bytes_ + inbox.used_bytes, message_bytes});
+  message.content.reset({memory_ + inbox.offset + inbox.used_bytes, message_bytes});
   inbox.used_bytes += slot_bytes;
   return true;
 }

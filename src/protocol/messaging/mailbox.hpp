@@ -47,6 +47,8 @@ class Mailbox {
   // The messages of the execution that uses one entry. A message of a later execution proves that all endpoints have
   // finished this one, since a sender reuses an entry only when it knows that.
   struct Inbox {
+    std::uint64_t offset = 0;
+    std::uint64_t capacity_bytes = 0;
     ExecutionIndex execution = 0;
     std::uint64_t used_bytes = 0;
     std::size_t message_count = 0;
@@ -61,7 +63,6 @@ class Mailbox {
                              bool is_duplicate);
 
   std::byte* memory_;
-  std::uint64_t inbox_bytes_;
   LossEstimator& loss_estimator_;
   std::array<Inbox, kEntryCount> inboxes_;
 };

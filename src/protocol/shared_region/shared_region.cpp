@@ -7,6 +7,19 @@
 namespace rankscan::protocol {
 namespace {
 
+// A pattern that slices its vector has up to about 100 slots. A message stays below 4 GiB.
+constexpr std::uint64_t kLaneEntryScalePerRank = 3;
+constexpr std::uint64_t kMaxLaneEntryScale = 96;
+constexpr std::uint64_t kOutboxIndexBytes = 2 * kPageBytes;
+
+EpochSettings derive_settings(const EpochConfig& config) {
+  EpochSettings settings = config.settings;
+  const std::uint64_t rank_count = find_max_lane_rank_count(config.endpoints);
+  const std::uint64_t max_scale = settings.has_mapping_limit ? 1 : kMaxLaneEntryScale;
+  settings.lane_entry_scale = rank_count == 1 ? 0 : std::min(kLaneEntryScalePerRank * rank_count, max_scale);
+  return settings;
+}
+
 // Assigns consecutive, aligned offsets.
 class OffsetCounter {
  public:
@@ -22,21 +35,25 @@ class OffsetCounter {
 };
 
 struct TableOffsets {
-  std::uint64_t endpoints, endpoint_addresses, agent_addresses, path_limits, endpoint_bases, failed_ranks,
-      repair_mailbox, end;
+  std::uint64_t endpoints, lane_endpoints, endpoint_addresses, agent_addresses, path_limits, endpoint_bases,
+      failed_ranks, repair_mailbox, end;
 };
 
 // Offsets inside a lane's control block, then inside the endpoint's part.
 struct EndpointOffsets {
-  std::uint64_t entered_executions, entries, descriptors, control_bytes, area_bytes, block_bytes;
-  std::uint64_t records, mailbox, slots, input_bytes, entry_bytes, batch_areas, batch_slot_bytes, lane_batch_bytes, end;
+  std::uint64_t entered_executions, turns, entries, descriptors, control_bytes, area_bytes, block_bytes;
+  std::uint64_t records, mailbox, slots, input_bytes, entry_bytes, batch_areas, batch_slot_bytes, lane_batch_bytes;
+  std::uint64_t lane_memory, lane_memory_bytes, lane_entries, lane_input_bytes, lane_entry_bytes, outboxes, end;
 
-  EndpointOffsets(const plan::EndpointLayout& endpoint, const EpochSettings& settings) {
-    const std::uint64_t max_lane_ranks = (endpoint.rank_count + endpoint.lane_count - 1) / endpoint.lane_count;
+  EndpointOffsets(const plan::Topology& topology, std::size_t endpoint_index, const EpochSettings& settings) {
+    const plan::EndpointLayout& endpoint = topology.endpoints[endpoint_index];
+    const std::uint64_t max_lane_ranks = find_max_lane_rank_count({&endpoint, 1});
+    const std::uint64_t mailbox_bytes = topology.get_endpoint_count() == 1 ? 0 : get_mailbox_bytes(settings);
     OffsetCounter block;
     block.reserve(sizeof(LaneControl));
     entered_executions = block.reserve(max_lane_ranks * sizeof(ExecutionIndex));
     entries = block.reserve(kEntryCount * sizeof(EntryControl));
+    turns = block.reserve(max_lane_ranks * sizeof(TurnRecord));
     descriptors = block.reserve(kEntryCount * sizeof(ExecutionDescriptor));
     control_bytes = block.get_page_aligned_end();
     area_bytes = max_lane_ranks == 1 ? 0 : round_up((max_lane_ranks + 2) * settings.max_segment_bytes, kPageBytes);
@@ -48,12 +65,21 @@ struct EndpointOffsets {
     OffsetCounter counter;
     counter.reserve(endpoint.lane_count * block_bytes);
     records = counter.reserve(endpoint.rank_count * sizeof(RankRecord));
-    mailbox = counter.reserve(get_mailbox_bytes(settings), kPageBytes);
+    mailbox = counter.reserve(mailbox_bytes, kPageBytes);
     slots = counter.reserve(entry_bytes * kEntryCount * endpoint.lane_count, kPageBytes);
     // The additional page spreads the slots over the sets of the TLB.
     batch_slot_bytes = max_lane_ranks == 1 ? 0 : round_up(settings.max_segment_bytes, kPageBytes) + kPageBytes;
     lane_batch_bytes = (max_lane_ranks + 1) * kMaxBatchConcurrency * batch_slot_bytes;
     batch_areas = counter.reserve(lane_batch_bytes * endpoint.lane_count, kPageBytes);
+    lane_input_bytes = round_up(settings.lane_entry_scale * settings.max_segment_bytes, kPageBytes);
+    lane_entry_bytes = 3 * lane_input_bytes + round_up(settings.lane_entry_scale * spare_bytes, kPageBytes);
+    const std::uint64_t lane_memory_segments =
+        detail::kLaneMemoryBatchCount * std::max<std::uint64_t>(settings.lane_entry_scale, 1) +
+        detail::kLaneMemoryBytesPerRank / kMaxSegmentBytes * max_lane_ranks;
+    lane_memory_bytes = round_up(lane_memory_segments * settings.max_segment_bytes, kPageBytes);
+    lane_memory = counter.reserve(lane_memory_bytes * endpoint.lane_count, kPageBytes);
+    lane_entries = counter.reserve(lane_entry_bytes * kLaneEntryCount * endpoint.lane_count, kPageBytes);
+    outboxes = counter.reserve(mailbox_bytes + kEntryCount * kOutboxIndexBytes, kPageBytes);
     end = counter.get_page_aligned_end();
   }
 
@@ -88,21 +114,23 @@ TableOffsets compute_table_offsets(const EpochConfig& config) {
   OffsetCounter counter;
   counter.reserve(sizeof(SharedRegion::Header));
   return {.endpoints = counter.reserve(endpoint_count * sizeof(plan::EndpointLayout)),
+          .lane_endpoints = counter.reserve(endpoint_count * sizeof(plan::EndpointLayout)),
           .endpoint_addresses = counter.reserve(config.endpoint_addresses.size() * sizeof(Address)),
           .agent_addresses = counter.reserve(config.agent_addresses.size() * sizeof(Address)),
           .path_limits = counter.reserve(endpoint_count * sizeof(PathLimits)),
           .endpoint_bases = counter.reserve(endpoint_count * sizeof(std::uint64_t)),
           .failed_ranks = counter.reserve(plan::Topology{config.endpoints}.get_rank_count() * sizeof(int)),
-          .repair_mailbox = counter.reserve(has_survivors ? get_mailbox_bytes(config.settings) : 0),
+          .repair_mailbox = counter.reserve(has_survivors ? get_mailbox_bytes(derive_settings(config)) : 0),
           .end = counter.get_page_aligned_end()};
 }
 
 // Returns the offset of each endpoint's part, and the end of the last. A remote endpoint's part is empty.
 std::vector<std::uint64_t> compute_endpoint_bases(const EpochConfig& config) {
   std::vector<std::uint64_t> offsets{compute_table_offsets(config).end};
-  for (const plan::EndpointLayout& endpoint : config.endpoints) {
-    const bool is_local = endpoint.host == config.settings.host;
-    offsets.push_back(offsets.back() + (is_local ? EndpointOffsets(endpoint, config.settings).end : 0));
+  const EpochSettings settings = derive_settings(config);
+  for (std::size_t index = 0; index < config.endpoints.size(); ++index) {
+    const bool is_local = config.endpoints[index].host == settings.host;
+    offsets.push_back(offsets.back() + (is_local ? EndpointOffsets({config.endpoints}, index, settings).end : 0));
   }
   return offsets;
 }
@@ -127,17 +155,31 @@ std::optional<ExecutionDescriptor> LaneView::find_descriptor(ExecutionIndex exec
 
 std::size_t get_shared_region_bytes(const EpochConfig& config) { return compute_endpoint_bases(config).back(); }
 
-std::uint64_t get_mailbox_bytes(const EpochSettings& settings) {
+int find_max_lane_rank_count(std::span<const plan::EndpointLayout> endpoints) {
+  int rank_count = 1;
+  for (const plan::EndpointLayout& endpoint : endpoints) {
+    rank_count = std::max(rank_count, (endpoint.rank_count + endpoint.lane_count - 1) / endpoint.lane_count);
+  }
+  return rank_count;
+}
+
+std::uint64_t get_mailbox_bytes(const EpochSettings& settings) { return get_inbox_range(settings, kEntryCount).offset; }
+
+ByteRange get_inbox_range(const EpochSettings& settings, int entry) {
   const std::uint64_t payload_bytes = plan::kSpareLaneBytes / kMaxSegmentBytes * settings.max_segment_bytes;
-  return kEntryCount * round_up(payload_bytes + kCacheLineBytes * plan::kMaxReceiveCount, kCacheLineBytes);
+  const std::uint64_t inbox_bytes = round_up(payload_bytes + kCacheLineBytes * plan::kMaxReceiveCount, kCacheLineBytes);
+  if (entry < kOrdinaryEntryCount) return {entry * inbox_bytes, inbox_bytes};
+  const std::uint64_t lane_inbox_bytes = settings.lane_entry_scale * inbox_bytes;
+  return {kOrdinaryEntryCount * inbox_bytes + (entry - kOrdinaryEntryCount) * lane_inbox_bytes, lane_inbox_bytes};
 }
 
 std::vector<ByteRange> list_control_ranges(const EpochConfig& config) {
   std::vector<ByteRange> ranges{{0, compute_table_offsets(config).repair_mailbox}};
   const std::vector<std::uint64_t> offsets = compute_endpoint_bases(config);
+  const EpochSettings settings = derive_settings(config);
   for (std::size_t index = 0; index < config.endpoints.size(); ++index) {
     if (config.endpoints[index].host != config.settings.host) continue;
-    const EndpointOffsets layout(config.endpoints[index], config.settings);
+    const EndpointOffsets layout({config.endpoints}, index, settings);
     for (int lane = 0; lane < config.endpoints[index].lane_count; ++lane) {
       ranges.push_back({offsets[index] + layout.get_control_offset(lane), layout.control_bytes});
     }
@@ -150,10 +192,17 @@ SharedRegion::SharedRegion(std::byte* memory) : header_(reinterpret_cast<Header*
 SharedRegion SharedRegion::create(std::byte* memory, const EpochConfig& config) {
   const SharedRegion region(memory);
   const TableOffsets offsets = compute_table_offsets(config);
-  region.header_->settings = config.settings;
+  region.header_->settings = derive_settings(config);
   region.header_->endpoint_count = static_cast<int>(config.endpoints.size());
   region.header_->offsets = offsets;
   std::ranges::copy(config.endpoints, region.get_address<plan::EndpointLayout>(offsets.endpoints));
+  int lane_count = 0;
+  std::ranges::transform(config.endpoints, region.get_address<plan::EndpointLayout>(offsets.lane_endpoints),
+                         [&](plan::EndpointLayout endpoint) {
+                           endpoint.first_rank = std::exchange(lane_count, lane_count + endpoint.lane_count);
+                           endpoint.rank_count = endpoint.lane_count;
+                           return endpoint;
+                         });
   std::ranges::copy(config.endpoint_addresses, region.get_address<Address>(offsets.endpoint_addresses));
   std::ranges::copy(config.agent_addresses, region.get_address<Address>(offsets.agent_addresses));
   std::copy_n(compute_endpoint_bases(config).begin(), config.endpoints.size(),
@@ -167,9 +216,15 @@ SharedRegion SharedRegion::create(std::byte* memory, const EpochConfig& config) 
 
 const EpochSettings& SharedRegion::get_settings() const { return header_->settings; }
 
-plan::Topology SharedRegion::get_topology() const {
-  return {{get_address<const plan::EndpointLayout>(header_->offsets.endpoints),
+plan::Topology SharedRegion::get_topology(detail::BatchScope scope) const {
+  const TableOffsets& offsets = header_->offsets;
+  return {{get_address<const plan::EndpointLayout>(scope == detail::BatchScope::kLane ? offsets.lane_endpoints
+                                                                                      : offsets.endpoints),
            static_cast<std::size_t>(header_->endpoint_count)}};
+}
+
+plan::PlanningContext SharedRegion::get_planning_context(detail::BatchScope scope) const {
+  return {get_topology(scope), get_settings().plan, get_settings().costs};
 }
 
 const Address& SharedRegion::get_endpoint_address(int endpoint) const {
@@ -194,7 +249,7 @@ std::atomic<std::uint32_t>& SharedRegion::get_send_limit() const { return header
 
 LaneView SharedRegion::get_lane(int endpoint, int lane) const {
   const plan::EndpointLayout& layout = get_topology().endpoints[endpoint];
-  const EndpointOffsets offsets(layout, get_settings());
+  const EndpointOffsets offsets(get_topology(), endpoint, get_settings());
   const std::uint64_t base = get_address<std::uint64_t>(header_->offsets.endpoint_bases)[endpoint];
   const std::uint64_t block = base + offsets.get_control_offset(lane);
   const int first_rank = layout.get_first_rank(lane);
@@ -210,7 +265,13 @@ LaneView SharedRegion::get_lane(int endpoint, int lane) const {
           .entry_bytes = offsets.entry_bytes,
           .control_bytes = offsets.control_bytes,
           .first_rank = first_rank,
-          .rank_count = layout.get_rank_count(lane)};
+          .rank_count = layout.get_rank_count(lane),
+          .index = get_topology(detail::BatchScope::kLane).endpoints[endpoint].first_rank + lane,
+          .turns = get_address<TurnRecord>(block + offsets.turns),
+          .lane_entries =
+              get_address<std::byte>(base + offsets.lane_entries + offsets.lane_entry_bytes * kLaneEntryCount * lane),
+          .lane_entry_bytes = offsets.lane_entry_bytes,
+          .lane_input_bytes = offsets.lane_input_bytes};
 }
 
 LaneView SharedRegion::find_lane(int rank) const {
@@ -220,7 +281,24 @@ LaneView SharedRegion::find_lane(int rank) const {
 
 std::byte* SharedRegion::get_mailbox_memory(int endpoint) const {
   const std::uint64_t base = get_address<std::uint64_t>(header_->offsets.endpoint_bases)[endpoint];
-  return get_address<std::byte>(base + EndpointOffsets(get_topology().endpoints[endpoint], get_settings()).mailbox);
+  return get_address<std::byte>(base + EndpointOffsets(get_topology(), endpoint, get_settings()).mailbox);
+}
+
+std::span<std::byte> SharedRegion::get_outbox(int endpoint, int entry) const {
+  const std::uint64_t base = get_address<std::uint64_t>(header_->offsets.endpoint_bases)[endpoint];
+  const ByteRange inbox = get_inbox_range(get_settings(), entry);
+  const std::uint64_t outboxes = base + EndpointOffsets(get_topology(), endpoint, get_settings()).outboxes;
+  return {get_address<std::byte>(outboxes + inbox.offset + entry * kOutboxIndexBytes),
+          inbox.byte_count + kOutboxIndexBytes};
+}
+
+std::span<std::byte> SharedRegion::get_lane_memory(int rank) const {
+  const int endpoint = get_topology().find_endpoint(rank);
+  const EndpointOffsets offsets(get_topology(), endpoint, get_settings());
+  const std::uint64_t base = get_address<std::uint64_t>(header_->offsets.endpoint_bases)[endpoint];
+  const int lane = get_topology().endpoints[endpoint].find_lane(rank);
+  return {get_address<std::byte>(base + offsets.lane_memory + lane * offsets.lane_memory_bytes),
+          offsets.lane_memory_bytes};
 }
 
 std::vector<LaneView> SharedRegion::list_lanes(int endpoint) const {

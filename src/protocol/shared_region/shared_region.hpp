@@ -1,7 +1,7 @@
 // The layout of one epoch's shared memory on one host.
 //
 //   header | tables | repair mailbox | for each local endpoint: lane blocks, rank records, mailbox, lane slots,
-//   batch areas
+//   batch areas, lane memory, lane entries, outboxes
 //   lane block: packed area 1 | lane controls | packed area 0
 //
 // Capacities are for the largest execution. Small executions touch only a few pages around each entry's origin.
@@ -47,10 +47,19 @@ struct LaneView {
   std::uint64_t control_bytes = 0;
   int first_rank = 0;
   int rank_count = 0;
+  int index = 0;                // Among the lanes of all hosts.
+  TurnRecord* turns = nullptr;  // One for each rank of the lane.
+  std::byte* lane_entries = nullptr;
+  std::uint64_t lane_entry_bytes = 0;
+  std::uint64_t lane_input_bytes = 0;
 
   // Inputs grow down from the entry's origin and other slots grow up, so that inputs never overwrite the outputs of
-  // the entry's previous execution, whatever the two strides.
+  // the entry's previous execution, whatever the two strides. A lane entry has one input, with room of its own.
   [[nodiscard]] std::byte* get_slot(int entry, int slot, std::uint64_t stride) const {
+    if (entry >= kOrdinaryEntryCount) {
+      std::byte* input = lane_entries + (entry - kOrdinaryEntryCount) * lane_entry_bytes;
+      return slot == 0 ? input : input + lane_input_bytes + (slot - 1) * stride;
+    }
     std::byte* entry_origin = origin + entry * entry_bytes;
     return slot < rank_count ? entry_origin - (slot + 1) * stride : entry_origin + (slot - rank_count) * stride;
   }
@@ -77,7 +86,9 @@ class SharedRegion {
   static SharedRegion create(std::byte* memory, const EpochConfig& config);
 
   [[nodiscard]] const EpochSettings& get_settings() const;
-  [[nodiscard]] plan::Topology get_topology() const;
+  // With BatchScope::kLane, each lane counts as one rank.
+  [[nodiscard]] plan::Topology get_topology(detail::BatchScope scope = detail::BatchScope::kRanks) const;
+  [[nodiscard]] plan::PlanningContext get_planning_context(detail::BatchScope scope = detail::BatchScope::kRanks) const;
   [[nodiscard]] const Address& get_endpoint_address(int endpoint) const;
   [[nodiscard]] const Address& get_agent_address(int host) const;
   [[nodiscard]] bool is_local(int endpoint) const;
@@ -89,6 +100,11 @@ class SharedRegion {
   [[nodiscard]] LaneView get_lane(int endpoint, int lane) const;
   [[nodiscard]] LaneView find_lane(int rank) const;
   [[nodiscard]] std::byte* get_mailbox_memory(int endpoint) const;
+  // For the encoded messages that `endpoint` sends in the execution that uses `entry`. It is a little larger than the
+  // inbox.
+  [[nodiscard]] std::span<std::byte> get_outbox(int endpoint, int entry) const;
+  // What the ranks of the lane of `rank` share for their own use.
+  [[nodiscard]] std::span<std::byte> get_lane_memory(int rank) const;
   // Indexed by plan::ValueRef::lane: the endpoint's lanes, then the network lanes of its linked endpoints.
   [[nodiscard]] std::vector<LaneView> list_lanes(int endpoint) const;
   [[nodiscard]] std::vector<LaneView> list_local_lanes() const;
@@ -120,13 +136,16 @@ class SharedRegion {
 };
 
 std::size_t get_shared_region_bytes(const EpochConfig& config);
-// Of the payloads of one mailbox: an equal part for each entry.
-std::uint64_t get_mailbox_bytes(const EpochSettings& settings);
+int find_max_lane_rank_count(std::span<const plan::EndpointLayout> endpoints);
 
 struct ByteRange {
   std::uint64_t offset = 0;
   std::uint64_t byte_count = 0;
 };
+
+// Of the payloads of one mailbox, and the part of it for one entry.
+std::uint64_t get_mailbox_bytes(const EpochSettings& settings);
+ByteRange get_inbox_range(const EpochSettings& settings, int entry);
 
 // The tables and the lane controls. To freeze and to publish, the agent accesses no other page first.
 std::vector<ByteRange> list_control_ranges(const EpochConfig& config);

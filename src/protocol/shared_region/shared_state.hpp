@@ -18,7 +18,10 @@ namespace rankscan::protocol {
 inline constexpr std::size_t kCacheLineBytes = 64;
 
 // An execution uses one entry: its slots in each lane, and its inbox in each endpoint. All ranks choose the same entry.
-inline constexpr int kEntryCount = 2 * plan::kMaxPipelineDepth;
+// The lane entries follow the ordinary ones. They serve batches with BatchScope::kLane, and one is always free.
+inline constexpr int kOrdinaryEntryCount = 2 * plan::kMaxPipelineDepth;
+inline constexpr int kLaneEntryCount = 2 * kMaxBatchConcurrency;
+inline constexpr int kEntryCount = kOrdinaryEntryCount + kLaneEntryCount;
 
 inline constexpr std::uint32_t kUnknownCost = UINT32_MAX;
 
@@ -70,10 +73,24 @@ struct LaneControl {
   WakeWord finished;                     // The lane's ranks sleep here until its leader has finished an execution.
   std::atomic<bool> has_migrated_ranks;  // Set by the agent: ranks of other lanes may need this lane's core.
   alignas(kCacheLineBytes) WakeWord signalled;  // Leaders sleep here until this lane signals, or has all its inputs.
+  // The next three serve a leader that waits for several events; see leader_waker.hpp.
+  WakeWord leader_event;                       // It sleeps here, unless it needs a message.
+  std::atomic<bool> needs_datagram;            // It may be asleep on its socket.
+  std::atomic<std::uint64_t> subscriber_bits;  // The lanes whose leaders this lane's next signal wakes.
   PublishedProgress progress;
   // The sum of 1 + ((hash + execution) << 20) over the ranks that have entered an execution. The index is the execution
   // modulo the size, and not its entry, because mismatched calls can choose different entries.
   alignas(kCacheLineBytes) std::array<std::atomic<std::uint64_t>, plan::kMaxPipelineDepth> arrivals;
+};
+
+// The ranks whose turn a rank waits for.
+enum class TurnWait : std::uint8_t { kNone, kPreviousRank, kLeader, kFollowers };
+
+// Written by its rank only, except for the futex.
+struct TurnRecord {
+  std::atomic<std::uint64_t> passed_count;
+  WakeWord passed;  // Followers sleep here until this rank passes a turn.
+  std::atomic<TurnWait> wait;
 };
 
 // The latest execution that a leader has finished in an entry, and how.

@@ -138,6 +138,18 @@ Status KillableEngine::complete(protocol::PendingCall& pending) {
   return current_rank->is_killed() ? make_killed_status() : RankEngine::complete(pending);
 }
 
+void KillableEngine::advance_calls(Nanoseconds now) {
+  if (!current_rank->is_killed()) RankEngine::advance_calls(now);
+}
+
+void KillableEngine::pass_turn(detail::TurnOrder order) noexcept {
+  if (!current_rank->is_killed()) RankEngine::pass_turn(order);
+}
+
+Status KillableEngine::end_turn_wait() {
+  return current_rank->is_killed() ? make_killed_status() : RankEngine::end_turn_wait();
+}
+
 }  // namespace rankscan::simulation
 
 namespace rankscan {
@@ -153,6 +165,8 @@ runtime::RankEpoch::RankEpoch(Attachment attachment, Session& /*session*/, std::
       rank_(simulation::SimulatedRank::get_current()),
       region_(rank_.get_region()),
       engine_(region_, attachment_.rank, rank_.get_process(), rank_.get_process(), statistics) {}
+
+Nanoseconds runtime::RankEpoch::get_time() const { return rank_.get_process().get_time(); }
 
 void runtime::RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) {
   rank_.wait_until(engine_, pending, goal);

@@ -16,6 +16,9 @@ class KillableEngine : public protocol::RankEngine {
   void start(protocol::PendingCall& pending, const Call& call, protocol::BatchInput batch = {});
   Provisional read_value(protocol::PendingCall& pending);
   Status complete(protocol::PendingCall& pending);
+  void advance_calls(Nanoseconds now);
+  void pass_turn(detail::TurnOrder order) noexcept;
+  Status end_turn_wait();
 };
 
 }  // namespace rankscan::simulation
@@ -30,6 +33,7 @@ class RankEpoch {
   [[nodiscard]] int get_rank() const { return attachment_.rank; }
   [[nodiscard]] const protocol::SharedRegion& get_region() const { return region_; }
   [[nodiscard]] simulation::KillableEngine& get_engine() { return engine_; }
+  [[nodiscard]] Nanoseconds get_time() const;
 
   void wait_until(protocol::PendingCall& pending, protocol::Goal goal);
   bool test(protocol::PendingCall& pending, protocol::Goal goal) { return engine_.poll(pending, goal); }

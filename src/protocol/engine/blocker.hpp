@@ -1,0 +1,20 @@
+// What the runtime sleeps on when the engine cannot advance.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/shared_region/shared_state.hpp"
+
+namespace rankscan::protocol {
+
+struct Blocker {
+  WakeWord* word = nullptr;  // Null for the endpoint's socket.
+  bool is_leader = false;    // The lane's other ranks are waiting for this one, so its core is otherwise idle.
+  bool is_turn = false;      // The wait spans the turns of the lane's other ranks, so a yield would not end it.
+  // If not 0, the leader wakes only one sleeper with this mask, and each that wakes must wake the next.
+  std::uint32_t chain_mask = 0;
+
+  bool operator==(const Blocker&) const = default;
+};
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,70 @@
+#include "base/lane.hpp"
+
+#include <algorithm>
+
+#include "base/assert.hpp"
+#include "rank/communicator_state.hpp"
+
+namespace rankscan::detail {
+namespace {
+
+[[gnu::hot]] Status wait_in_turn(runtime::RankEpoch& epoch, protocol::TurnWait wait) {
+  epoch.wait_until(epoch.get_engine().begin_turn_wait(wait), protocol::Goal::kTurn);
+  Status status = epoch.get_engine().end_turn_wait();
+  epoch.rethrow_idle_exception();
+  return status;
+}
+
+}  // namespace
+
+Lane::Lane(Communicator& communicator) : communicator_(communicator) {
+  const protocol::SharedRegion& region = communicator.state_->get_epoch().get_region();
+  const protocol::LaneView lane = region.find_lane(communicator.rank());
+  geometry_ = {.rank_index = communicator.rank() - lane.first_rank,
+               .rank_count = lane.rank_count,
+               .lane_index = lane.index,
+               .lane_count = region.get_topology(BatchScope::kLane).get_rank_count(),
+               .min_rank_count = lane.rank_count,
+               .max_rank_count = protocol::find_max_lane_rank_count(region.get_topology().endpoints)};
+  for (const plan::EndpointLayout& endpoint : region.get_topology().endpoints) {
+    geometry_.min_rank_count = std::min(geometry_.min_rank_count, endpoint.rank_count / endpoint.lane_count);
+  }
+  memory_ = region.get_lane_memory(communicator.rank());
+}
+
+[[gnu::hot]] Request Lane::start_batch(const Batch& batch, BatchScope scope, const InputWriter& write_input) {
+  return communicator_.start_batch(batch, scope, write_input);
+}
+
+std::uint64_t Lane::find_max_batch_count(const Batch& batch, BatchScope scope) const {
+  return communicator_.find_max_batch_count(batch, scope);
+}
+
+[[gnu::hot]] std::span<const std::byte> Lane::get_rank_prefix(const Request& request, int rank_index) const {
+  const protocol::PendingCall& pending = *request.call_;
+  RANKSCAN_ASSERT(is_leader() && pending.batch.scope == BatchScope::kLedRanks && pending.is_value_read &&
+                  pending.holder != nullptr);
+  const std::byte* prefix = pending.rank_prefixes.at(rank_index);
+  return {prefix, prefix == nullptr ? 0 : pending.get_byte_count()};
+}
+
+[[gnu::hot]] void Lane::pass_turn(TurnOrder order) noexcept {
+  communicator_.state_->get_epoch().get_engine().pass_turn(order);
+}
+
+[[gnu::hot]] Status Lane::wait_for_turn(TurnOrder order) {
+  return wait_in_turn(communicator_.state_->get_epoch(), order == TurnOrder::kSequential
+                                                             ? protocol::TurnWait::kPreviousRank
+                                                             : protocol::TurnWait::kLeader);
+}
+
+[[gnu::hot]] Status Lane::wait_for_followers() {
+  return wait_in_turn(communicator_.state_->get_epoch(), protocol::TurnWait::kFollowers);
+}
+
+void Lane::advance_calls() {
+  runtime::RankEpoch& epoch = communicator_.state_->get_epoch();
+  epoch.get_engine().advance_calls(epoch.get_time());
+}
+
+}  // namespace rankscan::detail
