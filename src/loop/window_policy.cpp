@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numeric>
+#include <utility>
 
 #include "loop/work_budget.hpp"
 
@@ -19,16 +21,24 @@ constexpr double kMinSpeedup = 1.05;
 constexpr double kMaxDiscardedFraction = 0.125;
 // A window grows only if a round trip validates at least this fraction of it.
 constexpr double kMinValidatedFraction = 1.0 / 3;
+constexpr int kAveragedIntervalCount = 8;
 constexpr int kMaxLevelIncrease = 2;
 
 // Fractions of the timeout: for a round trip, and for the part of it that the window adds to the latency. The second
-// leaves room for a network that becomes ten times slower.
+// leaves room for a network that becomes ten times slower, and applies only above WindowLimits::efficient_window.
 constexpr double kMaxRoundTripFraction = 1.0 / 4;
 constexpr double kMaxAddedTimeFraction = 1.0 / 12;
 // A window shrinks only beyond this multiple of those limits, because shrinking stalls the pipeline for a batch.
 constexpr double kTimeHysteresis = 1.5;
 
 int get_level(std::uint64_t window) { return static_cast<int>(std::bit_width(window - 1)); }
+
+// Omits the longest quarter, so that a machine's stall is not attributed to the window. Reorders `values`.
+double compute_trimmed_mean(std::vector<double>& values) {
+  std::ranges::sort(values);
+  const auto count = std::ssize(values) - std::ssize(values) / 4;
+  return std::accumulate(values.begin(), values.begin() + count, 0.0) / static_cast<double>(count);
+}
 
 }  // namespace
 
@@ -42,17 +52,23 @@ WindowPolicy::WindowPolicy(const WindowLimits& limits) : limits_(limits) {
     is_slow_start_ = true;
     set_level(limit_level);
   }
+  if (const std::uint64_t window = std::exchange(limits_.resumed_window, 1); window > window_) {
+    set_level(std::min(limit_level, get_level(std::min(std::bit_floor(window), limits_.max_window))));
+  }
   if (limits_.max_window == 1 || sample.window != window_) {
     return;
   }
   if (!interval_start_) {
     interval_start_ = sample;
     interval_batch_count_ = 0;
+    round_trip_start_time_ = sample.time;
+    round_trips_seconds_.clear();
     return;
   }
   if (++interval_batch_count_ % get_concurrency() != 0) {
     return;
   }
+  round_trips_seconds_.push_back(Seconds(sample.time - std::exchange(round_trip_start_time_, sample.time)).count());
   const auto get_increase = [&](std::uint64_t WindowSample::*field) {
     return static_cast<double>(sample.*field - (*interval_start_).*field);
   };
@@ -77,23 +93,23 @@ WindowPolicy::WindowPolicy(const WindowLimits& limits) : limits_(limits) {
     // The first round trip of overlapping batches still waits for those of the smaller window, so it is too short.
     set_level(has_grown_ && get_concurrency() > 1 ? std::min(max_level, level_) : max_level);
   } else if (interval_batch_count_ >= kIntervalBatchCount) {
-    // If no speculated step was of use, a smaller window is faster, whatever a noisy clock says.
-    const bool is_useful = window_ == 1 || step_count > round_trip_count;
-    const bool can_grow =
-        is_useful && max_level > level_ && step_count / round_trip_count >= kMinValidatedFraction * window;
-    const int fastest_level = select_fastest_level(is_useful ? seconds / step_count : HUGE_VAL, can_grow);
+    const int fastest_level =
+        select_fastest_level(compute_trimmed_mean(round_trips_seconds_), step_count / round_trip_count, max_level);
     is_accurate_ = is_accurate;
-    set_level(is_accurate ? std::min(level_ + 1, max_level) : fastest_level);
+    const bool is_larger_window_slower = discard_count > 0 && is_measured(level_ + 1) &&
+                                         get_step_seconds(level_ + 1) > kMinSpeedup * get_step_seconds(level_);
+    set_level(is_accurate && !is_larger_window_slower ? std::min(level_ + 1, max_level) : fastest_level);
   }
 }
 
 // Extrapolates the time and the output of the current window in proportion to the window.
 int WindowPolicy::find_max_level(double round_trip_seconds, double output_bytes) const {
   const double timeout_seconds = std::min<Seconds>(limits_.timeout, kMaxEffectiveTimeout).count();
-  const double time_load =
-      std::max(round_trip_seconds / (kMaxRoundTripFraction * timeout_seconds),
-               (round_trip_seconds - latency_seconds_) / (kMaxAddedTimeFraction * timeout_seconds));
+  const double round_trip_load = round_trip_seconds / (kMaxRoundTripFraction * timeout_seconds);
+  const double added_time_load = (round_trip_seconds - latency_seconds_) / (kMaxAddedTimeFraction * timeout_seconds);
   const auto is_within_limits = [&](int level) {
+    const double time_load =
+        std::max(round_trip_load, level > get_level(limits_.efficient_window) ? added_time_load : 0);
     const double load =
         std::max(level > level_ ? time_load : time_load / kTimeHysteresis, output_bytes / kMaxWindowOutputBytes);
     return std::ldexp(load, level - level_) <= 1;
@@ -105,19 +121,23 @@ int WindowPolicy::find_max_level(double round_trip_seconds, double output_bytes)
   return level;
 }
 
-int WindowPolicy::select_fastest_level(double step_seconds, bool can_grow) {
-  const auto is_measured = [&](int level) { return interval_count_ < measurements_.at(level).expiry_interval; };
+int WindowPolicy::select_fastest_level(double round_trip_seconds, double step_count, int max_level) {
   Measurement& current = measurements_.at(level_);
-  current.step_seconds = is_measured(level_) ? (current.step_seconds + step_seconds) / 2 : step_seconds;
+  current.round_trip_seconds =
+      is_measured(level_) ? (current.round_trip_seconds + round_trip_seconds) / 2 : round_trip_seconds;
+  current.interval_count = std::min(current.interval_count + 1, kAveragedIntervalCount);
+  current.step_count += (step_count - current.step_count) / current.interval_count;
   current.expiry_interval = ++interval_count_ + kMeasurementLifetime;
 
+  // If no speculated step was of use, a smaller window is faster, whatever a noisy clock says.
   const bool can_shrink = level_ > 0;
-  if (can_shrink && is_measured(level_ - 1) &&
-      measurements_.at(level_ - 1).step_seconds < kMinSpeedup * current.step_seconds) {
+  if (can_shrink && (step_count <= 1 || (is_measured(level_ - 1) &&
+                                         get_step_seconds(level_ - 1) < kMinSpeedup * get_step_seconds(level_)))) {
     return level_ - 1;
   }
+  const bool can_grow = max_level > level_ && step_count >= kMinValidatedFraction * static_cast<double>(window_);
   if (can_grow &&
-      (!is_measured(level_ + 1) || kMinSpeedup * measurements_.at(level_ + 1).step_seconds <= current.step_seconds)) {
+      (!is_measured(level_ + 1) || kMinSpeedup * get_step_seconds(level_ + 1) <= get_step_seconds(level_))) {
     return level_ + 1;
   }
   return can_shrink && !is_measured(level_ - 1) ? level_ - 1 : level_;

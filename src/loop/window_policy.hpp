@@ -5,6 +5,7 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 namespace rankscan::loop {
 
@@ -25,6 +26,10 @@ struct WindowLimits {
   // If false, only the time and the output of a window keep it below max_window.
   bool adapts_to_mispredictions = true;
   std::chrono::nanoseconds timeout{};
+  // A batch is divided among the hosts by steps, so a smaller window leaves hosts idle.
+  std::uint64_t efficient_window = 1;
+  // The window before a recovery. It follows the first batch, whose signals tell whether it has caused the failure.
+  std::uint64_t resumed_window = 1;
 };
 
 // The window is a power of two, or max_window. It grows while few steps are discarded. Otherwise the best window
@@ -45,12 +50,19 @@ class WindowPolicy {
   static constexpr std::uint64_t kMinOverlappedWindow = 64;
 
   struct Measurement {
-    double step_seconds = 0;
+    double round_trip_seconds = 0;
+    // Validated in a round trip. Unlike the time, it does not drift with the machines' load, so it is a long average.
+    double step_count = 0;
+    int interval_count = 0;
     std::uint64_t expiry_interval = 0;  // It is valid while interval_count_ is less.
   };
 
+  [[nodiscard]] bool is_measured(int level) const { return interval_count_ < measurements_.at(level).expiry_interval; }
+  [[nodiscard]] double get_step_seconds(int level) const {
+    return measurements_.at(level).round_trip_seconds / measurements_.at(level).step_count;
+  }
   [[nodiscard]] int find_max_level(double round_trip_seconds, double output_bytes) const;
-  [[nodiscard]] int select_fastest_level(double step_seconds, bool can_grow);
+  [[nodiscard]] int select_fastest_level(double round_trip_seconds, double step_count, int max_level);
   void set_level(int level);
 
   WindowLimits limits_;
@@ -62,6 +74,8 @@ class WindowPolicy {
   // An interval is a run of batches with one window.
   std::optional<WindowSample> interval_start_;
   int interval_batch_count_ = 0;
+  std::chrono::nanoseconds round_trip_start_time_{};
+  std::vector<double> round_trips_seconds_;  // Of this interval.
   std::uint64_t interval_count_ = 0;
   double latency_seconds_ = 0;                  // The shortest round trip; 0 until one in lockstep is measured.
   std::array<Measurement, 32> measurements_{};  // By level.

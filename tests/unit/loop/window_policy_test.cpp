@@ -81,6 +81,24 @@ TEST(WindowPolicy, KeepsTheWindowOfSlowStepsWellWithinTheTimeout) {
   EXPECT_EQ(simulate_run({.step_time = milliseconds(400)}, kAutomatic).max_window, 1U);
 }
 
+TEST(WindowPolicy, UsesAQuarterOfTheTimeoutToGiveEveryHostAStep) {
+  WindowLimits limits = kAutomatic;
+  EXPECT_EQ(simulate_run({.step_time = milliseconds(5)}, limits).last_window, 32U);
+  limits.efficient_window = 128;
+  EXPECT_EQ(simulate_run({.step_time = milliseconds(5)}, limits).last_window, 64U);
+}
+
+TEST(WindowPolicy, ResumesTheWindowAfterOneBatchUnlessARankLimitsIt) {
+  WindowLimits limits = kAutomatic;
+  limits.resumed_window = 300;
+  for (const auto& [window_limit, expected] : {std::pair(UINT32_MAX, 256U), {20U, 16U}, {1U, 1U}}) {
+    WindowPolicy policy(limits);
+    EXPECT_EQ(policy.get_window(), 1U);
+    policy.add_sample({.window_limit = window_limit});
+    EXPECT_EQ(policy.get_window(), expected);
+  }
+}
+
 TEST(WindowPolicy, GrowsOnALinkWhoseLatencyIsATenthOfTheTimeout) {
   EXPECT_GE(simulate_run({.latency = milliseconds(200), .step_time = microseconds(10)}, kAutomatic).last_window, 256U);
 }
