@@ -19,6 +19,8 @@ BOOK_COUNT = 8
 NIGHT_DIGEST = "d61f836dbc6e0fa3"
 # The limits at which the set of surcharged books changes in about this percentage of the night's steps.
 POSITION_LIMITS = {1: 12_500, 10: 5_800, 100: 500}
+# The values of user_loop's --operator-cost that take about this time for an element.
+OPERATOR_COSTS = {"1.6us": 1_000, "16us": 10_000}
 COMMAND_TIMEOUT_S = 900
 
 
@@ -54,6 +56,7 @@ def list_cluster_cases(night: Case, launch: list[str]) -> list[Case]:
 def list_cases(arguments: argparse.Namespace) -> list[Case]:
     rankscan = str(arguments.binaries / "rankscan")
     launch = ["-n", str(arguments.ranks), *shlex.split(arguments.launch)]
+    run_command = [rankscan, "run", *launch, "--no-label", "--"]
     short_count = arguments.short_steps
     medium_count = min(6 * short_count, NIGHT_STEP_COUNT)
 
@@ -65,9 +68,16 @@ def list_cases(arguments: argparse.Namespace) -> list[Case]:
 
     def make_feedback(name: str, step_count: int, percent: int) -> Case:
         workload = f"--steps {min(step_count, NIGHT_STEP_COUNT)} --change-percent {percent}"
-        command = [rankscan, "run", *launch, "--no-label", "--", str(arguments.binaries / "feedback_loop"),
-                   *workload.split(), *(["--window", "1"] if name == "feedback-lockstep" else [])]
+        command = [*run_command, str(arguments.binaries / "feedback_loop"), *workload.split(),
+                   *(["--window", "1"] if name == "feedback-lockstep" else [])]
         return Case(name, command, "feedback-lockstep", workload)
+
+    def make_user_loop(element_count: int, cost: str, variant: str) -> Case:
+        step_count = medium_count if variant == "in-place" else short_count
+        workload = f"--steps {step_count} --elements {element_count} {'--events 0' if variant == 'dense' else ''}"
+        command = [*run_command, str(arguments.binaries / "user_loop"), *workload.split(), "--operator-cost",
+                   str(OPERATOR_COSTS[cost]), *([f"--{variant}"] if variant in ("in-place", "rounding") else [])]
+        return Case(f"user-{element_count}-{cost}-{variant}", command, "", workload)
 
     return [
         make_replay("lockstep", short_count),
@@ -76,7 +86,11 @@ def list_cases(arguments: argparse.Namespace) -> list[Case]:
                       f"--position-limit {limit} --surcharge-bps 1")
           for percent, limit in POSITION_LIMITS.items()),
         make_replay("64-books-lockstep", short_count, "--books 64", "64-books-lockstep"),
-        make_replay("64-books", medium_count, "--books 64", "64-books-lockstep"),
+        make_replay("64-books", NIGHT_STEP_COUNT, "--books 64", "64-books-lockstep"),
+        *(make_replay(f"{count}-books", medium_count, f"--books {count}", "") for count in (512, 4096)),
+        *(make_user_loop(element_count, cost, variant) for element_count in (8, 64) for cost in OPERATOR_COSTS
+          for variant in ("default", "in-place")),
+        *(make_user_loop(64, "1.6us", variant) for variant in ("dense", "rounding")),
         make_feedback("feedback-lockstep", short_count, 100),
         *(make_feedback(f"feedback-{percent}", factor * short_count, percent)
           for percent, factor in ((1, 20), (10, 6), (100, 1))),
@@ -119,6 +133,7 @@ def format_row(case: Case, reference: Case | None) -> str:
     cells = [case.name, f"{seconds:.2f} ({all_seconds})", speedup, f"{step_count:.0f}",
              f"{case.get_median('batch_count'):.0f}", f"{case.get_median('mean_window'):.1f}", *percentages,
              f"{case.get_median('p99_us') / 1000:.2f}",
+             f"{case.get_median('applications'):.2f}" if "applications" in case.records[0] else "",
              str(sum(record.get("recovery_count", 0) for record in case.records))]
     return f"| {' | '.join(cells)} |"
 
@@ -149,7 +164,7 @@ def main() -> None:
             measure_case(case, digests)
     measured = {case.name: case for case in cases if case.records}
     print("| Case | Seconds for 20,000 steps | Speedup over lockstep | Steps run | Batches | Mean window | Changed "
-          "| Discarded | p99 step, ms | Recoveries |\n" + "|---" * 10 + "|")
+          "| Discarded | p99 step, ms | Applications | Recoveries |\n" + "|---" * 11 + "|")
     for case in cases:
         print(format_row(case, measured.get(case.reference)))
     if arguments.json:
