@@ -89,8 +89,15 @@ std::optional<OutboundMessage> MessageSource::find_sent_message(const Grant& gra
            std::cmp_equal(candidate.round, key.round);
   });
   if (instruction == sent.end()) return std::nullopt;
-  return make_message(sender, static_cast<int>(key.entry), descriptor.stride, get_message_values(program, *instruction),
-                      descriptor.get_extent(*instruction));
+  OutboundMessage message =
+      make_message(sender, static_cast<int>(key.entry), descriptor.stride, get_message_values(program, *instruction),
+                   descriptor.get_extent(*instruction));
+  if (descriptor.signature.has_format) {
+    const MessageOutbox outbox(region_.get_outbox(sender, static_cast<int>(key.entry)), key.execution);
+    const auto encoding = outbox.find_message(get_instruction_index(program, *instruction));
+    if (encoding) message.values.assign(1, *encoding);
+  }
+  return message;
 }
 
 std::optional<OutboundMessage> MessageSource::find_endpoint_inputs(ExecutionIndex execution) const {

@@ -15,6 +15,19 @@ std::span<const plan::Instruction> get_round_instructions(const ExecutionState& 
           })};
 }
 
+// Returns nullopt unless the encoding is shorter than the values, by which the receiver recognises it.
+std::optional<Bytes> encode_values(const ElementFormat& format, std::span<const Bytes> values,
+                                   std::size_t element_count, std::span<std::byte> output) {
+  std::size_t length = 0;
+  for (const Bytes value : values) {
+    if (output.size() - length < value.size()) return std::nullopt;
+    const std::size_t value_length = format.encode_elements(value.data(), element_count, output.data() + length);
+    if (value_length >= value.size()) return std::nullopt;
+    length += value_length;
+  }
+  return output.first(length);
+}
+
 }  // namespace
 
 void collect_values(std::span<const plan::ValueRef> values, std::span<const LaneView> lanes, int entry,
@@ -58,12 +71,41 @@ void Messenger::count_message(ExecutionState& run, const plan::Instruction& inst
   statistics_.max_ports = std::max<std::uint64_t>(statistics_.max_ports, ++message_count);
 }
 
+MessageOutbox Messenger::get_outbox(const ExecutionState& run) const {
+  return {region_.get_outbox(endpoint_, run.entry), run.execution};
+}
+
+void Messenger::encode_messages(const ExecutionState& run, std::span<const plan::Instruction> instructions) {
+  const plan::LaneProgram& program = run.get_program();
+  MessageOutbox outbox = get_outbox(run);
+  const plan::Instruction* previous = nullptr;
+  std::optional<Bytes> encoding;
+  for (const plan::Instruction& instruction : instructions) {
+    const std::span<std::byte> output = outbox.get_free_bytes();
+    if (output.empty()) return;
+    const std::span<const plan::ValueRef> values = get_message_values(program, instruction);
+    // A butterfly sends the same values to all peers of a round.
+    if (previous == nullptr || previous->slices != instruction.slices ||
+        !std::ranges::equal(values, get_message_values(program, *previous))) {
+      const plan::Extent extent = run.get_extent(instruction);
+      collect_values(values, lanes_, run.entry, run.cached->stride, extent, message_.values);
+      encoding = encode_values(*run.format, message_.values, extent.element_count, output);
+    }
+    if (encoding) outbox.add_message(get_instruction_index(program, instruction), *encoding);
+    previous = &instruction;
+  }
+}
+
 Messenger::EagerBurst Messenger::load_message(const ExecutionState& run, const plan::Instruction& instruction,
                                               std::size_t round_send_count, std::uint32_t send_limit) {
   message_.destination = region_.get_endpoint_address(instruction.peer);
   message_.header.key = make_key(run, instruction);
   collect_values(get_message_values(run.get_program(), instruction), lanes_, run.entry, run.cached->stride,
                  run.get_extent(instruction), message_.values);
+  if (run.format != nullptr) {
+    const auto encoding = get_outbox(run).find_message(get_instruction_index(run.get_program(), instruction));
+    if (encoding) message_.values.assign(1, *encoding);
+  }
   const std::uint32_t message_bytes = message_.get_byte_count();
 
   // The messages that can be in flight together share the limits of both links.
@@ -83,6 +125,7 @@ Messenger::EagerBurst Messenger::load_message(const ExecutionState& run, const p
 
 void Messenger::send_round(ExecutionState& run) {
   const std::span<const plan::Instruction> instructions = get_round_instructions(run);
+  if (run.format != nullptr) encode_messages(run, instructions);
   run.instruction_index += static_cast<std::uint32_t>(instructions.size());
   EntryControl& entry = lanes_[plan::kNetworkLane].entries[run.entry];
   entry.application_ns.store(run.application_ns, std::memory_order_relaxed);
@@ -125,18 +168,21 @@ void Messenger::send_round(ExecutionState& run) {
 WaitReason Messenger::receive(ExecutionState& run, const plan::Instruction& instruction) {
   const ReceivedMessage* message = receiver_.get_mailbox().find(make_key(run, instruction));
   const plan::Extent extent = run.get_extent(instruction);
-  if (message == nullptr || !message->content.is_complete() ||
-      message->content.get_bytes().size() != instruction.value_count * extent.byte_count) {
-    return WaitReason::kMessage;
-  }
+  if (message == nullptr || !message->content.is_complete()) return WaitReason::kMessage;
+  Bytes payload = message->content.get_bytes();
+  const bool is_encoded = payload.size() != instruction.value_count * extent.byte_count;
+  if (is_encoded && run.format == nullptr) return WaitReason::kMessage;
   run.delivery_time = message->delivery_time;
   if (run.delivery_time != 0 && platform_.get_time() < run.delivery_time) return WaitReason::kDelivery;
 
-  const std::byte* payload = message->content.get_bytes().data();
-  for (int index = 0; index < instruction.value_count; ++index) {
-    const plan::ValueRef& value = run.get_program().message_values[instruction.first_value + index];
-    std::memcpy(lanes_[value.lane].get_slot(run.entry, value.slot, run.cached->stride) + extent.offset,
-                payload + index * extent.byte_count, extent.byte_count);
+  for (const plan::ValueRef& value : get_message_values(run.get_program(), instruction)) {
+    std::byte* const elements = lanes_[value.lane].get_slot(run.entry, value.slot, run.cached->stride) + extent.offset;
+    if (is_encoded) {
+      payload = payload.subspan(run.format->decode_elements(payload, extent.element_count, elements));
+    } else {
+      std::memcpy(elements, payload.data(), extent.byte_count);
+      payload = payload.subspan(extent.byte_count);
+    }
   }
   run.hop_count = std::max(run.hop_count, message->hop_count);
   run.application_ns = std::min(run.application_ns, message->application_ns);

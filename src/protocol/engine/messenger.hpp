@@ -5,6 +5,7 @@
 
 #include "base/backoff_timer.hpp"
 #include "protocol/engine/execution_state.hpp"
+#include "protocol/messaging/message_outbox.hpp"
 #include "protocol/messaging/message_receiver.hpp"
 #include "protocol/shared_region/shared_region.hpp"
 #include "rankscan/statistics.hpp"
@@ -14,6 +15,10 @@ namespace rankscan::protocol {
 inline std::span<const plan::ValueRef> get_message_values(const plan::LaneProgram& program,
                                                           const plan::Instruction& instruction) {
   return std::span(program.message_values).subspan(instruction.first_value, instruction.value_count);
+}
+
+inline std::uint32_t get_instruction_index(const plan::LaneProgram& program, const plan::Instruction& instruction) {
+  return static_cast<std::uint32_t>(&instruction - program.instructions.data());
 }
 
 // Replaces `parts` with the memory of `values`, which are slots of `lanes`.
@@ -46,6 +51,9 @@ class Messenger {
   };
 
   [[nodiscard]] MessageKey make_key(const ExecutionState& run, const plan::Instruction& instruction) const;
+  [[nodiscard]] MessageOutbox get_outbox(const ExecutionState& run) const;
+  // Encodes the messages of `instructions` into the outbox, unless that does not shorten them.
+  void encode_messages(const ExecutionState& run, std::span<const plan::Instruction> instructions);
   // Loads the instruction's message into message_, and returns how much of it needs no grant.
   EagerBurst load_message(const ExecutionState& run, const plan::Instruction& instruction, std::size_t round_send_count,
                           std::uint32_t send_limit);

@@ -1,0 +1,126 @@
+#include "loop/block_codec.hpp"
+
+#include <fmt/core.h>
+
+#include <array>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <utility>
+
+namespace rankscan::loop {
+namespace {
+
+constexpr std::array<std::byte, 1> kZeroElement{};
+// The first blocks of a message decide whether it is encoded: they must shrink by this part of their size.
+constexpr std::size_t kSampleBlockCount = 2;
+constexpr std::size_t kMinSavingDivisor = 16;
+// A gap between indices has 7 bits in each byte, and this flag in all bytes but the last.
+constexpr std::uint32_t kContinuationFlag = 0x80;
+
+std::vector<std::byte> copy_identity(const OperatorView& operation) {
+  std::vector<std::byte> identity(operation.element_bytes);
+  if (operation.identity != nullptr) std::memcpy(identity.data(), operation.identity, identity.size());
+  return identity;
+}
+
+template <typename Byte>
+bool remove_prefix(std::span<Byte>& buffer, std::optional<std::size_t> length) {
+  buffer = buffer.subspan(length.value_or(0));
+  return length.has_value();
+}
+
+bool encode_indices(std::span<const std::uint32_t> indices, std::span<std::byte>& output) {
+  std::size_t length = 0;
+  std::uint32_t next_index = 0;
+  for (const std::uint32_t index : indices) {
+    std::uint32_t gap = index - std::exchange(next_index, index + 1);
+    do {
+      if (length == output.size()) return false;
+      output[length++] = static_cast<std::byte>(gap < kContinuationFlag ? gap : gap | kContinuationFlag);
+      gap /= kContinuationFlag;
+    } while (gap != 0);
+  }
+  return remove_prefix(output, length);
+}
+
+bool decode_indices(Bytes& input, std::size_t element_count, std::span<std::uint32_t> indices) {
+  std::size_t length = 0;
+  std::uint64_t next_index = 0;
+  for (std::uint32_t& index : indices) {
+    for (std::uint64_t weight = 1, digit = kContinuationFlag; digit >= kContinuationFlag; weight *= kContinuationFlag) {
+      if (length == input.size() || weight > UINT32_MAX) return false;
+      digit = std::to_integer<std::uint64_t>(input[length++]);
+      next_index += digit % kContinuationFlag * weight;
+    }
+    if (next_index >= element_count) return false;
+    index = static_cast<std::uint32_t>(next_index++);
+  }
+  return remove_prefix(input, length);
+}
+
+}  // namespace
+
+BlockCodec::BlockCodec(const BlockOperator& operation)
+    : operation_(operation),
+      zero_codec_(kZeroElement),
+      identity_(copy_identity(operation.get_vector_operator())),
+      encoder_(identity_),
+      sender_identity_(identity_),
+      decoder_identity_(identity_),
+      decoder_(identity_) {}
+
+void BlockCodec::copy_elements(const std::byte* source, std::byte* destination, std::size_t count) const noexcept {
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::size_t offset = index * operation_.get_block_bytes();
+    operation_.copy_block(source + offset, destination + offset);
+  }
+}
+
+std::size_t BlockCodec::encode_elements(const std::byte* blocks, std::size_t count, std::byte* output) const noexcept {
+  const std::size_t block_bytes = operation_.get_block_bytes();
+  const std::size_t capacity = count * block_bytes;
+  const std::size_t max_sample_bytes = kSampleBlockCount * (block_bytes - block_bytes / kMinSavingDivisor);
+  std::span rest(output, capacity);
+  if (!remove_prefix(rest, zero_codec_.encode_vector(identity_, rest))) return capacity;
+  for (std::size_t index = 0; index < count; ++index) {
+    if (index == kSampleBlockCount && capacity - rest.size() > max_sample_bytes) return capacity;
+    if (!encode_block(blocks + index * block_bytes, rest)) return capacity;
+  }
+  return capacity - rest.size();
+}
+
+bool BlockCodec::encode_block(const std::byte* block, std::span<std::byte>& output) const noexcept {
+  return remove_prefix(output, zero_codec_.encode_vector({block, sizeof(BlockHeader)}, output)) &&
+         (get_header(block).form != BlockForm::kSparse || encode_indices(operation_.get_indices(block), output)) &&
+         remove_prefix(output, encoder_.encode_vector(get_stored_bytes(block), output));
+}
+
+std::size_t BlockCodec::decode_elements(Bytes input, std::size_t count, std::byte* blocks) const {
+  Bytes rest = input;
+  bool is_valid = remove_prefix(rest, zero_codec_.decode_vector(rest, sender_identity_));
+  if (sender_identity_ != decoder_identity_) {
+    decoder_ = DeltaCodec(sender_identity_);
+    decoder_identity_ = sender_identity_;
+  }
+  for (std::size_t index = 0; is_valid && index < count; ++index) {
+    is_valid = decode_block(rest, blocks + index * operation_.get_block_bytes());
+  }
+  if (!is_valid) {
+    throw Error(StatusCode::kMismatch,
+                fmt::format("a message of {} bytes is not the encoding of {} vectors of {} elements", input.size(),
+                            count, operation_.get_element_count()));
+  }
+  return input.size() - rest.size();
+}
+
+bool BlockCodec::decode_block(Bytes& input, std::byte* block) const noexcept {
+  return remove_prefix(input, zero_codec_.decode_vector(input, {block, sizeof(BlockHeader)})) &&
+         operation_.get_stored_count(block) <= operation_.get_element_count() &&
+         (get_header(block).form != BlockForm::kSparse ||
+          (operation_.is_sparse() &&
+           decode_indices(input, operation_.get_element_count(), operation_.get_indices(block)))) &&
+         remove_prefix(input, decoder_.decode_vector(input, get_stored_bytes(block)));
+}
+
+}  // namespace rankscan::loop

@@ -1,0 +1,45 @@
+// The encoding of blocks in messages: the header, the gaps between a sparse block's indices, and the stored elements
+// as differences from the identity.
+//
+// A message begins with its sender's identity, because the receiver's can differ in padding and in unused members.
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "base/delta_codec.hpp"
+#include "loop/block_operator.hpp"
+#include "rankscan/batch.hpp"
+
+namespace rankscan::loop {
+
+class BlockCodec final : public ElementFormat {
+ public:
+  explicit BlockCodec(const BlockOperator& operation);
+
+  void copy_elements(const std::byte* source, std::byte* destination, std::size_t count) const noexcept override;
+  std::size_t encode_elements(const std::byte* blocks, std::size_t count, std::byte* output) const noexcept override;
+  std::size_t decode_elements(Bytes input, std::size_t count, std::byte* blocks) const override;
+
+ private:
+  // Both remove the block's encoding from the front of the buffer, and return false if the buffer is too short.
+  bool encode_block(const std::byte* block, std::span<std::byte>& output) const noexcept;
+  bool decode_block(Bytes& input, std::byte* block) const noexcept;
+
+  template <typename Byte>
+  [[nodiscard]] std::span<Byte> get_stored_bytes(Byte* block) const noexcept {
+    return {operation_.get_vector(block),
+            operation_.get_stored_count(block) * operation_.get_vector_operator().element_bytes};
+  }
+
+  const BlockOperator& operation_;
+  DeltaCodec zero_codec_;
+  std::vector<std::byte> identity_;
+  DeltaCodec encoder_;
+  mutable std::vector<std::byte> sender_identity_;
+  mutable std::vector<std::byte> decoder_identity_;
+  mutable DeltaCodec decoder_;
+};
+
+}  // namespace rankscan::loop
