@@ -24,7 +24,8 @@ std::vector<storage::RepairGroup> select_concurrent_groups(std::span<const stora
   for (const storage::RepairGroup& group : groups) {
     const auto shares_rank = [&](const storage::RepairGroup& earlier) {
       return earlier.reader_rank == group.reader_rank || earlier.has_member(group.reader_rank) ||
-             group.has_member(earlier.reader_rank);
+             group.has_member(earlier.reader_rank) || earlier.has_member(group.first_rank) ||
+             group.has_member(earlier.first_rank);
     };
     if (std::ranges::none_of(selected, shares_rank)) selected.push_back(group);
   }

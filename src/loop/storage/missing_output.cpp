@@ -1,9 +1,10 @@
 #include "loop/storage/missing_output.hpp"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
-#include <optional>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "loop/storage/state_codec.hpp"
@@ -45,46 +46,67 @@ StepSet find_steps_of_other_rank_counts(std::span<const StoredSteps> parts, std:
   return steps;
 }
 
-struct GroupSearch {
-  std::vector<RepairGroup> groups;
-  std::optional<std::uint32_t> uncovered_rank;  // The last member of a group for which no log was left.
-};
+// The steps that a group can recompute from `log`, whether or not it wraps.
+StepRange get_served_steps(const StoredSteps& log) {
+  return {log.steps.begin == 0 ? 0 : get_key_step(log.steps.begin + kKeyStepInterval - 1) + 1, log.steps.end};
+}
 
-// Visits all ranks once, from top_rank downwards and then from the job's last rank. Each group extends from a rank with
-// a gap down to the nearest log that covers the gaps of all its members.
-GroupSearch search_repair_groups(const std::vector<StepSet>& gaps, std::span<const StoredSteps> logs,
-                                 std::uint32_t top_rank) {
-  const auto rank_count = static_cast<std::uint32_t>(gaps.size());
-  std::multimap<std::uint32_t, const StoredSteps*> logs_by_rank;
-  for (const StoredSteps& log : logs) {
-    if (log.rank_count != rank_count) continue;
-    for (std::uint32_t rank = log.first_rank; rank < log.end_rank; ++rank) logs_by_rank.emplace(rank, &log);
-  }
-  GroupSearch search;
-  RepairGroup group{.rank_count = rank_count};
-  for (std::uint32_t distance = 0; distance < rank_count; ++distance) {
-    group.first_rank = (top_rank + rank_count - distance) % rank_count;
-    group.steps.insert(gaps[group.first_rank]);
-    if (group.steps.get_ranges().empty()) continue;
-    ++group.member_count;
-    const StepRange needed = group.get_logged_steps(group.steps.get_hull());
-    const auto [begin, end] = logs_by_rank.equal_range(group.first_rank);
-    const auto log = std::find_if(begin, end, [&](const auto& entry) {
-      return entry.second->steps.begin <= needed.begin && needed.end <= entry.second->steps.end;
+// Forms groups separately for each interval of steps in which no log begins or ends. A rank that has moved has left
+// parts of its log on several disks, and each serves its own steps.
+class GroupFinder {
+ public:
+  GroupFinder(const std::vector<StepSet>& gaps, std::span<const StoredSteps> logs)
+      : gaps_(gaps), rank_count_(static_cast<std::uint32_t>(gaps.size())) {
+    std::ranges::copy_if(logs, std::back_inserter(logs_), [&](const StoredSteps& log) {
+      return log.rank_count == rank_count_ && !get_served_steps(log).is_empty();
     });
-    if (log == end) continue;
-    group.reader_rank = log->second->reader_rank;
-    search.groups.push_back(std::exchange(group, {.rank_count = rank_count}));
   }
-  if (group.member_count > 0) search.uncovered_rank = group.get_member_rank(group.member_count - 1);
-  return search;
-}
 
-std::vector<RepairGroup> find_repair_groups(const std::vector<StepSet>& gaps, std::span<const StoredSteps> logs) {
-  GroupSearch search = search_repair_groups(gaps, logs, static_cast<std::uint32_t>(gaps.size() - 1));
-  if (search.uncovered_rank) search = search_repair_groups(gaps, logs, *search.uncovered_rank);
-  return search.uncovered_rank ? std::vector<RepairGroup>() : std::move(search.groups);
-}
+  // Returns no group unless logs serve all of incomplete_steps.
+  std::vector<RepairGroup> find_groups(const StepSet& incomplete_steps) {
+    std::set<std::uint64_t> boundaries{UINT64_MAX};
+    for (const StoredSteps& log : logs_) boundaries.insert({get_served_steps(log).begin, log.steps.end});
+    StepRange interval;
+    for (const std::uint64_t boundary : boundaries) {
+      interval = {interval.end, boundary};
+      if (incomplete_steps.count_steps(interval) > 0 && !add_groups(interval)) return {};
+    }
+    std::vector<RepairGroup> groups;
+    for (auto& [key, group] : groups_) groups.push_back(std::move(group));
+    return groups;
+  }
+
+ private:
+  // Each group extends from a log to the last rank with a gap before the next log. Returns false if there is no log.
+  bool add_groups(StepRange interval) {
+    std::map<std::uint32_t, std::size_t> log_indices;  // By rank.
+    for (std::size_t index = 0; index < logs_.size(); ++index) {
+      if (get_served_steps(logs_[index]).intersect(interval).is_empty()) continue;
+      for (std::uint32_t rank = logs_[index].first_rank; rank < logs_[index].end_rank; ++rank)
+        log_indices.emplace(rank, index);
+    }
+    for (const auto& [first_rank, log_index] : log_indices) {
+      RepairGroup group{
+          .rank_count = rank_count_, .first_rank = first_rank, .reader_rank = logs_[log_index].reader_rank};
+      for (std::uint32_t index = 0; index == 0 || !log_indices.contains(group.get_member_rank(index)); ++index) {
+        for (const StepRange gap : gaps_[group.get_member_rank(index)].get_ranges()) {
+          if (gap.intersect(interval).is_empty()) continue;
+          group.steps.insert(gap.intersect(interval));
+          group.member_count = index + 1;
+        }
+      }
+      if (group.member_count == 0) continue;
+      groups_.try_emplace({first_rank, group.member_count, log_index}, group).first->second.steps.insert(group.steps);
+    }
+    return !log_indices.empty();
+  }
+
+  const std::vector<StepSet>& gaps_;
+  std::uint32_t rank_count_;
+  std::vector<StoredSteps> logs_;
+  // By first rank, member count and index in logs_.
+  std::map<std::tuple<std::uint32_t, std::uint32_t, std::size_t>, RepairGroup> groups_;
+};
 
 }  // namespace
 
@@ -122,7 +144,7 @@ MissingOutput find_missing_output(std::span<const StoredSteps> parts, std::span<
       missing.next_steps.end = range.end;
     }
   }
-  missing.groups = find_repair_groups(missing.gaps, logs);
+  missing.groups = GroupFinder(missing.gaps, logs).find_groups(incomplete_steps);
   return missing;
 }
 

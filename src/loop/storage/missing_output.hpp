@@ -40,7 +40,8 @@ struct MissingOutput {
   std::vector<StepSet> gaps;       // By rank: the steps whose output is missing.
   std::uint64_t extent_count = 0;  // The steps in all gaps.
   // Two ways to restore some or all of the output. Either all ranks run next_steps, which is empty only if nothing is
-  // missing, or the groups' steps are recomputed. The groups are disjoint, and exist only if logs cover every gap.
+  // missing, or the groups' steps are recomputed. No two groups have a rank and a step in common.
+  // They exist only if logs cover every gap.
   StepRange next_steps;
   std::vector<RepairGroup> groups;
 };

@@ -12,8 +12,12 @@
 
 namespace rankscan::storage {
 
+inline constexpr std::uint64_t kKeyStepInterval = 64;
+
 // The latest step, up to `step`, whose entry is always a key entry.
-[[nodiscard]] constexpr std::uint64_t get_key_step(std::uint64_t step) noexcept { return step / 64 * 64; }
+[[nodiscard]] constexpr std::uint64_t get_key_step(std::uint64_t step) noexcept {
+  return step - step % kKeyStepInterval;
+}
 
 class StateEncoder {
  public:

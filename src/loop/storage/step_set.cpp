@@ -23,8 +23,7 @@ bool StepSet::contains(StepRange range) const noexcept {
 
 std::uint64_t StepSet::count_steps(StepRange range) const noexcept {
   std::uint64_t count = 0;
-  for (const StepRange own : ranges_)
-    count += StepRange{std::max(own.begin, range.begin), std::min(own.end, range.end)}.get_length();
+  for (const StepRange own : ranges_) count += own.intersect(range).get_length();
   return count;
 }
 

@@ -1,6 +1,7 @@
 // Ranges and sets of step indices.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -13,6 +14,9 @@ struct StepRange {
 
   [[nodiscard]] bool is_empty() const noexcept { return begin >= end; }
   [[nodiscard]] std::uint64_t get_length() const noexcept { return is_empty() ? 0 : end - begin; }
+  [[nodiscard]] StepRange intersect(StepRange other) const noexcept {
+    return {std::max(begin, other.begin), std::min(end, other.end)};
+  }
   friend bool operator==(const StepRange&, const StepRange&) = default;
 };
 
