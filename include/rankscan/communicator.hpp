@@ -23,6 +23,8 @@ namespace rankscan {
 class Communicator;
 
 namespace detail {
+class BatchChain;
+struct BatchPlanning;
 enum class BatchScope : std::uint8_t;
 class Lane;
 struct LoopState;
@@ -190,8 +192,11 @@ class RANKSCAN_EXPORT Communicator {
   friend class detail::Lane;
   friend detail::LoopState& detail::get_loop_state(Communicator& communicator) noexcept;
   explicit Communicator(std::shared_ptr<runtime::CommunicatorState> state) noexcept;
-  [[nodiscard]] Request start_batch(const Batch& batch, detail::BatchScope scope, const InputWriter& write_input);
+  [[nodiscard]] Request start_batch(const Batch& batch, detail::BatchScope scope, const InputWriter& write_input,
+                                    const detail::BatchPlanning& planning, detail::BatchChain* chain);
   [[nodiscard]] std::uint64_t find_max_batch_count(const Batch& batch, detail::BatchScope scope) const;
+  [[nodiscard]] bool should_chain(const Batch& batch, detail::BatchScope scope,
+                                  const detail::BatchPlanning& planning) const;
 
   std::shared_ptr<runtime::CommunicatorState> state_;
 };

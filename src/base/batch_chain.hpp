@@ -3,9 +3,40 @@
 // element's carry, and a short report takes the place of the total.
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstddef>
+#include <cstdint>
 
 namespace rankscan::detail {
+
+// With kRestrictedPrefixes, BatchChain::restrict_prefixes is applied to each prefix that is sent, and to each lane's.
+enum class Chaining : std::uint8_t { kNone, kWholePrefixes, kRestrictedPrefixes };
+
+// The cost of one element of a batch, for the planner. A level is the bit width of a value, or 0 if that is unknown.
+struct ElementCosts {
+  static constexpr std::uint8_t kMaxLevel = 40;
+
+  std::uint8_t application_level = 0;  // Of one application, in nanoseconds.
+  std::uint8_t encoding_level = 0;     // Of the element's size in a message.
+
+  [[nodiscard]] static std::uint8_t convert_to_level(std::uint64_t value) noexcept {
+    return std::min(static_cast<std::uint8_t>(std::bit_width(value)), kMaxLevel);
+  }
+  // The middle of the level's range.
+  [[nodiscard]] static std::uint64_t convert_to_value(std::uint8_t level) noexcept {
+    return (std::uint64_t{3} << std::min(level, kMaxLevel)) / 4;
+  }
+  bool operator==(const ElementCosts&) const = default;
+};
+
+// What selects a batch's plan, beside its Batch and its scope. Equal on all ranks.
+struct BatchPlanning {
+  Chaining chaining = Chaining::kNone;
+  ElementCosts costs{};
+
+  bool operator==(const BatchPlanning&) const = default;
+};
 
 // The batch is cut into slices of consecutive elements. One rank of the job, the slice's owner, has the totals of a
 // slice, and these methods run there while it waits for any call. They must not start or wait for calls. An exception
@@ -20,16 +51,14 @@ class BatchChain {
 
   // Writes one element: the combination of the slice's totals. The batch's operator then combines such summaries.
   virtual void summarize_slice(const Slice& slice, std::byte* summary) = 0;
-  // False while the carry before the batch depends on an earlier batch whose values the caller has yet to take.
+  // False while the carry before the batch depends on an earlier batch whose values the caller has yet to take. The
+  // caller takes them before it waits for this batch or a later call.
   [[nodiscard]] virtual bool has_carry() const noexcept = 0;
   // Writes each element's carry and report. `preceding` combines the summaries of the earlier slices, and is null for
   // the first. Called once has_carry() is true.
   virtual void resolve_slice(const Slice& slice, const std::byte* preceding, std::byte* carries,
                              std::byte* reports) = 0;
-
-  // Equal on all ranks. If true, restrict_prefixes() is applied to each prefix that is sent, and to each lane's.
-  [[nodiscard]] virtual bool restricts_prefixes() const noexcept = 0;
-  // Writes the part of each prefix that is needed by the ranks whose inputs `inputs` combines. Runs on any rank.
+  // Writes the part of each prefix that is needed by the ranks whose inputs `inputs` combines. Runs on any leader.
   virtual void restrict_prefixes(const std::byte* prefixes, const std::byte* inputs, std::byte* results,
                                  std::size_t element_count) const = 0;
 

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/batch_chain.hpp"
 #include "base/lane_types.hpp"
 #include "rankscan/communicator.hpp"
 
@@ -26,8 +27,12 @@ class Lane {
 
   // Like the methods of Communicator. Every rank starts every batch and completes its request. Once the leader has a
   // value, the followers get it without sleeping. With kLedRanks they should, because an unread value is copied.
-  [[nodiscard]] Request start_batch(const Batch& batch, BatchScope scope, const InputWriter& write_input);
+  // A leader passes the `chain` of a chained batch, which is valid until the batch has its values or has failed.
+  [[nodiscard]] Request start_batch(const Batch& batch, BatchScope scope, const InputWriter& write_input,
+                                    BatchPlanning planning = {}, BatchChain* chain = nullptr);
   [[nodiscard]] std::uint64_t find_max_batch_count(const Batch& batch, BatchScope scope) const;
+  // Whether the batch has a plan with planning.chaining, which is faster than none. Equal on all ranks.
+  [[nodiscard]] bool should_chain(const Batch& batch, BatchScope scope, BatchPlanning planning) const;
 
   // For the leader, after a successful wait_provisional() of a batch with BatchScope::kLedRanks: the prefix of the
   // lane's rank `rank_index`, which is empty for rank 0 of the communicator. It is valid until the request

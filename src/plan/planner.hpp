@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/batch_chain.hpp"
 #include "plan/program.hpp"
 #include "plan/topology.hpp"
 #include "rankscan/call.hpp"
@@ -53,8 +54,7 @@ enum class Payload : std::uint8_t {
   kCanonical,  // One vector for each maximal aligned power-of-two block of a rank range.
 };
 
-// See base/batch_chain.hpp.
-enum class Chaining : std::uint8_t { kNone, kWholePrefixes, kRestrictedPrefixes };
+using detail::Chaining;
 
 // The scan of a chained plan's summaries.
 inline constexpr Algorithm kSummaryAlgorithm = Algorithm::kTwoPhase;

@@ -45,6 +45,7 @@ auto list_parameters(const Signature& signature) {
       {"batch concurrency", std::to_string(signature.batch_concurrency)},
       {"batch scope", std::to_string(static_cast<int>(signature.batch_scope))},
       {"batch format", signature.has_format != 0 ? "set" : "null"},
+      {"batch chaining", std::to_string(static_cast<int>(signature.batch_planning.chaining))},
       {"element alignment", std::to_string(signature.element_alignment)},
       {"operator can_fail", format_flag(signature.can_fail)},
       {"operator is_exact", format_flag(signature.is_exact)},

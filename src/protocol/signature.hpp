@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/batch_chain.hpp"
 #include "base/lane_types.hpp"
 #include "protocol/decision.hpp"
 #include "rankscan/call.hpp"
@@ -26,8 +27,9 @@ struct Signature {
   std::uint8_t batch_concurrency = 0;  // 0 unless the call is a batch.
   detail::BatchScope batch_scope = detail::BatchScope::kRanks;
   std::uint8_t has_format = 0;  // Batch::format is set, so messages carry encoded elements.
+  detail::BatchPlanning batch_planning{};
   // The name, a null byte and Call::data_description. Truncated, and not terminated if full.
-  std::array<char, 47> operator_name{};
+  std::array<char, 44> operator_name{};
 
   bool operator==(const Signature&) const = default;
 };

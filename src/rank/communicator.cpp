@@ -16,8 +16,16 @@ Call make_batch_call(const Batch& batch) {
           .operation = batch.operation};
 }
 
-protocol::BatchInput make_batch_input(const Batch& batch, detail::BatchScope scope, const InputWriter* write_input) {
-  return {.concurrency = batch.concurrency, .write_input = write_input, .format = batch.format, .scope = scope};
+protocol::BatchInput make_batch_input(const Batch& batch, detail::BatchScope scope, detail::BatchPlanning planning) {
+  return {.concurrency = batch.concurrency, .format = batch.format, .scope = scope, .planning = planning};
+}
+
+plan::CallShape make_batch_shape(const protocol::SharedRegion& region, const Batch& batch, detail::BatchScope scope,
+                                 detail::BatchPlanning planning) {
+  protocol::BatchInput input = make_batch_input(batch, scope, planning);
+  input.concurrency = std::clamp(batch.concurrency, 1, kMaxBatchConcurrency);
+  return protocol::make_call_shape(protocol::make_signature(make_batch_call(batch), input),
+                                   region.get_settings().lane_entry_scale);
 }
 
 }  // namespace
@@ -90,12 +98,16 @@ void Communicator::begin_group() noexcept { state_->begin_group(); }
 void Communicator::end_group() { state_->end_group(); }
 
 [[gnu::hot]] Request Communicator::start_batch(const Batch& batch, const InputWriter& write_input) {
-  return start_batch(batch, detail::BatchScope::kRanks, write_input);
+  return start_batch(batch, detail::BatchScope::kRanks, write_input, {}, nullptr);
 }
 
 [[gnu::hot]] Request Communicator::start_batch(const Batch& batch, detail::BatchScope scope,
-                                               const InputWriter& write_input) {
-  protocol::PendingCall& pending = state_->start(make_batch_call(batch), make_batch_input(batch, scope, &write_input));
+                                               const InputWriter& write_input, const detail::BatchPlanning& planning,
+                                               detail::BatchChain* chain) {
+  protocol::BatchInput input = make_batch_input(batch, scope, planning);
+  input.write_input = &write_input;
+  input.chain = chain;
+  protocol::PendingCall& pending = state_->start(make_batch_call(batch), input);
   Request request(state_, &pending);
   state_->get_epoch().wait_until(pending, protocol::Goal::kInputWritten);
   state_->get_epoch().rethrow_idle_exception();
@@ -108,12 +120,13 @@ std::uint64_t Communicator::find_max_batch_count(const Batch& batch) const {
 
 std::uint64_t Communicator::find_max_batch_count(const Batch& batch, detail::BatchScope scope) const {
   const protocol::SharedRegion& region = state_->get_epoch().get_region();
-  protocol::BatchInput input = make_batch_input(batch, scope, nullptr);
-  input.concurrency = std::clamp(batch.concurrency, 1, kMaxBatchConcurrency);
-  return plan::find_max_batch_elements(
-      region.get_planning_context(scope),
-      protocol::make_call_shape(protocol::make_signature(make_batch_call(batch), input),
-                                region.get_settings().lane_entry_scale));
+  return plan::find_max_batch_elements(region.get_planning_context(scope), make_batch_shape(region, batch, scope, {}));
+}
+
+bool Communicator::should_chain(const Batch& batch, detail::BatchScope scope,
+                                const detail::BatchPlanning& planning) const {
+  const protocol::SharedRegion& region = state_->get_epoch().get_region();
+  return plan::should_chain(region.get_planning_context(scope), make_batch_shape(region, batch, scope, planning));
 }
 
 Status Communicator::fail_call(const Status& cause) {

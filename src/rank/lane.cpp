@@ -32,8 +32,14 @@ Lane::Lane(Communicator& communicator) : communicator_(communicator) {
   memory_ = region.get_lane_memory(communicator.rank());
 }
 
-[[gnu::hot]] Request Lane::start_batch(const Batch& batch, BatchScope scope, const InputWriter& write_input) {
-  return communicator_.start_batch(batch, scope, write_input);
+[[gnu::hot]] Request Lane::start_batch(const Batch& batch, BatchScope scope, const InputWriter& write_input,
+                                       BatchPlanning planning, BatchChain* chain) {
+  RANKSCAN_ASSERT(planning.chaining == Chaining::kNone || chain != nullptr || !is_leader());
+  return communicator_.start_batch(batch, scope, write_input, planning, chain);
+}
+
+bool Lane::should_chain(const Batch& batch, BatchScope scope, BatchPlanning planning) const {
+  return communicator_.should_chain(batch, scope, planning);
 }
 
 std::uint64_t Lane::find_max_batch_count(const Batch& batch, BatchScope scope) const {

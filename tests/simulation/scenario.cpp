@@ -255,6 +255,14 @@ EpochScript draw_faulty_script(Random& random, const Job& job, std::int64_t boun
   return script;
 }
 
+void force_chaining(Job& job) {
+  plan::PlanSettings& settings = job.config.settings.plan;
+  settings.algorithm = plan::Algorithm::kChainedTree;
+  settings.parenthesisation = Parenthesisation::kAuto;
+  if (settings.max_ports == 1) settings.max_ports = 0;
+  if (settings.lane_shape == plan::LaneShape::kFenwick) settings.lane_shape = plan::LaneShape::kAuto;
+}
+
 std::string describe_job(const Job& job) {
   const protocol::EpochSettings& settings = job.config.settings;
   std::string text =

@@ -101,6 +101,9 @@ EpochScript draw_fault_free_script(Random& random, const Job& job);
 // `boundary_count` is that of a fault-free epoch.
 EpochScript draw_faulty_script(Random& random, const Job& job, std::int64_t boundary_count);
 
+// Replaces the plan settings that prevent a chained batch, and selects such a batch wherever a plan exists.
+void force_chaining(Job& job);
+
 std::string describe_job(const Job& job);
 std::string describe_script(const EpochScript& script);
 

@@ -13,7 +13,7 @@ namespace rankscan::protocol {
 // What an execution, or a rank, is waiting for.
 enum class WaitReason : std::uint8_t {
   kNone,
-  kLeader,    // The lane's leader. On the leader: the agent's decision, or the preparation of an earlier execution.
+  kLeader,    // The lane's leader. On the leader: the agent's decision, or an earlier execution.
   kInputs,    // The other ranks of the lane; only its leader waits for them.
   kSignal,    // Another lane.
   kMessage,   // The endpoint's socket.

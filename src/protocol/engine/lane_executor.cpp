@@ -117,8 +117,11 @@ WaitReason LaneExecutor::execute(ExecutionState& run, const plan::Instruction& i
     case plan::Opcode::kPrepare:
       reason = prepare(run, commit_index);
       break;
-    default:
-      RANKSCAN_ASSERT(!run.cached->plan.is_chained());
+    case plan::Opcode::kSummarize:
+    case plan::Opcode::kResolve:
+    case plan::Opcode::kRestrict:
+      reason = call_chain(run, instruction);
+      break;
   }
   if (reason == WaitReason::kNone) ++run.instruction_index;
   return reason;
@@ -160,6 +163,29 @@ void LaneExecutor::combine(ExecutionState& run, const plan::Instruction& instruc
   run.application_count += exactness_check_.check_application(
       run, *run.operation, {lower, upper, result, extent.element_count, has_rounded && can_afford_search(cached)},
       cached.exactness_search_budget);
+}
+
+WaitReason LaneExecutor::call_chain(ExecutionState& run, const plan::Instruction& instruction) const {
+  detail::BatchChain& chain = *run.pending->batch.chain;
+  const plan::Extent extent = run.get_extent(instruction);
+  const auto get_elements = [&](const plan::ValueRef& value) { return get_value(run, value) + extent.offset; };
+  const auto get_slice = [&](const plan::ValueRef& totals) -> detail::BatchChain::Slice {
+    return {extent.offset / run.operation->element_bytes, extent.element_count, get_elements(totals)};
+  };
+  if (instruction.opcode == plan::Opcode::kRestrict) {
+    chain.restrict_prefixes(get_elements(instruction.lower), get_elements(instruction.upper),
+                            get_elements(instruction.result), extent.element_count);
+  } else if (instruction.opcode == plan::Opcode::kSummarize) {
+    chain.summarize_slice(get_slice(instruction.lower), get_value(run, instruction.result));
+  } else {
+    if (!chain.has_carry()) return WaitReason::kLeader;
+    const bool is_first_slice = instruction.lower.slot == plan::ValueRef::kAbsent;
+    chain.resolve_slice(get_slice(instruction.upper), is_first_slice ? nullptr : get_value(run, instruction.lower),
+                        get_elements(instruction.result),
+                        get_elements(run.get_program().message_values[instruction.first_value]));
+  }
+  run.application_count += plan::applies_operator(instruction.opcode) ? 1 : 0;
+  return WaitReason::kNone;
 }
 
 // Only batches, because an operator may have a high cost for each invocation.

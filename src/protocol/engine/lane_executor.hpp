@@ -53,6 +53,7 @@ class LaneExecutor {
   void prefetch_results(const ExecutionState& run) const;
   void copy(const ExecutionState& run, const plan::Instruction& instruction) const;
   void combine(ExecutionState& run, const plan::Instruction& instruction, RoundingDetector& rounding);
+  WaitReason call_chain(ExecutionState& run, const plan::Instruction& instruction) const;
   [[nodiscard]] bool can_tile(const ExecutionState& run, const plan::Instruction& instruction) const;
   void execute_tiled(ExecutionState& run);
   void signal(ExecutionState& run);

@@ -183,6 +183,7 @@ Signature make_signature(const Call& call, const BatchInput& batch) {
   Signature signature = make_signature(call);
   signature.batch_concurrency = static_cast<std::uint8_t>(batch.concurrency);
   signature.batch_scope = batch.scope;
+  signature.batch_planning = batch.planning;
   signature.has_format = batch.format != nullptr ? 1 : 0;
   return signature;
 }

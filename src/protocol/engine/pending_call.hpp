@@ -37,6 +37,8 @@ struct BatchInput {
   const InputWriter* write_input = nullptr;  // Replaces Call::input. Valid until the call reaches Goal::kInputWritten.
   const ElementFormat* format = nullptr;
   detail::BatchScope scope = detail::BatchScope::kRanks;
+  detail::BatchPlanning planning{};
+  detail::BatchChain* chain = nullptr;
 };
 
 enum class CallStage : std::uint8_t {

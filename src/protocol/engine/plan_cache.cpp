@@ -36,7 +36,7 @@ bool has_same_name(std::string_view first, std::string_view second) {
   const OperatorView& operation = call.operation;
   return signature.collective == call.collective && signature.commit == call.commit && signature.count == call.count &&
          signature.batch_concurrency == batch.concurrency && signature.batch_scope == batch.scope &&
-         (signature.has_format != 0) == (batch.format != nullptr) &&
+         (signature.has_format != 0) == (batch.format != nullptr) && signature.batch_planning == batch.planning &&
          signature.element_bytes == operation.element_bytes &&
          signature.element_alignment == operation.element_alignment &&
          (call.collective != Collective::kReduce || signature.root == call.root) &&
@@ -48,7 +48,7 @@ bool has_same_name(std::string_view first, std::string_view second) {
 plan::CallShape make_planned_shape(const CachedPlan& cached, std::uint64_t lane_entry_scale) {
   plan::CallShape shape = make_call_shape(cached.signature, lane_entry_scale);
   shape.count = cached.planned_count;
-  shape.application_ns = cached.application_ns;
+  if (cached.application_ns != 0) shape.application_ns = cached.application_ns;
   shape.sliced_application_ns = cached.sliced_application_ns;
   return shape;
 }
@@ -106,8 +106,8 @@ std::unique_ptr<CachedPlan> PlanCache::create_plan(const Signature& signature, c
   cached->operator_name = call.operation.name;
   install_plan(*cached, plan::choose_plan(context_, make_planned_shape(*cached, lane_entry_scale_)));
   // Adapting replaces the plan, which an overlapping batch could be executing.
-  cached->is_calibrating = signature.batch_concurrency <= 1 && uses_operator(call.collective) && call.count != 0 &&
-                           can_calibrate(cached->plan);
+  cached->is_calibrating = signature.batch_concurrency <= 1 && signature.batch_planning.costs.application_level == 0 &&
+                           uses_operator(call.collective) && call.count != 0 && can_calibrate(cached->plan);
   return cached;
 }
 
@@ -155,6 +155,7 @@ OutputSlots PlanCache::get_output_slots(const CachedPlan& cached, int variant) c
 
 plan::CallShape make_call_shape(const Signature& signature, std::uint64_t lane_entry_scale) {
   const bool uses_lane_entry = signature.batch_scope == detail::BatchScope::kLane && lane_entry_scale != 0;
+  const auto [chaining, costs] = signature.batch_planning;
   return {.collective = signature.collective,
           .commit = signature.commit,
           .root = signature.root,
@@ -164,9 +165,13 @@ plan::CallShape make_call_shape(const Signature& signature, std::uint64_t lane_e
           .can_fail = signature.can_fail != 0,
           .is_exact = signature.is_exact != 0,
           .is_element_wise = signature.is_element_wise != 0,
+          .application_ns = static_cast<double>(signature.count) *
+                            static_cast<double>(detail::ElementCosts::convert_to_value(costs.application_level)),
           .is_batch = signature.batch_concurrency != 0,
           .concurrency = std::max<int>(signature.batch_concurrency, 1),
-          .memory_scale = uses_lane_entry ? lane_entry_scale : 1};
+          .memory_scale = uses_lane_entry ? lane_entry_scale : 1,
+          .chaining = chaining,
+          .encoded_element_bytes = detail::ElementCosts::convert_to_value(costs.encoding_level)};
 }
 
 std::vector<plan::LaneProgram> PlanCache::build_programs(const plan::Plan& chosen) const {

@@ -3,7 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
+#include <numeric>
+#include <utility>
 
+#include "base/assert.hpp"
 #include "simulation/workload.hpp"
 
 namespace rankscan::simulation {
@@ -13,6 +17,44 @@ using detail::BatchScope;
 using detail::TurnOrder;
 
 std::span<const std::byte> get_bytes(const Vector& vector) { return std::as_bytes(std::span(vector)); }
+
+Element combine_elements(const Element& lower, const Element& upper) {
+  return {lower.scale * upper.scale, lower.offset * upper.scale + upper.offset};
+}
+
+Element make_carry(std::size_t batch) { return {2 * batch + 3, batch + 1}; }
+
+// The report of an element is the carry after it.
+class ElementChain final : public detail::BatchChain {
+ public:
+  ElementChain(std::size_t batch, const std::size_t& read_count) : batch_(batch), read_count_(read_count) {}
+
+ private:
+  static std::span<const Element> get_totals(const Slice& slice) {
+    return {reinterpret_cast<const Element*>(slice.totals), slice.element_count};
+  }
+  void summarize_slice(const Slice& slice, std::byte* summary) override {
+    const std::span<const Element> totals = get_totals(slice);
+    new (summary) Element(std::accumulate(totals.begin() + 1, totals.end(), totals.front(), combine_elements));
+  }
+  [[nodiscard]] bool has_carry() const noexcept override { return read_count_ == batch_; }
+  void resolve_slice(const Slice& slice, const std::byte* preceding, std::byte* carries, std::byte* reports) override {
+    RANKSCAN_ASSERT(has_carry() && (preceding == nullptr) == (slice.first_element == 0));
+    Element carry = make_carry(batch_);
+    if (preceding != nullptr) carry = combine_elements(carry, *reinterpret_cast<const Element*>(preceding));
+    for (std::size_t index = 0; index < slice.element_count; ++index) {
+      reinterpret_cast<Element*>(carries)[index] = carry;
+      reinterpret_cast<Element*>(reports)[index] = carry = combine_elements(carry, get_totals(slice)[index]);
+    }
+  }
+  void restrict_prefixes(const std::byte* prefixes, const std::byte* /*inputs*/, std::byte* results,
+                         std::size_t element_count) const override {
+    std::copy_n(prefixes, element_count * sizeof(Element), results);
+  }
+
+  std::size_t batch_;
+  const std::size_t& read_count_;
+};
 
 class LaneProgram {
  public:
@@ -83,7 +125,14 @@ class LaneProgram {
     };
     const Batch call{
         .operation = make_operator_view({}, context_), .count = spec.count, .concurrency = spec.concurrency};
-    requests_.push_back(lane_.start_batch(call, spec.scope, write_input));
+    const detail::BatchPlanning planning{spec.chaining};
+    if (spec.chaining != detail::Chaining::kNone && lane_.should_chain(call, spec.scope, planning)) {
+      ++outcome_.chained_batch_count;
+      ElementChain& chain = chains_.try_emplace(batch, batch, read_count_).first->second;
+      requests_.push_back(lane_.start_batch(call, spec.scope, write_input, planning, &chain));
+    } else {
+      requests_.push_back(lane_.start_batch(call, spec.scope, write_input));
+    }
   }
 
   void read_values(std::size_t end_batch) {
@@ -100,7 +149,14 @@ class LaneProgram {
   }
 
   void check_value(const char* name, std::span<const std::byte> value, int end_rank) {
-    if (std::ranges::equal(value, get_bytes(combine_inputs(read_count_, 0, end_rank)))) return;
+    Vector expected = combine_inputs(read_count_, 0, end_rank);
+    if (chains_.contains(read_count_)) {
+      Vector carries = combine_inputs(read_count_, 0, communicator_.size());
+      Element carry = make_carry(read_count_);
+      for (Element& element : carries) element = std::exchange(carry, combine_elements(carry, element));
+      expected = expected.empty() ? carries : combine_vectors(carries, expected);
+    }
+    if (std::ranges::equal(value, get_bytes(expected))) return;
     outcome_.violation = fmt::format("batch {} has a wrong {} on rank {}", read_count_, name, communicator_.rank());
   }
 
@@ -113,8 +169,7 @@ class LaneProgram {
   static Vector combine_vectors(std::span<const Element> lower, std::span<const Element> upper) {
     Vector result(upper.begin(), upper.end());
     for (std::size_t index = 0; index < lower.size(); ++index) {
-      result[index] = {lower[index].scale * upper[index].scale,
-                       lower[index].offset * upper[index].scale + upper[index].offset};
+      result[index] = combine_elements(lower[index], upper[index]);
     }
     return result;
   }
@@ -138,6 +193,7 @@ class LaneProgram {
   int first_rank_;
   std::size_t read_count_ = 0;
   LaneProgramOutcome outcome_;
+  std::map<std::size_t, ElementChain> chains_;  // By batch.
   std::vector<Request> requests_;
 };
 

@@ -16,6 +16,7 @@ struct LaneBatchSpec {
   detail::TurnOrder order = detail::TurnOrder::kSequential;  // Of the turn in which the batch starts.
   std::uint64_t count = 1;
   int concurrency = 1;
+  detail::Chaining chaining = detail::Chaining::kNone;  // It applies if Lane::should_chain() is true.
 };
 
 struct LaneProgramSpec {
@@ -27,6 +28,7 @@ struct LaneProgramOutcome {
   std::size_t committed_call_count = 0;  // The batches, and then a barrier.
   Status status;                         // The first failure.
   std::string violation;
+  int chained_batch_count = 0;
 };
 
 LaneProgramSpec draw_lane_program(Random& random);

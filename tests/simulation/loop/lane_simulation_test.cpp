@@ -14,6 +14,7 @@ namespace rankscan::simulation {
 namespace {
 
 using detail::BatchScope;
+using detail::Chaining;
 using detail::TurnOrder;
 
 constexpr Nanoseconds kTimeoutNs = 2000 * kMillisecond;
@@ -93,6 +94,20 @@ std::optional<LaneProgramOutcome> expect_one_outcome(const EpochResult& result) 
   return first;
 }
 
+// Returns an outcome without faults.
+LaneProgramOutcome run_with_and_without_faults(const Job& job, const LaneProgramSpec& spec, Random& random,
+                                               int& failure_count) {
+  const EpochResult fault_free = run_epoch(job, draw_fault_free_script(random, job), spec);
+  expect_success(fault_free, spec);
+  for (int index = 0; index < 2; ++index) {
+    const EpochResult result = run_epoch(job, draw_faulty_script(random, job, fault_free.history.boundary_count), spec);
+    if (job.config.settings.plan.agreement == Agreement::kNone) continue;
+    if (job.config.settings.plan.agreement == Agreement::kSurvivors && !result.history.silent_hosts.empty()) continue;
+    failure_count += expect_one_outcome(result).value_or(LaneProgramOutcome{}).status.ok() ? 0 : 1;
+  }
+  return fault_free.outcomes.front().value_or(LaneProgramOutcome{});
+}
+
 constexpr std::uint64_t kSeedsPerTest = 200;
 
 using LaneSimulationSeeds = testing::TestWithParam<std::uint64_t>;
@@ -104,17 +119,27 @@ TEST_P(LaneSimulationSeeds, BatchesAreExactOrFailAlikeOnAllRanks) {
     SCOPED_TRACE(fmt::format("seed {}: {}", seed, describe_job(job)));
     Random random(~seed);
     const LaneProgramSpec spec = draw_lane_program(random);
-    const EpochResult fault_free = run_epoch(job, draw_fault_free_script(random, job), spec);
-    expect_success(fault_free, spec);
-    for (int index = 0; index < 2; ++index) {
-      const EpochResult result =
-          run_epoch(job, draw_faulty_script(random, job, fault_free.history.boundary_count), spec);
-      if (job.config.settings.plan.agreement == Agreement::kNone) continue;
-      if (job.config.settings.plan.agreement == Agreement::kSurvivors && !result.history.silent_hosts.empty()) continue;
-      failure_count += expect_one_outcome(result).value_or(LaneProgramOutcome{}).status.ok() ? 0 : 1;
-    }
+    run_with_and_without_faults(job, spec, random, failure_count);
   }
   EXPECT_GT(failure_count, 0);
+}
+
+TEST_P(LaneSimulationSeeds, ChainedBatchesAreExactOrFailAlikeOnAllRanks) {
+  int failure_count = 0;
+  std::uint64_t chained_batch_count = 0;
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest && !HasFailure(); ++seed) {
+    Job job = draw_lane_job(seed);
+    force_chaining(job);
+    SCOPED_TRACE(fmt::format("seed {}: {}", seed, describe_job(job)));
+    Random random(seed);
+    LaneProgramSpec spec = draw_lane_program(random);
+    for (LaneBatchSpec& batch : spec.batches) {
+      batch.chaining = random.draw_one_of({Chaining::kNone, Chaining::kWholePrefixes, Chaining::kRestrictedPrefixes});
+    }
+    chained_batch_count += run_with_and_without_faults(job, spec, random, failure_count).chained_batch_count;
+  }
+  EXPECT_GT(failure_count, 0);
+  EXPECT_GT(chained_batch_count, kSeedsPerTest);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LaneSimulationSeeds,
@@ -188,6 +213,17 @@ TEST(LaneSimulation, UnevenLanesOf3000RanksOn64HostsAreExact) {
   LaneProgramSpec spec = repeat_batch({.concurrency = 2}, 3);
   spec.batches.back().scope = BatchScope::kLedRanks;
   expect_success(run_epoch(job, {}, spec), spec);
+}
+
+TEST(LaneSimulation, ChainedBatchesOnManyHostsAreExact) {
+  const LaneProgramSpec spec = repeat_batch({.count = 100, .concurrency = 2, .chaining = Chaining::kWholePrefixes}, 3);
+  for (const int host_count : {27, 64, 150}) {
+    Job job = make_block_job(3 * host_count, host_count, 2);
+    job.config.settings.costs.byte_ns = 10'000;
+    const EpochResult result = run_epoch(job, {}, spec);
+    expect_success(result, spec);
+    EXPECT_EQ(result.outcomes.back().value().chained_batch_count, 3);
+  }
 }
 
 TEST(LaneSimulation, ALaneBatchCanExceedTheLimitOfARankBatch) {
