@@ -24,20 +24,31 @@ struct PackedInteger {
   unsigned byte_count = 0;
 };
 
-PackedInteger pack_integer(std::int64_t value) {
-  unsigned exponent = 0;
-  // It has no branch, which would be unpredictable.
-  const auto remove_zeros = [&](unsigned zero_count) {
-    const auto divisor = static_cast<std::int64_t>(kPowersOfTen[zero_count]);
-    const std::int64_t quotient = value / divisor;
-    const std::int64_t mask = -static_cast<std::int64_t>(quotient * divisor == value);
-    value ^= (value ^ quotient) & mask;
-    exponent += zero_count & static_cast<unsigned>(mask);
-  };
-  remove_zeros(4);
-  remove_zeros(2);
-  remove_zeros(1);
-  const std::uint64_t mantissa = static_cast<std::uint64_t>(value) << 1U ^ static_cast<std::uint64_t>(value >> 63);
+// Modulo 2^64, by Newton's iteration.
+constexpr std::uint64_t invert_odd_integer(std::uint64_t value) {
+  std::uint64_t inverse = value;
+  while (inverse * value != 1) inverse *= 2 - inverse * value;
+  return inverse;
+}
+
+// Divides by 10^kZeroCount if that is exact, and returns the zeros removed. Granlund and Montgomery's test needs one
+// multiplication and no branch, which would be unpredictable.
+template <unsigned kZeroCount>
+unsigned remove_zeros(std::uint64_t& magnitude) {
+  constexpr std::uint64_t kInverse = invert_odd_integer(kPowersOfTen[kZeroCount] >> kZeroCount);
+  const std::uint64_t quotient = std::rotr(magnitude * kInverse, kZeroCount);
+  const std::uint64_t mask = 0 - static_cast<std::uint64_t>(quotient <= UINT64_MAX / kPowersOfTen[kZeroCount]);
+  magnitude ^= (magnitude ^ quotient) & mask;
+  return kZeroCount & static_cast<unsigned>(mask);
+}
+
+[[gnu::always_inline]] inline PackedInteger pack_integer(std::int64_t value) {
+  const auto sign_mask = static_cast<std::uint64_t>(value >> 63);
+  std::uint64_t magnitude = (static_cast<std::uint64_t>(value) ^ sign_mask) - sign_mask;
+  unsigned exponent = remove_zeros<4>(magnitude);
+  exponent += remove_zeros<2>(magnitude);
+  exponent += remove_zeros<1>(magnitude);
+  const std::uint64_t mantissa = 2 * magnitude + sign_mask;
   return {mantissa, exponent, static_cast<unsigned>(std::bit_width(mantissa) + 7) / 8};
 }
 

@@ -44,6 +44,7 @@ TEST(EventCodec, KeepsValuesOfEveryLengthAndExponent) {
     expect_round_trip(events, book_count);
   }
   expect_round_trip({{INT64_MAX, INT64_MAX, 300}, {-INT64_MAX, -INT64_MAX, 300}}, 301);
+  expect_round_trip({{0, 1}, {0, -INT64_MAX}}, 1);  // The prices differ by INT64_MIN.
   expect_round_trip({Event{}}, 1);
 }
 
