@@ -1,0 +1,70 @@
+// One rank's RecoveryRequest makes all ranks of a loop recover.
+#include "loop/deposit_loop.hpp"
+#include "loop/exception_status.hpp"
+#include "rankscan/recovery.hpp"
+
+namespace rankscan::test {
+namespace {
+
+enum class Thrower : std::uint8_t { kFold, kApply, kOnStart, kOnProgress };
+
+// Rank 1 throws in step 50, or in its callback, until the loop has started again.
+void run_with_request(Communicator& communicator, Thrower thrower, bool is_in_place) {
+  constexpr std::uint64_t kStepCount = 100;
+  const std::uint64_t recovery_count = communicator.get_recovery_count();
+  int start_count = 0;
+  const auto throw_request = [&](Thrower caller, std::uint64_t step) {
+    if (caller == thrower && step == 50 && communicator.rank() == 1 && start_count == 1) {
+      throw RecoveryRequest("the input is unreachable");
+    }
+  };
+  StepLoopOptions options{.step_count = kStepCount, .is_in_place = is_in_place};
+  options.on_start = [&](std::uint64_t /*first_step*/) {
+    ++start_count;
+    throw_request(Thrower::kOnStart, 50);
+  };
+  options.on_progress = [&](const StepLoopProgress& /*progress*/) { throw_request(Thrower::kOnProgress, 50); };
+  const auto fold = [&](std::uint64_t step, int /*parameters*/, std::span<std::uint64_t> input) {
+    throw_request(Thrower::kFold, step);
+    ++input[0];
+  };
+  const auto apply = [&](std::uint64_t step, int /*parameters*/, std::span<std::uint64_t> state, StepOutput& output) {
+    output.add_to_digest(state[0]++);
+    throw_request(Thrower::kApply, step);
+  };
+  StepLoop loop(communicator, make_sum_operator<std::uint64_t>(), options);
+  const auto result = loop.run(
+      {0}, [](auto&&...) { return 0; }, fold, apply);
+  const std::uint64_t count = kStepCount * communicator.size();
+  EXPECT_EQ(result.carry[0], count);
+  EXPECT_EQ(result.digest, count * (count - 1) / 2);
+  EXPECT_EQ(communicator.get_recovery_count(), recovery_count + 1);
+}
+
+TEST(RecoveryRequest, AnyFunctionOfALoopCanCauseOneRecovery) {
+  run_on_ranks("-n 5 --virtual-nodes 2 --cores 1", [](Communicator& communicator) {
+    for (const Thrower thrower : {Thrower::kFold, Thrower::kApply, Thrower::kOnStart, Thrower::kOnProgress}) {
+      for (const bool is_in_place : {false, true}) run_with_request(communicator, thrower, is_in_place);
+    }
+  });
+}
+
+TEST(RecoveryRequest, EndlessRequestsFailTheLoopWithTheirMessage) {
+  run_on_ranks("-n 2", [](Communicator& communicator) {
+    const DepositLoop loop{.on_apply = [](std::uint64_t /*step*/) { throw RecoveryRequest("no input"); }};
+    EXPECT_THAT(catch_error([&] { loop.run_steps(communicator); }).message(),
+                testing::ContainsRegex("10 consecutive attempts.*no input"));
+  });
+}
+
+TEST(RecoveryRequest, AnotherExceptionWithItsTextCausesNoRecovery) {
+  run_on_ranks("-n 2", [](Communicator& communicator) {
+    const std::string text = loop::catch_exception([] { throw RecoveryRequest("no input"); }).message();
+    const DepositLoop loop{.on_apply = [&](std::uint64_t /*step*/) { throw std::runtime_error(text); }};
+    EXPECT_EQ(catch_error([&] { loop.run_steps(communicator); }).code(), StatusCode::kOperatorFailed);
+    EXPECT_EQ(communicator.get_recovery_count(), 0U);
+  });
+}
+
+}  // namespace
+}  // namespace rankscan::test
