@@ -56,8 +56,8 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
   formation.durable_state = options.durable_state;
   formation.launcher_id = options.launcher_id;
   formation.force_new_job = job.is_new_job_forced;
-  if (options.store_state) formation.store_state = options.store_state;
-  formation.read_clock = get_monotonic_time;
+  formation.store_state = options.store_state;
+  formation.finish_store = options.finish_store;
   formation.retransmission_interval_ns += 2 * (job.link.delay_ns + job.link.jitter_ns);
   if (network.spans_machines) formation.start_timeout_ns += formation.get_scale() * kStartTimeoutPerHostNs;
   // On one machine fixed costs apply, so that `rankscan plan` predicts the plans.

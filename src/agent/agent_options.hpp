@@ -37,10 +37,11 @@ struct AgentOptions {
   HostNetwork network;
   FileDescriptor listener;  // From listen_on_unix_socket.
 
-  // See protocol::FormationOptions. Under a foreign launcher no agent is restarted, so all three are unset.
+  // See protocol::FormationOptions. Under a foreign launcher no agent is restarted, so all four are unset.
   protocol::DurableState durable_state;
   std::uint64_t launcher_id = 0;
-  std::function<bool(const protocol::DurableState& state)> store_state;
+  std::function<std::optional<bool>(const protocol::DurableState& state)> store_state;
+  std::function<std::optional<bool>(bool should_wait)> finish_store;
 
   // Decides whether a process of the same user may connect as a rank. If empty, any may.
   std::function<bool(int job_rank, pid_t process)> is_rank_process;

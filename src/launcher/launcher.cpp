@@ -11,7 +11,7 @@
 
 #include "base/rank_placement.hpp"
 #include "job/trace_writer.hpp"
-#include "launcher/state_file.hpp"
+#include "launcher/state_writer.hpp"
 #include "launcher/supervisor.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
@@ -248,13 +248,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
        "RANKSCAN_AGENT=" + socket_name,
        "RANKSCAN_RECOVER_TIMEOUT=" + format_duration(job::get_recover_timeout(options_, host.network.spans_machines))});
 
-  // The file comes first, so that the next agent never has a state that a reboot would lose.
-  const auto store_state = [this, index](const protocol::DurableState& state) {
-    const std::vector<std::byte> encoded_state = encode_fields(state);
-    const bool is_stored = !state_file_ || state_file_->store_state(encoded_state);
-    if (is_stored) memories_[index].store_state(encoded_state);
-    return is_stored;
-  };
+  StateWriter writer(state_file_ ? &*state_file_ : nullptr, memories_[index]);
   Supervisor supervisor(
       {.job = options_,
        .host_id = host.host_id,
@@ -266,7 +260,8 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
        .listener = listen_on_unix_socket(socket_name),
        .durable_state = memories_[index].load_state(),
        .launcher_id = launcher_id_,
-       .store_state = store_state},
+       .store_state = std::bind_front(&StateWriter::begin_store, &writer),
+       .finish_store = std::bind_front(&StateWriter::finish_store, &writer)},
       std::move(command_),
       {launcher, *job_status_, signals_, memories_[index], host.restart_count, host.completed_ranks, service_});
   if (host.termination) supervisor.abandon_host(*host.termination);

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kMaxEntryCount = 64;
 constexpr Nanoseconds kRetryIntervalNs = 1'000'000'000;
+constexpr Nanoseconds kResultPollIntervalNs = 1'000'000;
 
 template <typename Entry>
 void append_bounded(std::vector<Entry>& entries, Entry entry) {
@@ -95,18 +96,55 @@ void DurableRecord::add_retirement(const Retirement& retirement) {
   has_changed_ = true;
 }
 
-void DurableRecord::store_state() {
-  if (!std::exchange(has_changed_, false) || options_.communicator_id != 0 || !options_.store_state) return;
-  const Nanoseconds start_time = options_.read_clock();
-  is_stored_ = options_.store_state(state_);
-  store_latencies_[store_count_++ % store_latencies_.size()] = static_cast<StoreLatency>(
-      std::min<Nanoseconds>((options_.read_clock() - start_time) / kStoreLatencyUnitNs, UINT8_MAX));
+void DurableRecord::store_state(Nanoseconds now) {
+  if (!has_begun_store_) flush_state();
+  if (pending_votes_) record_result(options_.finish_store(false));
+  if (!is_stored_ && now >= retry_time_) {
+    has_changed_ = true;
+    retry_time_ = now + kRetryIntervalNs;
+  }
+  deadline_ = now + kResultPollIntervalNs;
+  if (!has_changed_ || pending_votes_) return;
+  change_time_ = std::min(change_time_, now);
+  // After a move of ranks, the first poll for the epoch follows at once. Its promise then shares this store.
+  const bool is_promise_expected = state_.membership && !state_.membership->has_epoch() &&
+                                   !state_.membership->placement_version && state_.promise == Ballot{} &&
+                                   stored_votes_.version != MembershipVersion{};
+  if (!is_promise_expected || now >= change_time_ + options_.retransmission_interval_ns) begin_store();
 }
 
-void DurableRecord::schedule_retry(Nanoseconds now) {
-  if (is_stored_ || now < retry_time_) return;
-  has_changed_ = true;
-  retry_time_ = now + kRetryIntervalNs;
+void DurableRecord::flush_state() {
+  while (!is_flushed()) {
+    if (pending_votes_) {
+      record_result(options_.finish_store(true));
+    } else {
+      begin_store();
+    }
+  }
+}
+
+void DurableRecord::begin_store() {
+  has_changed_ = false;
+  has_begun_store_ = true;
+  change_time_ = kNever;
+  pending_votes_ = get_votes();
+  record_result(options_.communicator_id != 0 || !options_.store_state ? true : options_.store_state(state_));
+}
+
+void DurableRecord::record_result(std::optional<bool> result) {
+  if (!result.has_value()) return;
+  is_stored_ = *result;
+  if (is_stored_) stored_votes_ = pending_votes_.value();
+  pending_votes_.reset();
+}
+
+Votes DurableRecord::get_votes() const {
+  if (!state_.membership) return {};
+  return {state_.membership->version, state_.promise, state_.accepted ? state_.accepted->ballot : Ballot{}};
+}
+
+bool DurableRecord::is_promise_stored() const {
+  return stored_votes_.version == get_votes().version && stored_votes_.promise == state_.promise;
 }
 
 bool DurableRecord::is_own_agent(const Peer& peer) const {
@@ -137,8 +175,7 @@ std::optional<HostHistory> DurableRecord::make_history(const std::vector<JobInqu
   for (const StoredIncarnation& entry : state_.incarnations) history.incarnations.push_back(entry.incarnation);
   if (is_stored_ && !has_changed_) history.retirements = state_.retirements;
   if (state_.membership) {
-    history.position = {state_.membership->job_id, state_.membership->version,
-                        state_.accepted ? state_.accepted->ballot : Ballot{}};
+    history.position = {state_.membership->job_id, state_.membership->version, get_votes().accepted_ballot};
   }
   for (const JobInquiry& inquiry : inquiries) {
     if (state_.find_ended_job(inquiry.job_id) != nullptr) history.ended_job_ids.push_back(inquiry.job_id);

@@ -1,9 +1,21 @@
 // Keeps a host's DurableState, stores it after each change, and derives from it whether the host may vote.
+//
+// Stores run in the background. A vote counts once it is stored, and nothing else in a running job waits for the disk:
+// a host that loses an unstored membership is like one that never received it.
 #pragma once
 
 #include "protocol/membership/formation_options.hpp"
 
 namespace rankscan::protocol {
+
+// A host's votes on the successor of one membership.
+struct Votes {
+  MembershipVersion version;
+  Ballot promise;
+  Ballot accepted_ballot;
+
+  bool operator==(const Votes&) const = default;
+};
 
 class DurableRecord {
  public:
@@ -18,14 +30,20 @@ class DurableRecord {
   void add_ended_job(const EndedJob& job);
   // For a host without a membership, at the request of the rendezvous host.
   void add_retirement(const Retirement& retirement);
-  // Does nothing unless the state has changed since the last call.
-  void store_state();
-  // Makes store_state repeat a failed attempt, at most once a second.
-  void schedule_retry(Nanoseconds now);
+  // Collects the result of a finished store, and begins the next if the state has changed. Only an agent's first store
+  // blocks: no membership may list an incarnation that a crash would lose.
+  void store_state(Nanoseconds now);
+  // Blocks until every change has been stored, or has failed to be.
+  void flush_state();
 
   [[nodiscard]] const DurableState& get_state() const { return state_; }
-  // The greatest of this agent's latest stores.
-  [[nodiscard]] StoreLatency get_store_latency() const { return std::ranges::max(store_latencies_); }
+  [[nodiscard]] Votes get_votes() const;
+  [[nodiscard]] const Votes& get_stored_votes() const { return stored_votes_; }
+  [[nodiscard]] bool is_promise_stored() const;
+  // The latest change has been stored, or has failed to be.
+  [[nodiscard]] bool is_flushed() const { return !has_changed_ && !pending_votes_; }
+  // When store_state must be called next.
+  [[nodiscard]] Nanoseconds get_next_deadline() const { return is_flushed() ? kNever : deadline_; }
   // In the stored membership.
   [[nodiscard]] bool is_voter() const { return has_vote_ && is_stored_; }
   // Whether `peer` is this agent, or an earlier one of which the state has every vote.
@@ -40,14 +58,19 @@ class DurableRecord {
 
  private:
   void update_incarnations(const Membership& membership);
+  void begin_store();
+  void record_result(std::optional<bool> result);
 
   const FormationOptions& options_;
   DurableState state_;
   bool has_changed_ = true;
   bool is_stored_ = true;  // The latest attempt succeeded.
   Nanoseconds retry_time_ = 0;
-  std::array<StoreLatency, 8> store_latencies_{};  // A ring buffer.
-  std::size_t store_count_ = 0;
+  bool has_begun_store_ = false;
+  std::optional<Votes> pending_votes_;  // Of the store in the background.
+  Votes stored_votes_;
+  Nanoseconds change_time_ = kNever;  // Of the first change since the latest store began.
+  Nanoseconds deadline_ = 0;
   bool has_vote_ = false;
 };
 

@@ -25,11 +25,6 @@ bool holds_any(const FormationBody& body) {
   return (std::holds_alternative<Bodies>(body) || ...);
 }
 
-// A TreeAck waits too: the host's ranks get the epoch only after the store, and the others' first call would time out.
-bool depends_on_state(const AddressedMessage& entry) {
-  return holds_any<Join, ResponseBatch, TreeAck>(entry.message.body);
-}
-
 }  // namespace
 
 Formation::Formation(FormationOptions options) : options_(std::move(options)), join_client_(options_, outbox_) {
@@ -88,11 +83,10 @@ void Formation::set_state(Nanoseconds now, HostState state) {
 HostResponse Formation::make_response() {
   HostResponse response{options_.self, ++sequence_, epoch_count_, false, HostRole::kSpare, options_.capacity, state_};
   if (options_.self.host_id < kFirstSpareHostId || record_.get_state().was_voter) response.role = HostRole::kLearner;
-  if (is_voter()) response.role = HostRole::kVoter;
+  if (is_voter()) response.role = record_.is_promise_stored() ? HostRole::kVoter : HostRole::kStoring;
   // The host that had the reason may have exited, and the coordinator may have changed.
   response.state.termination = summary_.termination;
   response.state.declared_outcome = summary_.declared_outcome;
-  response.store_latency = record_.get_store_latency();
   return response;
 }
 
@@ -125,7 +119,6 @@ void Formation::merge_summary(const ResponseSummary& summary) {
   summary_.is_waiting = summary.is_waiting;
   summary_.missing_hosts = summary.missing_hosts;
   summary_.directive = summary.directive;
-  options_.store_latency = std::max(options_.store_latency, summary.store_latency);
   summary_.is_released |= summary.is_released && state_.is_finished;
   merge_termination(summary_.termination, summary.termination);
   merge_declaration(summary_.declared_outcome, summary.declared_outcome);
@@ -145,7 +138,7 @@ void Formation::on_progress(Nanoseconds now, const ResponseSummary& summary, con
 
 void Formation::on_message(Nanoseconds now, const Address& source, const FormationMessage& message) {
   resume_job(now);
-  if (is_excluded_) return;
+  if (is_excluded_ || first_membership_) return;
   if (message.sender_incarnation == options_.self.incarnation) {
     if (reconfiguration_) reconfiguration_->on_own_message(message.receiver_incarnation);
     return;
@@ -358,7 +351,6 @@ void Formation::set_membership(Nanoseconds now, Membership membership) {
   reconfiguration_.reset();
   membership_ = options_.store_membership(std::move(membership));
   epoch_count_ = std::max(epoch_count_, membership_->epoch_count);
-  options_.store_latency = std::max(membership_->store_latency, record_.get_store_latency());
   record_.set_membership(*membership_);
   if (!placement_ || placement_->get_placement_version() != membership_->get_placement_version()) {
     placement_ = membership_;
@@ -384,7 +376,7 @@ void Formation::start_epoch(Nanoseconds now) {
 
 void Formation::run_rendezvous(Nanoseconds now) {
   if (join_client_.consume_expiry(now)) {
-    store_state();
+    record_.flush_state();
     const HostResponse response = make_response();
     const std::optional<HostHistory> history = record_.make_history(inquiries_);
     if (rendezvous_) rendezvous_->on_join(now, {options_.self.address, response, history});
@@ -395,10 +387,14 @@ void Formation::run_rendezvous(Nanoseconds now) {
   std::optional<Membership> membership = rendezvous_->on_tick(now);
   on_progress(now, rendezvous_->get_summary(), rendezvous_->get_inquiries());
   if (!membership) return;
-  adopt_membership(now, options_.self, std::move(*membership), nullptr);
+  first_membership_ = options_.store_membership(std::move(*membership));
+  record_.set_membership(*first_membership_);
+}
+
+// It is stored first. Otherwise a successor of this agent could start another job with the hosts that miss it.
+void Formation::adopt_first_membership(Nanoseconds now) {
+  adopt_membership(now, options_.self, *std::exchange(first_membership_, nullptr), nullptr);
   for (const IdleHost& spare : membership_->idle_hosts) outbox_.emplace_back(spare.peer, *membership_);
-  // Otherwise a successor of this agent could start another job with the hosts that miss this membership.
-  store_state();
 }
 
 void Formation::run_reconfiguration(Nanoseconds now) {
@@ -408,7 +404,7 @@ void Formation::run_reconfiguration(Nanoseconds now) {
   const std::optional<MembershipUpdate> update = reconfiguration.on_tick(now, {outcome_time, is_started()});
   if (const std::optional<Poll>& poll = reconfiguration.get_poll()) merge_summary(poll->summary);
   response_time_ = std::max(response_time_, reconfiguration.get_response_time());
-  if (!update || !store_state()) return;
+  if (!update) return;
   if (update->ended_job) {
     end_job(now, *update->ended_job);
   } else {
@@ -420,18 +416,19 @@ void Formation::run_reconfiguration(Nanoseconds now) {
 void Formation::on_tick(Nanoseconds now) {
   resume_job(now);
   if (is_excluded_) return;
-  record_.schedule_retry(now);
   if (now >= request_time_) {
     outbox_.emplace_back(newer_peer_, MembershipRequest{});
     request_time_ = kNever;
     earliest_request_time_ = now + options_.retransmission_interval_ns;
   }
   if (tree_) tree_->on_tick(now);
-  if (!membership_ && !has_job_ended()) {
+  if (!membership_ && !first_membership_ && !has_job_ended()) {
     run_rendezvous(now);
   } else if (reconfiguration_ && !summary_.is_released) {
     run_reconfiguration(now);
   }
+  record_.store_state(now);
+  if (first_membership_ && record_.is_flushed()) adopt_first_membership(now);
   if (summary_.has_failed() || summary_.declared_outcome) conclusion_time_ = std::min(conclusion_time_, now);
   if (announcer_) {
     announcer_->on_tick(now);
@@ -482,36 +479,16 @@ void Formation::seal_messages() {
   outbox_.clear();
 }
 
-// Returns false if a vote that this host has cast could not be stored. The vote is then withdrawn.
-bool Formation::store_state() {
-  seal_messages();
-  const bool was_voter = is_voter();
-  record_.store_state();
-  options_.store_latency = std::max(options_.store_latency, record_.get_store_latency());
-  if (!was_voter || is_voter()) return true;
-  std::erase_if(messages_, depends_on_state);
-  reconfiguration_.value().withdraw_vote();
-  return false;
-}
-
-std::vector<AddressedMessage> Formation::take_early_messages() {
-  seal_messages();
-  std::vector<AddressedMessage> early_messages;
-  for (AddressedMessage& message : std::exchange(messages_, {})) {
-    (depends_on_state(message) ? messages_ : early_messages).push_back(std::move(message));
-  }
-  return early_messages;
-}
-
 std::vector<AddressedMessage> Formation::take_messages() {
-  store_state();
+  seal_messages();
   return std::exchange(messages_, {});
 }
 
 Nanoseconds Formation::get_next_deadline() const {
   if (is_excluded_) return kNever;
-  if (announcer_) return announcer_->get_next_deadline();
-  return std::min({request_time_, tree_ ? tree_->get_next_deadline() : kNever,
+  if (first_membership_) return record_.get_next_deadline();
+  if (announcer_) return std::min(announcer_->get_next_deadline(), record_.get_next_deadline());
+  return std::min({record_.get_next_deadline(), request_time_, tree_ ? tree_->get_next_deadline() : kNever,
                    membership_ ? kNever : join_client_.get_next_deadline(),
                    rendezvous_ ? rendezvous_->get_next_deadline() : kNever,
                    reconfiguration_ && !summary_.is_released ? reconfiguration_->get_next_deadline() : kNever});
@@ -519,7 +496,8 @@ Nanoseconds Formation::get_next_deadline() const {
 
 bool Formation::is_released() const {
   if (is_excluded_) return true;
-  return announcer_ ? announcer_->is_complete() : summary_.is_released || (is_spare() && !state_.result);
+  if (announcer_) return announcer_->is_complete() && record_.is_flushed();
+  return summary_.is_released || (is_spare() && !state_.result);
 }
 
 std::optional<JobOutcome> Formation::get_outcome() const {

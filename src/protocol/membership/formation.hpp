@@ -37,9 +37,6 @@ class Formation {
   void on_wait_expired(std::string reason);
   void on_message(Nanoseconds now, const Address& source, const FormationMessage& message);
   void on_tick(Nanoseconds now);
-  // The messages that depend on no stored state. Sending them first keeps the disk's latency out of each hop of a tree.
-  std::vector<AddressedMessage> take_early_messages();
-  // Stores the durable state, and returns all other messages.
   std::vector<AddressedMessage> take_messages();
   [[nodiscard]] Nanoseconds get_next_deadline() const;
 
@@ -102,6 +99,7 @@ class Formation {
   bool resolve_displacement(const Membership& membership);
   void set_membership(Nanoseconds now, Membership membership);
   void run_rendezvous(Nanoseconds now);
+  void adopt_first_membership(Nanoseconds now);
   void run_reconfiguration(Nanoseconds now);
   void end_job(Nanoseconds now, const EndedJob& job);
   void notify_spares();
@@ -113,7 +111,6 @@ class Formation {
   [[nodiscard]] JobPhase get_phase() const;
   [[nodiscard]] std::string describe_awaited_hosts() const;
   void seal_messages();
-  bool store_state();
 
   FormationOptions options_;
   DurableRecord record_{options_};
@@ -127,6 +124,7 @@ class Formation {
   JoinClient join_client_;
   std::optional<Rendezvous> rendezvous_;
   std::vector<JobInquiry> inquiries_;
+  std::shared_ptr<const Membership> first_membership_;  // Built by this host, and not stored yet.
 
   std::shared_ptr<const Membership> membership_;
   std::shared_ptr<const Membership> placement_;

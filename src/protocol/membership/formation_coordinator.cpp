@@ -135,7 +135,7 @@ void FormationCoordinator::describe_missing_quorum(const RecentResponses& respon
   const std::vector<Peer> voters = membership_.list_voters();
   std::vector<int> learner_ids;
   for (const HostResponse* response : responses.hosts) {
-    if (response->role != HostRole::kVoter && !votes_.contains(response->peer.host_id)) {
+    if (response->role <= HostRole::kLearner && !votes_.contains(response->peer.host_id)) {
       learner_ids.push_back(response->peer.host_id);
     }
   }
@@ -172,7 +172,6 @@ std::optional<MembershipUpdate> FormationCoordinator::build_proposal(Nanoseconds
   }
   if (!next) return std::nullopt;
   next->idle_hosts = select_idle_hosts(now, *next);
-  next->store_latency = summary_.store_latency;
   advance_version(options_, *next);
   RANKSCAN_ASSERT(next->job_id == membership_.job_id && next->version.generation == membership_.version.generation + 1);
   return make_membership_update(membership_, *next);

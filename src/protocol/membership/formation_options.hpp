@@ -33,17 +33,16 @@ struct FormationOptions {
     return std::make_shared<const Membership>(std::move(membership));
   };
 
-  // The next four apply to the job's communicator only.
+  // The next five apply to the job's communicator only.
   DurableState durable_state;     // The last that an earlier agent of this host passed to store_state.
   std::uint64_t launcher_id = 0;  // Random, and equal for all agents that one launcher starts for this host.
   bool force_new_job = false;
-  // Called before any message that depends on the state is sent. Returns true if no later agent can load an older
-  // state, which also holds for a host without a state file. While it returns false, the host does not vote.
-  std::function<bool(const DurableState&)> store_state;
-
-  // A monotonic clock, which only times store_state.
-  std::function<Nanoseconds()> read_clock = [] { return Nanoseconds{0}; };
-  StoreLatency store_latency = 0;  // The greatest of any host. Formation updates it in its own copy of the options.
+  // Begins a store, and returns its result, or nullopt if it continues in the background. The result is true if no
+  // later agent can load an older state, which also holds for a host without a state file. After false the host does
+  // not vote.
+  std::function<std::optional<bool>(const DurableState&)> store_state;
+  // Returns the result of the store in the background, or nullopt if `should_wait` is false and it still runs.
+  std::function<std::optional<bool>(bool should_wait)> finish_store;
 
   [[nodiscard]] int get_scale() const { return std::max(host_count, estimated_host_count); }
 
@@ -72,11 +71,8 @@ struct FormationOptions {
   [[nodiscard]] Nanoseconds get_max_poll_interval() const {
     return std::max<Nanoseconds>(200'000'000, 2 * get_poll_interval());
   }
-  // Between two responses, a host may store an accepted proposal, the next membership and a promise. If the timeouts
-  // were shorter than that, each election would cause the next, and hosts that wait for their disks would lose ranks.
-  [[nodiscard]] Nanoseconds get_store_delay() const { return 3 * kStoreLatencyUnitNs * store_latency; }
   // A host or a coordinator from which nothing has arrived for this long counts as silent.
-  [[nodiscard]] Nanoseconds get_silence_timeout() const { return 3 * get_max_poll_interval() + get_store_delay(); }
+  [[nodiscard]] Nanoseconds get_silence_timeout() const { return 3 * get_max_poll_interval(); }
 };
 
 }  // namespace rankscan::protocol

@@ -48,7 +48,6 @@ bool update_summary(ResponseSummary& summary, const ResponseList& responses, con
   for (const HostResponse* response : responses) {
     has_changed |= merge_termination(summary.termination, response->state.termination);
     has_changed |= merge_declaration(summary.declared_outcome, response->state.declared_outcome);
-    summary.store_latency = std::max(summary.store_latency, response->store_latency);
     summary.is_waiting |= response->state.is_waiting;
     are_all_finished &= response->state.is_finished && !response->state.result;
   }

@@ -58,6 +58,7 @@ struct HostCapacity {
 enum class HostRole : std::uint8_t {
   kSpare,    // It has never had ranks in this job, and needs no vote.
   kLearner,  // It does not vote in the current membership, but should in the next.
+  kStoring,  // A voter whose promise is not stored yet, so its response is no vote.
   kVoter,    // Its response is a promise, and with has_accepted an acceptance.
 };
 
@@ -69,11 +70,10 @@ struct HostResponse {
   HostRole role = HostRole::kSpare;
   HostCapacity capacity;
   HostState state;
-  StoreLatency store_latency = 0;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.peer, self.sequence, self.epoch_count, self.has_accepted, self.role, self.capacity, self.state,
-                    self.store_latency);
+    return std::tie(self.peer, self.sequence, self.epoch_count, self.has_accepted, self.role, self.capacity,
+                    self.state);
   }
 };
 
@@ -88,12 +88,11 @@ struct ResponseSummary {
   bool have_all_responded = false;
   bool is_released = false;  // Every host is finished, and there is no outcome to agree on.
   JobDirective directive;
-  StoreLatency store_latency = 0;  // The greatest of any response so far.
 
   [[nodiscard]] bool has_failed() const { return is_failure(termination); }
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.is_waiting, self.missing_hosts, self.termination, self.declared_outcome,
-                                   self.have_all_responded, self.is_released, self.store_latency),
+                                   self.have_all_responded, self.is_released),
                           std::tuple(OmittedIfDefault(self.directive)));
   }
 };

@@ -138,7 +138,6 @@ void HostedCommunicator::on_tick(Nanoseconds now) {
     driver_->on_tick(now);
     if (driver_->is_frozen()) formation_.start_epoch(now);
   }
-  for (const AddressedMessage& message : formation_.take_early_messages()) context_.platform.send_message(message);
   for (const AddressedMessage& message : formation_.take_messages()) context_.platform.send_message(message);
   if (formation_.is_started()) attach_assigned_members();
   // Whoever left first had completed or failed the last call, so the other hosts need answers for a bounded time only.

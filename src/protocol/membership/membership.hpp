@@ -50,10 +50,6 @@ struct IdleHost {
   static auto get_fields(auto& self) { return std::tie(self.peer, self.is_voter); }
 };
 
-// How long a host takes to store its durable state. It is rounded down, so that a fast disk changes no timeout.
-using StoreLatency = std::uint8_t;
-inline constexpr Nanoseconds kStoreLatencyUnitNs = 20'000'000;
-
 using KeySalt = std::array<std::uint64_t, 2>;
 
 // A membership either begins an epoch, or only moves ranks. In that case the hosts start those ranks, and the next
@@ -82,7 +78,6 @@ struct Membership {
   std::vector<IdleHost> idle_hosts;               // By ascending identifier.
   std::vector<std::uint64_t> superseded_job_ids;  // Earlier jobs of these hosts, which must not continue.
   PolicyState policy;
-  StoreLatency store_latency = 0;  // The greatest that a host had reported to the proposer.
 
   [[nodiscard]] bool has_epoch() const { return !ports.empty(); }
   // The job's latest epoch. Its hosts vote in the view change of this membership's epoch.
@@ -108,10 +103,10 @@ struct Membership {
     return std::tuple_cat(
         std::tie(self.job_id, self.rendezvous_hash, self.version, self.job_epoch_id, self.epoch_count, self.key_salt,
                  self.settings, self.costs, self.cipher, self.max_payload_bytes, self.proposer, self.tie_breaker,
-                 self.placement_version, self.store_latency),
-        std::tuple(Packed(self.hosts), Packed(self.endpoints), Packed(self.ports), Packed(self.initial_rank_counts),
-                   Packed(self.former_hosts), Packed(self.idle_hosts), OmittedIfDefault(self.superseded_job_ids),
-                   OmittedIfDefault(self.policy)));
+                 self.placement_version),
+        std::tuple(RemovedField<2, std::uint8_t>(), Packed(self.hosts), Packed(self.endpoints), Packed(self.ports),
+                   Packed(self.initial_rank_counts), Packed(self.former_hosts), Packed(self.idle_hosts),
+                   OmittedIfDefault(self.superseded_job_ids), OmittedIfDefault(self.policy)));
   }
 };
 

@@ -34,7 +34,7 @@ Reconfiguration::Reconfiguration(Nanoseconds now, const FormationOptions& option
 }
 
 Nanoseconds Reconfiguration::get_election_timeout() const {
-  return 6 * options_.retransmission_interval_ns + options_.get_poll_interval() + options_.get_store_delay();
+  return 6 * options_.retransmission_interval_ns + options_.get_poll_interval();
 }
 
 void Reconfiguration::on_state_changed(Nanoseconds now, const HostState& state) {
@@ -137,12 +137,21 @@ void Reconfiguration::forward_response(Nanoseconds now, const HostResponse& resp
 }
 
 void Reconfiguration::report_response(Nanoseconds now) {
-  if (!own_address_ || (!poll_ && !coordinator_) || !std::exchange(should_report_, false)) return;
+  if (!own_address_ || (!poll_ && !coordinator_)) return;
+  record_.store_state(now);
+  const Votes& stored_votes = record_.get_stored_votes();
+  const bool are_votes_stored = stored_votes == record_.get_votes();
+  should_report_ |= std::exchange(reported_votes_, stored_votes) != stored_votes;
+  // With a fast disk, one response has both the state and the vote. A slow disk delays only the vote.
+  vote_time_ = are_votes_stored || record_.is_flushed() ? kNever : std::min(vote_time_, now);
+  if (vote_time_ != kNever && now < vote_time_ + options_.retransmission_interval_ns) return;
+  if (!std::exchange(should_report_, false)) return;
   HostResponse response = make_response_();
   response.peer.address = *own_address_;
-  response.has_accepted = poll_ && poll_->proposal;
+  const bool has_proposal = poll_ && poll_->proposal;
+  response.has_accepted = has_proposal && are_votes_stored;
   // The coordinator has no further use for these.
-  if (response.has_accepted) response.state.offer.reset();
+  if (has_proposal) response.state.offer.reset();
   if (membership_.epoch_count > 0) response.state.settings.reset();
   forward_response(now, response);
 }
@@ -193,11 +202,6 @@ std::optional<MembershipUpdate> Reconfiguration::on_tick(Nanoseconds now, const 
   if (poll_ && std::exchange(should_forward_poll_, false)) forward_poll(now);
   relay_.on_tick(now, earlier_proposal_);
   return std::nullopt;
-}
-
-void Reconfiguration::withdraw_vote() {
-  coordinator_.reset();
-  relay_.reset();
 }
 
 void Reconfiguration::forward_poll(Nanoseconds now) {

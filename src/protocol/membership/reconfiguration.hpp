@@ -14,8 +14,8 @@ namespace rankscan::protocol {
 
 class Reconfiguration {
  public:
-  // The references outlive this object. `record` has `membership`, and the caller stores it before it sends a
-  // ResponseBatch or uses a chosen update. Each call of `make_response` returns a greater sequence.
+  // The references outlive this object. `record` has `membership`. Each call of `make_response` returns a greater
+  // sequence.
   Reconfiguration(Nanoseconds now, const FormationOptions& options, const Membership& membership, DurableRecord& record,
                   Outbox& outbox, std::function<HostResponse()> make_response);
 
@@ -27,8 +27,6 @@ class Reconfiguration {
   void on_own_message(std::uint64_t receiver_incarnation);
   // Returns the next membership, if this host is the coordinator and a quorum has accepted it.
   std::optional<MembershipUpdate> on_tick(Nanoseconds now, const CoordinatorContext& context);
-  // Discards every response that this host holds, because its own vote could not be stored.
-  void withdraw_vote();
 
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   // The latest of the promised ballot.
@@ -78,6 +76,8 @@ class Reconfiguration {
   HostBitmap completed_hosts_;            // The union over the polls of all ballots.
   bool should_forward_poll_ = false;
   bool should_report_ = false;
+  Votes reported_votes_;            // The stored ones, at the latest response.
+  Nanoseconds vote_time_ = kNever;  // Since when a vote of this host has awaited its store.
 
   Nanoseconds demand_time_ = kNever;  // When this host, or one that queried it, first needed a coordinator.
   bool has_followed_coordinator_ = false;

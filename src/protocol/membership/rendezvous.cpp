@@ -177,8 +177,7 @@ std::optional<Membership> Rendezvous::build_membership(const ResponseList& respo
       .costs = calibrator_ ? calibrator_->get_costs() : options_.costs.value_or(plan::CostParameters{}),
       .max_payload_bytes = kProvisionalPayloadBytes,
       .hosts = list_peers(),
-      .superseded_job_ids = verdict_.superseded_job_ids,
-      .store_latency = summary_.store_latency};
+      .superseded_job_ids = verdict_.superseded_job_ids};
   advance_version(options_, membership);
   for (const auto& [host_id, spare] : spares_) {
     Peer& peer = membership.idle_hosts.emplace_back(IdleHost{spare.response.peer}).peer;

@@ -20,7 +20,7 @@ StartTree::StartTree(Nanoseconds now, const FormationOptions& options, const Mem
       host_(membership.find_member(options.self).value()),
       timer_(options.make_retransmission_timer()),
       adoption_time_(now),
-      start_timeout_ns_(options.start_timeout_ns + options.get_store_delay()),
+      start_timeout_ns_(options.start_timeout_ns),
       silence_timeout_ns_(2 * options.get_silence_timeout()) {
   find_parent_and_children();
   for (const auto& [child, phase] : child_phases_) {

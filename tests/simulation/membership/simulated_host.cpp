@@ -166,7 +166,7 @@ SimulatedHost::SimulatedHost(SimulatedJob& job, const HostCommand& command)
   assign_ranks(initial_ranks_);
 }
 
-AgentCoreOptions SimulatedHost::make_core_options() const {
+AgentCoreOptions SimulatedHost::make_core_options() {
   SimulatedJob& job = job_;
   FormationOptions formation{
       .rank_count = job.get_settings().rank_count,
@@ -182,15 +182,26 @@ AgentCoreOptions SimulatedHost::make_core_options() const {
       .durable_state = *command_.disk,
       .launcher_id = command_.launcher_id,
       .force_new_job = command_.force_new_job,
-      .store_state =
-          [this](const DurableState& state) {
-            if (command_.can_store && !command_.can_store()) return false;
-            *command_.disk = state;
-            return true;
-          }};
-  formation.read_clock = [this] { return job_.get_agent_time(command_.port); };
+      .store_state = std::bind_front(&SimulatedHost::begin_store, this),
+      .finish_store = std::bind_front(&SimulatedHost::finish_store, this)};
   formation.start_timeout_ns += 10 * job.get_model().path_setup_ns;
   return {std::move(formation), static_cast<int>(initial_ranks_.size()), job.get_program().recover_timeout_ns};
+}
+
+std::optional<bool> SimulatedHost::begin_store(const DurableState& state) {
+  if (command_.can_store && !command_.can_store()) return false;
+  pending_state_ = state;
+  store_end_time_ = job_.get_time() + (command_.draw_store_duration ? command_.draw_store_duration() : 0);
+  return finish_store(false);
+}
+
+std::optional<bool> SimulatedHost::finish_store(bool should_wait) {
+  if (const Nanoseconds remaining_ns = store_end_time_ - job_.get_time(); remaining_ns > 0) {
+    if (!should_wait) return std::nullopt;
+    job_.block_agent(command_.port, remaining_ns);
+  }
+  *command_.disk = std::exchange(pending_state_, {});
+  return true;
 }
 
 JobSettings SimulatedHost::get_settings() const {

@@ -19,8 +19,9 @@ struct HostCommand {
   std::shared_ptr<DurableState> disk;  // If null, the host gets an empty one.
   std::uint64_t launcher_id = 0;       // If 0, a new launcher starts the agent.
   bool force_new_job = false;
-  std::function<bool()> can_store;  // If it returns false, a store fails and leaves the old state.
-  Nanoseconds timeout_ns = 0;       // If nonzero, it replaces that of the job's settings.
+  std::function<bool()> can_store;                   // If it returns false, a store fails and leaves the old state.
+  Nanoseconds timeout_ns = 0;                        // If nonzero, it replaces that of the job's settings.
+  std::function<Nanoseconds()> draw_store_duration;  // If empty, stores take no time.
 };
 
 class SimulatedHost final : public NetworkAgent, private AgentPlatform {
@@ -78,7 +79,9 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   Overlay& get_overlay(std::uint64_t epoch_id);
   // Returns their next deadline.
   Nanoseconds run_overlays(Nanoseconds now);
-  [[nodiscard]] AgentCoreOptions make_core_options() const;
+  [[nodiscard]] AgentCoreOptions make_core_options();
+  std::optional<bool> begin_store(const DurableState& state);
+  std::optional<bool> finish_store(bool should_wait);
   [[nodiscard]] JobSettings get_settings() const;
   void set_phase(int rank, RankPhase phase);
   void run_rank(int rank);
@@ -101,6 +104,8 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   bool is_draining_ = false;
   bool is_stopping_ = false;
   Nanoseconds exit_time_ = kNever;
+  DurableState pending_state_;  // It is lost if the agent ends before store_end_time_.
+  Nanoseconds store_end_time_ = 0;
   std::vector<LinkProbe> received_probes_;
   std::vector<int> completed_ranks_;  // Until the host has a job to report them for.
   std::vector<int> initial_ranks_;

@@ -46,8 +46,7 @@ protocol::DurableState make_version_1_state() {
       .policy = {.records = {{2, 1, 27, 2, 28}},
                  .evictions = {{2, protocol::EvictionReason::kBrokenLink}},
                  .broken_links = {{1, 2, true}},
-                 .silent_hosts = {{1, 29}}},
-      .store_latency = 33};
+                 .silent_hosts = {{1, 29}}}};
   protocol::DurableState state{.incarnations = {{7, 42, true}},
                                .job_id = 42,
                                .host_id = 1,
