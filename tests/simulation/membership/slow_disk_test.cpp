@@ -1,4 +1,4 @@
-// Agents that are blocked while they store their durable state.
+// Agents whose stores of their durable state take a long time.
 #include <gtest/gtest.h>
 
 #include "simulated_job.hpp"
@@ -13,10 +13,7 @@ class SlowDisk : public testing::TestWithParam<int> {
     job_.set_program({.is_step_loop = true});
     for (int host_id = 0; host_id < GetParam(); ++host_id) {
       HostCommand command{host_id, SimulatedJob::get_port(host_id)};
-      command.can_store = [this, host_id, get_store_duration] {
-        job_.block_agent(SimulatedJob::get_port(host_id), get_store_duration(host_id));
-        return true;
-      };
+      command.draw_store_duration = [host_id, get_store_duration] { return get_store_duration(host_id); };
       job_.start_host(command);
     }
     ASSERT_TRUE(job_.run_until_step());
@@ -42,8 +39,7 @@ TEST_P(SlowDisk, OneHostWhoseStoresExceedTheTimeoutFailsNoCall) {
   expect_takeover_of_only_host_zero();
 }
 
-// The paths are still warm, so only the store keeps the slow host from being ready at once.
-TEST_P(SlowDisk, EpochStartsOnlyAfterAllHostsHaveStoredItsMembership) {
+TEST_P(SlowDisk, HostWhoseDiskBecomesSlowKeepsItsRanksInARecovery) {
   Nanoseconds duration_ns = 0;
   start_job([&](int host_id) { return host_id == GetParam() - 1 ? duration_ns : 0; });
   duration_ns = 1900 * kMillisecondNs;
@@ -58,6 +54,25 @@ TEST_P(SlowDisk, DisksThatBecomeBusyAfterTheStartCostNoRunningHostItsRanks) {
   start_job([&](int /*host_id*/) { return job_.draw_below(max_duration_ns); });
   max_duration_ns = 2 * kSecondNs;
   expect_takeover_of_only_host_zero();
+}
+
+// Host 0 coordinates, so its own stores must not delay the polls either.
+TEST_P(SlowDisk, SlowStoresOnAMinorityDoNotDelayARecovery) {
+  Nanoseconds duration_ns = 0;
+  start_job([&](int host_id) { return host_id < (GetParam() - 1) / 2 ? duration_ns : 0; });
+  duration_ns = 30 * kSecondNs;
+  job_.get_hosts().at(SimulatedJob::get_port(1))->kill_rank();
+  EXPECT_TRUE(job_.run_until_step(200 * kMillisecondNs));
+}
+
+TEST_P(SlowDisk, NoMembershipIsChosenBeforeAMajorityHasStoredItsPromiseAndItsAcceptance) {
+  Nanoseconds duration_ns = 0;
+  start_job([&](int host_id) { return host_id <= GetParam() / 2 ? duration_ns : 0; });
+  duration_ns = 5 * kSecondNs;
+  job_.get_hosts().at(SimulatedJob::get_port(1))->kill_rank();
+  job_.run_for(2 * duration_ns);
+  EXPECT_EQ(job_.get_latest_membership()->version.generation, 1);
+  EXPECT_TRUE(job_.run_until_step(kSecondNs));
 }
 
 INSTANTIATE_TEST_SUITE_P(HostCounts, SlowDisk, testing::Values(3, 16, 64), testing::PrintToStringParamName());
