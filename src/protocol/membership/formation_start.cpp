@@ -1,0 +1,103 @@
+// How a Formation gets its first membership: from its stored state, from the rendezvous, or from a running job.
+#include <fmt/format.h>
+
+#include "protocol/membership/formation.hpp"
+
+namespace rankscan::protocol {
+
+// An agent that its launcher has restarted is still part of the job. A new launcher goes to the rendezvous instead.
+void Formation::resume_job(Nanoseconds now) {
+  const DurableState& state = record_.get_state();
+  if (std::exchange(has_resumed_, true) || state.launcher_id != options_.launcher_id) return;
+  if (const EndedJob* const job = state.find_ended_job(state.job_id)) {
+    end_job(now, *job);
+  } else if (state.membership) {
+    adopt_membership(now, options_.self, *state.membership, nullptr);
+  }
+}
+
+void Formation::set_contacts(Nanoseconds now, std::vector<Address> contacts) {
+  options_.contacts = std::move(contacts);
+  join_client_.restart(now, sequence_ + 1);
+}
+
+void Formation::on_progress(Nanoseconds now, const ResponseSummary& summary, const std::vector<JobInquiry>& inquiries) {
+  merge_summary(summary);
+  if (membership_) return;
+  if (summary.have_all_responded) response_time_ = now;
+  if (inquiries == inquiries_) return;
+  inquiries_ = inquiries;
+  for (const JobInquiry& inquiry : inquiries_) {
+    if (inquiry.retirement_generation != 0) record_.add_retirement({inquiry.job_id, inquiry.retirement_generation});
+    join_client_.restart(now, sequence_ + 1);
+  }
+}
+
+bool Formation::may_join(const Peer& sender, JobPhase phase, const Membership& membership) const {
+  if (membership_) return true;
+  const bool is_stored_job = record_.find_membership(membership.job_id) != nullptr;
+  const Peer* const listed = membership.find_listed_peer(options_.self.host_id);
+  const bool has_been_listed = !is_stored_job && listed != nullptr && record_.is_own_agent(*listed);
+  // A launcher that starts while a job ends waits for the next job, unless its vote can help to complete this one.
+  if (!has_been_listed && phase > (is_stored_job ? JobPhase::kCompleting : JobPhase::kRunning)) return false;
+  // A host whose ranks have given up would pass their failure to a job that runs without it.
+  if (!has_been_listed && summary_.termination) return false;
+  if (join_client_.is_contact(sender)) return true;
+  // A spare that has outlived its job must not prevent a new job with other options.
+  if (!membership.find_host(sender.host_id) && find_settings_difference(membership)) return false;
+  // Restarted hosts and spares without votes would otherwise pass a dead job on to each other forever.
+  const bool has_vote = listed != nullptr && record_.is_own_agent(*listed) && membership.is_voter(listed->host_id);
+  if (!has_vote && !membership.is_voter(sender.host_id)) return false;
+  // The successor of a dead rendezvous host may be building another first membership with this host's offer.
+  if (join_client_.is_superseded(sender) && !is_stored_job) return false;
+  // A job queries the addresses of its lost hosts, at which another job with the same key may have started.
+  return is_stored_job || membership.find_host(options_.self.host_id) ||
+         membership.rendezvous_hash == options_.rendezvous_hash;
+}
+
+void Formation::run_rendezvous(Nanoseconds now) {
+  if (join_client_.consume_expiry(now)) {
+    record_.flush_state();
+    const HostResponse response = make_response();
+    const std::optional<HostHistory> history = record_.make_history(inquiries_);
+    if (rendezvous_) rendezvous_->on_join(now, {options_.self.address, response, history});
+    join_client_.send_join(response, history);
+    if (const auto& stored = record_.get_state().membership) join_client_.query_stored_host(now, *stored);
+  }
+  if (!rendezvous_) return;
+  std::optional<Membership> membership = rendezvous_->on_tick(now);
+  on_progress(now, rendezvous_->get_summary(), rendezvous_->get_inquiries());
+  if (!membership) return;
+  first_membership_ = options_.store_membership(std::move(*membership));
+  record_.set_membership(*first_membership_);
+}
+
+// It is stored first. Otherwise a successor of this agent could start another job with the hosts that miss it.
+void Formation::adopt_first_membership(Nanoseconds now) {
+  adopt_membership(now, options_.self, *std::exchange(first_membership_, nullptr), nullptr);
+  for (const IdleHost& spare : membership_->idle_hosts) outbox_.emplace_back(spare.peer, *membership_);
+}
+
+std::string Formation::describe_missing_hosts() const {
+  std::string description = describe_awaited_hosts();
+  if (!membership_ && record_.get_state().membership && inquiries_.empty()) {
+    description +=
+        "; an earlier job of this host may still be running, so a new job also needs a majority of its hosts, "
+        "or --force-new-job";
+  }
+  return description;
+}
+
+std::string Formation::describe_awaited_hosts() const {
+  const bool is_summary_current = membership_ || rendezvous_ || !join_client_.is_unanswered();
+  if (is_summary_current && !summary_.missing_hosts.empty()) return summary_.missing_hosts;
+  if (membership_) return "the other hosts";
+  // For example, the rendezvous host name resolves to a loopback address on this machine.
+  return fmt::format(
+      "host 0, which does not answer{}",
+      contact_time_
+          ? ""
+          : "; check that --rendezvous resolves to its address on this host, and that no firewall blocks UDP");
+}
+
+}  // namespace rankscan::protocol
