@@ -12,28 +12,45 @@ namespace rankscan::cli {
 namespace {
 
 constexpr Nanoseconds kRequestIntervalNs = 100'000'000;
+// Each request makes an agent query the whole job, so a further address is tried only after this time.
+constexpr Nanoseconds kFailoverDelayNs = 300'000'000;
+
+struct AgentRequest {
+  protocol::Address address;
+  protocol::StatusRequest request;
+  Nanoseconds send_time = 0;
+};
 
 }  // namespace
 
 void add_job_client_options(CLI::App& command, JobClientOptions& options) {
-  command.add_option("--rendezvous", options.rendezvous, "HOST:PORT of any host of the job")->required();
+  command.add_option("--rendezvous", options.rendezvous, "HOST:PORT of any host of the job, or several with commas")
+      ->required();
   command.add_option("--key-file", options.key_file, "The job key")->required();
   add_duration_option(command, "--timeout", options.timeout_ns, "Time to wait for the answer (default: 15s)");
 }
 
 protocol::JobReport request_report(const JobClientOptions& options) {
-  const protocol::Address agent = transport::resolve_host_and_port(options.rendezvous);
+  std::vector<AgentRequest> requests;
+  for (const protocol::Address& address : agent::list_contacts(agent::resolve_rendezvous(options.rendezvous, 0))) {
+    requests.push_back({address,
+                        {.request_id = transport::generate_random_id(), .should_stop = options.should_stop},
+                        get_monotonic_time() + std::ssize(requests) * kFailoverDelayNs});
+  }
   agent::AgentOptions client;
   client.key = transport::read_key_file(options.key_file);
-  client.network.socket = transport::bind_udp_socket(transport::find_route(agent).local);
-  protocol::StatusRequest request{.request_id = transport::generate_random_id(), .should_stop = options.should_stop};
+  const protocol::Address& first_address = requests.front().address;
+  client.network.socket =
+      transport::bind_udp_socket(requests.size() == 1 ? transport::find_route(first_address).local
+                                                      : transport::get_wildcard_address(first_address));
   std::optional<protocol::JobReport> report;
-  Nanoseconds request_time = 0;
   const auto on_message = [&](const protocol::Address& /*source*/, const agent::ControlMessage& message) {
     const auto* const response = std::get_if<protocol::StatusResponse>(&message);
-    if (response == nullptr || response->request_id != request.request_id) return;
-    if (std::exchange(request.token, response->token) != response->token) request_time = 0;
-    if (response->report) report = response->report;
+    for (auto& [address, request, send_time] : requests) {
+      if (response == nullptr || response->request_id != request.request_id) continue;
+      if (std::exchange(request.token, response->token) != response->token) send_time = 0;
+      if (response->report) report = response->report;
+    }
   };
   agent::AgentSocket socket(client, {[](std::uint64_t /*epoch_id*/) { return nullptr; }, on_message});
   const Nanoseconds deadline = add_duration(get_monotonic_time(), options.timeout_ns);
@@ -45,11 +62,13 @@ protocol::JobReport request_report(const JobClientOptions& options) {
                                                         options.should_stop ? "answer" : "status", options.rendezvous,
                                                         format_duration(options.timeout_ns)));
     }
-    if (now >= request_time) {
-      socket.send(agent, request);
-      request_time = now + kRequestIntervalNs;
+    for (auto& [address, request, send_time] : requests) {
+      if (now < send_time) continue;
+      socket.send(address, request);
+      send_time = now + kRequestIntervalNs;
     }
-    wait_until_readable(client.network.socket.get(), request_time);
+    wait_until_readable(client.network.socket.get(),
+                        std::ranges::min(requests, {}, &AgentRequest::send_time).send_time);
     socket.receive();
   }
   return *report;

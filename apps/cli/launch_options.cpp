@@ -65,7 +65,8 @@ CLI::Option* add_real_node_options(CLI::App& command, LaunchOptions& options) {
   nodes->transform(make_integer_range(1, kMaxHostCount));
   for (CLI::Option* const option :
        {command.add_option("--rendezvous", options.rendezvous,
-                           "HOST:PORT of node 0; on a spare or a replacement, of any running node"),
+                           "HOST:PORT of node 0, then after commas those of nodes that start the job if it is missing; "
+                           "on a spare or a replacement, of any running node"),
         command.add_option("--key-file", options.key_file, "The job key, from `rankscan keygen`")}) {
     option->needs(nodes);
     nodes->needs(option);
@@ -89,6 +90,13 @@ CLI::Option* add_real_node_options(CLI::App& command, LaunchOptions& options) {
                   "Where this machine keeps its membership state (default: ~/.local/state/rankscan)")
       ->type_name("DIRECTORY")
       ->needs(nodes);
+  add_parsed_option(
+      command, "--start-timeout", "a duration with a unit, such as 30s, or never",
+      fmt::format(
+          "Time that a majority of the machines waits before it starts without the others, or never (default: {})",
+          options.is_idempotent ? "30s" : "never"),
+      parse_duration, [&options](Nanoseconds value) { options.start_timeout_ns = value; })
+      ->type_name("DURATION");
   command
       .add_flag("--force-new-job", options.is_new_job_forced,
                 "Start although an earlier job might still run on machines that cannot be reached")

@@ -28,7 +28,8 @@ constexpr int kDefaultMaxRestarts = 100;
 struct ReplayOptions {
   LaunchOptions launch{.max_restarts = kDefaultMaxRestarts,
                        .kill_after_ns = kDefaultKillAfterNs,
-                       .takeover_after_ns = kDefaultTakeoverAfterNs};
+                       .takeover_after_ns = kDefaultTakeoverAfterNs,
+                       .is_idempotent = true};
   replay::ReplayConfig config{.step_count = 0};  // A step count of 0 is chosen from the event count.
   ReplayInputOptions input;
   std::string commit = "deferred";
@@ -92,7 +93,12 @@ int report_missing_result(const ReplayOptions& options, const replay::ReplayMoni
     print_diagnostic("error: " + error);
     return is_terminated ? job_status : EXIT_FAILURE;
   }
-  if (!is_terminated) print_diagnostic("error: the replay stopped after " + steps);
+  if (!is_terminated) {
+    // Until the ranks have agreed on a checkpoint, the step count is 0 whatever an earlier run has saved.
+    print_diagnostic(monitor.get_progress().step_count == 0
+                         ? "error: the replay ended before this host had run a step; no saved step is lost"
+                         : "error: the replay stopped after " + steps);
+  }
   return job_status == EXIT_SUCCESS ? EXIT_FAILURE : job_status;
 }
 

@@ -25,6 +25,7 @@ protocol::JobSettings resolve_settings(const AgentOptions& options, const job::H
   const job::LaunchOptions& job = options.job;
   protocol::JobSettings settings{job.rank_count, options.host_count,    job.plan.settings,          job.plan.is_flat,
                                  job.timeout_ns, job.takeover_after_ns, job.should_evict_slow_hosts};
+  settings.needs_node_majority = !job.is_idempotent && job::get_start_timeout(job) != kNever;
   if (job.timeout_ns == 0) settings.timeout_ns = hello.timeout_ns.value_or(job::kDefaultTimeoutNs);
   if (!job.has_agreement && hello.agreement) settings.plan.agreement = *hello.agreement;
   if (settings.plan.parenthesisation == Parenthesisation::kAuto)
@@ -35,6 +36,7 @@ protocol::JobSettings resolve_settings(const AgentOptions& options, const job::H
 protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const HostCores& cores) {
   const job::LaunchOptions& job = options.job;
   const HostNetwork& network = options.network;
+  const std::string first_name = job::split_rendezvous(job.rendezvous).front();
   protocol::FormationOptions formation{
       .rank_count = job.rank_count,
       .host_count = options.host_count,
@@ -49,13 +51,14 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
                                               .parenthesisation = running.plan.parenthesisation});
           },
       .is_rendezvous_host = network.is_rendezvous_host,
-      .rendezvous_hash = XXH32(job.rendezvous.data(), job.rendezvous.size(), 0),
+      .rendezvous_hash = XXH32(first_name.data(), first_name.size(), 0),
       .contacts = network.contacts,
       .generate_random_id = transport::generate_random_id,
       .get_max_payload_bytes = get_max_payload_bytes};
   formation.durable_state = options.durable_state;
   formation.launcher_id = options.launcher_id;
   formation.force_new_job = job.is_new_job_forced;
+  formation.missing_host_timeout_ns = job::get_start_timeout(job);
   formation.store_state = options.store_state;
   formation.finish_store = options.finish_store;
   formation.retransmission_interval_ns += 2 * (job.link.delay_ns + job.link.jitter_ns);
@@ -121,10 +124,9 @@ void Agent::on_tick() {
     rank.report_time = kNever;
     core_.on_rank_lost(now, job_rank, rank.description);
   }
-  const std::optional<protocol::Address> contact = resolver_.on_tick(now, needs_rendezvous_address());
-  if (contact && options_.network.contacts != std::vector{*contact}) {
-    options_.network.contacts = {*contact};
-    core_.get_job().get_formation().set_contacts(now, {*contact});
+  if (const auto contacts = resolver_.on_tick(now, needs_rendezvous_address())) {
+    options_.network.contacts = *contacts;
+    core_.get_job().get_formation().set_contacts(now, *contacts);
   }
   core_.on_tick(now);
   options_.host_id = get_host_id();

@@ -109,7 +109,7 @@ class Agent final : private protocol::AgentPlatform {
   AgentSocket socket_;
   CoreClaims core_claims_;
   HostResources resources_;
-  RendezvousResolver resolver_{options_.job.rendezvous};
+  RendezvousResolver resolver_{options_.job.rendezvous, options_.network.rendezvous_addresses};
   protocol::AgentCore core_;
   StatusService status_{options_, socket_, core_};
   // Ranks whose connection has ended, with the time until which their exit status may still arrive.

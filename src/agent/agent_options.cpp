@@ -16,26 +16,53 @@ std::uint16_t add_to_port(std::uint16_t port, int offset) {
   return static_cast<std::uint16_t>(std::min(port + offset, int{UINT16_MAX}));
 }
 
+// The host of one of several addresses may be unreachable.
+bool is_local(const std::optional<protocol::Address>& address, bool needs_route) {
+  try {
+    return address && (protocol::is_loopback(*address) || transport::find_route(*address).local.ip == address->ip);
+  } catch (const Error&) {
+    if (needs_route) throw;
+    return false;
+  }
+}
+
 }  // namespace
 
 HostNetwork bind_loopback_network() {
   return {.socket = transport::bind_udp_socket(transport::get_loopback_address())};
 }
 
-HostNetwork bind_cluster_network(const std::string& rendezvous, const protocol::Address& contact, bool is_first_host) {
-  const protocol::Address local = names_loopback(rendezvous) ? contact : transport::get_wildcard_address(contact);
-  const transport::PortRange other_ports{add_to_port(contact.port, 1), add_to_port(contact.port, kPortRangeSize - 1)};
-  // Another host on the first host's machine leaves the rendezvous port to it.
-  const bool is_contact_local = protocol::is_loopback(contact) || transport::find_route(contact).local.ip == contact.ip;
-  const std::uint16_t first_port = is_contact_local && !is_first_host ? other_ports.first : contact.port;
-  FileDescriptor socket = transport::bind_udp_socket(local, {first_port, other_ports.last});
+HostNetwork bind_cluster_network(const std::string& rendezvous, const RendezvousAddresses& addresses, int node_rank) {
+  std::vector<int> local_indexes;
+  std::uint16_t last_local_port = 0;
+  for (int index = 0; index < std::ssize(addresses); ++index) {
+    if (!is_local(addresses[index], addresses.size() == 1)) continue;
+    local_indexes.push_back(index);
+    last_local_port = std::max(last_local_port, addresses[index].value().port);
+  }
+  const bool is_listed = std::ranges::count(local_indexes, node_rank) > 0;
+  auto index = std::ranges::find_if(addresses, [](const auto& entry) { return entry.has_value(); }) - addresses.begin();
+  if (!local_indexes.empty()) index = is_listed ? node_rank : local_indexes.front();
+  const protocol::Address& contact = addresses[index].value();
+
+  const protocol::Address local =
+      names_loopback(job::split_rendezvous(rendezvous)[index]) ? contact : transport::get_wildcard_address(contact);
+  const std::uint16_t last_listed_port = std::max(contact.port, last_local_port);
+  const transport::PortRange other_ports{add_to_port(last_listed_port, 1),
+                                         add_to_port(last_listed_port, kPortRangeSize - 1)};
+  // Another host on the first host's machine leaves the rendezvous ports to the listed hosts.
+  const bool is_first_host = node_rank == 0;
+  const bool is_port_reserved = !is_listed && !local_indexes.empty() && index == 0;
+  FileDescriptor socket =
+      transport::bind_udp_socket(local, {is_port_reserved ? other_ports.first : contact.port, other_ports.last});
   const bool is_port_taken = is_first_host && transport::get_bound_address(socket.get()).port != contact.port;
   return {.socket = std::move(socket),
-          .contacts = {contact},
+          .contacts = list_contacts(addresses),
           .endpoint_ports = other_ports,
           .spans_machines = true,
           .is_rendezvous_host = is_first_host && !is_port_taken,
-          .is_rendezvous_port_taken = is_port_taken};
+          .is_rendezvous_port_taken = is_port_taken,
+          .rendezvous_addresses = addresses};
 }
 
 }  // namespace rankscan::agent

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/rendezvous_resolver.hpp"
 #include "job/job_options.hpp"
 #include "protocol/membership/durable_state.hpp"
 #include "transport/udp_socket.hpp"
@@ -16,16 +17,17 @@ struct HostNetwork {
   std::vector<protocol::Address> contacts;  // Other agents, through which this one finds the job.
   transport::PortRange endpoint_ports;
   bool spans_machines = false;
-  bool is_rendezvous_host = true;  // It forms the first epoch. Exactly one host of a job does.
+  bool is_rendezvous_host = true;  // It forms the first epoch, unless it is missing. A job has one such host.
   // The first host then joins the job of the agent that has the port, and fails if no agent answers there.
   bool is_rendezvous_port_taken = false;
+  RendezvousAddresses rendezvous_addresses;
 };
 
 // Binds a loopback socket at any port.
 HostNetwork bind_loopback_network();
-// Binds the rendezvous port if possible, so that a replacement can name any host. `rendezvous` is HOST:PORT, and
-// resolves to `contact`.
-HostNetwork bind_cluster_network(const std::string& rendezvous, const protocol::Address& contact, bool is_first_host);
+// Binds the rendezvous port if possible, so that a replacement can name any host. `rendezvous` resolves to `addresses`.
+// Where hosts share a machine, its i-th address belongs to node rank i.
+HostNetwork bind_cluster_network(const std::string& rendezvous, const RendezvousAddresses& addresses, int node_rank);
 
 struct AgentOptions {
   job::LaunchOptions job;

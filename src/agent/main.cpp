@@ -32,9 +32,9 @@ AgentOptions receive_options() {
   if (packet->descriptors.size() > 1) {
     options.network = {.socket = std::move(packet->descriptors[1]), .spans_machines = true};
   } else if (request->local_rank_count < request->rank_count) {
-    const protocol::Address contact =
+    const RendezvousAddresses addresses =
         resolve_rendezvous(request->rendezvous, job::get_recover_timeout(options.job, true));
-    options.network = bind_cluster_network(request->rendezvous, contact, request->is_rendezvous_host);
+    options.network = bind_cluster_network(request->rendezvous, addresses, request->is_rendezvous_host ? 0 : -1);
   } else {
     options.network = bind_loopback_network();
   }

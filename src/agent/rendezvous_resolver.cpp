@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/duration.hpp"
+#include "job/job_options.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
@@ -17,14 +18,43 @@ BackoffTimer make_lookup_timer() { return {250'000'000, 1'000'000'000}; }
 
 bool has_empty_label(const std::string& name) { return name.starts_with('.') || name.find("..") != std::string::npos; }
 
+// The name of a host that is down may not exist. Throws the first name's error if no name resolves.
+RendezvousAddresses resolve_names(const std::string& rendezvous) {
+  RendezvousAddresses addresses;
+  std::exception_ptr first_error;
+  for (const std::string& name : job::split_rendezvous(rendezvous)) {
+    try {
+      addresses.emplace_back(transport::resolve_host_and_port(name));
+    } catch (const Error& error) {
+      if (error.status().code() != StatusCode::kUnavailable) throw;
+      if (!first_error) first_error = std::current_exception();
+      addresses.emplace_back();
+    }
+  }
+  const std::vector<protocol::Address> contacts = list_contacts(addresses);
+  if (contacts.empty()) std::rethrow_exception(first_error);
+  if (std::ranges::any_of(contacts, transport::is_ipv4) != std::ranges::all_of(contacts, transport::is_ipv4)) {
+    throw Error(StatusCode::kInvalidArgument, fmt::format("'{}' mixes IPv4 and IPv6 addresses", rendezvous));
+  }
+  return addresses;
+}
+
 }  // namespace
 
-protocol::Address resolve_rendezvous(const std::string& rendezvous, Nanoseconds timeout_ns) {
+std::vector<protocol::Address> list_contacts(const RendezvousAddresses& addresses) {
+  std::vector<protocol::Address> contacts;
+  for (const std::optional<protocol::Address>& address : addresses) {
+    if (address && std::ranges::count(contacts, *address) == 0) contacts.push_back(*address);
+  }
+  return contacts;
+}
+
+RendezvousAddresses resolve_rendezvous(const std::string& rendezvous, Nanoseconds timeout_ns) {
   const Nanoseconds deadline = add_duration(get_monotonic_time(), timeout_ns);
   BackoffTimer timer = make_lookup_timer();
   while (true) {
     try {
-      return transport::resolve_host_and_port(rendezvous);
+      return resolve_names(rendezvous);
     } catch (const Error& error) {
       const Nanoseconds now = get_monotonic_time();
       if (error.status().code() != StatusCode::kUnavailable || has_empty_label(rendezvous) || now >= deadline) {
@@ -41,10 +71,10 @@ protocol::Address resolve_rendezvous(const std::string& rendezvous, Nanoseconds 
   }
 }
 
-RendezvousResolver::RendezvousResolver(std::string rendezvous)
-    : rendezvous_(std::move(rendezvous)), timer_(make_lookup_timer()) {}
+RendezvousResolver::RendezvousResolver(std::string rendezvous, RendezvousAddresses addresses)
+    : rendezvous_(std::move(rendezvous)), addresses_(std::move(addresses)), timer_(make_lookup_timer()) {}
 
-std::optional<protocol::Address> RendezvousResolver::on_tick(Nanoseconds now, bool is_needed) {
+std::optional<std::vector<protocol::Address>> RendezvousResolver::on_tick(Nanoseconds now, bool is_needed) {
   if (!is_needed) {
     timer_.stop();
   } else if (timer_.get_deadline() == kNever) {
@@ -52,10 +82,16 @@ std::optional<protocol::Address> RendezvousResolver::on_tick(Nanoseconds now, bo
   }
   const bool is_due = timer_.consume_expiry(now);
   try {
-    if (lookup_.valid() && lookup_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) return lookup_.get();
+    if (lookup_.valid() && lookup_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
+      const RendezvousAddresses resolved = lookup_.get();
+      bool has_changed = false;
+      for (std::size_t index = 0; index < addresses_.size(); ++index) {
+        if (resolved[index]) has_changed |= std::exchange(addresses_[index], resolved[index]) != resolved[index];
+      }
+      return has_changed ? std::optional(list_contacts(addresses_)) : std::nullopt;
+    }
     if (!is_due || lookup_.valid()) return std::nullopt;
-    std::packaged_task<protocol::Address()> task(
-        [name = rendezvous_] { return transport::resolve_host_and_port(name); });
+    std::packaged_task<RendezvousAddresses()> task([rendezvous = rendezvous_] { return resolve_names(rendezvous); });
     lookup_ = task.get_future();
     std::thread(std::move(task)).detach();
   } catch (const std::exception&) {

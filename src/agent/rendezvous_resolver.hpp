@@ -1,4 +1,4 @@
-// Resolves the rendezvous name, which may not exist yet at the start, and may move to another machine later.
+// Resolves the rendezvous names, which may not exist yet at the start, and may move to other machines later.
 #pragma once
 
 #include <future>
@@ -10,22 +10,28 @@
 
 namespace rankscan::agent {
 
-// `rendezvous` is HOST:PORT. Retries for `timeout_ns`, unless the name is malformed. Throws Error.
-protocol::Address resolve_rendezvous(const std::string& rendezvous, Nanoseconds timeout_ns);
+// One for each name of --rendezvous. Absent where the name does not resolve.
+using RendezvousAddresses = std::vector<std::optional<protocol::Address>>;
+
+// Retries for `timeout_ns` until at least one name resolves, unless a name is malformed. Throws Error.
+RendezvousAddresses resolve_rendezvous(const std::string& rendezvous, Nanoseconds timeout_ns);
+// The distinct addresses, in order.
+std::vector<protocol::Address> list_contacts(const RendezvousAddresses& addresses);
 
 // Repeats the lookup on another thread, because a name server may take longer to answer than a vote may.
 class RendezvousResolver {
  public:
-  explicit RendezvousResolver(std::string rendezvous);
+  RendezvousResolver(std::string rendezvous, RendezvousAddresses addresses);
 
-  // Returns the result of a lookup that has succeeded since the last call. Lookups repeat while `is_needed`.
-  std::optional<protocol::Address> on_tick(Nanoseconds now, bool is_needed);
+  // Returns the contacts if a lookup has changed them. Lookups repeat while `is_needed`.
+  std::optional<std::vector<protocol::Address>> on_tick(Nanoseconds now, bool is_needed);
   [[nodiscard]] Nanoseconds get_next_deadline() const { return timer_.get_deadline(); }
 
  private:
   std::string rendezvous_;
+  RendezvousAddresses addresses_;
   BackoffTimer timer_;
-  std::future<protocol::Address> lookup_;
+  std::future<RendezvousAddresses> lookup_;
 };
 
 }  // namespace rankscan::agent

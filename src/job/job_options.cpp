@@ -1,6 +1,6 @@
 #include "job/job_options.hpp"
 
-#include <array>
+#include <algorithm>
 
 namespace rankscan::job {
 
@@ -8,6 +8,26 @@ Nanoseconds get_recover_timeout(const LaunchOptions& options, bool spans_machine
   constexpr Nanoseconds kMinuteNs = 60'000'000'000;
   if (options.recover_timeout_ns != 0) return options.recover_timeout_ns;
   return spans_machines ? 5 * kMinuteNs : kMinuteNs;
+}
+
+Nanoseconds get_start_timeout(const LaunchOptions& options) {
+  constexpr Nanoseconds kDefaultStartTimeoutNs = 30'000'000'000;
+  if (options.node_count == 0) return kNever;
+  return options.start_timeout_ns.value_or(
+      options.is_idempotent ? std::min(kDefaultStartTimeoutNs, get_recover_timeout(options, true) / 2) : kNever);
+}
+
+std::vector<std::string> split_rendezvous(std::string_view rendezvous) {
+  std::vector<std::string> names(1);
+  for (const char character : rendezvous) {
+    if (character == ',') {
+      names.emplace_back();
+    } else if (character != ' ' || !names.back().empty()) {
+      names.back() += character;
+    }
+  }
+  for (std::string& name : names) name.erase(name.find_last_not_of(' ') + 1);
+  return names;
 }
 
 }  // namespace rankscan::job

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/duration.hpp"
 #include "plan/planner.hpp"
@@ -30,6 +31,8 @@ struct LaunchOptions {
   Nanoseconds grace_period_ns = 25'000'000'000;  // From SIGTERM or a stop to SIGKILL.
   Nanoseconds takeover_after_ns = kNever;        // From the start of a recovery until a silent host loses its ranks.
   bool should_evict_slow_hosts = true;
+  std::optional<Nanoseconds> start_timeout_ns;  // Absent unless --start-timeout is given.
+  bool is_idempotent = false;  // A second copy of the job is harmless, because it writes the same bytes.
 
   int virtual_node_count = 0;  // 0 unless --virtual-nodes is given.
   protocol::LinkEmulation link;
@@ -40,7 +43,7 @@ struct LaunchOptions {
   int local_rank_count = 0;  // 0 for an equal share.
   // The host has the input only of the ranks whose home or backup it is, so as a spare it takes no others.
   bool has_partial_input = false;
-  std::string rendezvous;  // HOST:PORT
+  std::string rendezvous;  // HOST:PORT[,HOST:PORT...]
   std::string key_file;
   std::string state_directory;  // Empty for the default.
   bool is_new_job_forced = false;
@@ -61,5 +64,10 @@ struct LaunchOptions {
 inline constexpr Nanoseconds kDefaultTimeoutNs = 2'000'000'000;
 
 Nanoseconds get_recover_timeout(const LaunchOptions& options, bool spans_machines);
+// kNever without --nodes. The default of an idempotent job is 30 s, or half the recover timeout if that is less.
+Nanoseconds get_start_timeout(const LaunchOptions& options);
+
+// Returns at least one HOST:PORT, without surrounding spaces. The first one identifies the job.
+std::vector<std::string> split_rendezvous(std::string_view rendezvous);
 
 }  // namespace rankscan::job

@@ -39,6 +39,13 @@ void validate_options(const job::LaunchOptions& options) {
                 fmt::format("--local-ranks is {}, but -n is {} and each of the {} hosts needs a rank",
                             options.local_rank_count, options.rank_count, options.get_host_count()));
   }
+  const Nanoseconds start_timeout_ns = job::get_start_timeout(options);
+  const Nanoseconds recover_timeout_ns = job::get_recover_timeout(options, true);
+  if (start_timeout_ns != kNever && start_timeout_ns >= recover_timeout_ns) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("--start-timeout is {}, expected never or less than --recover-timeout, which is {}",
+                            format_duration(start_timeout_ns), format_duration(recover_timeout_ns)));
+  }
   if (options.link.delay_ns == kNever || options.link.jitter_ns == kNever) {
     throw Error(StatusCode::kInvalidArgument, "--link-delay and --link-jitter must be finite");
   }
@@ -124,10 +131,9 @@ class Launcher {
   HostService* service_;  // May be null.
   protocol::Key key_;
   // Resolved before signals_ blocks the signals, so that they end the wait for the name.
-  protocol::Address rendezvous_address_ = options_.node_count > 0
-                                              ? agent::resolve_rendezvous(options_.rendezvous,
-                                                                          job::get_recover_timeout(options_, true))
-                                              : protocol::Address{};
+  agent::RendezvousAddresses rendezvous_addresses_ =
+      options_.node_count > 0 ? agent::resolve_rendezvous(options_.rendezvous, job::get_recover_timeout(options_, true))
+                              : agent::RendezvousAddresses{};
   std::uint64_t launcher_id_ = transport::generate_random_id() | 1U;
   std::optional<StateFile> state_file_;  // Only with --nodes.
   std::vector<HostMemory> memories_ = HostMemory::create(options_, std::max(options_.virtual_node_count, 1));
@@ -174,7 +180,7 @@ void Launcher::bind_networks() {
   if (options_.node_count > 0) {
     if (options_.is_spare) options_.node_rank = generate_spare_host_id();
     hosts_.push_back({options_.node_rank,
-                      agent::bind_cluster_network(options_.rendezvous, rendezvous_address_, options_.node_rank == 0)});
+                      agent::bind_cluster_network(options_.rendezvous, rendezvous_addresses_, options_.node_rank)});
     return;
   }
   for (int host_id = 0; host_id < options_.get_host_count(); ++host_id) {

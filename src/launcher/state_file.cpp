@@ -88,8 +88,9 @@ FileIdentity read_identity(const FileDescriptor& file, const fs::path& path) {
 // A keyed hash, which reveals nothing about the key. Within a --state-directory it omits the rendezvous, because a host
 // may rejoin its job through any running host.
 std::string make_job_name(const job::LaunchOptions& options, const protocol::Key& key) {
-  const std::string job = fmt::format("rankscan state file {} {}", options.node_count,
-                                      options.state_directory.empty() ? options.rendezvous : "");
+  const std::string job =
+      fmt::format("rankscan state file {} {}", options.node_count,
+                  options.state_directory.empty() ? job::split_rendezvous(options.rendezvous).front() : "");
   std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
   transport::initialize_sodium();
   ::crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(job.data()), job.size(),

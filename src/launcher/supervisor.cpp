@@ -78,7 +78,7 @@ void Supervisor::run() {
 
 void Supervisor::assign_ranks(const std::vector<int>& ranks) {
   const protocol::Membership* const membership = agent_.get_membership();
-  const bool is_takeover = membership != nullptr && membership->version.generation > 1;
+  const bool is_takeover = membership != nullptr && membership->version.generation > 1 && membership->epoch_count > 0;
   ranks_.assign_ranks(ranks, is_takeover);
   std::erase_if(deferred_exits_,
                 [&ranks](const auto& entry) { return !std::ranges::binary_search(ranks, entry.first); });

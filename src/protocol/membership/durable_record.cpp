@@ -31,6 +31,8 @@ DurableRecord::DurableRecord(const FormationOptions& options)
 void DurableRecord::set_membership(const Membership& membership) {
   const Membership* const previous = find_membership(membership.job_id);
   RANKSCAN_ASSERT(previous == nullptr || previous->version <= membership.version);
+  state_.has_abandoned_job |= previous == nullptr && has_unfinished_job() && state_.was_voter &&
+                              std::ranges::count(membership.superseded_job_ids, state_.job_id) == 0;
   if (previous == nullptr || previous->version != membership.version) {
     state_.promise = {};
     state_.accepted.reset();
@@ -51,17 +53,25 @@ void DurableRecord::set_membership(const Membership& membership) {
 void DurableRecord::update_incarnations(const Membership& membership) {
   std::vector<StoredIncarnation>& entries = state_.incarnations;
   // The state no longer has their votes.
-  std::erase_if(entries, [&](const auto& entry) { return entry.job_id != 0 && entry.job_id != membership.job_id; });
+  remove_incarnations([&](const auto& entry) { return entry.job_id != 0 && entry.job_id != membership.job_id; });
   for (StoredIncarnation& entry : entries) entry.job_id = membership.job_id;
   const Peer* const listed = membership.find_listed_peer(options_.self.host_id);
   has_vote_ = false;
   if (listed == nullptr || !is_own_agent(*listed)) return;
   // An agent that had died before the listed one started reports for no later membership.
-  entries.erase(entries.begin(), std::ranges::find(entries, listed->incarnation, &StoredIncarnation::incarnation));
+  bool is_earlier = true;
+  remove_incarnations([&](const auto& entry) { return is_earlier &= entry.incarnation != listed->incarnation; });
+  state_.has_abandoned_job = false;
   entries.front().was_listed = true;
   has_vote_ = membership.is_voter(listed->host_id);
   state_.was_voter |= has_vote_;
   state_.was_launcher_listed |= listed->incarnation == options_.self.incarnation;
+}
+
+void DurableRecord::remove_incarnations(const std::function<bool(const StoredIncarnation&)>& should_remove) {
+  for (const StoredIncarnation& entry : std::exchange(state_.incarnations, {})) {
+    append_bounded(should_remove(entry) ? state_.former_incarnations : state_.incarnations, entry);
+  }
 }
 
 void DurableRecord::set_promise(const Ballot& ballot) {
@@ -82,7 +92,7 @@ void DurableRecord::add_ended_job(const EndedJob& job) {
   std::erase_if(state_.retirements, [&](const Retirement& entry) { return entry.job_id == job.job_id; });
   has_changed_ = true;
   if (find_membership(job.job_id) == nullptr) return;
-  std::erase_if(state_.incarnations, [&](const StoredIncarnation& entry) { return entry.job_id == job.job_id; });
+  remove_incarnations([&](const StoredIncarnation& entry) { return entry.job_id == job.job_id; });
   state_.membership.reset();
   state_.accepted.reset();
   has_vote_ = false;
@@ -169,13 +179,20 @@ const Membership* DurableRecord::find_membership(std::uint64_t job_id) const {
   return state_.membership && state_.membership->job_id == job_id ? &*state_.membership : nullptr;
 }
 
+bool DurableRecord::has_unfinished_job() const {
+  return state_.membership && (state_.accepted || !state_.membership->has_missing_hosts());
+}
+
 std::optional<HostHistory> DurableRecord::make_history(const std::vector<JobInquiry>& inquiries) const {
-  if (!state_.membership && inquiries.empty() && !options_.force_new_job) return std::nullopt;
-  HostHistory history{.force_new_job = options_.force_new_job};
+  if (!state_.membership && inquiries.empty() && !options_.force_new_job && !state_.has_abandoned_job) {
+    return std::nullopt;
+  }
+  HostHistory history{.force_new_job = options_.force_new_job, .has_abandoned_job = state_.has_abandoned_job};
+  if (!inquiries.empty()) history.former_incarnations = state_.former_incarnations;
   for (const StoredIncarnation& entry : state_.incarnations) history.incarnations.push_back(entry.incarnation);
   if (is_stored_ && !has_changed_) history.retirements = state_.retirements;
-  if (state_.membership) {
-    history.position = {state_.membership->job_id, state_.membership->version, get_votes().accepted_ballot};
+  if (has_unfinished_job()) {
+    history.position = {state_.membership.value().job_id, get_votes().version, get_votes().accepted_ballot};
   }
   for (const JobInquiry& inquiry : inquiries) {
     if (state_.find_ended_job(inquiry.job_id) != nullptr) history.ended_job_ids.push_back(inquiry.job_id);

@@ -6,15 +6,6 @@
 
 namespace rankscan::protocol {
 
-// An agent that has run with this state.
-struct StoredIncarnation {
-  std::uint64_t incarnation = 0;
-  std::uint64_t job_id = 0;  // The only job in which it may have voted, or 0.
-  bool was_listed = false;   // By a membership of that job.
-
-  static auto get_fields(auto& self) { return std::tie(self.incarnation, self.job_id, self.was_listed); }
-};
-
 struct DurableState {
   // The host's identity as a voter: the state has every vote of these agents, so a later agent may vote for them.
   std::vector<StoredIncarnation> incarnations;
@@ -29,9 +20,13 @@ struct DurableState {
   Ballot promise;                        // For the successor of `membership`, as is `accepted`.
   std::optional<AcceptedMembership> accepted;
 
-  // Both have a bounded length, and the newest entry last.
+  // The host has overwritten its votes in a job that may be running, and no membership has listed it since.
+  bool has_abandoned_job = false;
+
+  // Each has a bounded length, and the newest entry last.
   std::vector<EndedJob> ended_jobs;
   std::vector<Retirement> retirements;
+  std::vector<StoredIncarnation> former_incarnations;  // They have left `incarnations`, and can vote in no other job.
 
   // For a state that may lack later votes, such as a restored copy. The host is then a learner.
   void revoke_votes() { incarnations.clear(); }
@@ -41,8 +36,10 @@ struct DurableState {
     return match == ended_jobs.end() ? nullptr : &*match;
   }
   static auto get_fields(auto& self) {
-    return std::tie(self.incarnations, self.job_id, self.host_id, self.launcher_id, self.was_launcher_listed,
-                    self.was_voter, self.membership, self.promise, self.accepted, self.ended_jobs, self.retirements);
+    return std::tuple_cat(
+        std::tie(self.incarnations, self.job_id, self.host_id, self.launcher_id, self.was_launcher_listed,
+                 self.was_voter, self.membership, self.promise, self.accepted, self.ended_jobs, self.retirements),
+        std::tuple(mark_added_in<2>(self.has_abandoned_job), mark_added_in<2>(self.former_incarnations)));
   }
 };
 

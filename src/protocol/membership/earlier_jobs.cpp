@@ -63,7 +63,11 @@ void EarlierJobs::examine_job(std::uint64_t job_id, const std::vector<const Join
   std::set<std::uint64_t> retired_incarnations;
   for (const Join* join : joins) {
     if (!join->history) continue;
-    const std::vector<std::uint64_t>& incarnations = join->history->incarnations;
+    std::vector<std::uint64_t> incarnations = join->history->incarnations;
+    // A rendezvous host that was cut off may have listed agents which then joined another job.
+    for (const StoredIncarnation& former : join->history->former_incarnations) {
+      if (former.job_id != job_id) incarnations.push_back(former.incarnation);
+    }
     joined_incarnations.insert(incarnations.begin(), incarnations.end());
     if (std::ranges::any_of(join->history->retirements, is_sufficient)) {
       retired_incarnations.insert(incarnations.begin(), incarnations.end());

@@ -216,6 +216,7 @@ void Formation::seal_messages() {
   std::optional<SenderView> view;
   if (membership_) view = {membership_->job_id, membership_->version, record_.get_state().promise, get_phase()};
   for (auto& [receiver, body] : outbox_) {
+    if (receiver.is_missing()) continue;
     messages_.push_back({receiver.address,
                          {options_.communicator_id, options_.self.host_id, options_.self.incarnation,
                           receiver.incarnation, view, std::move(body)}});

@@ -125,6 +125,8 @@ std::optional<Poll> FormationCoordinator::on_tick(Nanoseconds now, const std::op
     summary_.missing_hosts =
         "a host with ranks that has the job's state directory; if all have lost it, restart all hosts with "
         "--force-new-job";
+  } else if (summary_.is_waiting && !summary_.have_all_responded && membership_.settings.needs_node_majority) {
+    summary_.missing_hosts += "; with --start-timeout, the job continues only on a majority of the node ranks";
   }
   Poll poll = make_poll(now);
   poll.is_flooded = poll.number > 1 && (is_repeated || !responses.silent_host_ids.empty() || summary_.is_released);
@@ -160,7 +162,7 @@ std::optional<MembershipUpdate> FormationCoordinator::build_proposal(Nanoseconds
   if (summary_.termination) return std::nullopt;
   std::optional<Membership> next = decision.epoch_state ? build_epoch(responses) : std::move(decision.placement);
   if (next) {
-    if (!has_epoch_ended_) return std::nullopt;
+    if (!has_epoch_ended_ || !next->has_required_node_ranks()) return std::nullopt;
     if (decision.epoch_state) next->policy = std::move(*decision.epoch_state);
     next->placement_version.reset();
     // Learners become voters at once, because a placement may remove voters on which the quorum depends.

@@ -14,6 +14,7 @@ bool holds_any(const FormationBody& body) {
 void Formation::on_message(Nanoseconds now, const Address& source, const FormationMessage& message) {
   resume_job(now);
   if (is_excluded_ || first_membership_) return;
+  if (holds_any<Join>(message.body)) join_client_.on_join();
   if (message.sender_incarnation == options_.self.incarnation) {
     if (reconfiguration_) reconfiguration_->on_own_message(message.receiver_incarnation);
     return;
@@ -89,6 +90,7 @@ void Formation::on_newer_message(Nanoseconds now, const Peer& sender, const Form
   const FormationBody& body = message.body;
   const SenderView& view = message.view.value();
   if (record_.has_retired(view.job_id, view.version.generation)) return;
+  if (view.phase == JobPhase::kRunning) join_client_.on_job_found(now);
   if (const auto* const membership = std::get_if<Membership>(&body)) {
     if (membership->job_id == view.job_id && membership->version == view.version && membership->is_well_formed() &&
         may_join(sender, view.phase, *membership)) {
@@ -112,9 +114,10 @@ void Formation::on_newer_message(Nanoseconds now, const Peer& sender, const Form
 
 void Formation::on_current_message(Nanoseconds now, const Peer& sender, const FormationMessage& message) {
   if (const auto* const progress = std::get_if<Progress>(&message.body)) {
-    join_client_.on_progress(now, progress->sequence);
     warm_paths_.responded_incarnations.insert(sender.incarnation);
-    on_progress(now, progress->summary, progress->inquiries);
+    if (membership_ || join_client_.on_progress(now, sender, progress->sequence)) {
+      on_progress(now, progress->summary, progress->inquiries);
+    }
   }
   if (const auto* const join = std::get_if<Join>(&message.body); join != nullptr && rendezvous_) {
     Join observed = *join;

@@ -15,6 +15,15 @@ struct AcceptedMembership {
   static auto get_fields(auto& self) { return std::tie(self.ballot, self.update); }
 };
 
+// An agent that has run with this state.
+struct StoredIncarnation {
+  std::uint64_t incarnation = 0;
+  std::uint64_t job_id = 0;  // The only job in which it may have voted, or 0.
+  bool was_listed = false;   // By a membership of that job.
+
+  static auto get_fields(auto& self) { return std::tie(self.incarnation, self.job_id, self.was_listed); }
+};
+
 // A promise to take no part in the memberships of a job up to and including `generation`.
 struct Retirement {
   std::uint64_t job_id = 0;
@@ -38,10 +47,12 @@ struct HostHistory {
   std::vector<Retirement> retirements;       // All are stored.
   std::vector<std::uint64_t> ended_job_ids;  // Among those of the inquiries.
   std::vector<Membership> memberships;  // On request: the stored one, and any successor that the host has accepted.
+  bool has_abandoned_job = false;
+  std::vector<StoredIncarnation> former_incarnations;  // Only while there are inquiries.
 
   static auto get_fields(auto& self) {
     return std::tie(self.force_new_job, self.position, self.incarnations, self.retirements, self.ended_job_ids,
-                    self.memberships);
+                    self.memberships, self.has_abandoned_job, self.former_incarnations);
   }
 };
 
@@ -60,8 +71,11 @@ struct Join {
   Address destination;  // The receiver's address as the sender knows it.
   HostResponse response;
   std::optional<HostHistory> history;
+  bool is_start_vote = false;  // The receiver may start the job without the missing hosts.
 
-  static auto get_fields(auto& self) { return std::tie(self.destination, self.response, self.history); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.destination, self.response, self.history, self.is_start_vote);
+  }
 };
 
 // Answers a message that did not name the receiver's incarnation. The fields echo a Join, and are otherwise zero.

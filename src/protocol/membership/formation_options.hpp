@@ -19,7 +19,7 @@ struct FormationOptions {
   HostCapacity capacity;
   // What this host's command line makes of a running job's settings, so that a spare is checked before it has ranks.
   std::function<JobSettings(const JobSettings&)> apply_local_settings = std::identity();
-  bool is_rendezvous_host = false;            // It forms the job's first membership.
+  bool is_rendezvous_host = false;            // It forms the job's first membership, unless it is missing.
   std::uint32_t rendezvous_hash = 0;          // Distinguishes jobs that share a key.
   std::vector<Address> contacts;              // Agents through which the host finds the job.
   std::optional<plan::CostParameters> costs;  // If absent, the rendezvous host measures them.
@@ -44,6 +44,9 @@ struct FormationOptions {
   // Returns the result of the store in the background, or nullopt if `should_wait` is false and it still runs.
   std::function<std::optional<bool>(bool should_wait)> finish_store;
 
+  // --start-timeout: after this time the host votes for a start without the missing hosts.
+  Nanoseconds missing_host_timeout_ns = kNever;
+
   [[nodiscard]] int get_scale() const { return std::max(host_count, estimated_host_count); }
 
   // For messages between two hosts.
@@ -61,6 +64,11 @@ struct FormationOptions {
     constexpr Nanoseconds kLeastMaxIntervalNs = 250'000'000;
     constexpr Nanoseconds kIntervalPerHostNs = 2'000'000;
     return std::max(kLeastMaxIntervalNs, get_scale() * kIntervalPerHostNs);
+  }
+  // Before the first membership, a host or a rendezvous host that has sent nothing for this long counts as silent.
+  [[nodiscard]] Nanoseconds get_join_timeout() const {
+    constexpr int kMaxMissedJoinCount = 10;
+    return kMaxMissedJoinCount * get_max_join_interval();
   }
 
   // Longer than a poll and its answers take without loss.

@@ -37,7 +37,10 @@ bool Formation::may_join(const Peer& sender, JobPhase phase, const Membership& m
   if (membership_) return true;
   const bool is_stored_job = record_.find_membership(membership.job_id) != nullptr;
   const Peer* const listed = membership.find_listed_peer(options_.self.host_id);
-  const bool has_been_listed = !is_stored_job && listed != nullptr && record_.is_own_agent(*listed);
+  const bool is_listed = listed != nullptr && record_.is_own_agent(*listed);
+  const bool has_been_listed = !is_stored_job && is_listed;
+  // Such a job may never get a majority, and a host without a vote cannot help it to.
+  if (membership.has_missing_hosts() && !is_listed) return false;
   // A launcher that starts while a job ends waits for the next job, unless its vote can help to complete this one.
   if (!has_been_listed && phase > (is_stored_job ? JobPhase::kCompleting : JobPhase::kRunning)) return false;
   // A host whose ranks have given up would pass their failure to a job that runs without it.
@@ -46,7 +49,7 @@ bool Formation::may_join(const Peer& sender, JobPhase phase, const Membership& m
   // A spare that has outlived its job must not prevent a new job with other options.
   if (!membership.find_host(sender.host_id) && find_settings_difference(membership)) return false;
   // Restarted hosts and spares without votes would otherwise pass a dead job on to each other forever.
-  const bool has_vote = listed != nullptr && record_.is_own_agent(*listed) && membership.is_voter(listed->host_id);
+  const bool has_vote = is_listed && membership.is_voter(listed->host_id);
   if (!has_vote && !membership.is_voter(sender.host_id)) return false;
   // The successor of a dead rendezvous host may be building another first membership with this host's offer.
   if (join_client_.is_superseded(sender) && !is_stored_job) return false;
@@ -56,12 +59,16 @@ bool Formation::may_join(const Peer& sender, JobPhase phase, const Membership& m
 }
 
 void Formation::run_rendezvous(Nanoseconds now) {
-  if (join_client_.consume_expiry(now)) {
+  const bool is_join_due = join_client_.on_tick(now);
+  if (!join_client_.is_rendezvous_host()) {
+    rendezvous_.reset();
+  } else if (!rendezvous_) {
+    rendezvous_.emplace(options_, outbox_);
+  }
+  if (is_join_due) {
     record_.flush_state();
-    const HostResponse response = make_response();
-    const std::optional<HostHistory> history = record_.make_history(inquiries_);
-    if (rendezvous_) rendezvous_->on_join(now, {options_.self.address, response, history});
-    join_client_.send_join(response, history);
+    const Join own_join = join_client_.send_join(make_response(), record_.make_history(inquiries_));
+    if (rendezvous_) rendezvous_->on_join(now, own_join);
     if (const auto& stored = record_.get_state().membership) join_client_.query_stored_host(now, *stored);
   }
   if (!rendezvous_) return;

@@ -190,6 +190,7 @@ void HostedCommunicator::adopt_membership(Nanoseconds now) {
   // The time that a host needed to find the job must not shorten the recovery that it joins.
   if (previous_version == MembershipVersion{} && wait_start_time_ != kNever) wait_start_time_ = now;
   const Membership& membership = *formation_.get_membership();
+  if (membership.has_missing_hosts()) report_missing_hosts(membership);
   update_members(membership);
   // To the previous epoch, if it had not started. A rank that has moved away must not get it.
   attach_assigned_members();
@@ -209,6 +210,15 @@ void HostedCommunicator::adopt_membership(Nanoseconds now) {
   } else {
     on_hosts_lost(now, [&membership](const Peer& peer) { return !membership.find_member(peer); });
   }
+}
+
+void HostedCommunicator::report_missing_hosts(const Membership& membership) const {
+  std::vector<int> host_ids;
+  for (const Peer& peer : membership.hosts) {
+    if (peer.is_missing()) host_ids.push_back(peer.host_id);
+  }
+  context_.platform.report_event(
+      membership.version.id, "--start-timeout has expired; starting without " + format_index_list("host", host_ids));
 }
 
 void HostedCommunicator::update_members(const Membership& membership) {

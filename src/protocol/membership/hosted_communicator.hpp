@@ -88,6 +88,7 @@ class HostedCommunicator {
   void update_host_state(Nanoseconds now);
   HostOffer make_offer();
   void adopt_membership(Nanoseconds now);
+  void report_missing_hosts(const Membership& membership) const;
   void update_members(const Membership& membership);
   void begin_epoch(Nanoseconds now);
   void attach_assigned_members();

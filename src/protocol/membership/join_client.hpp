@@ -1,4 +1,7 @@
-// Sends the response of a host that has no membership yet to its contacts.
+// Sends the response of a host that has no membership yet to its contacts, and selects its rendezvous host.
+//
+// With a start timeout, any contact acts as a rendezvous host while no contact with a lower identifier does. A host
+// follows the lowest one that answers. Safety does not depend on that choice; see Rendezvous.
 #pragma once
 
 #include "protocol/membership/formation_options.hpp"
@@ -16,13 +19,23 @@ class JoinClient {
   // Starts the periodic joins, from which finished hosts learn that this one still runs.
   void start_timer(Nanoseconds now);
   void on_challenge(Nanoseconds now, const Peer& sender, const Challenge& challenge);
-  void on_progress(Nanoseconds now, std::uint32_t sequence);
-  bool consume_expiry(Nanoseconds now) { return timer_.consume_expiry(now); }
-  void send_join(const HostResponse& response, const std::optional<HostHistory>& history);
+  // A Join has reached this host, so its address is one of the job's contacts.
+  void on_join() { is_contact_ = true; }
+  // Another host has a membership. Postpones the start vote, so that this host can fetch it.
+  void on_job_found(Nanoseconds now);
+  // Returns true if `sender` is this host's rendezvous host.
+  bool on_progress(Nanoseconds now, const Peer& sender, std::uint32_t sequence);
+  // Returns true if send_join is due.
+  bool on_tick(Nanoseconds now);
+  // Returns the Join for this host's own Rendezvous.
+  Join send_join(const HostResponse& response, const std::optional<HostHistory>& history);
   // Looks for a running host of the stored membership, once the contacts have had time to answer.
   void query_stored_host(Nanoseconds now, const Membership& membership);
 
-  [[nodiscard]] Nanoseconds get_next_deadline() const { return timer_.get_deadline(); }
+  [[nodiscard]] Nanoseconds get_next_deadline() const {
+    return std::min(timer_.get_deadline(), is_voting_ ? kNever : vote_time_);
+  }
+  [[nodiscard]] bool is_rendezvous_host() const { return selected_incarnation_ == options_.self.incarnation; }
   [[nodiscard]] bool has_contact() const { return !known_contacts_.empty(); }
   [[nodiscard]] bool is_unanswered() const;
   [[nodiscard]] bool is_contact(const Peer& peer) const;
@@ -33,7 +46,10 @@ class JoinClient {
   struct Contact {
     Peer peer;
     std::uint32_t sequence = 0;  // Of the Join that it answered.
+    std::optional<Nanoseconds> progress_time;
   };
+
+  void select_rendezvous_host(Nanoseconds now);
 
   const FormationOptions& options_;
   Outbox& outbox_;
@@ -43,6 +59,11 @@ class JoinClient {
   int unanswered_count_ = 0;
   Nanoseconds query_time_ = kNever;
   std::uint64_t query_count_ = 0;
+  bool is_contact_ = false;
+  std::uint64_t selected_incarnation_ = options_.is_rendezvous_host ? options_.self.incarnation : 0;
+  Nanoseconds vote_time_ = kNever;  // From then on, the Join to the selected host is a start vote.
+  bool is_voting_ = false;
+  bool has_found_job_ = false;
 };
 
 }  // namespace rankscan::protocol

@@ -56,6 +56,17 @@ bool Membership::is_quorum(const std::function<bool(const Peer&)>& is_included) 
   return is_majority(std::ranges::count_if(voters, is_included), std::ssize(voters), is_included(hosts[tie_breaker]));
 }
 
+bool Membership::has_missing_hosts() const {
+  return version.generation == 1 && std::ranges::any_of(hosts, &Peer::is_missing);
+}
+
+// Idle hosts do not count, because an epoch continues without them. A sub-communicator has no initial_rank_counts.
+bool Membership::has_required_node_ranks() const {
+  const auto has_node_rank = [](const Peer& peer) { return peer.host_id < kFirstSpareHostId; };
+  return !settings.needs_node_majority || initial_rank_counts.empty() ||
+         is_majority(std::ranges::count_if(hosts, has_node_rank), settings.host_count, find_host(0).has_value());
+}
+
 std::vector<int> Membership::list_ranks(int host_id) const {
   std::vector<int> ranks;
   for (const plan::EndpointLayout& endpoint : endpoints) {

@@ -24,6 +24,8 @@ struct Peer {
   std::uint64_t incarnation = 0;  // 0 if unknown.
   Address address;
 
+  // In a membership: the host was missing at the start of the job, so its agent and its address are unknown.
+  [[nodiscard]] bool is_missing() const { return incarnation == 0 && address.port == 0; }
   bool operator==(const Peer&) const = default;
   static auto get_fields(auto& self) { return std::tie(self.host_id, self.incarnation, self.address); }
 };
@@ -93,6 +95,10 @@ struct Membership {
   [[nodiscard]] std::vector<Peer> list_voters() const;
   // Whether the voters for which `is_included` holds are a majority.
   [[nodiscard]] bool is_quorum(const std::function<bool(const Peer&)>& is_included) const;
+  // Such a membership runs nothing. It only lets a majority of the node ranks choose the next one.
+  [[nodiscard]] bool has_missing_hosts() const;
+  // False if JobSettings::needs_node_majority forbids this placement.
+  [[nodiscard]] bool has_required_node_ranks() const;
   [[nodiscard]] MembershipVersion get_placement_version() const { return placement_version.value_or(version); }
   // Ascending. Empty if `host_id` is not listed.
   [[nodiscard]] std::vector<int> list_ranks(int host_id) const;

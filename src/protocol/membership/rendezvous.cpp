@@ -11,12 +11,16 @@ namespace {
 
 // An agent that still sends this long after another has taken its identifier is no dead predecessor.
 constexpr Nanoseconds kDuplicateTimeoutNs = 3'000'000'000;
-constexpr int kMaxMissedJoinCount = 10;
 constexpr std::uint32_t kProvisionalPayloadBytes = 1232;
 
 bool has_requested_ranks(const ResponseList& responses) {
   return std::ranges::any_of(responses,
                              [](const auto* response) { return response->capacity.requested_rank_count != 0; });
+}
+
+// A majority contains a voter of each earlier job. That proves nothing if the voter has overwritten its votes.
+bool is_history_complete(const Join& join) {
+  return !join.history || !join.history->has_abandoned_job || join.history->force_new_job;
 }
 
 }  // namespace
@@ -66,9 +70,15 @@ std::optional<Membership> Rendezvous::on_tick(Nanoseconds now) {
   // Answers would delay the pongs, and the job would keep that delay as its latency.
   if (calibrator_ ? !calibrator_->is_complete() : !has_new_response_) return std::nullopt;
   has_new_response_ = false;
+  if (options_.missing_host_timeout_ns != kNever) {
+    std::erase_if(hosts_,
+                  [&](const auto& entry) { return now - entry.second.arrival_time > options_.get_join_timeout(); });
+    std::erase_if(unanswered_host_ids_, [this](int host_id) { return !hosts_.contains(host_id); });
+  }
   ResponseList responses;
   for (const auto& [host_id, host] : hosts_) responses.push_back(&host.join.response);
   update_progress(now, responses);
+  is_started_by_vote_ = should_start_by_vote();
   const bool are_hosts_ready = is_complete(responses);
   if (are_hosts_ready) check_earlier_jobs();
   describe_earlier_jobs();
@@ -99,7 +109,7 @@ void Rendezvous::send_progress(const Join& join) {
 
 void Rendezvous::update_progress(Nanoseconds now, const ResponseList& responses) {
   std::vector<int> silent_host_ids;
-  const Nanoseconds timeout_ns = kMaxMissedJoinCount * options_.get_max_join_interval();
+  const Nanoseconds timeout_ns = options_.get_join_timeout();
   for (int host_id = 0; host_id < options_.host_count; ++host_id) {
     const auto host = hosts_.find(host_id);
     if (host == hosts_.end() || now - host->second.arrival_time > timeout_ns) silent_host_ids.push_back(host_id);
@@ -118,19 +128,32 @@ void Rendezvous::check_earlier_jobs() {
   joins.reserve(hosts_.size() + spares_.size());
   for (const auto& [host_id, host] : hosts_) joins.push_back(&host.join);
   for (const auto& [host_id, spare] : spares_) joins.push_back(&spare);
-  EarlierJobs::Verdict verdict = earlier_jobs_.examine_joins(joins, summary_.have_all_responded);
+  EarlierJobs::Verdict verdict = earlier_jobs_.examine_joins(joins, summary_.have_all_responded || is_started_by_vote_);
   should_notify_all_ |= !verdict.inquiries.empty() && verdict.inquiries != verdict_.inquiries;
   verdict_ = std::move(verdict);
 }
 
 // It remains the cause after some ranks have timed out and withdrawn their offers.
 void Rendezvous::describe_earlier_jobs() {
-  if (verdict_.inquiries.empty() || !std::exchange(summary_.have_all_responded, false)) return;
+  if (verdict_.inquiries.empty() || !(std::exchange(summary_.have_all_responded, false) || is_started_by_vote_)) return;
   summary_.missing_hosts = fmt::format(
       "{} of an earlier job, which may still be running; start a majority of its hosts with their state directories, "
       "or pass --force-new-job if it has ended",
       verdict_.missing_host_ids.empty() ? "the hosts"
                                         : format_index_list("host", normalize_indices(verdict_.missing_host_ids)));
+}
+
+// A finished rank prevents any epoch, so the ranks of missing hosts could not run.
+bool Rendezvous::should_start_by_vote() const {
+  if (summary_.termination || (options_.is_rendezvous_host && summary_.have_all_responded)) return false;
+  const auto has_voted = [this](const auto& entry) {
+    return entry.first < options_.host_count && entry.second.join.is_start_vote &&
+           is_history_complete(entry.second.join);
+  };
+  const auto self = hosts_.find(options_.self.host_id);
+  return options_.missing_host_timeout_ns != kNever && self != hosts_.end() && is_history_complete(self->second.join) &&
+         is_majority(std::ranges::count_if(hosts_, has_voted), options_.host_count,
+                     hosts_.contains(0) && has_voted(*hosts_.find(0)));
 }
 
 // Hosts that wait for their ranks need a placement. Those whose ranks have exited without connect() need one to agree
@@ -142,6 +165,7 @@ bool Rendezvous::is_placement_first(const ResponseList& responses) const {
 
 bool Rendezvous::is_complete(const ResponseList& responses) const {
   if (!hosts_.contains(options_.self.host_id) || summary_.has_failed()) return false;
+  if (is_started_by_vote_ || !options_.is_rendezvous_host) return is_started_by_vote_;
   if (is_placement_first(responses)) return std::ssize(responses) >= options_.host_count;
   if (summary_.termination) return false;
   std::int64_t rank_count = 0;
@@ -166,7 +190,14 @@ std::vector<Peer> Rendezvous::list_peers() const {
     Peer& peer = peers.emplace_back(host.join.response.peer);
     peer.address = host_id == options_.self.host_id ? own_address : make_routable(peer.address, own_address);
   }
-  return peers;
+  if (!is_started_by_vote_) return peers;
+  std::vector<Peer> all_peers(options_.host_count);
+  for (int host_id = 0; host_id < options_.host_count; ++host_id) all_peers[host_id].host_id = host_id;
+  for (const Peer& peer : peers) {
+    const bool has_node_rank = peer.host_id >= 0 && peer.host_id < options_.host_count;
+    if (has_node_rank && is_history_complete(hosts_.at(peer.host_id).join)) all_peers[peer.host_id] = peer;
+  }
+  return all_peers;
 }
 
 std::optional<Membership> Rendezvous::build_membership(const ResponseList& responses) {
@@ -178,6 +209,8 @@ std::optional<Membership> Rendezvous::build_membership(const ResponseList& respo
       .max_payload_bytes = kProvisionalPayloadBytes,
       .hosts = list_peers(),
       .superseded_job_ids = verdict_.superseded_job_ids};
+  membership.settings =
+      inherit_placement_settings(membership.settings, options_.apply_local_settings(membership.settings));
   advance_version(options_, membership);
   for (const auto& [host_id, spare] : spares_) {
     Peer& peer = membership.idle_hosts.emplace_back(IdleHost{spare.response.peer}).peer;
@@ -185,7 +218,10 @@ std::optional<Membership> Rendezvous::build_membership(const ResponseList& respo
   }
   if (options_.host_count > 0) {
     std::vector<int> requested_counts;
-    for (const HostResponse* response : responses) requested_counts.push_back(response->capacity.requested_rank_count);
+    for (const Peer& peer : membership.hosts) {
+      requested_counts.push_back(
+          peer.is_missing() ? 0 : hosts_.at(peer.host_id).join.response.capacity.requested_rank_count);
+    }
     auto counts = divide_ranks(options_.rank_count, std::move(requested_counts));
     if (const auto* const reason = std::get_if<TerminationReason>(&counts)) {
       terminate(*reason);
@@ -193,10 +229,10 @@ std::optional<Membership> Rendezvous::build_membership(const ResponseList& respo
     }
     membership.initial_rank_counts = std::get<std::vector<int>>(std::move(counts));
   }
-  if (is_placement_first(responses)) {
+  if (is_started_by_vote_ || is_placement_first(responses)) {
     std::vector<int> rank_hosts;
-    for (std::size_t host = 0; host < responses.size(); ++host) {
-      rank_hosts.insert(rank_hosts.end(), membership.initial_rank_counts[host], responses[host]->peer.host_id);
+    for (std::size_t host = 0; host < membership.hosts.size(); ++host) {
+      rank_hosts.insert(rank_hosts.end(), membership.initial_rank_counts[host], membership.hosts[host].host_id);
     }
     set_placement(membership, rank_hosts);
   } else if (!add_epoch(options_, responses, membership)) {

@@ -1,5 +1,9 @@
 // The start of a job, when hosts know only the rendezvous address: the host at that address collects the responses of
 // all others, measures the network and builds the first membership. It has no special part afterwards.
+//
+// Once a majority of the node ranks has voted for it, the job starts without the missing hosts. Two rendezvous hosts
+// may both get that far. So their first memberships list every node rank, missing or not, and begin no epoch. The next
+// membership then needs the stored votes of a majority of the node ranks, and each agent votes in one job only.
 #pragma once
 
 #include "protocol/membership/calibrator.hpp"
@@ -16,7 +20,7 @@ class Rendezvous {
   // join.response.peer has the sender's address. This host's own response comes this way too.
   void on_join(Nanoseconds now, const Join& join);
   void on_pong(Nanoseconds now, std::uint32_t round);
-  // Returns the first membership once all hosts are present, and no job that they remember can be running.
+  // Returns the first membership once enough hosts are present, and no job that they remember can be running.
   std::optional<Membership> on_tick(Nanoseconds now);
 
   [[nodiscard]] Nanoseconds get_next_deadline() const {
@@ -38,6 +42,7 @@ class Rendezvous {
   void check_earlier_jobs();
   void describe_earlier_jobs();
   void send_progress(const Join& join);
+  [[nodiscard]] bool should_start_by_vote() const;
   [[nodiscard]] bool is_placement_first(const ResponseList& responses) const;
   [[nodiscard]] bool is_complete(const ResponseList& responses) const;
   [[nodiscard]] std::vector<Peer> list_peers() const;
@@ -53,6 +58,7 @@ class Rendezvous {
   std::vector<int> unanswered_host_ids_;
   std::optional<Calibrator> calibrator_;
   ResponseSummary summary_;
+  bool is_started_by_vote_ = false;
   bool has_new_response_ = false;
   bool should_notify_all_ = false;
 };

@@ -33,12 +33,18 @@ StartTree::StartTree(Nanoseconds now, const FormationOptions& options, const Mem
 }
 
 void StartTree::find_parent_and_children() {
-  const auto host_count = static_cast<int>(membership_.hosts.size());
+  std::vector<int> hosts;  // The indexes of those in the tree.
+  for (int host = 0; host < std::ssize(membership_.hosts); ++host) {
+    if (!membership_.hosts[host].is_missing() || host == membership_.proposer) hosts.push_back(host);
+  }
+  const auto host_count = static_cast<int>(hosts.size());
+  const auto own_index = static_cast<int>(std::ranges::find(hosts, host_) - hosts.begin());
+  const auto root_index = static_cast<int>(std::ranges::find(hosts, membership_.proposer) - hosts.begin());
   const TreeNode node = membership_.version.generation == 1
-                            ? find_fixed_fan_out_node(host_, membership_.proposer, host_count, kFirstFanOut)
-                            : find_binomial_node(host_, membership_.proposer, host_count);
-  parent_ = node.parent;
-  for (const int child : node.children) child_phases_[child] = TreePhase::kUnknown;
+                            ? find_fixed_fan_out_node(own_index, root_index, host_count, kFirstFanOut)
+                            : find_binomial_node(own_index, root_index, host_count);
+  parent_ = hosts[node.parent];
+  for (const int child : node.children) child_phases_[hosts[child]] = TreePhase::kUnknown;
 }
 
 void StartTree::warm_paths(Nanoseconds now, std::set<int> hosts) {

@@ -60,7 +60,7 @@ std::optional<Membership> move_ranks(const Membership& current, const PolicyStat
     if (response->state.condition.is_draining) lost_hosts.unavailable_ids.insert(response->peer.host_id);
   }
   std::optional<Membership> next = reassign_ranks(current, lost_hosts, spares);
-  if (!next) return std::nullopt;
+  if (!next || !next->has_required_node_ranks()) return std::nullopt;
   next->policy = state;
   std::erase_if(next->policy.silent_hosts, [&](const SilentHost& host) { return !next->find_host(host.host_id); });
   return next;

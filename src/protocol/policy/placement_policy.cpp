@@ -165,9 +165,16 @@ bool PlacementPolicy::decide_stop(const HostSurvey& survey, PolicyDecision& deci
 std::optional<Membership> PlacementPolicy::build_takeover(const HostSurvey& survey, Nanoseconds takeover_after_ns) {
   // When a partition heals, the first hosts to answer must not take over from those that answer a moment later.
   const Nanoseconds earliest_time = add_duration(survey.quorum_time, options_.get_silence_timeout());
+  const auto is_missing = [this](const SilentHost& host) {
+    return membership_.epoch_count == 0 && membership_.find_listed_peer(host.host_id)->is_missing();
+  };
+  const bool is_survey_complete =
+      std::ranges::all_of(state_.silent_hosts, is_missing) && survey.spares.size() >= membership_.idle_hosts.size();
   LostHosts lost_hosts;
   for (const SilentHost& host : state_.silent_hosts) {
     const auto has_elapsed = [&](Nanoseconds delay_ns) {
+      // --start-timeout has replaced the delay.
+      if (is_missing(host)) return (is_survey_complete && earliest_time != kNever) || has_reached(earliest_time);
       return delay_ns != kNever && has_reached(std::max(earliest_time, add_duration(now_, delay_ns - host.silence_ns)));
     };
     if (!survey.spares.empty() && has_elapsed(std::min(kSpareDelayNs, takeover_after_ns))) {

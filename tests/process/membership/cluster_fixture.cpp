@@ -39,14 +39,20 @@ void ClusterTest::define_replay(int host_count, const std::string& options) {
   arguments_ = {"--output", get_output_directory()};
 }
 
+std::string ClusterTest::get_rendezvous() const {
+  std::string rendezvous = get_address(0) + ":7000";
+  for (int machine = 1; machine < rendezvous_count_; ++machine) rendezvous += "," + get_address(machine) + ":7000";
+  return rendezvous;
+}
+
 void ClusterTest::open_gate() const { std::filesystem::create_directory(directory_.get_path() / "gate"); }
 
 void ClusterTest::start_machine(int machine, const std::string& role) {
   ASSERT_FALSE(launchers_.contains(machine));
   const std::string default_role = machine < host_count_ ? fmt::format("--node-rank {}", machine) : "--spare";
   const std::string words =
-      fmt::format("{} -n {} --nodes {} {} --rendezvous {}:7000 --key-file {} --cores 1 --no-pin --log-format text",
-                  words_, 2 * host_count_, host_count_, role.empty() ? default_role : role, get_address(0), key_file_);
+      fmt::format("{} -n {} --nodes {} {} --rendezvous {} --key-file {} --cores 1 --no-pin --log-format text", words_,
+                  2 * host_count_, host_count_, role.empty() ? default_role : role, get_rendezvous(), key_file_);
   launchers_[machine] =
       std::make_unique<Subprocess>(make_remote_command(machine, make_rankscan_command(words, arguments_)),
                                    std::vector{"XDG_STATE_HOME=" + get_state_home(machine).string()});
@@ -96,7 +102,11 @@ void ClusterTest::change_neighbor(const char* verb, int machine, int peer) const
 }
 
 ProcessResult ClusterTest::run_client(const std::string& subcommand, int machine) const {
-  const std::string words = fmt::format("{} --rendezvous {}:7000", subcommand, get_address(machine));
+  return run_client(subcommand, get_address(machine) + ":7000", machine);
+}
+
+ProcessResult ClusterTest::run_client(const std::string& subcommand, const std::string& rendezvous, int machine) const {
+  const std::string words = fmt::format("{} --rendezvous {}", subcommand, rendezvous);
   return Subprocess(make_remote_command(machine, make_rankscan_command(words, {"--key-file", key_file_}))).wait();
 }
 

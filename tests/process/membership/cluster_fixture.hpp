@@ -25,6 +25,9 @@ class ClusterTest : public testing::Test {
   void define_loop(int host_count, const std::string& options = "", const std::string& ending = "");
   // The replay is too long to finish.
   void define_replay(int host_count, const std::string& options = "");
+  // The first `count` machines are the rendezvous addresses.
+  void set_rendezvous_count(int count) { rendezvous_count_ = count; }
+  [[nodiscard]] std::string get_rendezvous() const;
   // Lets the loop finish.
   void open_gate() const;
 
@@ -42,6 +45,8 @@ class ClusterTest : public testing::Test {
   void heal_links(const std::set<int>& group = {0, 1, 2, 3, 4});
   // Runs `rankscan SUBCOMMAND` on the machine, for the agent there.
   [[nodiscard]] ProcessResult run_client(const std::string& subcommand, int machine) const;
+  [[nodiscard]] ProcessResult run_client(const std::string& subcommand, const std::string& rendezvous,
+                                         int machine) const;
   [[nodiscard]] nlohmann::json read_status(int machine) const;
 
   [[nodiscard]] Subprocess& get_launcher(int machine) const { return *launchers_.at(machine); }
@@ -62,6 +67,7 @@ class ClusterTest : public testing::Test {
   std::string key_file_ = create_key_file(directory_);
   std::unique_ptr<Subprocess> network_owner_;
   int host_count_ = 0;
+  int rendezvous_count_ = 1;
   std::string words_;
   std::vector<std::string> arguments_;
   std::map<int, std::unique_ptr<Subprocess>> launchers_;

@@ -65,6 +65,8 @@ protocol::DurableState make_complete_state() {
   protocol::JobSettings& settings = state.membership.value().settings;
   settings.should_evict_slow_hosts = false;
   settings.needs_node_majority = true;
+  state.has_abandoned_job = true;
+  state.former_incarnations = {{33, 41, true}};
   return state;
 }
 
