@@ -197,7 +197,8 @@ void FaultInjector::isolate_ranks() {
   for (int count = 0; count <= job_.get_settings().host_count / 2; ++count) {
     // Idle hosts reach one another only through the rendezvous address, so its host must be one of them.
     const std::vector<Peer>& hosts = job_.get_latest_membership()->hosts;
-    side_.insert((count == 0 ? hosts.front() : hosts.back()).address.port);
+    const Peer& peer = count == 0 ? hosts.front() : hosts.back();
+    side_.insert(peer.is_missing() ? SimulatedJob::get_port(peer.host_id) : peer.address.port);
     partition_ports(job_, side_);
     job_.run_until_step(8 * kSecondNs);
   }

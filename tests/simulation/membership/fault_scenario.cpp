@@ -43,8 +43,10 @@ bool has_connected_majority(SimulatedJob& job, const SimulatedHost& host) {
   }
   const auto is_connected = [&](const Peer& peer) { return incarnations.contains(peer.incarnation); };
   return std::ranges::all_of(memberships, [&](const Membership& membership) {
-    return membership.find_host(host.get_peer().host_id) && membership.is_quorum(is_connected) &&
-           std::ranges::any_of(membership.hosts, is_connected) &&
+    Membership remainder = membership;
+    std::erase_if(remainder.hosts, std::not_fn(is_connected));
+    return remainder.has_required_node_ranks() && membership.find_host(host.get_peer().host_id) &&
+           membership.is_quorum(is_connected) && std::ranges::any_of(membership.hosts, is_connected) &&
            (membership.settings.takeover_after_ns != kNever || std::ranges::all_of(membership.hosts, is_connected));
   });
 }
@@ -193,18 +195,36 @@ ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count, bool is_tr
   for (int rank = settings.rank_count - 1; has_subgroup && rank >= 0; --rank) {
     if (random() % 3 == 0) subgroup.push_back(rank);
   }
+  const Nanoseconds start_timeout_ns =
+      draw_choice(random, {kNever, kNever, kNever, Nanoseconds{0}, kSecondNs, 5 * kSecondNs});
+  settings.needs_node_majority = start_timeout_ns != kNever && random() % 3 == 0;
+  const Nanoseconds max_store_ns = draw_choice(random, {0, 0, 10, 200}) * kMillisecondNs;
   SimulatedJob job(settings, model, subgroup);
-  job.set_program({.is_step_loop = random() % 2 == 0, .recover_timeout_ns = draw_choice(random, {15, 60}) * kSecondNs});
+  job.set_program({.is_step_loop = random() % 2 == 0,
+                   .recover_timeout_ns = draw_choice(random, {15, 60}) * kSecondNs,
+                   .start_timeout_ns = start_timeout_ns,
+                   .rendezvous_count =
+                       std::min(settings.host_count, draw_choice(random, {1, start_timeout_ns == kNever ? 1 : 2, 3}))});
   MachineSupervisor supervisor(job);
   if (is_traced) job.enable_trace();
   job.trace_event(
       fmt::format("takeover after {} ns, loss {}, jitter {} ns, path setup {} ns, subgroup of {}, step loop {}",
                   settings.takeover_after_ns, model.loss_probability, model.jitter_ns, model.path_setup_ns,
                   subgroup.size(), job.get_program().is_step_loop));
+  job.trace_event(fmt::format("start timeout {} ns, {} rendezvous addresses, node majority {}, stores of up to {} ns",
+                              start_timeout_ns, job.get_program().rendezvous_count, settings.needs_node_majority,
+                              max_store_ns));
   const bool has_unequal_hosts = random() % 4 == 0;
   for (int host = 0; host < settings.host_count; ++host) {
     const int requested_count = has_unequal_hosts && host % 2 == 0 ? 1 + static_cast<int>(random() % 5) : 0;
-    supervisor.add_machine({.host_id = host, .port = SimulatedJob::get_port(host), .capacity = {requested_count}});
+    supervisor.add_machine({.host_id = host,
+                            .port = SimulatedJob::get_port(host),
+                            .capacity = {requested_count},
+                            .draw_store_duration = [&job, max_store_ns] { return job.draw_below(max_store_ns + 1); }});
+    if (start_timeout_ns == kNever || random() % 4 != 0) continue;
+    // Most late hosts arrive just as the others start without them.
+    const Nanoseconds downtime_ns = start_timeout_ns + job.draw_below(draw_choice(random, {1, 1, 10}) * kSecondNs);
+    supervisor.power_off_machine(SimulatedJob::get_port(host), random() % 3 == 0 ? kNever : downtime_ns);
   }
 
   FaultInjector injector(job, supervisor, random() % 2 == 0);

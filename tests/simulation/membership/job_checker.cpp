@@ -16,6 +16,12 @@ void JobChecker::record_membership(const Membership& membership) {
                  "each generation has one membership");
   check_property(!job.outcome, "no membership follows the outcome");
   check_property(std::ssize(membership.list_rank_hosts()) == rank_count_, "each rank has one host");
+  const int host_count = membership.settings.host_count;
+  const auto node_count =
+      std::ranges::count_if(membership.hosts, [&](const Peer& peer) { return peer.host_id < host_count; });
+  check_property(!membership.settings.needs_node_majority || 2 * node_count > host_count ||
+                     (2 * node_count == host_count && membership.hosts.front().host_id == 0),
+                 "a job that needs a majority of the node ranks has one");
 }
 
 void JobChecker::record_step(Nanoseconds now, const Membership& epoch) {
@@ -35,7 +41,8 @@ bool JobChecker::has_started_without_state(const JobRecord& later_job, const Job
   const Membership& earlier = *earlier_job.first_membership;
   return later_job.index > earlier_job.index &&
          std::ranges::none_of(later_job.first_membership->hosts, [&](const Peer& peer) {
-           return loaded_job_ids_.at(peer.incarnation) == earlier.job_id || earlier.find_member(peer);
+           return !peer.is_missing() &&
+                  (loaded_job_ids_.at(peer.incarnation) == earlier.job_id || earlier.find_member(peer));
          });
 }
 

@@ -130,7 +130,14 @@ class JobEnding {
   }
 
  private:
-  [[nodiscard]] bool can_move_ranks() const { return job_.get_settings().takeover_after_ns != kNever; }
+  // A job that needs a majority of the node ranks can lose any minority only if its voters are those node ranks.
+  [[nodiscard]] bool can_move_ranks() const {
+    const JobSettings& settings = job_.get_settings();
+    const bool has_first_hosts = std::ssize(membership_.hosts) == settings.host_count &&
+                                 membership_.hosts.back().host_id < settings.host_count &&
+                                 membership_.list_voters() == membership_.hosts;
+    return settings.takeover_after_ns != kNever && (!settings.needs_node_majority || has_first_hosts);
+  }
 
   // Otherwise a view change can exceed its own timeout.
   [[nodiscard]] bool is_network_fast() const {

@@ -184,6 +184,10 @@ AgentCoreOptions SimulatedHost::make_core_options() {
       .force_new_job = command_.force_new_job,
       .store_state = std::bind_front(&SimulatedHost::begin_store, this),
       .finish_store = std::bind_front(&SimulatedHost::finish_store, this)};
+  formation.missing_host_timeout_ns = job.get_program().start_timeout_ns;
+  for (int host_id = 1; command_.contact_port == 1 && host_id < job.get_program().rendezvous_count; ++host_id) {
+    formation.contacts.push_back({.port = SimulatedJob::get_port(host_id)});
+  }
   formation.start_timeout_ns += 10 * job.get_model().path_setup_ns;
   return {std::move(formation), static_cast<int>(initial_ranks_.size()), job.get_program().recover_timeout_ns};
 }
@@ -426,6 +430,7 @@ std::unique_ptr<EpochDriver> SimulatedHost::create_epoch_driver(std::uint64_t co
 }
 
 void SimulatedHost::send_message(const AddressedMessage& message) {
+  check_property(message.destination.port != 0, "no message goes to an unknown address");
   job_.trace_message(command_.port, message);
   job_.send_message(command_.port, message.destination.port, encode_fields(AgentMessage(message.message)));
 }

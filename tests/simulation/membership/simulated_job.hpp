@@ -20,6 +20,8 @@ struct ProgramModel {
   // The ranks poll for drains and stops after each step, and declare the job complete after the last one.
   bool is_step_loop = false;
   Nanoseconds recover_timeout_ns = kRecoverTimeoutNs;
+  Nanoseconds start_timeout_ns = kNever;
+  int rendezvous_count = 1;  // A host whose contact is port 1 also has the following ports as contacts.
 };
 
 class SimulatedJob : public ControlNetwork {

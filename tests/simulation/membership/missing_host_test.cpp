@@ -1,0 +1,249 @@
+// The start of a job without some of its hosts.
+#include <gmock/gmock.h>
+
+#include "fault_injector.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Pair;
+
+constexpr Nanoseconds kStartTimeoutNs = 10 * kSecondNs;
+constexpr std::uint16_t kSparePort = 100;
+
+// Each host keeps its disk. The first three hosts are the rendezvous addresses.
+class PartialJob : public SimulatedJob {
+ public:
+  explicit PartialJob(const JobSettings& settings, const NetworkModel& model = {}) : SimulatedJob(settings, model) {
+    set_program({.start_timeout_ns = kStartTimeoutNs, .rendezvous_count = 3});
+  }
+  explicit PartialJob(int host_count) : PartialJob(make_replay_settings(host_count)) {}
+
+  void start_launchers(const std::vector<int>& host_ids) {
+    for (const int host_id : host_ids) {
+      const auto disk = disks_.try_emplace(host_id, std::make_shared<DurableState>()).first->second;
+      start_host({.host_id = host_id, .port = get_port(host_id), .disk = disk});
+    }
+  }
+  void kill_hosts(const std::vector<int>& host_ids) {
+    for (const int host_id : host_ids) kill_host(get_port(host_id));
+  }
+  void erase_disks() { disks_.clear(); }
+  [[nodiscard]] const Membership* get_membership(int host_id) const {
+    return get_hosts().at(get_port(host_id))->get_membership();
+  }
+  // Those of the latest completed call.
+  std::vector<int> list_running_hosts() {
+    std::vector<int> host_ids;
+    for (const Peer& peer : get_checker().get_stepped_epoch()->hosts) host_ids.push_back(peer.host_id);
+    return host_ids;
+  }
+  // Nothing that host 0 sends arrives once it has built a membership.
+  void isolate_first_membership() {
+    set_partition([this](std::uint16_t source, std::uint16_t /*destination*/) {
+      return source == get_port(0) && get_membership(0) != nullptr;
+    });
+  }
+  void expect_completion(const std::vector<int>& host_ids) {
+    run_to_end(20 * kSecondNs);
+    for (const int host_id : host_ids) {
+      ASSERT_FALSE(get_hosts().contains(get_port(host_id))) << host_id;
+      EXPECT_EQ(get_exits().at(get_port(host_id)).exit_status, 0) << get_exits().at(get_port(host_id)).message;
+    }
+  }
+
+ private:
+  std::map<int, std::shared_ptr<DurableState>> disks_;
+};
+
+JobSettings make_run_settings(int host_count, Nanoseconds takeover_after_ns) {
+  JobSettings settings = make_replay_settings(host_count);
+  settings.takeover_after_ns = takeover_after_ns;
+  settings.needs_node_majority = true;
+  return settings;
+}
+
+TEST(MissingHosts, AnyMajorityStartsAtTheTimeoutAndNotBefore) {
+  for (const std::vector<int>& host_ids : {std::vector{0, 1, 2, 3}, {1, 2, 3, 4}, {0, 3, 4}, {2, 3, 4}}) {
+    PartialJob job(5);
+    job.start_launchers(host_ids);
+    EXPECT_FALSE(job.run_until_step(kStartTimeoutNs));
+    ASSERT_TRUE(job.run_until_step(kSecondNs));
+    EXPECT_EQ(job.list_running_hosts(), host_ids);
+    EXPECT_EQ(job.get_latest_membership()->epoch_count, 1);
+    job.expect_completion(host_ids);
+  }
+}
+
+TEST(MissingHosts, AllHostsStartAtOnceWithOneMembership) {
+  PartialJob job(5);
+  job.start_launchers({4, 3, 2, 1});
+  job.run_for(kSecondNs);
+  job.start_launchers({0});
+  ASSERT_TRUE(job.run_until_step(kSecondNs));
+  EXPECT_EQ(job.get_latest_membership()->version.generation, 1);
+}
+
+TEST(MissingHosts, TheTimeoutCountsFromTheArrivalOfAMajority) {
+  PartialJob job(5);
+  job.start_launchers({0, 1});
+  EXPECT_FALSE(job.run_until_step(3 * kStartTimeoutNs));
+  job.start_launchers({4});
+  EXPECT_FALSE(job.run_until_step(kStartTimeoutNs));
+  ASSERT_TRUE(job.run_until_step(kSecondNs));
+  EXPECT_THAT(job.get_events(), Contains(Pair(testing::_, HasSubstr("starting without hosts 2-3"))));
+}
+
+TEST(MissingHosts, OfTwoHalvesOnlyTheOneWithNodeZeroStarts) {
+  PartialJob job(4);
+  partition_ports(job, {2, 3});
+  job.start_launchers({0, 1, 2, 3});
+  job.run_for(3 * kStartTimeoutNs);
+  EXPECT_THAT(job.list_running_hosts(), ElementsAre(0, 3));
+  EXPECT_EQ(job.get_checker().get_jobs().size(), 1);
+}
+
+TEST(MissingHosts, AHostThatJoinedAndDiedCountsAsMissing) {
+  PartialJob job(make_run_settings(5, kNever));
+  job.start_launchers({0, 1, 2, 3});
+  job.run_for(kSecondNs);
+  job.kill_hosts({0});
+  ASSERT_TRUE(job.run_until_step(kStartTimeoutNs));
+  EXPECT_THAT(job.list_running_hosts(), ElementsAre(1, 2, 3));
+}
+
+TEST(MissingHosts, ASpareTakesTheRanksOfAMissingHost) {
+  PartialJob job(make_run_settings(3, kNever));
+  job.start_host({kFirstSpareHostId, kSparePort});
+  job.start_launchers({1, 2});
+  ASSERT_TRUE(job.run_until_step());
+  EXPECT_THAT(job.get_latest_membership()->list_ranks(kFirstSpareHostId), ElementsAre(0, 1, 2, 3));
+}
+
+TEST(MissingHosts, SparesCompleteNoMajority) {
+  PartialJob job(3);
+  job.start_host({kFirstSpareHostId, kSparePort});
+  job.start_host({kFirstSpareHostId + 1, kSparePort + 1});
+  job.start_launchers({0});
+  EXPECT_FALSE(job.run_until_step());
+}
+
+TEST(MissingHosts, LateHostsJoinTheRunningJobAndGetItsOutcome) {
+  PartialJob job(5);
+  job.start_launchers({1, 2, 3});
+  ASSERT_TRUE(job.run_until_step());
+  job.start_launchers({0, 4});
+  job.run_for(3 * kStartTimeoutNs);
+  EXPECT_EQ(job.get_checker().get_jobs().size(), 1);
+  EXPECT_EQ(job.get_latest_membership()->list_voters().size(), 5);
+  job.expect_completion({0, 1, 2, 3, 4});
+}
+
+TEST(MissingHosts, AKilledJobStartsAgainWithoutNodeZero) {
+  PartialJob job(3);
+  job.start_launchers({0, 1, 2});
+  ASSERT_TRUE(job.run_until_step());
+  job.kill_hosts({0, 1, 2});
+  job.start_launchers({1, 2});
+  ASSERT_TRUE(job.run_until_step(kStartTimeoutNs + kSecondNs));
+  EXPECT_EQ(job.get_checker().get_jobs().size(), 2);
+}
+
+// The job shrinks to host 0, so the others are a majority of the node ranks, but not of its membership.
+TEST(MissingHosts, AMajorityOfTheNodeRanksStartsNoSecondJobBesideOneThatItRemembers) {
+  PartialJob job(3);
+  job.start_launchers({0, 1, 2});
+  ASSERT_TRUE(job.run_until_step());
+  for (const std::set<std::uint16_t>& side : {std::set<std::uint16_t>{3}, {2, 3}}) {
+    partition_ports(job, side);
+    ASSERT_TRUE(job.run_until_step());
+  }
+  job.start_launchers({1, 2});
+  job.run_for(3 * kStartTimeoutNs);
+  EXPECT_EQ(job.get_checker().get_jobs().size(), 1);
+  EXPECT_THAT(job.get_hosts().at(3)->get_job_communicator().get_formation().describe_missing_hosts(),
+              HasSubstr("host 0 of an earlier job"));
+}
+
+TEST(MissingHosts, AJobThatNeedsANodeMajorityNeverRunsBesideHostsThatHaveLostTheirState) {
+  PartialJob job(make_run_settings(3, 2 * kSecondNs));
+  job.start_launchers({0, 1, 2});
+  ASSERT_TRUE(job.run_until_step());
+  partition_ports(job, {3});
+  ASSERT_TRUE(job.run_until_step());
+  partition_ports(job, {2, 3});
+  EXPECT_FALSE(job.run_until_step());
+  EXPECT_THAT(job.get_hosts().at(1)->get_job_communicator().get_formation().describe_missing_hosts(),
+              HasSubstr("a majority of the node ranks"));
+  job.erase_disks();
+  job.start_launchers({1, 2});
+  ASSERT_TRUE(job.run_until_step());
+  EXPECT_THAT(job.list_running_hosts(), ElementsAre(1, 2));
+}
+
+TEST(MissingHosts, OfTwoFirstMembershipsOnlyOneRunsAJob) {
+  PartialJob job(5);
+  job.start_launchers({0, 1, 2, 3});
+  job.isolate_first_membership();
+  ASSERT_TRUE(job.run_until_step());
+  EXPECT_EQ(job.get_checker().get_jobs().size(), 2);
+  job.set_partition(nullptr);
+  job.start_launchers({4});
+  job.run_for(3 * kStartTimeoutNs);
+  EXPECT_EQ(job.get_membership(0)->version.generation, 1);
+  EXPECT_EQ(job.get_membership(4)->job_id, job.get_membership(1)->job_id);
+  job.expect_completion({1, 2, 3, 4});
+}
+
+TEST(MissingHosts, AFirstMembershipThatNoOtherHostReceivedPreventsNoLaterJob) {
+  PartialJob job(3);
+  job.start_launchers({0, 1, 2});
+  job.isolate_first_membership();
+  ASSERT_TRUE(job.run_until_step());
+  EXPECT_THAT(job.list_running_hosts(), ElementsAre(1, 2));
+  job.get_hosts().at(2)->request_stop();
+  ASSERT_TRUE(job.run_until([&] { return job.get_hosts().size() == 1; }));
+  job.set_partition(nullptr);
+  job.start_launchers({0, 1, 2});
+  ASSERT_TRUE(job.run_until_step(kStartTimeoutNs));
+  EXPECT_THAT(job.list_running_hosts(), ElementsAre(0, 1, 2));
+}
+
+// Host 0 outlives the first job behind a partition. Host 4, which knows only the second job, restarts and joins it.
+TEST(MissingHosts, AHostThatLeftARunningJobForADeadOneCompletesNoMajority) {
+  PartialJob job(5);
+  job.start_launchers({0, 1, 2});
+  ASSERT_TRUE(job.run_until_step());
+  partition_ports(job, {1});
+  job.get_hosts().at(2)->request_stop();
+  ASSERT_TRUE(job.run_until([&] { return job.get_hosts().size() == 1; }));
+  job.start_launchers({1, 2, 4});
+  ASSERT_TRUE(job.run_until_step());
+  partition_ports(job, {1, 4, 5});
+  job.start_launchers({4});
+  job.run_for(kStartTimeoutNs);
+  ASSERT_EQ(job.get_membership(4)->job_id, job.get_membership(0)->job_id);
+  // Host 0 then learns that the first job has ended, but nothing of the second.
+  job.get_hosts().at(1)->get_command().disk->ended_jobs.push_back({job.get_membership(0)->job_id});
+  job.start_launchers({0, 3, 4});
+  job.run_for(3 * kStartTimeoutNs);
+  EXPECT_EQ(job.get_checker().get_jobs().size(), 2);
+  EXPECT_THAT(job.list_running_hosts(), ElementsAre(1, 2));
+}
+
+TEST(MissingHosts, ManyHostsStartPromptlyWithoutTheInnerNodesOfTheStartTree) {
+  constexpr int kHostCount = 200;
+  PartialJob job(make_replay_settings(kHostCount), kCloudNetwork);
+  for (int host_id = 0; host_id < kHostCount; ++host_id) {
+    if (host_id == 1 || host_id > 4) job.start_launchers({host_id});
+  }
+  ASSERT_TRUE(job.run_until_step(kStartTimeoutNs + 3 * kSecondNs / 2));
+  EXPECT_EQ(job.list_running_hosts().size(), kHostCount - 4);
+  EXPECT_EQ(job.get_timeout_count(), 0);
+}
+
+}  // namespace
+}  // namespace rankscan::protocol
