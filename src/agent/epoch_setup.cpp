@@ -3,6 +3,7 @@
 #include "agent/agent_socket.hpp"
 #include "protocol/view_change/overlay.hpp"
 #include "protocol/view_change/timing.hpp"
+#include "system/shared_memory.hpp"
 #include "transport/epoch_link.hpp"
 #include "transport/keys.hpp"
 
@@ -39,6 +40,7 @@ protocol::HostOffer describe_host(const std::vector<int>& ranks, const AgentOpti
       .cipher = transport::get_best_cipher(),
       .max_payload_bytes = kMaxPayloadBytes,
       .receive_buffer_bytes = transport::get_receive_buffer_bytes(network.socket.get())};
+  offer.has_mapping_limit = has_mapping_limit();
   offer.lanes_per_core = compute_lanes_per_core(cores, offer.endpoints);
   for (const protocol::Address& contact : network.contacts) {
     offer.max_payload_bytes = std::min(offer.max_payload_bytes, get_max_payload_bytes(contact));
@@ -66,6 +68,7 @@ protocol::EpochConfig make_epoch_config(const protocol::Membership& membership, 
   settings.max_datagram_bytes = membership.max_payload_bytes - transport::kEpochOverheadBytes;
   settings.plan = membership.settings.plan;
   settings.costs = membership.costs;
+  settings.has_mapping_limit = membership.has_mapping_limit;
   settings.link = link;
   config.has_node_ranks = membership.settings.host_count > 0;
   for (const protocol::Peer& peer : membership.hosts) {

@@ -18,10 +18,11 @@ struct HostOffer {
   Cipher cipher = Cipher::kChaCha20Poly1305;
   std::uint32_t max_payload_bytes = 0;  // Of a UDP datagram.
   std::uint64_t receive_buffer_bytes = 0;
+  bool has_mapping_limit = false;  // See EpochSettings.
 
   static auto get_fields(auto& self) {
     return std::tie(self.endpoints, self.ports, self.lanes_per_core, self.cipher, self.max_payload_bytes,
-                    self.receive_buffer_bytes);
+                    self.receive_buffer_bytes, self.has_mapping_limit);
   }
 };
 

@@ -69,9 +69,10 @@ struct Membership {
   plan::CostParameters costs;
   Cipher cipher = Cipher::kChaCha20Poly1305;
   std::uint32_t max_payload_bytes = 0;
-  int proposer = 0;         // An index into `hosts`.
-  int tie_breaker = 0;      // The index of the host with which exactly half of the voters are a majority.
-  std::vector<Peer> hosts;  // Those with ranks, by ascending identifier. All are voters.
+  bool has_mapping_limit = false;  // On any host of the latest epoch.
+  int proposer = 0;                // An index into `hosts`.
+  int tie_breaker = 0;             // The index of the host with which exactly half of the voters are a majority.
+  std::vector<Peer> hosts;         // Those with ranks, by ascending identifier. All are voters.
   // In rank order. `host` is an index into `hosts`. Without an epoch, `lane_count` is 0 where it is not chosen yet.
   std::vector<plan::EndpointLayout> endpoints;
   std::vector<std::uint16_t> ports;               // One for each endpoint, or none without an epoch.
@@ -110,9 +111,10 @@ struct Membership {
         std::tie(self.job_id, self.rendezvous_hash, self.version, self.job_epoch_id, self.epoch_count, self.key_salt,
                  self.settings, self.costs, self.cipher, self.max_payload_bytes, self.proposer, self.tie_breaker,
                  self.placement_version),
-        std::tuple(RemovedField<2, std::uint8_t>(), Packed(self.hosts), Packed(self.endpoints), Packed(self.ports),
-                   Packed(self.initial_rank_counts), Packed(self.former_hosts), Packed(self.idle_hosts),
-                   OmittedIfDefault(self.superseded_job_ids), OmittedIfDefault(self.policy)));
+        std::tuple(RemovedField<2, std::uint8_t>(), mark_added_in<2>(self.has_mapping_limit), Packed(self.hosts),
+                   Packed(self.endpoints), Packed(self.ports), Packed(self.initial_rank_counts),
+                   Packed(self.former_hosts), Packed(self.idle_hosts), OmittedIfDefault(self.superseded_job_ids),
+                   OmittedIfDefault(self.policy)));
   }
 };
 

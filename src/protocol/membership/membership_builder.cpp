@@ -11,11 +11,13 @@ void add_offers(const ResponseList& responses, Membership& membership) {
   std::multimap<int, std::pair<plan::EndpointLayout, std::uint16_t>> endpoints_by_rank;
   membership.cipher = Cipher::kAes256Gcm;
   membership.max_payload_bytes = UINT32_MAX;
+  membership.has_mapping_limit = false;
   membership.costs.lanes_per_core = 1;
   membership.costs.receive_buffer_bytes = UINT64_MAX;
   for (int host = 0; host < std::ssize(responses); ++host) {
     const HostOffer& offer = responses[host]->state.offer.value();
     membership.epoch_count = std::max(membership.epoch_count, responses[host]->epoch_count);
+    membership.has_mapping_limit |= offer.has_mapping_limit;
     membership.cipher = std::min(membership.cipher, offer.cipher);
     membership.max_payload_bytes = std::min(membership.max_payload_bytes, offer.max_payload_bytes);
     membership.costs.lanes_per_core = std::max(membership.costs.lanes_per_core, offer.lanes_per_core);
