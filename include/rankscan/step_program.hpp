@@ -57,8 +57,9 @@ struct StepLoopOptions {
   // With kBlocking each batch runs its own agreement, and batches do not overlap.
   Commit commit = Commit::kDeferred;
   // Promises that `fold` replaces any vector v with v·input, and that `apply` does the same to its state. With an
-  // exact operator, a step then succeeds even if `fold` throws on the identity, unless it throws on the rank's state
-  // too. The promise is not checked; if it is false, such a step gives a wrong result.
+  // exact operator, ranks that share a core then work on one vector in rank order, and need no operator among them. A
+  // step also succeeds if `fold` throws on the identity, unless it throws on the rank's state too. The loop checks the
+  // last of those ranks in every step, and fails with kInvalidArgument if the promise is false.
   bool is_in_place = false;
 
   // Polled once for each batch. Once it returns true on any rank, all ranks save a checkpoint and return.
@@ -69,6 +70,10 @@ struct StepLoopOptions {
   std::function<void(const StepLoopProgress&)> on_progress{};
   // Called with the result; again if a rank fails before all ranks have returned from it. It may make collective calls.
   std::function<void(const StepLoopSummary&, std::span<const std::byte> carry)> on_finish{};
+
+  // With is_in_place, the loop also checks each single rank in the steps that are multiples of this, which takes one
+  // more `fold` and one application of the operator. Set it to 1 in tests. It must be positive.
+  std::uint64_t in_place_check_interval = 128;
 };
 
 // Collects what `apply` produces in one step on one rank.
@@ -105,7 +110,7 @@ class StepProgram {
   virtual Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry,
                                     const Parameters& candidate) = 0;
   virtual bool are_equal(const void* first_parameters, const void* second_parameters) = 0;
-  // `input` holds identity elements, or zeros if the operator has no identity; with is_in_place it can be a state.
+  // `input` holds identity elements, or zeros if the operator has no identity; with is_in_place, any vector.
   virtual void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) = 0;
   // `state` is carry·prefix, and may be overwritten.
   virtual void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) = 0;

@@ -7,33 +7,43 @@
 
 namespace rankscan::loop {
 
+using detail::BatchScope;
+
 BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& operation, WorkBudget& budget)
     : communicator_(communicator),
       operation_(operation),
       budget_(budget),
-      lockstep_batch_{.operation = operation.get_view(), .count = 1},
-      max_batch_length_(communicator.find_max_batch_count({.operation = operation.get_view(), .concurrency = 2})) {
-  lockstep_batch_.operation.can_fail = false;
+      lane_(communicator),
+      view_(operation.get_view()),
+      can_scan_blocks_(communicator.find_max_batch_count({.operation = view_, .concurrency = kMaxBatchesInFlight}) >
+                       0) {
+  // A leader that combined long dense vectors alone would lose the pipelining of ordinary calls.
+  if (operation.is_sparse() || (can_scan_blocks_ && lane_.get_geometry().max_rank_count > 1)) {
+    scope_ = view_.is_exact ? BatchScope::kLane : BatchScope::kLedRanks;
+  }
+  max_batch_length_ = lane_.find_max_batch_count({.operation = view_, .concurrency = kMaxBatchesInFlight}, scope_);
   if (!is_fused()) {
+    scope_ = BatchScope::kRanks;
     long_blocks_ = operation.allocate_blocks(2);
   }
+  prefixes_.resize(scope_ == BatchScope::kLedRanks && lane_.is_leader() ? lane_.get_geometry().rank_count : 1,
+                   long_blocks_.get());
 }
 
-[[gnu::hot]] Request BatchScanner::start_batch(std::uint64_t block_count, int concurrency,
-                                               const InputWriter& write_input) {
-  RANKSCAN_ASSERT(is_fused());
-  Batch batch{.operation = operation_.get_view(), .count = block_count, .concurrency = concurrency};
-  batch.operation.apply = &combine_blocks;
-  batch.operation.context = this;
-  return communicator_.start_batch(batch, write_input);
-}
-
-[[gnu::hot]] Request BatchScanner::start_lockstep_batch(const InputWriter& write_input) {
+[[gnu::hot]] Request BatchScanner::start_batch(const Turn& turn, const InputWriter& write_input) {
   if (!is_fused()) {
+    RANKSCAN_ASSERT(turn.is_lockstep);
     scan_long_block(write_input);
     return {};
   }
-  return communicator_.start_batch(lockstep_batch_, write_input);
+  Batch batch{.operation = view_, .count = turn.fold_count, .concurrency = turn.concurrency};
+  if (turn.is_lockstep) {
+    batch.operation.can_fail = false;
+  } else {
+    batch.operation.apply = &combine_blocks;
+    batch.operation.context = this;
+  }
+  return lane_.start_batch(batch, scope_, write_input);
 }
 
 // The block operator, with checks of the budget in between.
@@ -51,13 +61,17 @@ BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& oper
   }
 }
 
-[[gnu::hot]] BatchResult BatchScanner::wait_for_result(Request& request) const {
+[[gnu::hot]] BatchResult BatchScanner::wait_for_result(Request& request) {
   if (!is_fused()) {
-    return {long_blocks_.get(), long_blocks_.get() + operation_.get_block_bytes()};
+    return {prefixes_, long_blocks_.get() + operation_.get_block_bytes()};
   }
   const Provisional value = request.wait_provisional();
   value.status.throw_if_failed();
-  return {value.prefix.empty() ? value.total.data() : value.prefix.data(), value.total.data()};
+  prefixes_.front() = value.prefix.data();
+  for (int index = 1; index < std::ssize(prefixes_); ++index) {
+    prefixes_[index] = lane_.get_rank_prefix(request, index).data();
+  }
+  return {prefixes_, value.total.data()};
 }
 
 // The headers are combined after the vectors, so that all ranks learn of an exception in any partial result.

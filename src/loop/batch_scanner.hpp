@@ -3,18 +3,15 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
+#include "base/lane.hpp"
 #include "loop/block_operator.hpp"
+#include "loop/lane_scan.hpp"
 #include "loop/work_budget.hpp"
 #include "rankscan/communicator.hpp"
 
 namespace rankscan::loop {
-
-// Valid until the next batch starts, or this batch's request completes.
-struct BatchResult {
-  const std::byte* prefixes = nullptr;  // Undefined on rank 0.
-  const std::byte* totals = nullptr;
-};
 
 // A block that is too long for a fused call is scanned by ordinary blocking calls, one step at a time.
 // Methods throw Error if a call fails.
@@ -27,12 +24,23 @@ class BatchScanner {
 
   [[nodiscard]] bool is_fused() const noexcept { return max_batch_length_ > 0; }
   [[nodiscard]] std::uint64_t get_max_batch_length() const noexcept { return is_fused() ? max_batch_length_ : 1; }
+  [[nodiscard]] std::uint64_t get_max_steps_in_flight() const noexcept {
+    return is_fused() ? kMaxBatchesInFlight * max_batch_length_ : 1;
+  }
+  // True if a block is short enough to be an element of an ordinary call.
+  [[nodiscard]] bool can_scan_blocks() const noexcept { return can_scan_blocks_; }
+  [[nodiscard]] detail::Lane& get_lane() noexcept { return lane_; }
+  // With BatchScope::kRanks, each rank is the leader of a lane of its own.
+  [[nodiscard]] detail::BatchScope get_scope() const noexcept { return scope_; }
+  [[nodiscard]] int get_rank_index() const noexcept {
+    return scope_ == detail::BatchScope::kRanks ? 0 : lane_.get_geometry().rank_index;
+  }
 
-  // Its totals have the same flags on all ranks. Requires is_fused().
-  [[nodiscard]] Request start_batch(std::uint64_t block_count, int concurrency, const InputWriter& write_input);
-  // One block, with the fastest plan. Its total can have has_operator_failed on some ranks only.
-  [[nodiscard]] Request start_lockstep_batch(const InputWriter& write_input);
-  [[nodiscard]] BatchResult wait_for_result(Request& request) const;
+  // Its totals have the same flags on all ranks, except that a lockstep batch has the fastest plan, and so can have
+  // has_operator_failed on some ranks only.
+  [[nodiscard]] Request start_batch(const Turn& turn, const InputWriter& write_input);
+  // For a leader. The result is valid until the next batch starts, or this batch's request completes.
+  [[nodiscard]] BatchResult wait_for_result(Request& request);
 
  private:
   void scan_long_block(const InputWriter& write_input);
@@ -44,7 +52,11 @@ class BatchScanner {
   Communicator& communicator_;
   const BlockOperator& operation_;
   WorkBudget& budget_;
-  Batch lockstep_batch_;
+  detail::Lane lane_;
+  OperatorView view_;
+  bool can_scan_blocks_;
+  detail::BatchScope scope_ = detail::BatchScope::kRanks;
+  std::vector<const std::byte*> prefixes_;
   std::uint64_t max_batch_length_ = 0;
   AlignedBuffer long_blocks_;  // The prefix and the total, unless is_fused().
 };

@@ -53,24 +53,26 @@ struct BlockHeader {
   return *reinterpret_cast<BlockHeader*>(block);
 }
 
+[[nodiscard]] inline BatchSignals combine_signals(const BatchSignals& lower, const BatchSignals& upper) noexcept {
+  return {.time_ns = lower.time_ns,
+          .digest = lower.digest + upper.digest,
+          .storage_signals = lower.storage_signals + upper.storage_signals,
+          .output_bytes = std::max(lower.output_bytes, upper.output_bytes),
+          .window_limit = std::min(lower.window_limit, upper.window_limit),
+          .must_halt = lower.must_halt || upper.must_halt,
+          .needs_verdict = lower.needs_verdict || upper.needs_verdict,
+          .application_cost_level = std::min(lower.application_cost_level, upper.application_cost_level),
+          .encoded_size_level = std::min(lower.encoded_size_level, upper.encoded_size_level)};
+}
+
 [[nodiscard]] inline BlockHeader combine_headers(const BlockHeader& lower, const BlockHeader& upper) noexcept {
-  return {
-      .step = lower.step,
-      .is_fold_skipped = lower.is_fold_skipped || upper.is_fold_skipped,
-      .has_fold_failed = lower.has_fold_failed || upper.has_fold_failed,
-      .has_operator_failed = lower.has_operator_failed || upper.has_operator_failed,
-      .has_step_mismatch = lower.has_step_mismatch || upper.has_step_mismatch || lower.step != upper.step,
-      .is_state = lower.is_state,
-      .signals = {.time_ns = lower.signals.time_ns,
-                  .digest = lower.signals.digest + upper.signals.digest,
-                  .storage_signals = lower.signals.storage_signals + upper.signals.storage_signals,
-                  .output_bytes = std::max(lower.signals.output_bytes, upper.signals.output_bytes),
-                  .window_limit = std::min(lower.signals.window_limit, upper.signals.window_limit),
-                  .must_halt = lower.signals.must_halt || upper.signals.must_halt,
-                  .needs_verdict = lower.signals.needs_verdict || upper.signals.needs_verdict,
-                  .application_cost_level =
-                      std::min(lower.signals.application_cost_level, upper.signals.application_cost_level),
-                  .encoded_size_level = std::min(lower.signals.encoded_size_level, upper.signals.encoded_size_level)}};
+  return {.step = lower.step,
+          .is_fold_skipped = lower.is_fold_skipped || upper.is_fold_skipped,
+          .has_fold_failed = lower.has_fold_failed || upper.has_fold_failed,
+          .has_operator_failed = lower.has_operator_failed || upper.has_operator_failed,
+          .has_step_mismatch = lower.has_step_mismatch || upper.has_step_mismatch || lower.step != upper.step,
+          .is_state = lower.is_state,
+          .signals = combine_signals(lower.signals, upper.signals)};
 }
 
 }  // namespace rankscan::loop

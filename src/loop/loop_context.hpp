@@ -26,6 +26,11 @@ struct LoopContext {
   TimeoutHistory timeouts{};
   JobRequest halt_request = JobRequest::kNone;  // The greatest that this rank has seen and the loop has not answered.
 
+  // With a rounding operator, the promise has no effect.
+  [[nodiscard]] bool is_in_place() const noexcept {
+    return options.is_in_place && operation.get_vector_operator().is_exact;
+  }
+
   // Returns true if this rank asks all ranks to halt, for a drain or a stop.
   bool poll_halt_request() {
     const bool must_stop = options.is_stop_requested && invoke_callback(options.is_stop_requested);

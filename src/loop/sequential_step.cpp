@@ -45,10 +45,10 @@ class SequentialStep {
         rank_(communicator_.rank()),
         last_rank_(communicator_.size() - 1),
         block_(operation_.allocate_blocks(1)) {
-    AlignedBuffer aligned_carry = operation_.copy_vector(carry.data());
+    const AlignedBuffer aligned_carry = operation_.copy_vector(carry.data());
     parameters_ = environment.program.get_parameters(cause.step, get_span(aligned_carry.get()), nullptr);
     if (rank_ == 0) {
-      state_ = std::move(aligned_carry);
+      state_ = make_state(aligned_carry.get());
     }
     operation_.initialize_block(cause.step, block_.get());
     fold_error_ = fold_onto(operation_.get_vector(block_.get()));
@@ -71,7 +71,10 @@ class SequentialStep {
         return {.state = rank_ <= base ? std::move(state_) : nullptr, .failure = round.failure};
       }
       if (base == last_rank_) {
-        return {.state = std::move(state_), .next_carry = broadcast_successor(base)};
+        SequentialResult result{.next_carry = broadcast_successor(base)};
+        if (environment_.is_in_place) check_promise(result);
+        result.state = std::move(state_);
+        return result;
       }
       RANKSCAN_ASSERT(round.next_base > base);
       base = static_cast<int>(round.next_base);
@@ -83,6 +86,23 @@ class SequentialStep {
     return {vector, operation_.get_vector_bytes()};
   }
 
+  [[nodiscard]] AlignedBuffer make_state(const std::byte* vector) const {
+    AlignedBuffer state = operation_.allocate_blocks(1);
+    operation_.seed_state(cause_.step, vector, nullptr, nullptr, state.get());
+    return state;
+  }
+
+  // Other lanes may have used this lane's in-place input, which no check has covered. The caller checks `apply`.
+  void check_promise(SequentialResult& result) {
+    if (!get_header(block_.get()).is_state && compute_successor().has_failed()) return;
+    result.successor = make_state(operation_.get_vector(block_.get()));
+    const AlignedBuffer folded = make_state(operation_.get_vector(state_.get()));
+    if (!fold_onto(operation_.get_vector(folded.get())).ok()) return;
+    if (const auto index = operation_.find_difference(folded.get(), result.successor.get())) {
+      result.failure = make_promise_failure(cause_.step, rank_, rank_, *index);
+    }
+  }
+
   Status fold_onto(std::byte* vector) {
     return catch_exception([&] { environment_.program.fold(cause_.step, parameters_.get(), get_span(vector)); });
   }
@@ -91,14 +111,15 @@ class SequentialStep {
   StepFailure compute_successor() {
     RANKSCAN_ASSERT(state_ != nullptr);
     std::byte* const vector = operation_.get_vector(block_.get());
+    const std::byte* const state = operation_.get_vector(state_.get());
     Status error = fold_error_;
     if (error.ok()) {
       const AlignedBuffer input = operation_.copy_vector(vector);
-      error = catch_exception([&] { operation_.combine_vectors(state_.get(), input.get(), vector); });
+      error = catch_exception([&] { operation_.combine_vectors(state, input.get(), vector); });
     }
-    // Nothing checks the promise, so the step relies on it only where it would otherwise fail.
+    // Only `apply` can confirm such a result, so the step relies on the promise only where it would otherwise fail.
     if (!error.ok() && environment_.is_in_place) {
-      std::copy_n(state_.get(), operation_.get_vector_bytes(), vector);
+      std::copy_n(state, operation_.get_vector_bytes(), vector);
       error = fold_onto(vector);
     }
     get_header(block_.get()) = {.step = cause_.step, .has_operator_failed = !error.ok(), .is_state = true};
@@ -128,13 +149,13 @@ class SequentialStep {
         .throw_if_failed();
     if (state_ == nullptr && get_header(prefix.get()).has_vector()) {
       RANKSCAN_ASSERT(get_header(prefix.get()).is_state);
-      state_ = operation_.copy_vector(operation_.get_vector(prefix.get()));
+      state_ = make_state(operation_.get_vector(prefix.get()));
     }
   }
 
   AlignedBuffer broadcast_successor(int base) {
-    AlignedBuffer successor = operation_.copy_vector(operation_.get_vector(block_.get()));
-    communicator_.broadcast(get_span(successor.get()), base).throw_if_failed();
+    AlignedBuffer successor = make_state(operation_.get_vector(block_.get()));
+    communicator_.broadcast(get_span(operation_.get_vector(successor.get())), base).throw_if_failed();
     return successor;
   }
 

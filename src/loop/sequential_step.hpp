@@ -21,10 +21,12 @@ struct StepEnvironment {
   bool can_scan_blocks = false;  // A block is short enough to be an element of a call.
 };
 
+// The buffers are dense blocks.
 struct SequentialResult {
   AlignedBuffer state{};       // Of this rank. After a failure it can be null.
+  AlignedBuffer successor{};   // With is_in_place, what `apply` must leave of the state. Null if it is unknown.
   AlignedBuffer next_carry{};  // Null after a failure.
-  StepFailure failure{};       // Equal on all ranks.
+  StepFailure failure{};       // Equal on all ranks, unless it is a broken promise of this rank's `fold`.
 };
 
 // Collective. `cause` is the agreed provisional failure, and `carry` the true carry before its step. It does not call

@@ -4,46 +4,44 @@
 // the steps whose own parameters were wrong. Their stale totals still give an estimate of the later carries, from which
 // the later parameters are predicted again, so one batch can correct many steps.
 //
-// Every decision depends on agreed totals alone, so all ranks select the same steps without a message. That
+// Every decision depends on agreed totals alone, so all leaders select the same steps without a message. That
 // includes the flags of a total, but never those of a prefix.
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 #include <vector>
 
-#include "loop/block_operator.hpp"
+#include "loop/lane_scan.hpp"
 #include "loop/step_applier.hpp"
+#include "loop/true_carry.hpp"
 
 namespace rankscan::loop {
 
 class Speculator {
  public:
-  Speculator(StepProgram& program, BlockOperator& operation, StepApplier& applier, WorkBudget& budget,
-             SpeculationStatistics& statistics, std::uint64_t end_step, std::uint64_t max_window,
-             bool is_in_place = false);
+  Speculator(RankState& state, StepApplier& applier, TrueCarry& carry, LaneScan& lane,
+             SpeculationStatistics& statistics, std::uint64_t end_step);
 
   // Replaces `steps` with those of the next batch, in ascending order: discarded steps, then new ones within `window`.
   // It is empty if nothing can start before a batch in flight ends.
   void select_steps(std::uint64_t window, std::uint64_t max_count, std::vector<std::uint64_t>& steps);
-  // Writes this rank's input, one block for each of the selected `steps`. It skips the steps that exceed the
-  // budget, or all while it is blocked, and all ranks then select those again.
-  void fold_steps(std::span<const std::uint64_t> steps, std::byte* blocks);
-  // Takes the result of the oldest batch in flight, and passes every step that is now validated to the applier.
-  // It does not use `prefixes` and `totals` after it returns.
-  void validate_steps(std::span<const std::uint64_t> steps, const std::byte* prefixes, const std::byte* totals);
+  // The predicted parameters of those steps. They are valid until the next call of another method.
+  [[nodiscard]] BatchParameters get_selected_parameters() const noexcept { return selected_parameters_; }
+  // Takes the result of the oldest batch in flight, and passes every step that is now validated to the lane.
+  // It does not use `result` after it returns.
+  void validate_steps(std::span<const std::uint64_t> steps, const BatchResult& result);
   // Does that for the results that it has already. Call it after a verdict has completed the step that blocked them.
   void validate_scanned_steps();
 
-  void prefetch_next_step() noexcept { prefetch<true>(&get_entry(applier_.get_next_step()), sizeof(Entry)); }
+  void prefetch_next_step() noexcept { prefetch<true>(&get_entry(carry_.get_next_step()), sizeof(Entry)); }
 
-  // The steps in flight are those from the applier's next step up to this one.
+  // The steps in flight are those from the carry's next step up to this one.
   [[nodiscard]] std::uint64_t get_next_new_step() const noexcept { return next_new_step_; }
   // True if no step can be validated before a verdict. It is equal on all ranks if the totals' flags were.
-  [[nodiscard]] bool is_blocked() const noexcept { return has_failed_ || !applier_.has_carry(); }
-  [[nodiscard]] bool is_finished() const noexcept { return applier_.get_next_step() == end_step_; }
+  [[nodiscard]] bool is_blocked() const noexcept { return has_failed_ || !carry_.is_known(); }
+  [[nodiscard]] bool is_finished() const noexcept { return carry_.get_next_step() == end_step_; }
 
  private:
   enum class StepState : std::uint8_t { kScanning, kScanned, kDiscarded };
@@ -52,42 +50,38 @@ class Speculator {
     StepProgram::Parameters parameters{};  // Null if get_parameters has thrown, or has yet to be called.
     StepState state = StepState::kScanning;
     bool has_true_parameters = false;
-    // The blocks of the latest scan, or null. `total` remains as an estimate while the step is scanned again.
-    const std::byte* prefix = nullptr;
-    const std::byte* total = nullptr;
-    AlignedBuffer retained_blocks;  // Holds both if the step was not validated as soon as they arrived.
-    Status fold_error{};
   };
 
   Entry& get_entry(std::uint64_t step) noexcept { return entries_[step & (entries_.size() - 1)]; }
   [[nodiscard]] const std::byte* get_estimated_carry() const noexcept {
-    return estimated_carry_ != nullptr ? estimated_carry_ : applier_.get_carry();
+    return estimated_carry_ != nullptr ? estimated_carry_ : carry_.get_vector().data();
   }
   void predict_step(std::uint64_t step, Entry& entry);
   StepProgram::Parameters predict_parameters(std::uint64_t step, const std::byte* carry,
                                              const StepProgram::Parameters& candidate);
   bool are_equal(const StepProgram::Parameters& first, const StepProgram::Parameters& second);
-  void set_parameters(Entry& entry, StepProgram::Parameters parameters);
-  void discard_scan(Entry& entry);
+  void set_parameters(std::uint64_t step, const std::byte* carry, StepProgram::Parameters parameters);
+  void discard_scan(std::uint64_t step);
   bool validate_next_step();
-  void retain_blocks(Entry& entry);
   void update_predictions();
 
   StepProgram& program_;
   BlockOperator& operation_;
   StepApplier& applier_;
+  TrueCarry& carry_;
+  LaneScan& lane_;
   WorkBudget& budget_;
   SpeculationStatistics& statistics_;
   std::uint64_t end_step_;
   std::uint64_t next_new_step_;
   std::uint64_t discarded_count_ = 0;
-  bool has_failed_ = false;  // get_parameters has thrown on the true carry.
-  bool is_in_place_;
+  bool has_failed_ = false;                    // get_parameters has thrown on the true carry.
+  StepProgram::Parameters latest_parameters_;  // Of the latest accepted step, or null.
+  std::vector<const StepProgram::Parameters*> selected_parameters_;
   std::vector<Entry> entries_;                  // A ring whose size is a power of two.
   const std::byte* estimated_carry_ = nullptr;  // After the last step that has a total. Null for the true carry.
   std::uint64_t estimated_step_ = 0;            // The step that follows estimated_carry_.
-  std::array<AlignedBuffer, 2> estimate_buffers_;
-  std::vector<AlignedBuffer> free_blocks_;
+  AlignedBuffer estimate_buffer_;
 };
 
 }  // namespace rankscan::loop

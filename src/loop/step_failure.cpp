@@ -9,7 +9,7 @@
 namespace rankscan::loop {
 namespace {
 
-bool is_ordered_by_rank(StepPhase phase) { return phase >= StepPhase::kPrefix && phase <= StepPhase::kInPlaceFold; }
+bool is_ordered_by_rank(StepPhase phase) { return phase >= StepPhase::kPrefix && phase <= StepPhase::kPromise; }
 
 auto make_sort_key(std::uint64_t step, StepPhase phase, int rank) {
   return std::tuple(step, is_ordered_by_rank(phase) ? StepPhase::kApply : phase, rank, phase);
@@ -32,6 +32,23 @@ StepFailure make_step_failure(std::uint64_t step, StepPhase phase, int rank, con
   return failure;
 }
 
+StepFailure make_provisional_failure(std::uint64_t step, StepPhase phase, int rank) {
+  return {.step = step, .rank = rank, .code = StatusCode::kOperatorFailed, .phase = phase, .is_provisional = true};
+}
+
+StepFailure make_promise_failure(std::uint64_t step, int first_rank, int last_rank, std::size_t element_index) {
+  std::string message = fmt::format(
+      "element {} differs from the state combined with the input. With is_in_place, fold and apply must both replace "
+      "their vector v with v combined with the rank's input",
+      element_index);
+  if (first_rank != last_rank) {
+    message += fmt::format(
+        ". This check covers ranks {} to {}; with in_place_check_interval = 1, the loop also checks each rank's apply",
+        first_rank, last_rank);
+  }
+  return make_step_failure(step, StepPhase::kPromise, last_rank, {StatusCode::kInvalidArgument, std::move(message)});
+}
+
 const StepFailure& select_earlier_failure(const StepFailure& first, const StepFailure& second) noexcept {
   return make_sort_key(second) < make_sort_key(first) ? second : first;
 }
@@ -43,8 +60,8 @@ bool follows_apply(const StepFailure& failure, std::uint64_t step, int rank) noe
 Status convert_to_status(const StepFailure& failure) {
   RANKSCAN_ASSERT(failure.has_failed() && !failure.is_provisional);
   constexpr std::array kPhaseNames{
-      "get_parameters", "fold", "the operator of the scan",       "the operator on carry and prefix",
-      "apply",          "fold", "the operator on carry and total"};
+      "get_parameters", "fold", "the operator of the scan", "the operator on carry and prefix",
+      "apply",          "fold", "the check of is_in_place", "the operator on carry and total"};
   // The other phases fail on all ranks, or on a rank that depends on the plan.
   const bool has_rank = failure.phase == StepPhase::kFold || is_ordered_by_rank(failure.phase);
   return {failure.code,

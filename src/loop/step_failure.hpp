@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 #include <type_traits>
 
@@ -11,7 +12,8 @@
 namespace rankscan::loop {
 
 // In the order of the sequential loop. kInPlaceFold is a `fold` onto a rank's state, which yields the next rank's.
-enum class StepPhase : std::uint8_t { kGetParameters, kFold, kScan, kPrefix, kApply, kInPlaceFold, kCarry };
+// kPromise is a check of is_in_place, after the `apply` of the last rank that it covers.
+enum class StepPhase : std::uint8_t { kGetParameters, kFold, kScan, kPrefix, kApply, kInPlaceFold, kPromise, kCarry };
 
 // The default value means no failure.
 struct StepFailure {
@@ -29,7 +31,11 @@ static_assert(std::has_unique_object_representations_v<StepFailure>, "it is sent
 
 // `cause` is not ok.
 [[nodiscard]] StepFailure make_step_failure(std::uint64_t step, StepPhase phase, int rank, const Status& cause);
-// Orders by step, then by phase, then by rank. kPrefix, kApply and kInPlaceFold are ordered by rank first, so a rank
+[[nodiscard]] StepFailure make_provisional_failure(std::uint64_t step, StepPhase phase, int rank);
+// The ranks from first_rank to last_rank have broken the promise of is_in_place.
+[[nodiscard]] StepFailure make_promise_failure(std::uint64_t step, int first_rank, int last_rank,
+                                               std::size_t element_index);
+// Orders by step, then by phase, then by rank. The phases kPrefix to kPromise are ordered by rank first, so a rank
 // whose `apply` overflows precedes the higher ranks, which inherit that overflow.
 [[nodiscard]] const StepFailure& select_earlier_failure(const StepFailure& first, const StepFailure& second) noexcept;
 // True if, in that order, the `apply` of `step` on `rank` returns before `failure` occurs.

@@ -7,6 +7,7 @@
 
 #include "loop/sequential_step.hpp"
 #include "loop/step_applier.hpp"
+#include "loop/true_carry.hpp"
 
 namespace rankscan::loop {
 
@@ -15,11 +16,13 @@ struct StepVerdict {
   std::uint64_t sequential_step_count = 0;
 };
 
-// Collective, with no batch in flight; its first call commits all batches. Returns once every rank has the carry and
-// has applied every accepted step. Otherwise it throws Error on all ranks: the first failure in the order of the
-// sequential loop, or that of a call. `apply_steps` calls StepApplier::apply_pending_steps. All ranks call it equally
-// often, so it may be collective.
-StepVerdict agree_on_verdict(const StepEnvironment& environment, StepApplier& applier,
-                             const std::function<void()>& apply_steps);
+// Collective, with no batch in flight; its first call commits all batches. Returns once every leader has the carry and
+// every rank has applied every accepted step. Otherwise it throws Error on all ranks: the first failure in the order of
+// the sequential loop, or that of a call. `carry` is null on a follower.
+//
+// `run_turn` lets the lane apply its steps. All ranks call it equally often, so it may be collective. The steps before
+// its argument have been applied and checked on all ranks.
+StepVerdict agree_on_verdict(const StepEnvironment& environment, StepApplier& applier, TrueCarry* carry,
+                             const std::function<void(std::uint64_t verified_step_count)>& run_turn);
 
 }  // namespace rankscan::loop

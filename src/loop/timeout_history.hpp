@@ -28,6 +28,9 @@ class TimeoutHistory {
         std::clamp<std::uint64_t>(distance / kLeadWindowCount, window_limit_, kNoWindowLimit));
   }
 
+  // The end of the steps that timeouts have limited to lockstep, or 0.
+  [[nodiscard]] std::uint64_t get_lockstep_end() const noexcept { return window_limit_ == 1 ? end_step_ : 0; }
+
  private:
   static constexpr std::uint64_t kShrinkFactor = 16;
   // A limit takes effect some batches later, so the window shrinks this many windows before first_step_.

@@ -2,6 +2,7 @@
 //
 // The window is chosen from earlier steps, so it can hold far too many of the present ones. The first `fold` and the
 // first `apply` of a period are always granted: they are what lockstep would do, and they guarantee progress.
+// Ranks that work in rank order share their leader's deadline instead, and only the first to work has those grants.
 #pragma once
 
 #include <algorithm>
@@ -44,6 +45,13 @@ class WorkBudget {
   void restart_clock();
   // Starts a period after the disks have caught up, and grants `apply` again.
   void start_backlog_period();
+  [[nodiscard]] Nanoseconds get_deadline() const noexcept { return deadline_; }
+  // For one turn, this rank shares `deadline` with the other ranks of its lane. kNever ends that.
+  void share_deadline(Nanoseconds deadline, bool has_grants) noexcept {
+    is_shared_ = deadline != kNever;
+    has_grants_ = has_grants || !is_shared_;
+    if (is_shared_) deadline_ = deadline;
+  }
 
   [[nodiscard]] bool try_reserve_fold() { return try_reserve(fold_count_, true); }
   // `output_bytes` is all of this rank's output so far. A refusal lasts until start_backlog_period().
@@ -71,11 +79,12 @@ class WorkBudget {
 
   bool try_reserve(std::uint32_t& count, bool has_space) {
     const bool needs_check = count < kStepsPerCheck || count % kStepsPerCheck == 0;
-    if (count == 0 || (has_space && (!needs_check || get_coarse_time() < deadline_))) [[likely]] {
+    if ((count == 0 && has_grants_) || (has_space && (!needs_check || get_coarse_time() < deadline_))) [[likely]] {
       ++count;
       return true;
     }
-    window_limit_ = std::min(window_limit_, count);
+    // One rank's count says nothing about the steps for which its whole lane has time.
+    window_limit_ = std::min(window_limit_, is_shared_ && has_space ? 1 : count);
     return false;
   }
   void check_overrun();
@@ -92,6 +101,8 @@ class WorkBudget {
   std::uint32_t operation_count_ = 0;  // Since check_time_.
   std::uint32_t window_limit_ = kNoWindowLimit;
   bool may_apply_ = true;
+  bool is_shared_ = false;
+  bool has_grants_ = true;
 };
 
 }  // namespace rankscan::loop

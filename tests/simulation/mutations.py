@@ -105,11 +105,16 @@ MEMBERSHIP_MUTATIONS = [
 # For loop_simulator.
 LOOP_MUTATIONS = [
     Mutation("misprediction-is-kept", "../loop/speculator.cpp", "!are_equal(entry.parameters, parameters)", "false"),
-    Mutation("predicted-fold-fails-the-loop", "../loop/speculator.cpp",
-             "entry.fold_error = convert_current_exception(StatusCode::kOperatorFailed);",
-             "applier_.record_failure(step, StepPhase::kFold, convert_repeatable_exception());"),
-    Mutation("failed-prefix-is-applied", "../loop/step_applier.cpp", "!get_header(prefix).has_vector()", "false"),
-    Mutation("failed-apply-is-ignored", "../loop/step_applier.cpp", "record_failure(accepted.step,",
-             "return true; record_failure(accepted.step,"),
-    Mutation("folds-have-no-budget", "../loop/speculator.cpp", "!budget_.try_reserve_fold()", "false"),
+    Mutation("predicted-fold-fails-the-loop", "../loop/step_folder.cpp", "if (!errors_.empty()) errors_.erase(step);",
+             ""),
+    Mutation("failed-prefix-is-applied", "../loop/lane_scan.cpp", "!get_header(prefix).has_vector()", "false"),
+    Mutation("failed-apply-is-ignored", "../loop/step_applier.cpp", "record_failure(next_step_, StepPhase::kApply,",
+             "++next_step_; return BacklogCause::kNone; record_failure(next_step_, StepPhase::kApply,"),
+    Mutation("folds-have-no-budget", "../loop/step_folder.cpp", "state_.budget.try_reserve_fold()", "true"),
+    Mutation("lane-promise-is-unchecked", "../loop/lane_scan.cpp",
+             "applier_.record_failure(make_promise_failure(", "static_cast<void>(make_promise_failure("),
+    Mutation("backlog-is-overwritten", "../loop/step_folder.cpp", "if (has_backlog || ", "if ((has_backlog && false) || "),
+    Mutation("in-place-rank-overtakes", "../loop/step_applier.cpp", "return BacklogCause::kLowerRank;", ""),
+    Mutation("follower-keeps-stale-parameters", "../loop/speculator.cpp",
+             "lane_.set_parameter_carry(step, {carry,", "if (false) lane_.set_parameter_carry(step, {carry,"),
 ]

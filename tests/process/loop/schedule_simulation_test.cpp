@@ -28,8 +28,15 @@ struct SimulatedRank {
         fold(std::bind_front(&ModelRules::fold_input, rules)),
         apply(std::bind_front(&ModelRules::apply_state, rules)),
         operation(kOperation.get_view(), start.carry.size()),
-        applier(program, operation, budget, nullptr, rules.rank, start),
-        speculator(program, operation, applier, budget, statistics, rules.program.step_count, kMaxWindow) {}
+        state{.program = program,
+              .operation = operation,
+              .budget = budget,
+              .rank = rules.rank,
+              .memory = {operation, {.max_window = kMaxWindow, .frame_count = kMaxWindow + 1}, {}}},
+        applier(state, folder, nullptr, start.step),
+        carry(operation, applier, start),
+        lane(state, applier, start.step, [] {}),
+        speculator(state, applier, carry, lane, statistics, rules.program.step_count) {}
 
   [[nodiscard]] bool has_ended() const { return speculator.is_finished() || speculator.is_blocked(); }
 
@@ -40,7 +47,11 @@ struct SimulatedRank {
   SpeculationStatistics statistics;
   loop::BlockOperator operation;
   loop::WorkBudget budget;
+  loop::RankState state;
+  loop::StepFolder folder{state};
   loop::StepApplier applier;
+  loop::TrueCarry carry;
+  loop::LaneScan lane;
   loop::Speculator speculator;
 };
 
@@ -55,7 +66,8 @@ SimulatedBatch scan_batch(std::deque<SimulatedRank>& ranks, std::uint64_t window
     std::vector<std::uint64_t> steps;
     rank.speculator.select_steps(window, max_count, steps);
     AlignedBuffer blocks = rank.operation.allocate_blocks(kMaxWindow);
-    if (!steps.empty()) rank.speculator.fold_steps(steps, blocks.get());
+    rank.lane.order_folds(steps, rank.speculator.get_selected_parameters(), loop::StepLayout::kDirect);
+    rank.folder.fold_steps(rank.speculator.get_selected_parameters(), rank.applier.has_backlog(), blocks.get());
     if (batch.inclusive_prefixes.empty()) {
       batch.steps = steps;
     } else {
@@ -72,7 +84,8 @@ SimulatedBatch scan_batch(std::deque<SimulatedRank>& ranks, std::uint64_t window
 // Returns false if the epoch fails before the loop ends.
 bool simulate_epoch(std::mt19937_64& random, std::deque<SimulatedRank>& ranks) {
   std::deque<SimulatedBatch> batches;
-  while (!ranks.front().has_ended()) {
+  const auto has_backlog = [](const SimulatedRank& rank) { return rank.applier.has_backlog(); };
+  while (!ranks.front().has_ended() && std::ranges::none_of(ranks, has_backlog)) {
     if (random() % 50 == 0) return false;
     if (batches.empty() || (batches.size() < 4 && random() % 2 == 0)) {
       const std::uint64_t window = 1 + random() % kMaxWindow;
@@ -83,8 +96,8 @@ bool simulate_epoch(std::mt19937_64& random, std::deque<SimulatedRank>& ranks) {
     }
     const std::vector<AlignedBuffer>& prefixes = batches.front().inclusive_prefixes;
     for (std::size_t rank = 0; rank < ranks.size(); ++rank) {
-      ranks[rank].speculator.validate_steps(batches.front().steps, prefixes[std::max<std::size_t>(rank, 1) - 1].get(),
-                                            prefixes.back().get());
+      const std::byte* const prefix = prefixes[std::max<std::size_t>(rank, 1) - 1].get();
+      ranks[rank].speculator.validate_steps(batches.front().steps, {{&prefix, 1}, prefixes.back().get()});
       EXPECT_EQ(ranks[rank].has_ended(), ranks.front().has_ended());
     }
     batches.pop_front();
@@ -114,12 +127,13 @@ ModelResult simulate_loop(std::mt19937_64& random, const ModelProgram& program, 
     loop::StepFailure failure;
     std::uint64_t digest = snapshot.digest;
     for (SimulatedRank& rank : ranks) {
-      rank.applier.apply_pending_steps();
+      rank.applier.apply_steps(rank.carry.get_next_step());
       failure = loop::select_earlier_failure(failure, rank.applier.find_first_failure());
       digest += rank.applier.get_digest();
     }
     if (!failure.has_failed()) {
-      snapshot = {ranks.back().applier.get_applied_step_count(), digest, {}, ranks.back().applier.copy_applied_carry()};
+      const std::span<const std::byte> vector = ranks.back().carry.get_vector();
+      snapshot = {ranks.back().applier.get_applied_step_count(), digest, {}, {vector.begin(), vector.end()}};
     } else if (is_finished) {
       return {describe_failure(failure, ranks)};
     }

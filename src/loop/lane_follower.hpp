@@ -1,0 +1,34 @@
+// Executes the turns that a lane's leader orders. A follower wakes once for each batch, and applies no operator.
+#pragma once
+
+#include <cstdint>
+
+#include "loop/rank_worker.hpp"
+
+namespace rankscan::loop {
+
+class LaneFollower {
+ public:
+  LaneFollower(LoopContext& context, RankWorker& worker, const Snapshot& start);
+
+  // See BatchPipeline::run_steps.
+  Snapshot run_steps();
+  // The end of the steps in flight.
+  [[nodiscard]] std::uint64_t get_next_new_step() const noexcept { return next_new_step_; }
+
+ private:
+  void wait_for_turn();
+  void start_batch();
+  Snapshot settle_steps();
+  [[nodiscard]] Snapshot read_snapshot(bool needs_carry) const;
+
+  LoopContext& context_;
+  RankWorker& worker_;
+  const Turn& turn_;
+  detail::Lane& lane_;
+  detail::TurnOrder turn_order_ = kFirstTurnOrder;
+  std::uint64_t start_digest_;
+  std::uint64_t next_new_step_;
+};
+
+}  // namespace rankscan::loop

@@ -1,0 +1,74 @@
+// Speculates for a whole lane: it keeps batches in flight, validates their results, and orders the turns of its ranks.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "loop/lane_scan.hpp"
+#include "loop/layout_policy.hpp"
+#include "loop/rank_worker.hpp"
+#include "loop/speculator.hpp"
+#include "loop/true_carry.hpp"
+#include "loop/window_policy.hpp"
+
+namespace rankscan::loop {
+
+class LaneLeader {
+ public:
+  LaneLeader(LoopContext& context, RankWorker& worker, const Snapshot& start, std::uint64_t end_step);
+
+  // See BatchPipeline::run_steps.
+  Snapshot run_steps();
+  // The end of the steps in flight.
+  [[nodiscard]] std::uint64_t get_next_new_step() const noexcept { return speculator_.get_next_new_step(); }
+
+ private:
+  struct BatchInFlight {
+    std::vector<std::uint64_t> steps;
+    bool is_lockstep = false;
+    WindowSample sample;
+  };
+
+  [[nodiscard]] std::uint64_t count_batches_in_flight() const noexcept {
+    return worker_.get_started_count() - worker_.get_finished_count();
+  }
+  void run_batches();
+  bool start_batch();
+  std::uint64_t prepare_snapshot();
+  void start_lane_batch();
+  void finish_batch();
+  void prefetch_working_set(const BatchInFlight& batch, const BatchResult& result);
+  void select_turn_order(TurnKind kind);
+  void begin_turn(TurnKind kind, std::uint64_t end_step);
+  void end_turn();
+  void commit_all_batches(TurnKind kind);
+  [[nodiscard]] Snapshot take_snapshot() const;
+  Snapshot settle_steps();
+
+  LoopContext& context_;
+  RankWorker& worker_;
+  RankState& state_;
+  Turn& turn_;
+  detail::Lane& lane_;
+  bool has_followers_;
+  detail::TurnOrder turn_order_ = kFirstTurnOrder;
+  // These three are equal on all leaders.
+  bool must_halt_ = false;
+  bool needs_verdict_ = false;
+  bool must_snapshot_ = false;
+  std::chrono::nanoseconds snapshot_time_{};
+  std::uint64_t start_digest_;
+  SpeculationStatistics statistics_;
+  LayoutPolicy layout_policy_;
+  TrueCarry carry_;
+  LaneScan scan_;
+  Speculator speculator_;
+  std::array<BatchInFlight, kMaxBatchesInFlight> batches_;
+  std::optional<Snapshot> snapshot_;  // For the next batch.
+  WindowPolicy policy_;
+};
+
+}  // namespace rankscan::loop

@@ -1,0 +1,104 @@
+// The part of each step's scan that lies inside a lane, on its leader. It combines the ranks' inputs into the lane's,
+// turns the carry and the lane's prefix into the ranks' states, and checks what in-place ranks leave of a state.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "loop/rank_state.hpp"
+#include "loop/slot_pool.hpp"
+#include "loop/step_applier.hpp"
+
+namespace rankscan::loop {
+
+// The blocks of a batch.
+struct BatchResult {
+  // The lane's prefixes or, with StepLayout::kDirect, those of each of its ranks. Rank 0's are not read.
+  std::span<const std::byte* const> prefixes{};
+  const std::byte* totals = nullptr;
+};
+
+class LaneScan {
+ public:
+  // `advance_calls` is called during long computations, because other lanes wait for this one's messages.
+  LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_step, std::function<void()> advance_calls);
+
+  // The step's parameters follow from `carry`, or from the same carry as those of other_step.
+  void set_parameter_carry(std::uint64_t step, std::span<const std::byte> carry);
+  void share_parameter_carry(std::uint64_t step, std::uint64_t other_step) {
+    carries_.release_slot(get_step(step).carry_slot);
+    get_step(step).carry_slot = carries_.share_slot(get_step(other_step).carry_slot);
+  }
+
+  // Writes the turn's fold orders. StepLayout::kSeparate needs a free frame for each step.
+  void order_folds(std::span<const std::uint64_t> steps, BatchParameters parameters, StepLayout layout);
+  [[nodiscard]] std::size_t get_free_frame_count() const noexcept { return frames_.get_free_count(); }
+  // After that turn, and unless its layout is kDirect, these two produce the lane's input of the batch.
+  void combine_inputs();
+  void copy_inputs(std::byte* inputs);
+
+  // `result` must stay valid until each of `steps` has been accepted, retained or forgotten.
+  void set_result(std::span<const std::uint64_t> steps, const BatchResult& result);
+  // That of the step's latest scan, or null. It remains as an estimate while the step is scanned again.
+  [[nodiscard]] const std::byte* get_total(std::uint64_t step) noexcept { return get_step(step).total; }
+  void retain_result(std::uint64_t step);
+  void forget_result(std::uint64_t step) noexcept { get_step(step).total = nullptr; }
+  // Call it before the step is folded again.
+  void discard_inputs(std::uint64_t step);
+
+  // Publishes the states of the next step, whose parameters are the true ones. Returns false if a rank lacks its state.
+  // The memory of the step's total stays valid until the next retain_result().
+  bool accept_step(std::uint64_t step, const std::byte* carry, bool has_new_parameters);
+  // Checks and frees the steps that all ranks of the lane have applied. Call it after each turn.
+  void retire_steps();
+  // True if an accepted step needs the ranks in order.
+  [[nodiscard]] bool has_in_place_states() const noexcept { return retired_step_count_ < in_place_end_step_; }
+
+ private:
+  struct StepInFlight {
+    StepLayout layout = StepLayout::kDirect;
+    Slot input_slot = kNoSlot;  // The block of the lane's input.
+    Slot frame_slot = kNoSlot;
+    Slot carry_slot = kNoSlot;
+    const std::byte* total = nullptr;
+    AlignedBuffer retained_blocks;  // The total and then the prefixes, if the step was not accepted as they arrived.
+  };
+
+  StepInFlight& get_step(std::uint64_t step) noexcept { return steps_[step & (steps_.size() - 1)]; }
+  Slot& get_expected_slot(std::uint64_t step) noexcept { return expected_slots_[step & (expected_slots_.size() - 1)]; }
+  [[nodiscard]] const std::byte* get_prefix(const StepInFlight& scanned, int rank_index) const noexcept;
+  [[nodiscard]] std::byte* get_scratch_block(int index);
+  void count_operation();
+  void combine_blocks(const std::byte* lower, const std::byte* upper, std::byte* result);
+  void combine_frame(Slot frame_slot, std::byte* result);
+  bool seed_state(const StepInFlight& scanned, const std::byte* carry, std::byte* state, AcceptedStep& accepted);
+  void seed_direct_states(const StepInFlight& scanned, const std::byte* carry, AcceptedStep& accepted);
+  void seed_separate_states(const StepInFlight& scanned, const std::byte* carry, AcceptedStep& accepted);
+  void seed_in_place_state(const StepInFlight& scanned, const std::byte* carry, AcceptedStep& accepted);
+  void check_final_state(std::uint64_t step, Slot state_slot);
+
+  RankState& state_;
+  const BlockOperator& operation_;
+  const LaneMemory& memory_;
+  StepApplier& applier_;
+  int rank_count_;
+  std::uint32_t operation_count_ = 0;
+  std::uint64_t retired_step_count_;
+  std::uint64_t in_place_end_step_ = 0;
+  std::vector<StepInFlight> steps_;   // A ring whose size is a power of two.
+  std::vector<Slot> expected_slots_;  // Another, of the blocks that the lane's last `apply` must leave.
+  BatchResult result_;
+  SlotPool blocks_;
+  SlotPool frames_;
+  SlotPool carries_;
+  AlignedBuffer scratch_blocks_;
+  std::vector<AlignedBuffer> free_retained_blocks_;
+  std::chrono::steady_clock::time_point advance_time_;
+  std::function<void()> advance_calls_;
+};
+
+}  // namespace rankscan::loop

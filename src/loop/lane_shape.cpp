@@ -1,0 +1,42 @@
+#include "loop/lane_shape.hpp"
+
+#include <algorithm>
+#include <bit>
+
+namespace rankscan::loop {
+namespace {
+
+constexpr std::uint64_t kMaxStepsInFlight = 1024;
+// Of one rank's blocks of the steps in flight.
+constexpr std::uint64_t kMaxWindowBytes = std::uint64_t{544} << 10U;
+// In place, a lane has the memory of all its ranks, but a step has several blocks: in lane memory, and in the scan.
+constexpr std::uint64_t kInPlaceBlocksPerStep = 4;
+
+}  // namespace
+
+LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGeometry& geometry,
+                            const LaneSettings& settings) {
+  const auto find_window = [&](std::uint64_t window_bytes) {
+    const std::uint64_t memory_limit = std::max<std::uint64_t>(window_bytes / operation.get_block_bytes(), 1);
+    const std::uint64_t limit =
+        std::bit_floor(std::min({memory_limit, kMaxStepsInFlight, settings.max_steps_in_flight}));
+    return settings.window == kAutoWindow ? limit : std::min(settings.window, limit);
+  };
+  const bool has_lane_inputs = settings.scope == detail::BatchScope::kLane;
+  const std::uint64_t scale = has_lane_inputs && settings.is_in_place
+                                  ? std::max<std::uint64_t>(geometry.min_rank_count / kInPlaceBlocksPerStep, 1)
+                                  : 1;
+  const int rank_count = settings.scope == detail::BatchScope::kRanks ? 1 : geometry.rank_count;
+  LaneShape shape{.rank_count = rank_count,
+                  .max_window = find_window(scale * kMaxWindowBytes),
+                  .has_blocks = has_lane_inputs && (operation.is_sparse() || rank_count > 1),
+                  .has_carries = rank_count > 1 || settings.has_state_log};
+  if (!shape.has_blocks) {
+    shape.frame_count = static_cast<Slot>(shape.max_window + 1);
+  } else if (rank_count > 1 && operation.get_block_bytes() <= detail::kLaneMemoryBytesPerRank / 2) {
+    shape.frame_count = static_cast<Slot>(find_window(kMaxWindowBytes));
+  }
+  return shape;
+}
+
+}  // namespace rankscan::loop

@@ -1,0 +1,25 @@
+// Chooses the largest window that memory allows, and the lane memory for it.
+#pragma once
+
+#include <cstdint>
+
+#include "base/lane_types.hpp"
+#include "loop/block_operator.hpp"
+#include "loop/lane_memory.hpp"
+
+namespace rankscan::loop {
+
+// All but has_state_log are equal on all ranks.
+struct LaneSettings {
+  std::uint64_t window = kAutoWindow;     // StepLoopOptions::window.
+  std::uint64_t max_steps_in_flight = 1;  // What the communicator's batches can hold.
+  detail::BatchScope scope = detail::BatchScope::kRanks;
+  bool is_in_place = false;
+  bool has_state_log = false;
+};
+
+// LaneShape::max_window is equal on all ranks. With BatchScope::kRanks, each rank is a lane of its own.
+[[nodiscard]] LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGeometry& geometry,
+                                          const LaneSettings& settings);
+
+}  // namespace rankscan::loop

@@ -1,0 +1,23 @@
+// What the parts of one rank's pipeline share.
+#pragma once
+
+#include "loop/block_operator.hpp"
+#include "loop/lane_memory.hpp"
+#include "loop/work_budget.hpp"
+#include "rankscan/step_program.hpp"
+
+namespace rankscan::loop {
+
+struct RankState {
+  StepProgram& program;
+  BlockOperator& operation;
+  WorkBudget& budget;
+  int rank = 0;
+  int rank_index = 0;        // In the lane, whose leader has 0.
+  bool is_in_place = false;  // The program has made that promise, and the operator is exact.
+  LaneMemory memory;
+
+  [[nodiscard]] int get_lane_rank_count() const noexcept { return memory.get_shape().rank_count; }
+};
+
+}  // namespace rankscan::loop

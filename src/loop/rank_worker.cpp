@@ -1,0 +1,198 @@
+#include "loop/rank_worker.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/assert.hpp"
+#include "loop/lane_shape.hpp"
+#include "loop/step_verdict.hpp"
+
+namespace rankscan::loop {
+namespace {
+
+WorkBudget make_budget(const LoopContext& context) {
+  // Even one step can be too long for ranks that work in rank order.
+  const bool has_turns = context.is_in_place() && detail::Lane(context.communicator).get_geometry().rank_count > 1;
+  if (context.options.window == 1 && !has_turns) return {};
+  return WorkBudget(context.communicator.size() == 1 ? kNoTimeout : context.communicator.get_timeout());
+}
+
+LaneMemory make_lane_memory(const LoopContext& context, BatchScanner& scanner) {
+  const LaneShape shape = choose_lane_shape(context.operation, scanner.get_lane().get_geometry(),
+                                            {.window = context.options.window,
+                                             .max_steps_in_flight = scanner.get_max_steps_in_flight(),
+                                             .scope = scanner.get_scope(),
+                                             .is_in_place = context.is_in_place(),
+                                             .has_state_log = context.store && context.store->has_state_log()});
+  return {context.operation, shape, scanner.get_lane().get_memory()};
+}
+
+}  // namespace
+
+RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
+    : context_(context),
+      budget_(make_budget(context)),
+      scanner_(context.communicator, context.operation, budget_),
+      state_{.program = context.program,
+             .operation = context.operation,
+             .budget = budget_,
+             .rank = context.communicator.rank(),
+             .rank_index = scanner_.get_rank_index(),
+             .is_in_place = context.is_in_place(),
+             .memory = make_lane_memory(context, scanner_)},
+      folder_(state_),
+      applier_(state_, folder_, context.store.get(), start.step) {
+  set_verified_step_count(start.step);
+  // A rank's check takes two vectors and another `fold`. A sample therefore omits long vectors, which are never folded
+  // in place, and steps that have exceeded the timeout even in lockstep.
+  const std::uint64_t interval = context.options.in_place_check_interval;
+  if (state_.is_in_place && (interval == 1 || scanner_.is_fused())) {
+    applier_.enable_checks(std::max(start.step, interval == 1 ? 0 : context.timeouts.get_lockstep_end()), interval);
+  }
+}
+
+[[gnu::hot]] void RankWorker::work_in_turn(std::uint64_t end_step, BatchParameters parameters) {
+  Turn& turn = state_.memory.get_turn();
+  const std::uint64_t first_step = applier_.get_applied_step_count();
+  const bool has_folds = turn.kind == TurnKind::kStartBatch && turn.layout != StepLayout::kDirect;
+  budget_.share_deadline(turn.deadline, !turn.has_progress);
+  if (turn.kind == TurnKind::kStartBatch && state_.get_lane_rank_count() == 1) {
+    applier_.apply_steps(end_step);  // The rank reports its progress after its pending step.
+  } else {
+    apply_steps(end_step);
+  }
+  if (has_folds) {
+    BatchSignals& signals = state_.memory.get_reports()[state_.rank_index].signals = collect_signals();
+    folder_.fold_steps(parameters, applier_.has_backlog());
+    signals.window_limit = take_window_limit();
+  }
+  if (turn.deadline != kNever && (has_folds || applier_.get_applied_step_count() > first_step)) {
+    turn.has_progress = true;
+  }
+}
+
+[[gnu::hot]] void RankWorker::apply_steps(std::uint64_t end_step) {
+  applier_.apply_steps(end_step);
+  // Steps that run again only to restore lost output are no progress.
+  context_.progress.step_count = std::max(context_.progress.step_count, applier_.get_applied_step_count());
+  context_.notify_progress();
+}
+
+[[gnu::hot]] void RankWorker::start_batch(std::optional<Snapshot>& snapshot, const InputWriter& write_input) {
+  RANKSCAN_ASSERT(started_count_ - committed_count_ < batches_.size());
+  const Turn& turn = state_.memory.get_turn();
+  PendingBatch& batch = get_batch(started_count_++);
+  batch.concurrency = turn.concurrency;
+  batch.applied_step_count = applier_.get_applied_step_count();
+  if (snapshot) batch.snapshot = std::exchange(snapshot, std::nullopt);
+  batch.request = scanner_.start_batch(turn, write_input);
+}
+
+[[gnu::hot]] void RankWorker::start_direct_batch(std::optional<Snapshot>& snapshot, BatchParameters parameters) {
+  // An exception inside start_batch would lose its status code.
+  const std::pair input(parameters, collect_signals());
+  start_batch(snapshot, [this, &input](std::span<std::byte> blocks) {
+    folder_.fold_steps(input.first, applier_.has_backlog(), blocks.data());
+    get_header(blocks.data()).signals = input.second;
+    get_header(blocks.data()).signals.window_limit = take_window_limit();
+  });
+}
+
+[[gnu::hot]] BatchSignals RankWorker::collect_signals() const {
+  const bool has_clock = state_.rank == 0;
+  return {.time_ns = has_clock ? std::chrono::nanoseconds(std::chrono::steady_clock::now() - start_time_).count() : 0,
+          .digest = applier_.get_digest(),
+          .storage_signals = context_.store ? context_.store->get_signals() : 0,
+          .output_bytes = applier_.get_output_bytes(),
+          .must_halt = context_.poll_halt_request(),
+          .needs_verdict = applier_.needs_verdict() || state_.memory.get_turn().is_blocked};
+}
+
+[[gnu::hot]] std::uint32_t RankWorker::take_window_limit() {
+  return std::min(budget_.take_window_limit(),
+                  context_.timeouts.get_window_limit(state_.memory.get_turn().accepted_step_count));
+}
+
+[[gnu::hot]] bool RankWorker::finish_batch(const BatchSignals& signals) {
+  RANKSCAN_ASSERT(finished_count_ < started_count_);
+  PendingBatch& batch = get_batch(finished_count_++);
+  if (signals.needs_verdict) {
+    batch.snapshot.reset();  // A rank with a backlog lacks the digest and the output of earlier steps.
+  } else {
+    set_verified_step_count(batch.applied_step_count);
+  }
+  if (batch.snapshot && !batch.snapshot->carry.empty()) {
+    batch.snapshot->digest += signals.digest;
+    // A provisional total is exact, and shows that every rank has applied those steps. Only a checkpoint awaits the
+    // commit.
+    context_.history.add_snapshot(*batch.snapshot);
+  }
+  if (!scanner_.is_fused()) {
+    commit_batches(finished_count_);  // Its calls were blocking.
+  } else {
+    // This batch carried the agreement of those that had to finish before it started, so these waits send nothing.
+    commit_batches(finished_count_ - std::min<std::uint64_t>(batch.concurrency, finished_count_));
+  }
+  if (!context_.store) return false;
+  const storage::SignalActions actions = context_.store->on_signals(signals.storage_signals);
+  must_pause_ = must_pause_ || actions.must_pause;
+  must_checkpoint_ = must_checkpoint_ || actions.must_checkpoint;
+  context_.progress.saved_step_count = actions.saved_step.value_or(context_.progress.saved_step_count);
+  return actions.must_checkpoint;
+}
+
+[[gnu::hot]] void RankWorker::commit_batches(std::uint64_t end_index) {
+  for (; committed_count_ < end_index; ++committed_count_) {
+    PendingBatch& batch = get_batch(committed_count_);
+    batch.request.wait().throw_if_failed();
+    if (!batch.snapshot) {
+      continue;
+    }
+    if (std::exchange(must_checkpoint_, false)) {
+      context_.store->start_checkpoint({batch.snapshot->step, context_.store->writes_checkpoints()
+                                                                  ? encode_checkpoint_state(*batch.snapshot)
+                                                                  : std::vector<std::byte>()});
+    }
+    batch.snapshot.reset();
+  }
+}
+
+void RankWorker::commit_all_batches(TurnKind kind) {
+  if (kind == TurnKind::kWaitForDisks) {
+    context_.store->wait_for_disks();
+    must_pause_ = false;
+    budget_.restart_clock();
+  }
+  commit_batches(started_count_);
+}
+
+Snapshot RankWorker::settle_steps(TrueCarry* carry, bool waits_for_disks, const std::function<Snapshot()>& run_turn) {
+  RANKSCAN_ASSERT(finished_count_ == started_count_);
+  const StepEnvironment environment{context_.communicator, context_.program, context_.operation, state_.is_in_place,
+                                    scanner_.can_scan_blocks()};
+  std::optional<Snapshot> snapshot;
+  const StepVerdict verdict = agree_on_verdict(environment, applier_, carry, [&](std::uint64_t verified_step_count) {
+    // The first round may follow the last batch without a wait, so it belongs to that period.
+    if (snapshot) {
+      set_verified_step_count(verified_step_count);
+      if (waits_for_disks && context_.store) context_.store->wait_for_disks();
+      budget_.start_backlog_period();
+    }
+    snapshot = run_turn();
+  });
+  RANKSCAN_ASSERT(snapshot.has_value());
+  budget_.restart_clock();
+  set_verified_step_count(snapshot->step);
+  commit_batches(started_count_);
+  snapshot->digest += verdict.digest;
+  snapshot->statistics.sequential_step_count += verdict.sequential_step_count;
+  return *std::move(snapshot);
+}
+
+[[gnu::hot]] void RankWorker::set_verified_step_count(std::uint64_t step_count) {
+  if (!state_.is_in_place || !context_.store) return;
+  verified_step_count_ = std::max(verified_step_count_, step_count);
+  context_.store->set_verified_step_count(verified_step_count_);
+}
+
+}  // namespace rankscan::loop

@@ -1,0 +1,62 @@
+#include "loop/true_carry.hpp"
+
+#include <algorithm>
+
+#include "base/assert.hpp"
+#include "loop/exception_status.hpp"
+
+namespace rankscan::loop {
+
+TrueCarry::TrueCarry(const BlockOperator& operation, StepApplier& applier, const Snapshot& start)
+    : operation_(operation), applier_(applier), next_step_(start.step) {
+  RANKSCAN_ASSERT(start.carry.size() == operation.get_vector_bytes());
+  vector_ = operation.copy_vector(start.carry.data());
+}
+
+[[gnu::hot]] void TrueCarry::add_total(const std::byte* total, bool is_complete) {
+  RANKSCAN_ASSERT(is_known_ && get_header(total).step == next_step_);
+  if (is_complete) [[likely]] {
+    is_known_ = try_advance(total);
+  } else {
+    IncompleteStep& incomplete = incomplete_steps_[next_step_];
+    incomplete.carry = operation_.copy_vector(vector_.get());
+    is_known_ = get_header(total).has_vector() && try_advance(total);
+    if (is_known_) {
+      incomplete.next_carry = operation_.allocate_blocks(1);
+      operation_.seed_state(next_step_, vector_.get(), nullptr, nullptr, incomplete.next_carry.get());
+    }
+  }
+  ++next_step_;
+}
+
+// Returns false if the operator throws. That is final only for a rounding operator, which has one parenthesisation.
+[[gnu::hot]] bool TrueCarry::try_advance(const std::byte* total) {
+  try {
+    operation_.advance_carry(vector_.get(), total);
+    return true;
+  } catch (...) {
+    const Status error = convert_repeatable_exception();
+    if (!operation_.get_vector_operator().is_exact) applier_.record_failure(next_step_, StepPhase::kCarry, error);
+    return false;
+  }
+}
+
+const std::byte* TrueCarry::find_carry(std::uint64_t step) const {
+  if (!is_known_ && step + 1 == next_step_) return vector_.get();
+  const auto position = incomplete_steps_.find(step);
+  return position == incomplete_steps_.end() ? nullptr : position->second.carry.get();
+}
+
+void TrueCarry::complete_step(std::uint64_t step, const std::byte* next_carry, bool is_in_place, int rank_count) {
+  const auto node = incomplete_steps_.extract(step);
+  if (!is_known_ && step + 1 == next_step_) {
+    std::copy_n(operation_.get_vector(next_carry), operation_.get_vector_bytes(), vector_.get());
+    is_known_ = true;
+  } else if (is_in_place && !node.empty() && node.mapped().next_carry != nullptr) {
+    if (const auto index = operation_.find_difference(next_carry, node.mapped().next_carry.get())) {
+      applier_.record_failure(make_promise_failure(step, 0, rank_count - 1, *index));
+    }
+  }
+}
+
+}  // namespace rankscan::loop

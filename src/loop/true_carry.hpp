@@ -1,0 +1,53 @@
+// The carry after the accepted steps, and the earlier carries that a verdict can need. Only a lane's leader has them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <span>
+
+#include "loop/block_operator.hpp"
+#include "loop/snapshot.hpp"
+#include "loop/step_applier.hpp"
+
+namespace rankscan::loop {
+
+class TrueCarry {
+ public:
+  // Failures are recorded in `applier`.
+  TrueCarry(const BlockOperator& operation, StepApplier& applier, const Snapshot& start);
+
+  // The first step that has not been accepted.
+  [[nodiscard]] std::uint64_t get_next_step() const noexcept { return next_step_; }
+  // If false, the vector is still the carry before the latest step.
+  [[nodiscard]] bool is_known() const noexcept { return is_known_; }
+  [[nodiscard]] std::span<const std::byte> get_vector() const noexcept {
+    return {vector_.get(), operation_.get_vector_bytes()};
+  }
+
+  // Passes the next step. Requires is_known(). The step is incomplete if a rank of the lane lacks its state.
+  void add_total(const std::byte* total, bool is_complete);
+
+  // The carry before `step`, if that is incomplete or its successor is unknown. Otherwise null.
+  [[nodiscard]] const std::byte* find_carry(std::uint64_t step) const;
+  // Takes the dense block that `step` gave rank after rank, on rank_count ranks. It must equal the carry from the
+  // step's total, if there is one, because an incomplete step escapes its lane's check of is_in_place.
+  void complete_step(std::uint64_t step, const std::byte* next_carry, bool is_in_place, int rank_count);
+
+ private:
+  struct IncompleteStep {
+    AlignedBuffer carry;
+    AlignedBuffer next_carry;  // A block, or null.
+  };
+
+  bool try_advance(const std::byte* total);
+
+  const BlockOperator& operation_;
+  StepApplier& applier_;
+  bool is_known_ = true;
+  std::uint64_t next_step_;
+  AlignedBuffer vector_;
+  std::map<std::uint64_t, IncompleteStep> incomplete_steps_;
+};
+
+}  // namespace rankscan::loop

@@ -1,0 +1,203 @@
+// Loops whose ranks share cores: the operator's applications, and the checks of is_in_place.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+#include <cstring>
+#include <numeric>
+#include <optional>
+#include <thread>
+
+#include "collectives/rank_job.hpp"
+#include "harness/subprocess.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+// An affine map modulo 2^64, which does not commute. The type has padding.
+struct PaddedMap {
+  std::uint64_t scale = 1;
+  std::uint64_t offset = 0;
+  std::uint8_t event_count = 0;
+
+  friend bool operator==(const PaddedMap&, const PaddedMap&) = default;
+};
+
+PaddedMap combine_padded(const PaddedMap& lower, const PaddedMap& upper) noexcept {
+  return {upper.scale * lower.scale, upper.scale * lower.offset + upper.offset,
+          static_cast<std::uint8_t>(lower.event_count + upper.event_count)};
+}
+
+using VectorHook = std::function<void(std::uint64_t step, std::span<PaddedMap> vector)>;
+
+// In each step, a rank touches one of the elements.
+struct LaneProgram {
+  static constexpr std::uint64_t kElementCount = 4;
+
+  StepLoopOptions options{.step_count = 300, .is_in_place = true};
+  OperatorOptions operator_options{.is_exact = true};
+  VectorHook before_fold = [](std::uint64_t /*step*/, std::span<PaddedMap> /*vector*/) {};
+  VectorHook after_apply = [](std::uint64_t /*step*/, std::span<PaddedMap> /*vector*/) {};
+  std::uint64_t application_count = 0;
+
+  // Returns the event's record. It writes `padding` into the element's padding bytes.
+  static std::uint64_t add_event(std::uint64_t step, int rank, std::span<PaddedMap> vector, int padding) {
+    PaddedMap& element = vector[(step + rank) % kElementCount];
+    element = combine_padded(element, {3, step * 100 + rank, 1});
+    constexpr std::size_t kValueBytes = offsetof(PaddedMap, event_count) + 1;
+    std::memset(reinterpret_cast<std::byte*>(&element) + kValueBytes, padding, sizeof(element) - kValueBytes);
+    return element.offset;
+  }
+
+  [[nodiscard]] std::vector<std::uint64_t> list_records(int rank_count, std::vector<PaddedMap>& carry) const {
+    std::vector<std::uint64_t> records;
+    for (std::uint64_t step = 0; step < options.step_count; ++step) {
+      for (int rank = 0; rank < rank_count; ++rank) records.push_back(add_event(step, rank, carry, 0));
+    }
+    return records;
+  }
+
+  // Fails the test if the loop succeeds with a wrong result.
+  Status run_and_check(Communicator& communicator) {
+    const auto combine = [this](const PaddedMap& lower, const PaddedMap& upper) noexcept {
+      ++application_count;
+      // The library looks for identities only if that is faster than the operator.
+      const auto end_time = std::chrono::steady_clock::now() + std::chrono::microseconds(5);
+      while (std::chrono::steady_clock::now() < end_time) {
+      }
+      return combine_padded(lower, upper);
+    };
+    const auto fold = [&](std::uint64_t step, int /*parameters*/, std::span<PaddedMap> input) {
+      before_fold(step, input);
+      add_event(step, communicator.rank(), input, 1);
+    };
+    const auto apply = [&](std::uint64_t step, int /*parameters*/, std::span<PaddedMap> state, StepOutput& output) {
+      const std::uint64_t record = add_event(step, communicator.rank(), state, 2);
+      after_apply(step, state);
+      output.append_record(record);
+      output.add_to_digest(record);
+    };
+    return catch_error([&] {
+      std::vector<PaddedMap> carry(kElementCount);
+      StepLoop loop(communicator, make_operator("padded", PaddedMap{}, combine, operator_options), options);
+      const auto result = loop.run(
+          carry, [](auto /*step*/, auto /*carry*/) { return 0; }, fold, apply);
+      const std::vector<std::uint64_t> records = list_records(communicator.size(), carry);
+      EXPECT_EQ(result.digest, std::accumulate(records.begin(), records.end(), std::uint64_t{0}));
+      EXPECT_TRUE(result.carry == carry);
+    });
+  }
+};
+
+// For each rank, step and element.
+double measure_applications(Communicator& communicator, LaneProgram program) {
+  EXPECT_EQ(program.run_and_check(communicator).message(), "");
+  const std::span count(&program.application_count, 1);
+  communicator.all_reduce(count, count, make_sum_operator<std::uint64_t>()).throw_if_failed();
+  return static_cast<double>(count[0]) /
+         static_cast<double>(program.options.step_count * LaneProgram::kElementCount * communicator.size());
+}
+
+// A quarter of the elements are touched.
+TEST(SharedLane, TheOperatorRunsOnlyForTouchedElementsOrOnlyForLanes) {
+  run_on_ranks("-n 32 --cores 1 --timeout 30s", [](Communicator& communicator) {
+    const StepLoopOptions without_promise{.step_count = 300};
+    EXPECT_LE(measure_applications(communicator, {.options = without_promise}), 2.0 / 4 + 1.0 / 32);
+    EXPECT_LE(measure_applications(communicator, {without_promise, {.has_exact_identity = true}}), 4 / 2.5);
+    EXPECT_LE(measure_applications(communicator, {}), 3.0 / 32);
+  });
+}
+
+// Corrupts the vector of one rank in one step.
+VectorHook make_corruption(const Communicator& communicator, int rank, std::uint64_t corrupt_step) {
+  return [=, &communicator](std::uint64_t step, std::span<PaddedMap> vector) {
+    if (step == corrupt_step && communicator.rank() == rank) std::ranges::fill(vector, PaddedMap{});
+  };
+}
+
+constexpr const char* kTwoLanes = "-n 8 --virtual-nodes 2 --cores 1 --timeout 30s";
+
+TEST(SharedLane, ABrokenPromiseInAnyStepFailsAllRanksBeforeOnFinish) {
+  const Records records = run_on_ranks(kTwoLanes, [](Communicator& communicator) {
+    for (const std::uint64_t window : {kAutoWindow, std::uint64_t{1}, std::uint64_t{256}}) {
+      for (const std::uint64_t step : {1, 77, 299}) {
+        for (VectorHook LaneProgram::*hook : {&LaneProgram::before_fold, &LaneProgram::after_apply}) {
+          LaneProgram program;
+          program.*hook = make_corruption(communicator, 6, step);
+          program.options.window = window;
+          program.options.on_finish = [](auto&&... /*arguments*/) { ADD_FAILURE() << "on_finish was called"; };
+          const Status status = program.run_and_check(communicator);
+          EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
+          EXPECT_THAT(status.message(), StartsWith(fmt::format("step {}: the check of is_in_place failed", step)));
+          EXPECT_THAT(status.message(), HasSubstr("ranks 4 to 7"));
+          print_record(describe_status(status));
+        }
+      }
+    }
+  });
+  expect_equal_records(records, 8);
+}
+
+// The errors of two ranks cancel, so the lane's final state is right.
+TEST(SharedLane, EachRankIsCheckedInASampleOfTheStepsOrInAll) {
+  run_on_ranks(kTwoLanes, [](Communicator& communicator) {
+    for (const std::uint64_t corrupt_step : {128, 77}) {
+      LaneProgram program;
+      if (corrupt_step == 77) program.options.in_place_check_interval = 1;
+      program.after_apply = [&](std::uint64_t step, std::span<PaddedMap> state) {
+        if (step == corrupt_step && (communicator.rank() == 1 || communicator.rank() == 2)) state[3].event_count += 128;
+      };
+      EXPECT_THAT(
+          program.run_and_check(communicator).message(),
+          StartsWith(fmt::format("step {}: the check of is_in_place failed on rank 1: element 3", corrupt_step)));
+    }
+    LaneProgram program;
+    program.options.in_place_check_interval = 0;
+    EXPECT_THAT(program.run_and_check(communicator).message(), HasSubstr("in_place_check_interval must be at least 1"));
+  });
+}
+
+TEST(SharedLane, AResumeKeepsNoOutputThatABrokenPromiseHasProduced) {
+  constexpr const char* kDirectoryVariable = "RANKSCAN_TEST_OUTPUT_DIRECTORY";
+  std::optional<TemporaryDirectory> directory;
+  if (!is_rank_process()) setenv(kDirectoryVariable, directory.emplace().get_path().c_str(), 1);
+  LaneProgram program;
+  program.options.window = 16;
+  program.options.output = {.directory = std::filesystem::path(std::getenv(kDirectoryVariable)) / "output",
+                            .resume = true,
+                            .checkpoint_interval = std::chrono::milliseconds(1)};
+  run_on_ranks(kTwoLanes, [&](Communicator& communicator) {
+    LaneProgram broken = program;
+    broken.before_fold = make_corruption(communicator, 2, 200);
+    EXPECT_THAT(broken.run_and_check(communicator).message(), StartsWith("step 200: the check of is_in_place"));
+    EXPECT_EQ(program.run_and_check(communicator).message(), "");
+  });
+  std::vector<PaddedMap> carry(LaneProgram::kElementCount);
+  const std::vector<std::uint64_t> expected = program.list_records(8, carry);
+  std::vector<std::uint64_t> records(expected.size() + 1);
+  records.resize(OutputReader(program.options.output.directory).read(std::as_writable_bytes(std::span(records))) /
+                 sizeof(std::uint64_t));
+  EXPECT_TRUE(records == expected);
+}
+
+// In rank order, one step would take longer than the timeout.
+TEST(SharedLane, FunctionsThatBlockOnEveryRankCauseNoTimeout) {
+  run_on_ranks("-n 16 --cores 1 --timeout 3s", [](Communicator& communicator) {
+    for (const std::uint64_t window : {kAutoWindow, std::uint64_t{1}}) {
+      LaneProgram program;
+      program.options.window = window;
+      (window == 1 ? program.after_apply : program.before_fold) = [](std::uint64_t step,
+                                                                     std::span<PaddedMap> /*vector*/) {
+        if (step == 200 || step == 201) std::this_thread::sleep_for(std::chrono::milliseconds(200));
+      };
+      EXPECT_EQ(program.run_and_check(communicator).message(), "");
+    }
+    EXPECT_EQ(communicator.get_recovery_count(), 0U);
+  });
+}
+
+}  // namespace
+}  // namespace rankscan::test
