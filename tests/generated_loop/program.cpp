@@ -57,6 +57,17 @@ void draw_failures(Random& random, LoopSpec& spec) {
   }
 }
 
+// It has its own generator, so that it changes no other property of a seed's program.
+void draw_promise(LoopSpec& spec) {
+  Random random(spec.seed);
+  spec.is_in_place = random.draw_percent(50);
+  spec.in_place_check_interval = random.draw_one_of<std::uint64_t>({1, 5, 1000, 1000});
+  if (spec.is_in_place && spec.step_count > 0 && random.draw_percent(20)) {
+    spec.broken_promise = {random.draw_between<std::uint64_t>(0, spec.step_count - 1),
+                           random.draw_one_of({Function::kFold, Function::kApply}), random.draw_index(spec.rank_count)};
+  }
+}
+
 LoopSpec draw_loop(Random& random, int rank_count) {
   LoopSpec spec{.seed = random.draw_bits(),
                 .rank_count = rank_count,
@@ -75,6 +86,7 @@ LoopSpec draw_loop(Random& random, int rank_count) {
     if (random.draw_percent(50)) spec.costly_rank = random.draw_index(rank_count);
   }
   if (random.draw_percent(20)) spec.long_output_steps = draw_interval(random, spec.step_count, 20);
+  draw_promise(spec);
   return spec;
 }
 
@@ -104,6 +116,11 @@ ExpectedLoop run_sequentially(const LoopSpec& spec, std::uint64_t previous_diges
 bool LoopSpec::has_failure(std::uint64_t step, Function function, int rank) const {
   return failure && failure->step == step && failure->function == function &&
          (failure->rank == rank || function == Function::kGetParameters);
+}
+
+bool LoopSpec::breaks_promise(std::uint64_t step, Function function, int rank) const {
+  return broken_promise && broken_promise->step == step && broken_promise->function == function &&
+         broken_promise->rank == rank;
 }
 
 RangeValue LoopSpec::combine_values(const RangeValue& lower, const RangeValue& upper) const {
@@ -192,6 +209,12 @@ std::string describe_program(std::span<const ExpectedLoop> program) {
     if (spec.failure) {
       text += fmt::format(", function {} throws in step {} on rank {}", static_cast<int>(spec.failure->function),
                           spec.failure->step, spec.failure->rank);
+    }
+    if (spec.is_in_place) text += fmt::format(", in place with check interval {}", spec.in_place_check_interval);
+    if (spec.broken_promise) {
+      text += fmt::format(", function {} breaks the promise in step {} on rank {}",
+                          static_cast<int>(spec.broken_promise->function), spec.broken_promise->step,
+                          spec.broken_promise->rank);
     }
     if (loop.failed_step) text += fmt::format(", the sequential program fails in step {}", *loop.failed_step);
     text += '\n';

@@ -57,9 +57,14 @@ struct LoopSpec {
   Function costly_function = Function::kFold;
   std::optional<int> costly_rank;  // All ranks if absent.
   StepInterval long_output_steps;
+  bool is_in_place = false;
+  std::uint64_t in_place_check_interval = 1;
+  // There, `fold` overwrites its vector, or `apply` leaves its state unchanged.
+  std::optional<InjectedFailure> broken_promise;
 
   [[nodiscard]] bool can_operator_fail() const { return operand_failure_period != 0 || max_sum != INT64_MAX; }
   [[nodiscard]] bool has_failure(std::uint64_t step, Function function, int rank) const;
+  [[nodiscard]] bool breaks_promise(std::uint64_t step, Function function, int rank) const;
 
   // The operator.
   [[nodiscard]] RangeValue combine_values(const RangeValue& lower, const RangeValue& upper) const;

@@ -21,11 +21,14 @@ class CheckedLoop {
                   {.step_count = spec_.step_count,
                    .window = spec_.window,
                    .output = environment_.get_output_options(loop_index_),
-                   .commit = spec_.is_blocking ? Commit::kBlocking : Commit::kDeferred});
+                   .commit = spec_.is_blocking ? Commit::kBlocking : Commit::kDeferred,
+                   .is_in_place = spec_.is_in_place,
+                   .in_place_check_interval = spec_.in_place_check_interval});
     auto result =
         loop.run(spec_.make_initial(previous_digest), std::bind_front(&CheckedLoop::get_parameters, this),
                  std::bind_front(&CheckedLoop::fold_input, this), std::bind_front(&CheckedLoop::apply_state, this));
     if (expected_.failed_step) report_violation("it succeeded, although the sequential program fails");
+    if (has_wrong_state_) report_violation("it succeeded, although a broken promise gave apply a wrong state");
     if (result.is_stopped || result.step_count != spec_.step_count) report_violation("it returned before its end");
     if (hash_state(result.carry) != expected_.carry_hash) report_violation("wrong carry");
     if (result.digest != expected_.digest) report_violation("wrong digest");
@@ -33,10 +36,14 @@ class CheckedLoop {
     return result;
   }
 
-  void check_operator_failure(const std::string& message) {
+  void check_step_failure(const Status& status) {
+    const std::string& message = status.message();
     constexpr std::string_view kPrefix = "step ";
     std::uint64_t step = UINT64_MAX;
     if (message.starts_with(kPrefix)) std::from_chars(&message[kPrefix.size()], &message[message.size()], step);
+    // The wrong state that a broken promise leaves can also make the next rank's `apply` overflow.
+    if (spec_.is_exact && spec_.broken_promise && step == spec_.broken_promise->step) return;
+    if (is_promise_failure(status)) report_violation("the program keeps its promise there: " + message);
     // A rounding operator must keep its parenthesisation, so a failure in a partial result counts.
     const bool may_fail_earlier = !spec_.is_exact && spec_.can_operator_fail();
     const bool is_earlier = step < expected_.failed_step.value_or(spec_.step_count);
@@ -56,8 +63,13 @@ class CheckedLoop {
 
   void fold_input(std::uint64_t step, std::uint64_t parameters, std::span<RangeValue> input) {
     begin_call(step, Function::kFold);
-    if (std::ranges::count(input, RangeValue{}) != std::ssize(input)) report_violation("input is not the identity");
-    spec_.fold_input(step, rank_, parameters, input);
+    if (spec_.breaks_promise(step, Function::kFold, rank_)) std::ranges::fill(input, RangeValue{});
+    if (spec_.is_in_place && spec_.is_exact) {
+      combine_with_input(step, parameters, input);
+    } else {
+      if (std::ranges::count(input, RangeValue{}) != std::ssize(input)) report_violation("input is not the identity");
+      spec_.fold_input(step, rank_, parameters, input);
+    }
     if (!spec_.fails_when_mispredicted || parameters == expected_.parameters.at(step)) return;
     if ((step + rank_) % 5 == 0) throw std::runtime_error("predicted parameters");
     if (spec_.max_sum != INT64_MAX) input.back().sum = spec_.max_sum;
@@ -67,7 +79,10 @@ class CheckedLoop {
     begin_call(step, Function::kApply);
     const std::uint64_t hash = hash_state(state, parameters);
     if (hash != expected_.state_hashes.at(step * spec_.rank_count + rank_)) {
-      report_violation(fmt::format("apply got wrong arguments in step {}", step));
+      has_wrong_state_ = true;
+      if (!spec_.broken_promise || step < spec_.broken_promise->step) {
+        report_violation(fmt::format("apply got wrong arguments in step {}", step));
+      }
     }
     environment_.on_trees(loop_index_, step, hash_trees(state));
     output.add_to_digest(hash);
@@ -75,7 +90,17 @@ class CheckedLoop {
       const std::vector records(spec_.count_records(step, hash), hash);
       output.append_bytes(std::as_bytes(std::span(records)));
     }
-    std::ranges::fill(state, RangeValue{.end = 1, .offset = hash});  // The contract lets `apply` overwrite it.
+    if (!spec_.is_in_place || !spec_.is_exact) {
+      std::ranges::fill(state, RangeValue{.end = 1, .offset = hash});  // The contract lets `apply` overwrite it.
+    } else if (!spec_.breaks_promise(step, Function::kApply, rank_)) {
+      combine_with_input(step, parameters, state);
+    }
+  }
+
+  void combine_with_input(std::uint64_t step, std::uint64_t parameters, std::span<RangeValue> vector) const {
+    std::vector<RangeValue> input(vector.size());
+    spec_.fold_input(step, rank_, parameters, input);
+    std::ranges::transform(vector, input, vector.begin(), std::bind_front(&LoopSpec::combine_values, &spec_));
   }
 
   void begin_call(std::uint64_t step, Function function) {
@@ -93,9 +118,19 @@ class CheckedLoop {
   std::size_t loop_index_;
   int rank_;
   RankEnvironment& environment_;
+  bool has_wrong_state_ = false;
 };
 
 }  // namespace
+
+bool is_promise_failure(const Status& status) {
+  return status.code() == StatusCode::kInvalidArgument &&
+         status.message().find(": the check of is_in_place failed") != std::string::npos;
+}
+
+bool is_step_failure(const Status& status) {
+  return status.code() == StatusCode::kOperatorFailed || is_promise_failure(status);
+}
 
 std::string ProgramOutcome::describe() const {
   return fmt::format("{} loops with tree hash {:x}, then {}: {}", completed_loop_count, tree_hash,
@@ -115,7 +150,7 @@ ProgramOutcome run_program(Communicator& communicator, std::span<const ExpectedL
       ++outcome.completed_loop_count;
     } catch (const Error& error) {
       outcome.status = error.status();
-      if (outcome.status.code() == StatusCode::kOperatorFailed) loop.check_operator_failure(outcome.status.message());
+      if (is_step_failure(outcome.status)) loop.check_step_failure(outcome.status);
       break;
     }
   }

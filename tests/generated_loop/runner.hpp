@@ -31,7 +31,11 @@ struct ProgramOutcome {
   [[nodiscard]] std::string describe() const;
 };
 
-// Collective. A failure other than kOperatorFailed is no violation here; the caller knows whether a fault explains it.
+[[nodiscard]] bool is_promise_failure(const Status& status);
+// True for an exception in a step, and for a broken promise of is_in_place.
+[[nodiscard]] bool is_step_failure(const Status& status);
+
+// Collective. A failure other than a step's is no violation here; the caller knows whether a fault explains it.
 ProgramOutcome run_program(Communicator& communicator, std::span<const ExpectedLoop> program,
                            RankEnvironment& environment);
 

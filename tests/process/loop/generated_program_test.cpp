@@ -119,7 +119,9 @@ TEST_P(GeneratedProgram, HasTheSequentialResultAndOutputOrFailsAlikeOnAllRanks) 
     std::erase_if(group_records, [&](const auto& entry) { return entry.first % job.group_count != group; });
     ASSERT_NO_FATAL_FAILURE(expect_equal_records(group_records, job.group_size));
     const std::string& outcome = group_records.begin()->second.at(0);
-    EXPECT_THAT(outcome, testing::ContainsRegex("then (ok|operator-failed): "));
+    EXPECT_THAT(outcome,
+                testing::ContainsRegex(
+                    "then (ok: |operator-failed: |invalid-argument: step [0-9]+: the check of is_in_place failed)"));
     const std::size_t completed_count = std::stoul(outcome);
     for (std::size_t index = 0; job.has_output && index < std::min(completed_count + 1, program.size()); ++index) {
       check_output(program[index], get_output_directory(group, index), index < completed_count);

@@ -110,7 +110,7 @@ class ProgramRun final : private generated::RankEnvironment {
     const EpochRun& last = epochs_.back();
     const bool has_fault = !last.epoch->history.faults.empty() || last.script.loss_percent > 0;
     const ProgramOutcome& first = **std::ranges::find_if(outcomes_, &std::optional<ProgramOutcome>::has_value);
-    if (!first.status.ok() && first.status.code() != StatusCode::kOperatorFailed) {
+    if (!first.status.ok() && !generated::is_step_failure(first.status)) {
       throw_violation("progress: the job ended with " + first.describe());
     }
     for (const std::optional<ProgramOutcome>& outcome : outcomes_) {
@@ -120,7 +120,14 @@ class ProgramRun final : private generated::RankEnvironment {
       }
     }
     coverage_["completed loops"] += static_cast<std::int64_t>(first.completed_loop_count);
+    for (const ExpectedLoop& loop : program_.first(first.completed_loop_count)) {
+      if (loop.spec.is_in_place && loop.spec.is_exact) ++coverage_["completed in-place loops"];
+    }
     if (first.status.ok()) return;
+    if (generated::is_promise_failure(first.status)) {
+      ++coverage_["broken promises"];
+      return;
+    }
     ++coverage_[program_[first.completed_loop_count].failed_step ? "failures of the sequential program"
                                                                  : "failures in a partial result only"];
   }

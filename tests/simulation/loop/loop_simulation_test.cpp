@@ -14,7 +14,7 @@ TEST_P(LoopSimulation, EqualsTheSequentialProgramOrFailsAlikeOnAllRanks) {
   Coverage coverage;
   for (std::uint64_t index = 0; index < kSeedsPerTest; ++index) simulate_loop_seed(GetParam() + index, coverage);
   for (const char* name : {"completed loops", "failures of the sequential program", "ranks killed in the first loop",
-                           "ranks killed in a later loop"}) {
+                           "ranks killed in a later loop", "completed in-place loops", "broken promises"}) {
     EXPECT_GT(coverage[name], 0) << name;
   }
 }
