@@ -95,7 +95,8 @@ BoundedRun run_program(Communicator& communicator, const BoundedProgram& program
     input.back() = combine_bounded(input.back(), program.get_input(get_position(step)));
   };
   const auto apply = [&](std::uint64_t step, int /*parameters*/, std::span<BoundedMap> state, StepOutput& output) {
-    EXPECT_TRUE(state.back() == states.at(get_position(step))) << "step " << step;
+    const bool is_promise_false = program.overwrites_input && options.is_in_place;
+    EXPECT_TRUE(is_promise_false || state.back() == states.at(get_position(step))) << "step " << step;
     run.applied_steps.push_back(step);
     output.append_record(state.back());
     if (options.is_in_place) fold(step, 0, state);
@@ -183,12 +184,15 @@ TEST_P(OperatorFailure, AnInPlaceFoldFailsOnlyIfItFailsOnTheState) {
   });
 }
 
-TEST_P(OperatorFailure, AFalseInPlacePromiseDoesNotChangeALoopThatSucceedsWithoutIt) {
+TEST_P(OperatorFailure, AFalseInPlacePromiseFailsTheLoop) {
   run_job([](Communicator& communicator) {
     std::mt19937_64 random(1);
     BoundedProgram program = draw_program(random, kRankCount, 50);
     program.overwrites_input = true;
-    EXPECT_GT(expect_sequential_outcome(communicator, program, {.is_in_place = true}), 0U);
+    EXPECT_GT(expect_sequential_outcome(communicator, program, {}), 0U);
+    const Status status = run_program(communicator, program, {.is_in_place = true}).status;
+    EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
+    EXPECT_THAT(status.message(), StartsWith("step 0: the check of is_in_place failed on rank 1: element 1 "));
   });
 }
 
