@@ -21,7 +21,8 @@ BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& oper
   if (operation.is_sparse() || (can_scan_blocks_ && lane_.get_geometry().max_rank_count > 1)) {
     scope_ = view_.is_exact ? BatchScope::kLane : BatchScope::kLedRanks;
   }
-  max_batch_length_ = lane_.find_max_batch_count({.operation = view_, .concurrency = kMaxBatchesInFlight}, scope_);
+  max_batch_length_ =
+      lane_.find_max_batch_count({.operation = view_, .concurrency = kMaxBatchesInFlight, .format = &codec_}, scope_);
   if (!is_fused()) {
     scope_ = BatchScope::kRanks;
     long_blocks_ = operation.allocate_blocks(2);
@@ -36,7 +37,7 @@ BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& oper
     scan_long_block(write_input);
     return {};
   }
-  Batch batch{.operation = view_, .count = turn.fold_count, .concurrency = turn.concurrency};
+  Batch batch{.operation = view_, .count = turn.fold_count, .concurrency = turn.concurrency, .format = &codec_};
   if (turn.is_lockstep) {
     batch.operation.can_fail = false;
   } else {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/lane.hpp"
+#include "loop/block_codec.hpp"
 #include "loop/block_operator.hpp"
 #include "loop/lane_scan.hpp"
 #include "loop/work_budget.hpp"
@@ -59,6 +60,7 @@ class BatchScanner {
   std::vector<const std::byte*> prefixes_;
   std::uint64_t max_batch_length_ = 0;
   AlignedBuffer long_blocks_;  // The prefix and the total, unless is_fused().
+  BlockCodec codec_{operation_};
 };
 
 }  // namespace rankscan::loop
