@@ -17,7 +17,6 @@
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
 #include "rankscan/step_program.hpp"
-#include "system/diagnostic.hpp"
 
 namespace rankscan {
 namespace loop {
@@ -125,9 +124,7 @@ bool LoopRunner::run_epoch() {
     throw;
   } catch (const std::exception& error) {
     if (!report_disk_failure()) throw;
-    print_diagnostic(fmt::format("rank {}: {}", context_.communicator.rank(), error.what()));
-    // This rank's recover() fails the epoch on the others.
-    throw Error(StatusCode::kRankFailed, error.what());
+    throw RecoveryRequest(error.what());
   }
 }
 
