@@ -82,7 +82,8 @@ template <typename Function>
   std::uint64_t spin_progress = UINT64_MAX;
   for (unsigned poll_count = 0; !engine_.poll(pending, goal); ++poll_count) {
     const protocol::Blocker blocker = engine_.get_blocker();
-    if (!blocker.is_leader && !blocker.is_turn && blocker.chain_mask == 0 && poll_count < policy_.max_yield_count) {
+    if (!blocker.is_leader && blocker.chain_mask == 0 &&
+        poll_count < std::min<unsigned>(policy_.max_yield_count, blocker.max_yield_count)) {
       switch_context([] { invoke_system_call(SYS_sched_yield); });
       continue;
     }

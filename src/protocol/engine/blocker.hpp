@@ -10,7 +10,7 @@ namespace rankscan::protocol {
 struct Blocker {
   WakeWord* word = nullptr;  // Null for the endpoint's socket.
   bool is_leader = false;    // The lane's other ranks are waiting for this one, so its core is otherwise idle.
-  bool is_turn = false;      // The wait spans the turns of the lane's other ranks, so a yield would not end it.
+  std::uint8_t max_yield_count = UINT8_MAX;  // The wait is unlikely to end within more yields of the core.
   // If not 0, the leader wakes only one sleeper with this mask, and each that wakes must wake the next.
   std::uint32_t chain_mask = 0;
 

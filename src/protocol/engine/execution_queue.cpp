@@ -34,6 +34,7 @@ ExecutionQueue::ExecutionQueue(const SharedRegion& region, const LaneView& lane,
   ExecutionState& entered = get_run(size_++);
   entered = run;
   entered.is_long = run.value_bytes > max_short_execution_bytes_;
+  has_long_turns_ = entered.is_long && run.cached->signature.batch_concurrency > 1;
   lane_.entered_executions[rank_index_].store(run.execution, std::memory_order_relaxed);
   return lane_.rank_count > 1 ? count_arrival(entered) : std::nullopt;
 }
@@ -151,7 +152,7 @@ bool ExecutionQueue::has_wait_reason(WaitReason reason) const {
     const bool is_lane_busy = awaits_followers_ || has_wait_reason(WaitReason::kInputs);
     return {.word = has_wait_reason(WaitReason::kMessage) ? nullptr : &lane_.control->leader_event,
             .is_leader = !is_lane_busy,
-            .is_turn = is_lane_busy};
+            .max_yield_count = static_cast<std::uint8_t>(has_long_turns_ ? 0 : 1)};
   }
   const ExecutionState& run = runs_[oldest_];
   if (size_ == 0) return {.word = &lane_.control->finished};

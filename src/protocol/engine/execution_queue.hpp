@@ -39,6 +39,9 @@ class ExecutionQueue {
   // The leader also waits for its followers to pass a turn.
   void set_awaits_followers(bool awaits_followers) { awaits_followers_ = awaits_followers; }
 
+  // The latest execution was a long batch that overlaps others, so the next turn is probably long too.
+  [[nodiscard]] bool has_long_turns() const { return has_long_turns_; }
+
   // The next request for missing messages has no backoff.
   void reset_backoff() { stall_time_ = 0; }
 
@@ -80,6 +83,7 @@ class ExecutionQueue {
   int oldest_ = 0;
   int size_ = 0;
   bool awaits_followers_ = false;
+  bool has_long_turns_ = false;
   std::uint64_t progress_count_ = 0;
   std::array<std::uint64_t, kMaxBatchConcurrency> published_hashes_{};  // Of RankRecord::signatures.
   std::uint64_t max_short_execution_bytes_;

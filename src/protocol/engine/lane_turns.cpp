@@ -1,5 +1,7 @@
 #include "protocol/engine/lane_turns.hpp"
 
+#include <algorithm>
+
 #include "base/assert.hpp"
 
 namespace rankscan::protocol {
@@ -11,6 +13,14 @@ int get_awaited_index(int follower_index, TurnWait wait) { return wait == TurnWa
 
 // Consecutive turns differ, so that a chain of wake-ups skips the followers that already wait for the next turn.
 std::uint32_t get_chain_mask(std::uint64_t turn) { return 2U << (turn % 2); }
+
+// A follower that is not waiting yet will see the turn without a wake-up.
+bool can_chain_wake_ups(const LaneView& lane) {
+  const std::span followers(lane.turns + 1, lane.rank_count - 1);
+  return !followers.empty() && std::ranges::all_of(followers, [](const TurnRecord& record) {
+    return record.wait.load() == TurnWait::kNone || record.is_wait_long.load(std::memory_order_relaxed);
+  });
+}
 
 }  // namespace
 
@@ -53,25 +63,33 @@ void wake_followers(const LaneView& lane, Platform& platform) {
   TurnRecord& record = lane_.turns[rank_index_];
   const std::uint64_t turn = record.passed_count.fetch_add(1) + 1;
   RANKSCAN_ASSERT(turn <= get_passed_count(lane_, 0));
-  if (order == detail::TurnOrder::kSequential) {
-    record.passed.notify(platform_);
-  } else if (rank_index_ == 0 && lane_.rank_count > 1) {
+  if (order == detail::TurnOrder::kConcurrent && rank_index_ == 0 && can_chain_wake_ups(lane_)) {
     record.passed.notify_chain(platform_, get_chain_mask(turn));
+  } else {
+    record.passed.notify(platform_);
   }
   if (lane_.turns[0].wait.load() == TurnWait::kFollowers && !has_open_turn(lane_)) waker_.wake_leader(lane_);
 }
 
-[[gnu::hot]] void LaneTurns::set_wait(TurnWait wait) {
+[[gnu::hot]] void LaneTurns::set_wait(TurnWait wait, bool is_long) {
   RANKSCAN_ASSERT(wait == TurnWait::kNone || (wait == TurnWait::kFollowers) == (rank_index_ == 0));
   wait_ = wait;
+  lane_.turns[rank_index_].is_wait_long.store(is_long, std::memory_order_relaxed);
   lane_.turns[rank_index_].wait.store(wait);
   wake_timer_.stop();
 }
 
+// In sequential turns a rank yields at most once. If it then runs too early it sleeps, and its wake-up moves it behind
+// the previous rank in the scheduler's queue. Soon each yield passes the turn. See journal/lane-batches.md.
 [[gnu::hot]] Blocker LaneTurns::get_blocker() const {
-  return {.word = &lane_.turns[get_awaited_index(rank_index_, wait_)].passed,
-          .is_turn = true,
-          .chain_mask = wait_ == TurnWait::kLeader ? get_chain_mask(get_passed_count(lane_, rank_index_) + 1) : 0};
+  Blocker blocker{.word = &lane_.turns[get_awaited_index(rank_index_, wait_)].passed};
+  const bool is_long = lane_.turns[rank_index_].is_wait_long.load(std::memory_order_relaxed);
+  if (wait_ == TurnWait::kPreviousRank) {
+    blocker.max_yield_count = is_long ? 0 : 1;
+  } else if (is_long) {
+    blocker.chain_mask = get_chain_mask(get_passed_count(lane_, rank_index_) + 1);
+  }
+  return blocker;
 }
 
 // A rank can be stopped just before it wakes the next one, which must not be reported as late in its place.

@@ -32,7 +32,7 @@ class LaneTurns {
   void pass_turn(detail::TurnOrder order);
 
   // TurnWait::kNone ends the wait.
-  void set_wait(TurnWait wait);
+  void set_wait(TurnWait wait, bool is_long = false);
   [[nodiscard]] TurnWait get_wait() const { return wait_; }
   [[nodiscard]] bool is_blocked() const { return is_blocked_in_turn(lane_, rank_index_); }
 

@@ -103,7 +103,7 @@ void RankEngine::advance_calls(Nanoseconds now) {
 
 [[gnu::hot]] PendingCall& RankEngine::begin_turn_wait(TurnWait wait) {
   turn_wait_.deadline = 0;
-  turns_.set_wait(wait);
+  turns_.set_wait(wait, executions_.has_long_turns());
   executions_.set_awaits_followers(wait == TurnWait::kFollowers);
   return turn_wait_;
 }

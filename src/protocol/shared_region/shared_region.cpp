@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <map>
 #include <utility>
 
 namespace rankscan::protocol {
@@ -12,11 +13,25 @@ constexpr std::uint64_t kLaneEntryScalePerRank = 3;
 constexpr std::uint64_t kMaxLaneEntryScale = 96;
 constexpr std::uint64_t kOutboxIndexBytes = 2 * kPageBytes;
 
+std::uint64_t find_max_host_lane_count(const EpochConfig& config) {
+  std::map<int, std::uint64_t> lane_counts;
+  std::uint64_t max_count = 1;
+  for (const plan::EndpointLayout& endpoint : config.endpoints) {
+    max_count = std::max(max_count, lane_counts[endpoint.host] += endpoint.lane_count);
+  }
+  return max_count;
+}
+
+// The address space grows with the ranks, as that of the ordinary entries does. Long batches matter most between hosts,
+// so there the lanes of a host share at least the greatest scale.
 EpochSettings derive_settings(const EpochConfig& config) {
   EpochSettings settings = config.settings;
   const std::uint64_t rank_count = find_max_lane_rank_count(config.endpoints);
-  const std::uint64_t max_scale = settings.has_mapping_limit ? 1 : kMaxLaneEntryScale;
-  settings.lane_entry_scale = rank_count == 1 ? 0 : std::min(kLaneEntryScalePerRank * rank_count, max_scale);
+  std::uint64_t scale = rank_count == 1 ? 0 : std::min(kLaneEntryScalePerRank * rank_count, kMaxLaneEntryScale);
+  if (settings.host_count > 1) scale = std::max(scale, kMaxLaneEntryScale / find_max_host_lane_count(config));
+  // An ordinary entry serves a lane of one rank.
+  if (settings.has_mapping_limit) scale = rank_count == 1 ? 0 : 1;
+  settings.lane_entry_scale = scale;
   return settings;
 }
 

@@ -91,6 +91,7 @@ struct TurnRecord {
   std::atomic<std::uint64_t> passed_count;
   WakeWord passed;  // Followers sleep here until this rank passes a turn.
   std::atomic<TurnWait> wait;
+  std::atomic<bool> is_wait_long;  // With TurnWait::kLeader, the rank is part of a chain of wake-ups.
 };
 
 // The latest execution that a leader has finished in an entry, and how.
