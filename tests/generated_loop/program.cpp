@@ -66,6 +66,7 @@ void draw_promise(LoopSpec& spec) {
     spec.broken_promise = {random.draw_between<std::uint64_t>(0, spec.step_count - 1),
                            random.draw_one_of({Function::kFold, Function::kApply}), random.draw_index(spec.rank_count)};
   }
+  spec.is_sparse = spec.is_in_place && random.draw_percent(40);
 }
 
 LoopSpec draw_loop(Random& random, int rank_count) {
@@ -95,9 +96,12 @@ ExpectedLoop run_sequentially(const LoopSpec& spec, std::uint64_t previous_diges
   std::vector<RangeValue> state = spec.make_initial(previous_digest);
   for (std::uint64_t step = 0; step < spec.step_count; ++step) {
     const std::uint64_t parameters = loop.parameters.emplace_back(spec.get_parameters(state));
+    loop.carry_hashes.push_back(hash_state(state));
     bool has_failed = spec.failure && spec.failure->step == step;
     for (int rank = 0; rank < spec.rank_count; ++rank) {
-      loop.digest += loop.state_hashes.emplace_back(hash_state(state, parameters));
+      const auto visible_state =
+          spec.is_sparse ? copy_elements(state, spec.list_touched_indices(step, rank, parameters)) : state;
+      loop.digest += loop.state_hashes.emplace_back(hash_state(visible_state, parameters));
       std::vector<RangeValue> input(state.size());
       spec.fold_input(step, rank, parameters, input);
       for (std::size_t index = 0; index < state.size(); ++index) {
@@ -153,6 +157,17 @@ void LoopSpec::fold_input(std::uint64_t step, int rank, std::uint64_t parameters
     input[index] = {position, position + 1, hash | 1U, offset,
                     static_cast<std::int64_t>(offset % (2 * kMaxInputSum + 1)) - kMaxInputSum};
   }
+}
+
+std::vector<std::size_t> LoopSpec::list_touched_indices(std::uint64_t step, int rank, std::uint64_t parameters) const {
+  std::vector<RangeValue> input(element_count);
+  fold_input(step, rank, parameters, input);
+  std::vector<std::size_t> indices;
+  for (std::size_t index = 0; index < element_count; ++index) {
+    if (input[index] != RangeValue{}) indices.push_back(index);
+  }
+  std::ranges::sort(indices, {}, [&](std::size_t index) { return input[index].offset; });
+  return indices;
 }
 
 std::size_t LoopSpec::count_records(std::uint64_t step, std::uint64_t state_hash) const {
@@ -211,6 +226,7 @@ std::string describe_program(std::span<const ExpectedLoop> program) {
                           spec.failure->step, spec.failure->rank);
     }
     if (spec.is_in_place) text += fmt::format(", in place with check interval {}", spec.in_place_check_interval);
+    if (spec.is_sparse) text += ", sparse";
     if (spec.broken_promise) {
       text += fmt::format(", function {} breaks the promise in step {} on rank {}",
                           static_cast<int>(spec.broken_promise->function), spec.broken_promise->step,

@@ -58,6 +58,7 @@ struct LoopSpec {
   std::optional<int> costly_rank;  // All ranks if absent.
   StepInterval long_output_steps;
   bool is_in_place = false;
+  bool is_sparse = false;  // `fold` and `apply` take views. It implies is_in_place.
   std::uint64_t in_place_check_interval = 1;
   // There, `fold` overwrites its vector, or `apply` leaves its state unchanged.
   std::optional<InjectedFailure> broken_promise;
@@ -72,9 +73,20 @@ struct LoopSpec {
   [[nodiscard]] std::vector<RangeValue> make_initial(std::uint64_t previous_digest) const;
   [[nodiscard]] std::uint64_t get_parameters(std::span<const RangeValue> carry) const;
   void fold_input(std::uint64_t step, int rank, std::uint64_t parameters, std::span<RangeValue> input) const;
+  // The elements that fold_input changes, in no particular order.
+  [[nodiscard]] std::vector<std::size_t> list_touched_indices(std::uint64_t step, int rank,
+                                                              std::uint64_t parameters) const;
   // The output of `apply` is this many copies of `state_hash`.
   [[nodiscard]] std::size_t count_records(std::uint64_t step, std::uint64_t state_hash) const;
 };
+
+// The result has the identity in all other elements. `Vector` is a container or a SparseView.
+template <typename Vector>
+std::vector<RangeValue> copy_elements(const Vector& vector, std::span<const std::size_t> indices) {
+  std::vector<RangeValue> copy(vector.size());
+  for (const std::size_t index : indices) copy[index] = vector[index];
+  return copy;
+}
 
 // Covers every field except `tree_hash`.
 std::uint64_t hash_state(std::span<const RangeValue> state, std::uint64_t parameters = 0);
@@ -84,6 +96,7 @@ std::uint64_t hash_trees(std::span<const RangeValue> state);
 struct ExpectedLoop {
   LoopSpec spec;
   std::vector<std::uint64_t> parameters;    // By step.
+  std::vector<std::uint64_t> carry_hashes;  // Of the carry before each step.
   std::vector<std::uint64_t> state_hashes;  // Of the arguments of `apply`, by step and then by rank.
   std::uint64_t carry_hash = 0;
   std::uint64_t digest = 0;

@@ -24,9 +24,12 @@ class CheckedLoop {
                    .commit = spec_.is_blocking ? Commit::kBlocking : Commit::kDeferred,
                    .is_in_place = spec_.is_in_place,
                    .in_place_check_interval = spec_.in_place_check_interval});
-    auto result =
-        loop.run(spec_.make_initial(previous_digest), std::bind_front(&CheckedLoop::get_parameters, this),
-                 std::bind_front(&CheckedLoop::fold_input, this), std::bind_front(&CheckedLoop::apply_state, this));
+    const auto run_with = [&](auto fold, auto apply) {
+      return loop.run(spec_.make_initial(previous_digest), std::bind_front(&CheckedLoop::get_parameters, this),
+                      std::bind_front(fold, this), std::bind_front(apply, this));
+    };
+    auto result = spec_.is_sparse ? run_with(&CheckedLoop::fold_sparse_input, &CheckedLoop::apply_sparse_state)
+                                  : run_with(&CheckedLoop::fold_input, &CheckedLoop::apply_state);
     if (expected_.failed_step) report_violation("it succeeded, although the sequential program fails");
     if (has_wrong_state_) report_violation("it succeeded, although a broken promise gave apply a wrong state");
     if (result.is_stopped || result.step_count != spec_.step_count) report_violation("it returned before its end");
@@ -56,7 +59,7 @@ class CheckedLoop {
   std::uint64_t get_parameters(std::uint64_t step, std::span<const RangeValue> carry) {
     const std::uint64_t parameters = spec_.get_parameters(carry);
     begin_call(step, Function::kGetParameters);
-    const bool is_true = hash_state(carry, parameters) == expected_.state_hashes.at(step * spec_.rank_count);
+    const bool is_true = hash_state(carry) == expected_.carry_hashes.at(step);
     if (spec_.fails_when_mispredicted && !is_true && step % 7 == 0) throw std::runtime_error("a predicted carry");
     return parameters;
   }
@@ -95,6 +98,23 @@ class CheckedLoop {
     } else if (!spec_.breaks_promise(step, Function::kApply, rank_)) {
       combine_with_input(step, parameters, state);
     }
+  }
+
+  void fold_sparse_input(std::uint64_t step, std::uint64_t parameters, SparseView<RangeValue> input) {
+    update_touched_elements(step, parameters, input, [&](auto& copy) { fold_input(step, parameters, copy); });
+  }
+
+  void apply_sparse_state(std::uint64_t step, std::uint64_t parameters, SparseView<RangeValue> state,
+                          StepOutput& output) {
+    update_touched_elements(step, parameters, state, [&](auto& copy) { apply_state(step, parameters, copy, output); });
+  }
+
+  void update_touched_elements(std::uint64_t step, std::uint64_t parameters, SparseView<RangeValue> view,
+                               const std::function<void(std::vector<RangeValue>&)>& update) const {
+    const std::vector<std::size_t> indices = spec_.list_touched_indices(step, rank_, parameters);
+    std::vector<RangeValue> copy = copy_elements(view, indices);
+    update(copy);
+    for (const std::size_t index : indices) view[index] = copy[index];
   }
 
   void combine_with_input(std::uint64_t step, std::uint64_t parameters, std::span<RangeValue> vector) const {
