@@ -5,6 +5,7 @@
 
 #include "base/assert.hpp"
 #include "base/rounding_mode.hpp"
+#include "loop/lane_shape.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -120,8 +121,16 @@ Snapshot LaneLeader::run_steps() {
   scan_.combine_inputs();
   worker_.start_batch(snapshot_, [this, &signals](std::span<std::byte> blocks) {
     scan_.copy_inputs(blocks.data());
+    signals.window_limit =
+        std::min({signals.window_limit, totals_window_limit_, find_memory_limit(blocks.data(), turn_.fold_count)});
     get_header(blocks.data()).signals = signals;
   });
+}
+
+[[gnu::hot]] std::uint32_t LaneLeader::find_memory_limit(const std::byte* blocks,
+                                                         std::size_t block_count) const noexcept {
+  if (!context_.operation.is_sparse()) return UINT32_MAX;
+  return find_sparse_window_limit(context_.operation, lane_.get_geometry(), blocks, block_count);
 }
 
 [[gnu::hot]] void LaneLeader::finish_batch() {
@@ -134,6 +143,7 @@ Snapshot LaneLeader::run_steps() {
   batch.sample.time = std::chrono::nanoseconds(signals.time_ns);
   batch.sample.output_bytes = signals.output_bytes;
   batch.sample.window_limit = signals.window_limit;
+  totals_window_limit_ = find_memory_limit(result.totals, batch.steps.size());
   if (batch.sample.time - snapshot_time_ >= kSnapshotInterval) {
     snapshot_time_ = batch.sample.time;
     must_snapshot_ = true;

@@ -39,6 +39,7 @@ class LaneLeader {
   bool start_batch();
   std::uint64_t prepare_snapshot();
   void start_lane_batch();
+  [[nodiscard]] std::uint32_t find_memory_limit(const std::byte* blocks, std::size_t block_count) const noexcept;
   void finish_batch();
   void prefetch_working_set(const BatchInFlight& batch, const BatchResult& result);
   void select_turn_order(TurnKind kind);
@@ -60,6 +61,7 @@ class LaneLeader {
   bool needs_verdict_ = false;
   bool must_snapshot_ = false;
   std::chrono::nanoseconds snapshot_time_{};
+  std::uint32_t totals_window_limit_ = UINT32_MAX;  // From the memory of the latest totals.
   std::uint64_t start_digest_;
   SpeculationStatistics statistics_;
   LayoutPolicy layout_policy_;

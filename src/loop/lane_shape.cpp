@@ -11,6 +11,8 @@ constexpr std::uint64_t kMaxStepsInFlight = 1024;
 constexpr std::uint64_t kMaxWindowBytes = std::uint64_t{544} << 10U;
 // In place, a lane has the memory of all its ranks, but a step has several blocks: in lane memory, and in the scan.
 constexpr std::uint64_t kInPlaceBlocksPerStep = 4;
+// A smaller lane has the memory of this many ranks for sparse blocks.
+constexpr int kMinSparseRankCount = 4;
 
 }  // namespace
 
@@ -31,12 +33,28 @@ LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGe
                   .max_window = find_window(scale * kMaxWindowBytes),
                   .has_blocks = has_lane_inputs && (operation.is_sparse() || rank_count > 1),
                   .has_carries = rank_count > 1 || settings.has_state_log};
+  // Sparse blocks mostly take address space, of which a lane has enough for 3/4 of two batches. Their memory is limited
+  // at run time.
+  if (shape.has_blocks && operation.is_sparse()) {
+    shape.max_window = find_window(settings.max_steps_in_flight * 3 / 4 * operation.get_block_bytes());
+  }
   if (!shape.has_blocks) {
     shape.frame_count = static_cast<Slot>(shape.max_window + 1);
   } else if (rank_count > 1 && operation.get_block_bytes() <= detail::kLaneMemoryBytesPerRank / 2) {
     shape.frame_count = static_cast<Slot>(find_window(kMaxWindowBytes));
   }
   return shape;
+}
+
+std::uint32_t find_sparse_window_limit(const BlockOperator& operation, const detail::LaneGeometry& geometry,
+                                       const std::byte* blocks, std::size_t block_count) noexcept {
+  std::uint64_t used_bytes = 0;
+  for (std::size_t index = 0; index < block_count; ++index) {
+    used_bytes += operation.get_used_bytes(blocks + index * operation.get_block_bytes());
+  }
+  const std::uint64_t window_bytes = kMaxWindowBytes * std::max(geometry.max_rank_count, kMinSparseRankCount);
+  return static_cast<std::uint32_t>(
+      std::clamp<std::uint64_t>(window_bytes * block_count / used_bytes, 1, kMaxStepsInFlight));
 }
 
 }  // namespace rankscan::loop

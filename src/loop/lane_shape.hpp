@@ -22,4 +22,9 @@ struct LaneSettings {
 [[nodiscard]] LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGeometry& geometry,
                                           const LaneSettings& settings);
 
+// The most steps in flight for which a lane has memory, if their sparse blocks are as full as the given ones.
+[[nodiscard]] std::uint32_t find_sparse_window_limit(const BlockOperator& operation,
+                                                     const detail::LaneGeometry& geometry, const std::byte* blocks,
+                                                     std::size_t block_count) noexcept;
+
 }  // namespace rankscan::loop
