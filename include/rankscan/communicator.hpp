@@ -49,6 +49,8 @@ class RANKSCAN_EXPORT Communicator {
   [[nodiscard]] int size() const noexcept;
   // The number of recoveries so far; equal on all ranks, restarted ones included.
   [[nodiscard]] std::uint64_t get_recovery_count() const noexcept;
+  // How often the job has taken the ranks from a running host that was slow or faulty. 0 on a subgroup.
+  [[nodiscard]] std::uint64_t get_eviction_count() const noexcept;
   // The index of this rank's host, and the number of hosts.
   [[nodiscard]] int get_host_index() const noexcept;
   [[nodiscard]] int get_host_count() const noexcept;

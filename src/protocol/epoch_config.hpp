@@ -43,6 +43,7 @@ inline constexpr std::uint32_t kBaseDatagramBytes = 1184;
 struct EpochSettings {
   std::uint64_t epoch_id = 0;  // Random. It identifies the job and the communicator too.
   std::uint64_t recovery_count = 0;
+  std::uint64_t eviction_count = 0;
   Key key{};  // Derived from the job key and epoch_id.
   Cipher cipher = Cipher::kChaCha20Poly1305;
   int host = 0;  // This host's index among the communicator's hosts.

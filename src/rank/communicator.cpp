@@ -49,6 +49,10 @@ std::uint64_t Communicator::get_recovery_count() const noexcept {
   return state_->get_epoch().get_region().get_settings().recovery_count;
 }
 
+std::uint64_t Communicator::get_eviction_count() const noexcept {
+  return state_->get_epoch().get_region().get_settings().eviction_count;
+}
+
 int Communicator::get_host_index() const noexcept { return state_->get_epoch().get_region().get_settings().host; }
 
 int Communicator::get_host_count() const noexcept { return state_->get_epoch().get_region().get_settings().host_count; }

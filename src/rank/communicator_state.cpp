@@ -19,17 +19,22 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
   attach();
   rank_ = epoch_->get_rank();
   rank_count_ = epoch_->get_region().get_topology().get_rank_count();
-  loop_state_ = {.is_subgroup = spec_.id != 0,
-                 .first_recovery_count = epoch_->get_region().get_settings().recovery_count};
+  loop_state_.is_subgroup = spec_.id != 0;
+  loop_state_.first_recovery_count = epoch_->get_region().get_settings().recovery_count;
 }
 
-CommunicatorState::~CommunicatorState() { session_->close(spec_.id); }
+CommunicatorState::~CommunicatorState() {
+  loop_state_.reporter->set_shared_counts(nullptr);  // A blocked I/O thread may outlive the shared memory.
+  session_->close(spec_.id);
+}
 
 void CommunicatorState::attach() {
   Attachment attachment = session_->attach(spec_);
   try {
-    epoch_ =
+    auto epoch =
         std::make_unique<RankEpoch>(std::move(attachment), *session_, spec_.id, options_, statistics_, trace_.get());
+    loop_state_.reporter->set_shared_counts(&epoch->get_region().get_loop_signals());
+    epoch_ = std::move(epoch);
   } catch (const std::exception& error) {
     // The other members have the epoch already, and would wait for this rank until their timeout.
     session_->cancel_attachment(spec_.id, error.what());

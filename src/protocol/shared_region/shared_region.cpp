@@ -108,7 +108,8 @@ struct SharedRegion::Header {
   int endpoint_count;
   TableOffsets offsets;
   std::atomic<std::uint32_t> send_limit;
-  JobRequestWord job_request;
+  alignas(kCacheLineBytes) LoopSignalCounts loop_signals;
+  alignas(kCacheLineBytes) JobRequestWord job_request;
   std::atomic<int> cause_rank_end;  // One more than the rank whose record has the cause, or 0.
   std::atomic<bool> has_timeout;
   ExecutionIndex commit_index;
@@ -261,6 +262,8 @@ std::atomic<PathLimits>& SharedRegion::get_path_limits(int receiver_endpoint) co
 std::atomic<std::uint32_t>& SharedRegion::get_send_limit() const { return header_->send_limit; }
 
 [[gnu::hot]] JobRequestWord& SharedRegion::get_job_request() const { return header_->job_request; }
+
+LoopSignalCounts& SharedRegion::get_loop_signals() const { return header_->loop_signals; }
 
 LaneView SharedRegion::get_lane(int endpoint, int lane) const {
   const plan::EndpointLayout& layout = get_topology().endpoints[endpoint];

@@ -12,6 +12,7 @@
 #include <span>
 #include <vector>
 
+#include "base/loop_reporter.hpp"
 #include "protocol/epoch_config.hpp"
 #include "protocol/shared_region/shared_state.hpp"
 
@@ -96,6 +97,7 @@ class SharedRegion {
   [[nodiscard]] std::atomic<PathLimits>& get_path_limits(int receiver_endpoint) const;
   [[nodiscard]] std::atomic<std::uint32_t>& get_send_limit() const;
   [[nodiscard]] JobRequestWord& get_job_request() const;
+  [[nodiscard]] LoopSignalCounts& get_loop_signals() const;
   // `endpoint` is local.
   [[nodiscard]] LaneView get_lane(int endpoint, int lane) const;
   [[nodiscard]] LaneView find_lane(int rank) const;
