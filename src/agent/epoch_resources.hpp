@@ -42,6 +42,9 @@ class EpochResources final : public protocol::EpochDriver {
   [[nodiscard]] std::vector<int> list_suspected_hosts() const override { return epoch_->list_silent_hosts(); }
   void publish_action(protocol::JobAction action) override;
   [[nodiscard]] bool is_action_polled() const override { return epoch_->get_region().get_job_request().is_polled; }
+  [[nodiscard]] bool has_loop_signal(LoopSignal signal) const override {
+    return epoch_->get_region().get_loop_signals().get_count(signal) > 0;
+  }
   [[nodiscard]] std::set<int> list_data_peers() const override;
   void send_probe(const protocol::LinkProbe& probe) override { epoch_->send_probe(probe); }
   std::vector<protocol::LinkProbe> receive_probes() override { return epoch_->receive_probes(); }

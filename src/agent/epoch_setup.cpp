@@ -55,6 +55,7 @@ protocol::EpochConfig make_epoch_config(const protocol::Membership& membership, 
   protocol::EpochSettings& settings = config.settings;
   settings.epoch_id = membership.version.id;
   settings.recovery_count = membership.epoch_count - 1;
+  settings.eviction_count = membership.policy.count_evictions();
   settings.key =
       transport::derive_epoch_key(transport::derive_salted_key(job_key, membership.key_salt), settings.epoch_id);
   settings.cipher = membership.cipher;

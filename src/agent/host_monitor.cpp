@@ -3,7 +3,6 @@
 #include <sched.h>
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "system/process_info.hpp"
@@ -12,8 +11,9 @@ namespace rankscan::agent {
 namespace {
 
 constexpr Nanoseconds kBalancingIntervalNs = 10'000'000;
-constexpr double kBusyTimeConstantNs = 2e9;
-constexpr double kStragglerIntervalNs = 50e6;  // For each agent that shares a core.
+// Both for each agent that shares a core.
+constexpr double kLoadIntervalNs = protocol::LoadMeter::kSampleIntervalNs;
+constexpr double kStragglerIntervalNs = 2 * kLoadIntervalNs;
 
 }  // namespace
 
@@ -23,21 +23,22 @@ HostMonitor::HostMonitor(const protocol::EpochConfig& config, int local_rank_cou
       server_(server),
       stragglers_(local_rank_count),
       endpoint_(*std::ranges::find(config.endpoints, config.settings.host, &plan::EndpointLayout::host)),
-      interval_ns_(static_cast<Nanoseconds>(kStragglerIntervalNs * cores.users_per_core)) {
+      interval_ns_(static_cast<Nanoseconds>(kStragglerIntervalNs * cores.users_per_core)),
+      load_interval_ns_(interval_ns_ / 2) {
   if (cores.should_pin && config.settings.has_exclusive_cores && endpoint_.rank_count == local_rank_count &&
       endpoint_.lane_count >= CoreBalancer::kLanesPerVacatedLane) {
     balancer_.emplace(
         endpoint_.lane_count, [this](int lane) { return read_core_idle_time(cores_.cores[lane]); },
         [this](int lane) { return read_lane_cpu_time(lane); });
     interval_ns_ = kBalancingIntervalNs;
+    load_interval_ns_ = kBalancingIntervalNs;
   }
 }
 
 void HostMonitor::on_tick(Nanoseconds now, const HostEpoch& epoch) {
   if (now < get_next_deadline()) return;
-  // If this agent did not run in time, the host was paused or overloaded.
-  if (sample_time_ != 0 && now - sample_time_ > 2 * interval_ns_) record_busy_time(now - get_next_deadline(), true);
-  record_busy_time(interval_ns_, !epoch.is_waiting_for_peers());
+  sample_load(now, epoch);
+  if (now < sample_time_ + interval_ns_) return;
   const protocol::HostControl& control = epoch.get_control();
   const protocol::ProgressSample sample = control.sample_progress();
   // A longer interval is a recovery, or a pause of this agent.
@@ -54,16 +55,20 @@ void HostMonitor::on_tick(Nanoseconds now, const HostEpoch& epoch) {
   if (balancer_->record_sample(now, sample.execution, late_lanes) || is_placement_stale_) apply_placement(control);
 }
 
-void HostMonitor::record_busy_time(Nanoseconds duration_ns, bool is_busy) {
-  const double weight = -std::expm1(-static_cast<double>(duration_ns) / kBusyTimeConstantNs);
-  busy_weight_ = std::lerp(busy_weight_, is_busy ? 1.0 : 0.0, weight);
-  total_weight_ = std::lerp(total_weight_, 1.0, weight);
+void HostMonitor::sample_load(Nanoseconds now, const HostEpoch& epoch) {
+  const LoopSignalCounts& signals = epoch.get_region().get_loop_signals();
+  protocol::LoadSample sample{.is_busy = true,
+                              .is_disk_active = signals.get_count(LoopSignal::kDiskOperation) > 0,
+                              .is_waiting_for_disk = signals.get_count(LoopSignal::kDiskWait) > 0};
+  // If this agent did not run in time, the host was paused or overloaded.
+  const Nanoseconds delay_ns = now - get_next_deadline();
+  if (std::exchange(load_sample_time_, now) != 0 && delay_ns > interval_ns_) load_.add_sample(delay_ns, sample);
+  sample.is_busy = !epoch.is_waiting_for_peers();
+  load_.add_sample(load_interval_ns_, sample);
 }
 
 protocol::HostActivity HostMonitor::describe_activity() const {
-  protocol::HostActivity activity;
-  if (total_weight_ > 0)
-    activity.busy_percent = static_cast<std::uint8_t>(std::lround(100 * busy_weight_ / total_weight_));
+  protocol::HostActivity activity{.busy_percent = load_.get_average_busy_percent(), .load = load_.get_load()};
   if (const auto straggler = stragglers_.find_costliest_rank()) {
     activity.late_rank = straggler->rank;
     activity.late_percent = static_cast<std::uint8_t>(straggler->cost_percent);

@@ -24,15 +24,17 @@ class HostMonitor {
   void on_new_epoch() {
     is_placement_stale_ = true;
     sample_time_ = 0;
+    load_sample_time_ = 0;
+    load_ = {};
   }
 
-  [[nodiscard]] Nanoseconds get_next_deadline() const { return sample_time_ + interval_ns_; }
+  [[nodiscard]] Nanoseconds get_next_deadline() const { return load_sample_time_ + load_interval_ns_; }
   [[nodiscard]] std::string format_summary() const { return stragglers_.format_summary(); }
-  // Sets the busy share and the late rank.
+  // Sets the load and the late rank.
   [[nodiscard]] protocol::HostActivity describe_activity() const;
 
  private:
-  void record_busy_time(Nanoseconds duration_ns, bool is_busy);
+  void sample_load(Nanoseconds now, const HostEpoch& epoch);
   [[nodiscard]] Nanoseconds read_lane_cpu_time(int lane) const;
   void apply_placement(const protocol::HostControl& control);
 
@@ -44,10 +46,10 @@ class HostMonitor {
   std::map<int, int> migrated_ranks_;     // The lane on whose core each runs.
   bool is_placement_stale_ = false;
   Nanoseconds interval_ns_;
-  Nanoseconds sample_time_ = 0;  // 0 before the first sample of an epoch.
-  // Exponentially decaying sums of the busy time and of all time.
-  double busy_weight_ = 0;
-  double total_weight_ = 0;
+  Nanoseconds sample_time_ = 0;   // 0 before the first sample of an epoch.
+  Nanoseconds load_interval_ns_;  // It divides interval_ns_.
+  Nanoseconds load_sample_time_ = 0;
+  protocol::LoadMeter load_;
 };
 
 }  // namespace rankscan::agent

@@ -2,20 +2,36 @@
 
 #include <sodium.h>
 
+#include <cstdlib>
+
 #include "agent/epoch_resources.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::agent {
+namespace {
+
+// If it is set, the agent logs each comparison of its host with the neighbors.
+constexpr const char* kLoadLogVariable = "RANKSCAN_LOG_LOAD";
+
+}  // namespace
 
 using protocol::HostPhase;
+
+StatusService::StatusService(const AgentOptions& options, AgentSocket& socket, protocol::AgentCore& core)
+    : options_(options),
+      socket_(socket),
+      core_(core),
+      job_(core.get_job()),
+      node_(std::getenv(kLoadLogVariable) != nullptr ? print_diagnostic : protocol::ComparisonLog()) {}
 
 void StatusService::observe_host(Nanoseconds now) {
   const auto& membership = job_.get_formation().get_placement();
   const auto* const resources = static_cast<const EpochResources*>(job_.get_epoch());
   protocol::HostActivity activity;
-  protocol::JobProgress progress;
+  epoch_progress_ = {};
   if (resources != nullptr && job_.get_epoch_membership() == membership.get()) {
     activity = resources->describe_activity();
-    progress = resources->get_epoch()->get_control().read_job_progress();
+    epoch_progress_ = resources->get_epoch()->get_control().read_job_progress();
   }
   activity.host_id = job_.get_formation().get_self().host_id;
   if (job_.get_termination() || core_.get_job_action() == protocol::JobAction::kStop) {
@@ -29,7 +45,7 @@ void StatusService::observe_host(Nanoseconds now) {
   } else {
     activity.phase = membership && membership->epoch_count > 0 ? HostPhase::kRecovering : HostPhase::kStarting;
   }
-  node_.observe_host(now, membership, activity, progress);
+  node_.observe_host(now, membership, activity, epoch_progress_);
 }
 
 void StatusService::on_request(Nanoseconds now, const protocol::Address& source,
@@ -53,6 +69,12 @@ void StatusService::on_request(Nanoseconds now, const protocol::Address& source,
 void StatusService::on_tick(Nanoseconds now) {
   observe_host(now);
   for (const auto& [destination, message] : node_.on_tick(now)) socket_.send(destination, message);
+  protocol::JobPerformance performance{.progress = epoch_progress_};
+  if (const auto* const detector = node_.get_detector()) {
+    performance.slow_hosts = detector->list_known_slow_hosts(now);
+    performance.suspected_cause = detector->get_suspected_cause();
+  }
+  core_.observe_performance(now, performance);
 }
 
 protocol::JobReport StatusService::make_local_report(Nanoseconds now) const {

@@ -1,4 +1,5 @@
-// Connects protocol::StatusNode to the agent's socket, and answers `rankscan status` and `rankscan stop`.
+// Connects protocol::StatusNode to the agent's socket and to the placement policy. It also answers `rankscan status`
+// and `rankscan stop`.
 #pragma once
 
 #include "agent/agent_socket.hpp"
@@ -11,8 +12,7 @@ namespace rankscan::agent {
 class StatusService {
  public:
   // The arguments outlive the service.
-  StatusService(const AgentOptions& options, AgentSocket& socket, protocol::AgentCore& core)
-      : options_(options), socket_(socket), core_(core), job_(core.get_job()) {}
+  StatusService(const AgentOptions& options, AgentSocket& socket, protocol::AgentCore& core);
 
   void on_message(Nanoseconds now, const protocol::StatusMessage& message) { node_.on_message(now, message); }
   void on_request(Nanoseconds now, const protocol::Address& source, const protocol::StatusRequest& request);
@@ -31,6 +31,7 @@ class StatusService {
   const protocol::HostedCommunicator& job_;
   protocol::Key token_key_ = transport::generate_key();
   protocol::StatusNode node_;
+  protocol::JobProgress epoch_progress_;
 };
 
 }  // namespace rankscan::agent

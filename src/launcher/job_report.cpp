@@ -21,8 +21,6 @@ std::string_view get_phase_name(protocol::HostPhase phase) {
   return kNames.at(static_cast<std::size_t>(phase));
 }
 
-std::string_view get_cause_name(const protocol::SlowHost& host) { return host.has_slow_link ? "network" : "compute"; }
-
 std::uint64_t count_recoveries(const JobReport& report) {
   return std::max<std::uint64_t>(report.membership.epoch_count, 1) - 1;
 }
@@ -78,9 +76,8 @@ Json describe_quarantined_hosts(const JobReport& report) {
   Json hosts = Json::array();
   for (const protocol::HostRecord& record : report.membership.policy.records) {
     if (record.quarantine_ns <= 0) continue;
-    const bool has_broken_link = record.quarantine_reason == protocol::EvictionReason::kBrokenLink;
     hosts.push_back({{"host", record.host_id},
-                     {"cause", has_broken_link ? "broken link" : "crash loop"},
+                     {"cause", get_reason_name(record.quarantine_reason)},
                      {"remaining_seconds", static_cast<double>(record.quarantine_ns) / 1e9}});
   }
   return hosts;
@@ -106,8 +103,9 @@ Json convert_to_json(const JobReport& report) {
   const std::optional<double> remaining_seconds = estimate_remaining_seconds(progress);
   Json slow_hosts = Json::array();
   for (const protocol::SlowHost& host : report.slow_hosts) {
-    slow_hosts.push_back(
-        {{"host", host.activity.host_id}, {"cause", get_cause_name(host)}, {"message", describe_slow_host(host)}});
+    slow_hosts.push_back({{"host", host.activity.host_id},
+                          {"cause", get_cause_name(host.cause)},
+                          {"message", describe_slow_host(host)}});
   }
   Json lost_hosts = Json::array();
   for (const protocol::Peer& host : report.membership.former_hosts) lost_hosts.push_back(host.host_id);
@@ -121,6 +119,7 @@ Json convert_to_json(const JobReport& report) {
           {"steps_per_second", progress.steps_per_second},
           {"remaining_seconds", remaining_seconds ? Json(*remaining_seconds) : Json()},
           {"recovery_count", count_recoveries(report)},
+          {"eviction_count", report.membership.policy.count_evictions()},
           {"slow_hosts", slow_hosts},
           {"late_ranks", describe_late_ranks(report.activities)},
           {"lost_hosts", lost_hosts},
@@ -150,6 +149,7 @@ std::string format_metrics(const JobReport& report) {
   add_metric("quarantined_hosts", describe_quarantined_hosts(report).size(), "Hosts that may get no ranks yet.");
   add_metric("calls_total", progress.call_count, "Committed calls of the job's communicator.");
   add_metric("recoveries_total", count_recoveries(report), "Completed recoveries.");
+  add_metric("evictions_total", report.membership.policy.count_evictions(), "Evictions of slow or faulty hosts.");
   add_metric("steps", progress.step_count, "Steps of the run, or 0 if the program reports none.");
   add_metric("completed_steps", progress.completed_step_count, "Completed steps of the run.");
   if (const auto seconds = estimate_remaining_seconds(progress))
@@ -161,8 +161,8 @@ std::string format_metrics(const JobReport& report) {
              "Round trip time from this host to its neighbors.");
   add_header("slow_host", "1 for each host that the job waits for.");
   for (const protocol::SlowHost& host : report.slow_hosts) {
-    text +=
-        fmt::format("rankscan_slow_host{{host=\"{}\",cause=\"{}\"}} 1\n", host.activity.host_id, get_cause_name(host));
+    text += fmt::format("rankscan_slow_host{{host=\"{}\",cause=\"{}\"}} 1\n", host.activity.host_id,
+                        get_cause_name(host.cause));
   }
   add_header("late_rank_wait_ratio", "Share of the time spent waiting for the latest rank of this host.");
   if (activity.late_rank >= 0)
@@ -173,12 +173,16 @@ std::string format_metrics(const JobReport& report) {
 
 std::string describe_slow_host(const protocol::SlowHost& host) {
   const HostActivity& activity = host.activity;
-  if (host.has_slow_link) {
+  if (host.cause == protocol::SlowCause::kNetwork) {
     return fmt::format("host {} is slow: its round trips take {:.1f} ms, far longer than those of its neighbors",
                        activity.host_id, activity.round_trip_us / 1e3);
   }
+  if (host.cause == protocol::SlowCause::kDisk) {
+    return fmt::format("host {} is slow: its ranks wait for its disk {}% of the time", activity.host_id,
+                       activity.load.disk_wait_percent);
+  }
   return fmt::format("host {} is slow: it is busy {}% of the time, while its neighbors wait", activity.host_id,
-                     activity.busy_percent);
+                     activity.load.busy_percent);
 }
 
 }  // namespace rankscan::launcher

@@ -158,6 +158,7 @@ class ReplayWorker {
                                   {"rollback_count", statistics.rollback_count},
                                   {"discarded_step_count", statistics.discarded_step_count},
                                   {"recovery_count", communicator_.get_recovery_count()},
+                                  {"eviction_count", communicator_.get_eviction_count()},
                                   {"recovery_seconds", monitor_->get_recovery_seconds()},
                                   {"verified", false}};
     object.update(describe_snapshot(make_snapshot(summary.step_count, summary.digest, carry), rules_->get_source()));

@@ -131,9 +131,12 @@ void AgentCore::apply_policy(Nanoseconds now) {
   }
   tracker_.on_tick(now, get_job());
   if (!tracker_.should_fail_epochs()) return;
-  const std::vector<int>& host_ids = get_job().get_formation().get_directive().draining_host_ids;
-  const Cause cause{StatusCode::kRankFailed, fmt::format("{} {} draining", format_index_list("host", host_ids),
-                                                         host_ids.size() == 1 ? "is" : "are")};
+  const JobDirective& directive = get_job().get_formation().get_directive();
+  const bool is_eviction = directive.draining_host_ids.empty();
+  const std::vector<int>& host_ids = is_eviction ? directive.evicted_host_ids : directive.draining_host_ids;
+  const Cause cause{StatusCode::kRankFailed,
+                    fmt::format("{} {} {}", format_index_list("host", host_ids), host_ids.size() == 1 ? "is" : "are",
+                                is_eviction ? "being evicted" : "draining")};
   for (const auto& [id, communicator] : communicators_) {
     const EpochDriver* const epoch = communicator->get_epoch();
     if (epoch != nullptr && !epoch->is_frozen()) communicator->start_view_change(now, cause);

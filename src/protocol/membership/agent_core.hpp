@@ -40,6 +40,10 @@ class AgentCore {
   void request_drain(Nanoseconds now) { tracker_.request_drain(now); }
   // Makes the action kStop on all hosts.
   void request_stop(Nanoseconds now) { tracker_.request_stop(now); }
+  // After on_tick, at least once a second. Without it, no rank moves only to save time.
+  void observe_performance(Nanoseconds now, const JobPerformance& performance) {
+    tracker_.observe_performance(now, performance, get_job());
+  }
   void on_message(Nanoseconds now, const Address& source, const FormationMessage& message);
   void on_tick(Nanoseconds now);
 

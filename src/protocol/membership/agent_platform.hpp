@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "base/loop_reporter.hpp"
 #include "protocol/membership/formation_messages.hpp"
 #include "protocol/policy/link_prober.hpp"
 
@@ -39,6 +40,8 @@ class EpochDriver {
   virtual void publish_action(JobAction /*action*/) {}
   // A rank of this host has asked for the action in this epoch, so the ranks leave the epoch by themselves in a drain.
   [[nodiscard]] virtual bool is_action_polled() const { return false; }
+  // A rank of this host raises `signal`.
+  [[nodiscard]] virtual bool has_loop_signal(LoopSignal /*signal*/) const { return false; }
 
   // The indexes of this host's peers in short calls, and in the latest steps.
   [[nodiscard]] virtual std::set<int> list_data_peers() const { return {}; }

@@ -4,12 +4,17 @@
 
 #include <algorithm>
 #include <numeric>
+#include <span>
 
+#include "base/assert.hpp"
+#include "base/copy_placement.hpp"
 #include "base/index_ranges.hpp"
 #include "base/rank_placement.hpp"
 
 namespace rankscan::protocol {
 namespace {
+
+constexpr int kNoHost = -1;
 
 // Hosts that can take ranks, with their load relative to their initial share.
 class HostLoads {
@@ -18,44 +23,90 @@ class HostLoads {
       : initial_rank_counts_(initial_rank_counts),
         mean_share_(rank_count / static_cast<double>(initial_rank_counts.size())) {}
 
-  void add_rank(int host_id) {
+  void add_ranks(int host_id, int rank_count) { rank_counts_[host_id] += rank_count; }
+  [[nodiscard]] bool is_empty() const { return rank_counts_.empty(); }
+  [[nodiscard]] bool contains(int host_id) const { return rank_counts_.contains(host_id); }
+  [[nodiscard]] double get_load(int host_id) const {
     const bool is_initial = host_id >= 0 && host_id < std::ssize(initial_rank_counts_);
-    loads_[host_id] += 1 / (is_initial ? initial_rank_counts_[host_id] : mean_share_);
+    return contains(host_id) ? rank_counts_.at(host_id) / (is_initial ? initial_rank_counts_[host_id] : mean_share_)
+                             : 0;
   }
-  [[nodiscard]] bool is_empty() const { return loads_.empty(); }
-  [[nodiscard]] bool contains(int host_id) const { return loads_.contains(host_id); }
   [[nodiscard]] int find_least_loaded_host() const {
-    return std::ranges::min_element(loads_, {}, [](const auto& entry) { return entry.second; })->first;
+    return std::ranges::min_element(rank_counts_, {}, [this](const auto& entry) { return get_load(entry.first); })
+        ->first;
   }
 
  private:
   const std::vector<int>& initial_rank_counts_;
   double mean_share_;
-  std::map<int, double> loads_;
+  std::map<int, int> rank_counts_;
 };
+
+// `copy_hosts` store the chunk's input, and begin with its initial host.
+int choose_chunk_host(std::vector<int> copy_hosts, const HostLoads& loads, const std::set<int>& spare_ids) {
+  // Reading a chunk's input from another host costs less than this much imbalance.
+  constexpr double kMaxExcessLoad = 0.5;
+  const int home = copy_hosts.front();
+  std::erase_if(copy_hosts, [&](int host_id) { return !loads.contains(host_id) && !spare_ids.contains(host_id); });
+  const int least_loaded_host = loads.find_least_loaded_host();
+  if (copy_hosts.empty()) return least_loaded_host;
+  if (copy_hosts.front() == home) return home;
+  const int copy_host = std::ranges::min(copy_hosts, {}, [&](int host_id) { return loads.get_load(host_id); });
+  return loads.get_load(copy_host) < loads.get_load(least_loaded_host) + kMaxExcessLoad ? copy_host : least_loaded_host;
+}
 
 void move_ranks_to_survivors(const std::vector<int>& initial_rank_counts, const LostHosts& lost_hosts,
                              const std::set<int>& spare_ids, std::vector<int>& rank_hosts) {
   const std::set<int>& lost_ids = lost_hosts.for_survivors;
   HostLoads loads(initial_rank_counts, static_cast<int>(rank_hosts.size()));
   for (const int host_id : rank_hosts) {
-    if (!lost_ids.contains(host_id) && !lost_hosts.unavailable_ids.contains(host_id)) loads.add_rank(host_id);
+    if (!lost_ids.contains(host_id) && !lost_hosts.unavailable_ids.contains(host_id)) loads.add_ranks(host_id, 1);
   }
   if (loads.is_empty()) return;
-  const auto is_available = [&](int host_id) { return loads.contains(host_id) || spare_ids.contains(host_id); };
   const auto host_count = static_cast<int>(initial_rank_counts.size());
   auto rank_host = rank_hosts.begin();
   for (int home = 0; home < host_count; ++home) {
+    const int rank_count = initial_rank_counts[home];
     std::map<int, int> chunk_hosts;  // By backup host, which identifies a chunk.
-    for (int local_rank = 0; local_rank < initial_rank_counts[home]; ++local_rank, ++rank_host) {
+    for (int local_rank = 0; local_rank < rank_count; ++local_rank, ++rank_host) {
       if (!lost_ids.contains(*rank_host)) continue;
-      const int backup = get_backup_host(host_count, home, initial_rank_counts[home], local_rank);
-      const auto [chunk, is_new] = chunk_hosts.try_emplace(backup, is_available(home) ? home : backup);
-      if (is_new && !is_available(chunk->second)) chunk->second = loads.find_least_loaded_host();
+      const auto [chunk, is_new] = chunk_hosts.try_emplace(get_backup_host(host_count, home, rank_count, local_rank));
+      if (is_new) {
+        chunk->second = choose_chunk_host(list_copy_hosts(host_count, home, rank_count, local_rank, kDefaultCopyCount),
+                                          loads, spare_ids);
+      }
       *rank_host = chunk->second;
-      loads.add_rank(*rank_host);
+      loads.add_ranks(*rank_host, 1);
     }
   }
+}
+
+// `rank_hosts` are hosts of `current`, or among `spares`.
+std::optional<Membership> build_placement(const Membership& current, const std::vector<int>& rank_hosts,
+                                          const ResponseList& spares, const std::set<int>& unavailable_ids) {
+  if (rank_hosts == current.list_rank_hosts()) return std::nullopt;
+  std::map<int, Peer> peers;
+  for (const auto* list : {&current.former_hosts, &current.hosts}) {
+    for (const Peer& peer : *list) peers[peer.host_id] = peer;
+  }
+  for (const HostResponse* spare : spares) peers[spare->peer.host_id] = spare->peer;
+  Membership next = current;
+  next.hosts.clear();
+  next.former_hosts.clear();
+  const std::set<int> used_ids(rank_hosts.begin(), rank_hosts.end());
+  for (const auto& [host_id, peer] : peers) {
+    (used_ids.contains(host_id) ? next.hosts : next.former_hosts).push_back(peer);
+  }
+  // A former spare must not be a majority by itself: hosts that never learned of it would not wait for it.
+  const auto is_kept = [&](const Peer& peer) { return used_ids.contains(peer.host_id); };
+  const Peer& tie_breaker = current.hosts[current.tie_breaker];
+  const Peer& successor = *std::ranges::max_element(current.hosts, {}, [&](const Peer& peer) {
+    return std::pair(is_kept(peer), !unavailable_ids.contains(peer.host_id));
+  });
+  if (!is_kept(successor)) return std::nullopt;
+  next.tie_breaker = next.find_host((is_kept(tie_breaker) ? tie_breaker : successor).host_id).value();
+  set_placement(next, rank_hosts);
+  return next;
 }
 
 }  // namespace
@@ -106,38 +157,51 @@ void inherit_lanes(const std::vector<plan::EndpointLayout>& previous, std::vecto
 std::optional<Membership> reassign_ranks(const Membership& current, const LostHosts& lost_hosts,
                                          const ResponseList& spares) {
   std::vector<int> rank_hosts = current.list_rank_hosts();
-  std::map<int, Peer> peers;
-  for (const auto* list : {&current.former_hosts, &current.hosts}) {
-    for (const Peer& peer : *list) peers[peer.host_id] = peer;
-  }
   std::set<int> spare_ids;
   auto lost_id = lost_hosts.for_spares.begin();
   for (const HostResponse* spare : spares) {
-    peers[spare->peer.host_id] = spare->peer;
     spare_ids.insert(spare->peer.host_id);
     if (spare->capacity.has_partial_input || lost_id == lost_hosts.for_spares.end()) continue;
     std::ranges::replace(rank_hosts, *lost_id++, spare->peer.host_id);
   }
   move_ranks_to_survivors(current.initial_rank_counts, lost_hosts, spare_ids, rank_hosts);
-  if (rank_hosts == current.list_rank_hosts()) return std::nullopt;
+  return build_placement(current, rank_hosts, spares, lost_hosts.unavailable_ids);
+}
 
-  Membership next = current;
-  next.hosts.clear();
-  next.former_hosts.clear();
-  const std::set<int> used_ids(rank_hosts.begin(), rank_hosts.end());
-  for (const auto& [host_id, peer] : peers) {
-    (used_ids.contains(host_id) ? next.hosts : next.former_hosts).push_back(peer);
+std::optional<Membership> restore_ranks(const Membership& current, const ResponseList& idle_hosts) {
+  const auto node_count = static_cast<int>(current.initial_rank_counts.size());
+  if (node_count == 0) return std::nullopt;
+  std::set<int> vacant_ids;  // The hosts that have no block yet.
+  for (const Peer& peer : current.hosts) vacant_ids.insert(peer.host_id);
+  for (const HostResponse* host : idle_hosts) vacant_ids.insert(host->peer.host_id);
+  std::vector<int> rank_hosts = current.list_rank_hosts();
+  std::vector<std::span<int>> unassigned_blocks;
+  std::size_t first_rank = 0;
+  for (int home = 0; home < node_count; ++home) {
+    const std::span<int> block = std::span(rank_hosts).subspan(first_rank, current.initial_rank_counts[home]);
+    first_rank += block.size();
+    const bool is_on_spare = block[0] >= node_count && std::ranges::count(block, block[0]) == std::ssize(block);
+    if (is_on_spare && vacant_ids.erase(block[0]) > 0) continue;
+    std::ranges::fill(block, vacant_ids.erase(home) > 0 ? home : kNoHost);
+    if (block[0] == kNoHost) unassigned_blocks.push_back(block);
   }
-  // A former spare must not be a majority by itself: hosts that never learned of it would not wait for it.
-  const auto is_kept = [&](const Peer& peer) { return used_ids.contains(peer.host_id); };
-  const Peer& tie_breaker = current.hosts[current.tie_breaker];
-  const Peer& successor = *std::ranges::max_element(current.hosts, {}, [&](const Peer& peer) {
-    return std::pair(is_kept(peer), !lost_hosts.unavailable_ids.contains(peer.host_id));
-  });
-  if (!is_kept(successor)) return std::nullopt;
-  next.tie_breaker = next.find_host((is_kept(tie_breaker) ? tie_breaker : successor).host_id).value();
-  set_placement(next, rank_hosts);
-  return next;
+  for (const std::span<int> block : unassigned_blocks) {
+    if (!vacant_ids.empty()) std::ranges::fill(block, vacant_ids.extract(vacant_ids.begin()).value());
+  }
+  move_ranks_to_survivors(current.initial_rank_counts, {.for_survivors = {kNoHost}}, {}, rank_hosts);
+  RANKSCAN_ASSERT(std::ranges::count(rank_hosts, kNoHost) == 0);
+  return build_placement(current, rank_hosts, idle_hosts, {});
+}
+
+std::map<int, double> compute_rank_loads(const Membership& membership) {
+  if (membership.initial_rank_counts.empty()) return {};
+  HostLoads loads(membership.initial_rank_counts, plan::Topology{membership.endpoints}.get_rank_count());
+  for (const plan::EndpointLayout& endpoint : membership.endpoints) {
+    loads.add_ranks(membership.hosts[endpoint.host].host_id, endpoint.rank_count);
+  }
+  std::map<int, double> rank_loads;
+  for (const Peer& peer : membership.hosts) rank_loads[peer.host_id] = loads.get_load(peer.host_id);
+  return rank_loads;
 }
 
 std::set<int> list_hosts_with_foreign_ranks(const Membership& current, const Membership& next) {

@@ -26,10 +26,18 @@ struct LostHosts {
 };
 
 // Returns the placement without the hosts whose ranks have moved, or nullopt if none has. Its version is unchanged.
-// A spare takes all ranks of one host. Other ranks go to their initial host if that has returned, otherwise to their
-// backup host, and otherwise to the host with the least load.
+// A spare takes all ranks of one host. Other ranks go to their initial host if that has returned, otherwise to the less
+// loaded of the hosts with a copy of their input, and otherwise to the host with the least load.
 std::optional<Membership> reassign_ranks(const Membership& current, const LostHosts& lost_hosts,
                                          const ResponseList& spares);
+
+// Returns the placement in which the current hosts and `idle_hosts` run whole blocks, or nullopt if no rank would move.
+// A block is the initial ranks of one host. It stays on a spare that has all of it. Otherwise it goes to its initial
+// host, or to an idle host that has no block, or in chunks to the others.
+std::optional<Membership> restore_ranks(const Membership& current, const ResponseList& idle_hosts);
+
+// By host identifier: the host's ranks relative to its initial share. Empty if ranks cannot move.
+std::map<int, double> compute_rank_loads(const Membership& membership);
 
 // The hosts to which `next` moves a rank whose initial host or backup host they are not.
 std::set<int> list_hosts_with_foreign_ranks(const Membership& current, const Membership& next);

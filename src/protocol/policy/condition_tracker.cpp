@@ -13,6 +13,10 @@ constexpr Nanoseconds kDrainGraceNs = 10'000'000'000;
 // A drained host may be the only one that has the new membership. It stays at most this long to pass it on.
 constexpr Nanoseconds kDepartureTimeoutNs = 2'000'000'000;
 
+bool has_signal(const HostedCommunicator& job, LoopSignal signal) {
+  return job.get_epoch() != nullptr && job.get_epoch()->has_loop_signal(signal);
+}
+
 }  // namespace
 
 void ConditionTracker::request_drain(Nanoseconds now) {
@@ -41,6 +45,16 @@ void ConditionTracker::record_message(const FormationMessage& message, const For
   if (condition_.is_draining && job.get_membership() && message.get_version() == job.get_version() &&
       !job.get_membership()->list_ranks(message.sender_host_id).empty()) {
     confirmed_version_ = message.get_version();
+  }
+}
+
+void ConditionTracker::observe_performance(Nanoseconds now, const JobPerformance& performance,
+                                           const HostedCommunicator& job) {
+  if (!condition_.is_epoch_running || action_ != JobAction::kNone) return;
+  requester_.observe_performance(now, performance, has_signal(job, LoopSignal::kRecoverable));
+  if (requester_.get_request() != condition_.move_request ||
+      requester_.get_suspected_slowness() != condition_.suspected_slowness) {
+    deadline_ = now;
   }
 }
 
@@ -73,6 +87,9 @@ void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
     condition_.crash_count = 0;
     crash_time_ = kNever;
   }
+  condition_.has_failed_disk = has_signal(job, LoopSignal::kDiskFailure);
+  condition_.suspected_slowness = requester_.get_suspected_slowness();
+  condition_.move_request = requester_.get_request();
   update_action(job);
   update_departure(job);
   probe_links(job);
@@ -95,6 +112,7 @@ void ConditionTracker::observe_membership(const HostedCommunicator& job) {
   version_ = formation.get_version();
   is_epoch_current_ = epoch != nullptr && epoch->hosts == formation.get_membership()->hosts;
   prober_.reset();
+  requester_.observe_membership(now_, *formation.get_membership(), formation.get_self().host_id);
   if (acknowledgement_time_ != kNever) acknowledgement_time_ = now_;  // A quorum has chosen the membership.
   if (std::exchange(epoch_id_, epoch_id) == epoch_id) return;
   has_previous_epoch_timed_out_ = std::exchange(has_timed_out_, false);
@@ -111,9 +129,9 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
   if (std::ranges::binary_search(directive.draining_host_ids, formation.get_self().host_id))
     acknowledgement_time_ = now_;
   if (action_ != JobAction::kStop) {
-    action_ = condition_.needs_coordinator() && job.get_termination() ? JobAction::kStop : directive.action;
+    action_ = condition_.is_terminating() && job.get_termination() ? JobAction::kStop : directive.action;
   }
-  if (action_ != JobAction::kStop && condition_.needs_coordinator() &&
+  if (action_ != JobAction::kStop && condition_.is_terminating() &&
       (!formation.get_membership() || has_reached(add_duration(acknowledgement_time_, kAcknowledgementTimeoutNs)))) {
     action_ = JobAction::kStop;
     is_stopping_alone_ = !condition_.is_stop_requested;
@@ -122,8 +140,15 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
   drain_time_ = action_ == JobAction::kDrain ? std::min(drain_time_, now_) : kNever;
   EpochDriver* const epoch = job.get_epoch();
   if (epoch != nullptr && action_ != JobAction::kNone) epoch->publish_action(action_);
-  should_fail_epochs_ = drain_time_ != kNever && epoch != nullptr &&
-                        (!epoch->is_action_polled() || has_reached(drain_time_ + kDrainGraceNs));
+  if (drain_time_ == kNever || epoch == nullptr) {
+    should_fail_epochs_ = false;
+  } else if (!directive.draining_host_ids.empty()) {
+    should_fail_epochs_ = !epoch->is_action_polled() || has_reached(drain_time_ + kDrainGraceNs);
+  } else {
+    // A faulty host would take seconds to save its state, while a failed epoch only repeats the steps in flight. These
+    // moves are optional, so they never fail a call outside a step loop, and a rebalancing fails none.
+    should_fail_epochs_ = !directive.evicted_host_ids.empty() && has_signal(job, LoopSignal::kRecoverable);
+  }
 }
 
 // A host that left while a coordinator counted on it would still hold a vote, and could be given ranks.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/membership/hosted_communicator.hpp"
+#include "protocol/policy/move_requester.hpp"
 
 namespace rankscan::protocol {
 
@@ -17,6 +18,8 @@ class ConditionTracker {
   // For a failure of the epoch that stands for a timeout.
   void record_timeout() { has_timed_out_ = true; }
   void record_message(const FormationMessage& message, const Formation& job);
+  // After on_tick.
+  void observe_performance(Nanoseconds now, const JobPerformance& performance, const HostedCommunicator& job);
   // For each subgroup, before on_tick.
   void observe_communicator(std::uint64_t communicator_id, const HostedCommunicator& communicator);
   // Before and after each tick of `job`, so that no response has the condition of an earlier membership.
@@ -54,6 +57,8 @@ class ConditionTracker {
   Nanoseconds vacancy_time_ = kNever;    // Since when this host is draining and has no ranks.
   MembershipVersion confirmed_version_;  // The newest that another host with ranks is known to have.
   bool is_drained_ = false;
+
+  MoveRequester requester_;
 
   std::set<int> crashed_ranks_;  // Of the crash that was counted last.
   Nanoseconds crash_time_ = kNever;

@@ -21,8 +21,10 @@ bool keeps_majority(const Membership& current, const Membership& next, const Hos
   const std::vector<int> rank_hosts = next.list_rank_hosts();
   std::set<int> remaining_ids(rank_hosts.begin(), rank_hosts.end());
   std::erase_if(remaining_ids, [&](int host_id) { return survey.silent_hosts.contains(host_id); });
-  if (reason == EvictionReason::kDrain) {
-    return remaining_ids.size() >= survey.hosts.size() ||
+  if (reason != EvictionReason::kBrokenLink && reason != EvictionReason::kCrashLoop) {
+    const auto vacated_silent_count =
+        std::ranges::count_if(survey.silent_hosts, [&](const auto& host) { return !next.find_host(host.first); });
+    return std::ssize(remaining_ids) >= std::ssize(survey.hosts) + vacated_silent_count ||
            is_majority(std::ssize(remaining_ids), std::ssize(current.initial_rank_counts), false);
   }
   return is_majority(std::ssize(remaining_ids), std::ssize(survey.hosts) + std::ssize(survey.silent_hosts),
@@ -47,19 +49,23 @@ bool keeps_quorum(Membership next, const HostSurvey& survey) {
 
 }  // namespace
 
+ResponseList list_usable_spares(const PolicyState& state, const HostSurvey& survey) {
+  ResponseList spares = survey.spares;
+  std::erase_if(spares, [&](const HostResponse* spare) {
+    return spare->state.is_leaving() || state.get_record(spare->peer.host_id).quarantine_ns > 0;
+  });
+  return spares;
+}
+
 std::optional<Membership> move_ranks(const Membership& current, const PolicyState& state, const HostSurvey& survey,
                                      LostHosts lost_hosts) {
   if (current.initial_rank_counts.empty()) return std::nullopt;
-  ResponseList spares = survey.spares;
-  std::erase_if(spares, [&](const HostResponse* spare) {
-    return spare->state.termination || spare->state.condition.is_draining ||
-           state.get_record(spare->peer.host_id).quarantine_ns > 0;
-  });
   for (const auto& [host_id, response_time] : survey.silent_hosts) lost_hosts.unavailable_ids.insert(host_id);
   for (const HostResponse* response : survey.hosts) {
-    if (response->state.condition.is_draining) lost_hosts.unavailable_ids.insert(response->peer.host_id);
+    const HostCondition& condition = response->state.condition;
+    if (condition.is_draining || condition.has_failed_disk) lost_hosts.unavailable_ids.insert(response->peer.host_id);
   }
-  std::optional<Membership> next = reassign_ranks(current, lost_hosts, spares);
+  std::optional<Membership> next = reassign_ranks(current, lost_hosts, list_usable_spares(state, survey));
   if (!next || !next->has_required_node_ranks()) return std::nullopt;
   next->policy = state;
   std::erase_if(next->policy.silent_hosts, [&](const SilentHost& host) { return !next->find_host(host.host_id); });
@@ -79,11 +85,23 @@ std::optional<Membership> vacate_hosts(const Membership& current, const PolicySt
 }
 
 std::optional<Membership> evict_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
-                                      const std::set<int>& host_ids, EvictionReason reason) {
+                                      const std::vector<Eviction>& evictions) {
+  std::set<int> host_ids;
+  for (const Eviction& eviction : evictions) host_ids.insert(eviction.host_id);
   std::optional<Membership> next = vacate_hosts(current, state, survey, host_ids);
-  if (!next || !keeps_majority(current, *next, survey, reason) || !keeps_quorum(*next, survey)) return std::nullopt;
-  for (const int host_id : host_ids) next->policy.add_eviction({host_id, reason});
+  if (!next || !keeps_majority(current, *next, survey, evictions.at(0).reason) || !keeps_quorum(*next, survey)) {
+    return std::nullopt;
+  }
+  for (const Eviction& eviction : evictions) next->policy.add_eviction(eviction);
   return next;
+}
+
+std::optional<Membership> evict_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
+                                      const std::set<int>& host_ids, EvictionReason reason) {
+  std::vector<Eviction> evictions;
+  evictions.reserve(host_ids.size());
+  for (const int host_id : host_ids) evictions.push_back({host_id, reason});
+  return evict_hosts(current, state, survey, evictions);
 }
 
 }  // namespace rankscan::protocol

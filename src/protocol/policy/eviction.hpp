@@ -15,6 +15,9 @@ struct HostSurvey {
   bool is_terminated = false;        // No further epoch can form.
 };
 
+// The idle hosts that are neither leaving nor quarantined.
+ResponseList list_usable_spares(const PolicyState& state, const HostSurvey& survey);
+
 // reassign_ranks, but no rank moves to a host that is silent, draining or quarantined. The result has `state`.
 std::optional<Membership> move_ranks(const Membership& current, const PolicyState& state, const HostSurvey& survey,
                                      LostHosts lost_hosts);
@@ -24,9 +27,11 @@ std::optional<Membership> move_ranks(const Membership& current, const PolicyStat
 std::optional<Membership> vacate_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
                                        const std::set<int>& host_ids);
 
-// The same, and records the evictions. Returns nullopt too unless a majority remains. After a drain that is more than
-// half of --nodes, unless spares replace all drained hosts. Otherwise it is a majority of the current hosts, because
-// the alternative is a failure and not a stop. In both cases the responding voters must be a quorum of the result.
+// The same, and records the evictions. Returns nullopt too unless a majority remains. That is more than half of
+// --nodes, unless spares replace all evicted hosts. For a broken link or a crash loop it is a majority of the current
+// hosts. In both cases the responding voters must be a quorum of the result. `evictions` is not empty.
+std::optional<Membership> evict_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
+                                      const std::vector<Eviction>& evictions);
 std::optional<Membership> evict_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
                                       const std::set<int>& host_ids, EvictionReason reason);
 

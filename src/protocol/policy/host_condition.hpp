@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/field_codec.hpp"
+#include "protocol/policy/policy_state.hpp"
 
 namespace rankscan::protocol {
 
@@ -19,6 +20,30 @@ struct UnreachablePeer {
   static auto get_fields(auto& self) { return std::tie(self.host_id, self.is_received); }
 };
 
+struct SlowHostReport {
+  int host_id = 0;
+  EvictionReason reason = EvictionReason::kSlowCompute;
+  std::uint16_t slowdown_percent = 0;
+
+  bool operator==(const SlowHostReport&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.host_id, self.reason, self.slowdown_percent); }
+};
+
+// Asks the coordinator for a move that only saves time. The coordinator decides whether it does.
+struct MoveRequest {
+  std::vector<SlowHostReport> slow_hosts;  // To evict.
+  std::vector<int> idle_host_ids;          // To give ranks to.
+  Nanoseconds remaining_ns = 0;            // At the current rate.
+  std::uint64_t completed_step_count = 0;
+  std::uint64_t remaining_step_count = 0;
+
+  bool operator==(const MoveRequest&) const = default;
+  static auto get_fields(auto& self) {
+    return std::tie(self.slow_hosts, self.idle_host_ids, self.remaining_ns, self.completed_step_count,
+                    self.remaining_step_count);
+  }
+};
+
 struct HostCondition {
   bool is_draining = false;  // The host is terminating. It must get no ranks, and its own must move.
   bool is_stop_requested = false;
@@ -26,18 +51,23 @@ struct HostCondition {
   bool is_epoch_running = false;      // The host has an epoch with the current placement, which has not failed.
   bool has_repeated_timeout = false;  // A call timed out in that epoch, and in the one before.
   std::optional<std::vector<UnreachablePeer>> unreachable_peers;  // Absent until a directed probe is complete.
+  bool has_failed_disk = false;
+  std::optional<EvictionReason> suspected_slowness;  // Of this host, whether or not it is confirmed.
+  std::optional<MoveRequest> move_request;
 
-  [[nodiscard]] bool needs_coordinator() const { return is_draining || is_stop_requested; }
+  [[nodiscard]] bool is_terminating() const { return is_draining || is_stop_requested; }
+  [[nodiscard]] bool needs_coordinator() const { return is_terminating() || move_request; }
   bool operator==(const HostCondition&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running,
-                    self.has_repeated_timeout, self.unreachable_peers);
+                    self.has_repeated_timeout, self.unreachable_peers, self.has_failed_disk, self.suspected_slowness,
+                    self.move_request);
   }
 };
 
 enum class JobAction : std::uint8_t {
   kNone,
-  kDrain,  // All ranks leave the epoch, so that the ranks of the draining hosts can move.
+  kDrain,  // All ranks leave the epoch, so that ranks can move.
   kStop,   // All ranks save a checkpoint and exit. It is final.
 };
 
@@ -46,11 +76,13 @@ struct JobDirective {
   JobAction action = JobAction::kNone;
   // Ascending. With kNone, a coordinator that has a quorum acknowledges their requests, and has not decided yet.
   std::vector<int> draining_host_ids;
-  bool should_probe_links = false;  // Every rank has left the epoch, so the agents may use its sockets.
+  bool should_probe_links = false;    // Every rank has left the epoch, so the agents may use its sockets.
+  std::vector<int> evicted_host_ids;  // Ascending. With kDrain: the faulty hosts, for whose ranks nobody waits long.
 
   bool operator==(const JobDirective&) const = default;
   static auto get_fields(auto& self) {
-    return std::tuple_cat(std::tie(self.action, self.should_probe_links), std::tuple(Packed(self.draining_host_ids)));
+    return std::tuple_cat(std::tie(self.action, self.should_probe_links),
+                          std::tuple(Packed(self.draining_host_ids), Packed(self.evicted_host_ids)));
   }
 };
 

@@ -3,6 +3,7 @@
 #include "base/assert.hpp"
 #include "protocol/policy/link_cover.hpp"
 #include "protocol/policy/link_prober.hpp"
+#include "protocol/policy/move_rules.hpp"
 
 namespace rankscan::protocol {
 namespace {
@@ -52,7 +53,7 @@ PolicyDecision PlacementPolicy::make_decision(Nanoseconds now, const HostSurvey&
   PolicyDecision decision;
   // A minority must not stop the job: its directive would reach the majority when the partition heals.
   const bool has_quorum = survey.quorum_time != kNever;
-  bool is_epoch_deferred = has_quorum && decide_drain(survey, decision);
+  bool is_epoch_deferred = has_quorum && (decide_drain(survey, decision) || decide_move(survey, decision));
   const Nanoseconds probe_time = std::exchange(probe_time_, kNever);
   if (stop_time_ != kNever) {
     is_epoch_deferred = decide_stop(survey, decision);
@@ -123,12 +124,33 @@ bool PlacementPolicy::decide_drain(const HostSurvey& survey, PolicyDecision& dec
     stop_time_ = now_;
     return false;
   }
+  direct_move(survey, std::move(*placement), decision);
+  return true;
+}
+
+bool PlacementPolicy::decide_move(const HostSurvey& survey, PolicyDecision& decision) {
+  if (stop_time_ != kNever || survey.is_terminated) return false;
+  std::optional<Membership> placement = evict_failed_disks(membership_, state_, survey);
+  if (!placement) placement = evict_slow_hosts(membership_, state_, survey);
+  if (!placement) placement = rebalance_ranks(membership_, state_, survey);
+  if (!placement) return false;
+  for (const Eviction& eviction : placement->policy.evictions) {
+    decision.directive.evicted_host_ids.push_back(eviction.host_id);
+  }
+  direct_move(survey, std::move(*placement), decision);
+  return true;
+}
+
+void PlacementPolicy::direct_move(const HostSurvey& survey, Membership placement, PolicyDecision& decision) {
   decision.directive.action = JobAction::kDrain;
   if (!is_epoch_running(survey)) drain_wait_time_ = std::min(drain_wait_time_, now_);
-  if (have_all_offers(survey) || has_reached(add_duration(drain_wait_time_, kEpochExitTimeoutNs))) {
+  const auto is_ready = [&](const HostResponse* response) {
+    return response->state.offer ||
+           std::ranges::binary_search(decision.directive.evicted_host_ids, response->peer.host_id);
+  };
+  if (std::ranges::all_of(survey.hosts, is_ready) || has_reached(add_duration(drain_wait_time_, kEpochExitTimeoutNs))) {
     decision.placement = std::move(placement);
   }
-  return true;
 }
 
 // A stop is final, so it must not be caused by a host that only answers a moment after the others.

@@ -25,11 +25,14 @@ class PlacementPolicy {
 
  private:
   void observe_hosts(const HostSurvey& survey);
-  // Each of these four returns true if no epoch may begin yet.
+  // Each of these five returns true if no epoch may begin yet.
   bool decide_drain(const HostSurvey& survey, PolicyDecision& decision);
   bool decide_stop(const HostSurvey& survey, PolicyDecision& decision);
+  bool decide_move(const HostSurvey& survey, PolicyDecision& decision);
   bool decide_quarantine(const HostSurvey& survey, PolicyDecision& decision) const;
   bool decide_links(const HostSurvey& survey, PolicyDecision& decision);
+  // Directs the ranks to leave the epoch, and proposes `placement` once they have.
+  void direct_move(const HostSurvey& survey, Membership placement, PolicyDecision& decision);
   [[nodiscard]] bool may_late_hosts_allow_drain(HostSurvey survey) const;
   std::optional<Membership> build_takeover(const HostSurvey& survey, Nanoseconds takeover_after_ns);
   // Also makes a later `time` a deadline.

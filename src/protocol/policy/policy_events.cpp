@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "base/failure_text.hpp"
 #include "base/index_ranges.hpp"
 
@@ -10,6 +12,25 @@ namespace {
 
 std::string describe_broken_links(const std::vector<BrokenLink>& links) {
   return fmt::format("{} {} broken", describe_links(links), links.size() == 1 ? "is" : "are");
+}
+
+std::string describe_evictions(const PolicyState& policy) {
+  std::map<EvictionReason, std::vector<int>> host_ids;
+  for (const Eviction& eviction : policy.evictions) host_ids[eviction.reason].push_back(eviction.host_id);
+  std::vector<std::string> causes;
+  for (const auto& [reason, identifiers] : host_ids) {
+    const std::string hosts = format_index_list("host", identifiers);
+    if (reason == EvictionReason::kBrokenLink) {
+      causes.push_back(describe_broken_links(policy.broken_links));
+    } else if (reason == EvictionReason::kCrashLoop) {
+      causes.push_back(hosts + " keeps crashing");
+    } else if (reason == EvictionReason::kFailedDisk) {
+      causes.push_back(hosts + " cannot write the output");
+    } else {
+      causes.push_back(fmt::format("the job waits for {} ({})", hosts, get_reason_name(reason)));
+    }
+  }
+  return fmt::format("{}", fmt::join(causes, ", and "));
 }
 
 }  // namespace
@@ -35,17 +56,15 @@ std::optional<std::string> describe_membership_change(const Membership& previous
     target_ids.push_back(current_hosts[rank]);
   }
   if (ranks.empty()) return std::nullopt;
+  const bool is_takeover = policy.evictions.empty() &&
+                           std::ranges::any_of(source_ids, [&](int host_id) { return !current.find_host(host_id); });
   const std::string move =
-      fmt::format("moving {} from {}{} to {}", format_index_list("rank", ranks),
-                  policy.evictions.empty() ? "lost " : "", format_index_list("host", normalize_indices(source_ids)),
+      fmt::format("moving {} from {}{} to {}", format_index_list("rank", ranks), is_takeover ? "lost " : "",
+                  format_index_list("host", normalize_indices(source_ids)),
                   format_index_list("host", normalize_indices(target_ids)));
-  if (policy.evictions.empty()) return "takeover: " + move;
-  const Eviction& eviction = policy.evictions.front();
-  if (eviction.reason == EvictionReason::kDrain) return "drain: " + move;
-  const std::string cause = eviction.reason == EvictionReason::kBrokenLink
-                                ? describe_broken_links(policy.broken_links)
-                                : fmt::format("host {} keeps crashing", eviction.host_id);
-  return fmt::format("quarantine: {}; {}", cause, move);
+  if (policy.evictions.empty()) return (is_takeover ? "takeover: " : "rebalance: ") + move;
+  if (policy.evictions.front().reason == EvictionReason::kDrain) return "drain: " + move;
+  return fmt::format("quarantine: {}; {}", describe_evictions(policy), move);
 }
 
 std::string describe_remaining_links(const Membership& membership) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 namespace rankscan::protocol {
 namespace {
@@ -46,7 +47,7 @@ void PolicyState::add_eviction(const Eviction& eviction) {
   HostRecord& record = find_or_add_record(records, eviction.host_id);
   record.crash_count = 0;
   record.quarantine_reason = eviction.reason;
-  record.quarantine_ns = kFirstQuarantineNs;
+  record.quarantine_ns = eviction.reason == EvictionReason::kFailedDisk ? kMaxQuarantineNs : kFirstQuarantineNs;
   for (int count = 0; count < record.quarantine_count && record.quarantine_ns < kMaxQuarantineNs; ++count) {
     record.quarantine_ns = std::min(2 * record.quarantine_ns, kMaxQuarantineNs);
   }
@@ -56,6 +57,19 @@ void PolicyState::add_eviction(const Eviction& eviction) {
 HostRecord PolicyState::get_record(int host_id) const {
   const auto record = std::ranges::lower_bound(records, host_id, {}, &HostRecord::host_id);
   return record != records.end() && record->host_id == host_id ? *record : HostRecord{host_id};
+}
+
+std::uint64_t PolicyState::count_evictions() const {
+  std::uint64_t count = 0;
+  for (const HostRecord& record : records) count += std::max(record.quarantine_count, 0);
+  return count;
+}
+
+std::string_view get_reason_name(EvictionReason reason) {
+  constexpr std::array<std::string_view, 7> kNames = {"drain",        "broken link",  "crash loop", "failed disk",
+                                                      "slow compute", "slow network", "slow disk"};
+  const auto index = static_cast<std::size_t>(reason);
+  return index < kNames.size() ? kNames[index] : "unknown";
 }
 
 std::string describe_links(const std::vector<BrokenLink>& links) {

@@ -19,8 +19,23 @@ inline constexpr Nanoseconds kCrashExpiryNs = 60'000'000'000;
 inline constexpr Nanoseconds kFirstQuarantineNs = 30'000'000'000;
 inline constexpr Nanoseconds kMaxQuarantineNs = 3'600'000'000'000;
 
-// Why ranks have left a host that was running.
-enum class EvictionReason : std::uint8_t { kDrain, kBrokenLink, kCrashLoop };
+// Why ranks have left a host that was running. State files store these values.
+enum class EvictionReason : std::uint8_t {
+  kDrain,
+  kBrokenLink,
+  kCrashLoop,
+  kFailedDisk,
+  kSlowCompute,
+  kSlowNetwork,
+  kSlowDisk
+};
+
+constexpr bool is_slowness(EvictionReason reason) {
+  return reason >= EvictionReason::kSlowCompute && reason <= EvictionReason::kSlowDisk;
+}
+
+// For example "crash loop".
+std::string_view get_reason_name(EvictionReason reason);
 
 struct Eviction {
   int host_id = 0;
@@ -49,7 +64,7 @@ struct SilentHost {
 
 struct HostRecord {
   int host_id = 0;
-  int crash_count = 0;  // Restarts of the host's agent.
+  int crash_count = 0;  // Restarts of the host's agent, and returns after which it got ranks again.
   Nanoseconds crash_expiry_ns = 0;
   int quarantine_count = 0;
   Nanoseconds quarantine_ns = 0;  // Until then the host gets no ranks.
@@ -76,6 +91,8 @@ struct PolicyState {
   void add_eviction(const Eviction& eviction);
   // A record of zeros if the host has none.
   [[nodiscard]] HostRecord get_record(int host_id) const;
+  // In the whole job, without drains.
+  [[nodiscard]] std::uint64_t count_evictions() const;
 
   bool operator==(const PolicyState&) const = default;
   static auto get_fields(auto& self) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/membership/membership.hpp"
+#include "protocol/status/host_load.hpp"
 #include "protocol/status/job_progress.hpp"
 
 namespace rankscan::protocol {
@@ -16,19 +17,32 @@ struct HostActivity {
   std::uint32_t round_trip_us = 0;  // The least of the latest few, to different neighbors.
   int late_rank = -1;               // The rank that was last most often, if that cost a noticeable time.
   std::uint8_t late_percent = 0;
+  HostLoad load;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.host_id, self.phase, self.busy_percent, self.round_trip_us, self.late_rank, self.late_percent);
+    return std::tie(self.host_id, self.phase, self.busy_percent, self.round_trip_us, self.late_rank, self.late_percent,
+                    self.load);
   }
 };
+
+enum class SlowCause : std::uint8_t { kCompute, kNetwork, kDisk };
+
+inline std::string_view get_cause_name(SlowCause cause) {
+  constexpr std::array<std::string_view, 3> kNames = {"compute", "network", "disk"};
+  return kNames.at(static_cast<std::size_t>(cause));
+}
 
 // A host's finding that it is much slower than its neighbors.
 struct SlowHost {
   HostActivity activity;
-  bool has_slow_link = false;  // Otherwise it computes for longer.
+  SlowCause cause = SlowCause::kCompute;
+  std::uint16_t slowdown_percent = 0;  // The time of a step, relative to the estimate without this host.
+  bool is_recurring = false;           // See SlownessEvidence.
   Nanoseconds age_ns = 0;
 
-  static auto get_fields(auto& self) { return std::tie(self.activity, self.has_slow_link, self.age_ns); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.activity, self.cause, self.slowdown_percent, self.is_recurring, self.age_ns);
+  }
 };
 
 // Between neighbors of the overlay. The receiver answers with its own.

@@ -20,7 +20,7 @@ void StatusNode::observe_host(Nanoseconds now, const std::shared_ptr<const Membe
     member_.reset();
     if (const std::optional<int> host = membership ? membership->find_host(activity.host_id) : std::nullopt) {
       const auto host_count = static_cast<int>(membership->hosts.size());
-      member_ = Member{*host, {*host, host_count}, {now, *host, host_count}};
+      member_ = Member{*host, {*host, host_count}, {now, *host, *membership, log_}};
     }
   }
   activity_ = activity;
@@ -96,7 +96,7 @@ JobReport StatusNode::make_local_report(Nanoseconds now) const {
 std::vector<StatusNode::Transmission> StatusNode::on_tick(Nanoseconds now) {
   std::vector<Transmission> transmissions;
   if (!member_) return transmissions;
-  if (const std::optional<int> neighbor = member_->detector.on_tick(now, activity_))
+  if (const std::optional<int> neighbor = member_->detector.on_tick(now, activity_, progress_.completed_step_count))
     send_probe(now, *neighbor, {false, now});
   member_->collector.on_tick(now, messages_);
   for (OutgoingStatus& message : std::exchange(messages_, {})) {

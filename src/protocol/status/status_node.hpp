@@ -15,6 +15,9 @@ class StatusNode {
     StatusMessage message;
   };
 
+  StatusNode() = default;
+  explicit StatusNode(ComparisonLog log) : log_(std::move(log)) {}
+
   // Call it before the other inputs. `membership` is null before the rendezvous. The call count of `progress` is that
   // of the current epoch, and its rates are ignored.
   void observe_host(Nanoseconds now, const std::shared_ptr<const Membership>& membership, const HostActivity& activity,
@@ -28,6 +31,8 @@ class StatusNode {
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   // What this host knows without asking: the report has no other host's activity.
   [[nodiscard]] JobReport make_local_report(Nanoseconds now) const;
+  // Null on a host without ranks.
+  [[nodiscard]] const SlowHostDetector* get_detector() const { return member_ ? &member_->detector : nullptr; }
 
  private:
   struct Member {
@@ -39,6 +44,7 @@ class StatusNode {
   void update_progress(Nanoseconds now, const JobProgress& progress);
   void send_probe(Nanoseconds now, int host, ActivityProbe probe);
 
+  ComparisonLog log_;
   std::shared_ptr<const Membership> membership_;
   Nanoseconds adoption_time_ = 0;
   std::optional<Member> member_;  // Absent on a spare.

@@ -118,6 +118,9 @@ class SimulatedHost::Driver final : public EpochDriver {
 
   void publish_action(JobAction action) override { host_.published_action_ = action; }
   [[nodiscard]] bool is_action_polled() const override { return host_.job_.get_program().is_step_loop; }
+  [[nodiscard]] bool has_loop_signal(LoopSignal signal) const override {
+    return signal == LoopSignal::kDiskFailure ? host_.has_failed_disk_ : is_action_polled();
+  }
   [[nodiscard]] std::set<int> list_data_peers() const override {
     std::set<int> peers{host_index_ - 1, host_index_ + 1};
     std::erase_if(peers, [this](int peer) { return peer < 0 || peer >= std::ssize(epoch_->hosts); });
@@ -337,6 +340,12 @@ void SimulatedHost::request_drain() {
   job_.trace_event(fmt::format("drain port {}", command_.port));
   is_draining_ = true;
   core_.request_drain(job_.get_time());
+  job_.wake_agent(command_.port);
+}
+
+void SimulatedHost::fail_disk() {
+  has_failed_disk_ = true;
+  set_phase(ranks_.begin()->first, RankPhase::kRecovering);
   job_.wake_agent(command_.port);
 }
 

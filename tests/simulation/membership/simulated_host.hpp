@@ -34,6 +34,9 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   void kill_rank();
   void request_drain();
   void request_stop();
+  // A rank raises LoopSignal::kDiskFailure, and calls recover().
+  void fail_disk();
+  [[nodiscard]] AgentCore& get_core() { return core_; }
   // All ranks of this host exit.
   void end_ranks(const JobOutcome& result);
   void declare_outcome(const JobOutcome& outcome);
@@ -103,6 +106,7 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   JobAction published_action_ = JobAction::kNone;
   bool is_draining_ = false;
   bool is_stopping_ = false;
+  bool has_failed_disk_ = false;
   Nanoseconds exit_time_ = kNever;
   DurableState pending_state_;  // It is lost if the agent ends before store_end_time_.
   Nanoseconds store_end_time_ = 0;

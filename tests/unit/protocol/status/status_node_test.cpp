@@ -24,7 +24,7 @@ struct SimulatedJob {
   explicit SimulatedJob(int host_count) : hosts(host_count) {
     for (int host = 0; host < host_count; ++host) {
       membership->hosts.push_back({.host_id = host, .address = {.port = static_cast<std::uint16_t>(host + 1)}});
-      hosts[host].activity = {host, HostPhase::kRunning, 10};
+      hosts[host].activity = {.host_id = host, .phase = HostPhase::kRunning, .load = {.busy_percent = 10}};
     }
     run_for(4 * kSecondNs);
   }
@@ -88,10 +88,10 @@ TEST(JobStatus, EveryHostNamesASlowHostWithinTenSecondsAndForgetsItLater) {
   for (const int host_count : {2, 3, 64, 1000}) {
     SimulatedJob job(host_count);
     job.loss_percent = 5;
-    job.hosts[1].activity.busy_percent = 95;
+    job.hosts[1].activity.load.busy_percent = 95;
     job.run_for(7 * kSecondNs);  // A real host's busy share needs the other 3 s to rise.
     EXPECT_EQ(job.list_views(), Views{{1}}) << host_count;
-    job.hosts[1].activity.busy_percent = 10;
+    job.hosts[1].activity.load.busy_percent = 10;
     job.run_for(10 * kSecondNs);
     EXPECT_EQ(job.list_views(), Views{{}}) << host_count;
   }
@@ -106,11 +106,11 @@ TEST(JobStatus, NamesAHostWithASlowLinkButNotItsNeighbors) {
 
 TEST(JobStatus, NamesNoHostIfAllAreBusyOrOneIsBrieflySlow) {
   SimulatedJob job(16);
-  job.hosts[3].activity.busy_percent = 100;
+  job.hosts[3].activity.load.busy_percent = 100;
   job.run_for(kSecondNs);
-  job.hosts[3].activity.busy_percent = 10;
+  job.hosts[3].activity.load.busy_percent = 10;
   job.run_for(kSecondNs);
-  for (auto& host : job.hosts) host.activity.busy_percent = 95;
+  for (auto& host : job.hosts) host.activity.load.busy_percent = 95;
   for (int second = 0; second < 10; ++second) {
     job.run_for(kSecondNs);
     EXPECT_EQ(job.list_views(), Views{{}});
@@ -122,7 +122,7 @@ TEST(JobStatus, NoHostIsFloodedByACollectionOrByManySlowHosts) {
   EXPECT_LE(job.take_max_message_count(), 4 * 10);
   EXPECT_THAT(job.collect_host_ids(500), testing::SizeIs(1000));
   EXPECT_LE(job.take_max_message_count(), 50);
-  for (int host = 0; host < 1000; host += 5) job.hosts[host].activity.busy_percent = 90;
+  for (int host = 0; host < 1000; host += 5) job.hosts[host].activity.load.busy_percent = 90;
   job.run_for(10 * kSecondNs);
   EXPECT_LE(job.take_max_message_count(), 10 * 25);
 }

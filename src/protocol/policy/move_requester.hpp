@@ -1,0 +1,61 @@
+// Decides when a host asks the coordinator for a move that would only save time. A state machine without I/O or clocks.
+//
+// A running job has no coordinator, and a request causes an election. So a request is brief, and one that has moved no
+// rank is repeated with a growing delay.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "protocol/policy/host_condition.hpp"
+#include "protocol/status/status_messages.hpp"
+
+namespace rankscan::protocol {
+
+// What a host knows about the speed of the job in its current epoch.
+struct JobPerformance {
+  JobProgress progress;  // Its rates are ignored.
+  std::vector<SlowHost> slow_hosts;
+  std::optional<SlowCause> suspected_cause;  // Of this host.
+};
+
+class MoveRequester {
+ public:
+  // Call it whenever the membership changes, and for a new epoch.
+  void observe_membership(Nanoseconds now, const Membership& membership, int own_host_id);
+  // Call it at least once a second while the epoch runs, unless the ranks have been directed to leave it. The request
+  // then remains until the next placement. `is_recoverable` is LoopSignal::kRecoverable.
+  void observe_performance(Nanoseconds now, const JobPerformance& performance, bool is_recoverable);
+
+  [[nodiscard]] const std::optional<MoveRequest>& get_request() const { return request_; }
+  [[nodiscard]] std::optional<EvictionReason> get_suspected_slowness() const { return suspected_slowness_; }
+
+ private:
+  struct ProgressSample {
+    Nanoseconds time = 0;
+    std::uint64_t step_count = 0;
+  };
+  struct Candidate {
+    std::uint64_t incarnation = 0;
+    Nanoseconds eligibility_time = 0;
+  };
+
+  void record_progress(Nanoseconds now, const JobProgress& progress);
+  [[nodiscard]] Nanoseconds estimate_remaining_time(Nanoseconds now, const JobProgress& progress) const;
+  [[nodiscard]] std::optional<MoveRequest> make_request(Nanoseconds now, const JobPerformance& performance) const;
+
+  MembershipVersion placement_version_;
+  int host_count_ = 0;
+  bool is_eviction_enabled_ = false;
+  std::map<int, Candidate>
+      idle_hosts_;  // By identifier. Only the first host has them, and only if ranks are displaced.
+  std::optional<ProgressSample> first_sample_;  // Of the current loop in this epoch.
+  std::deque<ProgressSample> recent_samples_;
+  std::optional<EvictionReason> suspected_slowness_;
+  std::optional<MoveRequest> request_;
+  Nanoseconds request_time_ = 0;
+  Nanoseconds retry_interval_ns_ = 0;
+  std::vector<int> refused_host_ids_;  // Ascending.
+};
+
+}  // namespace rankscan::protocol

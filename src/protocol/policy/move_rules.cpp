@@ -1,0 +1,161 @@
+#include "protocol/policy/move_rules.hpp"
+
+#include <span>
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr Nanoseconds kMoveCostNs = 750'000'000;
+constexpr Nanoseconds kMoveCostPerHostNs = 2'000'000;
+// If a quarantined host is still faulty, the job pays for the detection and for a second move.
+constexpr int kQuarantinedHostCostFactor = 6;
+constexpr int kSlowHostDivisor = 4;
+// A chunk of ranks away from its block is one more endpoint, which costs messages even if no load changes.
+constexpr double kFewerEndpointsTimeFactor = 0.97;
+constexpr Nanoseconds kFirstProbationNs = 250'000'000;
+constexpr Nanoseconds kRepeatedProbationNs = 5'000'000'000;
+constexpr int kMaxProbationDoublingCount = 4;
+
+double find_max_rank_load(const Membership& membership) {
+  double max_load = 0;
+  for (const auto& [host_id, load] : compute_rank_loads(membership)) max_load = std::max(max_load, load);
+  return max_load;
+}
+
+double estimate_load_factor(const Membership& current, const Membership& next) {
+  return find_max_rank_load(next) / find_max_rank_load(current);
+}
+
+// True if the host runs a rank that has been moved off a slowly computing host. The rank is then the likelier cause.
+bool has_inherited_slow_rank(const Membership& current, const PolicyState& state, int host_id) {
+  const std::vector<int> rank_hosts = current.list_rank_hosts();
+  std::size_t first_rank = 0;
+  for (int home = 0; home < std::ssize(current.initial_rank_counts); ++home) {
+    const auto block = std::span(rank_hosts).subspan(first_rank, current.initial_rank_counts[home]);
+    first_rank += block.size();
+    if (home != host_id && state.get_record(home).quarantine_reason == EvictionReason::kSlowCompute &&
+        std::ranges::count(block, host_id) > 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// A host that is occupied all the time, although a slow host already delays the job, is about as slow. So the suspected
+// hosts leave with the confirmed ones.
+std::map<int, SlowHostReport> collect_slow_hosts(const HostSurvey& survey) {
+  std::map<int, SlowHostReport> reports;
+  for (const HostResponse* response : survey.hosts) {
+    const HostCondition& condition = response->state.condition;
+    const int host_id = response->peer.host_id;
+    if (condition.suspected_slowness)
+      reports.try_emplace(host_id, SlowHostReport{host_id, *condition.suspected_slowness});
+    if (!condition.move_request) continue;
+    for (const SlowHostReport& report : condition.move_request->slow_hosts) reports[report.host_id] = report;
+  }
+  return reports;
+}
+
+bool exceeds_eviction_limit(const Membership& current, const PolicyState& state, std::set<int> slow_ids) {
+  for (const HostRecord& record : state.records) {
+    if (is_slowness(record.quarantine_reason) && !current.find_host(record.host_id)) slow_ids.insert(record.host_id);
+  }
+  return slow_ids.size() > std::max<std::size_t>(current.initial_rank_counts.size() / kSlowHostDivisor, 1);
+}
+
+}  // namespace
+
+bool is_eviction_enabled(const Membership& membership) {
+  return membership.settings.should_evict_slow_hosts && membership.settings.takeover_after_ns != kNever &&
+         !membership.initial_rank_counts.empty();
+}
+
+Nanoseconds estimate_move_cost(int host_count) { return kMoveCostNs + host_count * kMoveCostPerHostNs; }
+
+bool is_move_profitable(Nanoseconds remaining_ns, double time_factor, Nanoseconds cost_ns) {
+  return time_factor < 1 && static_cast<double>(remaining_ns) * (1 - time_factor) > static_cast<double>(cost_ns);
+}
+
+Nanoseconds get_probation_time(const HostRecord& record) {
+  if (record.crash_count <= 0) return kFirstProbationNs;
+  return kRepeatedProbationNs << std::min(record.crash_count - 1, kMaxProbationDoublingCount);
+}
+
+std::optional<Membership> evict_slow_hosts(const Membership& current, const PolicyState& state,
+                                           const HostSurvey& survey) {
+  const MoveRequest* least_urgent = nullptr;
+  for (const HostResponse* response : survey.hosts) {
+    const std::optional<MoveRequest>& request = response->state.condition.move_request;
+    if (!request || request->slow_hosts.empty()) continue;
+    if (least_urgent == nullptr || request->remaining_ns < least_urgent->remaining_ns) least_urgent = &*request;
+  }
+  if (least_urgent == nullptr) return std::nullopt;
+  std::set<int> slow_ids;
+  std::vector<Eviction> evictions;
+  double slowdown = 1;
+  for (const auto& [host_id, report] : collect_slow_hosts(survey)) {
+    if (!current.find_host(host_id) || !is_slowness(report.reason)) continue;
+    if (report.reason == EvictionReason::kSlowCompute && has_inherited_slow_rank(current, state, host_id)) continue;
+    slow_ids.insert(host_id);
+    evictions.push_back({host_id, report.reason});
+    slowdown = std::max(slowdown, report.slowdown_percent / 100.0);
+  }
+  // A slow host may be silent, because it stores its vote on the slow disk before it responds.
+  const auto is_slow = [&](const auto& silent_host) { return slow_ids.contains(silent_host.first); };
+  if (slow_ids.empty() || !std::ranges::all_of(survey.silent_hosts, is_slow) ||
+      exceeds_eviction_limit(current, state, slow_ids)) {
+    return std::nullopt;
+  }
+  std::optional<Membership> next = evict_hosts(current, state, survey, evictions);
+  if (!next) return std::nullopt;
+  // The others also compute the evicted hosts' share of the completed steps again, in case that has output.
+  const double repeated_step_count = static_cast<double>(least_urgent->completed_step_count) *
+                                     static_cast<double>(slow_ids.size()) / static_cast<double>(current.hosts.size());
+  const double step_factor =
+      1 + repeated_step_count / static_cast<double>(std::max<std::uint64_t>(least_urgent->remaining_step_count, 1));
+  const double time_factor = step_factor * estimate_load_factor(current, *next) / slowdown;
+  const Nanoseconds cost_ns = estimate_move_cost(static_cast<int>(current.hosts.size()));
+  if (!is_move_profitable(least_urgent->remaining_ns, time_factor, cost_ns)) return std::nullopt;
+  return next;
+}
+
+std::optional<Membership> evict_failed_disks(const Membership& current, const PolicyState& state,
+                                             const HostSurvey& survey) {
+  std::set<int> host_ids;
+  for (const HostResponse* response : survey.hosts) {
+    if (response->state.condition.has_failed_disk) host_ids.insert(response->peer.host_id);
+  }
+  if (host_ids.empty() || !is_eviction_enabled(current)) return std::nullopt;
+  return evict_hosts(current, state, survey, host_ids, EvictionReason::kFailedDisk);
+}
+
+std::optional<Membership> rebalance_ranks(const Membership& current, const PolicyState& state,
+                                          const HostSurvey& survey) {
+  const MoveRequest* request = nullptr;
+  for (const HostResponse* response : survey.hosts) {
+    const HostCondition& condition = response->state.condition;
+    if (condition.suspected_slowness) return std::nullopt;
+    if (condition.move_request && !condition.move_request->idle_host_ids.empty()) request = &*condition.move_request;
+  }
+  if (request == nullptr || !survey.silent_hosts.empty()) return std::nullopt;
+  ResponseList idle_hosts = list_usable_spares(state, survey);
+  std::erase_if(idle_hosts, [&](const HostResponse* host) {
+    return std::ranges::count(request->idle_host_ids, host->peer.host_id) == 0;
+  });
+  std::optional<Membership> next = idle_hosts.empty() ? std::nullopt : restore_ranks(current, idle_hosts);
+  if (!next) return std::nullopt;
+  next->policy = state;
+  int cost_factor = 1;
+  for (const HostResponse* host : idle_hosts) {
+    if (!next->find_host(host->peer.host_id)) continue;
+    next->policy.add_crashes(host->peer.host_id, 1);
+    if (state.get_record(host->peer.host_id).quarantine_count > 0) cost_factor = kQuarantinedHostCostFactor;
+  }
+  const double time_factor = estimate_load_factor(current, *next) *
+                             (next->hosts.size() > current.hosts.size() ? kFewerEndpointsTimeFactor : 1);
+  const Nanoseconds cost_ns = cost_factor * estimate_move_cost(static_cast<int>(current.hosts.size()));
+  if (!is_move_profitable(request->remaining_ns, time_factor, cost_ns)) return std::nullopt;
+  return next;
+}
+
+}  // namespace rankscan::protocol

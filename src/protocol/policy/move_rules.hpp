@@ -1,0 +1,34 @@
+// Whether moving ranks away from slow hosts, or back to idle ones, shortens the job. Pure functions.
+#pragma once
+
+#include "protocol/policy/eviction.hpp"
+
+namespace rankscan::protocol {
+
+// Whether slow hosts, and hosts with a failed disk, may lose their ranks.
+bool is_eviction_enabled(const Membership& membership);
+
+// For ending the epoch, starting the moved ranks and beginning the next epoch.
+Nanoseconds estimate_move_cost(int host_count);
+
+// `time_factor` is the time of the remaining steps after the move, relative to `remaining_ns`.
+bool is_move_profitable(Nanoseconds remaining_ns, double time_factor, Nanoseconds cost_ns);
+
+// How long a host must have been idle before it gets ranks. It grows if the host keeps losing the ranks that it gets.
+Nanoseconds get_probation_time(const HostRecord& record);
+
+// The placement without the slow hosts of the survey's requests. Returns nullopt if that saves no time, if more than a
+// quarter of --nodes would be slow or evicted as slow, if another host is silent, or if evict_hosts refuses.
+std::optional<Membership> evict_slow_hosts(const Membership& current, const PolicyState& state,
+                                           const HostSurvey& survey);
+
+// The placement without the hosts that report a failed disk. Returns nullopt if none does, or if evict_hosts refuses.
+std::optional<Membership> evict_failed_disks(const Membership& current, const PolicyState& state,
+                                             const HostSurvey& survey);
+
+// The placement in which the idle hosts of the survey's requests have ranks. Returns nullopt if that saves no time, or
+// if a host with ranks is silent or slow.
+std::optional<Membership> rebalance_ranks(const Membership& current, const PolicyState& state,
+                                          const HostSurvey& survey);
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,104 @@
+#include "protocol/status/slowness.hpp"
+
+#include <fmt/format.h>
+
+namespace rankscan::protocol {
+namespace {
+
+// A host that often waits for others does not limit the job.
+constexpr int kLeastUtilizationPercent = 80;
+// A disk that is always active, but seldom awaited, works in the background.
+constexpr int kLeastDiskWaitPercent = 40;
+// The samples cannot resolve a smaller share.
+constexpr double kUtilizationResolutionPercent = 5;
+// A round trip may take this much longer than those of the peers only because an agent waited for its core.
+constexpr double kRoundTripToleranceUs = 3000;
+// Peers that are occupied anyway hide a long round trip.
+constexpr double kLeastNetworkSlowdown = 1.5;
+
+constexpr int kScoreDecayFactor = 3;
+constexpr int kSuspicionDivisor = 4;  // Of the confirmation time.
+// A host that has completed no step is named after this time.
+constexpr Nanoseconds kStallConfirmationNs = 2'500'000'000;
+constexpr Nanoseconds kMaxExcessScoreNs = 1'000'000'000;
+constexpr int kLeastProgressCount = 3;
+
+template <typename Function>
+double find_median(std::span<const HostMeasurement> peers, Function get_value) {
+  std::vector<double> values(peers.size());
+  std::ranges::transform(peers, values.begin(), get_value);
+  std::ranges::sort(values);
+  return values[values.size() / 2];
+}
+
+// Of the host's busiest resource, with its initial share of the ranks.
+double get_utilization(const HostMeasurement& host) {
+  return std::max(host.load.busy_percent, host.load.disk_percent) / host.rank_load;
+}
+
+bool is_disk_bound(const HostLoad& load) {
+  return load.disk_percent >= kLeastUtilizationPercent && load.disk_wait_percent >= kLeastDiskWaitPercent;
+}
+
+}  // namespace
+
+bool is_saturated(const HostLoad& load) { return load.busy_percent >= kLeastUtilizationPercent || is_disk_bound(load); }
+
+Slowness compare_with_peers(const HostMeasurement& host, std::span<const HostMeasurement> peers) {
+  if (peers.empty()) return {};
+  const double peer_utilization = std::max(find_median(peers, get_utilization), kUtilizationResolutionPercent);
+  Slowness slowness;
+  if (is_saturated(host.load)) {
+    const double ratio = get_utilization(host) / peer_utilization;
+    slowness = {is_disk_bound(host.load) ? SlowCause::kDisk : SlowCause::kCompute, ratio, ratio};
+  }
+  const double peer_round_trip_us = find_median(peers, [](const HostMeasurement& peer) { return peer.round_trip_us; });
+  const double ratio = host.round_trip_us / (peer_round_trip_us + kRoundTripToleranceUs);
+  const double slowdown = std::min(ratio, 100 / peer_utilization);
+  // The agent of an overloaded host answers late too.
+  if (slowdown >= kLeastNetworkSlowdown * std::max(slowness.slowdown, 1.0))
+    return {SlowCause::kNetwork, ratio, slowdown};
+  return slowness;
+}
+
+void SlownessEvidence::add_observation(Nanoseconds duration_ns, const Slowness& slowness, bool has_progress) {
+  for (Level& level : levels_) {
+    if (slowness.ratio < level.least_ratio) {
+      level.score_ns = std::max<Nanoseconds>(level.score_ns - kScoreDecayFactor * duration_ns, 0);
+      continue;
+    }
+    cause_ = slowness.cause;
+    level.progress_count =
+        level.score_ns == 0 ? 0 : std::min(level.progress_count + (has_progress ? 1 : 0), kLeastProgressCount);
+    level.score_ns = std::min(level.score_ns + duration_ns, level.confirmation_ns + kMaxExcessScoreNs);
+  }
+}
+
+std::optional<SlowCause> SlownessEvidence::get_suspected_cause() const {
+  const auto is_suspicious = [](const Level& level) {
+    return level.score_ns >= level.confirmation_ns / kSuspicionDivisor;
+  };
+  return std::ranges::any_of(levels_, is_suspicious) ? std::optional(cause_) : std::nullopt;
+}
+
+bool SlownessEvidence::is_confirmed() const {
+  return is_recurring() || std::ranges::any_of(levels_, [](const Level& level) {
+           return level.score_ns >= std::max(level.confirmation_ns, kStallConfirmationNs);
+         });
+}
+
+// One batch can take seconds on a slow disk, so only the cause kCompute needs progress.
+bool SlownessEvidence::is_recurring() const {
+  return std::ranges::any_of(levels_, [this](const Level& level) {
+    return level.score_ns >= level.confirmation_ns &&
+           (cause_ != SlowCause::kCompute || level.progress_count >= kLeastProgressCount);
+  });
+}
+
+std::string SlownessEvidence::format_scores() const {
+  std::vector<Nanoseconds> scores_ms;
+  for (const Level& level : levels_) scores_ms.push_back(level.score_ns / 1'000'000);
+  return fmt::format("{}", fmt::join(scores_ms, "/"));
+}
+
+}  // namespace rankscan::protocol
