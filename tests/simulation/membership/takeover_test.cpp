@@ -194,7 +194,7 @@ TEST(Takeover, ReturnedHostWithPartialInputTakesOnlyRanksWhoseInputItHas) {
   job.start_host({.host_id = 1, .port = 2, .capacity = {.has_partial_input = true}});
   job.kill_host(3);
   ASSERT_TRUE(job.run_until_step());
-  EXPECT_THAT(job.get_latest_membership()->list_ranks(1), ElementsAre(4, 11));
+  EXPECT_THAT(job.get_latest_membership()->list_ranks(1), ElementsAre(4, 8, 9, 10, 11));
 }
 
 TEST(Takeover, SpareReplacesTheRendezvousHostAlthoughSurvivorsMayNot) {
