@@ -97,7 +97,7 @@ MEMBERSHIP_MUTATIONS = [
              "summary.have_all_responded = true || "),
     Mutation("no-quarantine", "policy/placement_policy.cpp", "kQuarantineCrashCount = ",
              "kQuarantineCrashCount = 1'000'000 * "),
-    Mutation("links-are-not-probed", "policy/placement_policy.cpp", "!is_timeout_repeated", "true"),
+    Mutation("links-are-not-probed", "policy/placement_policy.cpp", "!has_timed_out", "true"),
     Mutation("every-drain-is-a-stop", "policy/placement_policy.cpp", "is_stop_certain = ",
              "is_stop_certain = true || "),
 ]

@@ -82,7 +82,7 @@ void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
   observe_membership(job);
   observe_communicator(0, job);
   condition_.is_epoch_running = is_epoch_current_ && !job.get_epoch()->is_frozen();
-  condition_.has_repeated_timeout = is_epoch_current_ && has_timed_out_ && has_previous_epoch_timed_out_;
+  condition_.has_timed_out = is_epoch_current_ && has_timed_out_;
   if (job.get_formation().is_spare() || has_reached(add_duration(crash_time_, kCrashExpiryNs))) {
     condition_.crash_count = 0;
     crash_time_ = kNever;
@@ -115,8 +115,7 @@ void ConditionTracker::observe_membership(const HostedCommunicator& job) {
   requester_.observe_membership(now_, *formation.get_membership(), formation.get_self().host_id);
   if (acknowledgement_time_ != kNever) acknowledgement_time_ = now_;  // A quorum has chosen the membership.
   if (std::exchange(epoch_id_, epoch_id) == epoch_id) return;
-  has_previous_epoch_timed_out_ = std::exchange(has_timed_out_, false);
-  if (!has_previous_epoch_timed_out_) peer_ids_.clear();
+  if (!std::exchange(has_timed_out_, false)) peer_ids_.clear();
   observed_communicator_ids_.clear();
   crashed_ranks_.clear();
 }

@@ -63,8 +63,7 @@ class ConditionTracker {
   std::set<int> crashed_ranks_;  // Of the crash that was counted last.
   Nanoseconds crash_time_ = kNever;
 
-  std::uint64_t epoch_id_ = 0;  // Of the job's current epoch.
-  bool has_previous_epoch_timed_out_ = false;
+  std::uint64_t epoch_id_ = 0;                         // Of the job's current epoch.
   bool has_timed_out_ = false;                         // In the job's current epoch, or in one of its subgroups.
   std::set<int> peer_ids_;                             // This host's peers in the calls that timed out.
   std::set<std::uint64_t> observed_communicator_ids_;  // Those whose peers are in peer_ids_.

@@ -47,9 +47,9 @@ struct MoveRequest {
 struct HostCondition {
   bool is_draining = false;  // The host is terminating. It must get no ranks, and its own must move.
   bool is_stop_requested = false;
-  int crash_count = 0;                // The recent epochs and recoveries in which a rank of this agent has crashed.
-  bool is_epoch_running = false;      // The host has an epoch with the current placement, which has not failed.
-  bool has_repeated_timeout = false;  // A call timed out in that epoch, and in the one before.
+  int crash_count = 0;            // The recent epochs and recoveries in which a rank of this agent has crashed.
+  bool is_epoch_running = false;  // The host has an epoch with the current placement, which has not failed.
+  bool has_timed_out = false;     // A call timed out in that epoch.
   std::optional<std::vector<UnreachablePeer>> unreachable_peers;  // Absent until a directed probe is complete.
   bool has_failed_disk = false;
   std::optional<EvictionReason> suspected_slowness;  // Of this host, whether or not it is confirmed.
@@ -60,7 +60,7 @@ struct HostCondition {
   bool operator==(const HostCondition&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running,
-                    self.has_repeated_timeout, self.unreachable_peers, self.has_failed_disk, self.suspected_slowness,
+                    self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.suspected_slowness,
                     self.move_request);
   }
 };

@@ -223,10 +223,10 @@ bool PlacementPolicy::decide_quarantine(const HostSurvey& survey, PolicyDecision
 }
 
 bool PlacementPolicy::decide_links(const HostSurvey& survey, PolicyDecision& decision) {
-  const bool is_timeout_repeated = std::ranges::any_of(
-      survey.hosts, [](const HostResponse* response) { return response->state.condition.has_repeated_timeout; });
+  const bool has_timed_out = std::ranges::any_of(
+      survey.hosts, [](const HostResponse* response) { return response->state.condition.has_timed_out; });
   // Only the agents of the failed epoch have its sockets.
-  if (!is_timeout_repeated || survey.hosts.size() < 2 || !new_incarnations_.empty() || !have_all_offers(survey)) {
+  if (!has_timed_out || survey.hosts.size() < 2 || !new_incarnations_.empty() || !have_all_offers(survey)) {
     probe_time_ = kNever;
     return false;
   }

@@ -65,7 +65,7 @@ class Policy : public testing::Test {
 
   PolicyDecision report_links(const std::vector<std::pair<int, int>>& links) {
     leave_epoch();
-    get_condition(0).has_repeated_timeout = true;
+    get_condition(0).has_timed_out = true;
     const PolicyDecision decision = decide_after(0);
     EXPECT_TRUE(decision.directive.should_probe_links && !decision.epoch_state);
     for (auto& [host_id, response] : responses) response.state.condition.unreachable_peers.emplace();
@@ -250,13 +250,13 @@ TEST_F(Policy, StopWaitsForAStalledRecoveryForABoundedTime) {
   EXPECT_EQ(decide_after(4 * kSecondNs).directive.action, JobAction::kStop);
 }
 
-TEST_F(Policy, FirstTimeoutStartsNoProbe) {
+TEST_F(Policy, RecoveryWithoutATimeoutStartsNoProbe) {
   leave_epoch();
   const PolicyDecision decision = decide_after(0);
   EXPECT_TRUE(decision.epoch_state && !decision.directive.should_probe_links);
 }
 
-TEST_F(Policy, RepeatedTimeoutWithWorkingLinksRemovesNoHost) { EXPECT_EQ(report_links({}).epoch_state, PolicyState{}); }
+TEST_F(Policy, TimeoutWithWorkingLinksRemovesNoHost) { EXPECT_EQ(report_links({}).epoch_state, PolicyState{}); }
 
 TEST_F(Policy, RemovesTheEndOfALinkThatIsNotTheTieBreaker) {
   membership.tie_breaker = 4;
