@@ -11,7 +11,8 @@ namespace rankscan::protocol {
 namespace {
 
 constexpr Nanoseconds kProbeIntervalNs = 750'000'000;
-constexpr Nanoseconds kSpreadingIntervalNs = 250'000'000;     // While a slow host is known, or this one is saturated.
+// While a slow host is known, this host is saturated, or its latest probe has no answer.
+constexpr Nanoseconds kShortIntervalNs = 250'000'000;
 constexpr Nanoseconds kConfirmationIntervalNs = 125'000'000;  // While this host may be slow.
 constexpr double kLeastSuspiciousRatio = 2;
 constexpr Nanoseconds kFindingLifetimeNs = 6'000'000'000;
@@ -32,7 +33,7 @@ SlowHostDetector::SlowHostDetector(Nanoseconds now, int host, const Membership& 
       log_(std::move(log)),
       probe_count_(host),
       probe_time_(now),
-      probe_interval_ns_(kSpreadingIntervalNs) {}
+      probe_interval_ns_(kShortIntervalNs) {}
 
 void SlowHostDetector::on_probe(Nanoseconds now, const ActivityProbe& probe) {
   for (const SlowHost& host : probe.slow_hosts) {
@@ -41,6 +42,7 @@ void SlowHostDetector::on_probe(Nanoseconds now, const ActivityProbe& probe) {
     }
   }
   if (!probe.is_answer || probe.send_time > now || probe.send_time < now - kFindingLifetimeNs) return;
+  is_answer_pending_ = false;
   if (probe.activity.phase != HostPhase::kRunning) return;
   answers_.push_back({probe.activity, static_cast<std::uint32_t>((now - probe.send_time) / 1000)});
   if (answers_.size() > kAnswerCount) answers_.pop_front();
@@ -53,13 +55,14 @@ std::optional<int> SlowHostDetector::on_tick(Nanoseconds now, const HostActivity
   std::erase_if(findings_, [now](const Finding& finding) { return now - finding.time >= kFindingLifetimeNs; });
   compare_with_neighbors(now, own_activity, completed_step_count);
   probe_time_ = now;
+  is_answer_pending_ = true;
   // Neighbors come in pairs at one distance, and a finding spreads fastest if consecutive distances differ.
   return neighbors_[probe_count_++ * 2 % (neighbors_.size() | 1U) % neighbors_.size()];
 }
 
 // The first sign of slowness is this host's own load, or one answer. The median needs several fresh answers.
 void SlowHostDetector::shorten_probe_interval(const HostActivity& own_activity) {
-  if (is_saturated(own_activity.load)) probe_interval_ns_ = std::min(probe_interval_ns_, kSpreadingIntervalNs);
+  if (is_saturated(own_activity.load)) probe_interval_ns_ = std::min(probe_interval_ns_, kShortIntervalNs);
   if (answers_.empty()) return;
   HostMeasurement own = make_measurement(own_activity);
   own.round_trip_us = answers_.back().round_trip_us;
@@ -78,7 +81,7 @@ void SlowHostDetector::compare_with_neighbors(Nanoseconds now, const HostActivit
   const Slowness slowness = compare_with_peers(own, peers);
   const bool has_progress = std::exchange(completed_step_count_, completed_step_count) != completed_step_count;
   // One comparison says nothing about a longer time, such as a pause of this agent.
-  evidence_.add_observation(std::min(now - probe_time_, kSpreadingIntervalNs), slowness, has_progress);
+  evidence_.add_observation(std::min(now - probe_time_, kShortIntervalNs), slowness, has_progress);
   const bool is_suspicious = slowness.ratio >= kLeastSuspiciousRatio;
   if (!evidence_.is_confirmed()) {
     own_finding_.reset();
@@ -118,7 +121,8 @@ void SlowHostDetector::add_finding(const SlowHost& host, Nanoseconds time) {
 
 Nanoseconds SlowHostDetector::get_next_deadline() const {
   if (neighbors_.empty()) return kNever;
-  return probe_time_ + std::min(probe_interval_ns_, findings_.empty() ? kProbeIntervalNs : kSpreadingIntervalNs);
+  return probe_time_ +
+         std::min(probe_interval_ns_, findings_.empty() && !is_answer_pending_ ? kProbeIntervalNs : kShortIntervalNs);
 }
 
 std::vector<SlowHost> SlowHostDetector::list_slow_hosts(Nanoseconds now) const {

@@ -54,6 +54,7 @@ class SlowHostDetector {
   std::size_t probe_count_;
   Nanoseconds probe_time_;
   Nanoseconds probe_interval_ns_;
+  bool is_answer_pending_ = false;
   std::uint64_t completed_step_count_ = 0;  // At the previous comparison.
   SlownessEvidence evidence_;
   std::deque<Answer> answers_;

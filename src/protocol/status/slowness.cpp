@@ -12,7 +12,8 @@ constexpr int kLeastDiskWaitPercent = 40;
 // The samples cannot resolve a smaller share.
 constexpr double kUtilizationResolutionPercent = 5;
 // A round trip may take this much longer than those of the peers only because an agent waited for its core.
-constexpr double kRoundTripToleranceUs = 3000;
+constexpr double kRoundTripToleranceUs = 15'000;
+constexpr double kRoundTripResolutionUs = 4000;
 // Peers that are occupied anyway hide a long round trip.
 constexpr double kLeastNetworkSlowdown = 1.5;
 
@@ -53,7 +54,8 @@ Slowness compare_with_peers(const HostMeasurement& host, std::span<const HostMea
     slowness = {is_disk_bound(host.load) ? SlowCause::kDisk : SlowCause::kCompute, ratio, ratio};
   }
   const double peer_round_trip_us = find_median(peers, [](const HostMeasurement& peer) { return peer.round_trip_us; });
-  const double ratio = host.round_trip_us / (peer_round_trip_us + kRoundTripToleranceUs);
+  if (host.round_trip_us < peer_round_trip_us + kRoundTripToleranceUs) return slowness;
+  const double ratio = host.round_trip_us / std::max(peer_round_trip_us, kRoundTripResolutionUs);
   const double slowdown = std::min(ratio, 100 / peer_utilization);
   // The agent of an overloaded host answers late too.
   if (slowdown >= kLeastNetworkSlowdown * std::max(slowness.slowdown, 1.0))
