@@ -141,7 +141,7 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
     const replay::ShardReader shards(input.trade_file);
     const replay::ShardSelection& selection = shards.get_manifest().selection;
     if (selection.is_host_share()) report_unusable_shards(shards);
-    launch.has_partial_input = selection.is_host_share() && selection.copy_count == 1;
+    launch.input_copy_count = selection.is_host_share() ? static_cast<int>(selection.copy_count) : 0;
   }
 }
 

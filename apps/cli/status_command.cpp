@@ -42,6 +42,7 @@ void print_status(const Json& job) {
   }
   if (!job["remaining_seconds"].is_null()) fmt::print("remaining    {:.0f}s\n", job["remaining_seconds"].get<double>());
   fmt::print("recoveries   {}\n", job["recovery_count"].dump());
+  if (job["eviction_count"] != 0) fmt::print("evictions    {}\n", job["eviction_count"].dump());
   for (const auto& [key, label] : {std::pair("lost_hosts", "lost hosts"), std::pair("draining_hosts", "draining")}) {
     if (!job[key].empty()) fmt::print("{:<13}{}\n", label, fmt::join(job[key].get<std::vector<int>>(), ", "));
   }
@@ -50,7 +51,7 @@ void print_status(const Json& job) {
                host["is_voter"].get<bool>() ? ", with a vote" : "");
   }
   for (const Json& host : job["quarantined_hosts"]) {
-    fmt::print("quarantined  host {} for {:.0f}s more, after a {}\n", host["host"].dump(),
+    fmt::print("quarantined  host {} for {:.0f}s more ({})\n", host["host"].dump(),
                host["remaining_seconds"].get<double>(), host["cause"].get<std::string>());
   }
   for (const Json& host : job["slow_hosts"]) fmt::print("slow host    {}\n", host["message"].get<std::string>());

@@ -41,9 +41,8 @@ struct LaunchOptions {
   int node_rank = 0;
   bool is_spare = false;     // The host has no node rank, and waits to take over the ranks of a lost host.
   int local_rank_count = 0;  // 0 for an equal share.
-  // The host has the input only of the ranks whose home or backup it is, so as a spare it takes no others.
-  bool has_partial_input = false;
-  std::string rendezvous;  // HOST:PORT[,HOST:PORT...]
+  int input_copy_count = 0;  // The hosts that store each rank's input. 0 if this host has all of it.
+  std::string rendezvous;    // HOST:PORT[,HOST:PORT...]
   std::string key_file;
   std::string state_directory;  // Empty for the default.
   bool is_new_job_forced = false;

@@ -50,10 +50,10 @@ struct HostState {
 
 // Constant for an agent.
 struct HostCapacity {
-  int requested_rank_count = 0;    // --local-ranks, or 0.
-  bool has_partial_input = false;  // The host has the input only of the ranks whose home or backup it is.
+  int requested_rank_count = 0;       // --local-ranks, or 0.
+  std::uint8_t input_copy_count = 0;  // See list_copy_hosts. 0 if the host has the input of all ranks.
 
-  static auto get_fields(auto& self) { return std::tie(self.requested_rank_count, self.has_partial_input); }
+  static auto get_fields(auto& self) { return std::tie(self.requested_rank_count, self.input_copy_count); }
 };
 
 enum class HostRole : std::uint8_t {

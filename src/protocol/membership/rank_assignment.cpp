@@ -161,7 +161,7 @@ std::optional<Membership> reassign_ranks(const Membership& current, const LostHo
   auto lost_id = lost_hosts.for_spares.begin();
   for (const HostResponse* spare : spares) {
     spare_ids.insert(spare->peer.host_id);
-    if (spare->capacity.has_partial_input || lost_id == lost_hosts.for_spares.end()) continue;
+    if (lost_id == lost_hosts.for_spares.end()) continue;
     std::ranges::replace(rank_hosts, *lost_id++, spare->peer.host_id);
   }
   move_ranks_to_survivors(current.initial_rank_counts, lost_hosts, spare_ids, rank_hosts);
@@ -202,22 +202,6 @@ std::map<int, double> compute_rank_loads(const Membership& membership) {
   std::map<int, double> rank_loads;
   for (const Peer& peer : membership.hosts) rank_loads[peer.host_id] = loads.get_load(peer.host_id);
   return rank_loads;
-}
-
-std::set<int> list_hosts_with_foreign_ranks(const Membership& current, const Membership& next) {
-  const std::vector<int> current_hosts = current.list_rank_hosts();
-  const std::vector<int> next_hosts = next.list_rank_hosts();
-  const auto host_count = static_cast<int>(current.initial_rank_counts.size());
-  std::set<int> host_ids;
-  std::size_t rank = 0;
-  for (int home = 0; home < host_count; ++home) {
-    for (int local_rank = 0; local_rank < current.initial_rank_counts[home]; ++local_rank, ++rank) {
-      const int backup = get_backup_host(host_count, home, current.initial_rank_counts[home], local_rank);
-      const int host_id = next_hosts[rank];
-      if (host_id != current_hosts[rank] && host_id != home && host_id != backup) host_ids.insert(host_id);
-    }
-  }
-  return host_ids;
 }
 
 }  // namespace rankscan::protocol

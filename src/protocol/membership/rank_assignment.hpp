@@ -39,7 +39,4 @@ std::optional<Membership> restore_ranks(const Membership& current, const Respons
 // By host identifier: the host's ranks relative to its initial share. Empty if ranks cannot move.
 std::map<int, double> compute_rank_loads(const Membership& membership);
 
-// The hosts to which `next` moves a rank whose initial host or backup host they are not.
-std::set<int> list_hosts_with_foreign_ranks(const Membership& current, const Membership& next);
-
 }  // namespace rankscan::protocol

@@ -1,19 +1,34 @@
 #include "protocol/policy/eviction.hpp"
 
+#include "base/copy_placement.hpp"
 #include "protocol/quorum.hpp"
 
 namespace rankscan::protocol {
 namespace {
 
-bool has_all_input(const Membership& current, const Membership& next, const HostSurvey& survey) {
-  std::set<int> partial_ids;
+// A rank reads its input from any running host that stores it.
+bool keeps_all_input(const Membership& current, const HostSurvey& survey, const std::set<int>& vacated_ids) {
+  std::set<int> serving_ids;
+  int copy_count = 0;
   for (const ResponseList* responses : {&survey.hosts, &survey.spares}) {
     for (const HostResponse* response : *responses) {
-      if (response->capacity.has_partial_input) partial_ids.insert(response->peer.host_id);
+      copy_count = std::max<int>(copy_count, response->capacity.input_copy_count);
+      const int host_id = response->peer.host_id;
+      if (!response->state.condition.is_draining && !vacated_ids.contains(host_id)) serving_ids.insert(host_id);
     }
   }
-  return std::ranges::none_of(list_hosts_with_foreign_ranks(current, next),
-                              [&](int host_id) { return partial_ids.contains(host_id); });
+  if (copy_count == 0) return true;
+  const auto is_serving = [&](int host_id) { return serving_ids.contains(host_id); };
+  const auto node_count = static_cast<int>(current.initial_rank_counts.size());
+  for (int home = 0; home < node_count; ++home) {
+    const int rank_count = current.initial_rank_counts[home];
+    for (int local_rank = 0; local_rank < rank_count && !is_serving(home); ++local_rank) {
+      if (std::ranges::none_of(list_copy_hosts(node_count, home, rank_count, local_rank, copy_count), is_serving)) {
+        return false;
+      }
+    }
+  }
+  return true;
 }
 
 bool keeps_majority(const Membership& current, const Membership& next, const HostSurvey& survey,
@@ -78,7 +93,8 @@ std::optional<Membership> vacate_hosts(const Membership& current, const PolicySt
   if (current.settings.takeover_after_ns != kNever) lost_hosts.for_survivors = host_ids;
   std::optional<Membership> next = move_ranks(current, state, survey, std::move(lost_hosts));
   const auto is_vacated = [&](int host_id) { return host_ids.contains(host_id); };
-  if (!next || std::ranges::any_of(next->list_rank_hosts(), is_vacated) || !has_all_input(current, *next, survey)) {
+  if (!next || std::ranges::any_of(next->list_rank_hosts(), is_vacated) ||
+      !keeps_all_input(current, survey, host_ids)) {
     return std::nullopt;
   }
   return next;

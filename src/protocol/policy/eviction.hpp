@@ -22,8 +22,8 @@ ResponseList list_usable_spares(const PolicyState& state, const HostSurvey& surv
 std::optional<Membership> move_ranks(const Membership& current, const PolicyState& state, const HostSurvey& survey,
                                      LostHosts lost_hosts);
 
-// Moves all ranks of `host_ids`, or returns nullopt: if no spare and no survivor may take a rank, or its new host lacks
-// its input. A takeover has nothing to lose by such a move, but a job that still runs has.
+// Moves all ranks of `host_ids`, or returns nullopt: if no spare and no survivor may take a rank, or no other host
+// stores its input. A takeover has nothing to lose by such a move, but a job that still runs has.
 std::optional<Membership> vacate_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
                                        const std::set<int>& host_ids);
 

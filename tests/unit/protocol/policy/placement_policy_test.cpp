@@ -191,9 +191,40 @@ TEST_F(Policy, WaitsForAListedSpareBeforeItStops) {
 }
 
 TEST_F(Policy, StopsIfTheOnlyOtherCopyOfARanksInputDrainsToo) {
-  for (auto& [host_id, response] : responses) response.capacity.has_partial_input = true;
+  for (auto& [host_id, response] : responses) response.capacity.input_copy_count = 2;
   EXPECT_EQ(drain_hosts({1}).directive.action, JobAction::kDrain);
   EXPECT_EQ(drain_hosts({2}).directive.action, JobAction::kStop);
+}
+
+TEST_F(Policy, StopsIfADrainingHostHasTheOnlyCopyOfItsInput) {
+  for (auto& [host_id, response] : responses) response.capacity.input_copy_count = 1;
+  EXPECT_EQ(drain_hosts({1}).directive.action, JobAction::kStop);
+}
+
+TEST_F(Policy, DrainsAnyTwoHostsIfTheInputHasThreeCopies) {
+  for (auto& [host_id, response] : responses) response.capacity.input_copy_count = 3;
+  EXPECT_EQ(drain_hosts({1, 2}).directive.action, JobAction::kDrain);
+}
+
+TEST_F(Policy, EvictsASlowHostThatDoesNotRespondOnAnotherHostsRequest) {
+  get_condition(0).move_request = {.slow_hosts = {{3, EvictionReason::kSlowDisk, 1000}},
+                                   .remaining_ns = 60 * kSecondNs};
+  responses.erase(3);
+  auto late_host = responses.extract(4);
+  EXPECT_EQ(decide_after(0).directive, JobDirective{});
+  responses.insert(std::move(late_host));
+  EXPECT_EQ(decide_after(0).directive, (JobDirective{.action = JobAction::kDrain, .evicted_host_ids = {3}}));
+  leave_epoch();
+  EXPECT_EQ(describe_placement(decide_after(0)),
+            "quarantine: the job waits for host 3 (slow disk); moving ranks 12-15 from host 3 to hosts 0-2, 4");
+}
+
+TEST_F(Policy, KeepsASlowHostIfRepeatingItsOutputTakesLongerThanTheRemainingSteps) {
+  get_condition(0).move_request = {.slow_hosts = {{3, EvictionReason::kSlowDisk, 1000}},
+                                   .remaining_ns = 60 * kSecondNs,
+                                   .completed_step_count = 990,
+                                   .remaining_step_count = 10};
+  EXPECT_EQ(decide_after(0).directive, JobDirective{});
 }
 
 TEST_F(Policy, MinorityNeitherAcknowledgesADrainNorStops) {

@@ -1,0 +1,77 @@
+#include "protocol/membership/rank_assignment.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/copy_placement.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr int kHostCount = 64;
+constexpr int kRankCount = 1024;
+
+Membership make_initial_placement() {
+  Membership membership;
+  std::vector<int> rank_hosts;
+  for (int host_id = 0; host_id < kHostCount; ++host_id) {
+    membership.hosts.push_back({host_id, 1});
+    membership.initial_rank_counts.push_back(kRankCount / kHostCount);
+    rank_hosts.insert(rank_hosts.end(), kRankCount / kHostCount, host_id);
+  }
+  set_placement(membership, rank_hosts);
+  return membership;
+}
+
+Membership lose_hosts(const Membership& membership, const std::set<int>& host_ids) {
+  return reassign_ranks(membership, {.for_survivors = host_ids}, {}).value();
+}
+
+double find_max_load(const Membership& membership) {
+  const std::map<int, double> loads = compute_rank_loads(membership);
+  return std::ranges::max_element(loads, {}, [](const auto& entry) { return entry.second; })->second;
+}
+
+int count_remote_readers(const Membership& membership) {
+  int count = 0;
+  const std::vector<int> rank_hosts = membership.list_rank_hosts();
+  for (int rank = 0; rank < kRankCount; ++rank) {
+    if (rank_hosts[rank] == find_block(kRankCount, kHostCount, rank)) continue;
+    if (std::ranges::count(list_default_copy_hosts(kRankCount, kHostCount, rank), rank_hosts[rank]) == 0) ++count;
+  }
+  return count;
+}
+
+TEST(RankAssignment, AnyTwoLostHostsAddAQuarterToTheLoadAndNoRemoteRead) {
+  const Membership initial = make_initial_placement();
+  for (int first = 0; first < kHostCount; ++first) {
+    for (int second = first; second < kHostCount; ++second) {
+      const Membership next = lose_hosts(initial, {first, second});
+      ASSERT_EQ(find_max_load(next), 1.25) << first << " and " << second;
+      ASSERT_EQ(count_remote_readers(next), 0) << first << " and " << second;
+    }
+  }
+}
+
+TEST(RankAssignment, EightConsecutiveLostHostsAddAQuarterToTheLoadAndNoRemoteRead) {
+  for (int first = 0; first < kHostCount; ++first) {
+    std::set<int> host_ids;
+    for (int offset = 0; offset < 8; ++offset) host_ids.insert((first + offset) % kHostCount);
+    const Membership next = lose_hosts(make_initial_placement(), host_ids);
+    ASSERT_EQ(find_max_load(next), 1.25) << first;
+    ASSERT_EQ(count_remote_readers(next), 0) << first;
+  }
+}
+
+TEST(RankAssignment, RestoresTheBlockOfAHostThatHasReplacedAnother) {
+  const HostResponse first{.peer = {1, 2}};
+  const HostResponse second{.peer = {2, 2}};
+  const Membership initial = make_initial_placement();
+  const Membership shifted = reassign_ranks(lose_hosts(initial, {1}), {.for_spares = {2}}, {&first}).value();
+  ASSERT_EQ(shifted.list_ranks(1), initial.list_ranks(2));
+  const Membership restored = restore_ranks(shifted, {&second}).value();
+  EXPECT_EQ(restored.list_rank_hosts(), initial.list_rank_hosts());
+  EXPECT_THAT(restored.former_hosts, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace rankscan::protocol
