@@ -154,6 +154,14 @@ TEST_F(RemoteShards, TheJobWaitsForTheLastCopyToReturn) {
   expect_success();
 }
 
+TEST_F(RemoteShards, TheJobFindsTheOnlyCopyOnAHostThatArrivesAfterTheStart) {
+  convert_input(3, 3, "--copies 1");
+  for (const int host : {0, 1}) start_host(host, "--start-timeout 1s");
+  wait_for_message(0, "shard-00002, which was written to host 2; host 2: it is not in the job");
+  start_host(2, "--start-timeout 1s");
+  expect_success();
+}
+
 TEST_F(RemoteShards, TheJobFailsAfterTheRecoverTimeoutWithoutACopy) {
   convert_input(3, 3, "--copies 1");
   start_hosts("--recover-timeout 6s");

@@ -95,7 +95,7 @@ class RequestServerTest : public testing::Test {
 
 TEST_F(RequestServerTest, AConnectionOutlivesARefusalAndCarriesLongReplies) {
   const std::vector<std::byte> long_reply(kMaxReplyBytes, std::byte{7});
-  handle_request_ = [&](Bytes request) { return request.empty() ? long_reply : throw RequestRefusal("no such file"); };
+  handle_request_ = [=](Bytes request) { return request.empty() ? long_reply : throw RequestRefusal("no such file"); };
   start_server();
   SecureStream stream = connect_client();
   EXPECT_THAT([&] { send_request(stream, to_bytes("a"), 0, kLimit); }, ThrowsMessage<RequestRefusal>("no such file"));
@@ -181,6 +181,9 @@ TEST_F(RequestServerTest, ClientsBeyondTheLimitWaitForTheirTurn) {
       expect_echo(stream, std::to_string(index));
     });
   }
+  clients.clear();
+  server_.reset();
+  EXPECT_EQ(request_count_, 40);
 }
 
 TEST(SecureStream, AWaitEndsAtItsTimeoutOrOnAStopRequest) {

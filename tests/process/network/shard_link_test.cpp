@@ -1,0 +1,38 @@
+// Shards travel between hosts that have their own addresses, in network namespaces of the test's own. See create-hosts.
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "launcher/job_output.hpp"
+
+namespace rankscan::test {
+namespace {
+
+TEST(ShardLinks, EachHostReadsItsShardFromAnotherOverIpv4AndLinkLocalIpv6) {
+  const std::string setup = RANKSCAN_SOURCE_DIRECTORY "/tests/process/network/create-hosts 3";
+  if (!can_isolate(setup)) GTEST_SKIP() << "cannot create bridges in a user namespace";
+  const TemporaryDirectory directory;
+  const std::string key_file = create_key_file(directory);
+  const std::filesystem::path shards = directory.get_path() / "shards";
+  ASSERT_EQ(run_rankscan("convert --generate 100000 --steps 50 -n 3 --nodes 3 --copies 2", {shards}).exit_status, 0);
+  const std::string digest =
+      nlohmann::json::parse(run_rankscan("replay -n 1 --json --trades", {shards}).standard_output).at("digest");
+  for (const int host : {0, 1, 2}) {
+    ASSERT_TRUE(std::filesystem::remove(shards / fmt::format("host-{0}/shard-0000{0}", host)));
+  }
+  const std::string script =
+      R"(seq 0 2 | xargs -P 3 -I NODE ip netns exec hostNODE "$0" replay -n 3 --nodes 3 --node-rank NODE --json )"
+      R"(--rendezvous "$1" --key-file "$2" --trades "$3/shards/host-NODE" --state-directory "$3/state-$4")";
+  int run_index = 0;
+  for (const char* rendezvous : {"10.9.0.1:9000", "[fe80::1%eth0]:9000"}) {
+    const ProcessResult result =
+        Subprocess(make_isolated_command(setup, {"sh", "-c", script, get_program_path("rankscan"), rendezvous, key_file,
+                                                 directory.get_path(), std::to_string(run_index++)}))
+            .wait();
+    EXPECT_EQ(result.exit_status, 0) << result;
+    EXPECT_THAT(result.standard_output, testing::HasSubstr(digest));
+  }
+}
+
+}  // namespace
+}  // namespace rankscan::test
