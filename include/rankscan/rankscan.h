@@ -16,6 +16,7 @@ typedef struct rankscan_communicator rankscan_communicator;
 typedef struct rankscan_operator rankscan_operator;
 typedef struct rankscan_output_reader rankscan_output_reader;
 typedef struct rankscan_request rankscan_request;
+typedef struct rankscan_sparse_vector rankscan_sparse_vector;
 typedef struct rankscan_step_output rankscan_step_output;
 
 /* Status */
@@ -85,9 +86,10 @@ typedef const char* (*rankscan_operator_function)(void* context, const void* low
                                                   size_t count);
 
 enum {
-  RANKSCAN_OPERATOR_EXACT = 1,        /* The result does not depend on the parenthesisation. */
-  RANKSCAN_OPERATOR_ELEMENT_WISE = 2, /* A long vector may be cut into segments. */
-  RANKSCAN_OPERATOR_INFALLIBLE = 4    /* The function always returns NULL; the process aborts if it does not. */
+  RANKSCAN_OPERATOR_EXACT = 1,         /* The result does not depend on the parenthesisation. */
+  RANKSCAN_OPERATOR_ELEMENT_WISE = 2,  /* A long vector may be cut into segments. */
+  RANKSCAN_OPERATOR_INFALLIBLE = 4,    /* The function always returns NULL; the process aborts if it does not. */
+  RANKSCAN_OPERATOR_EXACT_IDENTITY = 8 /* x·identity and identity·x have the bits of x. _EXACT implies it. */
 };
 
 /* These two live as long as the process. The first returns NULL if `kind` is not defined for `data_type`. */
@@ -98,6 +100,9 @@ RANKSCAN_EXPORT const rankscan_operator* rankscan_get_affine_operator(void);
 RANKSCAN_EXPORT rankscan_code rankscan_create_operator(const char* name, rankscan_operator_function function,
                                                        void* context, const void* identity, size_t element_bytes,
                                                        uint32_t flags, rankscan_operator** operation);
+/* For an element type with padding. Copies the element at `mask`, whose padding bits are 0 and whose other bits are 1.
+ * Comparisons and checksums of elements then ignore the padding. Call it before the operator's first use. */
+RANKSCAN_EXPORT rankscan_code rankscan_set_value_mask(rankscan_operator* operation, const void* mask);
 RANKSCAN_EXPORT void rankscan_destroy_operator(rankscan_operator* operation);
 
 /* Communicators */
@@ -249,8 +254,9 @@ typedef struct rankscan_step_loop_summary {
   double mean_window;
 } rankscan_step_loop_summary;
 
-/* Only `operation` and `fold` are required. A callback that returns a string returns NULL or an error message, which is
- * copied at once. Vectors and parameters are aligned to 64 bytes, and are valid until the callback returns. */
+/* Only `operation`, and `fold` or `fold_sparse`, are required. A callback that returns a string returns NULL or an
+ * error message, which is copied at once. Vectors and parameters are aligned to 64 bytes, and are valid until the
+ * callback returns. */
 typedef struct rankscan_step_loop {
   size_t struct_size; /* sizeof(rankscan_step_loop) */
   uint64_t step_count;
@@ -277,6 +283,16 @@ typedef struct rankscan_step_loop {
    * rankscan_get_error_message gives, so that the loop recovers from a transient failure. */
   const char* (*on_start)(void* context, uint64_t first_step);
   const char* (*on_finish)(void* context, const rankscan_step_loop_summary* summary, const void* carry);
+
+  /* Nonzero promises that `fold` and `apply` both replace any vector v with v·input. With an exact operator, the ranks
+   * that share a core then work in turn on one vector. If `apply` is NULL, the loop calls `fold` on the state. */
+  int32_t is_in_place;
+  /* Each rank's promise is checked in the steps that are multiples of this. 0 selects the default; use 1 in tests. */
+  uint64_t in_place_check_interval;
+  /* Instead of `fold` and `apply`, for steps that touch few elements. They imply is_in_place. */
+  const char* (*fold_sparse)(void* context, uint64_t step, const void* parameters, rankscan_sparse_vector* input);
+  const char* (*apply_sparse)(void* context, uint64_t step, const void* parameters, rankscan_sparse_vector* state,
+                              rankscan_step_output* output);
 } rankscan_step_loop;
 
 /* Collective. `carry` holds `count` initial elements, of which rank 0's count, and receives the final ones on success.
@@ -284,6 +300,10 @@ typedef struct rankscan_step_loop {
 RANKSCAN_EXPORT rankscan_code rankscan_run_step_loop(rankscan_communicator* communicator,
                                                      const rankscan_step_loop* loop, void* carry, size_t count,
                                                      rankscan_step_loop_summary* summary);
+
+/* Returns the address of element `index`, which is valid until the callback returns. Returns NULL, and fails the step,
+ * if `index` is out of range. It can do so too if `apply_sparse` touches an element that `fold_sparse` has not. */
+RANKSCAN_EXPORT void* rankscan_touch_element(rankscan_sparse_vector* vector, size_t index);
 
 /* For `apply`. Bytes and digest values count exactly once in spite of recoveries. A failed append fails the step. */
 RANKSCAN_EXPORT rankscan_code rankscan_append_output(rankscan_step_output* output, const void* bytes,

@@ -31,6 +31,7 @@ struct rankscan_operator {
   // What the view of a user's operator refers to.
   std::string name;
   std::vector<std::max_align_t> identity;
+  std::vector<std::byte> value_mask;
   rankscan_operator_function function = nullptr;
   void* context = nullptr;
 };

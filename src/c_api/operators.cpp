@@ -15,8 +15,8 @@ namespace {
 
 constexpr int kBuiltinKindCount = RANKSCAN_LOGICAL_XOR + 1;
 constexpr int kDataTypeCount = RANKSCAN_FLOAT64 + 1;
-constexpr std::uint32_t kKnownFlags =
-    RANKSCAN_OPERATOR_EXACT | RANKSCAN_OPERATOR_ELEMENT_WISE | RANKSCAN_OPERATOR_INFALLIBLE;
+constexpr std::uint32_t kKnownFlags = RANKSCAN_OPERATOR_EXACT | RANKSCAN_OPERATOR_ELEMENT_WISE |
+                                      RANKSCAN_OPERATOR_INFALLIBLE | RANKSCAN_OPERATOR_EXACT_IDENTITY;
 
 static_assert(RANKSCAN_LOGICAL_XOR == static_cast<int>(BuiltinOperator::kLogicalXor));
 static_assert(RANKSCAN_FLOAT64 == static_cast<int>(DataType::kFloat64));
@@ -97,8 +97,19 @@ rankscan_code rankscan_create_operator(const char* name, rankscan_operator_funct
                      .element_bytes = element_bytes,
                      .can_fail = (flags & RANKSCAN_OPERATOR_INFALLIBLE) == 0,
                      .is_exact = (flags & RANKSCAN_OPERATOR_EXACT) != 0,
-                     .is_element_wise = (flags & RANKSCAN_OPERATOR_ELEMENT_WISE) != 0};
+                     .is_element_wise = (flags & RANKSCAN_OPERATOR_ELEMENT_WISE) != 0,
+                     .has_exact_identity = (flags & RANKSCAN_OPERATOR_EXACT_IDENTITY) != 0};
     *operation = created.release();
+    return rankscan::Status();
+  });
+}
+
+rankscan_code rankscan_set_value_mask(rankscan_operator* operation, const void* mask) {
+  return invoke_guarded([&] {
+    rankscan_operator& target = dereference_argument(operation, "operation");
+    const std::byte* const bytes = &dereference_argument(static_cast<const std::byte*>(mask), "mask");
+    target.value_mask.assign(bytes, bytes + target.view.element_bytes);
+    target.view.value_mask = target.value_mask.data();
     return rankscan::Status();
   });
 }

@@ -1,11 +1,12 @@
 #include <fmt/format.h>
 
+#include <cstddef>
 #include <exception>
 #include <memory>
 #include <stdexcept>
 
 #include "c_api/handles.hpp"
-#include "rankscan/step_program.hpp"
+#include "rankscan/sparse_view.hpp"
 
 struct rankscan_step_output {
   rankscan::StepOutput& output;
@@ -35,9 +36,11 @@ void throw_if_collective_error(const char* error_message) {
   throw_if_error(error_message);
 }
 
-class CallbackProgram final : public StepProgram {
+// The methods of `Base`, which is StepProgram or SparseStepProgram, that are the same for both.
+template <typename Base>
+class CallbackProgram : public Base {
  public:
-  explicit CallbackProgram(const rankscan_step_loop& loop) : loop_(loop) {}
+  using Parameters = StepProgram::Parameters;
 
   Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry,
                             const Parameters& candidate) override {
@@ -55,14 +58,24 @@ class CallbackProgram final : public StepProgram {
     return loop_.are_equal(loop_.context, first_parameters, second_parameters) != 0;
   }
 
-  void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) override {
-    throw_if_error(loop_.fold(loop_.context, step, parameters, input.data()));
+  bool clear_padding(std::span<std::byte> vector) noexcept override {
+    const std::vector<std::byte>& mask = loop_.operation->value_mask;
+    for (std::size_t index = 0; !mask.empty() && index < vector.size(); ++index)
+      vector[index] &= mask[index % mask.size()];
+    return !mask.empty();
   }
 
-  void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) override {
-    if (loop_.apply == nullptr) return;
+ protected:
+  explicit CallbackProgram(const rankscan_step_loop& loop, auto... base_arguments)
+      : Base(base_arguments...), loop_(loop) {}
+  ~CallbackProgram() = default;
+
+  [[nodiscard]] const rankscan_step_loop& get_loop() const noexcept { return loop_; }
+
+  void call_apply(auto apply_function, std::uint64_t step, const void* parameters, auto* state,
+                  StepOutput& output) const {
     rankscan_step_output handle{output, nullptr};
-    const char* error_message = loop_.apply(loop_.context, step, parameters, state.data(), &handle);
+    const char* error_message = apply_function(loop_.context, step, parameters, state, &handle);
     if (handle.append_error) std::rethrow_exception(handle.append_error);
     throw_if_error(error_message);
   }
@@ -70,6 +83,52 @@ class CallbackProgram final : public StepProgram {
  private:
   const rankscan_step_loop& loop_;
   std::shared_ptr<CacheLine[]> scratch_;  // Reused for as long as the parameters equal the candidate.
+};
+
+class DenseProgram final : public CallbackProgram<StepProgram> {
+ public:
+  explicit DenseProgram(const rankscan_step_loop& loop) : CallbackProgram(loop) {}
+
+  void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) override {
+    throw_if_error(get_loop().fold(get_loop().context, step, parameters, input.data()));
+  }
+
+  void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) override {
+    if (get_loop().apply != nullptr) {
+      call_apply(get_loop().apply, step, parameters, state.data(), output);
+    } else if (get_loop().is_in_place != 0) {
+      fold(step, parameters, state);
+    }
+  }
+};
+
+class SparseProgram final : public CallbackProgram<SparseStepProgram> {
+ public:
+  explicit SparseProgram(const rankscan_step_loop& loop) : CallbackProgram(loop, loop.operation->view.element_bytes) {}
+
+  void fold_sparse(std::uint64_t step, const void* parameters, SparseVector& input) override {
+    call_with_handle(input, [&](rankscan_sparse_vector* handle) {
+      throw_if_error(get_loop().fold_sparse(get_loop().context, step, parameters, handle));
+    });
+  }
+
+  void apply_sparse(std::uint64_t step, const void* parameters, SparseVector& state, StepOutput& output) override {
+    if (get_loop().apply_sparse == nullptr) return fold_sparse(step, parameters, state);
+    call_with_handle(state, [&](rankscan_sparse_vector* handle) {
+      call_apply(get_loop().apply_sparse, step, parameters, handle, output);
+    });
+  }
+
+ private:
+  // An invalid index is the cause of any message that the callback returns afterwards, so it takes precedence.
+  static void call_with_handle(SparseVector& vector, const auto& function) {
+    try {
+      function(reinterpret_cast<rankscan_sparse_vector*>(&vector));
+    } catch (const std::runtime_error&) {
+      vector.throw_if_failed();
+      throw;
+    }
+  }
 };
 
 void require_pointer(bool is_present, const char* parameter_name) {
@@ -116,7 +175,9 @@ rankscan_step_loop_summary convert_summary(const StepLoopSummary& summary) {
 StepLoopOptions convert_loop_options(const rankscan_step_loop& loop) {
   StepLoopOptions options{.step_count = loop.step_count,
                           .window = loop.window,
-                          .commit = loop.has_blocking_commit != 0 ? Commit::kBlocking : Commit::kDeferred};
+                          .commit = loop.has_blocking_commit != 0 ? Commit::kBlocking : Commit::kDeferred,
+                          .is_in_place = loop.is_in_place != 0 || loop.fold_sparse != nullptr};
+  if (loop.in_place_check_interval != 0) options.in_place_check_interval = loop.in_place_check_interval;
   if (loop.output != nullptr) options.output = convert_output_options(*loop.output);
   if (loop.is_stop_requested != nullptr) {
     options.is_stop_requested = [&loop] { return loop.is_stop_requested(loop.context) != 0; };
@@ -141,13 +202,27 @@ StepLoopOptions convert_loop_options(const rankscan_step_loop& loop) {
   return options;
 }
 
+// A program that was compiled before the structure had is_in_place lacks that field and the later ones.
+rankscan_step_loop copy_loop(const rankscan_step_loop* loop) {
+  require_pointer(loop != nullptr, "loop");
+  if (loop->struct_size != offsetof(rankscan_step_loop, is_in_place)) {
+    check_struct_size(loop->struct_size, sizeof(*loop), "loop");
+  }
+  rankscan_step_loop copy{};
+  std::memcpy(&copy, loop, loop->struct_size);
+  return copy;
+}
+
 void check_loop_arguments(const rankscan_step_loop* loop, const void* carry, std::size_t count,
                           const rankscan_step_loop_summary* summary) {
-  check_struct_size(dereference_argument(loop, "loop").struct_size, sizeof(*loop), "loop");
   if (summary != nullptr) check_struct_size(summary->struct_size, sizeof(*summary), "summary");
   require_pointer(loop->operation != nullptr, "loop->operation");
   require_pointer(loop->get_parameters != nullptr || loop->parameter_bytes == 0, "loop->get_parameters");
-  require_pointer(loop->fold != nullptr, "loop->fold");
+  require_pointer(loop->fold != nullptr || loop->fold_sparse != nullptr, "loop->fold");
+  if ((loop->fold != nullptr || loop->apply != nullptr) &&
+      (loop->fold_sparse != nullptr || loop->apply_sparse != nullptr)) {
+    throw Error(StatusCode::kInvalidArgument, "loop sets fold or apply, and also fold_sparse or apply_sparse");
+  }
   require_pointer(carry != nullptr, "carry");
   if (loop->get_parameters != nullptr && loop->parameter_bytes == 0) {
     throw Error(StatusCode::kInvalidArgument, "loop->parameter_bytes is 0, but loop->get_parameters is set");
@@ -168,19 +243,27 @@ rankscan_code rankscan_run_step_loop(rankscan_communicator* communicator, const 
   return invoke_guarded([&] {
     Communicator& target = dereference_handle(communicator, "communicator").communicator;
     StepLoopOptions options;
+    rankscan_step_loop full_loop{};
     try {
-      check_loop_arguments(loop, carry, count, summary);
-      options = convert_loop_options(*loop);
+      full_loop = copy_loop(loop);
+      check_loop_arguments(&full_loop, carry, count, summary);
+      options = convert_loop_options(full_loop);
     } catch (const Error& error) {
       return target.fail_call(error.status());
     }
-    CallbackProgram program(*loop);
-    const OperatorView& operation = loop->operation->view;
+    DenseProgram dense_program(full_loop);
+    SparseProgram sparse_program(full_loop);
+    StepProgram& program = full_loop.fold != nullptr ? static_cast<StepProgram&>(dense_program) : sparse_program;
+    const OperatorView& operation = full_loop.operation->view;
     const std::span carry_bytes(static_cast<std::byte*>(carry), count * operation.element_bytes);
     const StepLoopSummary result = run_step_loop(target, operation, program, carry_bytes, options);
     if (summary != nullptr) *summary = convert_summary(result);
     return Status();
   });
+}
+
+void* rankscan_touch_element(rankscan_sparse_vector* vector, size_t index) {
+  return reinterpret_cast<SparseVector*>(vector)->touch_element(index);
 }
 
 rankscan_code rankscan_append_output(rankscan_step_output* output, const void* bytes, size_t byte_count) {
