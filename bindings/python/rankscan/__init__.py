@@ -3,7 +3,7 @@
 from . import affine
 from ._core import (
     AFFINE, BITWISE_AND, BITWISE_OR, BITWISE_XOR, LOGICAL_AND, LOGICAL_OR, LOGICAL_XOR, MAX, MIN, PRODUCT, SUM,
-    Communicator, Operator, Request, StepOutput, __version__, connect,
+    Communicator, Operator, Request, SparseView, StepOutput, __version__, connect,
 )
 from ._errors import (
     CallInterruptedError, CallTimeoutError, Error, EvictedError, InvalidArgumentError, MismatchError, NoQuorumError,
@@ -17,5 +17,5 @@ __all__ = [
     "PRODUCT", "SUM", "Communicator", "Operator", "Request", "__version__", "connect", "CallInterruptedError",
     "CallTimeoutError", "Error", "EvictedError", "InvalidArgumentError", "MismatchError", "NoQuorumError",
     "OperatorFailedError", "RankFailedError", "ResourceExhaustedError", "UnavailableError", "affine",
-    "OutputOptions", "OutputReader", "StepLoop", "StepLoopResult", "StepOutput",
+    "OutputOptions", "OutputReader", "SparseView", "StepLoop", "StepLoopResult", "StepOutput",
 ]

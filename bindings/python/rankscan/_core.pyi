@@ -16,7 +16,7 @@ __version__: str
 class Operator:
     def __init__(
         self, name: str, function: Callable[[_Array, _Array], _Array], identity: ArrayLike, *, exact: bool = False,
-        element_wise: bool = False,
+        element_wise: bool = False, exact_identity: bool = False,
     ) -> None: ...
     @property
     def name(self) -> str: ...
@@ -128,6 +128,11 @@ class StepOutput:
     def add_to_digest(self, value: SupportsIndex) -> None: ...
 
 
+class SparseView:
+    def __len__(self) -> int: ...
+    def touch_elements(self, indices: ArrayLike) -> _Array: ...
+
+
 class OutputStream:
     def __init__(self, directories: list[bytes]) -> None: ...
     def get_identity(self) -> list[tuple[str, str]]: ...
@@ -140,7 +145,7 @@ class OutputStream:
 
 def run_step_loop(
     loop: StepLoop, initial: ArrayLike, get_parameters: Callable[..., object], fold: Callable[..., object],
-    apply: Callable[..., object],
+    apply: Callable[..., object], is_sparse: bool,
 ) -> StepLoopResult: ...
 
 

@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 
 from numpy.typing import ArrayLike, NDArray
 
-from ._core import Communicator, Operator, StepOutput, run_step_loop
+from ._core import Communicator, Operator, SparseView, StepOutput, run_step_loop
 from ._output import OutputOptions
 
 _Parameters = TypeVar("_Parameters")
@@ -29,6 +29,9 @@ class StepLoop:
 
     on_start(first_step) and on_finish(result) may make collective calls, and a recovery calls them again.
     is_stop_requested() and on_progress(step_count, saved_step_count) are called once for each batch.
+
+    is_in_place promises that fold and apply both combine this rank's input onto any vector that they get. The loop
+    checks each rank's promise in the steps that are multiples of in_place_check_interval; use 1 in tests.
     """
 
     communicator: Communicator
@@ -38,6 +41,8 @@ class StepLoop:
     window: int | None = None
     output: OutputOptions | None = None
     deferred: bool = True
+    is_in_place: bool = False
+    in_place_check_interval: int | None = None
     is_stop_requested: Callable[[], bool] | None = None
     on_start: Callable[[int], object] | None = None
     on_progress: Callable[[int, int], object] | None = None
@@ -53,4 +58,14 @@ class StepLoop:
         apply(step, parameters, state, output) gets the carry combined with the inputs of all lower ranks.
         The first two must be pure, because they are also called with predicted arguments.
         """
-        return run_step_loop(self, initial, get_parameters, fold, apply)
+        return run_step_loop(self, initial, get_parameters, fold, apply, False)
+
+    def run_sparse(self, initial: ArrayLike, get_parameters: Callable[[int, NDArray[Any]], _Parameters],
+                   fold: Callable[[int, _Parameters, SparseView], None],
+                   apply: Callable[[int, _Parameters, SparseView, StepOutput], None]) -> StepLoopResult:
+        """Like run with is_in_place, for steps that touch few elements of a long vector.
+
+        fold and apply modify the arrays that their SparseView's touch_elements returns. apply may touch only the
+        elements that this rank's fold has touched in the same step.
+        """
+        return run_step_loop(self, initial, get_parameters, fold, apply, True)

@@ -44,7 +44,8 @@ ArrayOperator::ArrayOperator(std::string name, py::function function, const py::
                              OperatorOptions options)
     : name_(std::move(name)),
       identity_(convert_to_array(identity, "identity").attr("copy")("C")),
-      function_(std::move(function)) {
+      function_(std::move(function)),
+      value_mask_(make_value_mask(identity_.dtype(), identity_.size())) {
   if (get_byte_count(identity_) == 0) throw_invalid_argument("identity is empty");
   view_ = {.name = name_,
            .apply = &apply,
@@ -52,7 +53,14 @@ ArrayOperator::ArrayOperator(std::string name, py::function function, const py::
            .identity = identity_.data(),
            .element_bytes = get_byte_count(identity_),
            .is_exact = options.is_exact,
-           .is_element_wise = options.is_element_wise};
+           .is_element_wise = options.is_element_wise,
+           .has_exact_identity = options.has_exact_identity};
+  if (std::ranges::count(value_mask_, std::byte{0}) != 0) view_.value_mask = value_mask_.data();
+}
+
+std::vector<py::ssize_t> ArrayOperator::get_element_shape() const {
+  if (builtin_) return {};
+  return {identity_.shape(), identity_.shape() + identity_.ndim()};
 }
 
 OperatorView ArrayOperator::get_view(const py::array& input) const {

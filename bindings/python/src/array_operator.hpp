@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "interpreter.hpp"
 #include "rankscan/builtin_operators.hpp"
@@ -23,6 +24,7 @@ class ArrayOperator {
   ArrayOperator& operator=(const ArrayOperator&) = delete;
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
+  [[nodiscard]] std::vector<py::ssize_t> get_element_shape() const;
 
   // Throws std::invalid_argument if the operator is not defined on `input`.
   [[nodiscard]] OperatorView get_view(const py::array& input) const;
@@ -36,6 +38,7 @@ class ArrayOperator {
   // For other operators:
   py::array identity_;
   py::function function_;
+  std::vector<std::byte> value_mask_;
   OperatorView view_;
 };
 

@@ -9,32 +9,15 @@
 namespace rankscan::python {
 namespace {
 
-py::handle get_object(const void* parameters) { return static_cast<PyObject*>(const_cast<void*>(parameters)); }
-
 void release_object(PyObject* object) {
   const GilLock lock;
   Py_DECREF(object);
 }
 
-// The loop discards the exceptions of speculated steps, but an interrupt must end it.
-void check_not_interrupted() {
-  if (pending_interrupt) throw std::runtime_error("the rank was interrupted");
-}
-
-void mark_value_bytes(const py::dtype& dtype, std::span<std::byte> mask) {
-  const py::dtype base(dtype.attr("base"));  // The item type of a subarray, or else `dtype` itself.
-  const auto item_bytes = static_cast<std::size_t>(base.itemsize());
-  if (!base.has_fields()) {
-    std::ranges::fill(mask, std::byte{0xff});
-    return;
-  }
-  for (std::size_t offset = 0; offset < mask.size(); offset += item_bytes) {
-    for (const py::handle name : base.attr("names")) {
-      const py::tuple field(base.attr("fields")[name]);
-      const py::dtype field_dtype(field[0]);
-      mark_value_bytes(field_dtype, mask.subspan(offset + field[1].cast<std::size_t>(), field_dtype.itemsize()));
-    }
-  }
+bool has_other_references(py::handle object) {
+  const py::ssize_t offset = Py_TYPE(object.ptr())->tp_weaklistoffset;
+  return object.ref_count() != 1 || offset <= 0 ||
+         *reinterpret_cast<PyObject**>(reinterpret_cast<char*>(object.ptr()) + offset) != nullptr;
 }
 
 }  // namespace
@@ -70,14 +53,19 @@ void BufferedStepOutput::check_open() const {
 }
 
 ArrayProgram::ArrayProgram(const py::array& initial, py::object parameter_function, py::object fold_function,
-                           py::object apply_function)
+                           py::object apply_function, bool is_in_place)
     : dtype_(initial.dtype()),
       shape_(initial.shape(), initial.shape() + initial.ndim()),
-      value_mask_(dtype_.itemsize()),
+      value_mask_(make_value_mask(dtype_, 1)),
+      argument_(make_array(dtype_, shape_)),
       get_parameters_(std::move(parameter_function)),
       fold_(std::move(fold_function)),
-      apply_(std::move(apply_function)) {
-  mark_value_bytes(dtype_, value_mask_);
+      apply_(std::move(apply_function)),
+      is_in_place_(is_in_place) {}
+
+// The loop discards the exceptions of speculated steps, but an interrupt must end it.
+void ArrayProgram::check_not_interrupted() {
+  if (pending_interrupt) throw std::runtime_error("the rank was interrupted");
 }
 
 bool ArrayProgram::clear_padding(std::span<std::byte> vector) noexcept {
@@ -102,7 +90,7 @@ StepProgram::Parameters ArrayProgram::get_parameters(std::uint64_t step, std::sp
 StepProgram::Parameters ArrayProgram::compute_parameters(std::uint64_t step, std::span<const std::byte> carry,
                                                          const Parameters& candidate) {
   return run_with_gil(step, [&]() -> Parameters {
-    const py::object value = call_python(get_parameters_, py::int_(step), copy_vector(carry));
+    const py::object value = call_python(get_parameters_, py::int_(step), make_argument(carry));
     if (candidate != nullptr && are_values_equal(get_object(candidate.get()), value)) return candidate;
     // The function may return an object that its next call overwrites.
     py::object copy = call_python(deep_copy_, value);
@@ -119,33 +107,57 @@ bool ArrayProgram::are_equal(const void* first_parameters, const void* second_pa
 }
 
 void ArrayProgram::fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) {
-  check_not_interrupted();
-  run_with_gil(step, [&] {
-    const py::object argument = copy_vector(input);
-    const py::object returned = call_python(fold_, py::int_(step), get_object(parameters), argument);
-    const py::array vector = convert_to_array(returned.is_none() ? argument : returned, "the result");
-    if (!vector.dtype().equal(dtype_) || !std::ranges::equal(get_shape(vector), shape_)) {
-      throw_invalid_argument("the result has dtype {} and shape {}; expected {} and {}", vector.dtype(),
-                             vector.attr("shape"), dtype_, copy_vector(input).attr("shape"));
-    }
-    std::memcpy(input.data(), vector.data(), input.size());
+  run_fold(step, parameters, [&](const auto& call_function) {
+    const py::object argument = make_argument(input);
+    store_vector(call_function(argument), argument, input);
   });
 }
 
 void ArrayProgram::apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) {
-  check_not_interrupted();
-  run_with_gil(step, [&] {
-    exceptions_.erase(exceptions_.begin(), exceptions_.lower_bound(step));
-    output_.open(output);
-    try {
-      call_python(apply_, py::int_(step), get_object(parameters), copy_vector(state), output_object_);
-    } catch (...) {
-      output_.close();
-      throw;
-    }
-    output_.close();
+  run_apply(step, parameters, output, [&](const auto& call_function) {
+    const py::object argument = make_argument(state);
+    const py::object returned = call_function(argument);
+    if (is_in_place_) store_vector(returned, argument, state);
   });
-  output_.flush(output);
+}
+
+py::object ArrayProgram::call_apply(std::uint64_t step, const void* parameters, py::handle state,
+                                    const StepOutput& output) {
+  exceptions_.erase(exceptions_.begin(), exceptions_.lower_bound(step));
+  output_.open(output);
+  try {
+    py::object returned = call_python(apply_, py::int_(step), get_object(parameters), state, output_object_);
+    output_.close();
+    return returned;
+  } catch (...) {
+    output_.close();
+    throw;
+  }
+}
+
+void ArrayProgram::store_vector(const py::object& returned, const py::object& argument,
+                                std::span<std::byte> bytes) const {
+  if (returned.is_none() && argument.is(argument_) && has_vector_layout(argument_)) {
+    std::memcpy(bytes.data(), argument_.data(), bytes.size());
+    return;
+  }
+  const py::array vector = convert_to_array(returned.is_none() ? argument : returned, "the result");
+  if (!vector.dtype().equal(dtype_) || !std::ranges::equal(get_shape(vector), shape_)) {
+    throw_invalid_argument("the result has dtype {} and shape {}; expected {} and {}", vector.dtype(),
+                           vector.attr("shape"), dtype_, copy_vector(bytes).attr("shape"));
+  }
+  std::memcpy(bytes.data(), vector.data(), bytes.size());
+}
+
+bool ArrayProgram::has_vector_layout(const py::array& array) const {
+  return array.dtype().is(dtype_) && std::ranges::equal(get_shape(array), shape_) &&
+         (array.flags() & py::array::c_style) != 0 && array.writeable() && array.owndata();
+}
+
+py::object ArrayProgram::make_argument(std::span<const std::byte> bytes) {
+  if (has_other_references(argument_) || !has_vector_layout(argument_)) argument_ = make_array(dtype_, shape_);
+  std::memcpy(argument_.mutable_data(), bytes.data(), bytes.size());
+  return argument_;
 }
 
 py::array ArrayProgram::copy_vector(std::span<const std::byte> bytes) const {

@@ -45,7 +45,7 @@ class ArrayProgram final : public StepProgram {
  public:
   // All vectors have the dtype and the shape of `initial`.
   ArrayProgram(const py::array& initial, py::object parameter_function, py::object fold_function,
-               py::object apply_function);
+               py::object apply_function, bool is_in_place);
 
   Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry, const Parameters& candidate) override;
   bool are_equal(const void* first_parameters, const void* second_parameters) override;
@@ -54,6 +54,21 @@ class ArrayProgram final : public StepProgram {
   bool clear_padding(std::span<std::byte> vector) noexcept override;
 
   [[nodiscard]] py::array copy_vector(std::span<const std::byte> bytes) const;
+
+  // `fold` and `apply` for any form of the vector. `pass_vector` runs with the GIL, and gets a function that calls the
+  // user's with a given Python object as the vector.
+  void run_fold(std::uint64_t step, const void* parameters, const auto& pass_vector) {
+    check_not_interrupted();
+    run_with_gil(step, [&] {
+      pass_vector([&](py::handle input) { return call_python(fold_, py::int_(step), get_object(parameters), input); });
+    });
+  }
+  void run_apply(std::uint64_t step, const void* parameters, StepOutput& output, const auto& pass_vector) {
+    check_not_interrupted();
+    run_with_gil(step,
+                 [&] { pass_vector([&](py::handle state) { return call_apply(step, parameters, state, output); }); });
+    output_.flush(output);
+  }
 
   // Takes the GIL for `function`, and turns a Python exception into one that the loop can report to all ranks.
   template <typename Function>
@@ -74,6 +89,15 @@ class ArrayProgram final : public StepProgram {
     py::object value;
   };
 
+  static py::handle get_object(const void* parameters) { return static_cast<PyObject*>(const_cast<void*>(parameters)); }
+  static void check_not_interrupted();
+
+  py::object call_apply(std::uint64_t step, const void* parameters, py::handle state, const StepOutput& output);
+  // Like copy_vector, but it reuses the previous result unless a function has kept that or changed its type.
+  [[nodiscard]] py::object make_argument(std::span<const std::byte> bytes);
+  [[nodiscard]] bool has_vector_layout(const py::array& array) const;
+  // Stores `returned`, or else the modified `argument`.
+  void store_vector(const py::object& returned, const py::object& argument, std::span<std::byte> bytes) const;
   Parameters compute_parameters(std::uint64_t step, std::span<const std::byte> carry, const Parameters& candidate);
   std::string record_exception(std::uint64_t step, const py::error_already_set& error);
   [[nodiscard]] bool are_values_equal(py::handle first, py::handle second) const;
@@ -81,9 +105,11 @@ class ArrayProgram final : public StepProgram {
   py::dtype dtype_;
   std::vector<py::ssize_t> shape_;
   std::vector<std::byte> value_mask_;  // For one item of dtype_. It is zero for each byte that belongs to no field.
+  py::array argument_;
   py::object get_parameters_;
   py::object fold_;
   py::object apply_;
+  bool is_in_place_;
   py::object are_equal_ = py::module_::import("rankscan._parameters").attr("are_equal");
   py::object deep_copy_ = py::module_::import("copy").attr("deepcopy");
   py::object output_object_ = py::cast(BufferedStepOutput());

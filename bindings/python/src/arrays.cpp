@@ -1,6 +1,7 @@
 #include "arrays.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 #include <vector>
 
@@ -32,7 +33,33 @@ void check_plain_data(py::handle source, const py::array& array, const char* par
   check_not_masked(source, array.ndim(), parameter_name);
 }
 
+void mark_value_bytes(const py::dtype& dtype, std::span<std::byte> mask) {
+  const py::dtype base(dtype.attr("base"));  // The item type of a subarray, or else `dtype` itself.
+  if (base.attr("names").is_none()) {
+    // The x87 format has a mantissa of 64 bits, and uses 10 of its bytes.
+    const auto code = base.attr("char").cast<char>();
+    const bool is_x87 = std::numeric_limits<long double>::digits == 64 && (code == 'g' || code == 'G');
+    for (std::size_t index = 0; index < mask.size(); ++index) {
+      if (!is_x87 || index % sizeof(long double) < 10) mask[index] = std::byte{0xff};
+    }
+    return;
+  }
+  for (std::size_t offset = 0; offset < mask.size(); offset += get_item_bytes(base)) {
+    for (const py::handle name : base.attr("names")) {
+      const py::tuple field(base.attr("fields")[name]);
+      const py::dtype field_dtype(field[0]);
+      mark_value_bytes(field_dtype, mask.subspan(offset + field[1].cast<std::size_t>(), get_item_bytes(field_dtype)));
+    }
+  }
+}
+
 }  // namespace
+
+std::vector<std::byte> make_value_mask(const py::dtype& dtype, std::size_t item_count) {
+  std::vector<std::byte> mask(item_count * get_item_bytes(dtype));
+  mark_value_bytes(dtype, mask);
+  return mask;
+}
 
 std::size_t get_item_bytes(const py::dtype& dtype) { return dtype.attr(itemsize_name).cast<std::size_t>(); }
 

@@ -10,6 +10,7 @@
 #include <span>
 #include <stdexcept>
 #include <string>
+#include <vector>
 
 #include "interpreter.hpp"
 
@@ -25,6 +26,9 @@ template <typename... Arguments>
 inline Shape get_shape(const py::array& array) { return {array.shape(), static_cast<std::size_t>(array.ndim())}; }
 std::size_t get_item_bytes(const py::dtype& dtype);
 std::size_t get_byte_count(const py::array& array);
+
+// `item_count` items of `dtype` in which exactly the padding bytes are 0, as in OperatorView::value_mask.
+std::vector<std::byte> make_value_mask(const py::dtype& dtype, std::size_t item_count);
 
 // A new C-contiguous array. `contents` is copied if it is not null.
 py::array make_array(const py::dtype& dtype, Shape shape, const void* contents = nullptr);

@@ -189,11 +189,12 @@ void define_communicator(py::module_& module) {
 void define_operators(py::module_& module) {
   py::class_<ArrayOperator>(module, "Operator", "An associative function; its first operand is from the lower ranks.")
       .def(py::init([](std::string name, py::function function, const py::object& identity, bool is_exact,
-                       bool is_element_wise) {
+                       bool is_element_wise, bool has_exact_identity) {
              return std::make_unique<ArrayOperator>(std::move(name), std::move(function), identity,
-                                                    OperatorOptions{is_exact, is_element_wise});
+                                                    OperatorOptions{is_exact, is_element_wise, has_exact_identity});
            }),
-           "name"_a, "function"_a, "identity"_a, py::kw_only(), "exact"_a = false, "element_wise"_a = false)
+           "name"_a, "function"_a, "identity"_a, py::kw_only(), "exact"_a = false, "element_wise"_a = false,
+           "exact_identity"_a = false)
       .def_property_readonly("name", &ArrayOperator::get_name);
 
   using enum BuiltinOperator;

@@ -10,6 +10,7 @@
 #include "array_program.hpp"
 #include "arrays.hpp"
 #include "rankscan/builtin_operators.hpp"
+#include "sparse_program.hpp"
 
 namespace rankscan::python {
 namespace {
@@ -65,9 +66,9 @@ class LoopRun {
  public:
   // Throws for invalid arguments.
   LoopRun(ArrayCommunicator& communicator, const py::object& loop, const py::array& initial,
-          const py::object& get_parameters, const py::object& fold, const py::object& apply)
+          const py::object& get_parameters, const py::object& fold, const py::object& apply, bool is_sparse)
       : communicator_(communicator),
-        program_(initial, get_parameters, fold, apply),
+        program_(initial, get_parameters, fold, apply, py::bool_(loop.attr("is_in_place"))),
         operation_(loop.attr("operator")),
         is_stop_requested_(loop.attr("is_stop_requested")),
         on_start_(loop.attr("on_start")),
@@ -81,13 +82,22 @@ class LoopRun {
     // The loop itself compares only the carry's byte count, among the ranks and with a checkpoint.
     options_.output.identity.emplace_back("carry type", describe_array(initial));
     options_.commit = py::bool_(loop.attr("deferred")) ? Commit::kDeferred : Commit::kBlocking;
+    options_.is_in_place = is_sparse || py::bool_(loop.attr("is_in_place"));
+    if (const py::object interval = loop.attr("in_place_check_interval"); !interval.is_none()) {
+      options_.in_place_check_interval = convert_count(interval, 1, "in_place_check_interval");
+    }
+    if (is_sparse) {
+      sparse_program_.emplace(program_, initial.dtype(), require_operator(operation_).get_element_shape(),
+                              view_.element_bytes);
+    }
     bind_callbacks();
   }
 
   py::object run_steps() {
     const std::span carry(static_cast<std::byte*>(carry_.mutable_data()), get_byte_count(carry_));
     try {
-      const StepLoopSummary summary = communicator_.run_loop(view_, program_, carry, options_);
+      StepProgram& program = sparse_program_ ? static_cast<StepProgram&>(*sparse_program_) : program_;
+      const StepLoopSummary summary = communicator_.run_loop(view_, program, carry, options_);
       if (is_stop_unexpected_) {
         throw Error(StatusCode::kInterrupted, "the job was stopped after " + std::to_string(summary.step_count) +
                                                   " of " + std::to_string(options_.step_count) + " steps");
@@ -142,6 +152,7 @@ class LoopRun {
 
   ArrayCommunicator& communicator_;
   ArrayProgram program_;
+  std::optional<SparseArrayProgram> sparse_program_;
   py::object operation_;
   py::object is_stop_requested_;
   py::object on_start_;
@@ -154,7 +165,7 @@ class LoopRun {
 };
 
 py::object run_loop(const py::object& loop, const py::object& initial, const py::object& get_parameters,
-                    const py::object& fold, const py::object& apply) {
+                    const py::object& fold, const py::object& apply, bool is_sparse) {
   const py::object communicator_object = loop.attr("communicator");
   if (!py::isinstance<ArrayCommunicator>(communicator_object)) {
     throw py::type_error("communicator must be a rankscan.Communicator");
@@ -162,7 +173,7 @@ py::object run_loop(const py::object& loop, const py::object& initial, const py:
   auto& communicator = communicator_object.cast<ArrayCommunicator&>();
   std::optional<LoopRun> run;
   try {
-    run.emplace(communicator, loop, convert_to_array(initial, "initial"), get_parameters, fold, apply);
+    run.emplace(communicator, loop, convert_to_array(initial, "initial"), get_parameters, fold, apply, is_sparse);
   } catch (const py::error_already_set& error) {
     communicator.fail_call(record_python_error(error));
   } catch (const std::exception& error) {
@@ -197,6 +208,10 @@ void define_step_loop(py::module_& module) {
           "append_text", [](BufferedStepOutput& self, const py::str& text) { self.append_bytes(std::string(text)); },
           "text"_a, "Append text as UTF-8.")
       .def("add_to_digest", &add_to_digest, "value"_a, "Add an integer to the result's digest, modulo 2**64.");
+  py::class_<SparseArrayView>(module, "SparseView", "The vector of one call of fold or apply in StepLoop.run_sparse.")
+      .def("__len__", &SparseArrayView::get_size)
+      .def("touch_elements", &SparseArrayView::touch_elements, "indices"_a,
+           "Return an array of the elements at the distinct indices. Changes to it are stored when the call returns.");
   module.def("run_step_loop", &run_loop, py::call_guard<ActiveCallScope>());
 }
 

@@ -61,6 +61,13 @@ def test_step_loop(name, tmp_path):
                 Path(__file__).with_name("step_loop_program.py"), name, cwd=tmp_path)
 
 
+@pytest.mark.parametrize("name", ["results", "broken_promise", "padding", "invalid_indices", "exact_identity",
+                                  "kept_and_changed_arrays"])
+def test_in_place_loop(name):
+    run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "5", "--timeout", "30s", "--virtual-nodes", "2",
+                "--cores", "1", "--", sys.executable, Path(__file__).with_name("in_place_program.py"), name)
+
+
 @dataclasses.dataclass
 class Terms:
     rates: np.ndarray
