@@ -39,8 +39,9 @@ void validate_arguments(const PlanningContext& context, const CallShape& shape) 
   }
   check_argument(shape.root >= 0 && shape.root < context.topology.get_rank_count(),
                  "root {} is not a rank of a communicator of size {}", shape.root, context.topology.get_rank_count());
-  check_argument(shape.element_bytes >= 1 && shape.element_bytes <= kMaxSegmentBytes,
-                 "element_bytes {} is not between 1 and {}", shape.element_bytes, kMaxSegmentBytes);
+  check_argument(shape.element_bytes >= 1 && shape.element_bytes <= shape.memory_scale * kMaxSegmentBytes,
+                 "element_bytes {} is not between 1 and {}", shape.element_bytes,
+                 shape.memory_scale * kMaxSegmentBytes);
   check_argument(shape.count <= kMaxCallBytes / shape.element_bytes,
                  "count {} of {}-byte elements exceeds the limit of {} bytes", shape.count, shape.element_bytes,
                  kMaxCallBytes);
@@ -236,8 +237,9 @@ std::uint64_t find_max_batch_elements(const PlanningContext& context, CallShape 
   const ScopedRoundToNearest rounding;
   shape.is_batch = true;
   shape.commit = Commit::kDeferred;
-  if (shape.element_bytes > kMaxSegmentBytes) return 0;
-  for (shape.count = shape.memory_scale * kMaxSegmentBytes / shape.element_bytes; shape.count > 1; shape.count /= 2) {
+  const std::uint64_t min_count = shape.element_bytes > kMaxSegmentBytes ? 0 : 1;
+  for (shape.count = shape.memory_scale * kMaxSegmentBytes / shape.element_bytes; shape.count > min_count;
+       shape.count /= 2) {
     // Fixed costs of a slow network rank the plans, so that the size does not exclude those that send few bytes.
     const PlanningContext reference{context.topology, context.settings, kSlowNetworkCosts};
     const std::vector<Candidate> fitting = search_payloads(reference, shape, MemoryCheck::kUpperBound);

@@ -202,7 +202,8 @@ std::uint64_t round_up_count(const PlanSettings& settings, const CallShape& shap
 Plan choose_plan(const PlanningContext& context, const CallShape& shape);
 
 // The greatest `count` of a batch of this shape at which the limits on memory exclude no plan that is much faster. It
-// is a power-of-two fraction of memory_scale * kMaxSegmentBytes, at least 1, and depends on no measured cost.
+// is a power-of-two fraction of memory_scale * kMaxSegmentBytes, and depends on no measured cost. It can be 0 only if
+// an element exceeds kMaxSegmentBytes.
 std::uint64_t find_max_batch_elements(const PlanningContext& context, CallShape shape);
 
 // Whether a batch has a chained plan within the round bound, the application bound and the limits on memory, and that

@@ -30,10 +30,10 @@ bool overlaps(const void* first, const void* second, std::uint64_t byte_count) {
   return upper - lower < byte_count;
 }
 
-[[gnu::hot]] void validate_shape(const Call& call, int rank_count) {
+[[gnu::hot]] void validate_shape(const Call& call, int rank_count, std::uint64_t max_element_bytes) {
   const OperatorView& operation = call.operation;
-  if (operation.element_bytes == 0 || operation.element_bytes > kMaxSegmentBytes) {
-    refuse("element size is {} bytes; expected 1 to {}", operation.element_bytes, kMaxSegmentBytes);
+  if (operation.element_bytes == 0 || operation.element_bytes > max_element_bytes) {
+    refuse("element size is {} bytes; expected 1 to {}", operation.element_bytes, max_element_bytes);
   }
   // Only the powers of two divide the largest alignment.
   if (operation.element_alignment == 0 || kMaxElementAlignment % operation.element_alignment != 0) {
@@ -214,7 +214,8 @@ Status describe_current_exception() {
     refuse("collective {} or commit {} is unknown", static_cast<int>(call.collective), static_cast<int>(call.commit));
   }
   if (call.collective == Collective::kBarrier) return;
-  validate_shape(call, rank_count);
+  const bool is_lane_batch = pending.batch.scope == detail::BatchScope::kLane;
+  validate_shape(call, rank_count, kMaxSegmentBytes * (is_lane_batch ? kMaxLaneEntryScale : 1));
   if (pending.batch.write_input != nullptr) {
     validate_batch(pending);
   } else if (call.count != 0) {

@@ -8,9 +8,9 @@
 namespace rankscan::protocol {
 namespace {
 
-// A pattern that slices its vector has up to about 100 slots. A message stays below 4 GiB.
+// A pattern that slices its vector has up to about 100 slots.
 constexpr std::uint64_t kLaneEntryScalePerRank = 3;
-constexpr std::uint64_t kMaxLaneEntryScale = 96;
+constexpr std::uint64_t kMaxSingleHostShare = 16;
 constexpr std::uint64_t kOutboxIndexBytes = 2 * kPageBytes;
 
 std::uint64_t find_max_host_lane_count(const EpochConfig& config) {
@@ -22,13 +22,14 @@ std::uint64_t find_max_host_lane_count(const EpochConfig& config) {
   return max_count;
 }
 
-// The address space grows with the ranks, as that of the ordinary entries does. Long batches matter most between hosts,
-// so there the lanes of a host share at least the greatest scale.
+// The address space grows with the ranks, as that of the ordinary entries does. Sparse blocks need long batches in
+// small lanes too, so the lanes of a host share at least the greatest scale. Without a network, shorter ones suffice.
 EpochSettings derive_settings(const EpochConfig& config) {
   EpochSettings settings = config.settings;
   const std::uint64_t rank_count = find_max_lane_rank_count(config.endpoints);
   std::uint64_t scale = rank_count == 1 ? 0 : std::min(kLaneEntryScalePerRank * rank_count, kMaxLaneEntryScale);
-  if (settings.host_count > 1) scale = std::max(scale, kMaxLaneEntryScale / find_max_host_lane_count(config));
+  const std::uint64_t share = kMaxLaneEntryScale / find_max_host_lane_count(config);
+  scale = std::max(scale, settings.host_count > 1 ? share : std::min(share, kMaxSingleHostShare));
   // An ordinary entry serves a lane of one rank.
   if (settings.has_mapping_limit) scale = rank_count == 1 ? 0 : 1;
   settings.lane_entry_scale = scale;

@@ -19,6 +19,7 @@
 namespace rankscan::protocol {
 
 inline constexpr std::size_t kPageBytes = 4096;
+inline constexpr std::uint64_t kMaxLaneEntryScale = 96;  // A message stays below 4 GiB.
 
 constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t power_of_two) {
   return (value + power_of_two - 1) & ~(power_of_two - 1);
