@@ -87,6 +87,12 @@ void SelectiveCombiner::combine_with_timing(const OperatorView& operation, const
 }
 
 std::size_t SelectiveCombiner::combine_selected(const OperatorView& operation, const Combination& vectors) {
+  const std::span identity(static_cast<const std::byte*>(operation.identity),
+                           operation.identity == nullptr ? 0 : operation.element_bytes);
+  if (identity_.function != operation.apply || identity_.context != operation.context ||
+      !std::ranges::equal(identity_.bytes, identity)) {
+    identity_ = {operation.apply, operation.context, {identity.begin(), identity.end()}};
+  }
   const std::size_t range_count = std::max<std::size_t>(kMaxRangeBytes / operation.element_bytes, 1);
   std::size_t application_count = 0;
   for (std::size_t begin = 0; begin < vectors.count; begin += range_count) {
@@ -120,8 +126,8 @@ std::size_t SelectiveCombiner::combine_range(const OperatorView& operation, cons
   }
   for (std::size_t operands = 0; operands < pending_checks_.size(); ++operands) {
     for (const IdentityCheck& check : pending_checks_[operands]) {
-      is_identity_neutral_ = is_identity_neutral_ && have_equal_bits(operation, check.result, check.expected);
-      if (remaining_check_counts_[operands] > 0) --remaining_check_counts_[operands];
+      identity_.is_neutral = identity_.is_neutral && have_equal_bits(operation, check.result, check.expected);
+      if (identity_.remaining_check_counts[operands] > 0) --identity_.remaining_check_counts[operands];
     }
   }
   return application_count;
@@ -134,7 +140,7 @@ const std::byte* SelectiveCombiner::find_known_result(const OperatorView& operat
   if (vectors.previous_upper != nullptr && have_equal_bits(operation, upper, vectors.previous_upper + offset)) {
     return vectors.previous_result + offset;
   }
-  if (operation.identity == nullptr || !is_identity_neutral_) return nullptr;
+  if (operation.identity == nullptr || !identity_.is_neutral) return nullptr;
   const bool is_lower_identity = have_equal_bits(operation, lower, operation.identity);
   const bool is_upper_identity = have_equal_bits(operation, upper, operation.identity);
   if (!is_lower_identity && !is_upper_identity) return nullptr;
@@ -144,7 +150,7 @@ const std::byte* SelectiveCombiner::find_known_result(const OperatorView& operat
     if (!operation.has_exact_identity && (!operation.is_exact || has_negative_zero(operation, other))) return nullptr;
     operands = is_lower_identity ? kLower : kUpper;
   }
-  if (remaining_check_counts_[operands] == 0) return other;
+  if (identity_.remaining_check_counts[operands] == 0) return other;
   pending_checks_[operands].push_back({vectors.result + offset, other});
   return nullptr;
 }

@@ -31,7 +31,7 @@ struct Combination {
   const std::byte* previous_result = nullptr;
 };
 
-// It learns the properties of one operator, so all calls must pass the same one.
+// It learns the properties of one operator, and starts again when it gets another.
 class SelectiveCombiner {
  public:
   // Returns nanoseconds since any fixed time.
@@ -61,6 +61,16 @@ class SelectiveCombiner {
     const std::byte* expected;
   };
 
+  struct IdentityState {
+    OperatorView::Function function = nullptr;
+    const void* context = nullptr;
+    std::vector<std::byte> bytes{};
+    bool is_neutral = true;
+    // By IdentityOperands. The operator is still applied to the first identities, in case the declared value is not
+    // neutral. It is a pure function, so one check settles identity·identity, even if it rounds.
+    std::array<std::uint8_t, 3> remaining_check_counts{16, 16, 1};
+  };
+
   static std::int64_t read_steady_clock();
   static void combine_all(const OperatorView& operation, const Combination& vectors) {
     operation.apply(operation.context, vectors.lower, vectors.upper, vectors.result, vectors.count);
@@ -75,10 +85,7 @@ class SelectiveCombiner {
   std::uint32_t untimed_count_ = 0;   // The next combinations that use combine_all, and do not read the clock.
   std::uint32_t sample_count_ = 0;    // The timings of combine_all since then.
   std::uint64_t application_ps_ = 0;  // Their minimum, for one element.
-  bool is_identity_neutral_ = true;
-  // By IdentityOperands. The operator is still applied to the first identities, in case the declared value is not
-  // neutral. It is a pure function, so one check settles identity·identity, even if it rounds.
-  std::array<std::uint8_t, 3> remaining_check_counts_{16, 16, 1};
+  IdentityState identity_;
   std::array<std::vector<IdentityCheck>, 3> pending_checks_;
   PairCombiner pairs_;
   Clock clock_;

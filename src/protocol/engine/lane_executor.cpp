@@ -149,7 +149,15 @@ void LaneExecutor::combine(ExecutionState& run, const plan::Instruction& instruc
   const bool is_checked = run.operation->is_equal != nullptr;
   if (is_checked) rounding.clear_flag();
   const Nanoseconds start_time = is_timed ? platform_.get_time() : 0;
-  run.operation->apply(run.operation->context, lower, upper, result, extent.element_count);
+  if (run.operation->identity == nullptr || !operators::SelectiveCombiner::can_select(*run.operation) ||
+      cached.is_calibrating) {
+    run.operation->apply(run.operation->context, lower, upper, result, extent.element_count);
+  } else {
+    if (cached.combiner == nullptr)
+      cached.combiner =
+          std::make_unique<operators::SelectiveCombiner>(std::bind_front(&Platform::get_time, &platform_));
+    cached.combiner->combine_vectors(*run.operation, {lower, upper, result, extent.element_count});
+  }
   const bool has_rounded = is_checked && RoundingDetector::has_rounded();
   ++run.application_count;
   if (is_timed) {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "operators/selective_combiner.hpp"
 #include "plan/planner.hpp"
 #include "protocol/engine/exactness_check.hpp"
 #include "protocol/engine/pending_call.hpp"
@@ -44,6 +45,7 @@ struct CachedPlan {
   plan::Plan plan;
   // One for each variant. Only the leader has in-place programs, whose output slots are fixed.
   std::vector<plan::LaneProgram> programs;
+  std::unique_ptr<operators::SelectiveCombiner> combiner;  // Null until a leader needs it.
 };
 
 plan::CallShape make_call_shape(const Signature& signature, std::uint64_t lane_entry_scale = 0);
