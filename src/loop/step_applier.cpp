@@ -17,6 +17,11 @@ void StepApplier::enable_checks(std::uint64_t first_step, std::uint64_t interval
 [[gnu::hot]] void StepApplier::apply_steps(std::uint64_t end_step) {
   backlog_cause_ = BacklogCause::kNone;
   while (next_step_ < end_step && !has_backlog()) {
+    if (next_step_ + 1 < end_step) {
+      const AcceptedStep& next = state_.memory.get_accepted_step(next_step_ + 1);
+      if (next.slot != kNoSlot)
+        state_.operation.prefetch_block(state_.memory.get_rank_block(next.layout, next.slot, state_.rank_index));
+    }
     backlog_cause_ = apply_next_step();
   }
   state_.memory.get_reports()[state_.rank_index].applied_step_count = next_step_;

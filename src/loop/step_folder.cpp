@@ -23,6 +23,9 @@ namespace rankscan::loop {
   std::uint32_t index = 0;
   for (; index < end_index && state_.budget.try_reserve_fold(); ++index) {
     const FoldOrder& order = orders[index];
+    if (layout == StepLayout::kInPlace && index + 1 < end_index) {
+      state_.operation.prefetch_block(memory.get_block(orders[index + 1].slot));
+    }
     if (leader_parameters.empty()) {
       restore_parameters(orders, index);
     } else {

@@ -142,16 +142,22 @@ template <typename Maps, typename RecordSink>
 void StepKernel::apply_events(EventRange range, std::span<const FeeRate> fee_rates, Maps maps, RecordSink& sink) {
   for (EventBlock block; range.begin < range.end; range.begin += block.event_count) {
     source_.read_block(range, block);
+    // Each step has its own maps, which have left the caches since the previous rank's turn.
+    EventBlock::Column<AffineMap*> event_maps;
+    for (std::size_t index = 0, event_count = block.event_count; index < event_count; ++index) {
+      event_maps[index] = &maps[static_cast<std::uint32_t>(block.tags[index])];
+      __builtin_prefetch(&event_maps[index]->translation);
+      __builtin_prefetch(block.tags[index] <= UINT32_MAX ? static_cast<void*>(&block)
+                                                         : &RecordSink::select_rows(*event_maps[index]));
+    }
     price_trades(fee_rates, block);
     std::size_t index = 0;
     try {
       for (const std::size_t event_count = block.event_count; index < event_count; ++index) {
-        // The kind of a trade is 0, so its tag is its book.
-        if (const std::uint64_t tag = block.tags[index]; tag <= UINT32_MAX) [[likely]] {
-          apply_trade(block, index, range.begin + index, maps[tag].translation, sink);
+        if (block.tags[index] <= UINT32_MAX) [[likely]] {  // The kind of a trade is 0.
+          apply_trade(block, index, range.begin + index, event_maps[index]->translation, sink);
         } else {
-          const Event event = block.get_event(index);
-          apply_book_event(event, range.begin + index, maps[event.book], sink);
+          apply_book_event(block.get_event(index), range.begin + index, *event_maps[index], sink);
         }
       }
     } catch (const std::overflow_error& error) {
