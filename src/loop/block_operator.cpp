@@ -158,6 +158,10 @@ OperatorView BlockOperator::get_view() const noexcept {
 [[gnu::hot]] std::optional<std::size_t> BlockOperator::find_difference(const std::byte* first,
                                                                        const std::byte* second) const {
   RANKSCAN_ASSERT(has_elements(first) && has_elements(second));
+  if (have_equal_indices(first, second) &&
+      std::memcmp(get_vector(first), get_vector(second), get_stored_count(first) * operation_.element_bytes) == 0) {
+    return std::nullopt;
+  }
   ElementReader first_reader(*this, first);
   ElementReader second_reader(*this, second);
   while (first_reader.get_index() == second_reader.get_index()) {

@@ -155,6 +155,7 @@ class BlockOperator {
                           StepOutput& output) const;
   void sort_indices(std::span<std::uint32_t> indices) const;
   void sort_elements(std::byte* block) const;
+  [[nodiscard]] bool have_equal_indices(const std::byte* first, const std::byte* second) const noexcept;
   void merge_elements(const std::byte* lower, const std::byte* upper, std::byte* result) const;
   void seed_sparse_state(const std::byte* carry, const std::byte* prefix, const std::byte* input,
                          std::byte* state) const;

@@ -76,7 +76,22 @@ void BlockOperator::sort_elements(std::byte* block) const {
   }
 }
 
+bool BlockOperator::have_equal_indices(const std::byte* first, const std::byte* second) const noexcept {
+  const std::size_t count = get_stored_count(first);
+  return count == get_stored_count(second) &&
+         (count == element_count_ || std::ranges::equal(get_indices(first), get_indices(second)));
+}
+
 void BlockOperator::merge_elements(const std::byte* lower, const std::byte* upper, std::byte* result) const {
+  if (const BlockHeader& header = get_header(lower);
+      header.form == BlockForm::kSparse && header.sparse_count > 0 && have_equal_indices(lower, upper)) {
+    get_header(result).form = BlockForm::kSparse;
+    get_header(result).sparse_count = header.sparse_count;
+    std::ranges::copy(get_indices(lower), get_indices(result).begin());
+    combiner_.combine_vectors(operation_,
+                              {get_vector(lower), get_vector(upper), get_vector(result), header.sparse_count});
+    return;
+  }
   // An element that a state lacks is unknown, and so is its successor.
   const bool is_state = get_header(lower).is_state;
   ElementReader lower_reader(*this, lower);
@@ -93,6 +108,7 @@ void BlockOperator::merge_elements(const std::byte* lower, const std::byte* uppe
       if (!is_state) writer.append_element(upper_index, element);
     } else if (lower_index != ElementReader::kEnd) {
       pairs_.add_pair(lower_reader.read_element(), upper_reader.read_element(), writer.append_index(lower_index));
+      pairs_.combine_pairs_if_full(operation_);
     } else {
       break;
     }
@@ -128,6 +144,7 @@ void BlockOperator::seed_sparse_state(const std::byte* carry, const std::byte* p
       writer.append_element(index, carry + index * operation_.element_bytes);
     } else {
       pairs_.add_pair(carry + index * operation_.element_bytes, element, writer.append_index(index));
+      pairs_.combine_pairs_if_full(operation_);
     }
   }
   pairs_.combine_pairs(operation_);

@@ -29,6 +29,9 @@ inline void copy_element(const std::byte* source, std::byte* destination, std::s
 
 class PairCombiner {
  public:
+  // Up to this size of the results, the gathered vectors stay in the caches.
+  static constexpr std::size_t kCachedBytes = std::size_t{32} << 10U;
+
   // `result` may be one of the operands.
   void add_pair(const std::byte* lower, const std::byte* upper, std::byte* result) {
     pairs_.push_back({lower, upper, result});
@@ -38,6 +41,9 @@ class PairCombiner {
 
   // Writes the results, and clears the pairs. If the operator throws, it does neither.
   void combine_pairs(const OperatorView& operation);
+  void combine_pairs_if_full(const OperatorView& operation) {
+    if (pairs_.size() * operation.element_bytes >= kCachedBytes) combine_pairs(operation);
+  }
 
  private:
   struct Pair {

@@ -12,8 +12,6 @@ constexpr std::uint32_t kSampleCount = 3;
 // A selection that does not pay is repeated so rarely that it costs the reciprocal of this.
 constexpr std::uint64_t kRetryFactor = 64;
 constexpr std::uint64_t kMaxUntimedCount = 4096;
-// Bounds the memory of the gathered operands.
-constexpr std::size_t kMaxRangeBytes = std::size_t{32} << 10U;
 
 // Timings are integers, because floating-point arithmetic would raise the flag that the check of `is_exact` reads.
 constexpr std::uint64_t kPicosecondsPerNanosecond = 1000;
@@ -93,7 +91,7 @@ std::size_t SelectiveCombiner::combine_selected(const OperatorView& operation, c
       !std::ranges::equal(identity_.bytes, identity)) {
     identity_ = {operation.apply, operation.context, {identity.begin(), identity.end()}};
   }
-  const std::size_t range_count = std::max<std::size_t>(kMaxRangeBytes / operation.element_bytes, 1);
+  const std::size_t range_count = std::max<std::size_t>(PairCombiner::kCachedBytes / operation.element_bytes, 1);
   std::size_t application_count = 0;
   for (std::size_t begin = 0; begin < vectors.count; begin += range_count) {
     application_count += combine_range(operation, vectors, begin, std::min(begin + range_count, vectors.count));
