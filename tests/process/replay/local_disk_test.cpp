@@ -1,0 +1,171 @@
+// Each launcher has its own output directory. A job outlives the disk of one host, and its other hosts end with all
+// records.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <memory>
+
+#include "launcher/job_output.hpp"
+#include "replay/replay_job.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+using Command = std::vector<std::string>;
+
+constexpr int kHostCount = 4;
+constexpr int kFaultyHost = 2;
+
+class LocalDisks : public testing::Test {
+ protected:
+  [[nodiscard]] std::string get_output_path(int host) const { return directory.get_path() / std::to_string(host); }
+
+  void start_host(int host, const std::string& options, Command command = {}) {
+    std::ranges::copy(
+        make_rankscan_command(fmt::format("replay --json -n {} --nodes {} --node-rank {} --rendezvous {} {} {}",
+                                          2 * kHostCount, kHostCount, host, make_rendezvous(), workload, options),
+                              {"--key-file", key_file, "--output", get_output_path(host), "--state-directory",
+                               directory.get_path() / "state"}),
+        std::back_inserter(command));
+    hosts[host] = std::make_unique<Subprocess>(command);
+  }
+
+  // The faulty host's launcher runs under `wrapper`.
+  void start_hosts(const std::string& options, const Command& wrapper = {}) {
+    for (int host = 0; host < kHostCount; ++host) start_host(host, options, host == kFaultyHost ? wrapper : Command());
+  }
+
+  // Each fsync of the host's second rank fails with `error`, or blocks if that is 0.
+  [[nodiscard]] Command make_fsync_wrapper(int host, int error) const {
+    return {get_program_path("fail_fsync"), std::to_string(error),
+            fmt::format("{}/part-{:05}", get_output_path(host), 2 * host + 1)};
+  }
+
+  [[nodiscard]] Command make_tmpfs_wrapper(const std::string& mount_options) const {
+    std::filesystem::create_directory(get_output_path(kFaultyHost));
+    return {"unshare",
+            "--map-root-user",
+            "--mount",
+            "sh",
+            "-c",
+            fmt::format(R"(mount -t tmpfs -o {} tmpfs "$0" && exec "$@")", mount_options),
+            get_output_path(kFaultyHost)};
+  }
+
+  static bool can_run(Command wrapper) {
+    wrapper.emplace_back("true");
+    return Subprocess(wrapper).wait().exit_status == 0;
+  }
+
+  // Returns the result of one of `finishing_hosts`, whose directories must have all records.
+  nlohmann::json expect_all_records(const std::vector<int>& finishing_hosts = {0, 1, 3}) {
+    nlohmann::json result;
+    std::vector<std::string> paths;
+    for (const int host : finishing_hosts) {
+      const ProcessResult process = hosts[host]->wait();
+      result = parse_replay_result(process);
+      errors += process.standard_error;
+      paths.push_back(get_output_path(host));
+    }
+    const std::filesystem::path expected_path = directory.get_path() / "expected";
+    EXPECT_EQ(result["digest"], run_replay("-n 1 --verify " + workload, {"--output", expected_path})["digest"]);
+    const ProcessResult check = run_rankscan("records --check", paths);
+    EXPECT_EQ(check.exit_status, 0) << check;
+    EXPECT_EQ(check.standard_output, run_rankscan("records --check", {expected_path}).standard_output);
+    return result;
+  }
+
+  void expect_eviction() {
+    EXPECT_EQ(expect_all_records()["eviction_count"], 1) << errors;
+    EXPECT_THAT(errors, testing::Not(HasSubstr("timeout of")));
+  }
+
+  void expect_failure_and_resume(const std::string& message) {
+    for (const auto& [host, process] : hosts) {
+      const ProcessResult result = process->wait();
+      EXPECT_EQ(result.exit_status, 1) << result;
+      errors += result.standard_error;
+    }
+    EXPECT_THAT(errors, testing::ContainsRegex("error: [^\n]*" + message));
+    start_hosts("--resume");
+    expect_all_records({0, 1, 2, 3});
+  }
+
+  // Lockstep makes a job last long enough for a fault to arrive while it runs.
+  static constexpr const char* kSlowOptions = "--window 1 --checkpoint-interval 20ms";
+
+  TemporaryDirectory directory;
+  std::string key_file = create_key_file(directory);
+  // The surcharge makes the parameters change.
+  std::string workload = "--generate 400000 --steps 20000 --position-limit 5000 --surcharge-bps 1";
+  std::map<int, std::unique_ptr<Subprocess>> hosts;
+  std::string errors;
+};
+
+TEST_F(LocalDisks, AHostWithAFullDiskIsEvicted) {
+  const Command wrapper = make_tmpfs_wrapper("size=2m");
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot mount a tmpfs";
+  start_hosts("", wrapper);
+  expect_eviction();
+  EXPECT_THAT(hosts[kFaultyHost]->wait().standard_error, HasSubstr("No space left on device"));
+}
+
+TEST_F(LocalDisks, AHostWhoseDiskIsReadOnlyFromTheStartIsEvicted) {
+  const Command wrapper = make_tmpfs_wrapper("ro");
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot mount a tmpfs";
+  start_hosts("", wrapper);
+  expect_eviction();
+}
+
+TEST_F(LocalDisks, AHostWhoseFinalFsyncFailsIsEvicted) {
+  const Command wrapper = make_fsync_wrapper(kFaultyHost, EIO);
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
+  start_hosts("--checkpoint-interval 1000s", wrapper);
+  expect_eviction();
+}
+
+// At this rate the host's output would take five minutes.
+TEST_F(LocalDisks, AHostWithASlowDiskIsEvicted) {
+  const Command wrapper{get_program_path("throttle_writes"), "20000", get_output_path(kFaultyHost)};
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
+  start_hosts("", wrapper);
+  expect_eviction();
+}
+
+TEST_F(LocalDisks, AHostWhoseDirectoryDisappearsIsEvicted) {
+  start_hosts(kSlowOptions);
+  wait_for_next_checkpoint(get_output_path(kFaultyHost));
+  std::filesystem::rename(get_output_path(kFaultyHost), directory.get_path() / "moved");
+  expect_eviction();
+}
+
+TEST_F(LocalDisks, TheOutputOfADrainedHostIsRecomputedAndItsOwnCopyStaysValid) {
+  workload = "--generate 400000 --steps 60000";  // A drain begins half a second after the signal.
+  start_hosts(kSlowOptions);
+  wait_for_next_checkpoint(get_output_path(kFaultyHost));
+  ::kill(hosts[kFaultyHost]->get_pid(), SIGTERM);
+  EXPECT_EQ(hosts[kFaultyHost]->wait().exit_status, 128 + SIGTERM);
+  const std::string digest = expect_all_records()["digest"];
+  EXPECT_THAT(
+      run_rankscan("records --check", {get_output_path(2), get_output_path(0), get_output_path(1), get_output_path(3)})
+          .standard_output,
+      HasSubstr(digest));
+}
+
+TEST_F(LocalDisks, AFailedDiskStopsAJobWhoseRanksCannotMove) {
+  const Command wrapper = make_fsync_wrapper(kFaultyHost, EIO);
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
+  start_hosts("--takeover-after never", wrapper);
+  expect_failure_and_resume("part-00005: Input/output error");
+}
+
+TEST_F(LocalDisks, AJobStopsIfAllDisksAreFull) {
+  if (!can_run(make_fsync_wrapper(0, ENOSPC))) GTEST_SKIP() << "cannot intercept system calls";
+  for (int host = 0; host < kHostCount; ++host) start_host(host, "", make_fsync_wrapper(host, ENOSPC));
+  expect_failure_and_resume("No space left on device");
+}
+
+}  // namespace
+}  // namespace rankscan::test

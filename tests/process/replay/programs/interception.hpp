@@ -1,0 +1,65 @@
+// Runs a command, and decides in another process when and how one of its system calls returns.
+#pragma once
+
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstddef>
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <thread>
+
+namespace rankscan::test {
+
+// The caller blocks until continue_call() or fail_call().
+struct InterceptedCall {
+  int listener = -1;
+  seccomp_notif request{};
+
+  // The symbolic link to the file of the call's first argument.
+  [[nodiscard]] std::filesystem::path get_descriptor_link() const {
+    return "/proc/" + std::to_string(request.pid) + "/fd/" + std::to_string(request.data.args[0]);
+  }
+  void continue_call() const { send_response({.id = request.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE}); }
+  void fail_call(int error) const { send_response({.id = request.id, .error = -error}); }
+  void send_response(seccomp_notif_resp response) const { ::ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &response); }
+};
+
+// Exits with the command's status, or with 77 if the kernel does not let this program intercept system calls.
+[[noreturn]] inline void run_intercepted(unsigned system_call, char** command,
+                                         const std::function<void(const InterceptedCall&)>& on_call) {
+  constexpr int kUnsupportedStatus = 77;
+  std::array<sock_filter, 4> instructions{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, system_call, 0, 1),
+                                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF),
+                                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  const auto listener =
+      static_cast<int>(::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &program));
+  if (listener < 0) ::_exit(kUnsupportedStatus);
+  const pid_t child = ::fork();
+  if (child == 0) {
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    ::execvp(command[0], command);
+    ::_exit(EXIT_FAILURE);
+  }
+  std::thread([&] {
+    while (true) {
+      InterceptedCall call{listener};
+      if (::ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &call.request) == 0) on_call(call);
+    }
+  }).detach();
+  int status = 0;
+  ::waitpid(child, &status, 0);
+  ::_exit(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
+}
+
+}  // namespace rankscan::test
