@@ -25,6 +25,7 @@
 #include <optional>
 #include <span>
 
+#include "base/assert.hpp"
 #include "loop/storage/checkpointer.hpp"
 #include "loop/storage/directory_survey.hpp"
 #include "loop/storage/output_appender.hpp"
@@ -85,6 +86,7 @@ class OutputStore {
   // parameters.
   [[nodiscard]] bool has_state_log() const noexcept { return appender_.get_state_log() != nullptr; }
   void log_state(std::span<const std::byte> state, std::span<const std::byte> carry, bool has_new_parameters) {
+    RANKSCAN_ASSERT(appender_.get_state_log()->get_queue().get_next_step() == get_next_step());
     appender_.get_state_log()->log_step(state, carry, has_new_parameters, appender_.get_output().get_appended_bytes());
   }
 
