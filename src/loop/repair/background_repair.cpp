@@ -60,8 +60,8 @@ RepairOutcome BackgroundRepair::send_logs(const storage::MissingOutput& missing,
     logged_steps[task.group_index].insert(missing.groups[task.group_index].get_logged_steps(task.steps));
   for (std::size_t index = 0; index < missing.groups.size(); ++index) {
     const storage::RepairGroup& group = missing.groups[index];
-    const LogSource source{context_.communicator, static_cast<int>(group.reader_rank), context_.store->get_auditor(),
-                           group.first_rank};
+    LogSource source{context_.communicator, static_cast<int>(group.reader_rank), context_.store->get_auditor(),
+                     group.first_rank};
     std::vector<LogSegment*> segments;
     for (WorkerTask& task : own_tasks) {
       if (task.group.first_rank == group.first_rank) segments.push_back(&task.log);

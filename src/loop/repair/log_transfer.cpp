@@ -26,17 +26,19 @@ std::vector<std::byte> join_entries(const storage::LogEntries& entries) {
 
 }  // namespace
 
-RepairOutcome transfer_log_entries(const LogSource& source, storage::StepRange& steps,
-                                   std::span<LogSegment* const> segments, bool must_stop) {
+RepairOutcome transfer_log_entries(LogSource& source, storage::StepRange& steps, std::span<LogSegment* const> segments,
+                                   bool must_stop) {
   RepairOutcome outcome = must_stop ? RepairOutcome::kStopped : RepairOutcome::kRunning;
-  std::vector<std::byte> bytes;
+  std::vector<std::byte>& bytes = source.buffer;
+  std::uint64_t byte_count = 0;
   if (source.communicator.rank() == source.reader_index && !must_stop) {
     if (const auto entries = source.auditor.read_state_log(source.log_rank, steps, kMaxTransferBytes)) {
       bytes = join_entries(*entries);
+      byte_count = bytes.size();
       if (entries->empty()) outcome = RepairOutcome::kFailed;
     }
   }
-  std::array<std::uint64_t, 2> header{static_cast<std::uint64_t>(outcome), bytes.size()};
+  std::array<std::uint64_t, 2> header{static_cast<std::uint64_t>(outcome), byte_count};
   source.communicator.all_reduce(header, header, make_max_operator<std::uint64_t>()).throw_if_failed();
   outcome = static_cast<RepairOutcome>(header[0]);
   if (outcome != RepairOutcome::kRunning || header[1] == 0) return outcome;

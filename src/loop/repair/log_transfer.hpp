@@ -25,12 +25,13 @@ struct LogSource {
   int reader_index;  // In `communicator`.
   storage::OutputAuditor& auditor;
   std::uint32_t log_rank;
+  std::vector<std::byte> buffer{};  // Reused, because its page faults cost more than the transfer.
 };
 
 // Collective: broadcasts the first entries of `steps`, removes their steps from it, and appends them to those of
 // `segments` that need them next. It sends none if the reader's disk is slow. Returns kStopped if any rank passes
 // must_stop, kFailed if the log is corrupt, and otherwise kRunning.
-[[nodiscard]] RepairOutcome transfer_log_entries(const LogSource& source, storage::StepRange& steps,
+[[nodiscard]] RepairOutcome transfer_log_entries(LogSource& source, storage::StepRange& steps,
                                                  std::span<LogSegment* const> segments, bool must_stop);
 
 }  // namespace rankscan::loop

@@ -38,10 +38,8 @@ MissingOutput OutputAuditor::gather_missing_output(std::uint64_t end_step, bool 
 
   const auto [own_parts, own_logs] =
       io_.run_task([files = files_, ranks = assign_orphaned_ranks(survey_, io_.group.get_rank()), is_final] {
-        for (PartSet* const set : files->get_part_sets()) {
-          for (const std::uint32_t rank : ranks) set->inherit_orphaned_files(rank);
-          check_files(*set, is_final);
-        }
+        files->inherit_orphaned_files(ranks);
+        for (PartSet* const set : files->get_part_sets()) check_files(*set, is_final);
         std::vector<StoredSteps> parts = files->parts.list_stored_steps();
         std::ranges::copy(files->recomputed.list_stored_steps(), std::back_inserter(parts));
         return std::pair(std::move(parts), files->logs.list_stored_steps());

@@ -156,13 +156,11 @@ void PartSet::drop_damaged_files() {
   });
 }
 
-void PartSet::inherit_orphaned_files(std::uint32_t rank) {
-  for (std::uint32_t generation = 0; generation < generation_count_; ++generation) {
-    const std::string name = format_part_name({rank, generation, kind_});
-    if (parts_.contains(name)) continue;
-    PartReader reader(directory_, name);
-    if (reader.get_status()) scan_file(reader, parts_[name] = {.rank = rank}, false);
-  }
+void PartSet::inherit_orphaned_file(PartName part) {
+  const std::string name = format_part_name(part);
+  if (part.kind != kind_ || parts_.contains(name)) return;
+  PartReader reader(directory_, name);
+  if (reader.get_status()) scan_file(reader, parts_[name] = {.rank = part.rank}, false);
 }
 
 void PartSet::verify_files() {

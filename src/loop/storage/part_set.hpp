@@ -41,8 +41,8 @@ class PartSet {
   // Ceases to count the files that were removed, replaced or truncated.
   void drop_damaged_files();
 
-  // Inherits the files of a rank that now uses another directory, or no longer exists.
-  void inherit_orphaned_files(std::uint32_t rank);
+  // Inherits a file of a rank that now uses another directory, or no longer exists. Ignores other kinds.
+  void inherit_orphaned_file(PartName part);
   // Reads each inherited file once, and forgets the extents that are corrupt.
   void verify_files();
 

@@ -54,6 +54,15 @@ OpenedFiles RankFiles::open_files(const SurveyResult& survey, bool needs_log) {
   return opened;
 }
 
+void RankFiles::inherit_orphaned_files(std::span<const std::uint32_t> ranks) {
+  if (ranks.empty()) return;  // As on a shared file system, where the directory is large.
+  for (const std::string& name : directory.list_files()) {
+    const std::optional<PartName> part = parse_part_name(name);
+    if (!part || !std::ranges::binary_search(ranks, part->rank)) continue;
+    for (PartSet* const set : get_part_sets()) set->inherit_orphaned_file(*part);
+  }
+}
+
 void RankFiles::sync_files() {
   for (PartSet* const set : get_part_sets()) set->sync_files();
 }

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <span>
 
 #include "loop/storage/checkpoint_file.hpp"
 #include "loop/storage/directory_survey.hpp"
@@ -23,6 +24,8 @@ struct RankFiles {
 
   OpenedFiles open_files(const SurveyResult& survey, bool needs_log);
   [[nodiscard]] std::array<PartSet*, 3> get_part_sets() noexcept { return {&logs, &recomputed, &parts}; }
+  // `ranks` is ascending.
+  void inherit_orphaned_files(std::span<const std::uint32_t> ranks);
   void sync_files();
   // Throws if the directory's manifest was removed, or replaced by that of another run.
   void check_manifest() const;
