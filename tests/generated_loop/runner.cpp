@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 #include <stdexcept>
 
 namespace rankscan::generated {
@@ -31,7 +32,7 @@ class CheckedLoop {
     auto result = spec_.is_sparse ? run_with(&CheckedLoop::fold_sparse_input, &CheckedLoop::apply_sparse_state)
                                   : run_with(&CheckedLoop::fold_input, &CheckedLoop::apply_state);
     if (expected_.failed_step) report_violation("it succeeded, although the sequential program fails");
-    if (has_wrong_state_) report_violation("it succeeded, although a broken promise gave apply a wrong state");
+    if (!wrong_steps_.empty()) report_violation("it succeeded, although a broken promise gave apply a wrong state");
     if (result.is_stopped || result.step_count != spec_.step_count) report_violation("it returned before its end");
     if (hash_state(result.carry) != expected_.carry_hash) report_violation("wrong carry");
     if (result.digest != expected_.digest) report_violation("wrong digest");
@@ -81,8 +82,9 @@ class CheckedLoop {
   void apply_state(std::uint64_t step, std::uint64_t parameters, std::span<RangeValue> state, StepOutput& output) {
     begin_call(step, Function::kApply);
     const std::uint64_t hash = hash_state(state, parameters);
+    wrong_steps_.erase(step);
     if (hash != expected_.state_hashes.at(step * spec_.rank_count + rank_)) {
-      has_wrong_state_ = true;
+      wrong_steps_.insert(step);
       if (!spec_.broken_promise || step < spec_.broken_promise->step) {
         report_violation(fmt::format("apply got wrong arguments in step {}", step));
       }
@@ -138,7 +140,7 @@ class CheckedLoop {
   std::size_t loop_index_;
   int rank_;
   RankEnvironment& environment_;
-  bool has_wrong_state_ = false;
+  std::set<std::uint64_t> wrong_steps_;  // Those whose latest `apply` got a wrong state.
 };
 
 }  // namespace
