@@ -25,8 +25,9 @@ class BatchScanner {
 
   [[nodiscard]] bool is_fused() const noexcept { return max_batch_length_ > 0; }
   [[nodiscard]] std::uint64_t get_max_batch_length() const noexcept { return is_fused() ? max_batch_length_ : 1; }
+  // More than two batches in flight are shorter ones.
   [[nodiscard]] std::uint64_t get_max_steps_in_flight() const noexcept {
-    return is_fused() ? kMaxBatchesInFlight * max_batch_length_ : 1;
+    return is_fused() ? 2 * max_batch_length_ : 1;
   }
   // True if a block is short enough to be an element of an ordinary call.
   [[nodiscard]] bool can_scan_blocks() const noexcept { return can_scan_blocks_; }

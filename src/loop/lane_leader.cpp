@@ -15,13 +15,22 @@ using detail::TurnOrder;
 // Bounds the work that a recovery repeats.
 constexpr std::chrono::milliseconds kSnapshotInterval{50};
 
-WindowLimits get_window_limits(const LoopContext& context, std::uint64_t max_window) {
+// Two batches in flight then have a step for each host, up to this many steps.
+constexpr std::uint64_t kMaxEfficientWindow = 128;
+
+WindowLimits get_window_limits(const LoopContext& context, const Snapshot& start, std::uint64_t max_window) {
   const bool is_automatic = context.options.window == kAutoWindow;
+  const bool has_recovered = context.communicator.get_recovery_count() > 0;
+  const auto host_count = static_cast<std::uint64_t>(context.communicator.get_host_count());
+  const std::uint64_t mean_window =
+      start.statistics.window_sum / std::max<std::uint64_t>(start.statistics.scanned_step_count, 1);
   // After a recovery the window starts small, because its size may have caused a timeout.
-  return {.initial_window = is_automatic || context.communicator.get_recovery_count() > 0 ? 1 : max_window,
+  return {.initial_window = is_automatic || has_recovered ? 1 : max_window,
           .max_window = max_window,
           .adapts_to_mispredictions = is_automatic,
-          .timeout = context.communicator.get_timeout()};
+          .timeout = context.communicator.get_timeout(),
+          .efficient_window = host_count > 1 ? std::min(2 * host_count, kMaxEfficientWindow) : 1,
+          .resumed_window = has_recovered ? std::clamp<std::uint64_t>(mean_window, 1, max_window) : 1};
 }
 
 }  // namespace
@@ -39,7 +48,7 @@ LaneLeader::LaneLeader(LoopContext& context, RankWorker& worker, const Snapshot&
       carry_(context.operation, worker.get_applier(), start),
       scan_(state_, worker.get_applier(), start.step, [this] { lane_.advance_calls(); }),
       speculator_(state_, worker.get_applier(), carry_, scan_, statistics_, end_step),
-      policy_(get_window_limits(context, state_.memory.get_shape().max_window)) {}
+      policy_(get_window_limits(context, start, state_.memory.get_shape().max_window)) {}
 
 Snapshot LaneLeader::run_steps() {
   while (true) {
@@ -61,10 +70,8 @@ Snapshot LaneLeader::run_steps() {
     }
     while (!worker_.must_pause() && start_batch()) {
     }
-    if (!has_followers_) {
-      worker_.apply_steps(
-          carry_.get_next_step());  // After the next batch has been sent, so that it overlaps the network.
-    }
+    // A single rank applies its pending step once the next batch has been sent, so that it overlaps the network.
+    if (!has_followers_) worker_.apply_steps(carry_.get_next_step());
     finish_batch();
   }
 }

@@ -20,7 +20,7 @@ namespace rankscan::loop {
 // The index of a block, a frame or a carry in lane memory. A frame has one block for each rank of the lane.
 using Slot = std::uint32_t;
 inline constexpr Slot kNoSlot = UINT32_MAX;
-inline constexpr std::size_t kMaxBatchesInFlight = 2;
+inline constexpr std::size_t kMaxBatchesInFlight = kMaxBatchConcurrency;
 inline constexpr detail::TurnOrder kFirstTurnOrder = detail::TurnOrder::kConcurrent;
 
 // Where the ranks of a lane fold a step and find its states. Each leader chooses it for its own lane.
