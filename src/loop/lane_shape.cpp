@@ -10,7 +10,7 @@ constexpr std::uint64_t kMaxStepsInFlight = 1024;
 // Of one rank's blocks of the steps in flight.
 constexpr std::uint64_t kMaxWindowBytes = std::uint64_t{544} << 10U;
 // In place, a lane has the memory of all its ranks, but a step has several blocks: in lane memory, and in the scan.
-constexpr std::uint64_t kInPlaceBlocksPerStep = 4;
+constexpr std::uint64_t kInPlaceBlocksPerStep = 8;
 // A smaller lane has the memory of this many ranks for sparse blocks.
 constexpr int kMinSparseRankCount = 4;
 
