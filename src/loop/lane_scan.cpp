@@ -146,7 +146,7 @@ void LaneScan::retain_result(std::uint64_t step) {
   return scratch_blocks_.get() + index % 2 * operation_.get_block_bytes();
 }
 
-[[gnu::hot]] void LaneScan::count_operation() {
+[[gnu::hot, gnu::noinline]] void LaneScan::count_operation() {
   state_.budget.count_operations();
   if (++operation_count_ % kOperationsPerClockRead == 0 && std::chrono::steady_clock::now() >= advance_time_) {
     advance_calls_();
@@ -164,12 +164,13 @@ void LaneScan::retain_result(std::uint64_t step) {
   }
 }
 
-[[gnu::hot]] bool LaneScan::accept_step(std::uint64_t step, const std::byte* carry, bool has_new_parameters) {
+[[gnu::hot, gnu::flatten]] bool LaneScan::accept_step(std::uint64_t step, const std::byte* carry,
+                                                      bool has_new_parameters) {
   // A single rank needs no turn, so it applies each state while that is in the cache. The latest step stays pending,
   // so that the next batch can start before its `apply`.
   if (rank_count_ == 1) {
     applier_.apply_steps(step);
-    retire_steps();
+    retire_steps_before(applier_.get_applied_step_count());
   }
   RANKSCAN_ASSERT(step - retired_step_count_ <= memory_.get_shape().max_window);
   StepInFlight& scanned = get_step(step);
@@ -187,7 +188,7 @@ void LaneScan::retain_result(std::uint64_t step) {
     seed_in_place_state(scanned, carry, accepted);
   }
   // The frame can take new inputs although it holds states, because a rank folds only once it has applied those.
-  discard_inputs(step);
+  if (scanned.layout != StepLayout::kDirect) discard_inputs(step);
   if (scanned.retained_blocks != nullptr) free_retained_blocks_.push_back(std::move(scanned.retained_blocks));
   scanned.total = nullptr;
   return accepted.state_count == rank_count_;
@@ -232,8 +233,8 @@ void LaneScan::retain_result(std::uint64_t step) {
   }
 }
 
-[[gnu::hot]] void LaneScan::seed_separate_states(const StepInFlight& scanned, const std::byte* carry,
-                                                 AcceptedStep& accepted) {
+[[gnu::hot, gnu::noinline]] void LaneScan::seed_separate_states(const StepInFlight& scanned, const std::byte* carry,
+                                                                AcceptedStep& accepted) {
   accepted.slot = scanned.frame_slot;
   if (!seed_state(scanned, carry, get_scratch_block(0), accepted)) return;
   accepted.failed_phase = StepPhase::kPrefix;
@@ -249,8 +250,8 @@ void LaneScan::retain_result(std::uint64_t step) {
   }
 }
 
-[[gnu::hot]] void LaneScan::seed_in_place_state(const StepInFlight& scanned, const std::byte* carry,
-                                                AcceptedStep& accepted) {
+[[gnu::hot, gnu::noinline]] void LaneScan::seed_in_place_state(const StepInFlight& scanned, const std::byte* carry,
+                                                               AcceptedStep& accepted) {
   accepted.slot = blocks_.allocate_slot();
   std::byte* const state = memory_.get_block(accepted.slot);
   if (!seed_state(scanned, carry, state, accepted)) return;
@@ -270,8 +271,11 @@ void LaneScan::retain_result(std::uint64_t step) {
 }
 
 [[gnu::hot]] void LaneScan::retire_steps() {
-  const std::uint64_t end_step =
-      std::ranges::min_element(memory_.get_reports(), {}, &TurnReport::applied_step_count)->applied_step_count;
+  retire_steps_before(
+      std::ranges::min_element(memory_.get_reports(), {}, &TurnReport::applied_step_count)->applied_step_count);
+}
+
+[[gnu::hot]] void LaneScan::retire_steps_before(std::uint64_t end_step) {
   for (; retired_step_count_ < end_step; ++retired_step_count_) {
     AcceptedStep& accepted = memory_.get_accepted_step(retired_step_count_);
     carries_.release_slot(accepted.carry_slot);
@@ -284,7 +288,7 @@ void LaneScan::retain_result(std::uint64_t step) {
   }
 }
 
-[[gnu::hot]] void LaneScan::check_final_state(std::uint64_t step, Slot state_slot) {
+[[gnu::hot, gnu::noinline]] void LaneScan::check_final_state(std::uint64_t step, Slot state_slot) {
   Slot& expected_slot = get_expected_slot(step);
   if (expected_slot == kNoSlot) return;
   if (const auto index = operation_.find_difference(memory_.get_block(state_slot), memory_.get_block(expected_slot))) {

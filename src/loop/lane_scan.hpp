@@ -30,6 +30,7 @@ class LaneScan {
   // The step's parameters follow from `carry`, or from the same carry as those of other_step.
   void set_parameter_carry(std::uint64_t step, std::span<const std::byte> carry);
   void share_parameter_carry(std::uint64_t step, std::uint64_t other_step) {
+    if (!memory_.get_shape().has_carries) return;
     carries_.release_slot(get_step(step).carry_slot);
     get_step(step).carry_slot = carries_.share_slot(get_step(other_step).carry_slot);
   }
@@ -79,6 +80,7 @@ class LaneScan {
   void seed_direct_states(const StepInFlight& scanned, const std::byte* carry, AcceptedStep& accepted);
   void seed_separate_states(const StepInFlight& scanned, const std::byte* carry, AcceptedStep& accepted);
   void seed_in_place_state(const StepInFlight& scanned, const std::byte* carry, AcceptedStep& accepted);
+  void retire_steps_before(std::uint64_t end_step);
   void check_final_state(std::uint64_t step, Slot state_slot);
 
   RankState& state_;

@@ -16,38 +16,42 @@ class SlotPool {
  public:
   explicit SlotPool(Slot capacity) noexcept : capacity_(capacity) {}
 
-  [[nodiscard]] std::size_t get_free_count() const noexcept {
-    return capacity_ - reference_counts_.size() + free_slots_.size();
-  }
+  [[nodiscard]] std::size_t get_free_count() const noexcept { return capacity_ - used_count_; }
 
   [[nodiscard]] Slot allocate_slot() {
-    if (free_slots_.empty()) {
-      RANKSCAN_ASSERT(reference_counts_.size() < capacity_);
-      reference_counts_.push_back(1);
-      return static_cast<Slot>(reference_counts_.size() - 1);
+    ++used_count_;
+    if (first_free_slot_ == kNoSlot) [[unlikely]] {
+      return add_slot();
     }
-    const Slot slot = free_slots_.back();
-    free_slots_.pop_back();
-    reference_counts_[slot] = 1;
-    return slot;
+    return std::exchange(first_free_slot_, std::exchange(entries_[first_free_slot_], 1));
   }
 
   [[nodiscard]] Slot share_slot(Slot slot) noexcept {
-    if (slot != kNoSlot) ++reference_counts_[slot];
+    if (slot != kNoSlot) ++entries_[slot];
     return slot;
   }
 
   // Sets `slot` to kNoSlot.
-  void release_slot(Slot& slot) {
+  void release_slot(Slot& slot) noexcept {
     if (slot == kNoSlot) return;
-    if (--reference_counts_[slot] == 0) free_slots_.push_back(slot);
+    if (--entries_[slot] == 0) {
+      entries_[slot] = std::exchange(first_free_slot_, slot);
+      --used_count_;
+    }
     slot = kNoSlot;
   }
 
  private:
+  [[gnu::noinline]] Slot add_slot() {
+    RANKSCAN_ASSERT(entries_.size() < capacity_);
+    entries_.push_back(1);
+    return static_cast<Slot>(entries_.size() - 1);
+  }
+
   Slot capacity_;
-  std::vector<std::uint32_t> reference_counts_;
-  std::vector<Slot> free_slots_;
+  Slot used_count_ = 0;
+  Slot first_free_slot_ = kNoSlot;
+  std::vector<std::uint32_t> entries_;  // A used slot's reference count, or the free slot that follows a free one.
 };
 
 }  // namespace rankscan::loop

@@ -32,7 +32,14 @@ TrueCarry::TrueCarry(const BlockOperator& operation, StepApplier& applier, const
 // Returns false if the operator throws. That is final only for a rounding operator, which has one parenthesisation.
 [[gnu::hot]] bool TrueCarry::try_advance(const std::byte* total) {
   try {
-    operation_.advance_carry(vector_.get(), total);
+    if (get_header(total).form == BlockForm::kDense) {
+      // Exchanging two vectors saves the copy with which advance_carry keeps the carry intact.
+      if (spare_vector_ == nullptr) spare_vector_ = operation_.allocate_vector();
+      operation_.combine_vectors(vector_.get(), operation_.get_vector(total), spare_vector_.get());
+      vector_.swap(spare_vector_);
+    } else {
+      operation_.advance_carry(vector_.get(), total);
+    }
     return true;
   } catch (...) {
     const Status error = convert_repeatable_exception();

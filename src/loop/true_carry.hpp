@@ -47,6 +47,7 @@ class TrueCarry {
   bool is_known_ = true;
   std::uint64_t next_step_;
   AlignedBuffer vector_;
+  AlignedBuffer spare_vector_;
   std::map<std::uint64_t, IncompleteStep> incomplete_steps_;
 };
 
