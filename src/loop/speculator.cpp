@@ -113,6 +113,8 @@ Speculator::Speculator(RankState& state, StepApplier& applier, TrueCarry& carry,
   }
   if (!is_blocked()) {
     update_predictions();
+    if (statistics_.discarded_step_count > previous_discard_count && predictor_.needs_disagreement())
+      compare_predictors();
   }
   statistics_.rollback_count += statistics_.discarded_step_count > previous_discard_count ? 1 : 0;
 }
@@ -181,6 +183,8 @@ void Speculator::discard_scan(std::uint64_t step) {
   if (entry.state != StepState::kScanned) {
     return false;
   }
+  predictor_.score_predictions(
+      step, [&](const StepProgram::Parameters& predicted) { return are_equal(predicted, entry.parameters); });
   const bool has_new_parameters = latest_parameters_ != entry.parameters;
   if (has_new_parameters) {
     if (latest_parameters_ != nullptr && !are_equal(latest_parameters_, entry.parameters)) {
@@ -193,7 +197,7 @@ void Speculator::discard_scan(std::uint64_t step) {
   return true;
 }
 
-// Chains the latest totals from the true carry, stale ones included. An exception only ends the estimate.
+// Chains the latest totals from the true carry. An exception only ends the estimate.
 [[gnu::hot]] void Speculator::update_predictions() {
   for (; estimated_step_ < next_new_step_; ++estimated_step_) {
     const std::uint64_t step = estimated_step_;
@@ -206,23 +210,52 @@ void Speculator::discard_scan(std::uint64_t step) {
       }
       set_parameters(step, carry, std::move(parameters));
     }
-    const std::byte* const total = lane_.get_total(step);
-    if (total == nullptr || !get_header(total).has_vector()) {
-      return;
+    if (entry.state != StepState::kScanned && lane_.get_total(step) != nullptr && !predictor_.uses_discarded_totals()) {
+      continue;
     }
-    if (estimate_buffer_ == nullptr) {
-      estimate_buffer_ = operation_.allocate_vector();
-    }
-    if (estimated_carry_ == nullptr) {
-      std::copy_n(carry, operation_.get_vector_bytes(), estimate_buffer_.get());
-    }
-    try {
-      operation_.advance_carry(estimate_buffer_.get(), total);
-    } catch (...) {
-      std::ignore = convert_repeatable_exception();
+    if (!try_advance_estimate(step, carry, estimate_buffer_)) {
       return;
     }
     estimated_carry_ = estimate_buffer_.get();
+  }
+}
+
+// Sets `estimate`, which may hold `carry`, to carry·total with the latest total of `step`. Returns false if there is
+// none, or if the operator throws.
+[[gnu::hot]] bool Speculator::try_advance_estimate(std::uint64_t step, const std::byte* carry,
+                                                   AlignedBuffer& estimate) {
+  const std::byte* const total = lane_.get_total(step);
+  if (total == nullptr || !get_header(total).has_vector()) {
+    return false;
+  }
+  if (estimate == nullptr) {
+    estimate = operation_.allocate_vector();
+  }
+  if (carry != estimate.get()) {
+    std::copy_n(carry, operation_.get_vector_bytes(), estimate.get());
+  }
+  try {
+    operation_.advance_carry(estimate.get(), total);
+    return true;
+  } catch (...) {
+    std::ignore = convert_repeatable_exception();
+    return false;
+  }
+}
+
+// Finds the first step after the mispredicted one for which the two predictors differ.
+void Speculator::compare_predictors() {
+  const std::byte* const true_carry = carry_.get_vector().data();
+  const std::byte* carry = true_carry;
+  for (std::uint64_t step = carry_.get_next_step() + 1; step < next_new_step_; ++step) {
+    if (!try_advance_estimate(step - 1, carry, comparison_buffer_)) return;
+    carry = comparison_buffer_.get();
+    StepProgram::Parameters with_totals = predict_parameters(step, carry, get_entry(step).parameters);
+    StepProgram::Parameters without_totals = predict_parameters(step, true_carry, with_totals);
+    if (!are_equal(with_totals, without_totals)) {
+      predictor_.set_disagreement({step, std::move(with_totals), std::move(without_totals)});
+      return;
+    }
   }
 }
 

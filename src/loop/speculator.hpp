@@ -1,8 +1,8 @@
 // The steps in flight: their predicted parameters, their validation, and the choice of the steps to scan again.
 //
 // A step's prefix and total depend on its parameters alone, not on the carry. A misprediction therefore discards only
-// the steps whose own parameters were wrong. Their stale totals still give an estimate of the later carries, from which
-// the later parameters are predicted again, so one batch can correct many steps.
+// the steps whose own parameters were wrong. Their stale totals often still give an estimate of the later carries, from
+// which the later parameters are predicted again, so one batch can correct many steps.
 //
 // Every decision depends on agreed totals alone, so all leaders select the same steps without a message. That
 // includes the flags of a total, but never those of a prefix.
@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "loop/lane_scan.hpp"
+#include "loop/predictor_choice.hpp"
 #include "loop/step_applier.hpp"
 #include "loop/true_carry.hpp"
 
@@ -63,7 +64,9 @@ class Speculator {
   void set_parameters(std::uint64_t step, const std::byte* carry, StepProgram::Parameters parameters);
   void discard_scan(std::uint64_t step);
   bool validate_next_step();
+  void compare_predictors();
   void update_predictions();
+  bool try_advance_estimate(std::uint64_t step, const std::byte* carry, AlignedBuffer& estimate);
 
   StepProgram& program_;
   BlockOperator& operation_;
@@ -82,6 +85,8 @@ class Speculator {
   const std::byte* estimated_carry_ = nullptr;  // After the last step that has a total. Null for the true carry.
   std::uint64_t estimated_step_ = 0;            // The step that follows estimated_carry_.
   AlignedBuffer estimate_buffer_;
+  AlignedBuffer comparison_buffer_;
+  PredictorChoice predictor_;
 };
 
 }  // namespace rankscan::loop
