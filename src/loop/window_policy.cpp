@@ -21,6 +21,8 @@ constexpr double kMinSpeedup = 1.05;
 constexpr double kMaxDiscardedFraction = 0.125;
 // A window grows only if a round trip validates at least this fraction of it.
 constexpr double kMinValidatedFraction = 1.0 / 3;
+// A window that two batches have validated in spite of this many changes is doubled without a measurement of its time.
+constexpr double kMinFastGrowthChangeCount = 6;
 constexpr int kAveragedIntervalCount = 8;
 constexpr int kMaxLevelIncrease = 2;
 
@@ -92,6 +94,11 @@ WindowPolicy::WindowPolicy(const WindowLimits& limits) : limits_(limits) {
   if (is_slow_start_ || max_level < level_) {
     // The first round trip of overlapping batches still waits for those of the smaller window, so it is too short.
     set_level(has_grown_ && get_concurrency() > 1 ? std::min(max_level, level_) : max_level);
+  } else if (!is_accurate && interval_batch_count_ == 2 &&
+             get_increase(&WindowSample::parameter_change_count) >= kMinFastGrowthChangeCount && step_count >= window &&
+             max_level > level_ && measurements_.at(level_ + 1).interval_count == 0) {
+    is_accurate_ = false;
+    set_level(level_ + 1);
   } else if (interval_batch_count_ >= kIntervalBatchCount) {
     const int fastest_level =
         select_fastest_level(compute_trimmed_mean(round_trips_seconds_), step_count / round_trip_count, max_level);

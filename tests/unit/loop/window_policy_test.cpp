@@ -99,6 +99,19 @@ TEST(WindowPolicy, ResumesTheWindowAfterOneBatchUnlessARankLimitsIt) {
   }
 }
 
+TEST(WindowPolicy, GrowsQuicklyIfEveryStepIsScannedTwice) {
+  WindowPolicy policy(kAutomatic);
+  WindowSample state;
+  for (int batch_index = 0; batch_index < 42; ++batch_index) {
+    state.window = policy.get_window();
+    policy.add_sample(state);
+    state.time += milliseconds(10) + state.window * microseconds(50);
+    state.validated_step_count += (state.window + 1) / 2 + (state.window > 1 ? 1 : 0);
+    state.discarded_step_count = state.parameter_change_count = state.validated_step_count;
+  }
+  EXPECT_EQ(policy.get_window(), kAutomatic.max_window);
+}
+
 TEST(WindowPolicy, GrowsOnALinkWhoseLatencyIsATenthOfTheTimeout) {
   EXPECT_GE(simulate_run({.latency = milliseconds(200), .step_time = microseconds(10)}, kAutomatic).last_window, 256U);
 }
