@@ -144,7 +144,7 @@ class OutputStream:
 
 
 def run_step_loop(
-    loop: StepLoop, initial: ArrayLike, get_parameters: Callable[..., object], fold: Callable[..., object],
+    loop: StepLoop, initial: ArrayLike, get_parameters: Callable[..., object] | None, fold: Callable[..., object],
     apply: Callable[..., object], is_sparse: bool,
 ) -> StepLoopResult: ...
 

@@ -48,19 +48,20 @@ class StepLoop:
     on_progress: Callable[[int, int], object] | None = None
     on_finish: Callable[[StepLoopResult], object] | None = None
 
-    def run(self, initial: ArrayLike, get_parameters: Callable[[int, NDArray[Any]], _Parameters],
+    def run(self, initial: ArrayLike, get_parameters: Callable[[int, NDArray[Any]], _Parameters] | None,
             fold: Callable[[int, _Parameters, NDArray[Any]], "ArrayLike | None"],
             apply: Callable[[int, _Parameters, NDArray[Any], StepOutput], object]) -> StepLoopResult:
         """Run the loop on all ranks, and recover from transient failures. Rank 0's initial value counts.
 
-        get_parameters(step, carry) returns all that the step takes from earlier steps.
+        get_parameters(step, carry) returns all that the step takes from earlier steps. If it is None, so are the
+        parameters.
         fold(step, parameters, input) modifies input, which starts as the identity, or returns this rank's vector.
         apply(step, parameters, state, output) gets the carry combined with the inputs of all lower ranks.
         The first two must be pure, because they are also called with predicted arguments.
         """
         return run_step_loop(self, initial, get_parameters, fold, apply, False)
 
-    def run_sparse(self, initial: ArrayLike, get_parameters: Callable[[int, NDArray[Any]], _Parameters],
+    def run_sparse(self, initial: ArrayLike, get_parameters: Callable[[int, NDArray[Any]], _Parameters] | None,
                    fold: Callable[[int, _Parameters, SparseView], None],
                    apply: Callable[[int, _Parameters, SparseView, StepOutput], None]) -> StepLoopResult:
         """Like run with is_in_place, for steps that touch few elements of a long vector.

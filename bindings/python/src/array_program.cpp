@@ -77,6 +77,8 @@ bool ArrayProgram::clear_padding(std::span<std::byte> vector) noexcept {
 
 StepProgram::Parameters ArrayProgram::get_parameters(std::uint64_t step, std::span<const std::byte> carry,
                                                      const Parameters& candidate) {
+  // None outlives the loop, so the pointer needs no owner.
+  if (get_parameters_.is_none()) return {Parameters(), Py_None};
   const bool was_interrupted = static_cast<bool>(pending_interrupt);
   try {
     return compute_parameters(step, carry, candidate);
@@ -102,8 +104,9 @@ StepProgram::Parameters ArrayProgram::compute_parameters(std::uint64_t step, std
 }
 
 bool ArrayProgram::are_equal(const void* first_parameters, const void* second_parameters) {
-  return run_with_gil(kNoStep,
-                      [&] { return are_values_equal(get_object(first_parameters), get_object(second_parameters)); });
+  return first_parameters == second_parameters || run_with_gil(kNoStep, [&] {
+           return are_values_equal(get_object(first_parameters), get_object(second_parameters));
+         });
 }
 
 void ArrayProgram::fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) {

@@ -81,6 +81,14 @@ def check_results():
             check_result(make_loop(is_in_place=True, **options).run(INITIAL, get_surcharge, fold_dense, apply))
         check_result(make_loop(**options).run_sparse(INITIAL, get_surcharge, apply_sparse, apply_sparse))
 
+    def deposit(step, parameters, balances, output=None):
+        assert parameters is None
+        accounts, positions = np.unique([step % 6, 4, 4], return_inverse=True)
+        np.add.at(balances.touch_elements(accounts), positions, 1)
+
+    result = make_loop(rankscan.SUM).run_sparse(np.zeros((2, 3), np.int32), None, deposit, deposit)
+    assert (result.carry / world.size).tolist() == [[10, 10, 10], [10, 130, 10]]
+
 
 def check_broken_promise():
     def add_one(step, parameters, vector):
