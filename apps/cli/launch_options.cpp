@@ -177,7 +177,7 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
   if (options.max_restarts == 0) command.get_option("--kill-after")->needs("--max-restarts");
   add_duration_option(
       command, "--takeover-after", options.takeover_after_ns,
-      fmt::format("Time that a recovery waits for a lost host or a spare before the surviving hosts take its ranks, or "
+      fmt::format("Time for which a host must be silent before the surviving hosts take its ranks in a recovery, or "
                   "never (default: {})",
                   options.takeover_after_ns == kNever ? "never" : format_duration(options.takeover_after_ns)));
   command

@@ -76,6 +76,17 @@ std::set<int> EpochResources::begin_epoch(Nanoseconds now, const protocol::Membe
   return list_peer_hosts(epoch_->get_config());
 }
 
+std::set<int> EpochResources::predict_peers(const protocol::Membership& placement, int host) const {
+  if (!host_.options.network.spans_machines) return {};
+  protocol::Membership epoch = placement;
+  epoch.ports.resize(epoch.endpoints.size());
+  const auto core_count = static_cast<int>(host_.cores.cores.size());
+  for (plan::EndpointLayout& endpoint : epoch.endpoints) {
+    if (endpoint.lane_count == 0) endpoint.lane_count = std::min(endpoint.rank_count, core_count);
+  }
+  return list_peer_hosts(make_config(epoch, host));
+}
+
 void EpochResources::end_epoch() {
   closure_monitor_.reset();
   epoch_.reset();

@@ -25,6 +25,7 @@ class EpochResources final : public protocol::EpochDriver {
   protocol::HostOffer make_offer(const std::vector<int>& ranks) override;
   std::set<int> begin_epoch(Nanoseconds now, const protocol::Membership& membership,
                             std::map<int, int> job_ranks) override;
+  [[nodiscard]] std::set<int> predict_peers(const protocol::Membership& placement, int host) const override;
   void end_epoch() override;
   void on_finish() override;
 
@@ -40,6 +41,7 @@ class EpochResources final : public protocol::EpochDriver {
     return epoch_->get_decision();
   }
   [[nodiscard]] std::vector<int> list_suspected_hosts() const override { return epoch_->list_silent_hosts(); }
+  [[nodiscard]] Nanoseconds get_heartbeat_time(int host) const override { return epoch_->get_heartbeat_time(host); }
   void publish_action(protocol::JobAction action) override;
   [[nodiscard]] bool is_action_polled() const override { return epoch_->get_region().get_job_request().is_polled; }
   [[nodiscard]] bool has_loop_signal(LoopSignal signal) const override {

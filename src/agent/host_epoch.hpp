@@ -46,6 +46,9 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   [[nodiscard]] bool is_waiting_for_peers() const;
   // The overlay neighbors whose heartbeats are overdue, as hosts of the job.
   [[nodiscard]] std::vector<int> list_silent_hosts() const;
+  [[nodiscard]] Nanoseconds get_heartbeat_time(int host) const {
+    return overlay_->get_node().get_detector().get_receive_time(host);
+  }
   // The shared memory, then the socket if there is one. `local_endpoint` counts this host's endpoints.
   [[nodiscard]] std::vector<int> get_descriptors(std::size_t local_endpoint) const;
 

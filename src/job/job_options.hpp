@@ -29,7 +29,7 @@ struct LaunchOptions {
   int max_restarts = 0;           // Of each rank, and of each virtual node's agent.
   Nanoseconds kill_after_ns = 0;  // 0 waits for a hung process until the recovery would otherwise fail.
   Nanoseconds grace_period_ns = 25'000'000'000;  // From SIGTERM or a stop to SIGKILL.
-  Nanoseconds takeover_after_ns = kNever;        // From the start of a recovery until a silent host loses its ranks.
+  Nanoseconds takeover_after_ns = kNever;        // From a host's first missed heartbeat until it loses its ranks.
   bool should_evict_slow_hosts = true;
   std::optional<Nanoseconds> start_timeout_ns;  // Absent unless --start-timeout is given.
   bool is_idempotent = false;  // A second copy of the job is harmless, because it writes the same bytes.

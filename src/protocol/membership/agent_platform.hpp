@@ -21,6 +21,9 @@ class EpochDriver {
   // Replaces the current epoch. `job_ranks` maps this host's ranks in the communicator to their ranks in the job.
   // Returns the indexes of the hosts to which paths should be warm. Throws Error, and then has no epoch.
   virtual std::set<int> begin_epoch(Nanoseconds now, const Membership& membership, std::map<int, int> job_ranks) = 0;
+  // What begin_epoch will probably return for `placement`, which has no epoch, and in which this host's index is
+  // `host`.
+  [[nodiscard]] virtual std::set<int> predict_peers(const Membership& placement, int host) const = 0;
   virtual void end_epoch() = 0;
   // No rank will use the communicator again.
   virtual void on_finish() = 0;
@@ -35,6 +38,8 @@ class EpochDriver {
   [[nodiscard]] virtual const std::optional<Decision>& get_decision() const = 0;
   // The indexes of the overlay neighbors whose heartbeats are overdue.
   [[nodiscard]] virtual std::vector<int> list_suspected_hosts() const = 0;
+  // When the latest heartbeat of one of those arrived.
+  [[nodiscard]] virtual Nanoseconds get_heartbeat_time(int host) const = 0;
 
   // Shows `action`, which is not kNone, to the ranks.
   virtual void publish_action(JobAction /*action*/) {}

@@ -166,6 +166,12 @@ void Formation::set_membership(Nanoseconds now, Membership membership) {
   check_settings();
 }
 
+void Formation::prepare_paths(const std::vector<Peer>& peers) {
+  for (const Peer& peer : peers) {
+    if (tree_ && !warm_paths_.responded_incarnations.contains(peer.incarnation)) outbox_.emplace_back(peer, Ping{});
+  }
+}
+
 void Formation::start_epoch(Nanoseconds now) {
   if (tree_) tree_->start(now);
 }

@@ -61,6 +61,12 @@ class Formation {
     warm_hosts_ = std::move(hosts);
     if (tree_) tree_->warm_paths(now, warm_hosts_);
   }
+  // Pings those of `peers` whose paths are not warm, ahead of the epoch that will need them.
+  void prepare_paths(const std::vector<Peer>& peers);
+  // See Reconfiguration.
+  void set_heartbeat_times(std::map<int, Nanoseconds> times) {
+    if (reconfiguration_) reconfiguration_->set_heartbeat_times(std::move(times));
+  }
   void start_epoch(Nanoseconds now);
   [[nodiscard]] bool is_started() const { return !tree_ || tree_->is_started(); }
 
@@ -69,6 +75,11 @@ class Formation {
   [[nodiscard]] const std::optional<TerminationReason>& get_termination() const { return summary_.termination; }
   [[nodiscard]] const JobDirective& get_directive() const { return summary_.directive; }
   [[nodiscard]] bool is_any_host_waiting() const { return state_.is_waiting || summary_.is_waiting; }
+  [[nodiscard]] bool has_offer() const { return state_.offer.has_value(); }
+  [[nodiscard]] bool has_stored_promise() const {
+    return record_.get_state().promise != Ballot{} && record_.is_promise_stored();
+  }
+  [[nodiscard]] bool has_proposal() const { return record_.get_state().accepted.has_value(); }
   [[nodiscard]] std::string describe_missing_hosts() const;
   // When the latest message for this agent arrived.
   [[nodiscard]] const std::optional<Nanoseconds>& get_contact_time() const { return contact_time_; }

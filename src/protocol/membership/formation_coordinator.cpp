@@ -5,6 +5,9 @@
 #include "base/assert.hpp"
 #include "base/index_ranges.hpp"
 #include "protocol/membership/membership_builder.hpp"
+#include "protocol/membership/silence_estimate.hpp"
+#include "protocol/view_change/overlay.hpp"
+#include "protocol/view_change/timing.hpp"
 
 namespace rankscan::protocol {
 namespace {
@@ -253,12 +256,32 @@ std::optional<Membership> FormationCoordinator::build_epoch(const RecentResponse
   return next;
 }
 
+Nanoseconds FormationCoordinator::find_silence_start(Nanoseconds now, int host) const {
+  const std::vector<int> neighbors = list_neighbors(host, static_cast<int>(hosts_.size()));
+  std::vector<std::optional<Nanoseconds>> heartbeat_times;
+  for (const int neighbor : neighbors) {
+    const std::optional<Entry>& entry = hosts_[neighbor].member;
+    if (!entry || !is_recent(now, *entry)) continue;
+    std::optional<Nanoseconds>& time = heartbeat_times.emplace_back();
+    for (const auto& [host_id, silence_ns] : entry->response.silent_neighbors) {
+      if (host_id != membership_.hosts[host].host_id) continue;
+      time = entry->arrival_time - std::clamp<Nanoseconds>(silence_ns, 0, entry->arrival_time);
+    }
+  }
+  const EpochSettings settings{.timeout_ns = membership_.settings.timeout_ns};
+  return estimate_silence_start(heartbeat_times,
+                                compute_heartbeat_period(settings, static_cast<int>(neighbors.size())));
+}
+
 HostSurvey FormationCoordinator::make_survey(Nanoseconds now, const RecentResponses& responses) const {
   HostSurvey survey{
       .hosts = responses.hosts, .quorum_time = quorum_time_, .is_terminated = summary_.termination.has_value()};
   for (const int host_id : responses.silent_host_ids) {
-    const HostEntries& host = hosts_[membership_.find_host(host_id).value()];
-    survey.silent_hosts[host_id] = std::max({start_time_, host.member ? host.member->arrival_time : 0,
+    const int index = membership_.find_host(host_id).value();
+    const HostEntries& host = hosts_[index];
+    const Nanoseconds start_time =
+        std::min(start_time_, quorum_time_ == kNever ? kNever : find_silence_start(now, index));
+    survey.silent_hosts[host_id] = std::max({start_time, host.member ? host.member->arrival_time : 0,
                                              host.replacement ? host.replacement->arrival_time : 0});
   }
   for (const auto& [host_id, entry] : spares_) {

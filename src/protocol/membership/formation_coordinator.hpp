@@ -59,6 +59,8 @@ class FormationCoordinator {
   [[nodiscard]] bool is_recent(Nanoseconds now, const Entry& entry) const;
   [[nodiscard]] RecentResponses list_recent_responses(Nanoseconds now) const;
   [[nodiscard]] std::optional<Membership> build_epoch(const RecentResponses& responses) const;
+  // kNever unless the heartbeats of the host with index `host` are overdue.
+  [[nodiscard]] Nanoseconds find_silence_start(Nanoseconds now, int host) const;
   [[nodiscard]] HostSurvey make_survey(Nanoseconds now, const RecentResponses& responses) const;
   [[nodiscard]] std::vector<IdleHost> select_idle_hosts(Nanoseconds now, const Membership& next) const;
   [[nodiscard]] std::optional<EndedJob> build_end(Nanoseconds now, const RecentResponses& responses,

@@ -71,10 +71,12 @@ struct HostResponse {
   HostRole role = HostRole::kSpare;
   HostCapacity capacity;
   HostState state;
+  std::vector<SilentHost> silent_neighbors;  // With the time from the latest heartbeat of each to this response.
 
   static auto get_fields(auto& self) {
-    return std::tie(self.peer, self.sequence, self.epoch_count, self.has_accepted, self.role, self.capacity,
-                    self.state);
+    return std::tuple_cat(
+        std::tie(self.peer, self.sequence, self.epoch_count, self.has_accepted, self.role, self.capacity, self.state),
+        std::tuple(OmittedIfDefault(self.silent_neighbors)));
   }
 };
 

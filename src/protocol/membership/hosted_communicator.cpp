@@ -6,6 +6,7 @@
 #include "base/duration.hpp"
 #include "base/failure_text.hpp"
 #include "base/index_ranges.hpp"
+#include "protocol/membership/rank_assignment.hpp"
 
 namespace rankscan::protocol {
 namespace {
@@ -132,17 +133,53 @@ void HostedCommunicator::on_tick(Nanoseconds now) {
          EXIT_FAILURE});
   }
   update_host_state(now);
+  report_silent_neighbors();
   formation_.on_tick(now);
   adopt_membership(now);
   if (epoch_membership_) {
     driver_->on_tick(now);
     if (driver_->is_frozen()) formation_.start_epoch(now);
+    if (const std::optional<Decision>& decision = driver_->get_decision()) prepare_takeover(*decision);
   }
   for (const AddressedMessage& message : formation_.take_messages()) context_.platform.send_message(message);
   if (formation_.is_started()) attach_assigned_members();
   // Whoever left first had completed or failed the last call, so the other hosts need answers for a bounded time only.
   if (formation_.get_termination()) linger_start_time_ = std::min(linger_start_time_, now);
   check_wait(now);
+}
+
+void HostedCommunicator::report_silent_neighbors() {
+  if (!is_job_communicator() || !epoch_membership_ || !driver_->is_frozen()) return;
+  std::map<int, Nanoseconds> heartbeat_times;
+  for (const int host : driver_->list_suspected_hosts()) {
+    const Peer& peer = epoch_membership_->hosts[host];
+    if (formation_.get_membership()->find_member(peer))
+      heartbeat_times[peer.host_id] = driver_->get_heartbeat_time(host);
+  }
+  formation_.set_heartbeat_times(std::move(heartbeat_times));
+}
+
+// A takeover shifts the host indexes, so most hosts get new peers. Their paths open while the takeover still waits.
+void HostedCommunicator::prepare_takeover(const Decision& decision) {
+  const Membership& epoch = *epoch_membership_;
+  if (std::exchange(is_takeover_prepared_, true) || decision.code != StatusCode::kTimeout ||
+      epoch.initial_rank_counts.empty() || epoch.settings.takeover_after_ns == kNever) {
+    return;
+  }
+  const std::set<int> failed_ranks(decision.failed_ranks.begin(), decision.failed_ranks.end());
+  const std::vector<int> rank_hosts = epoch.list_rank_hosts();
+  std::set<int> lost_ids(rank_hosts.begin(), rank_hosts.end());
+  for (int rank = 0; rank < std::ssize(rank_hosts); ++rank) {
+    if (!failed_ranks.contains(rank)) lost_ids.erase(rank_hosts[rank]);
+  }
+  const std::optional<Membership> placement = reassign_ranks(epoch, {.for_survivors = std::move(lost_ids)}, {});
+  const std::optional<int> own_host = placement ? placement->find_member(formation_.get_self()) : std::nullopt;
+  if (!placement || !own_host) return;
+  std::vector<Peer> peers;
+  for (const int host : driver_->predict_peers(*placement, *own_host)) {
+    if (host != *own_host) peers.push_back(placement->hosts[host]);
+  }
+  formation_.prepare_paths(peers);
 }
 
 void HostedCommunicator::update_host_state(Nanoseconds now) {
@@ -258,6 +295,7 @@ void HostedCommunicator::begin_epoch(Nanoseconds now) {
     }
   }
   has_assigned_members_ = true;
+  is_takeover_prepared_ = false;
   wait_error_.clear();
   wait_start_time_ = kNever;
   if (!is_finished_) linger_start_time_ = kNever;

@@ -91,6 +91,8 @@ class HostedCommunicator {
   void report_missing_hosts(const Membership& membership) const;
   void update_members(const Membership& membership);
   void begin_epoch(Nanoseconds now);
+  void report_silent_neighbors();
+  void prepare_takeover(const Decision& decision);
   void attach_assigned_members();
   void check_wait(Nanoseconds now);
   void fail_wait(const std::string& message);
@@ -113,6 +115,7 @@ class HostedCommunicator {
   std::map<int, Member> members_;  // By job rank.
   bool has_changed_ = true;        // Since the last update_host_state.
   bool has_assigned_members_ = false;
+  bool is_takeover_prepared_ = false;  // For the current epoch.
   bool is_finished_ = false;
   bool is_idle_voter_ = false;
   std::optional<TerminationReason> termination_;

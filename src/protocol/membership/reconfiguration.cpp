@@ -153,6 +153,9 @@ void Reconfiguration::report_response(Nanoseconds now) {
   // The coordinator has no further use for these.
   if (has_proposal) response.state.offer.reset();
   if (membership_.epoch_count > 0) response.state.settings.reset();
+  for (const auto& [host_id, heartbeat_time] : heartbeat_times_) {
+    if (!has_proposal) response.silent_neighbors.push_back({host_id, now - heartbeat_time});
+  }
   forward_response(now, response);
 }
 
@@ -162,10 +165,17 @@ void Reconfiguration::postpone_election(Nanoseconds time) {
   candidacy_time_ = kNever;
 }
 
+bool Reconfiguration::is_first_running_member() const {
+  const auto is_silent = [this](const Peer& peer) {
+    return peer.is_missing() || heartbeat_times_.contains(peer.host_id);
+  };
+  return is_member_ && std::ranges::all_of(std::span(membership_.hosts).first(host_index_.value()), is_silent);
+}
+
 // A host that acknowledges a query needs a coordinator itself, so the demand reaches a host without a predecessor.
 void Reconfiguration::run_election(Nanoseconds now) {
   if (query_timer_.consume_expiry(now)) {
-    if (is_first_query_) candidacy_time_ = now + (is_member_ && host_index_ == 0 ? 0 : get_election_timeout());
+    if (is_first_query_) candidacy_time_ = now + (is_first_running_member() ? 0 : get_election_timeout());
     for (const Peer& peer : neighbors_.get_overlay_neighbors()) {
       if (peer.host_id < options_.self.host_id) outbox_.emplace_back(peer, Query{.needs_coordinator = true});
       if (is_first_query_) break;

@@ -20,6 +20,8 @@ class Reconfiguration {
                   Outbox& outbox, std::function<HostResponse()> make_response);
 
   void on_state_changed(Nanoseconds now, const HostState& state);
+  // By host identifier: when the latest heartbeat of each silent overlay neighbor arrived.
+  void set_heartbeat_times(std::map<int, Nanoseconds> times) { heartbeat_times_ = std::move(times); }
   // `sender` has the same membership. The caller puts the record's promise on the outbox's messages before the next
   // call.
   void on_message(Nanoseconds now, const Peer& sender, const Ballot& ballot, const FormationBody& body);
@@ -50,6 +52,7 @@ class Reconfiguration {
   void query_idle_voters();
   [[nodiscard]] const Ballot& get_promise() const { return record_.get_state().promise; }
   [[nodiscard]] bool is_electing() const { return demand_time_ != kNever && host_index_ && !coordinator_; }
+  [[nodiscard]] bool is_first_running_member() const;
   [[nodiscard]] Nanoseconds get_election_timeout() const;
 
   const FormationOptions& options_;
@@ -66,6 +69,7 @@ class Reconfiguration {
   NeighborTable neighbors_;
   IdleHostMonitor idle_hosts_;
   ResponseRelay relay_;
+  std::map<int, Nanoseconds> heartbeat_times_;
   bool has_idle_request_ = false;  // To enter or leave the idle hosts, or to stop the job.
 
   Nanoseconds response_time_ = 0;

@@ -27,6 +27,8 @@ class FailureDetector {
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   // True if `host` is a neighbor that has missed two heartbeats while this host was running.
   [[nodiscard]] bool is_silent(Nanoseconds now, int host) const;
+  // When the latest message of `host`, which is a neighbor, arrived.
+  [[nodiscard]] Nanoseconds get_receive_time(int host) const { return neighbors_.find_entry(host)->receive_time; }
   // The neighbors that are silent, or to which this host is.
   [[nodiscard]] IndexSet find_suspected_hosts(Nanoseconds now) const;
 

@@ -83,8 +83,7 @@ class SimulatedHost::Driver final : public EpochDriver {
     }
     view_change_.emplace(EpochHosts{.settings = settings, .endpoints = membership.endpoints, .job_hosts = job_hosts_},
                          overlay.node, HostCallbacks{[] { return HostReport{}; }, [] { return ExecutionIndex{0}; }});
-    const std::vector<int> neighbors = list_neighbors(*host, settings.host_count);
-    return {neighbors.begin(), neighbors.end()};
+    return predict_peers(membership, *host);
   }
   void end_epoch() override {
     view_change_.reset();
@@ -114,6 +113,13 @@ class SimulatedHost::Driver final : public EpochDriver {
     std::vector<int> hosts = node.get_neighbors();
     std::erase_if(hosts, [&](int host) { return !node.get_detector().is_silent(host_.job_.get_time(), host); });
     return hosts;
+  }
+  [[nodiscard]] Nanoseconds get_heartbeat_time(int host) const override {
+    return host_.get_overlay(epoch_id_).node.get_detector().get_receive_time(host);
+  }
+  [[nodiscard]] std::set<int> predict_peers(const Membership& placement, int host) const override {
+    const std::vector<int> neighbors = list_neighbors(host, static_cast<int>(placement.hosts.size()));
+    return {neighbors.begin(), neighbors.end()};
   }
 
   void publish_action(JobAction action) override { host_.published_action_ = action; }
