@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "job/environment.hpp"
 #include "system/clock.hpp"
 #include "system/cpu_quota.hpp"
 #include "system/diagnostic.hpp"
@@ -100,6 +101,7 @@ Agent::Agent(AgentOptions options)
       core_(make_core_options(options_, resources_.cores), *this) {
   options_.host_id = get_host_id();
   for (const int job_rank : options_.local_ranks) core_.add_rank(job_rank);
+  if (job::get_process_variable(kLogRecoveriesVariable) == "1") timeline_.emplace();
 }
 
 void Agent::run_once(Nanoseconds deadline, int wake_descriptor) {
@@ -133,6 +135,8 @@ void Agent::on_tick() {
   resources_.overlays.on_tick(now);
   status_.on_tick(now);
   report_long_wait(now);
+  if (const auto line = timeline_ ? timeline_->observe_job(now, core_.get_job()) : std::nullopt)
+    print_diagnostic(*line);
 
   const std::optional<std::string> mismatch = socket_.describe_mismatch();
   if (mismatch && !core_.get_job().get_epoch() && !std::exchange(has_reported_mismatch_, true)) {

@@ -5,6 +5,7 @@
 #include "agent/agent_socket.hpp"
 #include "agent/core_claims.hpp"
 #include "agent/epoch_resources.hpp"
+#include "agent/recovery_timeline.hpp"
 #include "agent/rendezvous_resolver.hpp"
 #include "agent/status_service.hpp"
 #include "protocol/membership/agent_core.hpp"
@@ -117,6 +118,7 @@ class Agent final : private protocol::AgentPlatform {
   std::map<int, std::vector<int>> foreign_rank_cores_;
   std::vector<pid_t> foreign_processes_;
   std::optional<Nanoseconds> wait_warning_time_;  // While ranks wait for an epoch.
+  std::optional<RecoveryTimeline> timeline_;
   bool has_reported_mismatch_ = false;
 };
 

@@ -1,0 +1,48 @@
+#include "agent/recovery_timeline.hpp"
+
+#include <fmt/format.h>
+
+namespace rankscan::agent {
+
+std::optional<std::string> RecoveryTimeline::observe_job(Nanoseconds now, const protocol::HostedCommunicator& job) {
+  const protocol::EpochDriver* const epoch = job.get_epoch();
+  if (epoch == nullptr) failed_epoch_id_ = 0;
+  if (epoch == nullptr || (failed_epoch_id_ == 0 && !epoch->is_frozen())) return std::nullopt;
+  if (failed_epoch_id_ == 0) begin_recovery(now, job);
+
+  const protocol::Formation& formation = job.get_formation();
+  const protocol::Membership& placement = *formation.get_placement();
+  if (std::exchange(placement_version_, placement.version) != placement.version) recorded_events_.clear();
+  if (job.get_epoch_membership()->version.id == failed_epoch_id_) {
+    if (!placement.has_epoch()) record_event(now, "ranks moved");
+    if (placement.has_epoch() && epoch->get_decision()) record_event(now, "failure agreed");
+    if (formation.has_offer()) record_event(now, "local ranks ready");
+    if (formation.has_stored_promise()) record_event(now, "promise stored");
+    if (formation.has_proposal()) record_event(now, "proposal received");
+    return std::nullopt;
+  }
+  record_event(now, "epoch agreed");
+  if (!formation.is_started()) return std::nullopt;
+  record_event(now, "epoch started");
+  failed_epoch_id_ = 0;
+  return fmt::format("recovery {} on host {}: {}", job.get_epoch_membership()->epoch_count - 1,
+                     formation.get_self().host_id, fmt::join(entries_, ", "));
+}
+
+void RecoveryTimeline::begin_recovery(Nanoseconds now, const protocol::HostedCommunicator& job) {
+  failed_epoch_id_ = job.get_epoch_membership()->version.id;
+  failure_time_ = now;
+  recorded_events_.clear();
+  entries_.clear();
+  for (const int host : job.get_epoch()->list_suspected_hosts()) {
+    record_event(job.get_epoch()->get_heartbeat_time(host), "last heartbeat of a silent neighbor");
+  }
+  record_event(now, "epoch failed");
+}
+
+void RecoveryTimeline::record_event(Nanoseconds time, std::string_view event) {
+  if (!recorded_events_.insert(event).second) return;
+  entries_.push_back(fmt::format("{} at {} ms", event, (time - failure_time_) / 1'000'000));
+}
+
+}  // namespace rankscan::agent
