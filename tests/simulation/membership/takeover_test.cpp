@@ -224,7 +224,7 @@ TEST(Takeover, HostThatReturnsBeforeTheDeadlineKeepsItsRanks) {
   settings.takeover_after_ns = 20 * kSecondNs;
   SimulatedJob job(settings, {.loss_probability = 0.1});
   start_job(job);
-  job.pause_agent(1, 21 * kSecondNs);
+  job.pause_agent(1, 19600 * kMillisecondNs);
   ASSERT_TRUE(job.run_until_step());
   EXPECT_EQ(job.get_latest_membership()->hosts.size(), 5U);
 }
