@@ -88,7 +88,7 @@ ProcessResult run_first_of_two_hosts(const std::string& subcommand, const std::v
 }
 
 TEST(Rendezvous, CommandsPrintAFailureOnceForEachHost) {
-  for (const char* subcommand : {"bench", "replay --generate 1000"}) {
+  for (const char* subcommand : {"bench", "replay --generate 1000 --start-timeout never"}) {
     const ProcessResult result = run_first_of_two_hosts(subcommand);
     EXPECT_EQ(result.exit_status, 1) << result;
     EXPECT_THAT(find_matches(result.standard_error, "cannot assemble all ranks: .* for host 1"), SizeIs(1)) << result;
