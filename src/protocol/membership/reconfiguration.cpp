@@ -143,7 +143,8 @@ void Reconfiguration::report_response(Nanoseconds now) {
   const bool are_votes_stored = stored_votes == record_.get_votes();
   should_report_ |= std::exchange(reported_votes_, stored_votes) != stored_votes;
   // With a fast disk, one response has both the state and the vote. A slow disk delays only the vote.
-  vote_time_ = are_votes_stored || record_.is_flushed() ? kNever : std::min(vote_time_, now);
+  // A replacement does not wait: its messages fail the epoch, and each recovery would be complete before its response.
+  vote_time_ = !is_member_ || are_votes_stored || record_.is_flushed() ? kNever : std::min(vote_time_, now);
   if (vote_time_ != kNever && now < vote_time_ + options_.retransmission_interval_ns) return;
   if (!std::exchange(should_report_, false)) return;
   HostResponse response = make_response_();

@@ -46,6 +46,8 @@ void Rendezvous::on_join(Nanoseconds now, const Join& join) {
 }
 
 void Rendezvous::detect_duplicate(Nanoseconds now, JoinedHost& host, const Peer& sender) {
+  // Node 0 may be starting the job behind a partition, and this failure would end it.
+  if (!options_.is_rendezvous_host) return;
   const Peer& known = host.join.response.peer;
   const bool has_returned = sender == host.displaced_peer && now - host.displacement_time >= kDuplicateTimeoutNs;
   if (has_returned || sender.host_id == options_.self.host_id) {
