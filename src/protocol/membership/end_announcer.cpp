@@ -21,7 +21,7 @@ std::vector<Peer> list_informed_hosts(const Membership& membership, int host_id,
 }
 
 // Several hosts inform a spare or a lost host, so that one broken link does not keep the outcome from it. Lost hosts
-// rarely return, so only one of the senders waits, and not until `linger_time`.
+// rarely return, so only one of the senders waits, and not until `linger_time`. None waits if no agent is known.
 void EndAnnouncer::add_receivers(Nanoseconds now, const FormationOptions& options, const Membership& membership,
                                  const std::vector<Peer>& neighbors, Nanoseconds linger_time) {
   for (const Peer& peer : list_informed_hosts(membership, options.self.host_id, kMaxSenderCount)) {
@@ -30,6 +30,7 @@ void EndAnnouncer::add_receivers(Nanoseconds now, const FormationOptions& option
   const Nanoseconds expiry_time = now + 4 * options.get_max_poll_interval();
   for (const auto& peers : {list_informed_hosts(membership, options.self.host_id), neighbors}) {
     for (const Peer& peer : peers) {
+      if (peer.incarnation == 0) continue;
       const bool is_voter = membership.is_voter(peer.host_id) &&
                             membership.find_listed_peer(peer.host_id)->incarnation == peer.incarnation;
       receivers_[peer.incarnation] = {peer, is_voter ? std::max(expiry_time, linger_time) : expiry_time};

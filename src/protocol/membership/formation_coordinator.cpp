@@ -171,6 +171,10 @@ std::optional<MembershipUpdate> FormationCoordinator::build_proposal(Nanoseconds
     // Learners become voters at once, because a placement may remove voters on which the quorum depends.
     for (const HostResponse* response : responses.hosts) {
       if (const std::optional<int> host = next->find_host(response->peer.host_id)) next->hosts[*host] = response->peer;
+      // The agent is about to exit, so the end of the job must not wait for it.
+      for (Peer& former : next->former_hosts) {
+        if (response->state.condition.is_draining && former.host_id == response->peer.host_id) former.incarnation = 0;
+      }
     }
   } else if (context.is_started) {
     next = build_idle_host_change(now, responses);

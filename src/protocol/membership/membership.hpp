@@ -77,7 +77,7 @@ struct Membership {
   std::vector<plan::EndpointLayout> endpoints;
   std::vector<std::uint16_t> ports;               // One for each endpoint, or none without an epoch.
   std::vector<int> initial_rank_counts;           // By node rank. Empty if ranks cannot move.
-  std::vector<Peer> former_hosts;                 // Lost hosts, which may return at these addresses.
+  std::vector<Peer> former_hosts;                 // They may return here. A drained one has incarnation 0.
   std::vector<IdleHost> idle_hosts;               // By ascending identifier.
   std::vector<std::uint64_t> superseded_job_ids;  // Earlier jobs of these hosts, which must not continue.
   PolicyState policy;

@@ -62,6 +62,16 @@ TEST_P(TakeoverTiming, HeartbeatsThatOneBrokenLinkHasLostDoNotShortenTheDelay) {
 
 INSTANTIATE_TEST_SUITE_P(HostCounts, TakeoverTiming, testing::Values(3, 64), testing::PrintToStringParamName());
 
+TEST(EndTiming, NoLauncherWaitsForAHostThatHasDrained) {
+  SimulatedJob job(make_replay_settings(5), {});
+  job.start_all_hosts();
+  ASSERT_TRUE(job.run_until_step());
+  job.get_hosts().at(3)->request_drain();
+  ASSERT_TRUE(job.run_until([&] { return !job.get_hosts().contains(3); }));
+  ASSERT_TRUE(job.run_until_step());
+  EXPECT_TRUE(job.run_to_end(200 * kMillisecondNs));
+}
+
 TEST(TakeoverPaths, NewPathsOpenWhileTheTakeoverWaits) {
   constexpr Nanoseconds kPathSetupNs = 200 * kMillisecondNs;
   EXPECT_LT(measure_takeover(64, {30}, kPathSetupNs).recovery_ns,
