@@ -108,6 +108,7 @@ void run_benchmark(StepLoopOptions options, const Workload& workload) {
                                       {"applications", static_cast<double>(application_count[0]) / input_count},
                                       {"batch_count", result.statistics.batch_count},
                                       {"mean_window", result.statistics.get_mean_window()},
+                                      {"chained_step_count", result.statistics.chained_step_count},
                                       {"recovery_count", communicator.get_recovery_count()},
                                       {"digest", fmt::format("{:016x}", result.digest)}};
   fmt::print("{}\n", record.dump());

@@ -26,6 +26,7 @@ struct SpeculationStatistics {
   std::uint64_t discarded_step_count = 0;    // Scanned steps that had to be folded and scanned again.
   std::uint64_t parameter_change_count = 0;  // Steps whose parameters differ from those of the previous step.
   std::uint64_t sequential_step_count = 0;   // Steps that ran rank after rank, because a partial result failed.
+  std::uint64_t chained_step_count = 0;      // Steps whose carry was computed on one host only.
 
   [[nodiscard]] double get_mean_window() const noexcept {
     return scanned_step_count == 0 ? 0 : static_cast<double>(window_sum) / static_cast<double>(scanned_step_count);

@@ -18,7 +18,8 @@ struct ElementCosts {
   static constexpr std::uint8_t kMaxLevel = 40;
 
   std::uint8_t application_level = 0;  // Of one application, in nanoseconds.
-  std::uint8_t encoding_level = 0;     // Of the element's size in a message.
+  std::uint8_t input_level = 0;        // Of the encoded size of a host's input.
+  std::uint8_t carry_level = 0;        // Of the encoded size of the carry.
 
   [[nodiscard]] static std::uint8_t convert_to_level(std::uint64_t value) noexcept {
     return std::min(static_cast<std::uint8_t>(std::bit_width(value)), kMaxLevel);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/assert.hpp"
 
@@ -21,8 +22,7 @@ BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& oper
   if (operation.is_sparse() || (can_scan_blocks_ && lane_.get_geometry().max_rank_count > 1)) {
     scope_ = view_.is_exact ? BatchScope::kLane : BatchScope::kLedRanks;
   }
-  max_batch_length_ =
-      lane_.find_max_batch_count({.operation = view_, .concurrency = kMaxBatchesInFlight, .format = &codec_}, scope_);
+  max_batch_length_ = lane_.find_max_batch_count(make_batch(0, kMaxBatchesInFlight), scope_);
   if (!is_fused()) {
     scope_ = BatchScope::kRanks;
     long_blocks_ = operation.allocate_blocks(2);
@@ -37,21 +37,36 @@ BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& oper
     scan_long_block(write_input);
     return {};
   }
-  Batch batch{.operation = view_, .count = turn.fold_count, .concurrency = turn.concurrency, .format = &codec_};
+  Batch batch = make_batch(turn.fold_count, turn.concurrency);
   if (turn.is_lockstep) {
     batch.operation.can_fail = false;
   } else {
     batch.operation.apply = &combine_blocks;
     batch.operation.context = this;
+    sampler_.request_sample();
   }
-  return lane_.start_batch(batch, scope_, write_input);
+  return lane_.start_batch(batch, scope_, write_input, turn.planning, std::exchange(next_chain_, nullptr));
+}
+
+[[gnu::hot]] Batch BatchScanner::make_batch(std::uint64_t step_count, int concurrency) const {
+  return {.operation = view_, .count = step_count, .concurrency = concurrency, .format = &codec_};
+}
+
+bool BatchScanner::should_chain(std::uint64_t step_count, int concurrency, detail::BatchPlanning planning) const {
+  return view_.is_exact && lane_.should_chain(make_batch(step_count, concurrency), scope_, planning);
 }
 
 // The block operator, with checks of the budget in between.
 [[gnu::hot]] void BatchScanner::combine_blocks(const void* context, const void* lower, const void* upper, void* result,
                                                std::size_t block_count) {
   const auto& self = *static_cast<const BatchScanner*>(context);
-  for (std::size_t index = 0; index < block_count; index += WorkBudget::kOperationsPerCheck) {
+  const bool has_sample = self.sampler_.needs_sample() && block_count > 0;
+  if (has_sample) {
+    self.budget_.count_operations();
+    self.sampler_.combine_block(static_cast<const std::byte*>(lower), static_cast<const std::byte*>(upper),
+                                static_cast<std::byte*>(result));
+  }
+  for (std::size_t index = has_sample ? 1 : 0; index < block_count; index += WorkBudget::kOperationsPerCheck) {
     const std::size_t offset = index * self.operation_.get_block_bytes();
     const auto count =
         static_cast<std::uint32_t>(std::min<std::size_t>(block_count - index, WorkBudget::kOperationsPerCheck));

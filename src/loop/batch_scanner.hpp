@@ -8,6 +8,7 @@
 #include "base/lane.hpp"
 #include "loop/block_codec.hpp"
 #include "loop/block_operator.hpp"
+#include "loop/cost_sampler.hpp"
 #include "loop/lane_scan.hpp"
 #include "loop/work_budget.hpp"
 #include "rankscan/communicator.hpp"
@@ -41,10 +42,15 @@ class BatchScanner {
   // Its totals have the same flags on all ranks, except that a lockstep batch has the fastest plan, and so can have
   // has_operator_failed on some ranks only.
   [[nodiscard]] Request start_batch(const Turn& turn, const InputWriter& write_input);
+  [[nodiscard]] bool should_chain(std::uint64_t step_count, int concurrency, detail::BatchPlanning planning) const;
+  // A leader calls it before it starts a chained batch.
+  void set_next_chain(detail::BatchChain& chain) noexcept { next_chain_ = &chain; }
+  [[nodiscard]] CostSampler& get_sampler() const noexcept { return sampler_; }
   // For a leader. The result is valid until the next batch starts, or this batch's request completes.
   [[nodiscard]] BatchResult wait_for_result(Request& request);
 
  private:
+  [[nodiscard]] Batch make_batch(std::uint64_t step_count, int concurrency) const;
   void scan_long_block(const InputWriter& write_input);
   static void combine_blocks(const void* context, const void* lower, const void* upper, void* result,
                              std::size_t block_count);
@@ -60,8 +66,10 @@ class BatchScanner {
   detail::BatchScope scope_ = detail::BatchScope::kRanks;
   std::vector<const std::byte*> prefixes_;
   std::uint64_t max_batch_length_ = 0;
+  detail::BatchChain* next_chain_ = nullptr;
   AlignedBuffer long_blocks_;  // The prefix and the total, unless is_fused().
   BlockCodec codec_{operation_};
+  mutable CostSampler sampler_{operation_, codec_};
 };
 
 }  // namespace rankscan::loop

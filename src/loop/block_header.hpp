@@ -5,19 +5,20 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/batch_chain.hpp"
+
 namespace rankscan::loop {
 
 // What the ranks tell each other with each batch. The comments say how two ranks' values are combined.
 struct BatchSignals {
-  std::int64_t time_ns = 0;                         // The lower rank's, so the total has rank 0's clock.
-  std::uint64_t digest = 0;                         // The sum.
-  std::uint64_t storage_signals = 0;                // The sum.
-  std::uint64_t output_bytes = 0;                   // The maximum.
-  std::uint32_t window_limit = UINT32_MAX;          // The minimum.
-  bool must_halt = false;                           // The disjunction. Set for a stop request.
-  bool needs_verdict = false;                       // The disjunction. Set by a rank that has a backlog, or is blocked.
-  std::uint8_t application_cost_level = UINT8_MAX;  // The minimum.
-  std::uint8_t encoded_size_level = UINT8_MAX;      // The minimum.
+  std::int64_t time_ns = 0;                 // The lower rank's, so the total has rank 0's clock.
+  std::uint64_t digest = 0;                 // The sum.
+  std::uint64_t storage_signals = 0;        // The sum.
+  std::uint64_t output_bytes = 0;           // The maximum.
+  std::uint32_t window_limit = UINT32_MAX;  // The minimum.
+  bool must_halt : 1 = false;               // The disjunction. Set for a stop request.
+  bool needs_verdict : 1 = false;           // The disjunction. Set by a rank that has a backlog, or is blocked.
+  detail::ElementCosts costs{};             // The maxima.
 };
 
 enum class BlockForm : std::uint8_t {
@@ -46,6 +47,8 @@ struct BlockHeader {
   }
 };
 
+static_assert(sizeof(BlockHeader) <= 64, "it takes one cache line of each block");
+
 [[nodiscard]] inline const BlockHeader& get_header(const std::byte* block) noexcept {
   return *reinterpret_cast<const BlockHeader*>(block);
 }
@@ -61,8 +64,9 @@ struct BlockHeader {
           .window_limit = std::min(lower.window_limit, upper.window_limit),
           .must_halt = lower.must_halt || upper.must_halt,
           .needs_verdict = lower.needs_verdict || upper.needs_verdict,
-          .application_cost_level = std::min(lower.application_cost_level, upper.application_cost_level),
-          .encoded_size_level = std::min(lower.encoded_size_level, upper.encoded_size_level)};
+          .costs = {std::max(lower.costs.application_level, upper.costs.application_level),
+                    std::max(lower.costs.input_level, upper.costs.input_level),
+                    std::max(lower.costs.carry_level, upper.costs.carry_level)}};
 }
 
 [[nodiscard]] inline BlockHeader combine_headers(const BlockHeader& lower, const BlockHeader& upper) noexcept {

@@ -28,4 +28,15 @@ Status catch_exception(Function&& function) {
   }
 }
 
+// Returns false if `function` has thrown an exception that a later attempt will meet again, or avoid.
+template <typename Function>
+bool try_speculatively(Function&& function) {
+  try {
+    function();
+    return true;
+  } catch (...) {
+    return convert_repeatable_exception().ok();
+  }
+}
+
 }  // namespace rankscan::loop

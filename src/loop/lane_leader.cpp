@@ -48,7 +48,8 @@ LaneLeader::LaneLeader(LoopContext& context, RankWorker& worker, const Snapshot&
       carry_(context.operation, worker.get_applier(), start),
       scan_(state_, worker.get_applier(), start.step, [this] { lane_.advance_calls(); }),
       speculator_(state_, worker.get_applier(), carry_, scan_, statistics_, end_step),
-      policy_(get_window_limits(context, start, state_.memory.get_shape().max_window)) {}
+      policy_(get_window_limits(context, start, state_.memory.get_shape().max_window)),
+      planner_(state_, worker.get_scanner(), speculator_, carry_) {}
 
 Snapshot LaneLeader::run_steps() {
   while (true) {
@@ -95,6 +96,7 @@ Snapshot LaneLeader::run_steps() {
                   .parameter_change_count = statistics_.parameter_change_count};
   turn_.concurrency = concurrency;
   turn_.is_lockstep = batch.is_lockstep;
+  turn_.planning = batch.is_lockstep ? detail::BatchPlanning() : planner_.plan_batch(batch.steps, window, concurrency);
   if (carry_.get_next_step() < context_.timeouts.get_lockstep_end()) layout_policy_.record_slow_turn();
   scan_.order_folds(batch.steps, speculator_.get_selected_parameters(),
                     layout_policy_.select_layout(batch.steps.size() <= scan_.get_free_frame_count()));
@@ -160,7 +162,12 @@ Snapshot LaneLeader::run_steps() {
       snapshot_ = take_snapshot();
     }
   }
-  speculator_.validate_steps(batch.steps, result);
+  if (batch.is_lockstep) {
+    speculator_.validate_steps(batch.steps, result);
+  } else {
+    planner_.finish_batch(batch.steps, batch.sample.window, result);
+    if (!signals.needs_verdict) carry_.release_slices(batch.sample.validated_step_count);
+  }
   must_snapshot_ = worker_.finish_batch(signals) || must_snapshot_;
   must_halt_ = must_halt_ || signals.must_halt;
   // A lockstep batch can block some leaders only. The lengths of the next batches do not depend on its result, so such

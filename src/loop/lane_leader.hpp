@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "loop/batch_planner.hpp"
 #include "loop/lane_scan.hpp"
 #include "loop/layout_policy.hpp"
 #include "loop/rank_worker.hpp"
@@ -71,6 +72,7 @@ class LaneLeader {
   std::array<BatchInFlight, kMaxBatchesInFlight> batches_;
   std::optional<Snapshot> snapshot_;  // For the next batch.
   WindowPolicy policy_;
+  BatchPlanner planner_;
 };
 
 }  // namespace rankscan::loop

@@ -43,6 +43,7 @@ struct Turn {
   bool is_last = false;        // kVerdict: no batch follows it.
   // With a deadline, the ranks share one work budget. The first that calls `fold` or `apply` sets has_progress.
   bool has_progress = false;
+  detail::BatchPlanning planning{};
   Nanoseconds deadline = kNever;
   int concurrency = 1;
   std::uint32_t fold_count = 0;

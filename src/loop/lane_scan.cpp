@@ -132,9 +132,9 @@ void LaneScan::retain_result(std::uint64_t step) {
   frames_.release_slot(get_step(step).frame_slot);
 }
 
-// Null for rank 0 of the communicator.
+// Null for rank 0 of the communicator, unless the batch has chained the carry.
 [[gnu::hot]] const std::byte* LaneScan::get_prefix(const StepInFlight& scanned, int rank_index) const noexcept {
-  if (state_.rank + rank_index == 0) return nullptr;
+  if (state_.rank + rank_index == 0 && !get_header(scanned.total).is_validated) return nullptr;
   return scanned.total == scanned.retained_blocks.get()
              ? scanned.total + (rank_index + 1) * operation_.get_block_bytes()
              : result_.prefixes[rank_index] + (scanned.total - result_.totals);

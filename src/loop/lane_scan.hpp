@@ -17,7 +17,8 @@ namespace rankscan::loop {
 
 // The blocks of a batch.
 struct BatchResult {
-  // The lane's prefixes or, with StepLayout::kDirect, those of each of its ranks. Rank 0's are not read.
+  // The lane's prefixes or, with StepLayout::kDirect, those of each of its ranks. Rank 0 has none unless the batch is
+  // chained.
   std::span<const std::byte* const> prefixes{};
   const std::byte* totals = nullptr;
 };

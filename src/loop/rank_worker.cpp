@@ -105,7 +105,8 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
           .storage_signals = context_.store ? context_.store->get_signals() : 0,
           .output_bytes = applier_.get_output_bytes(),
           .must_halt = context_.poll_halt_request(),
-          .needs_verdict = applier_.needs_verdict() || state_.memory.get_turn().is_blocked};
+          .needs_verdict = applier_.needs_verdict() || state_.memory.get_turn().is_blocked,
+          .costs = scanner_.get_sampler().get_costs()};
 }
 
 [[gnu::hot]] std::uint32_t RankWorker::take_window_limit() {

@@ -74,7 +74,10 @@ Speculator::Speculator(RankState& state, StepApplier& applier, TrueCarry& carry,
   statistics_.window_sum += count * (next_new_step_ - first_step);
 }
 
-[[gnu::hot]] void Speculator::validate_steps(std::span<const std::uint64_t> steps, const BatchResult& result) {
+[[gnu::hot]] void Speculator::validate_steps(std::span<const std::uint64_t> steps, const BatchResult& result,
+                                             std::optional<std::size_t> chained_count) {
+  const std::uint64_t previous_discard_count = statistics_.discarded_step_count;
+  statistics_.chained_step_count += chained_count.value_or(0);
   lane_.set_result(steps, result);
   for (const std::uint64_t step : steps) {
     Entry& entry = get_entry(step);
@@ -86,7 +89,9 @@ Speculator::Speculator(RankState& state, StepApplier& applier, TrueCarry& carry,
           StatusCode::kMismatch,
           fmt::format("get_parameters returned different values on different ranks, at or before step {}", total.step));
     }
-    if (total.is_fold_skipped) [[unlikely]] {
+    entry.has_true_parameters = entry.has_true_parameters || chained_count.has_value();
+    if (total.is_fold_skipped || (chained_count && step >= steps.front() + *chained_count)) [[unlikely]] {
+      statistics_.discarded_step_count += total.is_fold_skipped ? 0 : 1;
       // A blocked leader has made no prediction, so all make a new one.
       entry = {};
       discard_scan(step);
@@ -97,14 +102,19 @@ Speculator::Speculator(RankState& state, StepApplier& applier, TrueCarry& carry,
   if (steps.front() < estimated_step_) {
     estimated_step_ = 0;
   }
-  validate_scanned_steps();
+  accept_scanned_steps(previous_discard_count);
   for (const std::uint64_t step : steps) {
     if (step >= carry_.get_next_step()) lane_.retain_result(step);
   }
 }
 
-[[gnu::hot]] void Speculator::validate_scanned_steps() {
-  const std::uint64_t previous_discard_count = statistics_.discarded_step_count;
+bool Speculator::is_prediction_true(std::uint64_t step, const std::byte* carry) {
+  const Entry& entry = get_entry(step);
+  RANKSCAN_ASSERT(entry.state == StepState::kScanning);
+  return entry.parameters != nullptr && are_equal(entry.parameters, predict_parameters(step, carry, entry.parameters));
+}
+
+[[gnu::hot]] void Speculator::accept_scanned_steps(std::uint64_t previous_discard_count) {
   while (carry_.get_next_step() < next_new_step_ && !is_blocked() && validate_next_step()) {
   }
   if (estimated_step_ <= carry_.get_next_step()) {

@@ -10,6 +10,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -31,10 +32,14 @@ class Speculator {
   // The predicted parameters of those steps. They are valid until the next call of another method.
   [[nodiscard]] BatchParameters get_selected_parameters() const noexcept { return selected_parameters_; }
   // Takes the result of the oldest batch in flight, and passes every step that is now validated to the lane.
-  // It does not use `result` after it returns.
-  void validate_steps(std::span<const std::uint64_t> steps, const BatchResult& result);
+  // It does not use `result` after it returns. A chained batch has validated its first `chained_count` steps itself,
+  // and has no result for the others.
+  void validate_steps(std::span<const std::uint64_t> steps, const BatchResult& result,
+                      std::optional<std::size_t> chained_count = std::nullopt);
+  // Whether `carry` gives the parameters with which `step` is being scanned. False if get_parameters throws.
+  [[nodiscard]] bool is_prediction_true(std::uint64_t step, const std::byte* carry);
   // Does that for the results that it has already. Call it after a verdict has completed the step that blocked them.
-  void validate_scanned_steps();
+  void validate_scanned_steps() { accept_scanned_steps(statistics_.discarded_step_count); }
 
   void prefetch_next_step() noexcept { prefetch<true>(&get_entry(carry_.get_next_step()), sizeof(Entry)); }
 
@@ -63,6 +68,7 @@ class Speculator {
   bool are_equal(const StepProgram::Parameters& first, const StepProgram::Parameters& second);
   void set_parameters(std::uint64_t step, const std::byte* carry, StepProgram::Parameters parameters);
   void discard_scan(std::uint64_t step);
+  void accept_scanned_steps(std::uint64_t previous_discard_count);
   bool validate_next_step();
   void compare_predictors();
   void update_predictions();

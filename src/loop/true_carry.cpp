@@ -15,7 +15,9 @@ TrueCarry::TrueCarry(const BlockOperator& operation, StepApplier& applier, const
 
 [[gnu::hot]] void TrueCarry::add_total(const std::byte* total, bool is_complete) {
   RANKSCAN_ASSERT(is_known_ && get_header(total).step == next_step_);
-  if (is_complete) [[likely]] {
+  if (get_header(total).is_validated) {
+    if (get_header(total).is_state) operation_.advance_carry(vector_.get(), total);
+  } else if (is_complete) [[likely]] {
     is_known_ = try_advance(total);
   } else {
     IncompleteStep& incomplete = incomplete_steps_[next_step_];
@@ -48,7 +50,20 @@ TrueCarry::TrueCarry(const BlockOperator& operation, StepApplier& applier, const
   }
 }
 
+void TrueCarry::release_slices(std::uint64_t accepted_step_count) {
+  std::erase_if(slices_,
+                [&](const SliceCarries& slice) { return slice.first_step + slice.step_count < accepted_step_count; });
+}
+
+const std::byte* TrueCarry::find_slice_block(std::uint64_t step) const {
+  for (const auto& [first_step, step_count, blocks] : slices_) {
+    if (step - first_step < step_count) return blocks.get() + (step - first_step) * operation_.get_block_bytes();
+  }
+  return nullptr;
+}
+
 const std::byte* TrueCarry::find_carry(std::uint64_t step) const {
+  if (const std::byte* const block = find_slice_block(step)) return operation_.get_vector(block);
   if (!is_known_ && step + 1 == next_step_) return vector_.get();
   const auto position = incomplete_steps_.find(step);
   return position == incomplete_steps_.end() ? nullptr : position->second.carry.get();
@@ -56,11 +71,13 @@ const std::byte* TrueCarry::find_carry(std::uint64_t step) const {
 
 void TrueCarry::complete_step(std::uint64_t step, const std::byte* next_carry, bool is_in_place, int rank_count) {
   const auto node = incomplete_steps_.extract(step);
+  const std::byte* expected = node.empty() ? nullptr : node.mapped().next_carry.get();
+  if (const std::byte* const block = find_slice_block(step)) expected = block + operation_.get_block_bytes();
   if (!is_known_ && step + 1 == next_step_) {
     std::copy_n(operation_.get_vector(next_carry), operation_.get_vector_bytes(), vector_.get());
     is_known_ = true;
-  } else if (is_in_place && !node.empty() && node.mapped().next_carry != nullptr) {
-    if (const auto index = operation_.find_difference(next_carry, node.mapped().next_carry.get())) {
+  } else if (is_in_place && expected != nullptr) {
+    if (const auto index = operation_.find_difference(next_carry, expected)) {
       applier_.record_failure(make_promise_failure(step, 0, rank_count - 1, *index));
     }
   }

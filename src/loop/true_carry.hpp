@@ -5,12 +5,21 @@
 #include <cstdint>
 #include <map>
 #include <span>
+#include <utility>
+#include <vector>
 
 #include "loop/block_operator.hpp"
 #include "loop/snapshot.hpp"
 #include "loop/step_applier.hpp"
 
 namespace rankscan::loop {
+
+// Consecutive steps of a chained batch. Only the owner of their slice has their carries.
+struct SliceCarries {
+  std::uint64_t first_step = 0;
+  std::uint64_t step_count = 0;
+  AlignedBuffer blocks{};  // The carry before each step, and that after the last, with all elements.
+};
 
 class TrueCarry {
  public:
@@ -26,9 +35,14 @@ class TrueCarry {
   }
 
   // Passes the next step. Requires is_known(). The step is incomplete if a rank of the lane lacks its state.
+  // After the report of a chained step, the vector is undefined until a report that holds the next carry.
   void add_total(const std::byte* total, bool is_complete);
+  // Any rank can find a chained step incomplete, so its carries stay until all ranks have applied it. Without a
+  // backlog, a rank has applied all but the last of `accepted_step_count` steps.
+  void retain_slice(SliceCarries slice) { slices_.push_back(std::move(slice)); }
+  void release_slices(std::uint64_t accepted_step_count);
 
-  // The carry before `step`, if that is incomplete or its successor is unknown. Otherwise null.
+  // The carry before `step`, if that is incomplete or in a retained slice, or its successor is unknown. Otherwise null.
   [[nodiscard]] const std::byte* find_carry(std::uint64_t step) const;
   // Takes the dense block that `step` gave rank after rank, on rank_count ranks. It must equal the carry from the
   // step's total, if there is one, because an incomplete step escapes its lane's check of is_in_place.
@@ -41,6 +55,7 @@ class TrueCarry {
   };
 
   bool try_advance(const std::byte* total);
+  [[nodiscard]] const std::byte* find_slice_block(std::uint64_t step) const;
 
   const BlockOperator& operation_;
   StepApplier& applier_;
@@ -49,6 +64,7 @@ class TrueCarry {
   AlignedBuffer vector_;
   AlignedBuffer spare_vector_;
   std::map<std::uint64_t, IncompleteStep> incomplete_steps_;
+  std::vector<SliceCarries> slices_;
 };
 
 }  // namespace rankscan::loop

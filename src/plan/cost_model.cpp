@@ -70,14 +70,27 @@ EndpointSize find_largest_endpoint(const Topology& topology) {
   return size;
 }
 
+// An encoding grows with the inputs that the element combines, until it is as dense as the carry.
+EncodedSizes estimate_encoded_sizes(const CallShape& shape, int endpoint_count) {
+  const auto get_bytes = [&](std::uint64_t encoded_bytes) {
+    return static_cast<double>(encoded_bytes == 0 ? shape.element_bytes : std::min(encoded_bytes, shape.element_bytes));
+  };
+  const double input_bytes = get_bytes(shape.encoded_input_bytes);
+  const double carry_bytes = std::max(input_bytes, get_bytes(shape.encoded_carry_bytes));
+  if (shape.chaining == Chaining::kRestrictedPrefixes) return {input_bytes, carry_bytes};
+  if (shape.chaining == Chaining::kWholePrefixes) return {(input_bytes + carry_bytes) / 2, carry_bytes};
+  return {(input_bytes + 2 * std::min(endpoint_count * input_bytes, carry_bytes)) / 3, carry_bytes};
+}
+
 CostModel::CostModel(const PlanningContext& context, EndpointSize size, const CallShape& shape,
                      std::uint64_t element_count)
     : costs_(context.costs),
       size_(size),
       element_count_(static_cast<double>(element_count)),
-      bytes_(static_cast<double>(element_count * shape.get_encoded_element_bytes())),
+      bytes_(element_count_ * estimate_encoded_sizes(shape, context.topology.get_endpoint_count()).mean_bytes),
       has_network_(context.topology.get_endpoint_count() > 1),
-      is_long_vector_(shape.count * shape.get_encoded_element_bytes() >= kMinPipelinedBytes),
+      is_long_vector_(shape.is_batch ? bytes_ >= kMinPipelinedBytes
+                                     : shape.count * shape.element_bytes >= kMinPipelinedBytes),
       is_sustained_(is_long_vector_ || shape.concurrency > 1),
       is_pipelined_(element_count < shape.count),
       is_batch_(shape.is_batch),

@@ -37,6 +37,14 @@ struct EndpointSize {
 
 EndpointSize find_largest_endpoint(const Topology& topology);
 
+// Of one element in a message.
+struct EncodedSizes {
+  double mean_bytes = 0;  // Over the vectors of a tree.
+  double carry_bytes = 0;
+};
+
+EncodedSizes estimate_encoded_sizes(const CallShape& shape, int endpoint_count);
+
 class CostModel {
  public:
   // `element_count` is that of one segment.

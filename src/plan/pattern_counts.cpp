@@ -239,7 +239,8 @@ PatternCounts count_pattern(Algorithm algorithm, PatternGeometry& geometry, int 
   return counts;
 }
 
-PatternCounts add_carry_chain(PatternCounts counts, int summary_radix, std::uint64_t element_count) {
+PatternCounts add_carry_chain(PatternCounts counts, int summary_radix, std::uint64_t element_count,
+                              double carry_weight) {
   // The summary, the carries, the reports, and the prefixes before their restriction.
   constexpr int kChainSlotCount = 5;
   PatternCounts scan{kSummaryAlgorithm, summary_radix, counts.slice_count};
@@ -256,11 +257,12 @@ PatternCounts add_carry_chain(PatternCounts counts, int summary_radix, std::uint
   counts.received_vectors += load.vectors;
   counts.applications += load.applications;
   counts.slots += scan.received_messages + 2 * scan.rounds + kChainSlotCount;
+  load.vectors *= carry_weight;
   counts.mean_endpoint =
       add_loads(counts.mean_endpoint, load, static_cast<double>(counts.slice_count) / counts.endpoint_count);
   // The last report holds the next batch's carry. The leaders of its slice send it, and receive nothing in return.
   for (const int radix : choose_level_radices(counts.endpoint_count, counts.radix)) {
-    load.vectors += (radix - 1) * element_share / 2;
+    load.vectors += (radix - 1) * carry_weight * element_share / 2;
   }
   counts.critical_path = add_loads(counts.critical_path, load);
   counts.busiest_endpoint = add_loads(counts.busiest_endpoint, load);

@@ -56,7 +56,9 @@ constexpr bool is_block_pattern(Algorithm algorithm) {
 PatternCounts count_pattern(Algorithm algorithm, PatternGeometry& geometry, int radix, const PatternNeeds& needs,
                             int max_slice_count = 1);
 
-// Completes the counts of a chained tree for vectors of `element_count` elements.
-PatternCounts add_carry_chain(PatternCounts counts, int summary_radix, std::uint64_t element_count);
+// Completes the counts of a chained tree for vectors of `element_count` elements. In a message, a summary or a carry
+// is `carry_weight` times as long as the mean element.
+PatternCounts add_carry_chain(PatternCounts counts, int summary_radix, std::uint64_t element_count,
+                              double carry_weight = 1);
 
 }  // namespace rankscan::plan

@@ -83,13 +83,15 @@ std::vector<PatternCounts> list_chained_patterns(const PlanSettings& settings, c
       (settings.algorithm != Algorithm::kAuto && settings.algorithm != Algorithm::kChainedTree)) {
     return {};
   }
+  const EncodedSizes sizes = estimate_encoded_sizes(shape, member_count);
   const int round_bound = compute_round_bound(plan.collective, geometry.get_rank_count());
   std::vector<PatternCounts> patterns;
   for (const int radix : list_radices(member_count, settings.radix)) {
     for (const int slice_count : list_slice_counts(shape, kAlgorithm, member_count, radix)) {
       const PatternCounts tree = count_pattern(kAlgorithm, geometry, radix, get_pattern_needs(plan), slice_count);
       for (const int summary_radix : list_radices(tree.slice_count, 0)) {
-        const PatternCounts counts = add_carry_chain(tree, summary_radix, shape.count);
+        const PatternCounts counts =
+            add_carry_chain(tree, summary_radix, shape.count, sizes.carry_bytes / sizes.mean_bytes);
         if (counts.rounds <= round_bound) add_pattern(settings, counts, patterns);
       }
     }

@@ -114,11 +114,10 @@ struct CallShape {
   int concurrency = 1;  // Calls of this shape in flight. The planner minimises the interval between their ends.
   std::uint64_t memory_scale = 1;  // Multiplies the size of an unpipelined vector, and the memory of program.hpp.
   Chaining chaining = Chaining::kNone;
-  std::uint64_t encoded_element_bytes = 0;  // The mean size of an element in a message, or 0 for element_bytes.
+  // The size of an element in a message, or 0 for element_bytes: of an endpoint's input, and of the carry.
+  std::uint64_t encoded_input_bytes = 0;
+  std::uint64_t encoded_carry_bytes = 0;
 
-  [[nodiscard]] std::uint64_t get_encoded_element_bytes() const noexcept {
-    return encoded_element_bytes == 0 ? element_bytes : std::min(encoded_element_bytes, element_bytes);
-  }
   // If true, all ranks parenthesise the total alike. The operator of a batch can then mark a failure in its result,
   // and all ranks find the same mark in the total.
   [[nodiscard]] bool needs_uniform_total() const noexcept { return !is_exact || (is_batch && can_fail); }

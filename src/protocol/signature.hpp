@@ -29,7 +29,7 @@ struct Signature {
   std::uint8_t has_format = 0;  // Batch::format is set, so messages carry encoded elements.
   detail::BatchPlanning batch_planning{};
   // The name, a null byte and Call::data_description. Truncated, and not terminated if full.
-  std::array<char, 44> operator_name{};
+  std::array<char, 43> operator_name{};
 
   bool operator==(const Signature&) const = default;
 };

@@ -106,8 +106,9 @@ struct ExpectedLoop {
   [[nodiscard]] std::vector<std::uint64_t> list_records(std::uint64_t step_count) const;
 };
 
-// Draws one to three loops, and runs them rank after rank, without the library.
-std::vector<ExpectedLoop> generate_program(std::uint64_t seed, int rank_count);
+// Draws one to three loops, and runs them rank after rank, without the library. With `suits_chaining` they are exact,
+// longer, never in lockstep, and their parameters change rarely.
+std::vector<ExpectedLoop> generate_program(std::uint64_t seed, int rank_count, bool suits_chaining = false);
 
 std::string describe_program(std::span<const ExpectedLoop> program);
 

@@ -169,6 +169,7 @@ ProgramOutcome run_program(Communicator& communicator, std::span<const ExpectedL
       const auto result = loop.run_steps(communicator, digest);
       digest = result.digest;
       outcome.tree_hash += hash_trees(result.carry);
+      outcome.chained_step_count += result.statistics.chained_step_count;
       ++outcome.completed_loop_count;
     } catch (const Error& error) {
       outcome.status = error.status();

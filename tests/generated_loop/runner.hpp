@@ -27,6 +27,7 @@ struct ProgramOutcome {
   std::size_t completed_loop_count = 0;
   Status status;  // Of the first loop that failed.
   std::uint64_t tree_hash = 0;
+  std::uint64_t chained_step_count = 0;
 
   [[nodiscard]] std::string describe() const;
 };

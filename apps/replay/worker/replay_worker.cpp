@@ -157,6 +157,7 @@ class ReplayWorker {
                                   {"parameter_change_count", statistics.parameter_change_count},
                                   {"rollback_count", statistics.rollback_count},
                                   {"discarded_step_count", statistics.discarded_step_count},
+                                  {"chained_step_count", statistics.chained_step_count},
                                   {"recovery_count", communicator_.get_recovery_count()},
                                   {"eviction_count", communicator_.get_eviction_count()},
                                   {"recovery_seconds", monitor_->get_recovery_seconds()},

@@ -171,7 +171,8 @@ plan::CallShape make_call_shape(const Signature& signature, std::uint64_t lane_e
           .concurrency = std::max<int>(signature.batch_concurrency, 1),
           .memory_scale = uses_lane_entry ? lane_entry_scale : 1,
           .chaining = chaining,
-          .encoded_element_bytes = detail::ElementCosts::convert_to_value(costs.encoding_level)};
+          .encoded_input_bytes = detail::ElementCosts::convert_to_value(costs.input_level),
+          .encoded_carry_bytes = detail::ElementCosts::convert_to_value(costs.carry_level)};
 }
 
 std::vector<plan::LaneProgram> PlanCache::build_programs(const plan::Plan& chosen) const {

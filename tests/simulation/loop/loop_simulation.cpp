@@ -119,6 +119,7 @@ class ProgramRun final : private generated::RankEnvironment {
                                     outcome ? outcome->describe() : "waits in recover()"));
       }
     }
+    coverage_["chained steps"] += static_cast<std::int64_t>(first.chained_step_count);
     coverage_["completed loops"] += static_cast<std::int64_t>(first.completed_loop_count);
     for (const ExpectedLoop& loop : program_.first(first.completed_loop_count)) {
       if (loop.spec.is_in_place && loop.spec.is_exact) ++coverage_["completed in-place loops"];
@@ -178,11 +179,9 @@ class ProgramRun final : private generated::RankEnvironment {
       ranks_;  // Destroyed first, because their programs then run to their ends.
 };
 
-}  // namespace
-
-void simulate_loop_seed(std::uint64_t seed, Coverage& coverage) {
-  const Job job = draw_loop_job(seed);
-  const std::vector<ExpectedLoop> program = generated::generate_program(seed, job.get_rank_count());
+void simulate_program(const Job& job, std::uint64_t seed, Coverage& coverage) {
+  const std::vector<ExpectedLoop> program = generated::generate_program(
+      seed, job.get_rank_count(), job.config.settings.plan.algorithm == plan::Algorithm::kChainedTree);
   std::vector<ExpectedLoop> lockstep_program = program;
   for (ExpectedLoop& loop : lockstep_program) loop.spec.window = 1;
   TreeHashes tree_hashes;
@@ -191,6 +190,18 @@ void simulate_loop_seed(std::uint64_t seed, Coverage& coverage) {
   const std::int64_t boundary_count = ProgramRun(job, program, tree_hashes, coverage).run_to_exit(random, {});
   ProgramRun(job, program, tree_hashes, coverage)
       .run_to_exit(random, {random.draw_between<std::size_t>(1, 4), boundary_count});
+}
+
+}  // namespace
+
+void simulate_loop_seed(std::uint64_t seed, Coverage& coverage) {
+  simulate_program(draw_loop_job(seed), seed, coverage);
+}
+
+void simulate_chained_loop_seed(std::uint64_t seed, Coverage& coverage) {
+  Job job = draw_loop_job(seed);
+  force_chaining(job);
+  if (job.config.endpoints.size() > 1) simulate_program(job, seed, coverage);
 }
 
 }  // namespace rankscan::simulation

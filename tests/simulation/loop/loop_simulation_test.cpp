@@ -19,6 +19,13 @@ TEST_P(LoopSimulation, EqualsTheSequentialProgramOrFailsAlikeOnAllRanks) {
   }
 }
 
+TEST_P(LoopSimulation, AChainedLoopEqualsTheSequentialProgramOrFailsAlikeOnAllRanks) {
+  Coverage coverage;
+  for (std::uint64_t index = 0; index < kSeedsPerTest; index += 4)
+    simulate_chained_loop_seed(GetParam() + index, coverage);
+  EXPECT_GT(coverage["chained steps"], 0);
+}
+
 TEST(LoopSimulationSeeds, ACostlyApplyInTheLastBatchesCausesNoTimeout) {
   Coverage coverage;
   for (const std::uint64_t seed : {1001928, 1012188, 1022034}) EXPECT_NO_THROW(simulate_loop_seed(seed, coverage));

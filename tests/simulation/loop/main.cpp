@@ -5,6 +5,9 @@
 int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape)
   CLI::App app("Deterministic fault simulation of the step loop");
   rankscan::simulation::SeedSweep sweep(app, "The first seed");
+  bool forces_chaining = false;
+  app.add_flag("--chained", forces_chaining, "Chain the carry wherever a plan exists");
   CLI11_PARSE(app, argument_count, arguments);
-  return sweep.run_seeds(rankscan::simulation::simulate_loop_seed);
+  return sweep.run_seeds(forces_chaining ? rankscan::simulation::simulate_chained_loop_seed
+                                         : rankscan::simulation::simulate_loop_seed);
 }

@@ -103,6 +103,20 @@ TEST(ChainedPlan, IsPreferredOnlyIfItsSavingsExceedItsRounds) {
   EXPECT_TRUE(should_chain(context, shape));
 }
 
+TEST(ChainedPlan, IsAvoidedIfWholeStatesAreFarLongerThanTotals) {
+  const auto layouts = make_block_layouts(16, 8);
+  const PlanningContext context{{layouts}, {}, kMachineCosts};
+  CallShape shape = make_chained_shape(2048);
+  shape.memory_scale = 64;
+  shape.encoded_carry_bytes = 8000;
+  shape.encoded_input_bytes = 4000;
+  EXPECT_TRUE(should_chain(context, shape));
+  shape.encoded_input_bytes = 100;
+  EXPECT_FALSE(should_chain(context, shape));
+  shape.chaining = Chaining::kRestrictedPrefixes;
+  EXPECT_TRUE(should_chain(context, shape));
+}
+
 TEST(ChainedPlan, SendsAboutTwoVectorsThroughAHost) {
   for (const int host_count : {8, 16, 32, 56, 64, 256, 1000}) {
     const auto layouts = make_block_layouts(2 * host_count, host_count);

@@ -1,0 +1,58 @@
+#include "loop/batch_planner.hpp"
+
+#include <bit>
+#include <cstdlib>
+
+namespace rankscan::loop {
+
+using detail::Chaining;
+
+detail::BatchPlanning BatchPlanner::plan_batch(std::span<const std::uint64_t> steps, std::uint64_t window,
+                                               int concurrency) {
+  const std::uint64_t index = started_count_++;
+  const bool is_consecutive = steps.back() + 1 == steps.front() + steps.size();
+  if (!is_consecutive || !policy_.may_chain(carry_.get_next_step(), window)) return {.costs = costs_};
+  const detail::BatchPlanning planning{
+      state_.operation.is_sparse() ? Chaining::kRestrictedPrefixes : Chaining::kWholePrefixes, costs_};
+  const auto [decision, is_new] = chain_decisions_.try_emplace({steps.size(), concurrency});
+  if (is_new) decision->second = scanner_.should_chain(steps.size(), concurrency, planning);
+  if (!decision->second) return {.costs = costs_};
+
+  ChainedBatch& batch = get_chained_batch(index).emplace(state_, speculator_, carry_, steps);
+  if (index == finished_count_) batch.mark_as_oldest();
+  scanner_.set_next_chain(batch);
+  return planning;
+}
+
+void BatchPlanner::finish_batch(std::span<const std::uint64_t> steps, std::uint64_t window, const BatchResult& result) {
+  if (std::optional<ChainedBatch>& batch = get_chained_batch(finished_count_++)) {
+    const std::size_t accepted_count = batch->read_reports(result.totals);
+    batch.reset();
+    policy_.record_chained_steps(accepted_count);
+    speculator_.validate_steps(steps, result, accepted_count);
+  } else {
+    speculator_.validate_steps(steps, result);
+  }
+  if (std::optional<ChainedBatch>& next_batch = get_chained_batch(finished_count_)) next_batch->mark_as_oldest();
+  if (carry_.get_next_step() <= steps.back() || speculator_.is_blocked()) {
+    policy_.record_interruption(carry_.get_next_step(), window);
+  }
+  update_costs(get_header(result.totals).signals);
+  constexpr std::uint64_t kCarrySampleInterval = 32;
+  if (state_.rank == 0 && (std::has_single_bit(finished_count_) || finished_count_ % kCarrySampleInterval == 0)) {
+    scanner_.get_sampler().measure_carry(carry_.get_vector().data());
+  }
+}
+
+// Every rank plans anew after a change, so a value at the boundary between two levels must not cause one.
+void BatchPlanner::update_costs(const BatchSignals& signals) {
+  if (std::abs(signals.costs.application_level - costs_.application_level) <= 1 &&
+      std::abs(signals.costs.input_level - costs_.input_level) <= 1 &&
+      std::abs(signals.costs.carry_level - costs_.carry_level) <= 1) {
+    return;
+  }
+  costs_ = signals.costs;
+  chain_decisions_.clear();
+}
+
+}  // namespace rankscan::loop

@@ -1,0 +1,148 @@
+// Loops whose batches chain the carry, on several hosts, with whole vectors and with touched elements.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <array>
+#include <stdexcept>
+
+#include "collectives/rank_job.hpp"
+
+namespace rankscan::test {
+namespace {
+
+// An affine map modulo 2^64, which does not commute.
+struct CountedMap {
+  std::uint64_t scale = 1;
+  std::uint64_t offset = 0;
+  std::uint64_t event_count = 0;
+
+  friend bool operator==(const CountedMap&, const CountedMap&) = default;
+};
+
+CountedMap combine_maps(const CountedMap& lower, const CountedMap& upper) {
+  return {upper.scale * lower.scale, upper.scale * lower.offset + upper.offset, lower.event_count + upper.event_count};
+}
+
+// In each step, the first event of a rank is on element 0.
+struct ChainedProgram {
+  static constexpr std::uint64_t kElementCount = 100;
+
+  StepLoopOptions options{.step_count = 640, .window = 32, .is_in_place = true};
+  std::uint64_t rank_event_count = 2;
+  std::uint64_t events_per_parameter = UINT64_MAX;  // Of element 0.
+  std::uint64_t failure_period = 0;                 // If nonzero, the operator throws for one in this many results.
+  std::uint64_t application_count = 0;
+
+  [[nodiscard]] std::uint64_t get_parameter(std::span<const CountedMap> carry) const {
+    return carry[0].event_count / events_per_parameter;
+  }
+
+  template <typename Vector>
+  std::uint64_t add_events(std::uint64_t step, int rank, std::uint64_t parameter, Vector vector) const {
+    const std::uint64_t bits = (step * 1000 + rank + 1 + (parameter << 32U)) * 0x9E3779B97F4A7C15;
+    std::uint64_t digest = 0;
+    for (std::uint64_t event = 0; event < rank_event_count; ++event) {
+      const std::uint64_t index = (event * bits >> 40U) % kElementCount;
+      vector[index] = combine_maps(vector[index], {bits | 1U, bits >> 7U, 1});
+      digest += vector[index].offset;
+    }
+    return digest;
+  }
+
+  template <typename Vector>
+  SpeculationStatistics run_and_check(Communicator& communicator) {
+    const auto combine = [this](const CountedMap& lower, const CountedMap& upper) {
+      ++application_count;
+      const CountedMap result = combine_maps(lower, upper);
+      if (failure_period != 0 && result.offset % failure_period == 1) throw std::overflow_error("a chosen result");
+      return result;
+    };
+    const int rank = communicator.rank();
+    std::vector<CountedMap> carry(kElementCount, {5, 7, 0});
+    const auto result =
+        StepLoop(communicator, make_operator("counted", CountedMap{}, combine, {.is_exact = true}), options)
+            .run(
+                carry,
+                [this](std::uint64_t /*step*/, std::span<const CountedMap> vector) { return get_parameter(vector); },
+                [&](std::uint64_t step, std::uint64_t parameter, Vector input) {
+                  add_events(step, rank, parameter, input);
+                },
+                [&](std::uint64_t step, std::uint64_t parameter, Vector state, StepOutput& output) {
+                  output.add_to_digest(add_events(step, rank, parameter, state));
+                });
+    std::uint64_t digest = 0;
+    for (std::uint64_t step = 0; step < options.step_count; ++step) {
+      const std::uint64_t parameter = get_parameter(carry);
+      for (int other = 0; other < communicator.size(); ++other)
+        digest += add_events(step, other, parameter, std::span(carry));
+    }
+    EXPECT_EQ(result.digest, digest);
+    EXPECT_TRUE(result.carry == carry);
+    return result.statistics;
+  }
+
+  std::array<SpeculationStatistics, 2> run_in_both_forms(Communicator& communicator) {
+    return {run_and_check<std::span<CountedMap>>(communicator), run_and_check<SparseView<CountedMap>>(communicator)};
+  }
+};
+
+void run_chained(const std::string& layout, const std::function<void(Communicator&)>& body) {
+  run_on_ranks(layout + " --timeout 60s --algorithm chained-tree", body);
+}
+
+using ChainedLoop = LayoutTest;
+
+TEST_P(ChainedLoop, RareChangesOfTheParametersInterruptTheChain) {
+  run_chained(GetParam(), [](Communicator& communicator) {
+    ChainedProgram program{.events_per_parameter = std::uint64_t{211} * communicator.size()};
+    for (const SpeculationStatistics& statistics : program.run_in_both_forms(communicator)) {
+      EXPECT_EQ(statistics.parameter_change_count, 3U);
+      EXPECT_THAT(statistics.chained_step_count, testing::AllOf(testing::Gt(320U), testing::Lt(640U)));
+      EXPECT_EQ(statistics.scanned_step_count, 640 + statistics.discarded_step_count);
+    }
+  });
+}
+
+// The exceptions occur in totals, summaries, carries and states.
+TEST_P(ChainedLoop, StepsWhosePartialResultsThrowRunRankAfterRank) {
+  run_chained(GetParam(), [](Communicator& communicator) {
+    ChainedProgram program{.options = {.step_count = 300, .window = 8, .is_in_place = true}, .failure_period = 3001};
+    for (const SpeculationStatistics& statistics : program.run_in_both_forms(communicator)) {
+      EXPECT_GT(statistics.sequential_step_count, 0U);
+      EXPECT_GT(statistics.chained_step_count, 0U);
+    }
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, ChainedLoop,
+                         testing::Values("-n 6 --virtual-nodes 3 --cores 2", "-n 23 --virtual-nodes 5 --cores 2"),
+                         make_layout_name);
+
+// Of all ranks. It is 0 in a rank.
+template <typename Vector>
+double count_sent_bytes(const char* algorithm, std::uint64_t rank_event_count) {
+  const std::string launch =
+      fmt::format("-n 16 --virtual-nodes 8 --cores 1 --radix 8 --timeout 60s --algorithm {}", algorithm);
+  const Records records = run_on_ranks(launch, [&](Communicator& communicator) {
+    ChainedProgram{.options = {.step_count = 640, .window = 128, .is_in_place = true},
+                   .rank_event_count = rank_event_count}
+        .run_and_check<Vector>(communicator);
+    print_record(std::to_string(communicator.get_statistics().bytes));
+  });
+  double byte_count = 0;
+  for (const auto& [rank, texts] : records) byte_count += std::stod(texts.at(0));
+  return byte_count;
+}
+
+TEST(ChainedLoopBytes, WholeVectorsOmitTheTotal) {
+  const double chained = count_sent_bytes<std::span<CountedMap>>("chained-tree", 200);
+  EXPECT_LT(chained, 0.8 * count_sent_bytes<std::span<CountedMap>>("sliced-tree", 200));
+}
+
+TEST(ChainedLoopBytes, AHostReceivesOnlyTheElementsThatItTouched) {
+  const double chained = count_sent_bytes<SparseView<CountedMap>>("chained-tree", 2);
+  EXPECT_LT(chained, 0.6 * count_sent_bytes<SparseView<CountedMap>>("sliced-tree", 2));
+}
+
+}  // namespace
+}  // namespace rankscan::test
