@@ -21,7 +21,9 @@ ClosureMonitor::ClosureMonitor(Nanoseconds now, int closed_rank, Agreement agree
 std::optional<protocol::Cause> ClosureMonitor::find_cause(Nanoseconds now, const protocol::HostControl& control) {
   if (now < next_sample_time_) return std::nullopt;
   next_sample_time_ = now + kSampleIntervalNs;
-  if (now < failure_time_ && !std::ranges::binary_search(control.sample_progress().late_ranks, closed_rank_)) {
+  const protocol::ProgressSample sample = control.sample_progress();
+  if (now < failure_time_ && !std::ranges::binary_search(sample.late_ranks, closed_rank_) &&
+      !std::ranges::binary_search(sample.turn_holders, closed_rank_)) {
     return std::nullopt;
   }
   return protocol::Cause{

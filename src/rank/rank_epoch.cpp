@@ -50,7 +50,7 @@ RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t comm
 
 [[gnu::hot]] Nanoseconds RankEpoch::get_time() { return get_monotonic_time(); }
 
-void RankEpoch::wake_all(std::atomic<std::uint32_t>& word) { wake_futex(word); }
+[[gnu::hot]] void RankEpoch::wake_all(std::atomic<std::uint32_t>& word) { wake_futex(word); }
 
 void RankEpoch::wake_chain(std::atomic<std::uint32_t>& word, std::uint32_t chain_mask) {
   wake_one_waiter(word, chain_mask);

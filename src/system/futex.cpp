@@ -21,7 +21,9 @@ namespace rankscan {
                      {std::bit_cast<std::uintptr_t>(&word), FUTEX_WAIT_BITSET, expected, time_address, 0, mask});
 }
 
-void wake_futex(std::atomic<std::uint32_t>& word) { ::syscall(SYS_futex, &word, FUTEX_WAKE, INT_MAX); }
+[[gnu::hot]] void wake_futex(std::atomic<std::uint32_t>& word) {
+  invoke_system_call(SYS_futex, {std::bit_cast<std::uintptr_t>(&word), FUTEX_WAKE, INT_MAX});
+}
 
 void wake_one_waiter(std::atomic<std::uint32_t>& word, std::uint32_t mask) {
   ::syscall(SYS_futex, &word, FUTEX_WAKE_BITSET, 1, nullptr, nullptr, mask);

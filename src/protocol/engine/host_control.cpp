@@ -29,13 +29,13 @@ void add_rank_progress(const LaneView& lane, HostReport& report) {
   ExecutionIndex least_entered = kNoExecution;
   for (int index = 0; index < lane.rank_count; ++index)
     least_entered = std::min(least_entered, lane.entered_executions[index].load());
-  const std::vector<bool> is_awaited = find_awaited_ranks(lane);
+  const std::vector<int> holders = list_turn_holders(lane);
   for (int index = 0; index < lane.rank_count; ++index) {
     ExecutionIndex entered = lane.entered_executions[index].load();
     report.greatest_entered = std::max(report.greatest_entered, entered);
     // A rank that keeps the turn is late in place of those that wait for it, and delays the lane's next execution.
     const bool is_blocked = is_blocked_in_turn(lane, index);
-    if (is_awaited[index] && !is_blocked && (index != 0 || !is_leader_executing)) {
+    if (std::ranges::binary_search(holders, index) && (index != 0 || !is_leader_executing)) {
       entered = least_entered;
       report.greatest_entered = std::max(report.greatest_entered, entered + 1);
     }
@@ -161,11 +161,25 @@ void HostControl::wake_ranks() {
 }
 
 ProgressSample HostControl::sample_progress() const {
-  HostReport report{.least_entered = kNoExecution};
-  for (const LaneView& lane : local_lanes_) add_rank_progress(lane, report);
-  const ExecutionIndex execution = std::max(report.greatest_entered, source_.get_requested_execution());
-  if (report.least_entered == execution) return {.execution = execution};
-  return {.execution = execution, .late_ranks = std::move(report.least_entered_ranks)};
+  ProgressSample sample{.execution = source_.get_requested_execution()};
+  std::vector<std::pair<int, ExecutionIndex>> entered_executions;
+  for (const LaneView& lane : local_lanes_) {
+    const std::vector<int> holders = list_turn_holders(lane);
+    // Ranks that work in turns enter one after another by design. So only their lane can be late, through its leader.
+    for (const int index : holders) {
+      sample.turn_holders.push_back(lane.first_rank + index);
+      entered_executions.emplace_back(lane.first_rank + index, lane.entered_executions[0].load());
+    }
+    for (int index = 0; holders.empty() && index < lane.rank_count; ++index) {
+      entered_executions.emplace_back(lane.first_rank + index, lane.entered_executions[index].load());
+    }
+  }
+  const auto [least, greatest] = std::ranges::minmax(entered_executions, {}, &std::pair<int, ExecutionIndex>::second);
+  sample.execution = std::max(sample.execution, greatest.second);
+  for (const auto& [rank, entered] : entered_executions) {
+    if (entered == least.second && entered < sample.execution) sample.late_ranks.push_back(rank);
+  }
+  return sample;
 }
 
 bool HostControl::are_all_ranks_blocked() const {

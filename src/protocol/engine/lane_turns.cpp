@@ -39,14 +39,18 @@ bool can_chain_wake_ups(const LaneView& lane) {
   return get_passed_count(lane, get_awaited_index(index, wait)) <= get_passed_count(lane, index);
 }
 
-std::vector<bool> find_awaited_ranks(const LaneView& lane) {
+std::vector<int> list_turn_holders(const LaneView& lane) {
   std::vector<bool> is_awaited(lane.rank_count);
   const bool is_leader_waiting = lane.turns[0].wait.load() == TurnWait::kFollowers;
   for (int index = 1; index < lane.rank_count; ++index) {
     if (is_leader_waiting && get_passed_count(lane, index) < get_passed_count(lane, 0)) is_awaited[index] = true;
     if (is_blocked_in_turn(lane, index)) is_awaited[get_awaited_index(index, lane.turns[index].wait.load())] = true;
   }
-  return is_awaited;
+  std::vector<int> holders;
+  for (int index = 0; index < lane.rank_count; ++index) {
+    if (is_awaited[index] && !is_blocked_in_turn(lane, index)) holders.push_back(index);
+  }
+  return holders;
 }
 
 void wake_followers(const LaneView& lane, Platform& platform) {

@@ -17,8 +17,8 @@ namespace rankscan::protocol {
 bool has_open_turn(const LaneView& lane);
 // True if the lane's rank `index` is in a wait whose condition is false.
 bool is_blocked_in_turn(const LaneView& lane, int index);
-// For each rank of the lane, whether a blocked rank waits for it.
-std::vector<bool> find_awaited_ranks(const LaneView& lane);
+// The ascending indices of the ranks that are not blocked, and for which a blocked rank waits.
+std::vector<int> list_turn_holders(const LaneView& lane);
 // Wakes every follower that waits for a turn.
 void wake_followers(const LaneView& lane, Platform& platform);
 
