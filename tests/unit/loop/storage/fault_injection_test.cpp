@@ -204,6 +204,54 @@ TEST_P(StorageFaults, SequencesOfFaultsLeaveTheCompleteOutput) {
   }
 }
 
+enum class SecondFault : std::uint8_t { kKilledRank, kStoppedRank, kLostDisk, kPowerLoss };
+
+class RecomputationFaults : public testing::TestWithParam<SecondFault> {
+ protected:
+  static void cause_fault(ModelJob& job, std::uint32_t rank) {
+    const int host = job.config.hosts[rank];
+    if (GetParam() == SecondFault::kKilledRank) job.kill_rank(rank);
+    if (GetParam() == SecondFault::kStoppedRank) job.stop_rank(rank);
+    if (GetParam() == SecondFault::kLostDisk)
+      job.kill_host(host, [&job, host] { job.config.disks[host] = std::make_shared<ModelDisk>(); });
+    if (GetParam() == SecondFault::kPowerLoss) job.kill_job();
+  }
+};
+
+TEST_P(RecomputationFaults, AFaultAtAnyOperationOfAJobThatHasLostADiskLeavesTheCompleteOutput) {
+  std::mt19937_64 random(1);
+  ModelJob first_job({.disks = {std::make_shared<ModelDisk>(), std::make_shared<ModelDisk>()},
+                      .resume = true,
+                      .recomputes_on_all_ranks = true});
+  first_job.stop_step = 10;
+  ASSERT_TRUE(first_job.run().ok());
+  for (std::uint32_t rank = 0; rank < first_job.config.hosts.size(); ++rank) {
+    for (std::uint64_t index = 0; !HasFailure(); ++index) {
+      SCOPED_TRACE(fmt::format("operation {} of rank {}", index, rank));
+      ModelJob job(lose_power(first_job.config));
+      job.config.disks[1] = std::make_shared<ModelDisk>();
+      job.inject_fault(rank, index, [&] {
+        cause_fault(job, rank);
+        return 0;
+      });
+      if (GetParam() != SecondFault::kPowerLoss) {
+        expect_success(job);
+      } else if (!job.run().ok()) {
+        ModelJob resumed(lose_power(job.config, &random));
+        expect_success(resumed);
+      }
+      if (job.get_fault_count() > 0) continue;
+      EXPECT_GT(index, 20);
+      EXPECT_EQ(job.repair_count, 0) << "no output may be missing after the last step";
+      break;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, RecomputationFaults,
+                         testing::Values(SecondFault::kKilledRank, SecondFault::kStoppedRank, SecondFault::kLostDisk,
+                                         SecondFault::kPowerLoss));
+
 INSTANTIATE_TEST_SUITE_P(Disks, StorageFaults, testing::Bool(),
                          [](const auto& parameter) { return parameter.param ? "Shared" : "Local"; });
 

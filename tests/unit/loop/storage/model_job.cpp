@@ -180,6 +180,7 @@ void ModelJob::run_attempt(Process& process) {
         process.group->reduce_max(*std::prev(process.snapshot_steps.upper_bound(steps.begin)));
     steps.begin = std::max(snapshot_step, checkpoint ? checkpoint->step : 0);
     if (!is_repair) first_step = steps.begin;
+    if (!is_repair && config.recomputes_on_all_ranks) recompute_output(process, steps.begin);
     if (const std::uint64_t end_step = run_steps(process, steps); end_step < steps.end) {
       store.save(make_checkpoint(config, end_step));
       saved_step = end_step;
@@ -191,6 +192,25 @@ void ModelJob::run_attempt(Process& process) {
     if (store.get_missing_output().groups.empty()) has_needed_all_ranks = true;
     check_state_logs(store, process.group->get_rank(), process.is_stopped);
   }
+}
+
+void ModelJob::recompute_output(Process& process, std::uint64_t end_step) const {
+  const storage::MissingOutput missing = process.store->get_auditor().find_gaps(end_step);
+  storage::OutputQueue queue = process.store->make_recomputed_queue();
+  for (std::uint32_t rank = 0; rank < missing.gaps.size(); ++rank) {
+    queue.set_rank(rank);
+    for (std::uint64_t step = process.group->get_rank(); step < end_step; step += processes_.size()) {
+      if (!missing.gaps[rank].contains({step, step + 1})) continue;
+      const std::vector<std::byte> output = make_step_output(config, step);
+      const auto extent = std::span(output)
+                              .first(output.size() * (rank + 1) / processes_.size())
+                              .subspan(output.size() * rank / processes_.size());
+      queue.begin_steps(step);
+      std::ranges::copy(extent, queue.append(extent.size()).begin());
+      queue.end_step();
+    }
+  }
+  queue.submit_steps();
 }
 
 // A batch is committed during the next one, and a checkpoint is saved during the batch after that.

@@ -22,6 +22,7 @@ struct ModelJobConfig {
   std::size_t max_step_bytes = 9000;
   std::chrono::nanoseconds checkpoint_interval{};
   std::chrono::nanoseconds io_timeout = std::chrono::hours(1);
+  bool recomputes_on_all_ranks = false;  // Before an epoch's steps, the ranks share the missing output.
 };
 
 // The output of all ranks in the steps before step_count.
@@ -79,6 +80,7 @@ class ModelJob {
 
   void start_process(std::uint32_t rank);
   void run_attempt(Process& process);
+  void recompute_output(Process& process, std::uint64_t end_step) const;
   std::uint64_t run_steps(Process& process, storage::StepRange steps);
   storage::SignalActions exchange_signals(Process& process, std::uint64_t& delayed_signals);
 
