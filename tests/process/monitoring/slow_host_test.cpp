@@ -73,6 +73,23 @@ TEST_F(DegradedJob, EvictsTheRendezvousHostIfItsDiskIsSlow) {
   expect_completion(1);
 }
 
+TEST_F(DegradedJob, EvictsAHostWhoseDiskIsFull) {
+  start_job({"none", "none", "full-disk", "none"});
+  ASSERT_TRUE(wait_for_log("quarantine: host 2 cannot write the output"));
+  expect_completion(1);
+}
+
+TEST_F(DegradedJob, FailsIfAllDisksAreFull) {
+  start_job({"full-disk", "full-disk", "full-disk", "full-disk"});
+  std::string output;
+  for (const auto& [host, launcher] : hosts) {
+    const ProcessResult result = launcher->wait();
+    EXPECT_EQ(result.exit_status, 1) << "host " << host;
+    output += result.standard_output;
+  }
+  EXPECT_THAT(output, HasSubstr("No space left on device"));
+}
+
 TEST_F(DegradedJob, OnlyNamesASlowHostIfEvictionIsDisabled) {
   options += " --evict-slow-hosts never";
   start_job({"none", "compute", "none", "none"});
