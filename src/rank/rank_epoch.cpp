@@ -80,6 +80,7 @@ template <typename Function>
   Nanoseconds idle_time = 0;
   Nanoseconds progress_time = 0;
   std::uint64_t spin_progress = UINT64_MAX;
+  bool is_wait_published = false;
   for (unsigned poll_count = 0; !engine_.poll(pending, goal); ++poll_count) {
     const protocol::Blocker blocker = engine_.get_blocker();
     if (!blocker.is_leader && blocker.chain_mask == 0 &&
@@ -99,6 +100,9 @@ template <typename Function>
       pause_processor();
       continue;
     }
+    if (blocker.is_leader && goal != protocol::Goal::kTurn && !std::exchange(is_wait_published, true)) {
+      engine_.get_lane_control().is_awaiting_call.store(true, std::memory_order_relaxed);
+    }
     const Nanoseconds now = get_time();
     if (has_idle_callback_) idle_time = run_idle_callback(pending, now, idle_time);
     Nanoseconds wake_time = engine_.run_timers(pending, now);
@@ -109,6 +113,7 @@ template <typename Function>
     if (wake_time <= now || (may_spin && continue_spinning(now, now - progress_time))) continue;
     sleep(pending, goal, blocker, wake_time);
   }
+  if (is_wait_published) engine_.get_lane_control().is_awaiting_call.store(false, std::memory_order_relaxed);
 }
 
 bool RankEpoch::continue_spinning(Nanoseconds now, Nanoseconds stall_ns) {

@@ -187,7 +187,10 @@ bool HostControl::are_all_ranks_blocked() const {
     const ExecutionIndex finished = find_finished_execution(lane);
     const std::map<ExecutionIndex, ExecutionDescriptor> executions = list_retained_executions(lane, finished + 1);
     if (!executions.contains(finished + 1)) return false;
-    const ExecutionIndex last_execution = finished + executions.at(finished + 1).depth;
+    // A leader may wait for a result although it could start another execution.
+    const bool is_leader_waiting = lane.control->is_awaiting_call.load() && !has_open_turn(lane);
+    const ExecutionIndex last_execution =
+        is_leader_waiting ? lane.entered_executions[0].load() : finished + executions.at(finished + 1).depth;
     return std::all_of(lane.entered_executions, lane.entered_executions + lane.rank_count,
                        [last_execution](const auto& entered) { return entered.load() >= last_execution; });
   });

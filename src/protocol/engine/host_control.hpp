@@ -50,7 +50,7 @@ class HostControl {
   // Reads the ranks' progress without disturbing them. A peer's retransmission request shows its progress too.
   [[nodiscard]] ProgressSample sample_progress() const;
 
-  // True if every rank has entered as many executions as it may have in flight.
+  // True if every rank has entered as many executions as it may have in flight, or as its waiting leader has.
   [[nodiscard]] bool are_all_ranks_blocked() const;
   // As the host's first rank has published it for this epoch.
   [[nodiscard]] JobProgress read_job_progress() const;

@@ -57,7 +57,7 @@ class RankEngine {
 
   // Changes whenever an execution has advanced.
   [[nodiscard]] std::uint64_t get_progress_count() const { return executions_.get_progress_count(); }
-  [[nodiscard]] const LaneControl& get_lane_control() const { return *lane_.control; }
+  [[nodiscard]] LaneControl& get_lane_control() const { return *lane_.control; }
   [[nodiscard]] std::uint64_t get_call_count() const { return call_count_; }
   [[nodiscard]] plan::Algorithm get_latest_algorithm() const { return latest_algorithm_; }
 

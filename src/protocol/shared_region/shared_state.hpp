@@ -72,6 +72,7 @@ struct LaneControl {
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> state;
   WakeWord finished;                     // The lane's ranks sleep here until its leader has finished an execution.
   std::atomic<bool> has_migrated_ranks;  // Set by the agent: ranks of other lanes may need this lane's core.
+  std::atomic<bool> is_awaiting_call;    // For the agent: the leader has waited for a call for more than a moment.
   alignas(kCacheLineBytes) WakeWord signalled;  // Leaders sleep here until this lane signals, or has all its inputs.
   // The next three serve a leader that waits for several events; see leader_waker.hpp.
   WakeWord leader_event;                       // It sleeps here, unless it needs a message.
