@@ -28,10 +28,11 @@ void StatusService::observe_host(Nanoseconds now) {
   const auto& membership = job_.get_formation().get_placement();
   const auto* const resources = static_cast<const EpochResources*>(job_.get_epoch());
   protocol::HostActivity activity;
-  epoch_progress_ = {};
+  performance_ = {};
   if (resources != nullptr && job_.get_epoch_membership() == membership.get()) {
     activity = resources->describe_activity();
-    epoch_progress_ = resources->get_epoch()->get_control().read_job_progress();
+    performance_.busy_percent = activity.busy_percent;
+    performance_.progress = resources->get_epoch()->get_control().read_job_progress();
   }
   activity.host_id = job_.get_formation().get_self().host_id;
   if (job_.get_termination() || core_.get_job_action() == protocol::JobAction::kStop) {
@@ -45,7 +46,7 @@ void StatusService::observe_host(Nanoseconds now) {
   } else {
     activity.phase = membership && membership->epoch_count > 0 ? HostPhase::kRecovering : HostPhase::kStarting;
   }
-  node_.observe_host(now, membership, activity, epoch_progress_);
+  node_.observe_host(now, membership, activity, performance_.progress);
 }
 
 void StatusService::on_request(Nanoseconds now, const protocol::Address& source,
@@ -69,12 +70,11 @@ void StatusService::on_request(Nanoseconds now, const protocol::Address& source,
 void StatusService::on_tick(Nanoseconds now) {
   observe_host(now);
   for (const auto& [destination, message] : node_.on_tick(now)) socket_.send(destination, message);
-  protocol::JobPerformance performance{.progress = epoch_progress_};
   if (const auto* const detector = node_.get_detector()) {
-    performance.slow_hosts = detector->list_known_slow_hosts(now);
-    performance.suspected_cause = detector->get_suspected_cause();
+    performance_.slow_hosts = detector->list_known_slow_hosts(now);
+    performance_.suspected_cause = detector->get_evidence().get_suspected_cause();
   }
-  core_.observe_performance(now, performance);
+  core_.observe_performance(now, performance_);
 }
 
 protocol::JobReport StatusService::make_local_report(Nanoseconds now) const {

@@ -31,7 +31,7 @@ class StatusService {
   const protocol::HostedCommunicator& job_;
   protocol::Key token_key_ = transport::generate_key();
   protocol::StatusNode node_;
-  protocol::JobProgress epoch_progress_;
+  protocol::JobPerformance performance_;
 };
 
 }  // namespace rankscan::agent

@@ -52,10 +52,7 @@ void ConditionTracker::observe_performance(Nanoseconds now, const JobPerformance
                                            const HostedCommunicator& job) {
   if (!condition_.is_epoch_running || action_ != JobAction::kNone) return;
   requester_.observe_performance(now, performance, has_signal(job, LoopSignal::kRecoverable));
-  if (requester_.get_request() != condition_.move_request ||
-      requester_.get_suspected_slowness() != condition_.suspected_slowness) {
-    deadline_ = now;
-  }
+  if (requester_.get_report() != condition_.speed) deadline_ = now;
 }
 
 // After a timeout in one communicator, the broken link may be one that only another one needs, even for its formation.
@@ -88,8 +85,7 @@ void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
     crash_time_ = kNever;
   }
   condition_.has_failed_disk = has_signal(job, LoopSignal::kDiskFailure);
-  condition_.suspected_slowness = requester_.get_suspected_slowness();
-  condition_.move_request = requester_.get_request();
+  condition_.speed = requester_.get_report();
   update_action(job);
   update_departure(job);
   probe_links(job);

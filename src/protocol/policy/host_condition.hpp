@@ -44,6 +44,15 @@ struct MoveRequest {
   }
 };
 
+struct SpeedReport {
+  std::uint8_t busy_percent = 0;                     // See HostActivity.
+  std::optional<EvictionReason> suspected_slowness;  // Of this host, whether or not it is confirmed.
+  std::optional<MoveRequest> move_request;
+
+  bool operator==(const SpeedReport&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.busy_percent, self.suspected_slowness, self.move_request); }
+};
+
 struct HostCondition {
   bool is_draining = false;  // The host is terminating. It must get no ranks, and its own must move.
   bool is_stop_requested = false;
@@ -52,16 +61,14 @@ struct HostCondition {
   bool has_timed_out = false;     // A call timed out in that epoch.
   std::optional<std::vector<UnreachablePeer>> unreachable_peers;  // Absent until a directed probe is complete.
   bool has_failed_disk = false;
-  std::optional<EvictionReason> suspected_slowness;  // Of this host, whether or not it is confirmed.
-  std::optional<MoveRequest> move_request;
+  SpeedReport speed;
 
   [[nodiscard]] bool is_terminating() const { return is_draining || is_stop_requested; }
-  [[nodiscard]] bool needs_coordinator() const { return is_terminating() || move_request; }
+  [[nodiscard]] bool needs_coordinator() const { return is_terminating() || speed.move_request; }
   bool operator==(const HostCondition&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running,
-                    self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.suspected_slowness,
-                    self.move_request);
+                    self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.speed);
   }
 };
 

@@ -17,6 +17,8 @@ constexpr Nanoseconds kMaxFindingAgeNs = 750'000'000;
 // No longer than the confirmation of a slow host, so that the rate is that of the slowed job.
 constexpr Nanoseconds kRateIntervalNs = 1'250'000'000;
 constexpr Nanoseconds kSampleIntervalNs = 100'000'000;
+// While there is a coordinator, each change of the report is a message to it.
+constexpr Nanoseconds kBusyReportIntervalNs = 250'000'000;
 constexpr double kMaxRemainingNs = 1e15;
 
 EvictionReason get_eviction_reason(SlowCause cause) {
@@ -49,27 +51,32 @@ void MoveRequester::observe_membership(Nanoseconds now, const Membership& member
 }
 
 void MoveRequester::observe_performance(Nanoseconds now, const JobPerformance& performance, bool is_recoverable) {
-  suspected_slowness_.reset();
-  if (performance.suspected_cause) suspected_slowness_ = get_eviction_reason(*performance.suspected_cause);
+  report_.suspected_slowness.reset();
+  if (performance.suspected_cause) report_.suspected_slowness = get_eviction_reason(*performance.suspected_cause);
+  if (now - busy_report_time_ >= kBusyReportIntervalNs) {
+    busy_report_time_ = now;
+    report_.busy_percent = performance.busy_percent;
+  }
   const JobProgress& progress = performance.progress;
   if (!is_recoverable || progress.completed_step_count >= progress.step_count) {
-    request_.reset();
+    report_.move_request.reset();
     first_sample_.reset();
     return;
   }
   record_progress(now, progress);
-  if (request_) {
+  if (report_.move_request) {
     if (now - request_time_ < kRequestTimeoutNs) return;
     retry_interval_ns_ =
         std::clamp(kRetryBackoffFactor * retry_interval_ns_, kFirstRetryIntervalNs, kMaxRetryIntervalNs);
-    std::ranges::copy(list_host_ids(*std::exchange(request_, std::nullopt)), std::back_inserter(refused_host_ids_));
+    std::ranges::copy(list_host_ids(*std::exchange(report_.move_request, std::nullopt)),
+                      std::back_inserter(refused_host_ids_));
     refused_host_ids_ = normalize_indices(refused_host_ids_);
   }
   std::optional<MoveRequest> request = make_request(now, performance);
   if (!request) return;
   const bool is_repeated = std::ranges::includes(refused_host_ids_, list_host_ids(*request));
   if (is_repeated && now - request_time_ < retry_interval_ns_) return;
-  request_ = std::move(request);
+  report_.move_request = std::move(request);
   request_time_ = now;
 }
 

@@ -16,7 +16,9 @@ namespace rankscan::protocol {
 struct JobPerformance {
   JobProgress progress;  // Its rates are ignored.
   std::vector<SlowHost> slow_hosts;
-  std::optional<SlowCause> suspected_cause;  // Of this host.
+  // These two are of this host. See HostActivity.
+  std::optional<SlowCause> suspected_cause;
+  std::uint8_t busy_percent = 0;
 };
 
 class MoveRequester {
@@ -27,8 +29,7 @@ class MoveRequester {
   // then remains until the next placement. `is_recoverable` is LoopSignal::kRecoverable.
   void observe_performance(Nanoseconds now, const JobPerformance& performance, bool is_recoverable);
 
-  [[nodiscard]] const std::optional<MoveRequest>& get_request() const { return request_; }
-  [[nodiscard]] std::optional<EvictionReason> get_suspected_slowness() const { return suspected_slowness_; }
+  [[nodiscard]] const SpeedReport& get_report() const { return report_; }
 
  private:
   struct ProgressSample {
@@ -51,8 +52,8 @@ class MoveRequester {
       idle_hosts_;  // By identifier. Only the first host has them, and only if ranks are displaced.
   std::optional<ProgressSample> first_sample_;  // Of the current loop in this epoch.
   std::deque<ProgressSample> recent_samples_;
-  std::optional<EvictionReason> suspected_slowness_;
-  std::optional<MoveRequest> request_;
+  SpeedReport report_;
+  Nanoseconds busy_report_time_ = 0;
   Nanoseconds request_time_ = 0;
   Nanoseconds retry_interval_ns_ = 0;
   std::vector<int> refused_host_ids_;  // Ascending.

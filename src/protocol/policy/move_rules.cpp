@@ -10,6 +10,8 @@ constexpr Nanoseconds kMoveCostPerHostNs = 2'000'000;
 // If a quarantined host is still faulty, the job pays for the detection and for a second move.
 constexpr int kQuarantinedHostCostFactor = 6;
 constexpr int kSlowHostDivisor = 4;
+// The estimate assumes that all waiting is due to the slow host, so a smaller gain may not exist.
+constexpr double kMaxEvictionTimeFactor = 0.7;
 // A chunk of ranks away from its block is one more endpoint, which costs messages even if no load changes.
 constexpr double kFewerEndpointsTimeFactor = 0.97;
 constexpr Nanoseconds kFirstProbationNs = 250'000'000;
@@ -46,12 +48,11 @@ bool has_inherited_slow_rank(const Membership& current, const PolicyState& state
 std::map<int, SlowHostReport> collect_slow_hosts(const HostSurvey& survey) {
   std::map<int, SlowHostReport> reports;
   for (const HostResponse* response : survey.hosts) {
-    const HostCondition& condition = response->state.condition;
+    const SpeedReport& speed = response->state.condition.speed;
     const int host_id = response->peer.host_id;
-    if (condition.suspected_slowness)
-      reports.try_emplace(host_id, SlowHostReport{host_id, *condition.suspected_slowness});
-    if (!condition.move_request) continue;
-    for (const SlowHostReport& report : condition.move_request->slow_hosts) reports[report.host_id] = report;
+    if (speed.suspected_slowness) reports.try_emplace(host_id, SlowHostReport{host_id, *speed.suspected_slowness});
+    if (!speed.move_request) continue;
+    for (const SlowHostReport& report : speed.move_request->slow_hosts) reports[report.host_id] = report;
   }
   return reports;
 }
@@ -85,7 +86,7 @@ std::optional<Membership> evict_slow_hosts(const Membership& current, const Poli
                                            const HostSurvey& survey) {
   const MoveRequest* least_urgent = nullptr;
   for (const HostResponse* response : survey.hosts) {
-    const std::optional<MoveRequest>& request = response->state.condition.move_request;
+    const std::optional<MoveRequest>& request = response->state.condition.speed.move_request;
     if (!request || request->slow_hosts.empty()) continue;
     if (least_urgent == nullptr || request->remaining_ns < least_urgent->remaining_ns) least_urgent = &*request;
   }
@@ -99,6 +100,11 @@ std::optional<Membership> evict_slow_hosts(const Membership& current, const Poli
     slow_ids.insert(host_id);
     evictions.push_back({host_id, report.reason});
     slowdown = std::max(slowdown, report.slowdown_percent / 100.0);
+  }
+  // A host compares itself with its median peer, but the busiest remaining host will limit the job next.
+  for (const HostResponse* response : survey.hosts) {
+    if (slow_ids.contains(response->peer.host_id)) continue;
+    slowdown = std::min(slowdown, 100.0 / std::max<int>(response->state.condition.speed.busy_percent, 1));
   }
   // A slow host may be silent, because it stores its vote on the slow disk before it responds.
   const auto is_slow = [&](const auto& silent_host) { return slow_ids.contains(silent_host.first); };
@@ -115,7 +121,8 @@ std::optional<Membership> evict_slow_hosts(const Membership& current, const Poli
       1 + repeated_step_count / static_cast<double>(std::max<std::uint64_t>(least_urgent->remaining_step_count, 1));
   const double time_factor = step_factor * estimate_load_factor(current, *next) / slowdown;
   const Nanoseconds cost_ns = estimate_move_cost(static_cast<int>(current.hosts.size()));
-  if (!is_move_profitable(least_urgent->remaining_ns, time_factor, cost_ns)) return std::nullopt;
+  if (time_factor > kMaxEvictionTimeFactor || !is_move_profitable(least_urgent->remaining_ns, time_factor, cost_ns))
+    return std::nullopt;
   return next;
 }
 
@@ -133,9 +140,9 @@ std::optional<Membership> rebalance_ranks(const Membership& current, const Polic
                                           const HostSurvey& survey) {
   const MoveRequest* request = nullptr;
   for (const HostResponse* response : survey.hosts) {
-    const HostCondition& condition = response->state.condition;
-    if (condition.suspected_slowness) return std::nullopt;
-    if (condition.move_request && !condition.move_request->idle_host_ids.empty()) request = &*condition.move_request;
+    const SpeedReport& speed = response->state.condition.speed;
+    if (speed.suspected_slowness) return std::nullopt;
+    if (speed.move_request && !speed.move_request->idle_host_ids.empty()) request = &*speed.move_request;
   }
   if (request == nullptr || !survey.silent_hosts.empty()) return std::nullopt;
   ResponseList idle_hosts = list_usable_spares(state, survey);

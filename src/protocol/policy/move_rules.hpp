@@ -17,8 +17,8 @@ bool is_move_profitable(Nanoseconds remaining_ns, double time_factor, Nanosecond
 // How long a host must have been idle before it gets ranks. It grows if the host keeps losing the ranks that it gets.
 Nanoseconds get_probation_time(const HostRecord& record);
 
-// The placement without the slow hosts of the survey's requests. Returns nullopt if that saves no time, if more than a
-// quarter of --nodes would be slow or evicted as slow, if another host is silent, or if evict_hosts refuses.
+// The placement without the slow hosts of the survey's requests. Returns nullopt if that saves too little, if more than
+// a quarter of --nodes would be slow or evicted as slow, if another host is silent, or if evict_hosts refuses.
 std::optional<Membership> evict_slow_hosts(const Membership& current, const PolicyState& state,
                                            const HostSurvey& survey);
 

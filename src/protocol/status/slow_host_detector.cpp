@@ -27,13 +27,15 @@ std::string format_measurement(const HostMeasurement& host) {
 
 }  // namespace
 
-SlowHostDetector::SlowHostDetector(Nanoseconds now, int host, const Membership& membership, ComparisonLog log)
+SlowHostDetector::SlowHostDetector(Nanoseconds now, int host, const Membership& membership,
+                                   const SlownessEvidence& evidence, ComparisonLog log)
     : neighbors_(list_neighbors(host, static_cast<int>(membership.hosts.size()))),
       rank_loads_(compute_rank_loads(membership)),
       log_(std::move(log)),
       probe_count_(host),
       probe_time_(now),
-      probe_interval_ns_(kShortIntervalNs) {}
+      probe_interval_ns_(kShortIntervalNs),
+      evidence_(evidence) {}
 
 void SlowHostDetector::on_probe(Nanoseconds now, const ActivityProbe& probe) {
   for (const SlowHost& host : probe.slow_hosts) {
@@ -81,7 +83,7 @@ void SlowHostDetector::compare_with_neighbors(Nanoseconds now, const HostActivit
   const Slowness slowness = compare_with_peers(own, peers);
   const bool has_progress = std::exchange(completed_step_count_, completed_step_count) != completed_step_count;
   // One comparison says nothing about a longer time, such as a pause of this agent.
-  evidence_.add_observation(std::min(now - probe_time_, kShortIntervalNs), slowness, has_progress);
+  if (!peers.empty()) evidence_.add_observation(std::min(now - probe_time_, kShortIntervalNs), slowness, has_progress);
   const bool is_suspicious = slowness.ratio >= kLeastSuspiciousRatio;
   if (!evidence_.is_confirmed()) {
     own_finding_.reset();

@@ -18,8 +18,9 @@ class SlowHostDetector {
  public:
   static constexpr std::size_t kMaxSlowHostCount = 4;
 
-  // `host` is an index into the hosts of `membership`. `log` may be empty.
-  SlowHostDetector(Nanoseconds now, int host, const Membership& membership, ComparisonLog log);
+  // `host` is an index into the hosts of `membership`. `evidence` is that of earlier epochs. `log` may be empty.
+  SlowHostDetector(Nanoseconds now, int host, const Membership& membership, const SlownessEvidence& evidence,
+                   ComparisonLog log);
 
   void on_probe(Nanoseconds now, const ActivityProbe& probe);
   // Returns the neighbor to probe, if one is due.
@@ -30,7 +31,7 @@ class SlowHostDetector {
   [[nodiscard]] std::vector<SlowHost> list_slow_hosts(Nanoseconds now) const;
   // The same, and this host if it is slow but not among the slowest.
   [[nodiscard]] std::vector<SlowHost> list_known_slow_hosts(Nanoseconds now) const;
-  [[nodiscard]] std::optional<SlowCause> get_suspected_cause() const { return evidence_.get_suspected_cause(); }
+  [[nodiscard]] const SlownessEvidence& get_evidence() const { return evidence_; }
   [[nodiscard]] std::uint32_t get_round_trip_us() const;
 
  private:

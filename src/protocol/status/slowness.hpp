@@ -50,7 +50,7 @@ class SlownessEvidence {
   };
 
   // Healthy virtual machines stall for some hundred milliseconds, and their processors differ by up to a factor of 2.
-  std::array<Level, 4> levels_{{{6, 1'250'000'000}, {4, 2'250'000'000}, {3, 4'000'000'000}, {2.25, 15'000'000'000}}};
+  std::array<Level, 4> levels_{{{6, 1'250'000'000}, {4, 2'250'000'000}, {3, 5'000'000'000}, {2.5, 15'000'000'000}}};
   SlowCause cause_ = SlowCause::kCompute;
 };
 

@@ -13,6 +13,9 @@ constexpr std::size_t kRateSampleCount = 10;  // One a second.
 void StatusNode::observe_host(Nanoseconds now, const std::shared_ptr<const Membership>& membership,
                               const HostActivity& activity, const JobProgress& progress) {
   if (membership != membership_) {
+    // A slow host causes timeouts, whose recoveries must not restart its observation.
+    const bool has_same_hosts = member_ && membership && membership->hosts == membership_->hosts;
+    const SlownessEvidence evidence = has_same_hosts ? member_->detector.get_evidence() : SlownessEvidence();
     membership_ = membership;
     adoption_time_ = now;
     earlier_call_count_ = progress_.call_count;
@@ -20,7 +23,7 @@ void StatusNode::observe_host(Nanoseconds now, const std::shared_ptr<const Membe
     member_.reset();
     if (const std::optional<int> host = membership ? membership->find_host(activity.host_id) : std::nullopt) {
       const auto host_count = static_cast<int>(membership->hosts.size());
-      member_ = Member{*host, {*host, host_count}, {now, *host, *membership, log_}};
+      member_ = Member{*host, {*host, host_count}, {now, *host, *membership, evidence, log_}};
     }
   }
   activity_ = activity;

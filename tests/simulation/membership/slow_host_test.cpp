@@ -59,6 +59,15 @@ TEST(SlowHost, NoisyClusterEvictsNobody) {
   }
 }
 
+TEST(SlowHost, IsNotEvictedIfAnotherHostWouldLimitTheJobAlmostAsMuch) {
+  TimedJob job(16, 10'000'000);
+  job.get_speed(3).compute_ms = 1.9;
+  for (const int host_id : {6, 10}) job.get_speed(host_id).compute_ms = 1.25;
+  job.run_for(120 * kSecondNs);
+  EXPECT_GT(job.get_latest_membership()->version.generation, 1) << "the slowest host has asked the coordinator";
+  EXPECT_EQ(job.count_recoveries(), 0);
+}
+
 TEST(SlowHost, OneLongStepEvictsNobody) {
   TimedJob job(8, 100'000);
   job.run_for(kSecondNs);
@@ -110,7 +119,7 @@ TEST(SlowHost, IsNotEvictedJustBeforeTheEnd) {
 
 TEST(SlowHost, ModerateSlownessNeedsALongerObservation) {
   TimedJob job(8, 1'000'000);
-  for (int host_id = 0; host_id < 8; ++host_id) job.get_speed(host_id).compute_ms = host_id == 5 ? 2.7 : 1;
+  for (int host_id = 0; host_id < 8; ++host_id) job.get_speed(host_id).compute_ms = host_id == 5 ? 2.95 : 1;
   job.run_for(10 * kSecondNs);
   EXPECT_EQ(job.count_evictions(), 0);
   EXPECT_TRUE(job.run_until([&] { return !has_ranks(job, 5); }, 60 * kSecondNs));

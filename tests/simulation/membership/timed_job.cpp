@@ -87,9 +87,10 @@ void TimedJob::monitor_host(SimulatedHost& host, double job_step_ms) {
   monitor.node.observe_host(now, placement, {.host_id = host_id, .phase = phase, .load = monitor.meter.get_load()},
                             performance.progress);
   send_status(host_id);
+  performance.busy_percent = monitor.meter.get_average_busy_percent();
   if (const SlowHostDetector* const detector = monitor.node.get_detector()) {
     performance.slow_hosts = detector->list_known_slow_hosts(now);
-    performance.suspected_cause = detector->get_suspected_cause();
+    performance.suspected_cause = detector->get_evidence().get_suspected_cause();
   }
   host.get_core().observe_performance(now, performance);
   if (host.get_core().get_next_deadline() <= now) wake_agent(host.get_command().port);

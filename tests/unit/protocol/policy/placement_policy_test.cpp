@@ -207,8 +207,8 @@ TEST_F(Policy, DrainsAnyTwoHostsIfTheInputHasThreeCopies) {
 }
 
 TEST_F(Policy, EvictsASlowHostThatDoesNotRespondOnAnotherHostsRequest) {
-  get_condition(0).move_request = {.slow_hosts = {{3, EvictionReason::kSlowDisk, 1000}},
-                                   .remaining_ns = 60 * kSecondNs};
+  get_condition(0).speed.move_request = {.slow_hosts = {{3, EvictionReason::kSlowDisk, 1000}},
+                                         .remaining_ns = 60 * kSecondNs};
   responses.erase(3);
   auto late_host = responses.extract(4);
   EXPECT_EQ(decide_after(0).directive, JobDirective{});
@@ -220,10 +220,10 @@ TEST_F(Policy, EvictsASlowHostThatDoesNotRespondOnAnotherHostsRequest) {
 }
 
 TEST_F(Policy, KeepsASlowHostIfRepeatingItsOutputTakesLongerThanTheRemainingSteps) {
-  get_condition(0).move_request = {.slow_hosts = {{3, EvictionReason::kSlowDisk, 1000}},
-                                   .remaining_ns = 60 * kSecondNs,
-                                   .completed_step_count = 990,
-                                   .remaining_step_count = 10};
+  get_condition(0).speed.move_request = {.slow_hosts = {{3, EvictionReason::kSlowDisk, 1000}},
+                                         .remaining_ns = 60 * kSecondNs,
+                                         .completed_step_count = 990,
+                                         .remaining_step_count = 10};
   EXPECT_EQ(decide_after(0).directive, JobDirective{});
 }
 
