@@ -217,5 +217,38 @@ TEST(Rebalance, FlappingHostCostsLittle) {
   EXPECT_GT(job.get_completed_step_count(), 0.9 * 300 * TimedJob::kHealthyStepsPerSecond);
 }
 
+// The job's checker tests the safety properties after every event.
+TEST(Rebalance, JobReturnsToItsInitialPlacementAfterRandomFaults) {
+  constexpr int kHostCount = 9;
+  std::uint64_t eviction_count = 0;
+  for (int seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    TimedJob job(kHostCount, 100'000'000, make_network(seed));
+    const std::vector<int> initial_hosts = job.get_latest_membership()->list_rank_hosts();
+    for (int round = 0; round < 6; ++round) {
+      HostSpeed& speed = job.get_speed(static_cast<int>(job.draw_below(kHostCount)));
+      speed.disk_ms = 12;
+      job.run_for(1500 * kMillisecondNs + job.draw_below(kSecondNs));  // Until about the eviction.
+      const int victim = static_cast<int>(job.draw_below(kHostCount));
+      if (round % 3 == 0) {
+        job.pause_agent(TimedJob::get_port(victim), job.draw_below(4 * kSecondNs));
+      } else if (round % 3 == 1) {
+        job.get_hosts().at(TimedJob::get_port(victim))->request_drain();
+      } else {
+        job.kill_host(TimedJob::get_port(victim));
+      }
+      job.run_for(6 * kSecondNs);
+      if (!job.get_hosts().contains(TimedJob::get_port(victim))) job.start_host(victim);
+      speed = {};
+      ASSERT_TRUE(job.run_until_step(5 * kSecondNs));
+    }
+    EXPECT_TRUE(
+        job.run_until([&] { return std::ssize(job.get_latest_membership()->hosts) == kHostCount; }, 600 * kSecondNs));
+    EXPECT_EQ(job.get_latest_membership()->list_rank_hosts(), initial_hosts);
+    eviction_count += job.count_evictions();
+  }
+  EXPECT_GT(eviction_count, 20);
+}
+
 }  // namespace
 }  // namespace rankscan::protocol
