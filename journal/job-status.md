@@ -24,6 +24,8 @@ A busy share means nothing by itself: in a replay that is limited by computation
 host's ranks stopped for 95 ms of every 100, it showed 100% and the others 0 to 1%. Host 0 logged the slow host 5.4 s after
 the slowdown began with the default window, and 4.2 s after it in lockstep (one run each, on one machine).
 
+[Slow hosts](slow-hosts.md) has the thresholds that replaced the first ones, once a finding could evict a host.
+
 ## Getting the whole job's view
 
 | Option | Cost at 1,000 hosts, computed |

@@ -57,6 +57,14 @@ One run each, in network namespaces or on loopback, on one loaded machine.
 In the simulator, 50 of 1,000 hosts, the coordinator among them, drained in 1.1 s. Drains of one host of 16 with 10% and with
 30% loss, 100 seeds each, caused no timeout and no stop.
 
+## Probing after the first timeout
+
+The links were first probed after the second consecutive timeout, to spare ordinary recoveries. But working links answer within
+a round trip and one poll, while a broken link paid for a second timeout and recovery: 5.6 s in all on 64 machines. The probes now
+follow the first timeout. Their 50 attempts at 20 ms were not shortened, because a wrong verdict costs a quarantine.
+
+The 0.5 s in which drains are coalesced was kept. The job runs on meanwhile, so it delays only the drained host's exit.
+
 ## One ballot
 
 The view change let the highest host win a round, and the membership the lowest. Both use the lowest now. At 1,000 hosts
