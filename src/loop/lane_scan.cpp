@@ -12,7 +12,7 @@ namespace rankscan::loop {
 namespace {
 
 constexpr std::chrono::microseconds kAdvanceInterval{200};
-constexpr std::uint32_t kOperationsPerClockRead = 16;
+constexpr std::uint32_t kMaxOperationsPerClockRead = 16;
 
 }  // namespace
 
@@ -148,7 +148,12 @@ void LaneScan::retain_result(std::uint64_t step) {
 
 [[gnu::hot, gnu::noinline]] void LaneScan::count_operation() {
   state_.budget.count_operations();
-  if (++operation_count_ % kOperationsPerClockRead == 0 && std::chrono::steady_clock::now() >= advance_time_) {
+  if (++operation_count_ < operations_per_clock_read_) return;
+  operation_count_ = 0;
+  // One application of a costly operator can exceed the interval.
+  const bool is_due = std::chrono::steady_clock::now() >= advance_time_;
+  operations_per_clock_read_ = is_due ? 1 : std::min(2 * operations_per_clock_read_, kMaxOperationsPerClockRead);
+  if (is_due) {
     advance_calls_();
     advance_time_ = std::chrono::steady_clock::now() + kAdvanceInterval;
   }

@@ -89,7 +89,8 @@ class LaneScan {
   const LaneMemory& memory_;
   StepApplier& applier_;
   int rank_count_;
-  std::uint32_t operation_count_ = 0;
+  std::uint32_t operation_count_ = 0;  // Since the latest clock read.
+  std::uint32_t operations_per_clock_read_ = 1;
   std::uint64_t retired_step_count_;
   std::uint64_t in_place_end_step_ = 0;
   std::vector<StepInFlight> steps_;   // A ring whose size is a power of two.
