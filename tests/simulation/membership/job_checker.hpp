@@ -34,6 +34,7 @@ class JobChecker {
 
   explicit JobChecker(int rank_count) : rank_count_(rank_count) {}
 
+  void set_start_timeout(Nanoseconds timeout_ns) { has_start_timeout_ = timeout_ns != kNever; }
   // `state` is what the agent has loaded.
   void record_agent(Nanoseconds now, std::uint64_t launcher_id, std::uint64_t incarnation, const DurableState& state);
   // Once for each version of a job's membership, which outlives this object.
@@ -51,6 +52,7 @@ class JobChecker {
   [[nodiscard]] bool has_started_without_state(const JobRecord& later_job, const JobRecord& earlier_job) const;
 
   int rank_count_;
+  bool has_start_timeout_ = false;
   std::map<std::uint64_t, JobRecord> jobs_;
   std::map<std::uint64_t, Nanoseconds> launch_times_;      // By launcher.
   std::map<std::uint64_t, std::uint64_t> loaded_job_ids_;  // By incarnation.
