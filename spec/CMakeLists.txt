@@ -52,3 +52,9 @@ foreach(mutation RETIRED_HOST_VOTES RETIRED_HOST_RUNS_THE_EPOCH IDLE_HOSTS_END_A
                  NEW_JOB_WITHOUT_STATE)
   add_model_test(membership BALLOTS=1 RESTARTS=0 JOINS=2 MUTATION_${mutation})
 endforeach()
+
+add_model_test(job_start)
+add_model_test(job_start HOSTS=4)
+foreach(mutation MISSING_HOSTS_ARE_NO_VOTERS PROPOSAL_IS_NOT_REPORTED INCARNATION_VOTES_IN_TWO_JOBS)
+  add_model_test(job_start MUTATION_${mutation})
+endforeach()
