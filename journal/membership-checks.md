@@ -87,8 +87,14 @@ job runs. A launcher without a vote therefore no longer joins on the answer of a
 
 With that rule, 2 of seeds 1 to 20,000 fail: in 8747 and 17584, a host's expired `--recover-timeout` ends a job that had
 completed a call shortly before. Before the rule, 2 of 10,000 seeds from 1,000,000 failed: 1002245 by the same check, and
-1003265 because it needed `--force-new-job`. None of the four breaks a safety property. Their causes were not traced, and they are
-not fixed.
+1003265 because it needed `--force-new-job`. None of the four breaks a safety property. They had two causes, and `ExpiredWait.*` has a test for each:
+
+- In the first three, a replacement without state had waited behind a partition since its own arrival, while the job completed
+  calls. Its timeout then failed a recovery that was a second old. Such a replacement now leaves alone.
+- In the last, idle hosts of a dead job never timed out. New launchers refused to join that job, because it was stopping, and each
+  of their queries counted as contact with it. Only hosts that have joined the job count now.
+
+The scenarios have since gained start timeouts and slow stores, so these numbers name other scenarios now.
 
 Two guards keep idle voters from ending a job whose ranks may run. The mutation removes both, because removing only the one in
 `build_end` was not found in 6,500 seeds, nor by two directed scenarios. That guard has no test of its own.

@@ -23,6 +23,8 @@ Only the chosen design was built, unless figures are given.
 - **Members query the addresses of lost hosts.** A host that returns with its old command knows only the rendezvous address,
   which may be its own.
 
+[Overlapping the waits](takeover-delay.md) has since shortened the times on this page.
+
 ## What replacements may vote for
 [Durable membership](durable-membership.md) has since replaced these rules.
 
