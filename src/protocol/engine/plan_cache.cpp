@@ -63,9 +63,10 @@ PlanCache::PlanCache(const plan::PlanningContext& context, int rank)
       rank_index_(rank - context.topology.endpoints[endpoint_].get_first_rank(lane_)),
       lane_rank_count_(context.topology.endpoints[endpoint_].get_rank_count(lane_)) {}
 
-PlanCache::PlanCache(const SharedRegion& region, const LaneView& lane)
+PlanCache::PlanCache(const SharedRegion& region, const LaneView& lane, int rank)
     : PlanCache(region.get_planning_context(detail::BatchScope::kLane), lane.index) {
   lane_entry_scale_ = region.get_settings().lane_entry_scale;
+  keeps_programs_ = rank == lane.first_rank;
 }
 
 [[gnu::hot]] CachedPlan& PlanCache::find_plan(const Call& call, const BatchInput& batch) {
@@ -189,6 +190,7 @@ void PlanCache::install_plan(CachedPlan& cached, const plan::Plan& chosen) const
   if (cached.programs.empty() || chosen != cached.plan) cached.programs = build_programs(chosen);
   cached.plan = chosen;
   update_derived_fields(cached);
+  if (!keeps_programs_) cached.programs.clear();
 }
 
 void PlanCache::update_derived_fields(CachedPlan& cached) const {

@@ -56,7 +56,7 @@ class PlanCache {
 
   PlanCache(const plan::PlanningContext& context, int rank);
   // For the batches with BatchScope::kLane, in which each rank of `lane` has the plans of the lane's only rank.
-  PlanCache(const SharedRegion& region, const LaneView& lane);
+  PlanCache(const SharedRegion& region, const LaneView& lane, int rank);
 
   // The results of the latest kMaxBatchConcurrency lookups are valid. Throws Error if no plan can serve the call.
   CachedPlan& find_plan(const Call& call, const BatchInput& batch = {});
@@ -88,6 +88,7 @@ class PlanCache {
   int rank_index_;  // In the lane, whose leader has 0.
   int lane_rank_count_;
   std::uint64_t lane_entry_scale_ = 0;
+  bool keeps_programs_ = true;        // A follower in a lane's batch needs only the output slots.
   std::minstd_rand eviction_random_;  // The same sequence on all ranks.
   std::vector<Entry> plans_;          // The most recently used is first.
   std::unique_ptr<CachedPlan> commit_plan_;

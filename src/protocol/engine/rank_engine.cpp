@@ -21,7 +21,7 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
       plans_(region.get_planning_context(), rank),
       region_(region),
       executions_(region, lane_, rank, platform, network, statistics),
-      lane_plans_(region, lane_) {}
+      lane_plans_(region, lane_, rank) {}
 
 [[gnu::hot]] void RankEngine::start(PendingCall& pending, const Call& call, BatchInput batch) {
   pending.reset(call, batch, ++call_count_);
