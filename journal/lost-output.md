@@ -16,7 +16,7 @@ To apply a step, a rank needs the parameters and its starting state, which is th
 | **Chosen: each disk logs the starting states of its last rank** | 1 KiB for each 151 KiB of output, and no traffic | The lost ranks and one more fold and scan |
 
 The first and the last were built. The state at the end of one disk is nearly the state at the start of the next, so the log
-is already on another host than the ranks that need it. The job's last rank logs the carry, for rank 0. Parameters are opaque
+is already on another host than the ranks that need it. The job's last rank at first logged the carry, for rank 0. Parameters are opaque
 to the library, so the log has the carry from which they follow, but only when they change and at every 64th step.
 
 Logging at every 64th rank would have made the logs independent of the placement. With 3,000 ranks a whole surviving host
@@ -28,6 +28,8 @@ its predecessor's state. It takes the first option, as does any repair that fail
 overflows that the scan of all ranks never forms.
 
 ## When
+This section and the next describe a program without a recomputer. [Background repair](background-repair.md) covers the others.
+
 The repair runs after the last step. Steps wait for the slowest host, so a repair between them would slow the job by the
 same work. At the end, the job steps again at once, several lost disks are repaired together, and one check finds every kind
 of gap. Until then readers report the gap.

@@ -1,0 +1,84 @@
+# Recomputing lost output on all hosts
+
+## Problem
+The [first repair](lost-output.md) ran on the lost ranks themselves, after the last step. From disk to disk on 64 machines
+(T = 9 s), a host killed halfway cost up to 13 s beyond the recovery, and 210 lost hosts of 1,000 cost 75 s, with "ETA 0:00".
+
+## Roofline
+One host of 64, lost halfway, had written 1.5 GB from 0.56 GB of input: T/2 of one host's work. Its ranks move to four hosts,
+which then have 1.25 times the load, so the steps alone take 1.125 T.
+
+| Who recomputes | Time at best | Whole job, without the recovery |
+|---|---|---|
+| All ranks scan again, without writing | About 0.4 T | 1.5 T |
+| The lost ranks, on their four hosts, at any time | T/8 | 1.25 T |
+| **Chosen: all 126 cores** | T/126, or 24 MB a disk | 1.13 T |
+
+The second row gains nothing from overlapping the steps, because those four hosts are the slowest already. So it stays after the
+last step, for programs whose `apply` is bound to its rank. The third row needs an opt-in, and the input of other hosts.
+
+## Design
+| Question | Chosen | Rejected |
+|---|---|---|
+| How to divide | By steps. An in-place `apply` turns one rank's state into the next one's, so a worker neither folds nor scans | By ranks too: a worker in the middle would need a fold of all ranks before it |
+| Where to run | A thread with its own functions, so a slow remote read cannot time out a call | Slices between batches: every rank would wait for the slowest read |
+| Order in a task | Rank after rank, over up to 4 MiB of states. One input is open at a time | Step after step: 840 open inputs after the loss of 210 hosts |
+| Files | One for each worker, with blocks of many ranks | A part file for each rank and worker: 660,000 files in that case. Extents that span ranks: they cannot be combined with a surviving copy of some of those ranks |
+| Sending the log | A broadcast on the job's communicator | A subgroup of the workers: it saves the other ranks' copies, but uses new paths, which our 1,000-machine network delays by seconds. Not built |
+| A second fault | Cancel, list the files, and plan again | Tracking assigned tasks across epochs |
+
+Nothing about a round is agreed or stored. A worker can only write correct bytes, and the audit before success is the same as before.
+
+## The log
+Steps no longer bring a carry to every rank, so the last rank logs its own state like the others. A group for rank 0 then
+begins at the last rank, one step earlier. As a side effect any one log suffices for all ranks.
+
+The first version required one log to cover all of a group's steps. A host that leaves and returns has its log in three pieces, so
+after k hosts had rebooted in turn, a repair would have run k hosts' ranks. Groups are now formed for each interval of steps.
+
+The log is broadcast, so it holds differences. Bytes for each step and host, with 37 events a rank:
+
+| Books | Vector | Entry | Ranks |
+|---|---|---|---|
+| 8 | 1,024 | 290 | 512 |
+| 64 | 8,192 | 2,100 | 512 |
+| 256 | 32,768 | 7,700 | 192 |
+
+A host writes 151,000 bytes of records in such a step. With 512 and 4,096 books the states are sparse, and there is no log.
+The codec is not that of the messages, so that the stored format stays fixed when that one changes.
+
+## Measurements
+Eight launchers with 64 ranks and two cores each ran 8,000 steps on one machine, with output on a tmpfs. One was killed halfway.
+Other jobs kept the load average above 100, so only the comparison counts. Seconds, in three alternating runs:
+
+| Books | Version | After the last step | Recovery | Whole replay |
+|---|---|---|---|---|
+| 8 | 249f1bc | 0.76, 0.83, 0.63 | 3.92, 3.96, 3.90 | 7.7, 7.9, 6.3 |
+| 8 | New | 0.15, 0.17, 0.18 | 3.09, 3.14, 2.98 | 6.1, 6.3, 4.9 |
+| 64 | 249f1bc | 1.40, 1.49, 1.61 | 3.93, 3.98, 3.89 | 10.2, 11.1, 12.8 |
+| 64 | New | 0.12, 0.13, 0.13 | 3.75, 3.80, 3.61 | 6.3, 7.2, 7.7 |
+
+Without a fault the new version took 2.4 and 2.1 s, of which 0.12 and 0.07 s followed the last step. The last two columns
+also include the faster takeover and in-place steps. The recovery includes the broadcast, which is the remaining serial cost:
+2 MiB take 57 ms of processor time on a host with 64 ranks, because every rank gets a copy.
+
+## Disks that fail or are slow
+A rank whose local disk fails raises a signal and asks for a recovery. If it still runs afterwards, its host could not be
+evicted, and it fails the job. That needs no timeout and no answer from the coordinator.
+
+At first the rank called `recover()` alone. That commits its deferred batches, which the other ranks saw as a mismatched call.
+It now fails the epoch with a `RecoveryRequest`.
+
+In-place steps changed the write queue in two ways. Output waits in memory until its states are verified, two batches later,
+because a resume would keep wrong bytes. The largest rank then took 5.3 MB with 8 books. Marking unverified blocks in the file
+instead would have changed the format and every reader. And ranks that take turns must not each wait 250 ms for the disk, so they
+share that time, and wait only for blocks of an earlier batch.
+
+| Writes throttled to | On | Replay, s | The disk's limit, s | Timeouts |
+|---|---|---|---|---|
+| 300 MB/s | All three hosts | 4.7 | 4.1 | None |
+| 31 MB/s | All three hosts | 10.6 | 10.0 | None |
+| 30 MiB/s | One of the eight hosts above, which was evicted | 6.5 | 39 | None |
+
+The output on a drained host is recomputed although it is intact. Leaving it there would save 1/126 of a night, but a host is
+usually drained in order to be switched off, and status 0 would then describe output that nobody can read.
