@@ -81,9 +81,8 @@ std::uint64_t OutputStore::open_own_files(const SurveyResult& survey) {
   const std::uint32_t disk_rank_count = range->second - range->first;
   const bool is_last_on_disk = range->second == rank + 1 && disk_rank_count < group_->get_rank_count();
 
-  OpenedFiles opened = io_.run_task([files = files_, survey, needs_log = can_log_states_ && is_last_on_disk] {
-    return files->open_files(survey, needs_log);
-  });
+  OpenedFiles opened = io_.run_task([files = files_, survey, needs_log = can_log_states_ && is_last_on_disk,
+                                     step = first_begun_step_] { return files->open_files(survey, needs_log, step); });
   RANKSCAN_ASSERT(opened.max_first_step <= step_count_);
   appender_.get_output().set_stored_steps(std::move(opened.output_steps));
   if (opened.has_log && can_log_states_ && !has_state_log()) {
@@ -100,6 +99,7 @@ std::optional<Checkpoint> OutputStore::load_checkpoint(std::uint64_t max_step) {
 
 void OutputStore::begin_steps(std::uint64_t first_step) {
   RANKSCAN_ASSERT(stage_ != Stage::kClosed && first_step <= step_count_);
+  first_begun_step_ = std::min(first_begun_step_, first_step);
   appender_.begin_steps(first_step);
 }
 

@@ -142,6 +142,7 @@ class OutputStore {
   Stage stage_ = Stage::kClosed;
   bool can_log_states_;
   std::uint64_t step_count_;
+  std::uint64_t first_begun_step_ = step_count_;
   DirectorySurvey survey_;
   bool is_directory_shared_ = false;
   std::unique_ptr<OutputAuditor> auditor_;

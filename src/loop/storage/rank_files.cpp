@@ -32,16 +32,20 @@ RankFiles::RankFiles(FileSystem& file_system, const RankGroup& group, const Outp
       recomputed(directory, PartKind::kRecomputed, group.get_rank(), group.get_rank_count()),
       checkpoint_writer(directory, run.run_id, run.step_count) {}
 
-OpenedFiles RankFiles::open_files(const SurveyResult& survey, bool needs_log) {
+OpenedFiles RankFiles::open_files(const SurveyResult& survey, bool needs_log, std::uint64_t first_begun_step) {
   manifest.version_1_parts = survey.version_1_parts;
   // The page cache lets a few ranks keep a disk busy, but takes up to ten times the processor time of direct I/O.
   const bool uses_direct_io = survey.host_rank_count > ::sysconf(_SC_NPROCESSORS_ONLN);
-  parts.open(manifest, survey.generation_count, uses_direct_io);
+  if (parts.open(manifest, survey.generation_count, uses_direct_io)) is_new_on_disk = !parts.has_own_files();
   recomputed.open(manifest, survey.generation_count, uses_direct_io);
   const bool is_new_process = logs.open(manifest, survey.generation_count, uses_direct_io);
   // A log continues after its rank has ceased to be the last on the disk, so that it covers all steps.
   OpenedFiles opened{get_max_first_step(parts, survey.checkpoint_step, manifest.step_count), parts.get_own_steps(),
                      needs_log || logs.has_own_files(), logs.get_own_steps()};
+  if (is_new_on_disk) {
+    // The gap before its first step is no new one.
+    opened.max_first_step = std::max(opened.max_first_step, first_begun_step);
+  }
   if (is_new_process) {
     opened.max_first_step =
         std::min(opened.max_first_step, get_max_first_step(logs, survey.checkpoint_step, manifest.step_count));

@@ -22,7 +22,8 @@ struct OpenedFiles {
 struct RankFiles {
   RankFiles(FileSystem& file_system, const RankGroup& group, const OutputOptions& options, const Manifest& run);
 
-  OpenedFiles open_files(const SurveyResult& survey, bool needs_log);
+  // first_begun_step is the earliest at which this process has begun steps, or the step count.
+  OpenedFiles open_files(const SurveyResult& survey, bool needs_log, std::uint64_t first_begun_step);
   [[nodiscard]] std::array<PartSet*, 3> get_part_sets() noexcept { return {&logs, &recomputed, &parts}; }
   // `ranks` is ascending.
   void inherit_orphaned_files(std::span<const std::uint32_t> ranks);
@@ -37,6 +38,7 @@ struct RankFiles {
   PartSet logs;
   PartSet recomputed;
   CheckpointWriter checkpoint_writer;
+  bool is_new_on_disk = false;  // This process has found no file of its rank.
 };
 
 }  // namespace rankscan::storage

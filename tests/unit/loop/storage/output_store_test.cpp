@@ -89,6 +89,31 @@ TEST_F(OutputStoreTest, AJobThatHasLostADiskContinuesAtItsCheckpointAndRepairsAt
   EXPECT_EQ(check_saved_output(lose_power(resumed.config)), kModelStepCount);
 }
 
+TEST_F(OutputStoreTest, AMovedRankWithoutOutputDoesNotRewindTheJobAfterASecondLoss) {
+  ModelJob job({.disks = {std::make_shared<ModelDisk>(), std::make_shared<ModelDisk>(), disk},
+                .hosts = {0, 1, 2},
+                .checkpoint_interval = std::chrono::hours(1)});
+  std::atomic<int> lost_host_count = 0;
+  // Host 0 is lost once rank 0 has written output, and host 1 once that rank has created its file on host 2.
+  const auto lose_next_host = [&, first_disk = job.config.disks[0]] {
+    const int host = lost_host_count;
+    if (host == 0 ? !first_disk->read_files()["/data/output/part-00000"].empty()
+                  : host == 1 && disk->read_files().contains("/data/output/part-00000.1")) {
+      ++lost_host_count;
+      job.kill_host(host, [&, host] {
+        job.config.hosts[host] = 2;
+        job.config.disks[host] = disk;
+      });
+    }
+    return 0;
+  };
+  for (std::uint64_t index = 0; index < 1000; ++index) job.inject_fault(0, index, lose_next_host);
+  ASSERT_TRUE(job.run().ok());
+  EXPECT_EQ(lost_host_count, 2);
+  EXPECT_GT(job.first_step, 0);
+  EXPECT_EQ(check_saved_output(lose_power(job.config)), kModelStepCount);
+}
+
 TEST_F(OutputStoreTest, AJobWhosePartsKeepBeingRemovedStops) {
   ModelJob job(config);
   for (std::uint64_t index = 0; index < 10'000; ++index) {
