@@ -7,12 +7,16 @@
 
 #include "base/assert.hpp"
 #include "loop/exception_status.hpp"
+#include "system/shared_memory.hpp"
 
 namespace rankscan::loop {
 namespace {
 
 constexpr std::chrono::microseconds kAdvanceInterval{200};
 constexpr std::uint32_t kMaxOperationsPerClockRead = 16;
+// Below either, the unused part of a huge page would be much of the ranks' memory.
+constexpr int kMinHugePageRankCount = 8;
+constexpr std::ptrdiff_t kMinHugePageBlockBytes = 512 << 10U;
 
 }  // namespace
 
@@ -80,6 +84,18 @@ LaneScan::LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_s
     } else {
       operation_.seal_block(input);
     }
+  }
+  if (memory_.get_turn().layout == StepLayout::kInPlace) extend_huge_pages(memory_.get_block(orders.front().slot));
+}
+
+// Each in-place rank passes over all blocks in its turn, with its own page tables, and would miss the TLB in each.
+// Blocks that are as empty as `input` would waste most of a huge page. See journal/in-place-caches.md.
+[[gnu::hot]] void LaneScan::extend_huge_pages(const std::byte* input) {
+  std::byte* const end = memory_.get_block(blocks_.get_end_slot());
+  if (end > huge_page_end_ && rank_count_ >= kMinHugePageRankCount &&
+      end - memory_.get_block(0) >= kMinHugePageBlockBytes &&
+      3 * operation_.get_used_bytes(input) >= operation_.get_block_bytes()) {
+    huge_page_end_ = request_huge_pages({huge_page_end_, end});
   }
 }
 

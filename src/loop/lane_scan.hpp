@@ -74,6 +74,7 @@ class LaneScan {
   Slot& get_expected_slot(std::uint64_t step) noexcept { return expected_slots_[step & (expected_slots_.size() - 1)]; }
   [[nodiscard]] const std::byte* get_prefix(const StepInFlight& scanned, int rank_index) const noexcept;
   [[nodiscard]] std::byte* get_scratch_block(int index);
+  void extend_huge_pages(const std::byte* input);
   void count_operation();
   void combine_blocks(const std::byte* lower, const std::byte* upper, std::byte* result);
   void combine_frame(Slot frame_slot, std::byte* result);
@@ -93,6 +94,7 @@ class LaneScan {
   std::uint32_t operations_per_clock_read_ = 1;
   std::uint64_t retired_step_count_;
   std::uint64_t in_place_end_step_ = 0;
+  std::byte* huge_page_end_ = memory_.get_block(0);
   std::vector<StepInFlight> steps_;   // A ring whose size is a power of two.
   std::vector<Slot> expected_slots_;  // Another, of the blocks that the lane's last `apply` must leave.
   BatchResult result_;

@@ -18,6 +18,9 @@ class SlotPool {
 
   [[nodiscard]] std::size_t get_free_count() const noexcept { return capacity_ - used_count_; }
 
+  // No slot from this one on has ever been allocated.
+  [[nodiscard]] Slot get_end_slot() const noexcept { return static_cast<Slot>(entries_.size()); }
+
   [[nodiscard]] Slot allocate_slot() {
     ++used_count_;
     if (first_free_slot_ == kNoSlot) [[unlikely]] {

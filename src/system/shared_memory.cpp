@@ -7,6 +7,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <bit>
+
 #include "system/system_error.hpp"
 
 namespace rankscan {
@@ -36,6 +38,34 @@ void check_file_size_limit(std::size_t byte_count) {
   throw Error(StatusCode::kResourceExhausted,
               fmt::format("shared memory of {} bytes exceeds the file size limit (ulimit -f) of {} bytes", byte_count,
                           limit.rlim_cur));
+}
+
+constexpr std::size_t kHugePageBytes = std::size_t{2} << 20U;
+constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE, which glibc defines only since 2.37.
+
+std::byte* find_huge_page(std::byte* address) {
+  return address - std::bit_cast<std::uintptr_t>(address) % kHugePageBytes;
+}
+
+// A process can map a huge page only at an address that is aligned like the page's offset in the file.
+void* map_aligned(const FileDescriptor& memory, std::size_t byte_count) {
+  const auto map_at = [&](void* address, int flags) {
+    return ::mmap(address, byte_count, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE | flags, memory.get(), 0);
+  };
+  const auto page_bytes = static_cast<std::size_t>(::sysconf(_SC_PAGESIZE));
+  const std::size_t mapped_bytes = (byte_count + page_bytes - 1) / page_bytes * page_bytes;
+  void* const reservation =
+      ::mmap(nullptr, mapped_bytes + kHugePageBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (reservation == MAP_FAILED) return map_at(nullptr, 0);
+  auto* const begin = static_cast<std::byte*>(reservation);
+  std::byte* const address = find_huge_page(begin + kHugePageBytes - 1);
+  if (map_at(address, MAP_FIXED) == MAP_FAILED) {
+    ::munmap(begin, mapped_bytes + kHugePageBytes);
+    return map_at(nullptr, 0);
+  }
+  if (address != begin) ::munmap(begin, address - begin);
+  ::munmap(address + mapped_bytes, kHugePageBytes - (address - begin));
+  return address;
 }
 
 }  // namespace
@@ -73,11 +103,18 @@ std::shared_ptr<std::byte> map_inherited_memory(std::size_t byte_count) {
   return {static_cast<std::byte*>(memory), [byte_count](std::byte* address) { ::munmap(address, byte_count); }};
 }
 
+std::byte* request_huge_pages(std::span<std::byte> range) noexcept {
+  std::byte* page = find_huge_page(range.data());
+  // One call for the whole range would end at the first page that it cannot replace.
+  for (; page < range.data() + range.size(); page += kHugePageBytes) ::madvise(page, kHugePageBytes, kCollapseAdvice);
+  return page;
+}
+
 SharedMapping::SharedMapping(const FileDescriptor& memory) {
   struct stat file_status {};
   if (::fstat(memory.get(), &file_status) != 0) throw_memory_error("fstat", 0);
   byte_count_ = static_cast<std::size_t>(file_status.st_size);
-  void* address = ::mmap(nullptr, byte_count_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, memory.get(), 0);
+  void* address = map_aligned(memory, byte_count_);
   if (address == MAP_FAILED) throw_mapping_error(byte_count_);
   address_ = static_cast<std::byte*>(address);
   // A core dump would allocate every page of the sparse file, and contain the epoch key.

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
 
 #include "system/file_descriptor.hpp"
 
@@ -21,6 +22,10 @@ void allocate_shared_pages(const FileDescriptor& memory, std::uint64_t offset, s
 
 // Sparse zero bytes, which children that are forked afterwards share. Throws Error(kResourceExhausted).
 std::shared_ptr<std::byte> map_inherited_memory(std::size_t byte_count);
+
+// Asks the kernel to replace the pages that overlap `range` of a SharedMapping with huge pages, in all processes. It
+// keeps their contents. It has no effect before Linux 6.1, or if no huge page is free. Returns the last page's end.
+std::byte* request_huge_pages(std::span<std::byte> range) noexcept;
 
 // A mapping of a whole memfd. It is excluded from core dumps and from children.
 class SharedMapping {
