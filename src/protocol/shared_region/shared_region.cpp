@@ -82,7 +82,7 @@ struct EndpointOffsets {
     counter.reserve(endpoint.lane_count * block_bytes);
     records = counter.reserve(endpoint.rank_count * sizeof(RankRecord));
     mailbox = counter.reserve(mailbox_bytes, kPageBytes);
-    slots = counter.reserve(entry_bytes * kEntryCount * endpoint.lane_count, kPageBytes);
+    slots = counter.reserve(entry_bytes * kOrdinaryEntryCount * endpoint.lane_count, kPageBytes);
     // The additional page spreads the slots over the sets of the TLB.
     batch_slot_bytes = max_lane_ranks == 1 ? 0 : round_up(settings.max_segment_bytes, kPageBytes) + kPageBytes;
     lane_batch_bytes = (max_lane_ranks + 1) * kMaxBatchConcurrency * batch_slot_bytes;
@@ -277,7 +277,7 @@ LaneView SharedRegion::get_lane(int endpoint, int lane) const {
           .entries = get_address<EntryControl>(block + offsets.entries),
           .descriptors = get_address<ExecutionDescriptor>(block + offsets.descriptors),
           .records = get_address<RankRecord>(base + offsets.records) + (first_rank - layout.first_rank),
-          .origin = get_address<std::byte>(base + offsets.slots + offsets.entry_bytes * kEntryCount * lane +
+          .origin = get_address<std::byte>(base + offsets.slots + offsets.entry_bytes * kOrdinaryEntryCount * lane +
                                            offsets.input_bytes),
           .batch_areas = get_address<std::byte>(base + offsets.batch_areas + lane * offsets.lane_batch_bytes),
           .batch_slot_bytes = offsets.batch_slot_bytes,
