@@ -36,6 +36,39 @@ That is half the budget, so a hand-written vectorcall entry was not tried, and n
 | Two threads, or an operator that calls the communicator | A flag under the GIL; `RuntimeError` | A mutex deadlocks on re-entry, and lets threads order calls differently on each rank |
 | Exit without `close` | An `atexit` handler closes | Python does not destroy every global, and an exit with an open communicator is a rank failure |
 
+## In-place steps and touched elements
+
+`benchmarks/interfaces/time_loop`, with 16 ranks on 2 cores, in which each rank adds to 8 sums in each step. These are µs a
+step in three alternating runs, on a machine with three times as many busy processes as cores.
+
+| Elements | Language, operator | 0.2.0 | Unchanged program | In place | Touched elements |
+|---|---|---|---|---|---|
+| 8 | C, built-in | 2.0, 1.9, 1.9 | 1.8, 2.2, 3.0 | 1.2, 1.7, 2.0 | 2.5, 3.5, 3.9 |
+| 8 | C, its own | 2.8, 2.1, 2.3 | 2.3, 2.5, 2.8 | 1.6, 1.3, 1.7 | 3.5, 4.1, 4.0 |
+| 8 | Python, built-in | 48, 38, 51 | 36, 27, 29 | 29, 27, 28 | 50, 51, 53 |
+| 8 | Python, its own | 102, 100, 94 | 63, 62, 64 | 41, 36, 37 | 60, 59, 60 |
+| 16,384 | C, built-in | 384, 359, 431 | 194, 238, 183 | 68, 67, 70 | 348, 304, 348 |
+| 16,384 | C, its own | 427, 447, 431 | 247, 217, 247 | 83, 119, 78 | 355, 41, 272 |
+| 16,384 | Python, built-in | 782, 594, 555 | 381, 338, 322 | 268, 204, 273 | 363, 79, 368 |
+| 16,384 | Python, its own | 1,172, 1,634, 1,368 | 592, 896, 826 | 336, 520, 361 | 424, 481, 442 |
+
+The long vectors ran only 600 steps, so their last column is mostly the first access to the loop's memory. The same
+34,000 page faults took 0.2 or 0.7 s of system time on this virtual machine. One run of 6,000 steps in C took 36 µs a step.
+
+The largest gap is between Python and C, and comes from the arrays that each call gets. Both changes were timed on one rank:
+
+| Change | Before | After |
+|---|---|---|
+| Reuse the argument array, unless a function has kept or changed it; 8 elements | 3.8, 4.3, 2.5 | 2.2, 3.2, 3.0 |
+| The same with 16,384 elements | 24, 32, 28 | 21, 30, 25 |
+| `None` as `get_parameters`, so that the carry is not copied; 16,384 elements, 8 touched | 11.9, 11.8, 10.2 | 8.2, 8.2, 8.0 |
+
+With 8 elements, the interpreter and NumPy then take 76% of the time, and the binding's own code 4%. Views instead of
+copies would help long vectors, but were rejected for the reason under Safety: a traceback alone keeps an argument alive.
+
+`view[index]`, as in C++, was rejected for `SparseView`. It would have to return a copy, so `view[3]["cash"] += 1` would
+silently do nothing. `touch_elements` returns an array that is stored after the call, and refuses a repeated index.
+
 ## The wheel
 
 Debian 12 has no scikit-build-core, so `setup.py` runs CMake and installs the component `wheel` into the package. The test
