@@ -19,8 +19,7 @@ previous choice can arrive.
 
 ## What the design needed besides
 - **A first membership that nobody received** lists agents that then joined another job and forgot their incarnations. Its builder
-  would later demand `--force-new-job`. Hosts now keep their former incarnations, which count as retired from every other job. A
-  partial first membership without an accepted successor is not reported at all.
+  would later demand `--force-new-job`. Hosts now keep their former incarnations, which count as retired from every other job.
 - **A host that missed job A and ran job B** can be drawn into A by a host that outlived it, and overwrites its votes in B. It was
   the only witness of B in some majority. Numbering the jobs would prevent the join, but hosts that lost their state restart the
   numbers. So such a host counts towards no partial start until a membership lists it.
@@ -30,5 +29,7 @@ previous choice can arrive.
 - With a timeout of 0, a replacement for node 0 of two started its own job before the running one could answer. Hosts now wait at
   least 1 s, and longer once they have heard of a running job.
 - A second rendezvous host reported a duplicate node rank to a host that node 0 had already listed, which failed that job.
+- At first a host did not report a partial first membership for which it had accepted no successor. Restored copies of the state
+  then hid a running job (seed 13245). Every stored job is reported now.
 - **Two machines with node rank 0 completed a majority on each side of a partition** (seed 6934). No rule can prevent that, since
   each side sees a valid start. It is a documented limit, and the checker counts it as lost state.

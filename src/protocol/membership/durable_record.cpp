@@ -31,7 +31,7 @@ DurableRecord::DurableRecord(const FormationOptions& options)
 void DurableRecord::set_membership(const Membership& membership) {
   const Membership* const previous = find_membership(membership.job_id);
   RANKSCAN_ASSERT(previous == nullptr || previous->version <= membership.version);
-  state_.has_abandoned_job |= previous == nullptr && has_unfinished_job() && state_.was_voter &&
+  state_.has_abandoned_job |= previous == nullptr && state_.membership && state_.was_voter &&
                               std::ranges::count(membership.superseded_job_ids, state_.job_id) == 0;
   if (previous == nullptr || previous->version != membership.version) {
     state_.promise = {};
@@ -179,10 +179,6 @@ const Membership* DurableRecord::find_membership(std::uint64_t job_id) const {
   return state_.membership && state_.membership->job_id == job_id ? &*state_.membership : nullptr;
 }
 
-bool DurableRecord::has_unfinished_job() const {
-  return state_.membership && (state_.accepted || !state_.membership->has_missing_hosts());
-}
-
 std::optional<HostHistory> DurableRecord::make_history(const std::vector<JobInquiry>& inquiries) const {
   if (!state_.membership && inquiries.empty() && !options_.force_new_job && !state_.has_abandoned_job) {
     return std::nullopt;
@@ -191,8 +187,8 @@ std::optional<HostHistory> DurableRecord::make_history(const std::vector<JobInqu
   if (!inquiries.empty()) history.former_incarnations = state_.former_incarnations;
   for (const StoredIncarnation& entry : state_.incarnations) history.incarnations.push_back(entry.incarnation);
   if (is_stored_ && !has_changed_) history.retirements = state_.retirements;
-  if (has_unfinished_job()) {
-    history.position = {state_.membership.value().job_id, get_votes().version, get_votes().accepted_ballot};
+  if (state_.membership) {
+    history.position = {state_.membership->job_id, get_votes().version, get_votes().accepted_ballot};
   }
   for (const JobInquiry& inquiry : inquiries) {
     if (state_.find_ended_job(inquiry.job_id) != nullptr) history.ended_job_ids.push_back(inquiry.job_id);

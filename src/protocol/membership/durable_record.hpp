@@ -59,8 +59,6 @@ class DurableRecord {
  private:
   void update_incarnations(const Membership& membership);
   void remove_incarnations(const std::function<bool(const StoredIncarnation&)>& should_remove);
-  // Whether the stored job may run, as far as this host's own votes are concerned.
-  [[nodiscard]] bool has_unfinished_job() const;
   void begin_store();
   void record_result(std::optional<bool> result);
 
