@@ -32,7 +32,7 @@ spec:
             - --ranks=4096
             - --nodes=64
             - --node-rank=$(JOB_COMPLETION_INDEX)
-            - --rendezvous=replay-0.replay:7000
+            - --rendezvous=replay-0.replay:7000,replay-1.replay:7000,replay-2.replay:7000
             - --key-file=/key/job.key
             - --trades=/night/trades.bin
             - --output=/night/output
