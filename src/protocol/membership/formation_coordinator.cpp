@@ -243,6 +243,14 @@ std::vector<IdleHost> FormationCoordinator::select_idle_hosts(Nanoseconds now, c
     } else {
       candidates[host_id] = {entry.response.peer, entry.response.role != HostRole::kSpare};
     }
+    // A host yields to a duplicate only if it has seen itself listed. Otherwise the two would replace each other in
+    // turn.
+    const IdleHost* const listed = membership_.find_idle_host(host_id);
+    if (listed != nullptr && listed->peer.address != entry.response.peer.address &&
+        listed->peer.incarnation != entry.response.peer.incarnation &&
+        now - adoption_time_ < options_.get_silence_timeout()) {
+      candidates[host_id] = *listed;
+    }
   }
   std::vector<IdleHost> hosts;
   for (const auto& [host_id, host] : candidates) {
