@@ -25,18 +25,21 @@ detail::BatchPlanning BatchPlanner::plan_batch(std::span<const std::uint64_t> st
 }
 
 void BatchPlanner::finish_batch(std::span<const std::uint64_t> steps, std::uint64_t window, const BatchResult& result) {
+  bool is_interrupted = false;
   if (std::optional<ChainedBatch>& batch = get_chained_batch(finished_count_++)) {
-    const std::size_t accepted_count = batch->read_reports(result.totals);
+    const ChainedBatch::Outcome outcome = batch->read_reports(result.totals);
     batch.reset();
-    policy_.record_chained_steps(accepted_count);
-    speculator_.validate_steps(steps, result, accepted_count);
+    speculator_.validate_steps(steps, result, outcome.accepted_count);
+    if (carry_.get_next_step() >= steps.front()) policy_.record_chained_steps(outcome.accepted_count);
+    if (carry_.get_next_step() == steps.front()) policy_.record_stall(steps.front());
+    is_interrupted = outcome.is_interrupted;
   } else {
+    const std::uint64_t previous_discard_count = speculator_.get_discarded_step_count();
     speculator_.validate_steps(steps, result);
+    is_interrupted = speculator_.get_discarded_step_count() > previous_discard_count;
   }
   if (std::optional<ChainedBatch>& next_batch = get_chained_batch(finished_count_)) next_batch->mark_as_oldest();
-  if (carry_.get_next_step() <= steps.back() || speculator_.is_blocked()) {
-    policy_.record_interruption(carry_.get_next_step(), window);
-  }
+  if (is_interrupted || speculator_.is_blocked()) policy_.record_interruption(carry_.get_next_step(), window);
   update_costs(get_header(result.totals).signals);
   constexpr std::uint64_t kCarrySampleInterval = 32;
   if (state_.rank == 0 && (std::has_single_bit(finished_count_) || finished_count_ % kCarrySampleInterval == 0)) {

@@ -97,10 +97,11 @@ void ChainedBatch::restrict_prefixes(const std::byte* prefixes, const std::byte*
   }
 }
 
-std::size_t ChainedBatch::read_reports(const std::byte* reports) {
-  if (!follows_accepted_steps()) return 0;
+ChainedBatch::Outcome ChainedBatch::read_reports(const std::byte* reports) {
+  if (!follows_accepted_steps()) return {};
   std::size_t accepted_count = 0;
-  for (std::size_t index = 0; index < step_count_ && get_header(get_block(reports, index)).is_validated; ++index) {
+  std::size_t index = 0;
+  for (; index < step_count_ && get_header(get_block(reports, index)).is_validated; ++index) {
     if (get_header(get_block(reports, index)).is_state) accepted_count = index + 1;
   }
   if (const std::uint64_t end_step = first_step_ + accepted_count;
@@ -108,7 +109,7 @@ std::size_t ChainedBatch::read_reports(const std::byte* reports) {
     slice_carries_.step_count = std::min(slice_carries_.step_count, end_step - slice_carries_.first_step);
     carry_.retain_slice(std::move(slice_carries_));
   }
-  return accepted_count;
+  return {accepted_count, index < step_count_ && !get_header(get_block(reports, index)).is_fold_skipped};
 }
 
 }  // namespace rankscan::loop

@@ -24,9 +24,13 @@ class ChainedBatch final : public detail::BatchChain {
 
   // Call it once the speculator has taken the results of all earlier batches.
   void mark_as_oldest() noexcept { is_oldest_ = true; }
-  // Returns the number of leading steps to accept, the last of which has the next carry in its report. Passes their
-  // carries, as far as this rank has computed them, to the TrueCarry.
-  [[nodiscard]] std::size_t read_reports(const std::byte* reports);
+
+  struct Outcome {
+    std::size_t accepted_count = 0;  // Leading steps, the last of which has the next carry in its report.
+    bool is_interrupted = false;     // One of this batch's own steps has met a misprediction or an exception.
+  };
+  // Passes the carries of the accepted steps, as far as this rank has computed them, to the TrueCarry.
+  [[nodiscard]] Outcome read_reports(const std::byte* reports);
 
  private:
   void summarize_slice(const Slice& slice, std::byte* summary) override;

@@ -16,12 +16,12 @@ void CostSampler::combine_block(const std::byte* lower, const std::byte* upper, 
   if (operation_.get_stored_count(result) == 0) return;
   needs_sample_ = false;
 
-  // A page fault or a preemption can lengthen any one sample.
-  application_levels_[sample_count_++ % application_levels_.size()] = ElementCosts::convert_to_level(duration_ns);
+  // A page fault or a preemption can lengthen any one sample, and its operand can combine many hosts.
+  samples_[sample_count_++ % samples_.size()] = {ElementCosts::convert_to_level(duration_ns), measure_encoding(upper)};
   if (sample_count_ == 1) return;
-  costs_.application_level =
-      std::ranges::min(std::span(application_levels_).first(std::min(sample_count_, application_levels_.size())));
-  costs_.input_level = measure_encoding(result);
+  const auto samples = std::span(samples_).first(std::min(sample_count_, samples_.size()));
+  costs_.application_level = std::ranges::min(samples, {}, &ElementCosts::application_level).application_level;
+  costs_.input_level = std::ranges::min(samples, {}, &ElementCosts::input_level).input_level;
 }
 
 void CostSampler::measure_carry(const std::byte* carry) {

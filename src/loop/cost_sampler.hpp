@@ -29,7 +29,7 @@ class CostSampler {
   const ElementFormat& format_;
   bool needs_sample_ = false;
   detail::ElementCosts costs_;
-  std::array<std::uint8_t, 4> application_levels_{};  // A ring.
+  std::array<detail::ElementCosts, 4> samples_{};  // A ring.
   std::size_t sample_count_ = 0;
   AlignedBuffer encoding_;
 };

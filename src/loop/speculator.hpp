@@ -45,6 +45,7 @@ class Speculator {
 
   // The steps in flight are those from the carry's next step up to this one.
   [[nodiscard]] std::uint64_t get_next_new_step() const noexcept { return next_new_step_; }
+  [[nodiscard]] std::uint64_t get_discarded_step_count() const noexcept { return statistics_.discarded_step_count; }
   // True if no step can be validated before a verdict. It is equal on all ranks if the totals' flags were.
   [[nodiscard]] bool is_blocked() const noexcept { return has_failed_ || !carry_.is_known(); }
   [[nodiscard]] bool is_finished() const noexcept { return carry_.get_next_step() == end_step_; }

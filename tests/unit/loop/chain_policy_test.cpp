@@ -32,9 +32,14 @@ TEST(ChainPolicy, ShortChainsDoubleTheBackoffUpToALimitAndALongChainResetsIt) {
   for (const std::uint64_t expected : {4, 8, 16, 32, 64, 64}) {
     EXPECT_EQ(interrupt_chain(policy, step += 10'000, kWindow), expected);
   }
-  EXPECT_EQ(interrupt_chain(policy, step += 10'000, 2 * kWindow), 2U);
-  // The batch that was in flight behind the interrupted one accepts no step, and is not another chain.
-  EXPECT_EQ(interrupt_chain(policy, step, 0), 2U);
+  EXPECT_EQ(interrupt_chain(policy, step + 10'000, 2 * kWindow), 2U);
+}
+
+TEST(ChainPolicy, AStallSuspendsChainingUntilAStepIsAccepted) {
+  ChainPolicy policy;
+  policy.record_stall(7);
+  EXPECT_FALSE(policy.may_chain(7, kWindow));
+  EXPECT_TRUE(policy.may_chain(8, kWindow));
 }
 
 }  // namespace
