@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple, Optional
 
-from mutations import CALL_MUTATIONS, LOOP_MUTATIONS, MEMBERSHIP_MUTATIONS, Mutation
+from mutations import CALL_MUTATIONS, CHAIN_MUTATIONS, LOOP_MUTATIONS, MEMBERSHIP_MUTATIONS, Mutation
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 SOURCE_DIRECTORY = PROJECT_DIRECTORY / "src"
@@ -30,14 +30,17 @@ class Simulator(NamedTuple):
     first_seeds: tuple[int, ...]  # One for each kind of scenario.
     seeds_per_run: int
     violation_pattern: str
+    options: tuple[str, ...] = ()
 
 
+LOOP_VIOLATION_PATTERN = r"violation of (?P<property>.*)\nseed (?P<seed>\d+)"
 SIMULATORS = [
     Simulator("rankscan_simulator", CALL_MUTATIONS, (0, 1_000_000_000), 100,
               r"violation of (?P<property>\w+):.*\nseed (?P<seed>\d+)"),
     Simulator("membership_simulator", MEMBERSHIP_MUTATIONS, (1,), 20,
               r"seed (?P<seed>\d+): violated: (?P<property>.*)"),
-    Simulator("loop_simulator", LOOP_MUTATIONS, (0,), 20, r"violation of (?P<property>.*)\nseed (?P<seed>\d+)"),
+    Simulator("loop_simulator", LOOP_MUTATIONS, (0,), 20, LOOP_VIOLATION_PATTERN),
+    Simulator("loop_simulator", CHAIN_MUTATIONS, (0,), 20, LOOP_VIOLATION_PATTERN, ("--chained",)),
 ]
 
 
@@ -118,7 +121,8 @@ class MutationChecker:
 def run_seeds(simulator: Simulator, program: Path, first_seed: int) -> Optional[str]:
     """Returns the first violation. A crash is none, because the checker did not find it."""
     command = [str(program), "--first-seed", str(first_seed), "--seeds", str(simulator.seeds_per_run)]
-    result = subprocess.run(command, capture_output=True, text=True, check=False, timeout=RUN_TIMEOUT_S)
+    result = subprocess.run([*command, *simulator.options], capture_output=True, text=True, check=False,
+                            timeout=RUN_TIMEOUT_S)
     if match := re.search(simulator.violation_pattern, result.stdout):
         return f"{match['property']}, seed {match['seed']}"
     return f"assertion, seeds from {first_seed}" if "assertion" in result.stderr else None

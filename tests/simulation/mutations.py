@@ -115,13 +115,17 @@ LOOP_MUTATIONS = [
              "applier_.record_failure(make_promise_failure(", "static_cast<void>(make_promise_failure("),
     Mutation("backlog-is-overwritten", "../loop/step_folder.cpp", "if (has_backlog || ", "if ((has_backlog && false) || "),
     Mutation("in-place-rank-overtakes", "../loop/step_applier.cpp", "return BacklogCause::kLowerRank;", ""),
-    Mutation("chained-misprediction-is-kept", "../loop/speculator.cpp", "!= nullptr && are_equal(entry.parameters, predict",
-             "!= nullptr || are_equal(entry.parameters, predict"),
-    Mutation("chain-continues-after-a-gap", "../loop/chained_batch.cpp",
-             " && get_header(get_block(reports, index)).is_validated", ""),
-    Mutation("chain-ignores-the-previous-batch", "../loop/chained_batch.hpp", "carry_.get_next_step() == first_step_ &&", ""),
-    Mutation("chained-carries-are-released-early", "../loop/lane_leader.cpp", "if (!signals.needs_verdict) carry_.release",
-             "carry_.release"),
     Mutation("follower-keeps-stale-parameters", "../loop/speculator.cpp",
              "lane_.set_parameter_carry(step, {carry,", "if (false) lane_.set_parameter_carry(step, {carry,"),
+]
+
+# For loop_simulator --chained.
+CHAIN_MUTATIONS = [
+    Mutation("chained-misprediction-is-kept", "../loop/speculator.cpp", "!= nullptr && are_equal(entry.parameters,",
+             "!= nullptr || are_equal(entry.parameters,"),
+    Mutation("chain-continues-after-a-gap", "../loop/chained_batch.cpp",
+             " && get_header(get_block(reports, index)).is_validated", ""),
+    Mutation("chain-ignores-the-previous-batch", "../loop/chained_batch.cpp", "follows_accepted_steps()", "true"),
+    Mutation("chained-carries-are-released-early", "../loop/lane_leader.cpp",
+             "if (!signals.needs_verdict) carry_.release", "carry_.release"),
 ]
