@@ -63,8 +63,8 @@ range was rejected, because nothing else relies on the identity being neutral. A
 two calls a rank.
 
 That leaves a rank's own fold, whose map can overflow although its books do not. Only the program can fold onto a state, so
-it has to promise that with `is_in_place`. The promise is not checked, so a rank folds onto its state only after state·input
-has failed. We replayed 600 random files with splits of up to 10⁶, on 2 to 8 ranks, and
+it has to promise that with `is_in_place`. A rank relies on that only after state·input has failed; [lane-leader.md](lane-leader.md) has the
+checks that were added later. We replayed 600 random files with splits of up to 10⁶, on 2 to 8 ranks, and
 compared them with a sequential replay in unbounded integers:
 
 | The sequential replay | Files | Before | Now |
