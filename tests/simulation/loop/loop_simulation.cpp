@@ -29,8 +29,19 @@ struct FaultBudget {
   std::int64_t boundary_count = 0;  // Of a run without faults.
 };
 
+Job draw_shared_lane_job(std::uint64_t seed) {
+  for (Random random(seed);;) {
+    Job job = draw_job(kFirstBatchSeed + random.draw_between<std::uint64_t>(0, kFirstSharedLaneSeed), 0);
+    for (plan::EndpointLayout& endpoint : job.config.endpoints) {
+      endpoint.lane_count = std::min(endpoint.lane_count, random.draw_between(1, 2));
+    }
+    job.seed = kFirstBatchSeed + seed;
+    if (job.config.endpoints.front().get_rank_count(0) >= 3) return job;
+  }
+}
+
 Job draw_loop_job(std::uint64_t seed) {
-  Job job = draw_job(kFirstBatchSeed + seed, 0);
+  Job job = seed >= kFirstSharedLaneSeed ? draw_shared_lane_job(seed) : draw_job(kFirstBatchSeed + seed, 0);
   protocol::EpochSettings& settings = job.config.settings;
   settings.timeout_ns = kTimeoutNs;
   settings.view_change_timeout_ns =

@@ -5,6 +5,9 @@
 
 namespace rankscan::simulation {
 
+// From this seed on, each endpoint has one or two lanes, and the first lane has at least three ranks.
+inline constexpr std::uint64_t kFirstSharedLaneSeed = 100'000'000;
+
 // The seed's generated program runs three times: in lockstep, with its own windows, and with faults in several epochs.
 // Throws Violation.
 void simulate_loop_seed(std::uint64_t seed, Coverage& coverage);

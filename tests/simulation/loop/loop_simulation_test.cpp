@@ -14,7 +14,7 @@ TEST_P(LoopSimulation, EqualsTheSequentialProgramOrFailsAlikeOnAllRanks) {
   Coverage coverage;
   for (std::uint64_t index = 0; index < kSeedsPerTest; ++index) simulate_loop_seed(GetParam() + index, coverage);
   for (const char* name : {"completed loops", "failures of the sequential program", "ranks killed in the first loop",
-                           "ranks killed in a later loop", "completed in-place loops", "broken promises"}) {
+                           "ranks killed in a later loop", "completed in-place loops"}) {
     EXPECT_GT(coverage[name], 0) << name;
   }
 }
@@ -24,6 +24,14 @@ TEST_P(LoopSimulation, AChainedLoopEqualsTheSequentialProgramOrFailsAlikeOnAllRa
   for (std::uint64_t index = 0; index < kSeedsPerTest; index += 4)
     simulate_chained_loop_seed(GetParam() + index, coverage);
   EXPECT_GT(coverage["chained steps"], 0);
+}
+
+TEST(LoopSimulationSeeds, LanesOfSeveralRanksEqualTheSequentialProgramOrFailAlike) {
+  Coverage coverage;
+  for (std::uint64_t index = 0; index < kSeedsPerTest; ++index)
+    simulate_loop_seed(kFirstSharedLaneSeed + index, coverage);
+  EXPECT_GT(coverage["completed in-place loops"], 0);
+  EXPECT_GT(coverage["broken promises"], 0);
 }
 
 TEST(LoopSimulationSeeds, ACostlyApplyInTheLastBatchesCausesNoTimeout) {
