@@ -44,11 +44,14 @@ TEST_P(LoopRecovery, RanksKilledInEveryFunctionLeaveTheSequentialOutput) {
   run_job("30s", [&](Communicator& communicator) {
     constexpr std::uint64_t kKillCount = 16;
     std::map<std::uint64_t, std::uint64_t> call_counts;
-    // Each epoch kills another pair of a rank and a function, within 100 steps.
+    std::map<std::uint64_t, std::uint64_t> apply_counts;
+    // Each epoch kills another pair of a rank and a function, within 100 steps. A rank that shares a core can leave
+    // get_parameters and the operator to its lane's leader, and then dies after those steps.
     const auto kill_rank = [&](Callback callback) {
       const std::uint64_t epoch = communicator.get_recovery_count();
-      if (epoch < kKillCount && std::cmp_equal(epoch % 4, communicator.rank()) &&
-          callback == static_cast<Callback>(epoch / 4) && call_counts[epoch]++ == (epoch * 37 + GetParam()) % 100) {
+      if (epoch >= kKillCount || std::cmp_not_equal(epoch % 4, communicator.rank())) return;
+      if ((callback == static_cast<Callback>(epoch / 4) && call_counts[epoch]++ == (epoch * 37 + GetParam()) % 100) ||
+          (callback == Callback::kApply && apply_counts[epoch]++ == 100)) {
         std::raise(SIGKILL);
       }
     };
