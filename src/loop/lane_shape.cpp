@@ -10,6 +10,7 @@ constexpr std::uint64_t kMaxStepsInFlight = 1024;
 // Of one rank's blocks of the steps in flight.
 constexpr std::uint64_t kMaxWindowBytes = std::uint64_t{544} << 10U;
 // In place, a lane has the memory of all its ranks, but a step has several blocks: in lane memory, and in the scan.
+// The largest lane counts, because a takeover adds small lanes to hosts that also have large ones.
 constexpr std::uint64_t kInPlaceBlocksPerStep = 8;
 // A smaller lane has the memory of this many ranks for sparse blocks.
 constexpr int kMinSparseRankCount = 4;
@@ -26,7 +27,7 @@ LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGe
   };
   const bool has_lane_inputs = settings.scope == detail::BatchScope::kLane;
   const std::uint64_t scale = has_lane_inputs && settings.is_in_place
-                                  ? std::max<std::uint64_t>(geometry.min_rank_count / kInPlaceBlocksPerStep, 1)
+                                  ? std::max<std::uint64_t>(geometry.max_rank_count / kInPlaceBlocksPerStep, 1)
                                   : 1;
   const int rank_count = settings.scope == detail::BatchScope::kRanks ? 1 : geometry.rank_count;
   LaneShape shape{.rank_count = rank_count,
