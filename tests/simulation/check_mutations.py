@@ -39,7 +39,7 @@ SIMULATORS = [
               r"violation of (?P<property>\w+):.*\nseed (?P<seed>\d+)"),
     Simulator("membership_simulator", MEMBERSHIP_MUTATIONS, (1,), 20,
               r"seed (?P<seed>\d+): violated: (?P<property>.*)"),
-    Simulator("loop_simulator", LOOP_MUTATIONS, (0,), 20, LOOP_VIOLATION_PATTERN),
+    Simulator("loop_simulator", LOOP_MUTATIONS, (0, 100_000_000), 20, LOOP_VIOLATION_PATTERN),
     Simulator("loop_simulator", CHAIN_MUTATIONS, (0,), 20, LOOP_VIOLATION_PATTERN, ("--chained",)),
 ]
 
