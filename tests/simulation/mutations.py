@@ -82,7 +82,7 @@ MEMBERSHIP_MUTATIONS = [
              "options_.store_state([state = state_]() mutable { state.accepted.reset(); return state; }())"),
     Mutation("failed-store-is-ignored", "membership/durable_record.cpp", "options_.store_state(state_)",
              "(options_.store_state(state_), true)"),
-    Mutation("failed-store-is-not-retried", "membership/durable_record.cpp", "now < retry_time_", "true"),
+    Mutation("failed-store-is-not-retried", "membership/durable_record.cpp", "now >= retry_time_", "false"),
     Mutation("returned-host-has-no-vote", "membership/formation_coordinator.cpp",
              "entry.response.role != HostRole::kSpare", "false"),
     Mutation("idle-voters-move-running-ranks", "membership/formation_coordinator.cpp", "!has_epoch_ended_", "false"),
