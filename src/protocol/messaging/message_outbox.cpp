@@ -11,9 +11,12 @@ namespace rankscan::protocol {
 
 // The entry's count of ready instructions publishes it.
 struct MessageOutbox::Table {
+  struct alignas(std::uint64_t) AlignedRange : OffsetRange {};
+  static_assert(std::atomic<AlignedRange>::is_always_lock_free);
+
   struct Row {
     std::atomic<std::uint32_t> instruction_index;
-    std::atomic<OffsetRange> range;
+    std::atomic<AlignedRange> range;
   };
 
   std::atomic<ExecutionIndex> execution;
@@ -26,7 +29,6 @@ MessageOutbox::MessageOutbox(std::span<std::byte> memory, ExecutionIndex executi
     : table_(*reinterpret_cast<Table*>(memory.data())),
       payloads_(memory.subspan(sizeof(Table))),
       execution_(execution) {
-  static_assert(std::atomic<OffsetRange>::is_always_lock_free);
   RANKSCAN_ASSERT(memory.size() >= sizeof(Table) && memory.size() <= UINT32_MAX);
 }
 
@@ -46,7 +48,7 @@ void MessageOutbox::add_message(std::uint32_t instruction_index, Bytes message) 
   const std::uint32_t row_count = table_.row_count.load(std::memory_order_relaxed);
   RANKSCAN_ASSERT(row_count < table_.rows.size() && range.end <= payloads_.size());
   table_.rows[row_count].instruction_index.store(instruction_index, std::memory_order_relaxed);
-  table_.rows[row_count].range.store(range, std::memory_order_relaxed);
+  table_.rows[row_count].range.store({range}, std::memory_order_relaxed);
   table_.row_count.store(row_count + 1, std::memory_order_release);
   table_.used_bytes = std::max(table_.used_bytes, range.end);
 }
