@@ -52,11 +52,11 @@ class BatchChain {
 
   // Writes one element: the combination of the slice's totals. The batch's operator then combines such summaries.
   virtual void summarize_slice(const Slice& slice, std::byte* summary) = 0;
-  // False while the carry before the batch depends on an earlier batch whose values the caller has yet to take. The
-  // caller takes them before it waits for this batch or a later call.
+  // False while the carry before the batch depends on an earlier batch whose values the caller has yet to take.
   [[nodiscard]] virtual bool has_carry() const noexcept = 0;
   // Writes each element's carry and report. `preceding` combines the summaries of the earlier slices, and is null for
-  // the first. Called once has_carry() is true.
+  // the first. Called once has_carry() is true, or once the caller waits for this batch or a later call, as in
+  // Communicator::fail_call. Without the carry, the reports must say so.
   virtual void resolve_slice(const Slice& slice, const std::byte* preceding, std::byte* carries,
                              std::byte* reports) = 0;
   // Writes the part of each prefix that is needed by the ranks whose inputs `inputs` combines. Runs on any leader.

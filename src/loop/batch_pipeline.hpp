@@ -17,6 +17,10 @@ namespace rankscan::loop {
 class BatchPipeline {
  public:
   BatchPipeline(LoopContext& context, const Snapshot& start, std::uint64_t end_step);
+  BatchPipeline(const BatchPipeline&) = delete;
+  BatchPipeline& operator=(const BatchPipeline&) = delete;
+  // A chained batch in flight calls the leader.
+  ~BatchPipeline() { worker_.complete_requests(); }
 
   // Collective. Returns the committed state at the end step, or at an earlier step after a stop request.
   // Throws Error if a call or a validated step fails.

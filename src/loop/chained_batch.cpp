@@ -42,7 +42,7 @@ void ChainedBatch::summarize_slice(const Slice& slice, std::byte* summary) {
 
 void ChainedBatch::resolve_slice(const Slice& slice, const std::byte* preceding, std::byte* carries,
                                  std::byte* reports) {
-  RANKSCAN_ASSERT(is_oldest_ && slice.first_element + slice.element_count <= step_count_);
+  RANKSCAN_ASSERT(slice.first_element + slice.element_count <= step_count_);
   slice_carries_ = {.first_step = first_step_ + slice.first_element};
   const bool is_continued = follows_accepted_steps() && chain_carries(slice, preceding);
   for (std::size_t index = 0; index < slice.element_count; ++index) {

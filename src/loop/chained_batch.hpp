@@ -39,9 +39,9 @@ class ChainedBatch final : public detail::BatchChain {
   void restrict_prefixes(const std::byte* prefixes, const std::byte* inputs, std::byte* results,
                          std::size_t element_count) const override;
 
-  // False if an earlier step must be scanned again, or awaits a verdict.
+  // False if an earlier step must be scanned again or awaits a verdict, or if this rank is leaving the loop.
   [[nodiscard]] bool follows_accepted_steps() const noexcept {
-    return carry_.get_next_step() == first_step_ && !speculator_.is_blocked();
+    return is_oldest_ && carry_.get_next_step() == first_step_ && !speculator_.is_blocked();
   }
   bool chain_carries(const Slice& slice, const std::byte* preceding);
   template <typename Byte>

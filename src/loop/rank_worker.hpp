@@ -56,6 +56,10 @@ class RankWorker {
   // Releases the output of the steps before step_count. Until all lanes have checked an in-place step, its output may
   // come from a wrong state.
   void set_verified_step_count(std::uint64_t step_count);
+  // Waits for all batches, and ignores their outcomes.
+  void complete_requests() noexcept {
+    for (PendingBatch& batch : batches_) batch.request = {};
+  }
 
  private:
   struct PendingBatch {

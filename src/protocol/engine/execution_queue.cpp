@@ -112,6 +112,7 @@ bool ExecutionQueue::advance_led_executions(ExecutionIndex commit_index) {
       break;
     const std::uint32_t previous_index = run.instruction_index;
     run.is_postponed = should_postpone(run, commit_index);
+    run.is_awaited = run.pending != nullptr && run.pending->sequence <= awaited_sequence_;
     try {
       executor_.advance(run, commit_index);
     } catch (...) {

@@ -35,6 +35,8 @@ class ExecutionQueue {
 
   // The caller cannot continue until the executions up to this one have finished.
   void set_awaited_execution(ExecutionIndex execution) { awaited_execution_ = execution; }
+  // The caller waits for the value or the outcome of the call with this sequence number.
+  void set_awaited_call(std::uint64_t sequence) { awaited_sequence_ = sequence; }
 
   // The leader also waits for its followers to pass a turn.
   void set_awaits_followers(bool awaits_followers) { awaits_followers_ = awaits_followers; }
@@ -88,6 +90,7 @@ class ExecutionQueue {
   std::array<std::uint64_t, kMaxBatchConcurrency> published_hashes_{};  // Of RankRecord::signatures.
   std::uint64_t max_short_execution_bytes_;
   ExecutionIndex awaited_execution_ = 0;
+  std::uint64_t awaited_sequence_ = 0;
   ExecutionIndex overdue_execution_ = 0;  // The executions up to this one have been postponed for too long.
   Nanoseconds max_postponement_ns_;
   Nanoseconds stall_time_ = 0;  // When run_timers first saw the current stall, or 0.

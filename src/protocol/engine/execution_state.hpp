@@ -34,6 +34,7 @@ struct ExecutionState : ExecutionPosition {
   bool is_long = false;  // The ranks' work on the vector takes longer than waking them.
   bool is_started = false;
   bool is_postponed = false;  // It stops before kPrepare.
+  bool is_awaited = false;    // The caller waits for this execution's call, or for a later one.
   bool is_prepared = false;
   bool is_confirm_skipped = false;  // A decision has replaced the rest of the confirm barrier.
   bool is_recomputed = false;       // The outputs are in the call's staging memory, not in the lane's slots.

@@ -186,7 +186,7 @@ WaitReason LaneExecutor::call_chain(ExecutionState& run, const plan::Instruction
   } else if (instruction.opcode == plan::Opcode::kSummarize) {
     chain.summarize_slice(get_slice(instruction.lower), get_value(run, instruction.result));
   } else {
-    if (!chain.has_carry()) return WaitReason::kLeader;
+    if (!chain.has_carry() && !run.is_awaited) return WaitReason::kLeader;
     const bool is_first_slice = instruction.lower.slot == plan::ValueRef::kAbsent;
     chain.resolve_slice(get_slice(instruction.upper), is_first_slice ? nullptr : get_value(run, instruction.lower),
                         get_elements(instruction.result),

@@ -48,6 +48,7 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
   if (goal == Goal::kOutcome && pending.call.commit == Commit::kDeferred && !pending.is_commit_requested) {
     request_commit(pending);
   }
+  if (goal != Goal::kInputWritten) executions_.set_awaited_call(pending.sequence);
   if (!has_reached_goal()) advance(goal == Goal::kValue ? pending.outcome_execution : kNoExecution);
   if (!has_reached_goal()) return failure_.is_failed();
   pending.deadline = 0;

@@ -114,6 +114,19 @@ TEST_P(ChainedLoop, StepsWhosePartialResultsThrowRunRankAfterRank) {
   });
 }
 
+// The rank never takes the result of its older batch in flight, from which the newer one would get its carry.
+TEST_P(ChainedLoop, ALocalExceptionWithTwoBatchesInFlightFailsAllRanksWithoutATimeout) {
+  run_chained(GetParam(), [](Communicator& communicator) {
+    ChainedProgram program{.options = {.step_count = 640, .window = 64, .is_in_place = true}};
+    program.options.on_progress = [&](const StepLoopProgress& progress) {
+      if (communicator.rank() == 0 && progress.step_count > 200) throw std::runtime_error("a chosen step");
+    };
+    const Status status = catch_error([&] { program.run_and_check<std::span<CountedMap>>(communicator); });
+    EXPECT_THAT(status.message(), testing::HasSubstr("a chosen step"));
+    EXPECT_EQ(communicator.get_recovery_count(), 0U);
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Layouts, ChainedLoop,
                          testing::Values("-n 6 --virtual-nodes 3 --cores 2", "-n 23 --virtual-nodes 5 --cores 2"),
                          make_layout_name);
