@@ -1,0 +1,71 @@
+# Chaining the carry once for the whole job
+
+## Problem
+A batch returned every step's prefix and total to every lane. Each lane then computed carry·prefix and carry·total, and each
+host sent three vectors a step. With one rank on each of two cores, a host made 8 applications a step where a scan needs 4.
+With 4,096 books a host touches about 850 in a step, but received two nearly dense vectors.
+
+## Options
+1. **Slice by elements.** Each host keeps the carry of its own elements for good, and no summary is needed. But
+   `get_parameters` takes the whole carry, so the carries must be transposed to one host for each step, and the verdicts need
+   two more rounds. Eight elements give only eight slices, and an operator that is not element-wise gives one. Not built.
+2. **Pass the carry from owner to owner.** It has the fewest applications, but 64 hops, far beyond the round bound. Not built.
+3. **One host chains all totals.** That host receives and sends a further vector for each step, so the slowest host is as loaded
+   as before. It remains as the chained tree with one slice.
+4. **The owners of the step slices scan their summaries.** It reuses the sliced tree and the two-phase schedule, with the carry as
+   the input of rank −1. The carry enters after the summaries' scan, so only the way down waits for the previous batch. Chosen.
+
+## Each change by itself
+64 virtual nodes of 2 cores on one machine, 150,000 trades a step. All digests were equal. KB that a host sends for each step,
+encoded, from one run each:
+
+| Books | Window | Sliced tree | Chained | Chained, with restricted prefixes |
+|---|---|---|---|---|
+| 8 | 512 | 0.83 | 0.54 | |
+| 64 | 64 | 6.13 | 3.92 | |
+| 4,096 | 16; 8 unchained | 253 | 162 | 79 |
+
+`user_loop` on 128 ranks with all 64 elements touched made 3.90 applications for each rank, step and element, and 2.01 chained.
+
+For the critical path, the same layout ran an operator that sleeps 6 ms for each vector, with 6 ms a hop and an 8 s timeout, which
+is the real cluster slowed four times. The machine was heavily loaded, and each row is one run. The unit is one vector application.
+
+| Plan | Lane 0 of host 0 | Lane 1 | Time for a step |
+|---|---|---|---|
+| The previous release, whose window was 19 | 3.4 | 2.0 | 10.8 |
+| Unchained, Sklansky lanes, window 64 | 2.0 | 3.0 | 5.1 |
+| Chained, central lane | 3.6 | 1.0 | 4.6 |
+| Chained, Sklansky lanes | 2.6 | 2.0 | 4.0 |
+
+Host 0 has no prefix, so in the unchained rows the other hosts do more. The balance needed no new lane shape: with two lanes,
+Sklansky's puts both applications between lanes on lane 1. The cost model only had to learn that they overlap lane 0's work
+on another batch. Splitting every application between the lanes would also work with one batch in flight, but a message would
+then be gathered from several lanes' slots. It was not built. The time is well above lane 0's work; the lowest level of one
+batch, which is one long instruction, probably delays the short rounds of the other.
+
+## Mispredictions
+An unchained batch keeps the steps after a mispredicted one, and a chained batch cannot, because their states contain a wrong
+carry. An owner could fall back to plain totals for those steps. That gains nothing when a change of the parameters persists,
+since all later steps in flight were predicted from the old carry too, so they are simply discarded. The loop chains again after two
+windows without a misprediction, with a backoff against periodic changes. Those constants come from an estimate, not a measurement:
+a chained step saves about a third, and an interruption loses about three quarters of a window.
+
+The carry travels in the last valid step's report, for which an owner also checks the first step of the next slice. Putting it in
+the first invalid step's report would make every later slice broadcast a carry after a persistent change.
+
+An exception on the way down reaches only some lanes, after all have accepted the step. The rank-after-rank step then needs a
+carry that only the slice's owner has. The owner keeps its carries until a batch shows that no rank has a backlog. An extra
+all-reduce of flags would have cost rounds in every batch.
+
+## What went wrong
+- **Chaining can multiply the bytes.** A whole vector with few touched elements has totals that encode to almost nothing, but dense
+  states. A test of that kind sent 4.3 times the bytes when chained. The planner now gets the encoded sizes of an input and of the carry.
+- **A skipped fold counted as an interruption.** On a loaded machine, page faults made ranks skip folds. The loop then left the chain
+  for batches with three times the bytes. That is the likely reason why one run chained only 392 of 2,000 steps of a generated run. Now
+  only a batch without progress is followed by an unchained one.
+- **`fail_call` waited for a batch that waited for its caller.** The newer of two batches gets its carry when the loop takes the older
+  one's result, which a failing rank never does. The engine now resolves a batch, as void, once its caller waits for it or for a later call.
+- With ordinary entries, a chained plan for 64 hosts fits only batches of about 512 KiB, because each summary takes a whole slot.
+
+## Left
+Every batch still broadcasts the whole carry once. With far more elements than a batch touches, it could carry only those.
