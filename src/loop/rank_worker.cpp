@@ -128,7 +128,9 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
     batch.snapshot->digest += signals.digest;
     // A provisional total is exact, and shows that every rank has applied those steps. Only a checkpoint awaits the
     // commit.
-    context_.history.add_snapshot(*batch.snapshot);
+    const bool needs_carry = context_.store && context_.store->writes_checkpoints();
+    Snapshot& snapshot = *batch.snapshot;
+    context_.history.add_snapshot(needs_carry ? snapshot : std::exchange(snapshot, {.step = snapshot.step}));
   }
   if (!scanner_.is_fused()) {
     commit_batches(finished_count_);  // Its calls were blocking.
