@@ -67,11 +67,11 @@ Peak memory of 256 ranks on 4 hosts with 64 elements, as the sum of proportional
 | | Before | Now |
 |---|---|---|
 | Exact | 333 MiB | 325 MiB |
-| In place, 512 steps in flight | | 723 MiB |
-| In place, 256 steps, which is now the limit | | @MEM@ MiB |
+| In place, 512 steps in flight | | 723 MiB, when followers still copied each result |
+| In place, 256 steps, which is now the limit | | 410 MiB |
 | Rounding | 446 MiB | 579 MiB |
 
-A rounding operator's states need their own frames, because the prefixes in the engine's memory are read-only.
+In place, lane memory is about 4 MiB of a lane's 35 MiB of shared memory. A rounding operator's states need their own frames, because the prefixes in the engine's memory are read-only.
 
 A lane of one rank pays for orders and slots that it does not need. An empty step took 690 instructions before, 1,220 in the first version,
 and 1,070 after trimming. In lockstep it took 3,720, and now 4,660.
