@@ -83,8 +83,14 @@ bool BlockOperator::have_equal_indices(const std::byte* first, const std::byte* 
 }
 
 void BlockOperator::merge_elements(const std::byte* lower, const std::byte* upper, std::byte* result) const {
-  if (const BlockHeader& header = get_header(lower);
-      header.form == BlockForm::kSparse && header.sparse_count > 0 && have_equal_indices(lower, upper)) {
+  RANKSCAN_ASSERT(!get_header(upper).is_state);
+  const BlockHeader& header = get_header(lower);
+  if (header.form == BlockForm::kDense) {
+    std::copy_n(get_vector(lower), vector_bytes_, get_vector(result));
+    advance_sparse_carry(get_vector(result), upper);
+    return;
+  }
+  if (header.sparse_count > 0 && have_equal_indices(lower, upper)) {
     get_header(result).form = BlockForm::kSparse;
     get_header(result).sparse_count = header.sparse_count;
     std::ranges::copy(get_indices(lower), get_indices(result).begin());

@@ -165,9 +165,12 @@ void check_step(Blocks& blocks, const AlignedBuffer& carry, std::size_t max_even
     if (prefix != nullptr) operation.combine_block(prefix.get(), input.get(), result.get());
     prefix = std::move(prefix == nullptr ? input : result);
   }
+  const AlignedBuffer next_carry = blocks.allocate_block();
+  operation.combine_elements(blocks.seed_state(carry, nullptr, nullptr).get(), prefix.get(), next_carry.get());
   if (is_chained) prefix = blocks.seed_state(carry, prefix, prefix);
   operation.advance_carry(carry.get(), prefix.get());
   EXPECT_EQ(blocks.copy_lines(carry), expected);
+  EXPECT_EQ(blocks.list_elements(next_carry), blocks.list_elements(blocks.seed_state(carry, nullptr, nullptr)));
 }
 
 using BlockOperatorTest = testing::TestWithParam<bool>;
