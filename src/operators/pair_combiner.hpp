@@ -18,12 +18,16 @@ inline constexpr std::size_t kOperandAlignment = 64;
 inline constexpr std::size_t kInlineCopyBytes = 64;
 
 inline void copy_element(const std::byte* source, std::byte* destination, std::size_t element_bytes) noexcept {
-  if (element_bytes % kInlineCopyBytes != 0) {
+  constexpr std::size_t kWordBytes = 8;
+  if (element_bytes % kInlineCopyBytes == 0) {
+    for (std::size_t offset = 0; offset < element_bytes; offset += kInlineCopyBytes) {
+      std::memcpy(destination + offset, source + offset, kInlineCopyBytes);
+    }
+  } else if (element_bytes >= kWordBytes && element_bytes <= 2 * kWordBytes) {
+    std::memcpy(destination, source, kWordBytes);
+    std::memcpy(destination + element_bytes - kWordBytes, source + element_bytes - kWordBytes, kWordBytes);
+  } else {
     std::memcpy(destination, source, element_bytes);
-    return;
-  }
-  for (std::size_t offset = 0; offset < element_bytes; offset += kInlineCopyBytes) {
-    std::memcpy(destination + offset, source + offset, kInlineCopyBytes);
   }
 }
 
