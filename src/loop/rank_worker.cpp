@@ -117,8 +117,8 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
 [[gnu::hot]] bool RankWorker::finish_batch(const BatchSignals& signals) {
   RANKSCAN_ASSERT(finished_count_ < started_count_);
   PendingBatch& batch = get_batch(finished_count_++);
-  // A follower needs no result, but the engine copies an unread one before an overlapping batch reuses its memory.
-  if (state_.rank_index > 0 && batch.concurrency > 1) batch.request.wait_provisional().status.throw_if_failed();
+  // A follower needs no result, but the engine copies an unread one before a later batch reuses its memory.
+  if (state_.rank_index > 0) batch.request.wait_provisional().status.throw_if_failed();
   if (signals.needs_verdict) {
     batch.snapshot.reset();  // A rank with a backlog lacks the digest and the output of earlier steps.
   } else {
