@@ -12,8 +12,9 @@ constexpr std::uint64_t kMaxWindowBytes = std::uint64_t{544} << 10U;
 // In place, a lane has the memory of all its ranks, but a step has several blocks: in lane memory, and in the scan.
 // The largest lane counts, because a takeover adds small lanes to hosts that also have large ones.
 constexpr std::uint64_t kInPlaceBlocksPerStep = 8;
-// A smaller lane has the memory of this many ranks for sparse blocks.
-constexpr int kMinSparseRankCount = 4;
+// The used bytes of a lane's sparse inputs in flight, for each of its ranks. A smaller lane counts as this many ranks.
+constexpr std::uint64_t kSparseWindowBytes = std::uint64_t{192} << 10U;
+constexpr int kMinSparseRankCount = 8;
 
 }  // namespace
 
@@ -53,7 +54,7 @@ std::uint32_t find_sparse_window_limit(const BlockOperator& operation, const det
   for (std::size_t index = 0; index < block_count; ++index) {
     used_bytes += operation.get_used_bytes(blocks + index * operation.get_block_bytes());
   }
-  const std::uint64_t window_bytes = kMaxWindowBytes * std::max(geometry.max_rank_count, kMinSparseRankCount);
+  const std::uint64_t window_bytes = kSparseWindowBytes * std::max(geometry.max_rank_count, kMinSparseRankCount);
   return static_cast<std::uint32_t>(
       std::clamp<std::uint64_t>(window_bytes * block_count / used_bytes, 1, kMaxStepsInFlight));
 }
