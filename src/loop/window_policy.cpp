@@ -32,6 +32,10 @@ constexpr double kMaxRoundTripFraction = 1.0 / 4;
 constexpr double kMaxAddedTimeFraction = 1.0 / 12;
 // A window shrinks only beyond this multiple of those limits, because shrinking stalls the pipeline for a batch.
 constexpr double kTimeHysteresis = 1.5;
+// With a costly operator a short batch is mostly work, in which the lanes of a host alternate unless batches overlap.
+constexpr std::uint64_t kMinCostlyWindow = 16;
+constexpr double kMinCostlyRoundTripSeconds = 0.1;
+constexpr double kMinCostlyLatencyMultiple = 2;
 
 int get_level(std::uint64_t window) { return static_cast<int>(std::bit_width(window - 1)); }
 
@@ -91,7 +95,13 @@ WindowPolicy::WindowPolicy(const WindowLimits& limits) : limits_(limits) {
 
   const int max_level = std::min(
       limit_level, find_max_level(round_trip_seconds, get_increase(&WindowSample::output_bytes) / step_count * window));
-  if (is_slow_start_ || max_level < level_) {
+  const bool is_costly =
+      limits_.efficient_window > 1 && window_ >= kMinCostlyWindow &&
+      round_trip_seconds >= std::max(kMinCostlyRoundTripSeconds, kMinCostlyLatencyMultiple * latency_seconds_);
+  if (is_costly && is_accurate && max_level == level_ && window_ < min_overlapped_window_) {
+    min_overlapped_window_ = window_;
+    set_level(level_);
+  } else if (is_slow_start_ || max_level < level_) {
     // The first round trip of overlapping batches still waits for those of the smaller window, so it is too short.
     set_level(has_grown_ && get_concurrency() > 1 ? std::min(max_level, level_) : max_level);
   } else if (!is_accurate && interval_batch_count_ == 2 &&

@@ -40,7 +40,9 @@ class WindowPolicy {
 
   [[nodiscard]] std::uint64_t get_window() const noexcept { return window_; }
   // The number of batches that share the window. If most steps are scanned twice, one long batch is faster.
-  [[nodiscard]] int get_concurrency() const noexcept { return is_accurate_ && window_ >= kMinOverlappedWindow ? 2 : 1; }
+  [[nodiscard]] int get_concurrency() const noexcept {
+    return is_accurate_ && window_ >= min_overlapped_window_ ? 2 : 1;
+  }
 
   // Takes one sample for each batch, in order.
   void add_sample(const WindowSample& sample);
@@ -67,6 +69,7 @@ class WindowPolicy {
 
   WindowLimits limits_;
   std::uint64_t window_ = 1;
+  std::uint64_t min_overlapped_window_ = kMinOverlappedWindow;
   int level_ = 0;  // ceil(log2(window_)).
   bool is_slow_start_ = true;
   bool has_grown_ = false;   // The previous interval had a smaller window.

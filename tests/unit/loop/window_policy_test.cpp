@@ -88,6 +88,26 @@ TEST(WindowPolicy, UsesAQuarterOfTheTimeoutToGiveEveryHostAStep) {
   EXPECT_EQ(simulate_run({.step_time = milliseconds(5)}, limits).last_window, 64U);
 }
 
+TEST(WindowPolicy, OverlapsASmallWindowOnlyIfItsStepsAreCostly) {
+  const auto find_concurrency = [](const Workload& workload, std::uint64_t efficient_window) {
+    WindowPolicy policy({.max_window = 32, .timeout = kAutomatic.timeout, .efficient_window = efficient_window});
+    WindowSample state;
+    for (int batch_index = 0; batch_index < 100; ++batch_index) {
+      state.window = policy.get_window();
+      const int concurrency = policy.get_concurrency();
+      policy.add_sample(state);
+      state.time += (workload.latency + state.window * workload.step_time) / concurrency;
+      state.validated_step_count += state.window / concurrency;
+    }
+    EXPECT_EQ(policy.get_window(), 32U);
+    return policy.get_concurrency();
+  };
+  EXPECT_EQ(find_concurrency({.step_time = milliseconds(10)}, 128), 2);
+  EXPECT_EQ(find_concurrency({.step_time = milliseconds(2)}, 1), 1);
+  EXPECT_EQ(find_concurrency({.step_time = microseconds(200)}, 128), 1);
+  EXPECT_EQ(find_concurrency({.latency = milliseconds(150), .step_time = microseconds(200)}, 128), 1);
+}
+
 TEST(WindowPolicy, ResumesTheWindowAfterOneBatchUnlessARankLimitsIt) {
   WindowLimits limits = kAutomatic;
   limits.resumed_window = 300;
