@@ -40,6 +40,12 @@ own, up to 96 times as large as a rank's. With at most four batches in flight, o
 The greatest size for every lane would suit sparse blocks, but a host of 128 cores could then map only a few dozen
 communicators. Merging four ordinary entries would need no address space, but gives batches of only 8 MiB.
 
+## Two builds on one host
+One run on 64 machines failed after a drain, with wrong step numbers in its totals. The executable had been replaced during the
+run, so the moved ranks were a build whose lane entries lay elsewhere. The control words had not moved, so the two builds
+exchanged signals and read zeros from each other. Replacing the executable on one machine reproduced both symptoms. The protocol
+version relies on someone increasing it, so the region now starts with a hash of its layout, which each rank checks.
+
 ## Lockstep
 Microseconds for each rank and step of the replay, with 32 ranks on one core. Medians of three runs:
 
@@ -56,9 +62,10 @@ We expected yields to fail, because the scheduler's order is not the rank order.
 and its wake-up moves it in the queue. With one yield the only stable order is the rank order. With k yields, any order that
 completes a turn in k passes is stable too. Long turns, and jobs on several hosts, never yield.
 
-The machine was heavily loaded in later runs, and the result is then no longer a tie. In processor time, the finished loop took
-1.14 and 1.16 times as long as 04fb530 with 32 ranks, and 1.0 to 1.7 times with 128, which is about what 249f1bc took. A
-follower touches about twice the 104 cache lines of 04fb530, and 128 such ranks exceed the second-level cache. Three remedies
+The tie did not hold elsewhere. On an idle machine, 1,000 steps of the finished loop took 0.285 s with 32 ranks, against 0.232 s for
+04fb530 and 0.269 s for 249f1bc. With 128 ranks they took 0.718 s, against 0.595 and 0.681 s, and on other machines up to 1.35
+times as long as 04fb530. So the target, no slower than that commit, is missed. A follower touches about twice the 104 cache lines
+of 04fb530, on twice as many pages. Three remedies
 alternated within one run, and none gained beyond the noise: prefetching a line of each stack page, the same for the code pages,
 and kernel blocks of 8 events.
 

@@ -31,7 +31,7 @@ RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t comm
                      const ConnectOptions& options, Statistics& statistics, protocol::Observer* observer)
     : attachment_(std::move(attachment)),
       mapping_(attachment_.memory),
-      region_(mapping_.get_address()),
+      region_(protocol::SharedRegion::attach(mapping_.get_address())),
       link_(attachment_.socket.get(), region_.get_settings(), static_cast<std::uint32_t>(attachment_.rank)),
       session_(session),
       communicator_id_(communicator_id),

@@ -1,6 +1,9 @@
 #include "protocol/shared_region/shared_region.hpp"
 
+#include <xxhash.h>
+
 #include <algorithm>
+#include <array>
 #include <iterator>
 #include <map>
 #include <utility>
@@ -105,6 +108,7 @@ struct EndpointOffsets {
 }  // namespace
 
 struct SharedRegion::Header {
+  std::uint64_t layout_hash;  // It comes first in every version.
   EpochSettings settings;
   int endpoint_count;
   TableOffsets offsets;
@@ -150,6 +154,16 @@ std::vector<std::uint64_t> compute_endpoint_bases(const EpochConfig& config) {
     offsets.push_back(offsets.back() + (is_local ? EndpointOffsets({config.endpoints}, index, settings).end : 0));
   }
   return offsets;
+}
+
+// Each process computes the offsets itself. Those of one sample job and the sizes of the shared types stand for all.
+std::uint64_t compute_layout_hash() {
+  const EpochConfig sample{.settings = {.host_count = 2}, .endpoints = {{0, 5, 2, 0}, {5, 3, 1, 1}}};
+  const EndpointOffsets offsets({sample.endpoints}, 0, derive_settings(sample));
+  const std::array sizes{
+      sizeof(SharedRegion::Header), sizeof(plan::EndpointLayout), sizeof(LaneControl), sizeof(TurnRecord),
+      sizeof(EntryControl),         sizeof(ExecutionDescriptor),  sizeof(RankRecord)};
+  return XXH3_64bits_withSeed(&offsets, sizeof offsets, XXH3_64bits(sizes.data(), sizeof sizes));
 }
 
 }  // namespace
@@ -206,9 +220,20 @@ std::vector<ByteRange> list_control_ranges(const EpochConfig& config) {
 
 SharedRegion::SharedRegion(std::byte* memory) : header_(reinterpret_cast<Header*>(memory)) {}
 
+SharedRegion SharedRegion::attach(std::byte* memory) {
+  const SharedRegion region(memory);
+  if (region.header_->layout_hash != compute_layout_hash()) {
+    throw Error(StatusCode::kInvalidArgument,
+                "this rank and its agent are different builds of rankscan, with different layouts of shared memory; "
+                "was the executable or the library replaced during the job?");
+  }
+  return region;
+}
+
 SharedRegion SharedRegion::create(std::byte* memory, const EpochConfig& config) {
   const SharedRegion region(memory);
   const TableOffsets offsets = compute_table_offsets(config);
+  region.header_->layout_hash = compute_layout_hash();
   region.header_->settings = derive_settings(config);
   region.header_->endpoint_count = static_cast<int>(config.endpoints.size());
   region.header_->offsets = offsets;

@@ -86,6 +86,8 @@ class SharedRegion {
   explicit SharedRegion(std::byte* memory);
   // `memory` has get_shared_region_bytes(config) zero bytes.
   static SharedRegion create(std::byte* memory, const EpochConfig& config);
+  // For memory that another process has initialized. Throws Error if that process lays it out differently.
+  static SharedRegion attach(std::byte* memory);
 
   [[nodiscard]] const EpochSettings& get_settings() const;
   // With BatchScope::kLane, each lane counts as one rank.

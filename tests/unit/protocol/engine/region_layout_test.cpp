@@ -1,7 +1,8 @@
-// The address space of a host's shared memory, which `ulimit -v` counts although few of its pages are touched.
+// The layout of a host's shared memory.
 #include <gtest/gtest.h>
 
 #include "protocol/shared_region/shared_region.hpp"
+#include "system/shared_memory.hpp"
 
 namespace rankscan::protocol {
 namespace {
@@ -16,11 +17,21 @@ std::uint64_t compute_region_bytes(int host_count, int host_rank_count, int lane
   return get_shared_region_bytes(config);
 }
 
-TEST(RegionSize, StaysWithinTheDocumentedAddressSpace) {
+// `ulimit -v` counts all of it, although few of its pages are touched.
+TEST(RegionLayout, StaysWithinTheDocumentedAddressSpace) {
   EXPECT_LT(compute_region_bytes(1, 16, 16, false), 49 * kGigabyte);
   EXPECT_LT(compute_region_bytes(1, 16, 16, true), 20 * kGigabyte);
   EXPECT_LT(compute_region_bytes(64, 64, 2, false), 123 * kGigabyte);
   EXPECT_LT(compute_region_bytes(64, 64, 2, true), 13 * kGigabyte);
+}
+
+TEST(RegionLayout, IsRefusedIfAnotherBuildHasCreatedIt) {
+  const EpochConfig config{.endpoints = {{0, 2, 1, 0}}};
+  const SharedMapping mapping(create_shared_memory(get_shared_region_bytes(config)));
+  SharedRegion::create(mapping.get_address(), config);
+  EXPECT_EQ(SharedRegion::attach(mapping.get_address()).get_topology().get_rank_count(), 2);
+  *mapping.get_address() ^= std::byte{1};  // The hash of the layout.
+  EXPECT_THROW(SharedRegion::attach(mapping.get_address()), Error);
 }
 
 }  // namespace
