@@ -62,6 +62,15 @@ Without a fault the new version took 2.4 and 2.1 s, of which 0.12 and 0.07 s fol
 also include the faster takeover and in-place steps. The recovery includes the broadcast, which is the remaining serial cost:
 2 MiB take 57 ms of processor time on a host with 64 ranks, because every rank gets a copy.
 
+## On 64 machines
+From disk to disk with 8 books, T was 5.6 s. With all workers starting at once, a killed host gave 11.7 s, a drained one 10.1 s, a
+full disk 11.4 s and a disk of 30 MiB/s 10.3 s. Two lost hosts gave 14.0 s, and eight 17.9 s.
+
+The roofline above had overlooked the input. For 1.5 s after the recovery most hosts were under 20% busy, and then the job
+ran at 3,070 steps a second again. Eight hosts store the lost input, but all workers read the ranks in the same order, so only two
+served at a time, and the steps waited for them. Workers now start one after the other, at different steps, so that all eight
+serve at once. Leaving out the hosts that took over ranks would save only T/126.
+
 ## Disks that fail or are slow
 A rank whose local disk fails raises a signal and asks for a recovery. If it still runs afterwards, its host could not be
 evicted, and it fails the job. That needs no timeout and no answer from the coordinator.

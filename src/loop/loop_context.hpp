@@ -21,7 +21,7 @@ struct LoopContext {
   BlockOperator operation;
   std::unique_ptr<storage::OutputStore> store{};  // Null without an output directory.
   StepLoopProgress progress{};
-  std::function<std::uint64_t()> count_missing_output{};  // Set while steps run again to restore lost output.
+  std::function<void()> update_repair{};  // If set, a repair of lost output runs it before each report of progress.
   SnapshotHistory history{};
   TimeoutHistory timeouts{};
   JobRequest halt_request = JobRequest::kNone;  // The greatest that this rank has seen and the loop has not answered.
@@ -39,7 +39,7 @@ struct LoopContext {
   }
 
   void notify_progress() {
-    if (count_missing_output) progress.missing_output_count = count_missing_output();
+    if (update_repair) update_repair();
     std::uint64_t step_count = progress.step_count;
     if (progress.missing_output_count > 0) {
       step_count -= std::min(step_count, (progress.missing_output_count - 1) / communicator.size() + 1);

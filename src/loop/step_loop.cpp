@@ -132,7 +132,6 @@ bool LoopRunner::run_epoch() {
 bool LoopRunner::run_and_save_steps() {
   const StepLoopOptions& options = context_.options;
   background_repair_.cancel_round();
-  context_.count_missing_output = nullptr;
   if (!options.output.directory.empty() && !context_.store) {
     const OperatorView& operation = context_.operation.get_vector_operator();
     context_.store = std::make_unique<storage::OutputStore>(
@@ -268,13 +267,13 @@ bool LoopRunner::complete_output() {
 // Runs `steps` again on all ranks. Returns false if the loop halts first.
 bool LoopRunner::repeat_steps(storage::StepRange steps) {
   // An estimate, which takes the gaps to be spread evenly over `steps`.
-  context_.count_missing_output = [&store = *context_.store, steps] {
+  context_.update_repair = [&store = *context_.store, &progress = context_.progress, steps] {
     const storage::StepRange remaining{std::max(store.get_next_step(), steps.begin), steps.end};
-    return static_cast<std::uint64_t>(__uint128_t{store.get_missing_output().extent_count} * remaining.get_length() /
-                                      steps.get_length());
+    progress.missing_output_count = static_cast<std::uint64_t>(__uint128_t{store.get_missing_output().extent_count} *
+                                                               remaining.get_length() / steps.get_length());
   };
   const bool is_complete = run_steps(restore_state(steps.begin), steps.end).step == steps.end;
-  context_.count_missing_output = nullptr;
+  context_.update_repair = nullptr;
   return is_complete;
 }
 

@@ -32,9 +32,11 @@ RepairOutcome BackgroundRepair::start_round(const storage::MissingOutput& missin
   if (!is_enabled_ || missing.groups.empty()) return RepairOutcome::kFailed;
   const std::vector<std::uint32_t>& worker_ranks = context_.store->get_auditor().get_survey().worker_ranks;
   const RepairPlan plan = plan_repair(missing.groups, worker_ranks.size(), vectors_.initial.size());
+  const std::size_t worker_index =
+      std::ranges::find(worker_ranks, static_cast<std::uint32_t>(context_.communicator.rank())) - worker_ranks.begin();
   std::vector<WorkerTask> own_tasks;
   for (const RepairTask& task : plan.tasks) {
-    if (std::cmp_not_equal(worker_ranks[task.worker_index], context_.communicator.rank())) continue;
+    if (task.worker_index != worker_index) continue;
     const storage::RepairGroup& group = missing.groups[task.group_index];
     own_tasks.push_back({group, task.steps, {group.get_logged_steps(task.steps)}});
   }
@@ -43,12 +45,17 @@ RepairOutcome BackgroundRepair::start_round(const storage::MissingOutput& missin
   is_running_ = outcome == RepairOutcome::kRunning;
   is_partial_ = plan.is_partial;
   if (is_running_ && !own_tasks.empty()) {
-    worker_.start_assignment({std::move(own_tasks),
-                              missing.gaps,
-                              context_.options.output.recomputer,
-                              {vectors_.initial.begin(), vectors_.initial.end()},
-                              vectors_.alignment,
-                              context_.store->make_recomputed_queue()});
+    delayed_assignment_.emplace(WorkerAssignment{std::move(own_tasks),
+                                                 missing.gaps,
+                                                 context_.options.output.recomputer,
+                                                 {vectors_.initial.begin(), vectors_.initial.end()},
+                                                 vectors_.alignment,
+                                                 context_.store->make_recomputed_queue()});
+    const std::uint64_t step = context_.progress.step_count;
+    const std::uint64_t start_step = step + choose_start_delay(plan, worker_index, context_.options.step_count - step);
+    context_.update_repair = [this, start_step] {
+      if (context_.progress.step_count >= start_step) start_worker();
+    };
   }
   return outcome;
 }
@@ -76,6 +83,12 @@ RepairOutcome BackgroundRepair::send_logs(const storage::MissingOutput& missing,
   return RepairOutcome::kRunning;
 }
 
+void BackgroundRepair::start_worker() {
+  if (!delayed_assignment_) return;
+  worker_.start_assignment(std::move(*delayed_assignment_));
+  delayed_assignment_.reset();
+}
+
 void BackgroundRepair::schedule_poll() {
   context_.store->get_pause_controller().schedule_task(kPollInterval, [this] {
     const RepairOutcome outcome = poll_round({}, false);
@@ -85,7 +98,8 @@ void BackgroundRepair::schedule_poll() {
 }
 
 RepairOutcome BackgroundRepair::poll_round(std::chrono::nanoseconds timeout, bool must_stop) {
-  const RepairStatus own = worker_.wait_for_status(timeout);
+  const RepairStatus own =
+      delayed_assignment_ ? RepairStatus{RepairOutcome::kRunning} : worker_.wait_for_status(timeout);
   const RepairStatus agreed = agree_on_repair_status(
       context_.communicator, {must_stop ? RepairOutcome::kStopped : own.outcome, own.extent_count});
   context_.progress.missing_output_count = missing_extent_count_ - agreed.extent_count;
@@ -103,6 +117,7 @@ RepairOutcome BackgroundRepair::poll_round(std::chrono::nanoseconds timeout, boo
 }
 
 bool BackgroundRepair::wait_for_round() {
+  start_worker();
   while (is_running_) {
     if (poll_round(get_repair_slice_time(context_.communicator), context_.poll_halt_request()) ==
         RepairOutcome::kStopped)
@@ -114,6 +129,8 @@ bool BackgroundRepair::wait_for_round() {
 
 void BackgroundRepair::cancel_round() {
   worker_.cancel_assignment();
+  delayed_assignment_.reset();
+  context_.update_repair = nullptr;
   is_running_ = false;
   if (context_.store) context_.store->get_pause_controller().schedule_task({}, nullptr);
 }

@@ -7,6 +7,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 
 #include "loop/loop_context.hpp"
 #include "loop/repair/repair_plan.hpp"
@@ -31,6 +32,7 @@ class BackgroundRepair {
   void start_round_before_first_step();
   RepairOutcome send_logs(const storage::MissingOutput& missing, const RepairPlan& plan,
                           std::vector<WorkerTask>& own_tasks);
+  void start_worker();
   void schedule_poll();
   RepairOutcome poll_round(std::chrono::nanoseconds timeout, bool must_stop);
 
@@ -42,6 +44,7 @@ class BackgroundRepair {
   bool is_enabled_ = false;                 // A failure clears it for the rest of the epoch.
   bool is_running_ = false;
   bool is_partial_ = false;
+  std::optional<WorkerAssignment> delayed_assignment_;
   RepairWorker worker_;
 };
 

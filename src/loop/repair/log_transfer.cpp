@@ -9,7 +9,7 @@ namespace rankscan::loop {
 namespace {
 
 // Every rank holds this much during a transfer.
-constexpr std::size_t kMaxTransferBytes = std::size_t{2} << 20U;
+constexpr std::size_t kMaxTransferBytes = std::size_t{1} << 20U;
 
 // Each entry follows its size.
 std::vector<std::byte> join_entries(const storage::LogEntries& entries) {
@@ -42,6 +42,7 @@ RepairOutcome transfer_log_entries(LogSource& source, storage::StepRange& steps,
   source.communicator.all_reduce(header, header, make_max_operator<std::uint64_t>()).throw_if_failed();
   outcome = static_cast<RepairOutcome>(header[0]);
   if (outcome != RepairOutcome::kRunning || header[1] == 0) return outcome;
+  bytes.reserve(2 * kMaxTransferBytes);  // The last entry exceeds the limit by a varying amount.
   bytes.resize(header[1]);
   source.communicator.broadcast(bytes, source.reader_index).throw_if_failed();
   for (std::span<const std::byte> rest = bytes; !rest.empty(); ++steps.begin) {

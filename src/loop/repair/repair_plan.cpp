@@ -50,4 +50,15 @@ RepairPlan plan_repair(std::span<const storage::RepairGroup> groups, std::size_t
   return plan;
 }
 
+std::uint64_t choose_start_delay(const RepairPlan& plan, std::size_t worker_index, std::uint64_t remaining_step_count) {
+  storage::StepSet steps;
+  std::size_t worker_count = worker_index + 1;
+  for (const RepairTask& task : plan.tasks) {
+    steps.insert(task.steps);
+    worker_count = std::max(worker_count, task.worker_index + 1);
+  }
+  // The other half of the remaining steps is for the last worker.
+  return std::min(steps.count_steps(), remaining_step_count) / 2 * worker_index / worker_count;
+}
+
 }  // namespace rankscan::loop

@@ -30,4 +30,9 @@ inline constexpr std::size_t kMaxTasksPerWorker = 4;
 [[nodiscard]] RepairPlan plan_repair(std::span<const storage::RepairGroup> groups, std::size_t worker_count,
                                      std::size_t vector_bytes);
 
+// The steps that the loop runs before a worker starts. All workers read the ranks' input in the same order, so if they
+// started together they would saturate a few of the hosts that store it at a time, and the steps would wait for those.
+[[nodiscard]] std::uint64_t choose_start_delay(const RepairPlan& plan, std::size_t worker_index,
+                                               std::uint64_t remaining_step_count);
+
 }  // namespace rankscan::loop

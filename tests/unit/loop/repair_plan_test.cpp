@@ -42,6 +42,15 @@ TEST(RepairPlan, EveryStepOfEveryGroupHasOneTaskAndNoWorkerHasTwiceTheMeanLoad) 
               testing::Each(testing::Le(2 * (513 * 7000 + 65 * 81 + 17 * 8995) / 100)));
 }
 
+TEST(RepairPlan, WorkersStartOneAfterTheOtherInTheFirstHalfOfTheRemainingSteps) {
+  const RepairPlan plan = plan_repair(std::vector{make_group(65, {{0, 10'000}})}, 100, 1024);
+  for (std::size_t index = 0; index < 100; ++index) {
+    EXPECT_EQ(choose_start_delay(plan, index, 0), 0);
+    EXPECT_EQ(choose_start_delay(plan, index, 2000), 10 * index);
+    EXPECT_EQ(choose_start_delay(plan, index, 1'000'000), 50 * index);
+  }
+}
+
 TEST(RepairPlan, TheWorkersMemoryBoundsARound) {
   constexpr std::size_t kVectorBytes = 512 << 10;
   const std::vector groups{make_group(1, {{0, 1'000'000}})};
