@@ -19,7 +19,6 @@ constexpr int kMaxStalledRepairCount = 5;
 void check_files(PartSet& set, bool is_final) {
   set.close_cursors();
   if (is_final) {
-    set.verify_files();
     set.sync_files();
   } else {
     set.drop_damaged_files();
@@ -30,20 +29,29 @@ void check_files(PartSet& set, bool is_final) {
 
 MissingOutput OutputAuditor::gather_missing_output(std::uint64_t end_step, bool is_final) {
   log_entries_.reset();
+  // A run that has found no files has inherited none.
+  const bool must_verify = is_final && survey_.generation_count > 0;
+  if (must_verify) io_.run_long_task([files = files_] { files->parts.verify_files(); });
   const bool is_complete = io_.run_task([files = files_, end_step, is_final] {
     check_files(files->parts, is_final);
     return files->parts.get_own_steps().contains({0, end_step});
   });
   if (io_.group.reduce_max(is_complete ? 0 : 1) == 0) return {};
 
-  const auto [own_parts, own_logs] =
-      io_.run_task([files = files_, ranks = assign_orphaned_ranks(survey_, io_.group.get_rank()), is_final] {
-        files->inherit_orphaned_files(ranks);
-        for (PartSet* const set : files->get_part_sets()) check_files(*set, is_final);
-        std::vector<StoredSteps> parts = files->parts.list_stored_steps();
-        std::ranges::copy(files->recomputed.list_stored_steps(), std::back_inserter(parts));
-        return std::pair(std::move(parts), files->logs.list_stored_steps());
-      });
+  io_.io_thread.submit_task([files = files_, ranks = assign_orphaned_ranks(survey_, io_.group.get_rank())] {
+    files->inherit_orphaned_files(ranks);
+  });
+  if (must_verify) {
+    io_.run_long_task([files = files_] {
+      for (PartSet* const set : files->get_part_sets()) set->verify_files();
+    });
+  }
+  const auto [own_parts, own_logs] = io_.run_task([files = files_, is_final] {
+    for (PartSet* const set : files->get_part_sets()) check_files(*set, is_final);
+    std::vector<StoredSteps> parts = files->parts.list_stored_steps();
+    std::ranges::copy(files->recomputed.list_stored_steps(), std::back_inserter(parts));
+    return std::pair(std::move(parts), files->logs.list_stored_steps());
+  });
   const std::vector<StoredSteps> parts = io_.group.all_gather<StoredSteps>(own_parts);
   MissingOutput missing =
       find_missing_output(parts, io_.group.all_gather<StoredSteps>(own_logs), end_step, io_.group.get_rank_count());
