@@ -10,6 +10,15 @@
 #include "system/process_info.hpp"
 
 namespace rankscan::agent {
+namespace {
+
+std::string describe_failure(const protocol::Decision& decision) {
+  const std::size_t offset = decision.message.find(kRecoveryTag);
+  if (offset == std::string::npos) return fmt::format("{}: {}", get_code_name(decision.code), decision.message);
+  return "recovering after an error: " + std::string(decision.message).erase(offset, kRecoveryTag.size());
+}
+
+}  // namespace
 
 protocol::HostOffer EpochResources::make_offer(const std::vector<int>& ranks) {
   protocol::HostOffer offer = describe_host(ranks, host_.options, host_.cores);
@@ -122,7 +131,7 @@ void EpochResources::on_tick(Nanoseconds now) {
   const std::optional<protocol::Decision> decision = epoch_->on_tick(now);
   if (decision && host_.options.report_failure && !is_caused_by_closure(*decision) && !is_caused_by_drain(*decision)) {
     host_.options.report_failure(epoch_->get_config().settings.epoch_id + static_cast<int>(decision->code),
-                                 fmt::format("{}: {}", get_code_name(decision->code), decision->message));
+                                 describe_failure(*decision));
   }
   if (is_monitored()) monitor_->on_tick(now, *epoch_);
 }

@@ -11,4 +11,7 @@ inline constexpr std::string_view kCalledRecoverText = "called recover()";
 // In kTimeout: the broken links follow.
 inline constexpr std::string_view kRemainingLinksText = "the last recovery found that ";
 
+// Marks the failure of a RecoveryRequest. A rank can pass only a message to the others, and no transient status code.
+inline constexpr std::string_view kRecoveryTag = "[recovery requested] ";
+
 }  // namespace rankscan

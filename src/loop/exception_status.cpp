@@ -8,14 +8,12 @@
 #include <new>
 #include <system_error>
 
+#include "base/failure_text.hpp"
 #include "loop/work_budget.hpp"
 #include "rankscan/recovery.hpp"
 
 namespace rankscan::loop {
 namespace {
-
-// A rank can pass only a message to the others, and no transient status code.
-constexpr std::string_view kRecoveryTag = "[recovery requested] ";
 
 std::string remove_tags(std::string message) {
   for (std::size_t offset = 0; (offset = message.find(kRecoveryTag, offset)) != std::string::npos;) {

@@ -110,6 +110,7 @@ TEST_F(LocalDisks, AHostWithAFullDiskIsEvicted) {
   start_hosts("", wrapper);
   expect_eviction();
   EXPECT_THAT(hosts[kFaultyHost]->wait().standard_error, HasSubstr("No space left on device"));
+  EXPECT_THAT(errors, testing::ContainsRegex("rankscan: recovering after an error: rank [45]: cannot "));
 }
 
 TEST_F(LocalDisks, AHostWhoseDiskIsReadOnlyFromTheStartIsEvicted) {
