@@ -91,7 +91,8 @@ TEST_F(ReplayOutputFaults, AStaleCheckpointDoesNotReplaceTheFinalOne) {
   const ProcessResult result = Subprocess(make_command("--resume")).wait();
   const std::set<std::string> names = list_checkpoint_names(output_directory);
   signal_process_tree(stale, SIGCONT);
-  ASSERT_TRUE(wait_until([&] { return list_checkpoint_names(output_directory) != names; }));
+  ASSERT_TRUE(wait_until([&] { return list_checkpoint_names(output_directory) != names; }))
+      << stale.read_standard_error();
   expect_all_records(result);
   expect_all_records(stale.wait());
 }
