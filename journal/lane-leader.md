@@ -74,7 +74,10 @@ Peak memory of 256 ranks on 4 hosts with 64 elements, as the sum of proportional
 In place, lane memory is about 4 MiB of a lane's 35 MiB of shared memory. A rounding operator's states need their own frames, because the prefixes in the engine's memory are read-only.
 
 A lane of one rank pays for orders and slots that it does not need. An empty step took 690 instructions before, 1,220 in the first version,
-and 1,070 after trimming. In lockstep it took 3,720, and now 4,660.
+and 1,070 after trimming. In lockstep it took 3,720, and now 4,660. With the default window, that is about 115 ns a step instead of 55.
+
+With four batches in flight, one of 700 simulated programs had a timeout without a fault, after a sudden costly `apply`. Presumably
+a rank gets a work period for each result without waiting for the others, so a period must shrink before the policy uses four.
 
 An in-place turn walks 2 MiB of blocks with 64 books, which is twice the L2 cache. Dividing it into several shorter turns did not
 pay for their context switches. The median processor time of six replays on one core was 1.77 s without tiles, and 1.85, 2.17 and 2.79 s

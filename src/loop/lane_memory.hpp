@@ -61,7 +61,7 @@ struct FoldOrder {
   // Parameters are objects of one process, so a follower computes them again from the carry that the leader used.
   Slot carry_slot = kNoSlot;
   bool has_parameters = false;      // False if get_parameters has thrown.
-  bool repeats_parameters = false;  // They are those of the batch's previous step.
+  bool repeats_parameters = false;  // They are those of the previous order, which can be in the previous batch.
 };
 
 // A step whose parameters are the true ones.

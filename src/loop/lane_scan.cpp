@@ -61,12 +61,14 @@ LaneScan::LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_s
       step.input_slot = blocks_.allocate_slot();
       if (layout == StepLayout::kSeparate) step.frame_slot = frames_.allocate_slot();
     }
-    orders[index] = {.step = steps[index],
-                     .slot = layout == StepLayout::kSeparate ? step.frame_slot : step.input_slot,
-                     .carry_slot = step.carry_slot,
-                     .has_parameters = *parameters[index] != nullptr,
-                     .repeats_parameters = index > 0 && *parameters[index] == *parameters[index - 1]};
+    orders[index] = {
+        .step = steps[index],
+        .slot = layout == StepLayout::kSeparate ? step.frame_slot : step.input_slot,
+        .carry_slot = step.carry_slot,
+        .has_parameters = *parameters[index] != nullptr,
+        .repeats_parameters = *parameters[index] == (index > 0 ? *parameters[index - 1] : ordered_parameters_)};
   }
+  if (!steps.empty()) ordered_parameters_ = *parameters.back();
 }
 
 [[gnu::hot]] void LaneScan::combine_inputs() {

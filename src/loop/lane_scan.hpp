@@ -98,6 +98,7 @@ class LaneScan {
   std::vector<StepInFlight> steps_;   // A ring whose size is a power of two.
   std::vector<Slot> expected_slots_;  // Another, of the blocks that the lane's last `apply` must leave.
   BatchResult result_;
+  StepProgram::Parameters ordered_parameters_;  // Of the previous batch's last step.
   SlotPool blocks_;
   SlotPool frames_;
   SlotPool carries_;

@@ -55,6 +55,9 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
   Turn& turn = state_.memory.get_turn();
   const std::uint64_t first_step = applier_.get_applied_step_count();
   const bool has_folds = turn.kind == TurnKind::kStartBatch && turn.layout != StepLayout::kDirect;
+  if (const auto step = folder_.get_divergent_step()) [[unlikely]] {
+    applier_.record_failure(make_divergence_failure(*step, *step));
+  }
   budget_.share_deadline(turn.deadline, !turn.has_progress);
   if (turn.kind == TurnKind::kStartBatch && state_.get_lane_rank_count() == 1) {
     applier_.apply_steps(end_step);  // The rank reports its progress after its pending step.

@@ -1,7 +1,5 @@
 #include "loop/speculator.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <bit>
 #include <optional>
@@ -85,9 +83,9 @@ Speculator::Speculator(RankState& state, StepApplier& applier, TrueCarry& carry,
     entry.state = StepState::kScanned;
     const BlockHeader& total = get_header(lane_.get_total(step));
     if (total.has_step_mismatch) {
-      throw Error(
-          StatusCode::kMismatch,
-          fmt::format("get_parameters returned different values on different ranks, at or before step {}", total.step));
+      // Every leader gets this flag, and the verdict passes it to the followers.
+      applier_.record_failure(make_divergence_failure(carry_.get_next_step(), total.step));
+      has_failed_ = true;
     }
     entry.has_true_parameters = entry.has_true_parameters || chained_count.has_value();
     if (total.is_fold_skipped || (chained_count && step >= steps.front() + *chained_count)) [[unlikely]] {

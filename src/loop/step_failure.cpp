@@ -36,6 +36,14 @@ StepFailure make_provisional_failure(std::uint64_t step, StepPhase phase, int ra
   return {.step = step, .rank = rank, .code = StatusCode::kOperatorFailed, .phase = phase, .is_provisional = true};
 }
 
+StepFailure make_divergence_failure(std::uint64_t first_step, std::uint64_t detected_step) {
+  return make_step_failure(
+      first_step, StepPhase::kGetParameters, 0,
+      {StatusCode::kMismatch,
+       fmt::format("get_parameters returned different values on different ranks, at or before step {}",
+                   detected_step)});
+}
+
 StepFailure make_promise_failure(std::uint64_t step, int first_rank, int last_rank, std::size_t element_index) {
   std::string message = fmt::format(
       "element {} differs from the state combined with the input. With is_in_place, fold and apply must both replace "

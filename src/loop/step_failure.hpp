@@ -32,6 +32,8 @@ static_assert(std::has_unique_object_representations_v<StepFailure>, "it is sent
 // `cause` is not ok.
 [[nodiscard]] StepFailure make_step_failure(std::uint64_t step, StepPhase phase, int rank, const Status& cause);
 [[nodiscard]] StepFailure make_provisional_failure(std::uint64_t step, StepPhase phase, int rank);
+// get_parameters is not the same function on all ranks. No `apply` of first_step or a later step follows.
+[[nodiscard]] StepFailure make_divergence_failure(std::uint64_t first_step, std::uint64_t detected_step);
 // The ranks from first_rank to last_rank have broken the promise of is_in_place.
 [[nodiscard]] StepFailure make_promise_failure(std::uint64_t step, int first_rank, int last_rank,
                                                std::size_t element_index);

@@ -42,6 +42,9 @@ namespace rankscan::loop {
     fold_step(order.step, block);
   }
   memory.get_reports()[state_.rank_index].fold_count = index;
+  if (leader_parameters.empty()) {
+    previous_parameters_ = index > 0 && index == orders.size() ? get_entry(orders.back().step) : nullptr;
+  }
   for (; layout == StepLayout::kDirect && index < orders.size(); ++index) {
     state_.operation.initialize_input(orders[index].step, inputs + index * block_bytes);
     get_header(inputs + index * block_bytes).is_fold_skipped = true;
@@ -51,7 +54,7 @@ namespace rankscan::loop {
 [[gnu::hot]] void StepFolder::restore_parameters(std::span<const FoldOrder> orders, std::size_t index) {
   const FoldOrder& order = orders[index];
   StepProgram::Parameters& parameters = get_entry(order.step);
-  if (order.repeats_parameters) {
+  if (order.repeats_parameters && index > 0) {
     parameters = get_entry(orders[index - 1].step);
   } else if (!order.has_parameters) {
     parameters = nullptr;
@@ -64,6 +67,11 @@ namespace rankscan::loop {
           "get_parameters must be a pure function, but in step {} it returned on rank {} and threw on rank "
           "{}: {}",
           order.step, state_.rank - state_.rank_index, state_.rank, convert_repeatable_exception().message()));
+    }
+    // Only the leader validates parameters, so a change on this rank alone would otherwise go unnoticed.
+    if (order.repeats_parameters && previous_parameters_ != nullptr && previous_parameters_ != parameters &&
+        !state_.program.are_equal(previous_parameters_.get(), parameters.get())) {
+      divergent_step_ = divergent_step_.value_or(order.step);
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -29,6 +30,8 @@ class StepFolder {
   }
   // The first exception of `fold` in the steps before accepted_step_count, or no failure.
   [[nodiscard]] StepFailure find_failure(std::uint64_t accepted_step_count) const;
+  // The first step in which this follower's parameters have changed although its leader's have not.
+  [[nodiscard]] std::optional<std::uint64_t> get_divergent_step() const noexcept { return divergent_step_; }
 
  private:
   StepProgram::Parameters& get_entry(std::uint64_t step) noexcept {
@@ -39,7 +42,9 @@ class StepFolder {
 
   RankState& state_;
   std::vector<StepProgram::Parameters> parameters_;  // A ring, by step.
-  std::map<std::uint64_t, Status> errors_;           // Of each step's latest `fold`.
+  StepProgram::Parameters previous_parameters_;      // Of the previous batch's last step. Null if this rank skipped it.
+  std::optional<std::uint64_t> divergent_step_;
+  std::map<std::uint64_t, Status> errors_;  // Of each step's latest `fold`.
 };
 
 }  // namespace rankscan::loop

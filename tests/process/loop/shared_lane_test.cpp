@@ -183,6 +183,29 @@ TEST(SharedLane, AResumeKeepsNoOutputThatABrokenPromiseHasProduced) {
   EXPECT_TRUE(records == expected);
 }
 
+TEST(SharedLane, ParametersThatDependOnTheRankFailAllRanksAlike) {
+  const Records records = run_on_ranks(kTwoLanes, [](Communicator& communicator) {
+    // Rank 4 is a leader, and rank 6 a follower.
+    for (const int deviating_rank : {4, 6}) {
+      // Each leader mispredicts one step of the first batch, so the next batches still have equal lengths.
+      const auto get_parameters = [&](std::uint64_t step, std::span<const std::uint64_t> carry) {
+        if (communicator.rank() != deviating_rank) return carry[0] > 0 && step == 5;
+        return carry[0] > 0 && (deviating_rank == 4 ? step == 6 : step >= 100);
+      };
+      StepLoop loop(communicator, make_sum_operator<std::uint64_t>(),
+                    {.step_count = deviating_rank == 4 ? 8U : 300U, .window = 8});
+      const Status status = catch_error([&] {
+        loop.run(
+            {0}, get_parameters, [](auto /*step*/, bool /*parameters*/, std::span<std::uint64_t> input) { ++input[0]; },
+            [](auto /*step*/, bool /*parameters*/, std::span<std::uint64_t> /*state*/, StepOutput& /*output*/) {});
+      });
+      EXPECT_THAT(status.message(), HasSubstr("returned different values on different ranks"));
+      print_record(describe_status(status));
+    }
+  });
+  expect_equal_records(records, 8);
+}
+
 // In rank order, one step would take longer than the timeout.
 TEST(SharedLane, FunctionsThatBlockOnEveryRankCauseNoTimeout) {
   run_on_ranks("-n 16 --cores 1 --timeout 3s", [](Communicator& communicator) {
