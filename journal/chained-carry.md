@@ -40,8 +40,11 @@ is the real cluster slowed four times. The machine was heavily loaded, and each 
 Host 0 has no prefix, so in the unchained rows the other hosts do more. The balance needed no new lane shape: with two lanes,
 Sklansky's puts both applications between lanes on lane 1. The cost model only had to learn that they overlap lane 0's work
 on another batch. Splitting every application between the lanes would also work with one batch in flight, but a message would
-then be gathered from several lanes' slots. It was not built. The time is well above lane 0's work; the lowest level of one
-batch, which is one long instruction, probably delays the short rounds of the other.
+then be gathered from several lanes' slots. It was not built.
+
+The machine's load inflated those times. Three later pairs of alternating runs, one at a time and with the automatic window, gave 6.9, 7.0
+and 7.2 for the previous release, and 2.96, 2.95 and 2.99 chained with Sklansky lanes: 2.4 times faster once the window has grown.
+Bytes cost nothing in this emulation. Lane 0's own work, `fold` and `apply` included, is about 2.6.
 
 ## Mispredictions
 An unchained batch keeps the steps after a mispredicted one, and a chained batch cannot, because their states contain a wrong

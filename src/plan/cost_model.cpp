@@ -235,7 +235,7 @@ Duration CostModel::estimate_endpoints(const PatternCounts& counts) const {
 }
 
 double CostModel::estimate_lane_overlap_ns(LaneOption option, const PatternNeeds& needs, Duration network) const {
-  if (!is_overlapping_batch_ || !has_network_ || size_.lane_count == 1 || costs_.lanes_per_core > 1) return 0;
+  if (!is_overlapping_batch_ || !has_network_ || size_.lane_count == 1) return 0;
   // In these two shapes, lane 0 applies no operator. In any shape, the other lanes extend the endpoint's prefix.
   const bool spares_network_lane = option.shape == LaneShape::kChain || option.shape == LaneShape::kSklansky;
   return std::min(network.busy_ns, spares_network_lane ? estimate_lanes(option, needs).busy_ns : application_ns_);

@@ -133,6 +133,9 @@ TEST(ChainedPlan, DividesTheApplicationsOfACostlyOperatorBetweenTwoLanes) {
   shape.element_bytes = 128;
   shape.application_ns = 128 * 1.5e6;
   const Plan plan = choose_plan({{layouts}, {}, kMachineCosts}, shape);
+  CostParameters takeover_costs = kMachineCosts;
+  takeover_costs.lanes_per_core = 2;
+  EXPECT_EQ(choose_plan({{layouts}, {}, takeover_costs}, shape).lane_shape, plan.lane_shape);
   for (const std::vector<LaneProgram>& lanes : build_programs({layouts}, plan, 0)) {
     for (const LaneProgram& program : lanes) {
       double application_count = 0;
