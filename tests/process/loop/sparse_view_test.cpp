@@ -1,5 +1,6 @@
 // Step loops whose functions take a SparseView. The generated programs cover mispredictions, exceptions and faults.
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include "collectives/rank_job.hpp"
 #include "simulation/random.hpp"
@@ -126,6 +127,27 @@ TEST_P(SparseViews, IndexOutOfRangeFailsOnAllRanks) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Layouts, SparseViews, testing::ValuesIn(list_layouts()), make_layout_name);
+
+TEST(SparseViewLimits, VectorThatExceedsALaneBatchGivesTheSameResult) {
+  run_on_ranks("-n 2 --timeout 60s", [](Communicator& communicator) {
+    SparseLoop{.element_count = 600'000, .step_count = 3}.run_and_check(communicator);
+  });
+}
+
+// A lane's results are far larger than a follower's share of the memory.
+TEST(SparseViewLimits, FollowerAllocatesNoCopyOfABatch) {
+  run_on_ranks("-n 8 --virtual-nodes 2 --cores 1 --timeout 60s", [](Communicator& communicator) {
+    const auto get_allocated_bytes = [] { return mallinfo2().hblkhd + mallinfo2().uordblks; };
+    SparseLoop loop{.element_count = 10'000, .step_count = 1000};
+    const std::size_t initial_bytes = get_allocated_bytes();
+    std::size_t max_bytes = 0;
+    loop.on_apply = [&](auto&&...) { max_bytes = std::max(max_bytes, get_allocated_bytes()); };
+    loop.run_and_check(communicator);
+    if (communicator.rank() % 4 == 3) {
+      EXPECT_LT(max_bytes, initial_bytes + 20 * loop.element_count * sizeof(Line));
+    }
+  });
+}
 
 }  // namespace
 }  // namespace rankscan::test
