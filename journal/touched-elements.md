@@ -1,0 +1,59 @@
+# Storing only the touched elements of a step
+
+## The problem
+
+With 4,096 books a step's vector has 512 KiB, of which a lane's 1,172 events touch about an eighth. The loop ran in
+lockstep, and the night took 3,400 s.
+
+## The interface
+
+| Option | Verdict |
+|---|---|
+| A fourth function that lists a step's indices | The program would visit its events three times, and the lists could disagree |
+| `fold` returns (index, element) pairs | The program would merge repeated indices itself, and could not work in place |
+| A view whose `operator[]` touches an element | Kept. An in-place program changes one type in two signatures |
+
+An element that no `fold` touched is not sent to the lane, so `apply` cannot read it. Fetching it afterwards would need a
+second `apply` after a partial first one. It is an error instead, which the view records, so that a program that catches the
+exception or ignores a null pointer still fails. The check is for each lane: a read of an element that another rank of
+the lane touched gets the right value.
+
+## The block
+
+A sparse block has the elements, their indices, and a table from index to position. The table is Briggs and Torczon's sparse
+set, which needs no initialization. The leader sorts a block once after the last `fold`, so that merging is linear and the
+codec can send gaps. A state arrives without its table, and the first look-up builds it.
+
+Blocks keep the stride of a whole vector, so that the engine, the sequential step and the chained batch need no second
+format. The price is address space: the window falls from 128 steps at 10,000 elements of 8 bytes to 1 at a million, on one
+host with a rank on each core. A capacity that grows on demand would remove that limit. It needs a hashed table, an agreed
+restart of the pipeline, and another way to send the dense carry, and has not been built.
+
+## Measurements
+
+Processor nanoseconds for an event, with start-up, on 64 ranks and 2 cores of a loaded AMD EPYC, with 2,344 events a step.
+The rows come from different series, before huge pages.
+
+| Books | Dense | Sparse |
+|---|---|---|
+| 64 | 72 | 102 |
+| 512 | 181 | 259 |
+| 1,024 | 277 | 299 |
+
+So on one host the view loses up to about 1,000 books. The replay still switches above 256, because only sparse prefixes are
+restricted to what a host touched, and the dense window shrinks with the books. That threshold has not been measured
+between real hosts.
+
+The window is limited by the bytes that the lane's inputs use. MiB for each of 8 virtual nodes of 64 ranks, with page tables:
+
+| Used bytes for each rank | 512 books | 4,096 books |
+|---|---|---|
+| Dense vectors on every rank, as before | 106, window 8 | 349, window 1 |
+| 192 KiB (kept) | 233, window 128 | 439, window 64 |
+| 384 KiB | 366, window 256 | 689, window 128 |
+
+## What failed
+
+- The first window was derived from the stride, and had 4 steps at 4,096 books.
+- Followers never read a batch's result, so the engine saved a private copy for each of them, in huge pages. That took 7 GiB
+  on each host, and real machines timed out. The first fix covered overlapping batches only, which was not enough.
