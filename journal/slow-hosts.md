@@ -39,6 +39,9 @@ On 64 healthy machines the slowest host was 97% busy while the median host was 6
 second slowest. So a host compares itself with the median, which needs no global view, but the coordinator computes the gain from the
 busiest remaining host, and demands 30%. That figure and the cost of a move, 0.75 s plus 2 ms a host, are choices.
 
+Eight replays on 64 real machines logged 7,102 comparisons: four without a fault, and four with a takeover or a drain. The ratio
+was at least 2.5 in 68 of them. The highest score was 17% of an eviction's, a ratio above 4 for 0.38 s of the required 2.25 s.
+
 ## Rules that follow from counterexamples
 
 - An eviction fails the epoch instead of draining it. A drain would flush up to 96 MiB to the slow disk, which takes 3 s.
@@ -46,6 +49,9 @@ busiest remaining host, and demands 30%. That figure and the cost of a move, 0.7
   itself stores its vote before it responds, possibly on the slow disk.
 - These moves are optional, so they never fail a call outside a step loop, where the program may not recover.
 - Slow computation counts only if steps complete meanwhile. Otherwise one long step, or a stopped rank, would evict a host.
+  Three comparisons with progress were not enough where all hosts are always busy, as with a costly operator. The stalled host
+  then stays busy, and three of its five answers still date from the stall. In the simulator, each of eight single stalls of 1.9 to
+  20 s evicted a healthy host. The ratio must now last until all five answers are new, and none of those stalls evicts.
 - A rank with costly data looks like a slow processor. Timing a calibration loop in the agent would tell them apart, but would
   miss contention for memory and ranks that block. So the job tries one move, and does not evict the host that inherits the rank.
   In the simulator the rank at first went home after the quarantine and was evicted again, because its new host's ratio was only

@@ -16,7 +16,6 @@ constexpr Nanoseconds kShortIntervalNs = 250'000'000;
 constexpr Nanoseconds kConfirmationIntervalNs = 125'000'000;  // While this host may be slow.
 constexpr double kLeastSuspiciousRatio = 2;
 constexpr Nanoseconds kFindingLifetimeNs = 6'000'000'000;
-constexpr std::size_t kAnswerCount = 5;
 // With fewer, the round trip to one slow neighbor could be the least.
 constexpr std::size_t kLeastAnswerCount = 3;
 
@@ -47,7 +46,7 @@ void SlowHostDetector::on_probe(Nanoseconds now, const ActivityProbe& probe) {
   is_answer_pending_ = false;
   if (probe.activity.phase != HostPhase::kRunning) return;
   answers_.push_back({probe.activity, static_cast<std::uint32_t>((now - probe.send_time) / 1000)});
-  if (answers_.size() > kAnswerCount) answers_.pop_front();
+  if (std::ssize(answers_) > kPeerAnswerCount) answers_.pop_front();
 }
 
 std::optional<int> SlowHostDetector::on_tick(Nanoseconds now, const HostActivity& own_activity,

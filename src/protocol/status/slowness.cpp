@@ -70,8 +70,12 @@ void SlownessEvidence::add_observation(Nanoseconds duration_ns, const Slowness& 
       continue;
     }
     cause_ = slowness.cause;
-    level.progress_count =
-        level.score_ns == 0 ? 0 : std::min(level.progress_count + (has_progress ? 1 : 0), kLeastProgressCount);
+    if (level.score_ns == 0) {
+      level.progress_count = level.later_observation_count = 0;
+    } else {
+      if (level.progress_count > 0 && level.later_observation_count < kPeerAnswerCount) ++level.later_observation_count;
+      if (has_progress && level.progress_count < kLeastProgressCount) ++level.progress_count;
+    }
     level.score_ns = std::min(level.score_ns + duration_ns, level.confirmation_ns + kMaxExcessScoreNs);
   }
 }
@@ -89,11 +93,13 @@ bool SlownessEvidence::is_confirmed() const {
          });
 }
 
-// One batch can take seconds on a slow disk, so only the cause kCompute needs progress.
+// One batch can take seconds on a slow disk, so only the cause kCompute needs progress. After a stall the peers'
+// answers still say that they wait, so the ratio must persist until all answers are newer than the first progress.
 bool SlownessEvidence::is_recurring() const {
   return std::ranges::any_of(levels_, [this](const Level& level) {
-    return level.score_ns >= level.confirmation_ns &&
-           (cause_ != SlowCause::kCompute || level.progress_count >= kLeastProgressCount);
+    const bool spans_steps =
+        level.progress_count >= kLeastProgressCount && level.later_observation_count >= kPeerAnswerCount;
+    return level.score_ns >= level.confirmation_ns && (cause_ != SlowCause::kCompute || spans_steps);
   });
 }
 

@@ -22,6 +22,9 @@ struct Slowness {
   double slowdown = 0;  // The estimated factor by which that lengthens each step.
 };
 
+// A host compares itself with this many answers of its peers, of which each observation renews one.
+inline constexpr int kPeerAnswerCount = 5;
+
 // True if the host seldom waits for others, so that it may limit the job.
 bool is_saturated(const HostLoad& load);
 
@@ -46,7 +49,8 @@ class SlownessEvidence {
     double least_ratio = 0;
     Nanoseconds confirmation_ns = 0;
     Nanoseconds score_ns = 0;
-    int progress_count = 0;  // Observations with progress since the score was 0.
+    int progress_count = 0;           // Observations of the ratio with progress, since the score was 0.
+    int later_observation_count = 0;  // Observations of the ratio after the first of those.
   };
 
   // Healthy virtual machines stall for some hundred milliseconds, and their processors differ by up to a factor of 2.

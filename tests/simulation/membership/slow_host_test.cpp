@@ -76,6 +76,18 @@ TEST(SlowHost, OneLongStepEvictsNobody) {
   EXPECT_EQ(job.count_recoveries(), 0);
 }
 
+// The stalled host stays busy afterwards, while its neighbors' latest answers still say that they wait.
+TEST(SlowHost, OneStallEvictsNobodyFromAJobWhoseHostsAreAlwaysBusy) {
+  for (const int stall_ms : {1500, 1900, 2100, 2300, 2500, 3000, 4000, 7000, 20'000}) {
+    TimedJob job(16, 1'000'000, make_network(stall_ms));
+    for (int host_id = 0; host_id < 16; ++host_id) job.get_speed(host_id).compute_ms = 2;
+    job.run_for(5 * kSecondNs);
+    job.get_speed(3).stall_end_time = job.get_time() + stall_ms * kMillisecondNs;
+    job.run_for(stall_ms * kMillisecondNs + 5 * kSecondNs);
+    EXPECT_EQ(job.count_recoveries(), 0) << "after a stall of " << stall_ms << " ms";
+  }
+}
+
 TEST(SlowHost, UpToAQuarterOfTheHostsLeaveInOneMove) {
   TimedJob job(32, 20'000);
   for (int host_id = 0; host_id < 24; host_id += 3) job.get_speed(host_id).disk_ms = 12;
