@@ -14,14 +14,26 @@ std::string describe_broken_links(const std::vector<BrokenLink>& links) {
   return fmt::format("{} {} broken", describe_links(links), links.size() == 1 ? "is" : "are");
 }
 
-std::string describe_evictions(const PolicyState& policy) {
+// A host can miss the membership that lists the evictions, and adopt a later one.
+std::vector<Eviction> list_evictions_since(const PolicyState& previous, const PolicyState& current) {
+  if (!current.evictions.empty()) return current.evictions;
+  std::vector<Eviction> evictions;
+  for (const HostRecord& record : current.records) {
+    if (record.quarantine_count > previous.get_record(record.host_id).quarantine_count) {
+      evictions.push_back({record.host_id, record.quarantine_reason});
+    }
+  }
+  return evictions;
+}
+
+std::string describe_evictions(const std::vector<Eviction>& evictions, const std::vector<BrokenLink>& links) {
   std::map<EvictionReason, std::vector<int>> host_ids;
-  for (const Eviction& eviction : policy.evictions) host_ids[eviction.reason].push_back(eviction.host_id);
+  for (const Eviction& eviction : evictions) host_ids[eviction.reason].push_back(eviction.host_id);
   std::vector<std::string> causes;
   for (const auto& [reason, identifiers] : host_ids) {
     const std::string hosts = format_index_list("host", identifiers);
     if (reason == EvictionReason::kBrokenLink) {
-      causes.push_back(describe_broken_links(policy.broken_links));
+      causes.push_back(links.empty() ? fmt::format("a link of {} is broken", hosts) : describe_broken_links(links));
     } else if (reason == EvictionReason::kCrashLoop) {
       causes.push_back(hosts + " keeps crashing");
     } else if (reason == EvictionReason::kFailedDisk) {
@@ -56,15 +68,16 @@ std::optional<std::string> describe_membership_change(const Membership& previous
     target_ids.push_back(current_hosts[rank]);
   }
   if (ranks.empty()) return std::nullopt;
-  const bool is_takeover = policy.evictions.empty() &&
-                           std::ranges::any_of(source_ids, [&](int host_id) { return !current.find_host(host_id); });
+  const std::vector<Eviction> evictions = list_evictions_since(previous.policy, policy);
+  const bool is_takeover =
+      evictions.empty() && std::ranges::any_of(source_ids, [&](int host_id) { return !current.find_host(host_id); });
   const std::string move =
       fmt::format("moving {} from {}{} to {}", format_index_list("rank", ranks), is_takeover ? "lost " : "",
                   format_index_list("host", normalize_indices(source_ids)),
                   format_index_list("host", normalize_indices(target_ids)));
-  if (policy.evictions.empty()) return (is_takeover ? "takeover: " : "rebalance: ") + move;
-  if (policy.evictions.front().reason == EvictionReason::kDrain) return "drain: " + move;
-  return fmt::format("quarantine: {}; {}", describe_evictions(policy), move);
+  if (evictions.empty()) return (is_takeover ? "takeover: " : "rebalance: ") + move;
+  if (evictions.front().reason == EvictionReason::kDrain) return "drain: " + move;
+  return fmt::format("quarantine: {}; {}", describe_evictions(evictions, policy.broken_links), move);
 }
 
 std::string describe_remaining_links(const Membership& membership) {

@@ -219,6 +219,15 @@ TEST_F(Policy, EvictsASlowHostThatDoesNotRespondOnAnotherHostsRequest) {
             "quarantine: the job waits for host 3 (slow disk); moving ranks 12-15 from host 3 to hosts 0-2, 4");
 }
 
+TEST_F(Policy, HostThatMissedTheMembershipOfAnEvictionReportsNoLostHost) {
+  get_condition(3).has_failed_disk = true;
+  leave_epoch();
+  Membership successor = decide_after(0).placement.value();
+  successor.policy = successor.policy.make_successor(kMillisecondNs);
+  EXPECT_EQ(describe_membership_change(membership, successor),
+            "quarantine: host 3 cannot write the output; moving ranks 12-15 from host 3 to hosts 0-2, 4");
+}
+
 TEST_F(Policy, KeepsASlowHostIfRepeatingItsOutputTakesLongerThanTheRemainingSteps) {
   get_condition(0).speed.move_request = {.slow_hosts = {{3, EvictionReason::kSlowDisk, 1000}},
                                          .remaining_ns = 60 * kSecondNs,
