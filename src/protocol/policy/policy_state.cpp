@@ -66,8 +66,8 @@ std::uint64_t PolicyState::count_evictions() const {
 }
 
 std::string_view get_reason_name(EvictionReason reason) {
-  constexpr std::array<std::string_view, 7> kNames = {"drain",        "broken link",  "crash loop", "failed disk",
-                                                      "slow compute", "slow network", "slow disk"};
+  constexpr std::array<std::string_view, 7> kNames = {
+      "drain", "broken link", "crash loop", "failed disk", "slow compute or input", "slow network", "slow disk"};
   const auto index = static_cast<std::size_t>(reason);
   return index < kNames.size() ? kNames[index] : "unknown";
 }

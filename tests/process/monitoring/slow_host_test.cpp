@@ -59,10 +59,11 @@ class DegradedJob : public testing::Test {
 
 TEST_F(DegradedJob, EvictsAHostThatComputesSlowly) {
   start_job({"none", "compute", "none", "none"});
-  ASSERT_TRUE(wait_for_log("quarantine: the job waits for host 1 (slow compute); moving ranks 3-5 from host 1"));
+  ASSERT_TRUE(
+      wait_for_log("quarantine: the job waits for host 1 (slow compute or input); moving ranks 3-5 from host 1"));
   const nlohmann::json status = query_status();
   EXPECT_EQ(status.at("eviction_count"), 1);
-  EXPECT_EQ(status.at("quarantined_hosts").at(0).at("cause"), "slow compute");
+  EXPECT_EQ(status.at("quarantined_hosts").at(0).at("cause"), "slow compute or input");
   EXPECT_THAT(hosts.at(1)->read_standard_error(), ContainsRegex("load of host 1: .* cause=compute ratio="));
   expect_completion(1);
 }

@@ -29,7 +29,7 @@ void lose_host(TimedJob& job, int host_id) {
 TEST(SlowHost, CostsSecondsWhateverTheCauseAndWheneverItBegins) {
   const std::map<std::string, HostSpeed> faults = {
       {"slow disk", {.disk_ms = 12}},
-      {"slow compute", {.compute_ms = 6}},
+      {"slow compute or input", {.compute_ms = 6}},
       {"slow network", {.send_delay_ns = 50 * kMillisecondNs, .loss_percent = 10}}};
   for (const auto& [reason, speed] : faults) {
     for (int victim = 0; victim < 8; ++victim) {
