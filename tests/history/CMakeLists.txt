@@ -14,8 +14,8 @@ add_test(NAME history.checker
 set_tests_properties(history.checker PROPERTIES LABELS history PROCESSORS 2
                      ENVIRONMENT RANKSCAN_BINARY_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 set(scenarios one-host lossy-hosts replay-hosts loop-hosts hung-ranks takeover takeover-loop shutdown shutdown-loop
-              restarts)
-set(fault_counts 8 8 8 8 2 4 3 4 3 5)
+              restarts moves-chained late-hosts)
+set(fault_counts 8 8 8 8 2 4 3 4 3 5 3 1)
 foreach(scenario fault_count IN ZIP_LISTS scenarios fault_counts)
   add_test(NAME history.${scenario}
            COMMAND ${RANKSCAN_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/inject_faults.py ${scenario}

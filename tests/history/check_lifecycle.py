@@ -15,6 +15,7 @@ class LoopEpoch:
     begin_ns: int
     first_step: int
     end_step: int  # Follows the last step that any rank applied.
+    eviction_count: int
     processes: dict[int, str] = dataclasses.field(default_factory=dict)  # By rank.
 
 
@@ -43,9 +44,15 @@ class LifecycleChecker:
                 epoch.end_step = max(epoch.end_step, record["first_step"] + record["step_count"])
             elif event == "begin":
                 first_step = record["first_step"]
-                epoch = self._epochs.setdefault(record["epoch"], LoopEpoch(time_ns, first_step, first_step))
+                epoch = self._epochs.setdefault(record["epoch"],
+                                                LoopEpoch(time_ns, first_step, first_step, record["eviction_count"]))
+                if record["eviction_count"] != epoch.eviction_count:
+                    yield Violation("eviction count", f"another rank counted {epoch.eviction_count}: {record}")
                 if (other_process := epoch.processes.setdefault(rank, process)) != process:
                     yield Violation("one membership", f"{other_process} has the same rank and epoch: {record}")
+
+    def count_evictions(self) -> int:
+        return max((epoch.eviction_count for epoch in self._epochs.values()), default=0)
 
     def record_completion(self, rank: int, time_ns: int) -> None:
         self._completion_times[rank] = min(self._completion_times[rank], time_ns)
@@ -96,6 +103,7 @@ def check_lifecycle(directory: Path, rank_count: int, isolations: Optional[list[
         report.violations.extend(checker.add_log(path.name, history.read_records(path)))
     for rank, time_ns in history.finish_times.items():
         checker.record_completion(rank, time_ns)
+    report.status_counts["evictions"] += checker.count_evictions()
     launches = read_launches(directory)
     for launch in launches:
         report.status_counts[f"exit status {launch.exit_status}"] += 1

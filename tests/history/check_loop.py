@@ -2,12 +2,13 @@
 
 Between the "start" and "finish" lines that history.py describes, a log has these events, each with "start_ns":
 
-    begin   on_start was called: "epoch", "first_step"
-    apply   `apply` was called for consecutive steps: "first_step", "step_count", and the "checksum" of its arguments
-    saved   on_progress reported another saved step count: "step_count"
-    result  The loop returned: "step_count", "digest", "carry", "discarded_step_count"
-    deliver on_finish was called, with the same fields
-    stopped The loop returned early, because the job was stopped: "step_count"
+    begin     on_start was called: "epoch", "first_step", "eviction_count"
+    apply     `apply` was called for consecutive steps: "first_step", "step_count", and the "checksum" of its arguments
+    recompute The output recomputer was called "step_count" times
+    saved     on_progress reported another saved step count: "step_count"
+    result    The loop returned: "step_count", "digest", "carry", "discarded_step_count", "chained_step_count"
+    deliver   on_finish was called, with the same fields
+    stopped   The loop returned early, because the job was stopped: "step_count"
 """
 
 import array
@@ -42,7 +43,7 @@ class Reference:
         self._checksum_sums = [array.array("Q", [0]) for _ in range(rank_count)]
         for index, record in enumerate(RECORD.iter_unpack(output)):
             sums = self._checksum_sums[index % rank_count]
-            sums.append((sums[-1] + loop_model.compute_record_checksum(record)) & model.WORD_MASK)
+            sums.append((sums[-1] + loop_model.compute_checksum(record)) & model.WORD_MASK)
         self.digest = sum(sums[-1] for sums in self._checksum_sums) & model.WORD_MASK
 
     def get_checksum(self, rank: int, first_step: int, end_step: int) -> Optional[int]:
@@ -53,9 +54,8 @@ class Reference:
         if len(self.output) != settings.step_count * self.rank_count * RECORD.size:
             yield Violation("sequential program", f"the fault-free run stored {len(self.output)} bytes")
             return
-        run_steps = loop_model.run_exact_steps if settings.arithmetic == "exact" else loop_model.run_rounding_steps
         records = RECORD.iter_unpack(self.output)
-        for step, (parameters, states) in enumerate(run_steps(self.step_count, self.rank_count)):
+        for step, (parameters, states) in enumerate(loop_model.run_steps(settings, self.rank_count)):
             for rank, record in zip(range(self.rank_count), records):
                 if record[:3] != (step, rank, parameters) or not is_state_correct(record[3:], states[rank]):
                     yield Violation("sequential program", f"expected {step, rank, parameters, states[rank]}: {record}")
@@ -96,6 +96,8 @@ class LoopChecker:
                 if next_step != self._reference.step_count:
                     next_step = record["first_step"] + record["step_count"]
                 yield from self._check_applied_steps(record, time_ns)
+            elif record["event"] == "recompute":
+                self.report.status_counts["recomputed steps"] += record["step_count"]
             elif record["event"] == "saved":
                 self._saves.append((time_ns, record["step_count"]))
             elif record["event"] == "stopped":
@@ -132,6 +134,7 @@ class LoopChecker:
         expected = (self._reference.step_count, self._reference.digest, self._reference.carry)
         if record["rank"] == 0 and record["event"] == "result":
             self.report.status_counts["discarded steps"] += record["discarded_step_count"]
+            self.report.status_counts["chained steps"] += record["chained_step_count"]
         if (record["step_count"], record["digest"], record["carry"]) != expected:
             yield Violation("same result", f"expected {expected}: {record}")
 

@@ -11,6 +11,7 @@ from typing import Callable, Iterable, Iterator, NamedTuple, Optional
 
 from job import Job
 from launch import Launch
+from scenarios import Scenario
 
 CREATE_HOSTS = Path(__file__).resolve().parents[1] / "process/network/create-hosts"
 UNUSED_LINK_ADDRESS = "02:00:00:00:00:01"
@@ -36,8 +37,8 @@ def get_machine(address_and_port: str) -> int:
     return int(address_and_port.partition(":")[0].rpartition(".")[2]) - 1
 
 
-def make_rendezvous_options(machine: int) -> list[str]:
-    return ["--rendezvous", f"{get_address(machine)}:7000"]
+def make_rendezvous_options(*machines: int) -> list[str]:
+    return ["--rendezvous", ",".join(f"{get_address(machine)}:7000" for machine in machines)]
 
 
 class Network:
@@ -90,16 +91,16 @@ class Cluster:
     """The machines from `host_count` on are spares. `make_arguments` gets the log and the output directory."""
 
     def __init__(self, network: Network, command: list[str], make_arguments: Callable[[Path, Path], list[str]],
-                 host_count: int, directory: Path) -> None:
+                 scenario: Scenario, directory: Path) -> None:
         self.network = network
         self.jobs: dict[int, Job] = {}
         key_file = directory / "job.key"
         subprocess.run([command[0], "keygen", key_file], check=True, capture_output=True)
         self._key_options = ["--key-file", str(key_file)]
-        self._command = [*command, "--nodes", str(host_count), *make_rendezvous_options(0), *self._key_options,
-                         "--log-format", "text"]
+        self._command = [*command, "--nodes", str(scenario.host_count), *self._key_options, "--log-format", "text",
+                         *make_rendezvous_options(*range(3 if scenario.has_start_timeout else 1))]
         self._make_arguments = make_arguments
-        self._host_count = host_count
+        self._host_count = scenario.host_count
         self._directory = directory
         self._job_index = 0
         self._launches: dict[int, Launch] = {}
@@ -145,6 +146,11 @@ class Cluster:
     def erase_disk(self, machine: int) -> None:
         for name in ("output", "state", "old-state"):
             shutil.rmtree(self._get_directory(machine) / name, ignore_errors=True)
+
+    def remove_output(self, machine: int) -> None:
+        """The rename keeps the running ranks from adding files meanwhile."""
+        directory = self._get_directory(machine)
+        shutil.rmtree((directory / "output").rename(directory / "removed-output"))
 
     def copy_state(self, machine: int, source_name: str, destination_name: str) -> None:
         """Does nothing if the source is missing."""

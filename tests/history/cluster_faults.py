@@ -1,9 +1,9 @@
-"""Kills, pauses, drains and cuts off the machines of a job, and waits for what the manual promises after each fault."""
+"""Kills, pauses, slows, drains and cuts off machines, and waits for what the manual promises after each fault."""
 
 import random
 import signal
 import time
-from typing import Callable, Iterable
+from typing import Callable, Iterable, Sequence
 
 from cluster import Cluster
 from history import Isolation, read_start_record
@@ -38,11 +38,19 @@ class ClusterDriver:
         self._random = generator
         self._machines = list(range(scenario.host_count + scenario.spare_count))
         self._voters: set[int] = set()  # The machines that remember having had ranks in this job.
+        self._has_had_slow_host = False
 
-    def start_job(self) -> None:
+    def start_job(self, late_machines: Sequence[int] = ()) -> None:
+        """`late_machines` start once the others have run steps without them."""
         self._voters = set()
-        for machine in self._machines:
+        self._has_had_slow_host = False
+        for machine in self._list_others(late_machines):
             self._cluster.start_machine(machine)
+        if late_machines:
+            self._wait_for_progress()
+            for machine in late_machines:
+                self._cluster.start_machine(machine)
+            require_condition(self._is_balanced, f"none of the late machines {late_machines} got ranks")
         self._wait_until_joined()
         for machine in self._machines:
             self._cluster.copy_state(machine, "state", "old-state")
@@ -52,6 +60,18 @@ class ClusterDriver:
         if fault in ("stop", "terminate all", "power loss"):
             self._end_job(fault)
             self.start_job()
+            return
+        if fault == "missing hosts":
+            self._end_job("stop")
+            # One more than the spares, so that the other hosts get ranks too.
+            self.start_job(self._random.sample(range(self._scenario.host_count), self._scenario.spare_count + 1))
+            return
+        if fault in ("slow host", "failed disk"):
+            self._degrade_machine(fault)
+            return
+        if fault == "none":  # The hosts that have returned get the time to take their ranks back.
+            wait_until(self._is_balanced, self._scenario.max_pause_s)
+            self._wait_until_joined()
             return
         if fault == "drain":
             self._drain_machines()
@@ -78,10 +98,39 @@ class ClusterDriver:
         if fault == "power loss":
             self._record_isolation(fault, start_ns, self._machines)
 
-    def _drain_machines(self) -> None:
-        """Leaves ranks on a majority of --nodes, below which the job would stop."""
+    def _degrade_machine(self, fault: str) -> None:
+        """A host that cannot be evicted keeps its ranks if it is slow, but would fail the job with a failed disk."""
         members = self._list_members()
-        max_count = len(members) - self._scenario.host_count // 2 - 1
+        victim = self._random.choice(members)
+        must_evict = self._count_removable_hosts(members) > 0
+        slowness_path = self._cluster.get_log_directory() / f"slow-{victim}"
+        start_ns = time.time_ns()
+        if fault == "slow host":
+            slowness_path.touch()
+            must_evict &= not self._has_had_slow_host  # The limit for fewer than eight hosts.
+            self._has_had_slow_host = True
+        elif must_evict:
+            self._cluster.remove_output(victim)
+        if must_evict:
+            require_condition(lambda: victim not in self._list_members(), f"machine {victim} was not evicted")
+        else:
+            time.sleep(self._scenario.max_pause_s)
+        slowness_path.unlink(missing_ok=True)
+        self._wait_until_joined()
+        self._record_isolation(fault, start_ns, [])
+
+    def _count_removable_hosts(self, members: list[int]) -> int:
+        """Ranks must remain on a majority of --nodes. With --start-timeout, spares do not count."""
+        if self._scenario.has_start_timeout:
+            members = [machine for machine in members if machine < self._scenario.host_count]
+        return len(members) - self._scenario.host_count // 2 - 1
+
+    def _is_balanced(self) -> bool:
+        return len(self._list_members()) == self._scenario.host_count
+
+    def _drain_machines(self) -> None:
+        members = self._list_members()
+        max_count = self._count_removable_hosts(members)
         victims = (self._random.sample(members, self._random.randint(1, max_count)) if max_count > 0
                    else [self._random.choice(self._list_others(members))])
         self._terminate_machines(victims)

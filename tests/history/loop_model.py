@@ -3,17 +3,19 @@
 import dataclasses
 import json
 import struct
-from typing import Any, Iterator, NamedTuple
+from typing import Any, Iterable, Iterator, NamedTuple
 
 import model
 
 ELEMENT_COUNT = 64
+SPARSE_ELEMENT_COUNT = 1024
+TOUCHED_ELEMENT_COUNT = 4
 PARAMETER_COUNT = 4
 PHASE_STEP_COUNT = 200
 DEPENDENCE_PERIODS = (1000, 100, 10, 1000, 1000, 30, 1)
 # A record of the output: the step, the rank, the parameters, and the three words of a State.
 RECORD = struct.Struct("<6Q")
-RECORD_WEIGHTS = [model.mix_bits(index + 1) | 1 for index in range(6)]
+CHECKSUM_WEIGHTS = [model.mix_bits(index + 1) | 1 for index in range(2 * SPARSE_ELEMENT_COUNT)]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -24,6 +26,7 @@ class LoopSettings:
     commit: str = "deferred"
     checkpoint_interval_ms: int = 10
     step_delay_us: int = 0  # `apply` sleeps this long, until the log directory has a file named "stop".
+    mode: str = "vectors"  # With the exact arithmetic also "in-place" or "touched". Both have an output recomputer.
 
     def encode(self) -> str:
         return json.dumps(dataclasses.asdict(self))
@@ -64,6 +67,39 @@ def run_exact_steps(step_count: int, rank_count: int) -> Iterator[Step]:
         yield Step(parameters, states)
 
 
+def list_touched_indices(step: int, parameters: int, rank: int) -> list[int]:
+    indices = [0]
+    bits = model.mix_bits(step * PARAMETER_COUNT + parameters) + rank
+    while len(indices) < TOUCHED_ELEMENT_COUNT:
+        bits = model.mix_bits(bits + 1)
+        shift = (bits >> 32) % SPARSE_ELEMENT_COUNT.bit_length()
+        indices.append(SPARSE_ELEMENT_COUNT - 1 - (bits % (SPARSE_ELEMENT_COUNT - 1) >> shift))
+    return indices
+
+
+def describe_offsets(offsets: list[int]) -> State:
+    """The initial carry has the factors 0, so every state has them."""
+    return State(offsets[0], offsets[-1], compute_checksum(word for offset in offsets[1:] for word in (0, offset)))
+
+
+def run_touched_steps(step_count: int, rank_count: int) -> Iterator[Step]:
+    """A rank's State describes the elements that it touches. Only the last carry has a checksum."""
+    offsets = [0] * SPARSE_ELEMENT_COUNT
+    carry = State(0, 0, 0)
+    for step in range(step_count):
+        parameters = get_parameters(step, carry)
+        states = []
+        for rank in range(rank_count):
+            indices = list_touched_indices(step, parameters, rank)
+            states.append(describe_offsets([offsets[index] for index in indices]))
+            for identity, part in ((0, indices[:1]), (parameters, indices[1:])):
+                factor, offset, stride = model.make_input(step * PARAMETER_COUNT + identity, rank)
+                for position, index in enumerate(part):
+                    offsets[index] = (factor * offsets[index] + offset + position * stride) & model.WORD_MASK
+        carry = describe_offsets(offsets) if step == step_count - 1 else State(offsets[0], offsets[-1], 0)
+        yield Step(parameters, [*states, carry])
+
+
 def run_rounding_steps(step_count: int, rank_count: int) -> Iterator[Step]:
     states = [State(0.0, 0.0, 0)]
     for step in range(step_count):
@@ -77,5 +113,11 @@ def run_rounding_steps(step_count: int, rank_count: int) -> Iterator[Step]:
         yield Step(parameters, states)
 
 
-def compute_record_checksum(record: tuple[int, ...]) -> int:
-    return sum(weight * word for weight, word in zip(RECORD_WEIGHTS, record)) & model.WORD_MASK
+def run_steps(settings: LoopSettings, rank_count: int) -> Iterator[Step]:
+    if settings.arithmetic == "rounding":
+        return run_rounding_steps(settings.step_count, rank_count)
+    return (run_touched_steps if settings.mode == "touched" else run_exact_steps)(settings.step_count, rank_count)
+
+
+def compute_checksum(words: Iterable[int]) -> int:
+    return sum(weight * word for weight, word in zip(CHECKSUM_WEIGHTS, words)) & model.WORD_MASK

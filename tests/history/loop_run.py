@@ -79,7 +79,7 @@ def run_loop(scenario: Scenario, injector: FaultInjector, settings: LoopSettings
 
 def run_loops(scenario: Scenario, injector: FaultInjector, fault_count: int, binary_directory: Path,
               directory: Path) -> Report:
-    settings = LoopSettings(scenario.loop_arithmetic, STEP_COUNT, step_delay_us=STEP_DELAY_US)
+    settings = LoopSettings(scenario.loop_arithmetic, STEP_COUNT, step_delay_us=STEP_DELAY_US, mode=scenario.loop_mode)
     reference = record_reference(binary_directory, directory / "reference", scenario.rank_count, settings)
     report = Report(list(reference.check_against_model(settings)))
     while not report.violations and injector.counts.total() < fault_count:

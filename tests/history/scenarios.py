@@ -20,6 +20,13 @@ LONG_FAULTS = ("partition", "empty disk", "pause", "halves", "old disk", "no rec
 SHORT_FAULTS = ("short partition", "short pause", "replacement", "three sides")
 SHUTDOWN_FAULTS = ("drain", "stop", "terminate all", "power loss", "drain")
 RESTART_FAULTS = ("growing partition", "majority restart", "old state", "restarted partition", "broken link")
+# Only a step loop evicts hosts and gives ranks back.
+MOVE_FAULTS = ("failed disk", "slow host", "drain", "none", "empty disk", "old disk", "pause", "partition",
+               "replacement", "drain", "stop", "power loss")
+# With --start-timeout a job continues only while a majority of the node ranks have ranks, which these faults ensure.
+START_FAULTS = ("missing hosts", "drain", "failed disk", "slow host")
+
+CHAINED = "--algorithm chained-tree"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -33,21 +40,26 @@ class Scenario:
     max_pause_s: float = 0.9
     replay_step_count: int = 0  # If positive, the job is `rankscan replay` instead of the recorder.
     loop_arithmetic: str = ""  # If it is set, the job is the loop recorder.
+    loop_mode: str = "vectors"  # See LoopSettings.
     continues_processes: bool = True  # Otherwise the job must kill and restart a stopped process.
     # If positive, each host is a machine of cluster.py, and `cluster_faults` replaces `faults`.
     spare_count: int = 0
     cluster_faults: tuple[str, ...] = ()
+    has_start_timeout: bool = False  # The job may start without some machines, and --rendezvous names three.
 
     def get_launch_options(self) -> list[str]:
         hosts = f"--virtual-nodes {self.host_count}" if self.host_count > 1 and self.spare_count == 0 else ""
         limits = f"--timeout {self.timeout_ms}ms --max-restarts 100000"
-        return f"-n {self.rank_count} {hosts} {limits} {self.options}".split()
+        start = "--start-timeout 2s" if self.has_start_timeout else ""
+        return f"-n {self.rank_count} {hosts} {limits} {start} {self.options}".split()
 
 
 def make_cluster_scenario(rank_count: int, host_count: int, loop_arithmetic: str = "",
-                          faults: tuple[str, ...] = LONG_FAULTS + SHORT_FAULTS) -> Scenario:
-    return Scenario(rank_count, host_count, "--takeover-after 300ms --cores 1 --no-pin", timeout_ms=2000, max_pause_s=3,
-                    loop_arithmetic=loop_arithmetic, spare_count=1, cluster_faults=faults)
+                          faults: tuple[str, ...] = LONG_FAULTS + SHORT_FAULTS, loop_mode: str = "vectors",
+                          options: str = "--cores 1") -> Scenario:
+    return Scenario(rank_count, host_count, f"--takeover-after 300ms {options} --no-pin", timeout_ms=2000,
+                    max_pause_s=3, loop_arithmetic=loop_arithmetic, loop_mode=loop_mode, spare_count=1,
+                    cluster_faults=faults, has_start_timeout="missing hosts" in faults)
 
 
 SCENARIOS = {
@@ -79,6 +91,8 @@ SCENARIOS = {
     "loop-one-host": Scenario(5, options="--cores 2", loop_arithmetic="exact"),
     "loop-hosts": Scenario(7, 3, "--link-loss 1", loop_arithmetic="rounding"),
     "loop-shared-lanes": Scenario(23, 3, "--cores 2 --link-delay 200us", loop_arithmetic="exact"),
+    "loop-in-place": Scenario(23, 3, "--cores 2 --link-loss 1", loop_arithmetic="exact", loop_mode="in-place"),
+    "loop-touched": Scenario(23, 4, f"--cores 2 {CHAINED}", loop_arithmetic="exact", loop_mode="touched"),
     "hung-ranks": Scenario(6, 3, "--kill-after 500ms", (*RANK_STOPS, LEADER_STOP), max_pause_s=0,
                            continues_processes=False),
     "hung-loop": Scenario(6, 3, "--kill-after 500ms", (*RANK_STOPS, *HOST_STOPS, LEADER_STOP), max_pause_s=2,
@@ -91,4 +105,10 @@ SCENARIOS = {
     "restarts": make_cluster_scenario(9, 5, faults=RESTART_FAULTS),
     "mixed-loop": make_cluster_scenario(13, 5, "rounding",
                                         RESTART_FAULTS + SHUTDOWN_FAULTS + LONG_FAULTS + SHORT_FAULTS),
+    "moves-in-place": make_cluster_scenario(33, 5, "exact", MOVE_FAULTS, "in-place", "--cores 2"),
+    "moves-chained": make_cluster_scenario(13, 5, "exact", MOVE_FAULTS, "in-place", f"--cores 1 {CHAINED}"),
+    "moves-touched": make_cluster_scenario(33, 5, "exact", MOVE_FAULTS, "touched", f"--cores 2 {CHAINED}"),
+    "moves-vectors": make_cluster_scenario(33, 5, "exact", MOVE_FAULTS, "vectors", f"--cores 2 {CHAINED}"),
+    "moves-rounding": make_cluster_scenario(33, 5, "rounding", MOVE_FAULTS, "vectors", "--cores 2"),
+    "late-hosts": make_cluster_scenario(13, 5, "exact", START_FAULTS, "touched"),
 }

@@ -23,6 +23,7 @@ JOB_FAULT_COUNT = 6
 # The loop must outlast the faults.
 LOOP_STEPS_PER_FAULT = 1500
 LOOP_STEP_DELAY_US = 3000
+IN_PLACE_STEP_DELAY_US = 1000  # The ranks of a lane sleep one after the other.
 
 
 def run_job(scenario: Scenario, injector: FaultInjector, fault_count: int, program: Path,
@@ -33,7 +34,7 @@ def run_job(scenario: Scenario, injector: FaultInjector, fault_count: int, progr
     (directory / "logs").mkdir(parents=True)
     command = [str(program), "run", *scenario.get_launch_options()]
     with create_network(scenario.host_count + scenario.spare_count) as network, \
-            Cluster(network, command, make_arguments, scenario.host_count, directory) as cluster:
+            Cluster(network, command, make_arguments, scenario, directory) as cluster:
         driver = ClusterDriver(cluster, scenario, injector.random)
         fault = None
         try:
@@ -71,8 +72,9 @@ def run_cluster_recorders(scenario: Scenario, injector: FaultInjector, fault_cou
 
 def run_cluster_loops(scenario: Scenario, injector: FaultInjector, fault_count: int, binary_directory: Path,
                       directory: Path) -> Report:
+    step_delay_us = LOOP_STEP_DELAY_US if scenario.loop_mode == "vectors" else IN_PLACE_STEP_DELAY_US
     settings = LoopSettings(scenario.loop_arithmetic, LOOP_STEPS_PER_FAULT * (1 + min(JOB_FAULT_COUNT, fault_count)),
-                            step_delay_us=LOOP_STEP_DELAY_US)
+                            step_delay_us=step_delay_us, mode=scenario.loop_mode)
     reference = record_reference(binary_directory, directory / "reference", scenario.rank_count, settings)
     report = Report(list(reference.check_against_model(settings)))
     log_directory = directory / "run" / "logs"

@@ -23,7 +23,8 @@ def make_log(rank: int, *epochs: tuple[int, int, int]) -> list[dict[str, Any]]:
     """Each epoch is its recovery count, its first step and its start time. It applies 10 steps."""
     log: list[dict[str, Any]] = [{"event": "start", "rank": rank, "clock_offset_ns": 0}]
     for epoch, first_step, start_ns in epochs:
-        log.append({"event": "begin", "epoch": epoch, "first_step": first_step, "start_ns": start_ns})
+        log.append({"event": "begin", "epoch": epoch, "first_step": first_step, "eviction_count": 0,
+                    "start_ns": start_ns})
         log.append({"event": "apply", "first_step": first_step, "step_count": 10, "start_ns": start_ns + 1})
     return log
 
@@ -57,6 +58,7 @@ DEFECTS: dict[str, tuple[str, Callable[[Run], object]]] = {
     "repeated step": ("drain", lambda run: run.logs["rank-1-1.jsonl"][-1].update(step_count=11)),
     "timeout in a drain": ("drain", lambda run: run.logs["rank-1-1.jsonl"].append(
         {"event": "call", "status": "timeout", "start_ns": 15, "end_ns": 25})),
+    "other eviction count": ("eviction count", lambda run: run.logs["rank-1-2.jsonl"][1].update(eviction_count=1)),
     "two sides": ("one membership", lambda run: run.logs.update({"rank-1-3.jsonl": make_log(1, (1, 10, 30))})),
 }
 

@@ -27,10 +27,11 @@ class Run:
     output: bytearray
 
 
-@pytest.fixture(scope="module", params=["exact", "rounding"])
+@pytest.fixture(scope="module", params=["exact vectors", "rounding vectors", "exact in-place", "exact touched"])
 def recorded_run(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Run:
     binary_directory = Path(os.environ["RANKSCAN_BINARY_DIRECTORY"])
-    settings = LoopSettings(request.param, STEP_COUNT, window=32)
+    arithmetic, mode = request.param.split()
+    settings = LoopSettings(arithmetic, STEP_COUNT, window=32, mode=mode)
     reference = record_reference(binary_directory, tmp_path_factory.mktemp("reference"), RANK_COUNT, settings)
     directory = tmp_path_factory.mktemp("history")
     subprocess.run([binary_directory / "rankscan", "run", "-n", str(RANK_COUNT), "--timeout", "60s",

@@ -28,14 +28,20 @@ inline std::uint64_t read_parent_identifier() {
   return start_ticks << kProcessIdBits | static_cast<std::uint64_t>(parent);
 }
 
+// Empty unless the variable HISTORY_MACHINE is set.
+inline std::string get_machine_name() {
+  const char* const machine = std::getenv("HISTORY_MACHINE");
+  return machine == nullptr ? "" : machine;
+}
+
 class HistoryLog {
  public:
-  // Creates a file in `directory`. The variable HISTORY_MACHINE names the machine.
+  // Creates a file in `directory`.
   HistoryLog(const std::filesystem::path& directory, const Communicator& communicator) {
     const std::int64_t unix_time_ns =
         std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
     const std::int64_t clock_offset_ns = unix_time_ns - get_time_ns();
-    const char* machine = std::getenv("HISTORY_MACHINE");
+    const std::string machine = get_machine_name();
     file_.exceptions(std::ios::failbit | std::ios::badbit);
     file_.open(directory / fmt::format("rank-{}-{}.jsonl", communicator.rank(), unix_time_ns));
     // The recovery count of a job without named machines starts again if its only agent restarts, so that agent is
@@ -43,8 +49,8 @@ class HistoryLog {
     write_record({{"event", "start"},
                   {"rank", communicator.rank()},
                   {"rank_count", communicator.size()},
-                  {"lineage", machine == nullptr && communicator.get_host_count() == 1 ? read_parent_identifier() : 0},
-                  {"machine", machine == nullptr ? "" : machine},
+                  {"lineage", machine.empty() && communicator.get_host_count() == 1 ? read_parent_identifier() : 0},
+                  {"machine", machine},
                   {"clock_offset_ns", clock_offset_ns}});
   }
 
