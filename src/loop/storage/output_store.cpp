@@ -65,6 +65,7 @@ StepRange OutputStore::open() {
   pause_controller_.begin_epoch();
   auditor_ = std::make_unique<OutputAuditor>(io_, files_, survey_.open_directories());
   const SurveyResult& survey = auditor_->get_survey();
+  is_directory_shared_ = survey.is_shared;
   appender_.set_host_rank_count(survey.host_rank_count);
   checkpointer_.begin_epoch(survey.rank_ranges.front().first == group_->get_rank());
   const std::uint64_t first_step = step_count_ - group_->reduce_max(step_count_ - open_own_files(survey));

@@ -113,6 +113,7 @@ TEST_F(ReplayOutputFaults, AResumeRewritesTheRecordsOfAFailedFsync) {
   const ProcessResult failure = run_with_failing_fsync(EIO, part_path, "--verify");
   EXPECT_EQ(failure.exit_status, 1) << failure;
   EXPECT_THAT(failure.standard_error, HasSubstr("part-00001: Input/output error"));
+  EXPECT_THAT(failure.standard_error, testing::Not(HasSubstr("recovering"))) << "the directory is shared";
   const ProcessResult result = Subprocess(make_command("--resume")).wait();
   std::filesystem::resize_file(part_path, 0);  // As if the page cache were dropped.
   expect_all_records(result);
