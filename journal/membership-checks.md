@@ -94,7 +94,10 @@ completed a call shortly before. Before the rule, 2 of 10,000 seeds from 1,000,0
 - In the last, idle hosts of a dead job never timed out. New launchers refused to join that job, because it was stopping, and each
   of their queries counted as contact with it. Only hosts that have joined the job count now.
 
-The scenarios have since gained start timeouts and slow stores, so these numbers name other scenarios now.
+The scenarios have since gained start timeouts and slow stores, so these numbers name other scenarios now. In a
+sweep of 30,000, one seed remains that is not fixed: in 2007983, a stop request in the instant of the first membership ends the job
+as failed instead of stopped. The simulated launcher, unlike the real one, does not mark a rank's exit as part of a stop, which may
+be the cause.
 
 Two guards keep idle voters from ending a job whose ranks may run. The mutation removes both, because removing only the one in
 `build_end` was not found in 6,500 seeds, nor by two directed scenarios. That guard has no test of its own.

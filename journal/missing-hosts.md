@@ -31,5 +31,6 @@ previous choice can arrive.
 - A second rendezvous host reported a duplicate node rank to a host that node 0 had already listed, which failed that job.
 - At first a host did not report a partial first membership for which it had accepted no successor. Restored copies of the state
   then hid a running job (seed 13245). Every stored job is reported now.
+- Restarted hosts left a running job for a first membership that only its builder had, and so lost their votes (seed 2005354).
 - **Two machines with node rank 0 completed a majority on each side of a partition** (seed 6934). No rule can prevent that, since
   each side sees a valid start. It is a documented limit, and the checker counts it as lost state.

@@ -169,6 +169,19 @@ bool DurableRecord::is_displaced(const Membership& membership) const {
                              [&](const auto& entry) { return entry.was_listed && entry.job_id == membership.job_id; });
 }
 
+bool DurableRecord::is_obsolete_first_membership(const Membership& membership) const {
+  const Peer* const listed = membership.find_listed_peer(options_.self.host_id);
+  if (listed == nullptr || membership.version.generation != 1 || membership.job_id == state_.job_id ||
+      get_votes().version.generation < 2) {
+    return false;
+  }
+  const auto is_listed = [&](const StoredIncarnation& entry) {
+    return entry.incarnation == listed->incarnation && entry.job_id == state_.job_id;
+  };
+  return std::ranges::any_of(state_.incarnations, is_listed) ||
+         std::ranges::any_of(state_.former_incarnations, is_listed);
+}
+
 bool DurableRecord::has_retired(std::uint64_t job_id, std::uint64_t generation) const {
   return std::ranges::any_of(state_.retirements, [&](const Retirement& entry) {
     return entry.job_id == job_id && entry.generation >= generation;

@@ -212,6 +212,17 @@ TEST(MissingHosts, AFirstMembershipThatNoOtherHostReceivedPreventsNoLaterJob) {
   EXPECT_THAT(job.list_running_hosts(), ElementsAre(0, 1, 2));
 }
 
+TEST(MissingHosts, ARestartedHostKeepsItsVotesInsteadOfJoiningAnObsoleteFirstMembership) {
+  PartialJob job(3);
+  job.start_launchers({0, 1, 2});
+  job.isolate_first_membership();
+  ASSERT_TRUE(job.run_until_step());
+  partition_ports(job, {1, 3});
+  job.start_launchers({2});
+  job.run_for(3 * kStartTimeoutNs);
+  EXPECT_EQ(job.get_membership(2), nullptr);
+}
+
 // Host 0 outlives the first job behind a partition. Host 4, which knows only the second job, restarts and joins it.
 TEST(MissingHosts, AHostThatLeftARunningJobForADeadOneCompletesNoMajority) {
   PartialJob job(5);
