@@ -25,7 +25,7 @@ struct Peer {
   Address address;
 
   // In a membership: the host was missing at the start of the job, so its agent and its address are unknown.
-  [[nodiscard]] bool is_missing() const { return incarnation == 0 && address.port == 0; }
+  [[nodiscard]] bool is_missing() const { return host_id >= 0 && incarnation == 0 && address.port == 0; }
   bool operator==(const Peer&) const = default;
   static auto get_fields(auto& self) { return std::tie(self.host_id, self.incarnation, self.address); }
 };
