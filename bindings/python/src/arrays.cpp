@@ -39,8 +39,10 @@ void mark_value_bytes(const py::dtype& dtype, std::span<std::byte> mask) {
     // The x87 format has a mantissa of 64 bits, and uses 10 of its bytes.
     const auto code = base.attr("char").cast<char>();
     const bool is_x87 = std::numeric_limits<long double>::digits == 64 && (code == 'g' || code == 'G');
+    const bool is_native = base.attr("isnative").cast<bool>();
     for (std::size_t index = 0; index < mask.size(); ++index) {
-      if (!is_x87 || index % sizeof(long double) < 10) mask[index] = std::byte{0xff};
+      const std::size_t native_index = is_native ? index : mask.size() - 1 - index;
+      if (!is_x87 || native_index % sizeof(long double) < 10) mask[index] = std::byte{0xff};
     }
     return;
   }

@@ -106,6 +106,20 @@ def check_broken_promise():
         make_loop(in_place_check_interval=0).run(INITIAL, get_surcharge, fold_dense, apply_dense)
 
 
+def check_byte_order():
+    # The inputs differ from the identity only in bytes that are padding in the native byte order.
+    dtype = np.dtype(np.longdouble).newbyteorder()
+    operator = rankscan.Operator("max", lambda lower, upper: np.maximum(lower, upper).astype(dtype), np.ones((), dtype),
+                                 exact=True, element_wise=True)
+
+    def raise_element(step, parameters, vector, output=None):
+        vector[step] = max(vector[step], 1 + (world.rank + 1) * 2.0**-40)
+
+    loop = make_loop(operator, is_in_place=True, in_place_check_interval=1)
+    result = loop.run(np.ones(STEP_COUNT, dtype), None, raise_element, raise_element)
+    assert np.all(result.carry == 1 + world.size * 2.0**-40)
+
+
 def check_padding():
     dtype = np.dtype([("count", "i2"), ("sum", np.longdouble)], align=True)
     random = np.random.default_rng(world.rank)

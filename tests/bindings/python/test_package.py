@@ -62,7 +62,7 @@ def test_step_loop(name, tmp_path):
 
 
 @pytest.mark.parametrize("name", ["results", "broken_promise", "padding", "invalid_indices", "exact_identity",
-                                  "kept_and_changed_arrays"])
+                                  "kept_and_changed_arrays", "byte_order"])
 def test_in_place_loop(name):
     run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "5", "--timeout", "30s", "--virtual-nodes", "2",
                 "--cores", "1", "--", sys.executable, Path(__file__).with_name("in_place_program.py"), name)
