@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <cstring>
@@ -57,6 +58,12 @@ bool decode_indices(Bytes& input, std::size_t element_count, std::span<std::uint
     index = static_cast<std::uint32_t>(next_index++);
   }
   return remove_prefix(input, length);
+}
+
+// The flags are read as bytes, because a bool with another value than 0 or 1 is undefined behaviour.
+bool is_header_valid(const std::byte* block) {
+  const Bytes flags(block + offsetof(BlockHeader, is_fold_skipped), block + offsetof(BlockHeader, form));
+  return std::ranges::max(flags) <= std::byte{1} && get_header(block).form <= BlockForm::kHeaderOnly;
 }
 
 }  // namespace
@@ -116,7 +123,7 @@ std::size_t BlockCodec::decode_elements(Bytes input, std::size_t count, std::byt
 
 bool BlockCodec::decode_block(Bytes& input, std::byte* block) const noexcept {
   return remove_prefix(input, zero_codec_.decode_vector(input, {block, sizeof(BlockHeader)})) &&
-         operation_.get_stored_count(block) <= operation_.get_element_count() &&
+         is_header_valid(block) && operation_.get_stored_count(block) <= operation_.get_element_count() &&
          (get_header(block).form != BlockForm::kSparse ||
           (operation_.is_sparse() &&
            decode_indices(input, operation_.get_element_count(), operation_.get_indices(block)))) &&

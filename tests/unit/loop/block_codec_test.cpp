@@ -89,6 +89,14 @@ TEST(BlockCodec, RejectsAnIndexBeyondTheVector) {
   EXPECT_THROW(Endpoint(0, true).decode_blocks(sender.encode_blocks()), Error);
 }
 
+TEST(BlockCodec, RejectsAnInvalidFlagOrForm) {
+  for (const std::size_t offset : {offsetof(BlockHeader, is_validated), offsetof(BlockHeader, form)}) {
+    Endpoint sender(0, true);
+    sender.get_block(0)[offset] = std::byte{3};
+    EXPECT_THROW(Endpoint(0, true).decode_blocks(sender.encode_blocks()), Error) << offset;
+  }
+}
+
 TEST(BlockCodec, LeavesIncompressibleBlocksUnencoded) {
   Endpoint sender(0, false);
   std::mt19937 random(1);
