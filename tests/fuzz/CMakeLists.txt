@@ -20,3 +20,6 @@ foreach(harness IN LISTS harnesses)
 endforeach()
 target_link_libraries(csv_fuzzer PRIVATE rankscan_replay_input)
 target_link_libraries(trade_file_fuzzer PRIVATE rankscan_replay_input)
+target_link_libraries(shard_transfer_fuzzer PRIVATE rankscan_replay_input)
+target_compile_definitions(shard_transfer_fuzzer PRIVATE
+  RANKSCAN_SHARD_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/process/replay/stored/0.2.0/shards")
