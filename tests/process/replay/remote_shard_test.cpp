@@ -154,6 +154,27 @@ TEST_F(RemoteShards, TheJobWaitsForTheLastCopyToReturn) {
   expect_success();
 }
 
+TEST_F(RemoteShards, AServerWithAnotherKeyAtALostHostsPortSuppliesNoEvents) {
+  convert_input(3, 3, "--copies 1");
+  start_hosts();
+  kill_hosts({0});
+  {
+    const TemporaryDirectory other_directory;
+    // It waits for its second host, and serves the same shards meanwhile.
+    Subprocess other_job(
+        make_rankscan_command("replay -n 3 --nodes 2 --node-rank 0 --rendezvous " + make_rendezvous(),
+                              {"--trades", get_path("shards"), "--key-file", create_key_file(other_directory),
+                               "--state-directory", other_directory.get_path() / "state"}));
+    wait_for_message(1, "the peer uses a different job key");
+    ::kill(other_job.get_pid(), SIGKILL);
+    other_job.wait();
+  }
+  start_host(0);
+  // Its server suffices, so the job may finish before this launcher has joined it.
+  const std::unique_ptr<Subprocess> returned_host = std::move(hosts_.extract(0).mapped());
+  expect_success();
+}
+
 TEST_F(RemoteShards, TheJobFindsTheOnlyCopyOnAHostThatArrivesAfterTheStart) {
   convert_input(3, 3, "--copies 1");
   for (const int host : {0, 1}) start_host(host, "--start-timeout 1s");
