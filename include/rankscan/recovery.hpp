@@ -9,8 +9,9 @@
 
 namespace rankscan {
 
-// One rank's transient problem, such as input that it cannot reach. If `attempt`, or a function or callback of a step
-// loop, throws it, all ranks treat that as a kTimeout: they recover and try again.
+// One rank's transient problem, such as input that it cannot reach. If `attempt`, or a step loop's `fold`, `apply` or
+// callback, throws it, all ranks treat that as a kTimeout: they recover and try again. `get_parameters` and the
+// operator must behave alike on all ranks, so they must not throw it.
 class RANKSCAN_EXPORT RecoveryRequest : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
