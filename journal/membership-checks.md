@@ -95,7 +95,7 @@ completed a call shortly before. Before the rule, 2 of 10,000 seeds from 1,000,0
   of their queries counted as contact with it. Only hosts that have joined the job count now.
 
 The scenarios have since gained start timeouts and slow stores, so these numbers name other scenarios now. In a
-sweep of 30,000, one seed remains that is not fixed: in 2007983, a stop request in the instant of the first membership ends the job
+sweep of 40,000, one seed remains that is not fixed: in 2007983, a stop request in the instant of the first membership ends the job
 as failed instead of stopped. The simulated launcher, unlike the real one, does not mark a rank's exit as part of a stop, which may
 be the cause.
 

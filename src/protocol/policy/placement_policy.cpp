@@ -246,6 +246,8 @@ bool PlacementPolicy::decide_links(const HostSurvey& survey, PolicyDecision& dec
 
   // Of two ends of a link, the one that has been quarantined before leaves. The tie-breaker and low node ranks stay.
   const auto get_cost = [this](int host_id) -> std::int64_t {
+    // Half of the node ranks are a majority only with node 0.
+    if (host_id == 0 && membership_.settings.needs_node_majority) return 2;
     if (host_id == membership_.hosts[membership_.tie_breaker].host_id) return 1;
     return -std::int64_t{state_.get_record(host_id).quarantine_count} * INT32_MAX - host_id;
   };
