@@ -15,7 +15,8 @@ void StepApplier::enable_checks(std::uint64_t first_step, std::uint64_t interval
 }
 
 [[gnu::hot]] void StepApplier::apply_steps(std::uint64_t end_step) {
-  backlog_cause_ = BacklogCause::kNone;
+  // A failure is final, and `apply` may have changed that step's state already.
+  if (backlog_cause_ != BacklogCause::kFailure) backlog_cause_ = BacklogCause::kNone;
   while (next_step_ < end_step && !has_backlog()) {
     if (next_step_ + 1 < end_step) {
       const AcceptedStep& next = state_.memory.get_accepted_step(next_step_ + 1);

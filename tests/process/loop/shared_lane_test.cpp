@@ -160,6 +160,18 @@ TEST(SharedLane, EachRankIsCheckedInASampleOfTheStepsOrInAll) {
   });
 }
 
+TEST(SharedLane, ARankWhoseCheckHasFailedDoesNotApplyThatStepAgain) {
+  run_on_ranks(kTwoLanes, [](Communicator& communicator) {
+    LaneProgram program;
+    program.after_apply = [&, next_step = std::uint64_t{0}](std::uint64_t step, std::span<PaddedMap> state) mutable {
+      EXPECT_EQ(step, next_step++);
+      make_corruption(communicator, 2, 128)(step, state);
+    };
+    EXPECT_THAT(program.run_and_check(communicator).message(),
+                StartsWith("step 128: the check of is_in_place failed on rank 2"));
+  });
+}
+
 TEST(SharedLane, AResumeKeepsNoOutputThatABrokenPromiseHasProduced) {
   constexpr const char* kDirectoryVariable = "RANKSCAN_TEST_OUTPUT_DIRECTORY";
   std::optional<TemporaryDirectory> directory;
