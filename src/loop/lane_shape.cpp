@@ -20,10 +20,10 @@ constexpr int kMinSparseRankCount = 8;
 
 LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGeometry& geometry,
                             const LaneSettings& settings) {
-  const auto find_window = [&](std::uint64_t window_bytes) {
+  const auto find_window = [&](std::uint64_t window_bytes, bool is_power_of_two = true) {
     const std::uint64_t memory_limit = std::max<std::uint64_t>(window_bytes / operation.get_block_bytes(), 1);
-    const std::uint64_t limit =
-        std::bit_floor(std::min({memory_limit, kMaxStepsInFlight, settings.max_steps_in_flight}));
+    const std::uint64_t step_count = std::min({memory_limit, kMaxStepsInFlight, settings.max_steps_in_flight});
+    const std::uint64_t limit = is_power_of_two ? std::bit_floor(step_count) : round_batch_length(step_count);
     return settings.window == kAutoWindow ? limit : std::min(settings.window, limit);
   };
   const bool has_lane_inputs = settings.scope == detail::BatchScope::kLane;
@@ -32,7 +32,7 @@ LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGe
                                   : 1;
   const int rank_count = settings.scope == detail::BatchScope::kRanks ? 1 : geometry.rank_count;
   LaneShape shape{.rank_count = rank_count,
-                  .max_window = find_window(scale * kMaxWindowBytes),
+                  .max_window = find_window(scale * kMaxWindowBytes, /*is_power_of_two=*/scale == 1),
                   .has_blocks = has_lane_inputs && (operation.is_sparse() || rank_count > 1),
                   .has_carries = rank_count > 1 || settings.has_state_log};
   // Sparse blocks mostly take address space, of which a lane has enough for 3/4 of two batches. Their memory is limited

@@ -1,6 +1,7 @@
 // Chooses the largest window that memory allows, and the lane memory for it.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 
 #include "base/lane_types.hpp"
@@ -8,6 +9,12 @@
 #include "loop/lane_memory.hpp"
 
 namespace rankscan::loop {
+
+// Each batch length needs its own plan, so lengths have at most two significant bits: 1, 2, 3, 4, 6, 8, 12 and so on.
+[[nodiscard]] constexpr std::uint64_t round_batch_length(std::uint64_t step_count) noexcept {
+  const std::uint64_t highest_bit = std::bit_floor(step_count);
+  return step_count & (highest_bit | highest_bit >> 1U);
+}
 
 // All but has_state_log are equal on all ranks.
 struct LaneSettings {

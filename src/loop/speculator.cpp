@@ -8,17 +8,9 @@
 
 #include "base/assert.hpp"
 #include "loop/exception_status.hpp"
+#include "loop/lane_shape.hpp"
 
 namespace rankscan::loop {
-namespace {
-
-// Each batch length needs its own plan, so lengths have at most two significant bits: 1, 2, 3, 4, 6, 8, 12 and so on.
-std::uint64_t round_batch_length(std::uint64_t step_count) {
-  const std::uint64_t highest_bit = std::bit_floor(step_count);
-  return step_count & (highest_bit | highest_bit >> 1U);
-}
-
-}  // namespace
 
 Speculator::Speculator(RankState& state, StepApplier& applier, TrueCarry& carry, LaneScan& lane,
                        SpeculationStatistics& statistics, std::uint64_t end_step)

@@ -61,6 +61,10 @@ double find_best_fixed_seconds(const Workload& workload) {
   return seconds;
 }
 
+TEST(WindowPolicy, ReachesALargestWindowThatIsNoPowerOfTwo) {
+  EXPECT_EQ(simulate_run({}, {.max_window = 192, .timeout = kAutomatic.timeout}).last_window, 192U);
+}
+
 TEST(WindowPolicy, IsCloseToTheBestFixedWindowForEveryLatencyAndMispredictionRate) {
   for (const microseconds latency : {microseconds(10), microseconds(1000), microseconds(10'000)}) {
     for (const double change_probability : {0.0, 0.01, 0.1, 0.5, 1.0}) {
