@@ -11,9 +11,11 @@ namespace {
 
 using detail::TurnOrder;
 
-// Every rank keeps the snapshots of a short carry. Those of a longer one survive the loss of any one rank of a lane.
+// Every rank keeps the snapshots of a short carry. Only each lane's first ranks keep those of a longer one, but enough
+// that a few deaths cannot lose them even in a job with one lane.
 constexpr std::size_t kMaxShortCarryBytes = std::size_t{16} << 10U;
-constexpr int kSnapshotRankCount = 2;
+constexpr int kMinLaneSnapshotRankCount = 2;
+constexpr int kMinJobSnapshotRankCount = 16;
 
 }  // namespace
 
@@ -90,7 +92,9 @@ Snapshot LaneFollower::read_snapshot(bool needs_carry) const {
   const RankState& state = worker_.get_state();
   const std::span<const std::byte> carry = state.memory.get_snapshot_carry();
   Snapshot snapshot{turn_.accepted_step_count, start_digest_, turn_.snapshot_statistics, {}};
-  if (needs_carry || carry.size() <= kMaxShortCarryBytes || state.rank_index < kSnapshotRankCount) {
+  const int snapshot_rank_count =
+      std::max(kMinLaneSnapshotRankCount, (kMinJobSnapshotRankCount - 1) / lane_.get_geometry().lane_count + 1);
+  if (needs_carry || carry.size() <= kMaxShortCarryBytes || state.rank_index < snapshot_rank_count) {
     snapshot.carry.assign(carry.begin(), carry.end());
   }
   return snapshot;

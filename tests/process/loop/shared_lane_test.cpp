@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <cstdlib>
 #include <cstring>
 #include <numeric>
@@ -216,6 +217,27 @@ TEST(SharedLane, ParametersThatDependOnTheRankFailAllRanksAlike) {
     }
   });
   expect_equal_records(records, 8);
+}
+
+TEST(SharedLane, TheLastSurvivorOfASmallJobHasASnapshotOfALongCarry) {
+  run_on_ranks("-n 4 --cores 1 --timeout 30s --max-restarts 5", [](Communicator& communicator) {
+    std::uint64_t first_step = 0;
+    const auto fold = [&](std::uint64_t step, int /*parameters*/, std::span<std::uint64_t> input) {
+      if (step == 2) std::this_thread::sleep_for(std::chrono::milliseconds(100));  // Makes a snapshot due.
+      if (step == 10 && communicator.get_recovery_count() == 0 && communicator.rank() < 3) {
+        std::this_thread::sleep_for(std::chrono::milliseconds(200));  // Lets the others get here before one has died.
+        std::raise(SIGKILL);
+      }
+      ++input.back();
+    };
+    StepLoop loop(communicator, make_sum_operator<std::uint64_t>(),
+                  {.step_count = 20, .window = 1, .on_start = [&](std::uint64_t step) { first_step = step; }});
+    const auto result = loop.run(
+        std::vector<std::uint64_t>(4096), [](auto /*step*/, auto /*carry*/) { return 0; }, fold,
+        [](auto /*step*/, int /*parameters*/, std::span<std::uint64_t> /*state*/, StepOutput& /*output*/) {});
+    EXPECT_EQ(result.carry.back(), 80U);
+    EXPECT_GE(first_step, 3U);
+  });
 }
 
 // In rank order, one step would take longer than the timeout.
