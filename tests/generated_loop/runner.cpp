@@ -6,17 +6,24 @@
 #include <charconv>
 #include <set>
 #include <stdexcept>
+#include <utility>
 
 namespace rankscan::generated {
 namespace {
 
 class CheckedLoop {
  public:
-  CheckedLoop(const ExpectedLoop& expected, std::size_t loop_index, int rank, RankEnvironment& environment)
-      : expected_(expected), spec_(expected.spec), loop_index_(loop_index), rank_(rank), environment_(environment) {}
+  CheckedLoop(const ExpectedLoop& expected, std::size_t loop_index, Communicator& communicator,
+              RankEnvironment& environment)
+      : expected_(expected),
+        spec_(expected.spec),
+        loop_index_(loop_index),
+        communicator_(communicator),
+        rank_(communicator.rank()),
+        environment_(environment) {}
 
-  StepLoopResult<RangeValue> run_steps(Communicator& communicator, std::uint64_t previous_digest) {
-    StepLoop loop(communicator,
+  StepLoopResult<RangeValue> run_steps(std::uint64_t previous_digest) {
+    StepLoop loop(communicator_,
                   make_operator("range-value", RangeValue{}, std::bind_front(&LoopSpec::combine_values, &spec_),
                                 {.is_exact = spec_.is_exact}),
                   {.step_count = spec_.step_count,
@@ -46,7 +53,10 @@ class CheckedLoop {
     std::uint64_t step = UINT64_MAX;
     if (message.starts_with(kPrefix)) std::from_chars(&message[kPrefix.size()], &message[message.size()], step);
     // The wrong state that a broken promise leaves can also make the next rank's `apply` overflow.
-    if (spec_.is_exact && spec_.broken_promise && step == spec_.broken_promise->step) return;
+    if (has_false_promise() && step == spec_.broken_promise->step && step <= expected_.failed_step.value_or(step) &&
+        (is_promise_failure(status) || spec_.can_operator_fail())) {
+      return;
+    }
     if (is_promise_failure(status)) report_violation("the program keeps its promise there: " + message);
     // A rounding operator must keep its parenthesisation, so a failure in a partial result counts.
     const bool may_fail_earlier = !spec_.is_exact && spec_.can_operator_fail();
@@ -57,6 +67,15 @@ class CheckedLoop {
   }
 
  private:
+  [[nodiscard]] bool has_false_promise() const { return spec_.is_exact && spec_.broken_promise; }
+
+  // A false `fold` reaches the carry, but a false `apply` only the later ranks of its step.
+  [[nodiscard]] bool may_have_wrong_state(std::uint64_t step) const {
+    if (!has_false_promise()) return false;
+    const InjectedFailure& cause = *spec_.broken_promise;
+    return step == cause.step ? rank_ > cause.rank : step > cause.step && cause.function == Function::kFold;
+  }
+
   std::uint64_t get_parameters(std::uint64_t step, std::span<const RangeValue> carry) {
     const std::uint64_t parameters = spec_.get_parameters(carry);
     begin_call(step, Function::kGetParameters);
@@ -82,12 +101,13 @@ class CheckedLoop {
   void apply_state(std::uint64_t step, std::uint64_t parameters, std::span<RangeValue> state, StepOutput& output) {
     begin_call(step, Function::kApply);
     const std::uint64_t hash = hash_state(state, parameters);
+    if (std::exchange(next_step_, step + 1) != step && communicator_.get_recovery_count() == 0) {
+      report_violation(fmt::format("apply got step {} out of order, without a recovery", step));
+    }
     wrong_steps_.erase(step);
     if (hash != expected_.state_hashes.at(step * spec_.rank_count + rank_)) {
       wrong_steps_.insert(step);
-      if (!spec_.broken_promise || step < spec_.broken_promise->step) {
-        report_violation(fmt::format("apply got wrong arguments in step {}", step));
-      }
+      if (!may_have_wrong_state(step)) report_violation(fmt::format("apply got wrong arguments in step {}", step));
     }
     environment_.on_trees(loop_index_, step, hash_trees(state));
     output.add_to_digest(hash);
@@ -138,8 +158,10 @@ class CheckedLoop {
   const ExpectedLoop& expected_;
   const LoopSpec& spec_;
   std::size_t loop_index_;
+  Communicator& communicator_;
   int rank_;
   RankEnvironment& environment_;
+  std::uint64_t next_step_ = 0;
   std::set<std::uint64_t> wrong_steps_;  // Those whose latest `apply` got a wrong state.
 };
 
@@ -164,9 +186,9 @@ ProgramOutcome run_program(Communicator& communicator, std::span<const ExpectedL
   ProgramOutcome outcome;
   std::uint64_t digest = 0;
   for (const ExpectedLoop& expected : program) {
-    CheckedLoop loop(expected, outcome.completed_loop_count, communicator.rank(), environment);
+    CheckedLoop loop(expected, outcome.completed_loop_count, communicator, environment);
     try {
-      const auto result = loop.run_steps(communicator, digest);
+      const auto result = loop.run_steps(digest);
       digest = result.digest;
       outcome.tree_hash += hash_trees(result.carry);
       outcome.chained_step_count += result.statistics.chained_step_count;

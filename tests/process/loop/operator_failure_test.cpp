@@ -95,8 +95,9 @@ BoundedRun run_program(Communicator& communicator, const BoundedProgram& program
     input.back() = combine_bounded(input.back(), program.get_input(get_position(step)));
   };
   const auto apply = [&](std::uint64_t step, int /*parameters*/, std::span<BoundedMap> state, StepOutput& output) {
-    const bool is_promise_false = program.overwrites_input && options.is_in_place;
-    EXPECT_TRUE(is_promise_false || state.back() == states.at(get_position(step))) << "step " << step;
+    // Rank 1 is the first whose vector is not the identity, so the false promise has no effect up to it.
+    const bool follows_false_promise = program.overwrites_input && options.is_in_place && get_position(step) > 1;
+    EXPECT_TRUE(follows_false_promise || state.back() == states.at(get_position(step))) << "step " << step;
     run.applied_steps.push_back(step);
     output.append_record(state.back());
     if (options.is_in_place) fold(step, 0, state);

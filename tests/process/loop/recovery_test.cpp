@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "base/lane.hpp"
 #include "collectives/rank_job.hpp"
 #include "harness/subprocess.hpp"
 #include "loop/model_program.hpp"
@@ -51,7 +52,7 @@ TEST_P(LoopRecovery, RanksKilledInEveryFunctionLeaveTheSequentialOutput) {
       const std::uint64_t epoch = communicator.get_recovery_count();
       if (epoch >= kKillCount || std::cmp_not_equal(epoch % 4, communicator.rank())) return;
       if ((callback == static_cast<Callback>(epoch / 4) && call_counts[epoch]++ == (epoch * 37 + GetParam()) % 100) ||
-          (callback == Callback::kApply && apply_counts[epoch]++ == 100)) {
+          (callback == Callback::kApply && apply_counts[epoch]++ == 100 && !detail::Lane(communicator).is_leader())) {
         std::raise(SIGKILL);
       }
     };
