@@ -69,7 +69,7 @@ void draw_promise(LoopSpec& spec) {
   spec.is_sparse = spec.is_in_place && random.draw_percent(40);
 }
 
-LoopSpec draw_loop(Random& random, int rank_count, bool suits_chaining) {
+LoopSpec draw_loop(Random& random, int rank_count, ProgramOptions options) {
   LoopSpec spec{.seed = random.draw_bits(),
                 .rank_count = rank_count,
                 .step_count = random.draw_between<std::uint64_t>(0, random.draw_one_of({3, 12, 60, 400})),
@@ -80,7 +80,7 @@ LoopSpec draw_loop(Random& random, int rank_count, bool suits_chaining) {
                 .touched_percent = random.draw_one_of<std::uint64_t>({100, 100, 30, 3}),
                 .change_percent = random.draw_one_of<std::uint64_t>({0, 0, 2, 10, 50, 100}),
                 .has_feedback = random.draw_percent(50)};
-  if (suits_chaining) {
+  if (options.suits_chaining) {
     spec.step_count = std::max(spec.step_count, random.draw_between<std::uint64_t>(5, 100));
     if (spec.window == 1) spec.window = 12;
     spec.is_exact = true;
@@ -93,7 +93,7 @@ LoopSpec draw_loop(Random& random, int rank_count, bool suits_chaining) {
     if (random.draw_percent(50)) spec.costly_rank = random.draw_index(rank_count);
   }
   if (random.draw_percent(20)) spec.long_output_steps = draw_interval(random, spec.step_count, 20);
-  draw_promise(spec);
+  if (options.allows_in_place) draw_promise(spec);
   return spec;
 }
 
@@ -203,12 +203,12 @@ std::vector<std::uint64_t> ExpectedLoop::list_records(std::uint64_t step_count) 
   return records;
 }
 
-std::vector<ExpectedLoop> generate_program(std::uint64_t seed, int rank_count, bool suits_chaining) {
+std::vector<ExpectedLoop> generate_program(std::uint64_t seed, int rank_count, ProgramOptions options) {
   Random random(seed);
-  std::vector<ExpectedLoop> program{run_sequentially(draw_loop(random, rank_count, suits_chaining), 0)};
+  std::vector<ExpectedLoop> program{run_sequentially(draw_loop(random, rank_count, options), 0)};
   for (int count = random.draw_one_of({0, 0, 1, 2}); count > 0; --count) {
     // Loops with equal options are the hardest to tell apart after a restart.
-    LoopSpec spec = random.draw_percent(50) ? program.back().spec : draw_loop(random, rank_count, suits_chaining);
+    LoopSpec spec = random.draw_percent(50) ? program.back().spec : draw_loop(random, rank_count, options);
     spec.seed = random.draw_bits();
     program.push_back(run_sequentially(spec, program.back().digest));
   }

@@ -106,9 +106,13 @@ struct ExpectedLoop {
   [[nodiscard]] std::vector<std::uint64_t> list_records(std::uint64_t step_count) const;
 };
 
-// Draws one to three loops, and runs them rank after rank, without the library. With `suits_chaining` they are exact,
-// longer, never in lockstep, and their parameters change rarely.
-std::vector<ExpectedLoop> generate_program(std::uint64_t seed, int rank_count, bool suits_chaining = false);
+struct ProgramOptions {
+  bool suits_chaining = false;  // The loops are exact, longer, never in lockstep, and their parameters change rarely.
+  bool allows_in_place = true;  // It changes no other property of a seed's program.
+};
+
+// Draws one to three loops, and runs them rank after rank, without the library.
+std::vector<ExpectedLoop> generate_program(std::uint64_t seed, int rank_count, ProgramOptions options = {});
 
 std::string describe_program(std::span<const ExpectedLoop> program);
 

@@ -27,9 +27,10 @@ struct GeneratedJob {
   bool has_output = false;
   std::uint64_t kill_count = 0;
   std::string layout;
+  bool allows_in_place = true;
 
   [[nodiscard]] std::vector<ExpectedLoop> generate_program(int group) const {
-    return generated::generate_program(seed * 2 + group, group_size);
+    return generated::generate_program(seed * 2 + group, group_size, {.allows_in_place = allows_in_place});
   }
 };
 
@@ -97,10 +98,7 @@ std::uint64_t get_seed_count() {
   return text == nullptr ? 40 : std::stoull(text);
 }
 
-using GeneratedProgram = testing::TestWithParam<std::uint64_t>;
-
-TEST_P(GeneratedProgram, HasTheSequentialResultAndOutputOrFailsAlikeOnAllRanks) {
-  const GeneratedJob job = draw_job(GetParam());
+void run_and_check_job(const GeneratedJob& job) {
   std::optional<TemporaryDirectory> directory;
   if (!is_rank_process()) setenv(kDirectoryVariable, directory.emplace().get_path().c_str(), 1);
   const std::string launch =
@@ -128,6 +126,16 @@ TEST_P(GeneratedProgram, HasTheSequentialResultAndOutputOrFailsAlikeOnAllRanks) 
     }
   }
 }
+
+using GeneratedProgram = testing::TestWithParam<std::uint64_t>;
+
+TEST_P(GeneratedProgram, HasTheSequentialResultAndOutputOrFailsAlikeOnAllRanks) {
+  GeneratedJob job = draw_job(GetParam());
+  job.allows_in_place = false;
+  run_and_check_job(job);
+}
+
+TEST_P(GeneratedProgram, HasThemAlsoIfLoopsMayBeInPlace) { run_and_check_job(draw_job(GetParam())); }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedProgram, testing::Range<std::uint64_t>(0, get_seed_count()));
 

@@ -190,9 +190,8 @@ class ProgramRun final : private generated::RankEnvironment {
       ranks_;  // Destroyed first, because their programs then run to their ends.
 };
 
-void simulate_program(const Job& job, std::uint64_t seed, Coverage& coverage) {
-  const std::vector<ExpectedLoop> program = generated::generate_program(
-      seed, job.get_rank_count(), job.config.settings.plan.algorithm == plan::Algorithm::kChainedTree);
+void simulate_program(const Job& job, const std::vector<ExpectedLoop>& program, std::uint64_t seed,
+                      Coverage& coverage) {
   std::vector<ExpectedLoop> lockstep_program = program;
   for (ExpectedLoop& loop : lockstep_program) loop.spec.window = 1;
   TreeHashes tree_hashes;
@@ -203,16 +202,26 @@ void simulate_program(const Job& job, std::uint64_t seed, Coverage& coverage) {
       .run_to_exit(random, {random.draw_between<std::size_t>(1, 4), boundary_count});
 }
 
+void simulate_program_variants(const Job& job, std::uint64_t seed, Coverage& coverage) {
+  generated::ProgramOptions options{.suits_chaining =
+                                        job.config.settings.plan.algorithm == plan::Algorithm::kChainedTree};
+  const std::vector<ExpectedLoop> program = generated::generate_program(seed, job.get_rank_count(), options);
+  simulate_program(job, program, seed, coverage);
+  if (std::ranges::none_of(program, [](const ExpectedLoop& loop) { return loop.spec.is_in_place; })) return;
+  options.allows_in_place = false;
+  simulate_program(job, generated::generate_program(seed, job.get_rank_count(), options), seed, coverage);
+}
+
 }  // namespace
 
 void simulate_loop_seed(std::uint64_t seed, Coverage& coverage) {
-  simulate_program(draw_loop_job(seed), seed, coverage);
+  simulate_program_variants(draw_loop_job(seed), seed, coverage);
 }
 
 void simulate_chained_loop_seed(std::uint64_t seed, Coverage& coverage) {
   Job job = draw_loop_job(seed);
   force_chaining(job);
-  if (job.config.endpoints.size() > 1) simulate_program(job, seed, coverage);
+  if (job.config.endpoints.size() > 1) simulate_program_variants(job, seed, coverage);
 }
 
 }  // namespace rankscan::simulation

@@ -9,7 +9,7 @@ namespace rankscan::simulation {
 inline constexpr std::uint64_t kFirstSharedLaneSeed = 100'000'000;
 
 // The seed's generated program runs three times: in lockstep, with its own windows, and with faults in several epochs.
-// Throws Violation.
+// A program that sets is_in_place also runs without that option. Throws Violation.
 void simulate_loop_seed(std::uint64_t seed, Coverage& coverage);
 // The same, with settings under which the loop chains the carry wherever a plan exists.
 void simulate_chained_loop_seed(std::uint64_t seed, Coverage& coverage);
