@@ -80,7 +80,7 @@ void compare_with_reference(Communicator& communicator, const auto& run) {
         run(communicator, make_operator("reference", Line{}, compose_vectors, {.is_exact = is_exact}));
     EXPECT_EQ(run(communicator,
                   make_operator("costly", Line{}, CountedComposition{is_exact, std::chrono::microseconds(5), &count},
-                                {.is_exact = is_exact, .has_exact_identity = !is_exact})),
+                                {.is_exact = is_exact, .has_exact_identity = true})),
               expected);
     communicator.all_reduce(counts, counts, make_sum_operator<std::uint64_t>()).throw_if_failed();
     EXPECT_LT(count, reference_count / 3) << "is_exact " << is_exact;
