@@ -60,7 +60,8 @@ struct AffineComposition {
 using AffineOperator = Operator<AffineMap, AffineComposition>;
 
 [[nodiscard]] inline AffineOperator make_affine_operator() {
-  return make_operator("affine", AffineMap{}, AffineComposition{}, {.is_exact = true, .is_element_wise = true});
+  return make_operator("affine", AffineMap{}, AffineComposition{},
+                       {.is_exact = true, .is_element_wise = true, .has_exact_identity = true});
 }
 
 }  // namespace rankscan

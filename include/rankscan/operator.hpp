@@ -26,7 +26,7 @@ struct OperatorOptions {
   // Element i of the result depends only on element i of the operands, so a long vector can be cut into segments.
   // Read by the whole-vector overload only.
   bool is_element_wise = false;
-  // x·identity and identity·x have the bits of x, so the library may copy x instead. `is_exact` implies it.
+  // x·identity and identity·x have the bits of x, so the library may copy x instead.
   bool has_exact_identity = false;
 };
 

@@ -89,7 +89,7 @@ enum {
   RANKSCAN_OPERATOR_EXACT = 1,         /* The result does not depend on the parenthesisation. */
   RANKSCAN_OPERATOR_ELEMENT_WISE = 2,  /* A long vector may be cut into segments. */
   RANKSCAN_OPERATOR_INFALLIBLE = 4,    /* The function always returns NULL; the process aborts if it does not. */
-  RANKSCAN_OPERATOR_EXACT_IDENTITY = 8 /* x·identity and identity·x have the bits of x. _EXACT implies it. */
+  RANKSCAN_OPERATOR_EXACT_IDENTITY = 8 /* x·identity and identity·x have the bits of x. */
 };
 
 /* These two live as long as the process. The first returns NULL if `kind` is not defined for `data_type`. */

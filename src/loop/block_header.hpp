@@ -37,7 +37,8 @@ struct BlockHeader {
   bool has_step_mismatch = false;
   bool is_state = false;      // The vector includes the carry and the inputs of all lower ranks.
   bool is_validated = false;  // The true carry gives the parameters that the step was folded with.
-  // BlockOperator sets these two.
+  // BlockOperator sets these three.
+  bool has_neutral_identities = false;  // Only in a rank's input. See BlockOperator::mark_neutral_identities.
   BlockForm form = BlockForm::kDense;
   std::uint32_t sparse_count = 0;  // The elements of a sparse block.
   BatchSignals signals{};          // Used in the first block of a batch.

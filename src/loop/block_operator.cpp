@@ -83,7 +83,11 @@ OperatorView BlockOperator::get_view() const noexcept {
   if (!header->has_vector()) return;
   try {
     if (lower_form == BlockForm::kDense && upper_form == BlockForm::kDense) {
-      combine_vectors(get_vector(lower), get_vector(upper), get_vector(result));
+      combiner_.combine_vectors(operation_, {.lower = get_vector(lower),
+                                             .upper = get_vector(upper),
+                                             .result = get_vector(result),
+                                             .count = element_count_,
+                                             .has_neutral_identities = get_header(upper).has_neutral_identities});
     } else if (lower_form == BlockForm::kHeaderOnly || upper_form == BlockForm::kHeaderOnly) {
       header->form = BlockForm::kHeaderOnly;
     } else {

@@ -109,6 +109,13 @@ class BlockOperator {
   void copy_block(const std::byte* source, std::byte* destination) const noexcept;
   // Copies the elements of `source` that a sparse `input` has, or all if `input` is dense. `result` may be `source`.
   void restrict_block(const std::byte* source, const std::byte* input, std::byte* result) const noexcept;
+  // Lets combine_block copy its lower operand where the upper operand `input` has the identity, if that gives the same
+  // bits. The last factor of that lower operand must be `previous_input`.
+  void mark_neutral_identities(const std::byte* previous_input, std::byte* input) const {
+    get_header(input).has_neutral_identities =
+        !is_sparse() && get_header(previous_input).has_vector() && get_header(input).has_vector() &&
+        combiner_.prove_neutral_identities(operation_, get_vector(previous_input), get_vector(input), element_count_);
+  }
   // The operator's exception sets has_operator_failed. If an operand has only a header, so has the result.
   void combine_block(const std::byte* lower, const std::byte* upper, std::byte* result) const;
   // The function of get_view(). `context` is a BlockOperator.

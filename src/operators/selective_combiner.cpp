@@ -7,8 +7,6 @@
 namespace rankscan::operators {
 namespace {
 
-// The minimum of several timings excludes page faults and preemptions.
-constexpr std::uint32_t kSampleCount = 3;
 // A selection that does not pay is repeated so rarely that it costs the reciprocal of this.
 constexpr std::uint64_t kRetryFactor = 64;
 constexpr std::uint64_t kMaxUntimedCount = 4096;
@@ -21,20 +19,14 @@ std::uint64_t estimate_selection_ps(std::size_t count, std::size_t element_bytes
   return 200'000 + count * (8'000 + 100 * element_bytes);
 }
 
-// -0.0 + 0.0 is 0.0, so an operator that is exact by value can still change these bits. The pattern is that of a float,
-// and of the high half of a double.
-bool has_negative_zero(const OperatorView& operation, const std::byte* element) noexcept {
-  constexpr std::uint32_t kSignBit = 1U << 31U;
-  const auto* const identity = static_cast<const std::byte*>(operation.identity);
-  std::uint32_t match_count = 0;
-  for (std::size_t offset = 0; offset + sizeof kSignBit <= operation.element_bytes; offset += sizeof kSignBit) {
-    std::uint32_t word = 0;
-    std::uint32_t identity_word = 0;
-    std::memcpy(&word, element + offset, sizeof word);
-    std::memcpy(&identity_word, identity + offset, sizeof word);
-    match_count += static_cast<std::uint32_t>(word == kSignBit) & static_cast<std::uint32_t>(identity_word != kSignBit);
+// An exception is left to the combination of the whole vectors.
+bool try_combine_pairs(const OperatorView& operation, PairCombiner& pairs) {
+  try {
+    pairs.combine_pairs(operation);
+    return true;
+  } catch (...) {
+    return false;
   }
-  return match_count != 0;
 }
 
 }  // namespace
@@ -84,13 +76,53 @@ void SelectiveCombiner::combine_with_timing(const OperatorView& operation, const
   }
 }
 
-std::size_t SelectiveCombiner::combine_selected(const OperatorView& operation, const Combination& vectors) {
+void SelectiveCombiner::select_operator(const OperatorView& operation) {
   const std::span identity(static_cast<const std::byte*>(operation.identity),
                            operation.identity == nullptr ? 0 : operation.element_bytes);
   if (identity_.function != operation.apply || identity_.context != operation.context ||
       !std::ranges::equal(identity_.bytes, identity)) {
     identity_ = {operation.apply, operation.context, {identity.begin(), identity.end()}};
   }
+}
+
+bool SelectiveCombiner::check_identities(const OperatorView& operation, const std::byte* lower, const std::byte* upper,
+                                         std::size_t count) {
+  select_operator(operation);
+  if (operation.identity == nullptr || !identity_.is_neutral) return false;
+  const std::size_t element_bytes = operation.element_bytes;
+  std::vector<IdentityCheck>& checks = pending_checks_[kUpper];
+  checks.clear();
+  pairs_.clear_pairs();
+  check_results_.resize(count * element_bytes);
+  for (std::size_t offset = 0; offset < count * element_bytes; offset += element_bytes) {
+    if (!have_equal_bits(operation, upper + offset, operation.identity)) continue;
+    if (have_equal_bits(operation, lower + offset, operation.identity) && check_idempotence(operation)) continue;
+    std::byte* const result = &check_results_[checks.size() * element_bytes];
+    pairs_.add_pair(lower + offset, upper + offset, result);
+    checks.push_back({result, lower + offset});
+  }
+  if (!try_combine_pairs(operation, pairs_)) return false;
+  identity_.is_neutral = std::ranges::all_of(
+      checks, [&](const IdentityCheck& check) { return have_equal_bits(operation, check.result, check.expected); });
+  return identity_.is_neutral;
+}
+
+// The operator is a pure function, so one application settles this, even if it rounds. Call it only for operands that
+// are both the identity: the operator need not accept that value otherwise.
+bool SelectiveCombiner::check_idempotence(const OperatorView& operation) {
+  if (operation.has_exact_identity) return true;
+  if (!identity_.is_idempotent.has_value()) {
+    std::vector<std::byte> result(operation.element_bytes);
+    PairCombiner pair;
+    pair.add_pair(identity_.bytes.data(), identity_.bytes.data(), result.data());
+    identity_.is_idempotent =
+        try_combine_pairs(operation, pair) && have_equal_bits(operation, result.data(), operation.identity);
+  }
+  return *identity_.is_idempotent;
+}
+
+std::size_t SelectiveCombiner::combine_selected(const OperatorView& operation, const Combination& vectors) {
+  select_operator(operation);
   const std::size_t range_count = std::max<std::size_t>(PairCombiner::kCachedBytes / operation.element_bytes, 1);
   std::size_t application_count = 0;
   for (std::size_t begin = 0; begin < vectors.count; begin += range_count) {
@@ -122,10 +154,10 @@ std::size_t SelectiveCombiner::combine_range(const OperatorView& operation, cons
       throw;
     }
   }
-  for (std::size_t operands = 0; operands < pending_checks_.size(); ++operands) {
-    for (const IdentityCheck& check : pending_checks_[operands]) {
+  for (const IdentityOperand operand : {kLower, kUpper}) {
+    for (const IdentityCheck& check : pending_checks_[operand]) {
       identity_.is_neutral = identity_.is_neutral && have_equal_bits(operation, check.result, check.expected);
-      if (identity_.remaining_check_counts[operands] > 0) --identity_.remaining_check_counts[operands];
+      if (identity_.remaining_check_counts[operand] > 0) --identity_.remaining_check_counts[operand];
     }
   }
   return application_count;
@@ -142,14 +174,13 @@ const std::byte* SelectiveCombiner::find_known_result(const OperatorView& operat
   const bool is_lower_identity = have_equal_bits(operation, lower, operation.identity);
   const bool is_upper_identity = have_equal_bits(operation, upper, operation.identity);
   if (!is_lower_identity && !is_upper_identity) return nullptr;
+  if (is_upper_identity && vectors.has_neutral_identities) return lower;
+  if (is_lower_identity && is_upper_identity) return check_idempotence(operation) ? lower : nullptr;
+  if (!operation.has_exact_identity) return nullptr;
   const std::byte* const other = is_upper_identity ? lower : upper;
-  IdentityOperands operands = kBoth;
-  if (is_lower_identity != is_upper_identity) {
-    if (!operation.has_exact_identity && (!operation.is_exact || has_negative_zero(operation, other))) return nullptr;
-    operands = is_lower_identity ? kLower : kUpper;
-  }
-  if (identity_.remaining_check_counts[operands] == 0) return other;
-  pending_checks_[operands].push_back({vectors.result + offset, other});
+  const IdentityOperand operand = is_lower_identity ? kLower : kUpper;
+  if (identity_.remaining_check_counts[operand] == 0) return other;
+  pending_checks_[operand].push_back({vectors.result + offset, other});
   return nullptr;
 }
 

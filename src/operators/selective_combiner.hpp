@@ -1,5 +1,6 @@
 // Combines two vectors, and applies a costly element-wise operator only to the elements whose result is not known.
-// A result is known if an operand is the identity, or if an earlier combination had the same operands.
+// A result is known if an earlier application had the same operands, or if an operand is an identity that is declared
+// or proven to be neutral. Otherwise `identity` may be any value, and the operator may normalize or refuse operands.
 //
 // Finding those elements costs more than a cheap operator, so the combiner times both methods and uses the faster.
 // They give the same bits. journal/identity-elements.md has the measurements.
@@ -9,6 +10,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -29,6 +31,8 @@ struct Combination {
   // Optional: previous_result is lower·previous_upper. Neither overlaps `result`.
   const std::byte* previous_upper = nullptr;
   const std::byte* previous_result = nullptr;
+  // `lower` is a product whose last factor has passed prove_neutral_identities with `upper`.
+  bool has_neutral_identities = false;
 };
 
 // It learns the properties of one operator, and starts again when it gets another.
@@ -53,8 +57,22 @@ class SelectiveCombiner {
     combine_all(operation, vectors);
   }
 
+  // True if lower·upper has the bits of `lower` wherever `upper` has the identity. An exact operator is associative, so
+  // that then holds for every product that ends with `lower`. False if it is unknown, because the operator is too
+  // cheap.
+  [[nodiscard]] bool prove_neutral_identities(const OperatorView& operation, const std::byte* lower,
+                                              const std::byte* upper, std::size_t count) {
+    return untimed_count_ == 0 && sample_count_ == kSampleCount && operation.is_exact &&
+           !operation.has_exact_identity && check_identities(operation, lower, upper, count);
+  }
+  // Call it if the operator may have changed although its function, its context's address and its identity have not.
+  void reset_idempotence() noexcept { identity_.is_idempotent.reset(); }
+
  private:
-  enum IdentityOperands : std::uint8_t { kLower, kUpper, kBoth };
+  // The minimum of several timings excludes page faults and preemptions.
+  static constexpr std::uint32_t kSampleCount = 3;
+
+  enum IdentityOperand : std::uint8_t { kLower, kUpper };
 
   struct IdentityCheck {
     const std::byte* result;
@@ -66,9 +84,9 @@ class SelectiveCombiner {
     const void* context = nullptr;
     std::vector<std::byte> bytes{};
     bool is_neutral = true;
-    // By IdentityOperands. The operator is still applied to the first identities, in case the declared value is not
-    // neutral. It is a pure function, so one check settles identity·identity, even if it rounds.
-    std::array<std::uint8_t, 3> remaining_check_counts{16, 16, 1};
+    std::optional<bool> is_idempotent{};  // Whether identity·identity is the identity.
+    // By IdentityOperand. The operator is still applied to the first identities, as a test of has_exact_identity.
+    std::array<std::uint8_t, 2> remaining_check_counts{16, 16};
   };
 
   static std::int64_t read_steady_clock();
@@ -76,6 +94,10 @@ class SelectiveCombiner {
     operation.apply(operation.context, vectors.lower, vectors.upper, vectors.result, vectors.count);
   }
   void combine_with_timing(const OperatorView& operation, const Combination& vectors);
+  void select_operator(const OperatorView& operation);
+  bool check_identities(const OperatorView& operation, const std::byte* lower, const std::byte* upper,
+                        std::size_t count);
+  bool check_idempotence(const OperatorView& operation);
   // Both return the number of applications.
   std::size_t combine_selected(const OperatorView& operation, const Combination& vectors);
   std::size_t combine_range(const OperatorView& operation, const Combination& vectors, std::size_t begin,
@@ -86,7 +108,8 @@ class SelectiveCombiner {
   std::uint32_t sample_count_ = 0;    // The timings of combine_all since then.
   std::uint64_t application_ps_ = 0;  // Their minimum, for one element.
   IdentityState identity_;
-  std::array<std::vector<IdentityCheck>, 3> pending_checks_;
+  std::array<std::vector<IdentityCheck>, 2> pending_checks_;
+  std::vector<std::byte> check_results_;
   PairCombiner pairs_;
   Clock clock_;
 };

@@ -156,6 +156,7 @@ void LaneExecutor::combine(ExecutionState& run, const plan::Instruction& instruc
     if (cached.combiner == nullptr)
       cached.combiner =
           std::make_unique<operators::SelectiveCombiner>(std::bind_front(&Platform::get_time, &platform_));
+    cached.combiner->reset_idempotence();
     cached.combiner->combine_vectors(*run.operation, {lower, upper, result, extent.element_count});
   }
   const bool has_rounded = is_checked && RoundingDetector::has_rounded();

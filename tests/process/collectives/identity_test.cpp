@@ -16,6 +16,11 @@ struct Line {
   bool operator==(const Line&) const = default;
 };
 
+void spin_for(std::chrono::microseconds duration) noexcept {
+  for (const auto end = std::chrono::steady_clock::now() + duration; std::chrono::steady_clock::now() < end;) {
+  }
+}
+
 struct CountedComposition {
   bool is_exact;
   std::chrono::microseconds cost;
@@ -23,8 +28,7 @@ struct CountedComposition {
 
   Line operator()(const Line& lower, const Line& upper) const noexcept {
     ++*application_count;
-    for (const auto end = std::chrono::steady_clock::now() + cost; std::chrono::steady_clock::now() < end;) {
-    }
+    spin_for(cost);
     // The product depends on the parenthesisation, and is 0 for an identity.
     const std::uint64_t error = is_exact ? 0 : lower.offset * upper.offset;
     return {lower.slope * upper.slope, upper.slope * lower.offset + upper.offset + error};
@@ -87,6 +91,18 @@ void compare_with_reference(Communicator& communicator, const auto& run) {
   }
 }
 
+// 0 is neutral for all but the rare negative operands.
+std::int64_t find_costly_maximum(std::int64_t lower, std::int64_t upper) noexcept {
+  spin_for(std::chrono::microseconds(2));
+  return std::max(lower, upper);
+}
+
+// Element 0 is the identity only on rank 1 in the last step.
+void write_signed_input(std::uint64_t step, int rank, std::span<std::int64_t> input) {
+  input[0] = step + 1 < kStepCount || rank != 1 ? -1 : 0;
+  input[1 + (step + rank) % (kElementCount - 1)] = 1;
+}
+
 using Identities = LayoutTest;
 
 TEST_P(Identities, AreCopiedInCalls) {
@@ -98,6 +114,44 @@ TEST_P(Identities, AreCopiedInCalls) {
 TEST_P(Identities, AreCopiedInTheStepLoop) {
   run_on_ranks("-n 5 --timeout 30s " + GetParam(), [](Communicator& communicator) {
     compare_with_reference(communicator, [](auto&&... arguments) { return run_loop(arguments...); });
+  });
+}
+
+TEST_P(Identities, AreCombinedIfTheyAreNeutralOnlyForMostOperands) {
+  run_on_ranks("-n 5 --timeout 30s " + GetParam(), [](Communicator& communicator) {
+    const auto maximum = make_operator<std::int64_t>("maximum", 0, &find_costly_maximum, {.is_exact = true});
+    const auto fold = [&](std::uint64_t step, int /*parameters*/, std::span<std::int64_t> input) {
+      write_signed_input(step, communicator.rank(), input);
+    };
+    std::vector<std::int64_t> values;
+    for (std::uint64_t step = 0; step < kStepCount; ++step) {
+      values.assign(kElementCount, 0);
+      fold(step, 0, values);
+      communicator.all_reduce(values, values, maximum).throw_if_failed();
+    }
+    EXPECT_EQ(values[0], 0);
+
+    const auto result = StepLoop(communicator, maximum, {.step_count = kStepCount})
+                            .run(
+                                std::vector<std::int64_t>(kElementCount, -1), [](auto&&... /*arguments*/) { return 0; },
+                                fold, [](auto&&... /*arguments*/) {});
+    EXPECT_EQ(result.carry[0], 0);
+  });
+}
+
+TEST_P(Identities, AreCombinedOnceTheOperatorHasOtherParameters) {
+  run_on_ranks("-n 5 --timeout 30s " + GetParam(), [](Communicator& communicator) {
+    std::int64_t lower_bound = 0;
+    const auto find_bounded_maximum = [&](std::int64_t lower, std::int64_t upper) noexcept {
+      return std::max(find_costly_maximum(lower, upper), lower_bound);
+    };
+    const auto maximum = make_operator<std::int64_t>("maximum", 0, find_bounded_maximum, {.is_exact = true});
+    for (std::uint64_t step = 0; step < kStepCount; ++step) {
+      lower_bound = step + 1 < kStepCount ? 0 : 7;
+      std::vector<std::int64_t> values(kElementCount);
+      communicator.all_reduce(values, values, maximum).throw_if_failed();
+      EXPECT_EQ(values.back(), lower_bound);
+    }
   });
 }
 

@@ -185,6 +185,45 @@ TEST_F(SelectiveCombinerTest, ExceptionNamesTheIndexInTheWholeVector) {
   EXPECT_EQ(timed.count_applications(lower, upper), 4U);
 }
 
+// Zero is neutral only for reduced operands, and the operator refuses negative ones.
+int add_residues(int lower, int upper) {
+  if (lower < 0 || upper < 0) throw std::invalid_argument("negative residue");
+  return (lower + upper) % 97;
+}
+
+TEST(SelectiveCombiner, ExactOperatorNormalizesAndValidatesTheOperandOfAnIdentity) {
+  TimedCombiner<int> timed(0, add_residues, kExact);
+  Vector<int> values{};
+  std::fill_n(values.begin(), 20, 3);
+  timed.count_applications(values, {});
+  timed.count_applications({}, values);
+  values[5] = 100;
+  EXPECT_EQ(timed.combine_vectors(values, {})[5], 3);
+  EXPECT_EQ(timed.combine_vectors({}, values)[5], 3);
+  EXPECT_EQ(timed.application_count, 20U);
+  values[5] = -1;
+  const Vector<int> zeros{};
+  EXPECT_THROW(timed.combiner.combine_vectors(timed.operation.get_view(), {values.get_bytes(), zeros.get_bytes(),
+                                                                           timed.latest_result.get_bytes(), kCount}),
+               std::invalid_argument);
+}
+
+TEST(SelectiveCombiner, IdentitiesAreProvenNeutralOnlyIfTheyChangeNoOperand) {
+  for (const int rare_value : {96, 97, -1}) {
+    TimedCombiner<int> timed(0, add_residues, kExact);
+    const Vector<int> zeros{};
+    Vector<int> values{};
+    values[2] = 3;
+    timed.count_applications(values, zeros);
+    values[5] = rare_value;
+    timed.application_count = 0;
+    EXPECT_EQ(timed.combiner.prove_neutral_identities(timed.operation.get_view(), values.get_bytes(), zeros.get_bytes(),
+                                                      kCount),
+              rare_value == 96);
+    EXPECT_EQ(timed.application_count, 2U);
+  }
+}
+
 TEST(SelectiveCombiner, ExactFloatingPointSumKeepsTheSignOfZero) {
   TimedCombiner<double> timed(0.0, std::plus<>(), kExact);
   Vector<double> values{};
