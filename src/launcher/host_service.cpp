@@ -8,8 +8,10 @@
 #include <csignal>
 #include <map>
 
+#include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
+#include "system/shared_memory.hpp"
 #include "system/system_error.hpp"
 #include "transport/udp_socket.hpp"
 
@@ -18,6 +20,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kRetryInterval{100};
 constexpr std::chrono::seconds kExitTimeout{1};
+constexpr Nanoseconds kJoinTimeoutNs = 10'000'000'000;
 constexpr int kAttemptCountBeforeWarning = 20;
 
 // The server of a killed launcher may still have the port. The job runs meanwhile, since it may never need this server.
@@ -38,6 +41,9 @@ FileDescriptor wait_for_port(const protocol::Address& address) {
 
 }  // namespace
 
+HostService::HostService(transport::RequestHandler handle_request)
+    : handle_request_(std::move(handle_request)), join_flag_(map_inherited_memory(1)) {}
+
 HostService::~HostService() {
   if (server_ <= 0) return;
   ::kill(server_, SIGKILL);
@@ -52,6 +58,7 @@ void HostService::start_server(const protocol::Key& job_key, int agent_socket, i
   stream_key_ = transport::derive_stream_key(job_key);
   address_ = transport::get_bound_address(agent_socket);
   node_count_ = node_count;
+  join_deadline_ = get_monotonic_time() + kJoinTimeoutNs;
   fork_server(false);
 }
 
@@ -79,12 +86,24 @@ void HostService::run_server(bool is_restart) const {
   // The next launcher needs the agent's port and the lock of the state file.
   close_other_descriptors({STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO});
   if (is_restart) std::this_thread::sleep_for(kRetryInterval);
-  const transport::RequestServer server(wait_for_port(address_), stream_key_, handle_request_);
+  const transport::RequestServer server(wait_for_port(address_), stream_key_, [this](Bytes request) {
+    wait_for_join();
+    return handle_request_(request);
+  });
   while (true) ::pause();
+}
+
+// A job that waits only for this host's files could otherwise finish before this launcher has joined it, and the
+// launcher would never learn the outcome. After the deadline, the job gets those files from a host that cannot join.
+void HostService::wait_for_join() const {
+  while (get_join_flag().load() == std::byte{0} && get_monotonic_time() < join_deadline_) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
 }
 
 void HostService::publish_hosts(const protocol::Membership* membership) {
   if (membership == nullptr || membership->version == published_version_) return;
+  get_join_flag().store(std::byte{1});
   std::map<int, job::HostEntry> entries;
   const auto add_host = [&entries](const protocol::Peer& peer, job::HostRole role) {
     entries[peer.host_id] = {peer.host_id, peer.incarnation, role, peer.address};

@@ -7,6 +7,8 @@
 
 #include <sys/types.h>
 
+#include <atomic>
+#include <memory>
 #include <string>
 
 #include "job/host_table.hpp"
@@ -17,7 +19,7 @@ namespace rankscan::launcher {
 
 class HostService {
  public:
-  explicit HostService(transport::RequestHandler handle_request) : handle_request_(std::move(handle_request)) {}
+  explicit HostService(transport::RequestHandler handle_request);
   HostService(const HostService&) = delete;
   HostService& operator=(const HostService&) = delete;
   ~HostService();
@@ -36,9 +38,13 @@ class HostService {
  private:
   void fork_server(bool is_restart);
   [[noreturn]] void run_server(bool is_restart) const;
+  [[nodiscard]] std::atomic_ref<std::byte> get_join_flag() const { return std::atomic_ref(*join_flag_); }
+  void wait_for_join() const;
 
   transport::RequestHandler handle_request_;
   job::HostTable table_;
+  std::shared_ptr<std::byte> join_flag_;  // The agent sets it, and the server reads it.
+  Nanoseconds join_deadline_ = 0;
   protocol::Key stream_key_{};
   protocol::Address address_;
   int node_count_ = 0;
