@@ -170,8 +170,6 @@ TEST_F(RemoteShards, AServerWithAnotherKeyAtALostHostsPortSuppliesNoEvents) {
     other_job.wait();
   }
   start_host(0);
-  // Its server suffices, so the job may finish before this launcher has joined it.
-  const std::unique_ptr<Subprocess> returned_host = std::move(hosts_.extract(0).mapped());
   expect_success();
 }
 
