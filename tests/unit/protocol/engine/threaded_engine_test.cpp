@@ -15,6 +15,7 @@
 #include "system/clock.hpp"
 #include "system/futex.hpp"
 #include "system/shared_memory.hpp"
+#include "thread_platform.hpp"
 
 namespace rankscan::protocol {
 namespace {
@@ -35,18 +36,6 @@ std::vector<LinearMap> fold_inputs(int end_rank, std::uint64_t iteration, std::s
   }
   return result;
 }
-
-class ThreadPlatform final : public Platform, public Network {
- public:
-  Nanoseconds get_time() override { return get_monotonic_time(); }
-  void wake_all(std::atomic<std::uint32_t>& word) override { wake_futex(word); }
-  void notify_agent() override { ADD_FAILURE() << "a rank raised a cause"; }
-  void send(const Address& /*destination*/, std::span<const Bytes> /*parts*/) override {
-    ADD_FAILURE() << "one endpoint sends no datagram";
-  }
-  void flush() override {}
-  std::optional<Datagram> receive() override { return std::nullopt; }
-};
 
 // Sleeps without a timeout, so a lost wake-up hangs the test. Only overlapping batches need timers.
 void wait_until(RankEngine& engine, PendingCall& pending, Goal goal) {
@@ -157,7 +146,7 @@ void run_overlapping_batches(const SharedRegion& region, int rank, ThreadPlatfor
   }
 }
 
-TEST(ThreadedBatches, EveryOverlappingBatchEqualsTheSequentialFold) {
+void run_on_each_layout(const std::function<void(const SharedRegion&, int, ThreadPlatform&)>& run_rank) {
   constexpr int kRankCount = 6;
   for (const int lane_count : {1, 2, kRankCount}) {
     const EpochConfig config{.endpoints = {{.rank_count = kRankCount, .lane_count = lane_count}}};
@@ -166,10 +155,72 @@ TEST(ThreadedBatches, EveryOverlappingBatchEqualsTheSequentialFold) {
     ThreadPlatform platform;
     std::vector<std::jthread> threads(kRankCount);
     for (int rank = 0; rank < kRankCount; ++rank) {
-      threads[rank] = std::jthread([&, rank] { run_overlapping_batches(region, rank, platform); });
+      threads[rank] = std::jthread([&, rank] { run_rank(region, rank, platform); });
     }
   }
 }
+
+TEST(ThreadedBatches, EveryOverlappingBatchEqualsTheSequentialFold) { run_on_each_layout(run_overlapping_batches); }
+
+// The clock is constant and a sleep has no timeout, so a lost wake-up hangs the test.
+void wait_without_timers(RankEngine& engine, PendingCall& pending, Goal goal) {
+  constexpr Nanoseconds kTime = 1;
+  while (!engine.poll(pending, goal)) {
+    const Blocker blocker = engine.get_blocker();
+    if (engine.run_timers(pending, kTime) == kTime) continue;
+    const std::uint64_t progress_count = engine.get_progress_count();
+    const std::uint32_t expected = blocker.word->arm();
+    if (engine.poll(pending, goal)) return;
+    if (engine.get_progress_count() == progress_count && engine.get_blocker() == blocker) {
+      wait_on_futex(blocker.word->value, expected, kNever);
+    }
+  }
+}
+
+// In each sequential turn, the ranks of a lane compose their inputs onto the lane's input of one batch.
+void run_lane_batches(const SharedRegion& region, int rank, ThreadPlatform& platform) {
+  constexpr std::uint64_t kBatchCount = 60;
+  const auto get_count = [](std::uint64_t index) { return index % 5 < 2 ? 2000 : 1 + index % 7; };
+  const auto operation = make_operator<LinearMap>("compose", {}, &compose_linear_maps, {.is_exact = true});
+  const int leader_rank = region.find_lane(rank).first_rank;
+  Statistics statistics;
+  RankEngine engine(region, rank, platform, platform, statistics);
+  const auto wait_in_turn = [&](TurnWait wait) {
+    wait_without_timers(engine, engine.begin_turn_wait(wait), Goal::kTurn);
+    EXPECT_TRUE(engine.end_turn_wait().ok());
+  };
+  std::vector<PendingCall> calls(kBatchCount);
+  for (std::uint64_t index = 0; index < kBatchCount + kMaxBatchConcurrency; ++index) {
+    if (rank != leader_rank) wait_in_turn(TurnWait::kPreviousRank);
+    if (const std::uint64_t oldest = index - kMaxBatchConcurrency; index >= kMaxBatchConcurrency) {
+      if (rank == leader_rank) wait_without_timers(engine, calls[oldest], Goal::kValue);
+      ASSERT_TRUE(engine.poll(calls[oldest], Goal::kValue));
+      const Provisional value = engine.read_value(calls[oldest]);
+      const std::size_t count = get_count(oldest);
+      const int rank_count = region.get_topology().get_rank_count();
+      EXPECT_TRUE(std::ranges::equal(value.get_prefix<LinearMap>(),
+                                     fold_inputs(leader_rank, oldest, leader_rank == 0 ? 0 : count)));
+      EXPECT_TRUE(std::ranges::equal(value.get_total<LinearMap>(), fold_inputs(rank_count, oldest, count)));
+    }
+    const InputWriter write_input = [&](std::span<std::byte> input) {
+      const std::span maps(reinterpret_cast<LinearMap*>(input.data()), get_count(index));
+      if (rank == leader_rank) std::ranges::fill(maps, LinearMap{});
+      std::ranges::transform(maps, make_input(rank, index, maps.size()), maps.begin(), compose_linear_maps);
+    };
+    if (index < kBatchCount) {
+      const Call call{.collective = Collective::kExclusiveScanWithTotal,
+                      .commit = Commit::kDeferred,
+                      .count = get_count(index),
+                      .operation = operation.get_view()};
+      engine.start(calls[index], call, {kMaxBatchConcurrency, &write_input, nullptr, detail::BatchScope::kLane});
+      ASSERT_TRUE(engine.poll(calls[index], Goal::kInputWritten));
+    }
+    engine.pass_turn(detail::TurnOrder::kSequential);
+    if (rank == leader_rank) wait_in_turn(TurnWait::kFollowers);
+  }
+}
+
+TEST(ThreadedBatches, EveryLaneBatchEqualsTheSequentialFold) { run_on_each_layout(run_lane_batches); }
 
 TEST(OverlappingBatches, ARankWhoseBatchIsInvalidStillFinishesAnEarlierCommittedOne) {
   const EpochConfig config{.endpoints = {{.rank_count = 2, .lane_count = 1}}};
