@@ -148,12 +148,23 @@ bool ExecutionQueue::has_wait_reason(WaitReason reason) const {
   return false;
 }
 
+[[gnu::hot]] bool ExecutionQueue::lacks_subscription() const {
+  for (int index = 0; index < size_; ++index) {
+    const ExecutionState& run = get_run(index);
+    if (run.wait_reason == WaitReason::kSignal && run.is_led() &&
+        !is_subscribed_to_signals(lane_, executor_.get_awaited_lane(run)))
+      return true;
+  }
+  return false;
+}
+
 [[gnu::hot]] Blocker ExecutionQueue::get_blocker() const {
   if (awaits_several_events()) {
     const bool is_lane_busy = awaits_followers_ || has_wait_reason(WaitReason::kInputs);
     return {.word = has_wait_reason(WaitReason::kMessage) ? nullptr : &lane_.control->leader_event,
             .is_leader = !is_lane_busy,
-            .max_yield_count = static_cast<std::uint8_t>(has_long_turns_ ? 0 : 1)};
+            .max_yield_count = static_cast<std::uint8_t>(has_long_turns_ ? 0 : 1),
+            .lacks_subscription = lacks_subscription()};
   }
   const ExecutionState& run = runs_[oldest_];
   if (size_ == 0) return {.word = &lane_.control->finished};

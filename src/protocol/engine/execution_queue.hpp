@@ -70,6 +70,7 @@ class ExecutionQueue {
   [[nodiscard]] bool awaits_several_events() const {
     return awaits_followers_ || (size_ > 1 && is_leader() && get_oldest().is_led());
   }
+  [[nodiscard]] bool lacks_subscription() const;
   // Returns when the leader must poll again at the latest.
   [[nodiscard]] Nanoseconds subscribe_to_events(Nanoseconds now) const;
   [[nodiscard]] Nanoseconds get_poll_time(Nanoseconds now, Nanoseconds min_interval_ns) const;

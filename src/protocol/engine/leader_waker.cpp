@@ -15,6 +15,10 @@ bool subscribe_to_signals(const LaneView& subscriber, const LaneView& source) {
 
 bool subscribe_to_datagram(const LaneView& subscriber) { return !subscriber.control->needs_datagram.exchange(true); }
 
+bool is_subscribed_to_signals(const LaneView& subscriber, const LaneView& source) {
+  return (source.control->subscriber_bits.load() & get_subscriber_bit(subscriber)) != 0;
+}
+
 void LeaderWaker::wake_leader(const LaneView& lane) const {
   lane.control->leader_event.notify(platform_);
   if (!lane.control->needs_datagram.load() || !lane.control->needs_datagram.exchange(false)) return;

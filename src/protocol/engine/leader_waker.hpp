@@ -13,6 +13,8 @@ namespace rankscan::protocol {
 bool subscribe_to_signals(const LaneView& subscriber, const LaneView& source);
 bool subscribe_to_datagram(const LaneView& subscriber);
 
+bool is_subscribed_to_signals(const LaneView& subscriber, const LaneView& source);
+
 // The caller has changed the awaited condition with a sequentially consistent operation.
 class LeaderWaker {
  public:
