@@ -146,8 +146,10 @@ bool SymbolicMachine::execute(LaneState& lane, const Instruction& instruction) {
   if (!touches_slice(instruction) && !(is_message && slice_ == 0) && instruction.opcode != Opcode::kSummarize) {
     return true;
   }
-  // A sliced copy cannot fail, and its source was written before its owner's kPrepare.
-  const bool is_sliced_copy = instruction.opcode == Opcode::kCopy && !instruction.slices.is_empty();
+  // A sliced copy cannot fail, and its source was written before its owner's kPrepare. It may follow kPrepare
+  // only in a confirm barrier, which no lane batch has: that batch's followers read the outputs of a prepared lane.
+  const bool is_sliced_copy =
+      instruction.opcode == Opcode::kCopy && !instruction.slices.is_empty() && plan_.has_confirm;
   const bool has_payload = instruction.result.slot >= 0 || instruction.value_count > 0;
   check_rule(lane.prepare_count == 0 || !has_payload || is_sliced_copy, "touches a slot after kPrepare");
   check_rule(instruction.result.slot < 0 ||
