@@ -22,6 +22,7 @@ std::string describe_failure(const protocol::Decision& decision) {
 
 protocol::HostOffer EpochResources::make_offer(const std::vector<int>& ranks) {
   protocol::HostOffer offer = describe_host(ranks, host_.options, host_.cores);
+  offer.has_mapping_limit |= host_.has_rank_mapping_limit;
   if (offer.endpoints.front().rank_count < rank_count_) bind_endpoint_sockets(offer.endpoints.size());
   for (const auto& socket : offered_sockets_) offer.ports.push_back(transport::get_bound_address(socket.get()).port);
   offer.ports.resize(offer.endpoints.size());
@@ -43,6 +44,7 @@ protocol::EpochConfig EpochResources::make_config(const protocol::Membership& me
   const bool has_own_cores =
       host_.cores.should_pin && is_job_communicator_ && compute_lanes_per_core(host_.cores, local_endpoints_) <= 1;
   config.settings.has_exclusive_cores = !host_.cores.is_oversubscribed || has_own_cores;
+  config.is_subgroup = !is_job_communicator_;
   return config;
 }
 

@@ -15,6 +15,7 @@ struct HostResources {
   RankServer& server;
   HostCores cores;  // Known before a communicator has all its members.
   JobOverlays overlays;
+  bool has_rank_mapping_limit = false;  // Of any rank that has connected.
 };
 
 class EpochResources final : public protocol::EpochDriver {

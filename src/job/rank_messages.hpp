@@ -22,9 +22,11 @@ struct Hello {
   std::optional<Nanoseconds> timeout_ns;  // From ConnectOptions.
   std::optional<Agreement> agreement;
   Parenthesisation parenthesisation = Parenthesisation::kAuto;
+  bool has_mapping_limit = false;  // The rank can have one that its agent lacks.
 
   static auto get_fields(auto& self) {
-    return std::tie(self.version, self.job_rank, self.timeout_ns, self.agreement, self.parenthesisation);
+    return std::tie(self.version, self.job_rank, self.timeout_ns, self.agreement, self.parenthesisation,
+                    self.has_mapping_limit);
   }
 };
 

@@ -74,6 +74,7 @@ struct EpochConfig {
   // Ascending. A host has the same identifier in all communicators of the job.
   std::vector<int> host_ids;
   bool has_node_ranks = true;  // False under a foreign launcher, where messages name each host by its index.
+  bool is_subgroup = false;
 };
 
 }  // namespace rankscan::protocol

@@ -14,6 +14,7 @@
 #include "system/clock.hpp"
 #include "system/polling.hpp"
 #include "system/process_info.hpp"
+#include "system/shared_memory.hpp"
 #include "system/unix_socket.hpp"
 #include "transport/udp_socket.hpp"
 
@@ -75,8 +76,10 @@ AgentSession::AgentSession(const ConnectOptions& options)
     : on_idle_(options.on_idle),
       idle_interval_ns_(options.idle_interval.count()),
       connection_(connect_to_agent(options)) {
-  job::Hello hello{
-      .job_rank = connection_.job_rank, .agreement = options.agreement, .parenthesisation = options.parenthesisation};
+  job::Hello hello{.job_rank = connection_.job_rank,
+                   .agreement = options.agreement,
+                   .parenthesisation = options.parenthesisation,
+                   .has_mapping_limit = has_mapping_limit()};
   if (options.timeout) hello.timeout_ns = options.timeout->count();
   send_message(hello);
 }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -71,6 +72,10 @@ void* map_aligned(const FileDescriptor& memory, std::size_t byte_count) {
 }  // namespace
 
 bool has_mapping_limit() {
+  // AT_RANDOM points into the initial stack, which is at the top of the address space. Some arm64 and RISC-V kernels
+  // have 39 bits, and Valgrind has 37.
+  constexpr std::uint64_t kMinStackAddress = std::uint64_t{1} << 46U;
+  if (::getauxval(AT_RANDOM) < kMinStackAddress) return true;
   rlimit address_space{};
   rlimit file_size{};
   return ::getrlimit(RLIMIT_AS, &address_space) != 0 || ::getrlimit(RLIMIT_FSIZE, &file_size) != 0 ||

@@ -10,7 +10,8 @@
 
 namespace rankscan {
 
-// True if this process has a limit on its address space or on file sizes. Both count pages that are never touched.
+// True if this process has a limit on its address space or on file sizes, or addresses of less than 47 bits. All of
+// these count pages that are never touched.
 bool has_mapping_limit();
 
 // Returns a sparse memfd of `byte_count` zero bytes. Throws Error(kResourceExhausted).

@@ -14,6 +14,7 @@ namespace {
 // A pattern that slices its vector has up to about 100 slots.
 constexpr std::uint64_t kLaneEntryScalePerRank = 3;
 constexpr std::uint64_t kMaxSingleHostShare = 16;
+constexpr std::uint64_t kSubgroupScale = 8;  // An agent maps the subgroups of all its ranks, possibly thousands.
 constexpr std::uint64_t kOutboxIndexBytes = 2 * kPageBytes;
 
 std::uint64_t find_max_host_lane_count(const EpochConfig& config) {
@@ -26,12 +27,13 @@ std::uint64_t find_max_host_lane_count(const EpochConfig& config) {
 }
 
 // The address space grows with the ranks, as that of the ordinary entries does. Sparse blocks need long batches in
-// small lanes too, so the lanes of a host share at least the greatest scale. Without a network, shorter ones suffice.
+// small lanes too, so the lanes of a host share at least a fixed scale. Without a network, shorter ones suffice.
 EpochSettings derive_settings(const EpochConfig& config) {
   EpochSettings settings = config.settings;
   const std::uint64_t rank_count = find_max_lane_rank_count(config.endpoints);
   std::uint64_t scale = rank_count == 1 ? 0 : std::min(kLaneEntryScalePerRank * rank_count, kMaxLaneEntryScale);
-  const std::uint64_t share = kMaxLaneEntryScale / find_max_host_lane_count(config);
+  const std::uint64_t share =
+      (config.is_subgroup ? kSubgroupScale : kMaxLaneEntryScale) / find_max_host_lane_count(config);
   scale = std::max(scale, settings.host_count > 1 ? share : std::min(share, kMaxSingleHostShare));
   // An ordinary entry serves a lane of one rank.
   if (settings.has_mapping_limit) scale = rank_count == 1 ? 0 : 1;

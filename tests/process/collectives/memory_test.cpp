@@ -104,6 +104,29 @@ TEST_F(MemoryLimit, AJobWithoutAddressSpaceFailsToConnectOnAllRanks) {
   expect_connect_error_on_all_ranks("ulimit -v 500000", kAddressSpaceError);
 }
 
+TEST_F(MemoryLimit, ARankWithALimitThatItsAgentLacksConnects) {
+  const auto run_rank = [] {
+    const AddressSpaceLimit limit(4096 * kMebibyte);
+    Communicator::connect().barrier().throw_if_failed();
+    print_record("connected");
+  };
+  expect_equal_records(run_processes("-n 2 --virtual-nodes 2 --timeout 60s", run_rank), 2);
+}
+
+// An agent has 128 TiB of address space for the subgroups of all its ranks.
+TEST(Memory, ASubgroupWithOneRankOnEachHostMapsAtMostTenGibibytes) {
+  const auto run_rank = [] {
+    const auto read_mapped_bytes = [] { return std::stoull(read_file("/proc/self/statm")) * ::getpagesize(); };
+    Communicator communicator = Communicator::connect();
+    const rlim_t initial_bytes = read_mapped_bytes();
+    Communicator subgroup = communicator.split(0, 0).value();
+    EXPECT_LE(read_mapped_bytes() - initial_bytes, 10240 * kMebibyte);
+    subgroup.barrier().throw_if_failed();
+    print_record("mapped");
+  };
+  expect_equal_records(run_processes("-n 2 --virtual-nodes 2 --timeout 60s", run_rank), 2);
+}
+
 TEST(Memory, AJobWithAFileSizeLimitFailsToConnectOnAllRanks) {
   expect_connect_error_on_all_ranks("ulimit -f 20000", kFileSizeError);
 }
