@@ -40,19 +40,28 @@ RepairOutcome BackgroundRepair::start_round(const storage::MissingOutput& missin
     const storage::RepairGroup& group = missing.groups[task.group_index];
     own_tasks.push_back({group, task.steps, {group.get_logged_steps(task.steps)}});
   }
+  std::vector<storage::RepairGroup> own_groups;
+  for (const std::size_t index : plan.local_group_indices) {
+    if (std::cmp_equal(missing.groups[index].reader_rank, context_.communicator.rank()))
+      own_groups.push_back(missing.groups[index]);
+  }
   const RepairOutcome outcome = send_logs(missing, plan, own_tasks);
   is_enabled_ = outcome != RepairOutcome::kFailed;
   is_running_ = outcome == RepairOutcome::kRunning;
   is_partial_ = plan.is_partial;
-  if (is_running_ && !own_tasks.empty()) {
+  if (is_running_ && !(own_tasks.empty() && own_groups.empty())) {
+    std::uint64_t start_step = context_.progress.step_count;
+    // No other worker reads the input of a local group.
+    if (own_groups.empty())
+      start_step += choose_start_delay(plan, worker_index, context_.options.step_count - start_step);
     delayed_assignment_.emplace(WorkerAssignment{std::move(own_tasks),
+                                                 std::move(own_groups),
                                                  missing.gaps,
                                                  context_.options.output.recomputer,
                                                  {vectors_.initial.begin(), vectors_.initial.end()},
                                                  vectors_.alignment,
-                                                 context_.store->make_recomputed_queue()});
-    const std::uint64_t step = context_.progress.step_count;
-    const std::uint64_t start_step = step + choose_start_delay(plan, worker_index, context_.options.step_count - step);
+                                                 context_.store->make_recomputed_queue(),
+                                                 context_.store->make_log_reader()});
     context_.update_repair = [this, start_step] {
       if (context_.progress.step_count >= start_step) start_worker();
     };
@@ -65,10 +74,10 @@ RepairOutcome BackgroundRepair::send_logs(const storage::MissingOutput& missing,
   std::vector<storage::StepSet> logged_steps(missing.groups.size());
   for (const RepairTask& task : plan.tasks)
     logged_steps[task.group_index].insert(missing.groups[task.group_index].get_logged_steps(task.steps));
+  storage::StateLogReader reader = context_.store->make_log_reader();
   for (std::size_t index = 0; index < missing.groups.size(); ++index) {
     const storage::RepairGroup& group = missing.groups[index];
-    LogSource source{context_.communicator, static_cast<int>(group.reader_rank), context_.store->get_auditor(),
-                     group.first_rank};
+    LogSource source{context_.communicator, static_cast<int>(group.reader_rank), reader, group.first_rank};
     std::vector<LogSegment*> segments;
     for (WorkerTask& task : own_tasks) {
       if (task.group.first_rank == group.first_rank) segments.push_back(&task.log);

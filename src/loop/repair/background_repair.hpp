@@ -1,8 +1,9 @@
 // Recomputes lost output on all cores of the job, while the steps continue.
 //
-// In a round, all ranks derive one plan from the missing output, the state logs are broadcast, and one rank of each
-// core starts a RepairWorker. Its files are synchronised with every checkpoint. A round needs no commit and no undo:
-// whatever a worker writes is correct, and the audit before the job's success finds whatever it has not written.
+// In a round, all ranks derive one plan from the missing output. The state logs of its tasks are broadcast, and one
+// rank of each core starts a RepairWorker, as does the reader of each local group. Its files are synchronised with
+// every checkpoint. A round needs no commit and no undo: whatever a worker writes is correct, and the audit before the
+// job's success finds whatever it has not written.
 #pragma once
 
 #include <chrono>

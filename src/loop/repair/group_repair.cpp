@@ -98,7 +98,7 @@ class GroupRepair final : private StepOutput {
     for (; log_.steps.begin < group_.get_logged_steps(steps_).begin; ++log_.steps.begin) log_.entries.pop_front();
     if (log_.get_received_end() > steps_.begin) return true;
     storage::StepRange unsent_steps{log_.get_received_end(), steps_.end};
-    LogSource source{communicator_, reader_index_, store_.get_auditor(), group_.first_rank};
+    LogSource source{communicator_, reader_index_, log_reader_, group_.first_rank};
     if (transfer_log_entries(source, unsent_steps, std::array{&log_}, false) == RepairOutcome::kFailed) {
       throw std::runtime_error("the state log is corrupt");
     }
@@ -188,6 +188,7 @@ class GroupRepair final : private StepOutput {
   StepProgram& program_;
   BlockOperator operation_;  // Its blocks are dense, whatever the loop's are.
   storage::OutputStore& store_;
+  storage::StateLogReader log_reader_ = store_.make_log_reader();
   VectorDescription vectors_;
   storage::RepairGroup group_;
   Communicator communicator_;

@@ -32,7 +32,7 @@ RepairOutcome transfer_log_entries(LogSource& source, storage::StepRange& steps,
   std::vector<std::byte>& bytes = source.buffer;
   std::uint64_t byte_count = 0;
   if (source.communicator.rank() == source.reader_index && !must_stop) {
-    if (const auto entries = source.auditor.read_state_log(source.log_rank, steps, kMaxTransferBytes)) {
+    if (const auto entries = source.reader.read_entries(source.log_rank, steps, kMaxTransferBytes)) {
       bytes = join_entries(*entries);
       byte_count = bytes.size();
       if (entries->empty()) outcome = RepairOutcome::kFailed;

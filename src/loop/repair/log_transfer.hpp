@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "loop/repair/repair_outcome.hpp"
-#include "loop/storage/output_auditor.hpp"
+#include "loop/storage/state_log_reader.hpp"
 
 namespace rankscan::loop {
 
@@ -23,7 +23,7 @@ struct LogSegment {
 struct LogSource {
   Communicator& communicator;
   int reader_index;  // In `communicator`.
-  storage::OutputAuditor& auditor;
+  storage::StateLogReader& reader;
   std::uint32_t log_rank;
   std::vector<std::byte> buffer{};  // Reused, because its page faults cost more than the transfer.
 };

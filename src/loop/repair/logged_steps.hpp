@@ -9,6 +9,7 @@
 
 #include "base/aligned_buffer.hpp"
 #include "loop/repair/log_transfer.hpp"
+#include "loop/storage/missing_output.hpp"
 #include "rankscan/step_program.hpp"
 
 namespace rankscan::loop {

@@ -20,12 +20,17 @@ struct RepairTask {
 
 struct RepairPlan {
   std::vector<RepairTask> tasks;  // In ascending order of groups, and then of steps.
-  bool is_partial = false;        // The workers' memory did not suffice for all steps.
+  // The groups without tasks. A local group's reader recomputes all of it, so its log is not broadcast.
+  std::vector<std::size_t> local_group_indices;
+  bool is_partial = false;  // The workers' memory did not suffice for all steps.
 };
 
 // A worker holds the decoded states of one task, and the encoded ones of all its tasks.
 inline constexpr std::size_t kMaxTaskStateBytes = std::size_t{4} << 20U;
 inline constexpr std::size_t kMaxTasksPerWorker = 4;
+
+// In steps.
+[[nodiscard]] std::uint64_t get_max_task_length(std::size_t vector_bytes);
 
 [[nodiscard]] RepairPlan plan_repair(std::span<const storage::RepairGroup> groups, std::size_t worker_count,
                                      std::size_t vector_bytes);

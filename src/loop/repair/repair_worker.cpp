@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
+#include <stdexcept>
 #include <tuple>
 #include <utility>
 
 #include "loop/exception_status.hpp"
+#include "loop/repair/repair_plan.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -17,6 +20,7 @@ class TaskRunner final : private StepOutput {
       : assignment_(std::move(assignment)), stop_token_(std::move(stop_token)), extent_count_(extent_count) {}
 
   void run_tasks() {
+    for (const storage::RepairGroup& group : assignment_.local_groups) run_local_group(group);
     for (const WorkerTask& task : assignment_.tasks) {
       if (!stop_token_.stop_requested()) run_task(task);
     }
@@ -28,6 +32,31 @@ class TaskRunner final : private StepOutput {
     if (is_stored_) std::ranges::copy(bytes, assignment_.queue.append(bytes.size()).begin());
   }
   void add_to_digest(std::uint64_t /*value*/) noexcept override {}
+
+  void run_local_group(const storage::RepairGroup& group) {
+    const std::uint64_t length = get_max_task_length(assignment_.initial.size());
+    WorkerTask task{.group = group};
+    for (const storage::StepRange range : group.steps.get_ranges()) {
+      for (std::uint64_t step = range.begin; step < range.end; step += length) {
+        task.steps = {step, std::min(step + length, range.end)};
+        if (!read_log(task)) return;
+        run_task(task);
+      }
+    }
+  }
+
+  // Returns false if the assignment is cancelled.
+  bool read_log(WorkerTask& task) {
+    task.log = {task.group.get_logged_steps(task.steps)};
+    while (!stop_token_.stop_requested()) {
+      auto entries = assignment_.log_reader.read_entries(task.group.first_rank, task.log.steps, SIZE_MAX);
+      if (!entries) continue;
+      if (entries->empty()) throw std::runtime_error("the state log is corrupt");
+      std::ranges::move(*entries, std::back_inserter(task.log.entries));
+      return true;
+    }
+    return false;
+  }
 
   void run_task(const WorkerTask& task) {
     const storage::RepairGroup& group = task.group;

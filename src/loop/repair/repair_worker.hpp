@@ -24,11 +24,13 @@ struct WorkerTask {
 
 struct WorkerAssignment {
   std::vector<WorkerTask> tasks;
-  std::vector<storage::StepSet> gaps;  // By rank. Only their output is stored.
+  std::vector<storage::RepairGroup> local_groups;  // The worker reads their logs itself, for one task at a time.
+  std::vector<storage::StepSet> gaps;              // By rank. Only their output is stored.
   std::shared_ptr<OutputRecomputer> recomputer;
   std::vector<std::byte> initial;
   std::size_t alignment = 0;
   storage::OutputQueue queue;
+  storage::StateLogReader log_reader;
 };
 
 // The destructor waits for the current call of the recomputer. The store of the queue must exist until then.

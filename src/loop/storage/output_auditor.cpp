@@ -28,7 +28,6 @@ void check_files(PartSet& set, bool is_final) {
 }  // namespace
 
 MissingOutput OutputAuditor::gather_missing_output(std::uint64_t end_step, bool is_final) {
-  log_entries_.reset();
   // A run that has found no files has inherited none.
   const bool must_verify = is_final && survey_.generation_count > 0;
   if (must_verify) io_.run_long_task([files = files_] { files->parts.verify_files(); });
@@ -77,18 +76,6 @@ void OutputAuditor::report_missing_output(const MissingOutput& missing) const {
         fmt::format("{}, although it was recomputed {} times", description, stalled_repair_count_));
   }
   print_diagnostic(fmt::format("{}; recomputing it", description));
-}
-
-std::optional<LogEntries> OutputAuditor::read_state_log(std::uint32_t log_rank, StepRange steps,
-                                                        std::size_t max_bytes) {
-  if (!log_entries_) {
-    log_entries_ = std::make_shared<LogEntries>();
-    log_ticket_ = io_.io_thread.submit_task([files = files_, entries = log_entries_, log_rank, steps, max_bytes] {
-      *entries = files->logs.read_extents(log_rank, steps, max_bytes);
-    });
-  }
-  if (!io_.io_thread.wait_for_task(log_ticket_, io_.max_blocking_time)) return std::nullopt;
-  return std::move(*std::exchange(log_entries_, nullptr));
 }
 
 }  // namespace rankscan::storage

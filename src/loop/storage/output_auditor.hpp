@@ -1,18 +1,14 @@
-// Finds which of all ranks' output must be recomputed, and reads the state logs to do so from.
+// Finds which of all ranks' output must be recomputed.
 #pragma once
 
 #include <cstdint>
 #include <memory>
-#include <optional>
-#include <vector>
 
 #include "loop/storage/collective_io.hpp"
 #include "loop/storage/missing_output.hpp"
 #include "loop/storage/rank_files.hpp"
 
 namespace rankscan::storage {
-
-using LogEntries = std::vector<std::vector<std::byte>>;
 
 // It is valid until the next recovery.
 class OutputAuditor {
@@ -27,9 +23,6 @@ class OutputAuditor {
   // Collective, after the last step. It also verifies inherited files, and counts only durable output. Throws if
   // repeated repairs gain nothing.
   MissingOutput audit_output(std::uint64_t step_count) { return gather_missing_output(step_count, true); }
-  // For a group's reader: the entries of `steps`, up to about max_bytes. Returns nullopt if the disk is slow; the
-  // caller then repeats the request. Returns no entries if one is corrupt.
-  std::optional<LogEntries> read_state_log(std::uint32_t log_rank, StepRange steps, std::size_t max_bytes);
 
  private:
   MissingOutput gather_missing_output(std::uint64_t end_step, bool is_final);
@@ -40,8 +33,6 @@ class OutputAuditor {
   SurveyResult survey_;
   std::uint64_t min_missing_extent_count_ = UINT64_MAX;
   int stalled_repair_count_ = 0;
-  std::shared_ptr<LogEntries> log_entries_;  // The result of a pending read.
-  IoThread::Ticket log_ticket_ = 0;
 };
 
 }  // namespace rankscan::storage

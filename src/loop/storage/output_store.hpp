@@ -31,6 +31,7 @@
 #include "loop/storage/output_appender.hpp"
 #include "loop/storage/output_auditor.hpp"
 #include "loop/storage/pause_controller.hpp"
+#include "loop/storage/state_log_reader.hpp"
 #include "rankscan/communicator.hpp"
 #include "rankscan/output.hpp"
 
@@ -118,8 +119,11 @@ class OutputStore {
   [[nodiscard]] PauseController& get_pause_controller() noexcept { return pause_controller_; }
   // What the latest finish() has found.
   [[nodiscard]] const MissingOutput& get_missing_output() const noexcept { return missing_output_; }
-  // For the output of any ranks. Another thread may use it while the store exists.
+  // Another thread may use these two while the store exists. The queue takes the output of any ranks.
   [[nodiscard]] OutputQueue make_recomputed_queue() { return make_queue(files_->recomputed); }
+  [[nodiscard]] StateLogReader make_log_reader() {
+    return {io_thread_, {files_, &files_->logs}, io_.max_blocking_time};
+  }
 
  private:
   // open() passes through kClosed to kRunning, and the first finish() after it begins kRepairing.

@@ -108,7 +108,7 @@ class BackgroundRepair : public testing::Test {
     const StepLoopOptions options{
         .step_count = step_count,
         .window = 8,
-        .output = {.directory = root / std::to_string(rank * kDiskCount / kRankCount),
+        .output = {.directory = root / std::to_string(rank * disk_count / kRankCount),
                    .resume = true,
                    .checkpoint_interval = std::chrono::milliseconds(50),
                    .recomputer = make_output_recomputer<WordMap>(get_parameters, recompute)},
@@ -145,7 +145,7 @@ class BackgroundRepair : public testing::Test {
   std::set<std::string> run_job(const JobOptions& job) {
     // The options identify the job to its ranks.
     const std::string launch = fmt::format("-n {} --virtual-nodes {} --timeout 30s --max-restarts {}", kRankCount,
-                                           kDiskCount, 20 + job_count++);
+                                           host_count, 20 + job_count++);
     std::set<std::string> events;
     for (const auto& [rank, records] :
          run_on_ranks(launch, [&](Communicator& communicator) { run_rank(communicator, job); })) {
@@ -186,6 +186,8 @@ class BackgroundRepair : public testing::Test {
   std::filesystem::path root;
   std::uint64_t step_count = 1000;
   std::size_t element_count = 3;
+  int disk_count = kDiskCount;
+  int host_count = kDiskCount;
   int job_count = 0;
   std::atomic<bool> is_stop_requested = false;
 };
@@ -272,6 +274,50 @@ TEST_F(BackgroundRepair, AStopInterruptsTheRepairAndAResumeCompletesIt) {
   };
   EXPECT_THAT(run_job({.on_recompute = request_stop}), Not(Contains("complete")));
   EXPECT_THAT(run_job({}), testing::ElementsAre("complete"));
+  expect_complete_output();
+}
+
+// Each rank has its own directory. They are all on one host, so only rank 0 takes the tasks of a broadcast log.
+class LocalRepair : public BackgroundRepair {
+ protected:
+  LocalRepair() {
+    disk_count = kRankCount;
+    host_count = 1;
+    element_count = 8192;
+    step_count = 4 * loop::get_max_task_length(element_count * sizeof(WordMap)) + 10;
+  }
+
+  void expect_recomputed_files_on(const std::vector<int>& expected_disks) const {
+    if (is_rank_process()) return;
+    std::vector<int> disks;
+    for (int disk = 0; disk < disk_count; ++disk) {
+      if (!list_files(disk, "recomputed-").empty()) disks.push_back(disk);
+    }
+    EXPECT_EQ(disks, expected_disks);
+  }
+};
+
+TEST_F(LocalRepair, ScatteredDisksAreRecomputedByTheRanksThatHaveTheirLogs) {
+  run_job({});
+  remove_disks({0, 2, 4, 6});
+  EXPECT_THAT(run_job({}), testing::ElementsAre("complete"));
+  expect_complete_output();
+  expect_recomputed_files_on({1, 3, 5, 7});
+}
+
+TEST_F(LocalRepair, TheLogOfALongGroupIsBroadcastInTheSameRound) {
+  run_job({});
+  remove_disks({0, 2, 3, 4, 6});
+  EXPECT_THAT(run_job({}), testing::ElementsAre("complete"));
+  expect_complete_output();
+  expect_recomputed_files_on({0, 5, 7});
+}
+
+TEST_F(LocalRepair, ACorruptLogLosesNoOutput) {
+  run_job({.stop_step = 40});
+  remove_disks({0, 2, 4, 6});
+  corrupt_files(3, "states2-");
+  EXPECT_THAT(run_job({}), Contains("folded again"));
   expect_complete_output();
 }
 

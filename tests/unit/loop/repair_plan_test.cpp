@@ -51,6 +51,18 @@ TEST(RepairPlan, WorkersStartOneAfterTheOtherInTheFirstHalfOfTheRemainingSteps) 
   }
 }
 
+// 1,000 hosts have four ranks each. Every fifth of the first 800 is lost, and so are the last 50.
+TEST(RepairPlan, OnlyTheLogOfTheLongGroupIsBroadcastAfterManyScatteredLosses) {
+  std::vector<storage::RepairGroup> groups(160, make_group(5, {{0, 80'000}}));
+  groups.push_back(make_group(201, {{0, 80'000}}));
+  for (std::uint32_t index = 0; index < groups.size(); ++index) groups[index].reader_rank = 20 * index;
+  const RepairPlan plan = plan_repair(groups, 790, 1024);
+  EXPECT_FALSE(plan.is_partial);
+  EXPECT_THAT(plan.local_group_indices, testing::AllOf(testing::SizeIs(160), testing::Each(testing::Lt(160))));
+  EXPECT_THAT(plan.tasks, testing::AllOf(testing::SizeIs(testing::Gt(700)),
+                                         testing::Each(testing::Field(&RepairTask::group_index, 160))));
+}
+
 TEST(RepairPlan, TheWorkersMemoryBoundsARound) {
   constexpr std::size_t kVectorBytes = 512 << 10;
   const std::vector groups{make_group(1, {{0, 1'000'000}})};

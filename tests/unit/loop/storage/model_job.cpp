@@ -33,7 +33,8 @@ void check_state_logs(storage::OutputStore& store, std::uint32_t rank, const std
     if (group.reader_rank != rank) continue;
     const storage::StepRange steps = group.get_logged_steps(group.steps.get_hull());
     std::optional<storage::LogEntries> entries;
-    while (!entries && !is_stopped) entries = store.get_auditor().read_state_log(group.first_rank, steps, SIZE_MAX);
+    storage::StateLogReader reader = store.make_log_reader();
+    while (!entries && !is_stopped) entries = reader.read_entries(group.first_rank, steps, SIZE_MAX);
     if (!entries || is_stopped) return;
     ASSERT_EQ(entries->size(), steps.get_length());
     storage::StateDecoder decoder(make_state(0, 0).size());
