@@ -80,9 +80,12 @@ int report_missing_result(const ReplayOptions& options, const replay::ReplayMoni
   const std::string steps =
       fmt::format("{} of {} steps", monitor.get_progress().step_count.load(), options.config.step_count);
   if (monitor.get_progress().is_stopped) {
-    print_diagnostic(
-        fmt::format("a stop request or SIGTERM stopped the replay after {}{}", steps,
-                    options.config.output_directory.empty() ? "" : ", which are saved; continue it with --resume"));
+    const char* const advice =
+        monitor.get_progress().missing_output_count > 0
+            ? ", which are saved except for lost output; continue it with --resume, which recomputes that output"
+            : ", which are saved; continue it with --resume";
+    print_diagnostic(fmt::format("a stop request or SIGTERM stopped the replay after {}{}", steps,
+                                 options.config.output_directory.empty() ? "" : advice));
     return kSignalStatusOffset + SIGTERM;
   }
   if (is_terminated && monitor.get_progress().error_code == StatusCode::kUnavailable) {

@@ -107,6 +107,20 @@ TEST_F(ReplayOutputFaults, ARestartedRankVerifiesTheRecordsBeforeTheCheckpoint) 
   EXPECT_GE(parse_replay_result(result)["recovery_count"], 1);
 }
 
+TEST_F(ReplayOutputFaults, AStopDuringARepairReportsThatOutputIsMissing) {
+  expect_all_records(Subprocess(make_command("")).wait());
+  std::filesystem::remove(output_directory / "part-00001");
+  Subprocess launcher(make_command("--resume --window 1 --link-delay 20ms --timeout 60s"));
+  ASSERT_TRUE(wait_until([&] { return launcher.read_standard_error().find("recomputing it") != std::string::npos; }));
+  ::kill(launcher.get_pid(), SIGTERM);
+  const ProcessResult stopped = launcher.wait();
+  EXPECT_EQ(stopped.exit_status, 128 + SIGTERM) << stopped;
+  EXPECT_THAT(stopped.standard_error, HasSubstr("400 of 400 steps, which are saved except for lost output"));
+  EXPECT_THAT(stopped.standard_error, testing::Not(HasSubstr("saved 400 of 400 steps\n")));
+  EXPECT_EQ(run_rankscan("records --check", {output_directory}).exit_status, 1);
+  expect_all_records(Subprocess(make_command("--resume")).wait());
+}
+
 TEST_F(ReplayOutputFaults, AResumeRewritesTheRecordsOfAFailedFsync) {
   if (!can_fail_fsync()) GTEST_SKIP() << "cannot intercept system calls";
   const std::filesystem::path part_path = output_directory / "part-00001";
