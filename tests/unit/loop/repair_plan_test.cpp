@@ -65,7 +65,8 @@ TEST(RepairPlan, OnlyTheLogOfTheLongGroupIsBroadcastAfterManyScatteredLosses) {
 
 TEST(RepairPlan, TheWorkersMemoryBoundsARound) {
   constexpr std::size_t kVectorBytes = 512 << 10;
-  const std::vector groups{make_group(1, {{0, 1'000'000}})};
+  std::vector groups{make_group(1, {{0, 1'000'000}})};
+  groups[0].rank_count = 2;
   const RepairPlan plan = plan_repair(groups, 2, kVectorBytes);
   EXPECT_TRUE(plan.is_partial);
   EXPECT_THAT(compute_loads(plan, groups, 2),
