@@ -85,9 +85,11 @@ TEST_F(ReplayOutputOnHosts, AReplacedHostThatContinuesChangesNoRecord) {
 }
 
 TEST_F(ReplayOutputFaults, AStaleCheckpointDoesNotReplaceTheFinalOne) {
-  Subprocess stale(make_slow_command());
+  // After a timeout the stale job would continue from the final checkpoint, and write no stale one.
+  Subprocess stale(make_command(fmt::format("{} --link-delay 5ms --timeout 60s", kSlowOptions)));
   wait_for_next_checkpoint(output_directory);
   signal_process_tree(stale, SIGSTOP);
+  ASSERT_LT(read_saved_step(output_directory), step_count) << "the job ended before SIGSTOP";
   const ProcessResult result = Subprocess(make_command("--resume")).wait();
   const std::set<std::string> names = list_checkpoint_names(output_directory);
   signal_process_tree(stale, SIGCONT);
