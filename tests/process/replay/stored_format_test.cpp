@@ -96,6 +96,24 @@ TEST(StoredFormats, ARunOfFormatVersion2IsReadAndResumes) {
             "7db38848d3dbd5a1");
 }
 
+TEST(StoredFormats, RecomputedOutputIsReadAndCanBeRecomputedFromTheStoredStateLog) {
+  const std::string expected = "286 records of 70 of 70 steps are intact, digest 4f5b648209bd42ca\n";
+  const std::filesystem::path stored_path = get_stored_path("0.3.0/recomputed-run");
+  EXPECT_EQ(run_rankscan("records --check", {stored_path / "0", stored_path / "1"}).standard_output, expected);
+
+  const TemporaryDirectory directory;
+  std::filesystem::copy(stored_path / "0", directory.get_path());
+  EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).exit_status, 1);
+  const auto stored_files = hash_files(directory.get_path());
+  run_replay("--generate 280 --seed 7 --books 3 -n 2 --position-limit 1000 --surcharge-bps 1 --resume",
+             {"--output", directory.get_path()});
+  EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).standard_output, expected);
+  // Without a usable log, rank 1 would have written a part file.
+  for (const auto& [name, hash] : hash_files(directory.get_path())) {
+    EXPECT_TRUE(stored_files.contains(name) || name.starts_with("recomputed-")) << name;
+  }
+}
+
 TEST(StoredFormats, AnotherRunIsRefusedAndDamageIsRepaired) {
   const TemporaryDirectory directory;
   std::filesystem::copy(get_stored_path("0.1.0/generated-run"), directory.get_path());
