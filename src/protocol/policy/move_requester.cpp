@@ -19,6 +19,7 @@ constexpr Nanoseconds kRateIntervalNs = 1'250'000'000;
 constexpr Nanoseconds kSampleIntervalNs = 100'000'000;
 // While there is a coordinator, each change of the report is a message to it.
 constexpr Nanoseconds kBusyReportIntervalNs = 250'000'000;
+constexpr Nanoseconds kMinFinalDiskWaitNs = 5'000'000'000;
 constexpr double kMaxRemainingNs = 1e15;
 
 EvictionReason get_eviction_reason(SlowCause cause) {
@@ -58,12 +59,20 @@ void MoveRequester::observe_performance(Nanoseconds now, const JobPerformance& p
     report_.busy_percent = performance.busy_percent;
   }
   const JobProgress& progress = performance.progress;
-  if (!is_recoverable || progress.completed_step_count >= progress.step_count) {
-    report_.move_request.reset();
+  const bool has_remaining_steps = progress.completed_step_count < progress.step_count;
+  if (!is_recoverable || !has_remaining_steps) {
+    if (first_sample_) step_duration_ns_ = now - first_sample_->time;
     first_sample_.reset();
+  } else {
+    record_progress(now, progress);
+  }
+  const bool waits_for_disk = is_recoverable && !has_remaining_steps && !list_slow_hosts(performance).empty();
+  final_wait_time_ = waits_for_disk ? std::min(final_wait_time_, now) : kNever;
+  // Nobody knows when the final fsync will end. At worst an eviction repeats the steps, so the job waits as long first.
+  if (!first_sample_ && now < add_duration(final_wait_time_, std::max(step_duration_ns_, kMinFinalDiskWaitNs))) {
+    report_.move_request.reset();
     return;
   }
-  record_progress(now, progress);
   if (report_.move_request) {
     if (now - request_time_ < kRequestTimeoutNs) return;
     retry_interval_ns_ =
@@ -100,16 +109,26 @@ Nanoseconds MoveRequester::estimate_remaining_time(Nanoseconds now, const JobPro
       std::min(step_ns * static_cast<double>(progress.step_count - step_count), kMaxRemainingNs));
 }
 
-// Every host that knows of a slow host asks, because that host's own response may wait for its disk.
-std::optional<MoveRequest> MoveRequester::make_request(Nanoseconds now, const JobPerformance& performance) const {
-  const JobProgress& progress = performance.progress;
-  MoveRequest request{.remaining_ns = estimate_remaining_time(now, progress),
-                      .completed_step_count = progress.completed_step_count,
-                      .remaining_step_count = progress.step_count - progress.completed_step_count};
+// After the last step only a disk delays the job.
+std::vector<SlowHostReport> MoveRequester::list_slow_hosts(const JobPerformance& performance) const {
+  const bool has_remaining_steps = performance.progress.completed_step_count < performance.progress.step_count;
+  std::vector<SlowHostReport> reports;
   for (const SlowHost& host : performance.slow_hosts) {
     if (!is_eviction_enabled_ || !host.is_recurring || host.age_ns > kMaxFindingAgeNs) continue;
-    request.slow_hosts.push_back({host.activity.host_id, get_eviction_reason(host.cause), host.slowdown_percent});
+    if (!has_remaining_steps && host.cause != SlowCause::kDisk) continue;
+    reports.push_back({host.activity.host_id, get_eviction_reason(host.cause), host.slowdown_percent});
   }
+  return reports;
+}
+
+// Every host that knows of a slow host asks, because that host's own response may wait for its disk.
+std::optional<MoveRequest> MoveRequester::make_request(Nanoseconds now, const JobPerformance& performance) const {
+  if (!first_sample_) return MoveRequest{.slow_hosts = list_slow_hosts(performance)};
+  const JobProgress& progress = performance.progress;
+  MoveRequest request{.slow_hosts = list_slow_hosts(performance),
+                      .remaining_ns = estimate_remaining_time(now, progress),
+                      .completed_step_count = progress.completed_step_count,
+                      .remaining_step_count = progress.step_count - progress.completed_step_count};
   // The first steps of an epoch are slower than the rest.
   const bool is_rate_known = now - first_sample_.value().time >= kRateIntervalNs;
   for (const auto& [host_id, candidate] : idle_hosts_) {

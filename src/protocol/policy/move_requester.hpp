@@ -43,6 +43,7 @@ class MoveRequester {
 
   void record_progress(Nanoseconds now, const JobProgress& progress);
   [[nodiscard]] Nanoseconds estimate_remaining_time(Nanoseconds now, const JobProgress& progress) const;
+  [[nodiscard]] std::vector<SlowHostReport> list_slow_hosts(const JobPerformance& performance) const;
   [[nodiscard]] std::optional<MoveRequest> make_request(Nanoseconds now, const JobPerformance& performance) const;
 
   MembershipVersion placement_version_;
@@ -52,6 +53,8 @@ class MoveRequester {
       idle_hosts_;  // By identifier. Only the first host has them, and only if ranks are displaced.
   std::optional<ProgressSample> first_sample_;  // Of the current loop in this epoch.
   std::deque<ProgressSample> recent_samples_;
+  Nanoseconds step_duration_ns_ = 0;      // Of all steps of the latest loop in this epoch.
+  Nanoseconds final_wait_time_ = kNever;  // Since when a disk is slow although no step remains.
   SpeedReport report_;
   Nanoseconds busy_report_time_ = 0;
   Nanoseconds request_time_ = 0;

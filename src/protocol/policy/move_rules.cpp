@@ -91,12 +91,14 @@ std::optional<Membership> evict_slow_hosts(const Membership& current, const Poli
     if (least_urgent == nullptr || request->remaining_ns < least_urgent->remaining_ns) least_urgent = &*request;
   }
   if (least_urgent == nullptr) return std::nullopt;
+  const bool has_remaining_steps = least_urgent->remaining_step_count > 0;
   std::set<int> slow_ids;
   std::vector<Eviction> evictions;
   double slowdown = 1;
   for (const auto& [host_id, report] : collect_slow_hosts(survey)) {
     if (!current.find_host(host_id) || !is_slowness(report.reason)) continue;
     if (report.reason == EvictionReason::kSlowCompute && has_inherited_slow_rank(current, state, host_id)) continue;
+    if (!has_remaining_steps && report.reason != EvictionReason::kSlowDisk) continue;
     slow_ids.insert(host_id);
     evictions.push_back({host_id, report.reason});
     slowdown = std::max(slowdown, report.slowdown_percent / 100.0);
@@ -113,12 +115,12 @@ std::optional<Membership> evict_slow_hosts(const Membership& current, const Poli
     return std::nullopt;
   }
   std::optional<Membership> next = evict_hosts(current, state, survey, evictions);
-  if (!next) return std::nullopt;
+  // After the last step, the requester has already waited for as long as the move can take.
+  if (!next || !has_remaining_steps) return next;
   // The others also compute the evicted hosts' share of the completed steps again, in case that has output.
   const double repeated_step_count = static_cast<double>(least_urgent->completed_step_count) *
                                      static_cast<double>(slow_ids.size()) / static_cast<double>(current.hosts.size());
-  const double step_factor =
-      1 + repeated_step_count / static_cast<double>(std::max<std::uint64_t>(least_urgent->remaining_step_count, 1));
+  const double step_factor = 1 + repeated_step_count / static_cast<double>(least_urgent->remaining_step_count);
   const double time_factor = step_factor * estimate_load_factor(current, *next) / slowdown;
   const Nanoseconds cost_ns = estimate_move_cost(static_cast<int>(current.hosts.size()));
   if (time_factor > kMaxEvictionTimeFactor || !is_move_profitable(least_urgent->remaining_ns, time_factor, cost_ns))

@@ -127,6 +127,13 @@ TEST_F(LocalDisks, AHostWhoseFinalFsyncFailsIsEvicted) {
   expect_eviction();
 }
 
+TEST_F(LocalDisks, AHostWhoseFsyncBlocksIsEvictedBeforeTheIoTimeout) {
+  const Command wrapper = make_fsync_wrapper(kFaultyHost, 0);
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
+  start_hosts("--io-timeout 1000s", wrapper);
+  expect_eviction();
+}
+
 // At this rate the host's output would take five minutes.
 TEST_F(LocalDisks, AHostWithASlowDiskIsEvicted) {
   const Command wrapper{get_program_path("throttle_writes"), "20000", get_output_path(kFaultyHost)};
