@@ -4,9 +4,9 @@
 #include <xxhash.h>
 
 #include <CLI/CLI.hpp>
-#include <nlohmann/json.hpp>
 
 #include "common/process_metrics.hpp"
+#include "loop_record.hpp"
 #include "rankscan/rankscan.hpp"
 
 namespace rankscan::benchmarks {
@@ -30,14 +30,7 @@ void run_benchmark(StepLoopOptions options, std::uint64_t change_percent) {
   const auto result = StepLoop(communicator, make_affine_operator(), options)
                           .run(std::vector<AffineMap>(8), get_parameter, fold, apply);
   if (communicator.rank() == 0) {
-    const nlohmann::ordered_json record{{"step_count", result.step_count},
-                                        {"replay_seconds", apps::get_monotonic_seconds() - start_seconds},
-                                        {"batch_count", result.statistics.batch_count},
-                                        {"mean_window", result.statistics.get_mean_window()},
-                                        {"parameter_change_count", result.statistics.parameter_change_count},
-                                        {"discarded_step_count", result.statistics.discarded_step_count},
-                                        {"recovery_count", communicator.get_recovery_count()},
-                                        {"digest", fmt::format("{:016x}", result.digest)}};
+    const auto record = make_loop_record(communicator, result, apps::get_monotonic_seconds() - start_seconds);
     fmt::print("{}\n", record.dump());
   }
 }

@@ -6,9 +6,9 @@
 #include <CLI/CLI.hpp>
 #include <array>
 #include <cmath>
-#include <nlohmann/json.hpp>
 
 #include "common/process_metrics.hpp"
+#include "loop_record.hpp"
 #include "rankscan/rankscan.hpp"
 
 namespace rankscan::benchmarks {
@@ -105,14 +105,8 @@ void run_benchmark(StepLoopOptions options, const Workload& workload) {
     throw std::runtime_error("the digest differs from that of the sequential program");
   }
   const auto input_count = static_cast<double>(result.step_count * workload.element_count * communicator.size());
-  const nlohmann::ordered_json record{{"step_count", result.step_count},
-                                      {"replay_seconds", seconds},
-                                      {"applications", static_cast<double>(application_count[0]) / input_count},
-                                      {"batch_count", result.statistics.batch_count},
-                                      {"mean_window", result.statistics.get_mean_window()},
-                                      {"chained_step_count", result.statistics.chained_step_count},
-                                      {"recovery_count", communicator.get_recovery_count()},
-                                      {"digest", fmt::format("{:016x}", result.digest)}};
+  auto record = make_loop_record(communicator, result, seconds);
+  record["applications"] = static_cast<double>(application_count[0]) / input_count;
   fmt::print("{}\n", record.dump());
 }
 
