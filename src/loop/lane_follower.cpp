@@ -42,7 +42,7 @@ LaneFollower::LaneFollower(LoopContext& context, RankWorker& worker, const Snaps
     worker_.work_in_turn(turn_.accepted_step_count);
     if (kind == TurnKind::kStartBatch) start_batch();
     lane_.pass_turn(turn_order_);
-    if (kind != TurnKind::kStartBatch) worker_.commit_all_batches(kind);
+    if (kind == TurnKind::kCommit || kind == TurnKind::kWaitForDisks) worker_.commit_all_batches(kind);
   }
 }
 
@@ -58,7 +58,7 @@ LaneFollower::LaneFollower(LoopContext& context, RankWorker& worker, const Snaps
     lane_.wait_for_turn(turn_order_).throw_if_failed();
   }
   next_new_step_ = turn_.next_new_step;
-  if (worker_.get_finished_count() < turn_.finished_batch_count) worker_.get_state().budget.start_period();
+  if (std::exchange(result_count_, turn_.result_count) < turn_.result_count) worker_.get_state().budget.start_period();
   while (worker_.get_finished_count() < turn_.finished_batch_count) {
     // The engine would copy a prefix that its rank has not read.
     if (turn_.layout == StepLayout::kDirect) std::ignore = worker_.wait_for_result();

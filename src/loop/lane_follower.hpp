@@ -29,6 +29,7 @@ class LaneFollower {
   detail::TurnOrder turn_order_ = kFirstTurnOrder;
   std::uint64_t start_digest_;
   std::uint64_t next_new_step_;
+  std::uint64_t result_count_ = 0;  // Of the latest turn.
 };
 
 }  // namespace rankscan::loop

@@ -46,7 +46,9 @@ LaneLeader::LaneLeader(LoopContext& context, RankWorker& worker, const Snapshot&
       statistics_(start.statistics),
       layout_policy_(state_.memory.get_shape(), state_.is_in_place),
       carry_(context.operation, worker.get_applier(), start),
-      scan_(state_, worker.get_applier(), start.step, [this] { lane_.advance_calls(); }),
+      scan_(
+          state_, worker.get_applier(), start.step, [this] { lane_.advance_calls(); },
+          [this] { run_turn(TurnKind::kApplyOnly); }),
       speculator_(state_, worker.get_applier(), carry_, scan_, statistics_, end_step),
       policy_(get_window_limits(context, start, state_.memory.get_shape().max_window)),
       planner_(state_, worker.get_scanner(), speculator_, carry_) {}
@@ -147,6 +149,7 @@ Snapshot LaneLeader::run_steps() {
   const BatchResult result = worker_.wait_for_result();
   prefetch_working_set(batch, result);
   state_.budget.start_period();
+  ++turn_.result_count;
   const BatchSignals& signals = turn_.signals[worker_.get_finished_count() % turn_.signals.size()] =
       get_header(result.totals).signals;
   batch.sample.time = std::chrono::nanoseconds(signals.time_ns);
@@ -227,10 +230,15 @@ Snapshot LaneLeader::run_steps() {
   scan_.retire_steps();
 }
 
-void LaneLeader::commit_all_batches(TurnKind kind) {
-  snapshot_.reset();  // Its step is applied now.
+// For a turn that starts no batch.
+void LaneLeader::run_turn(TurnKind kind) {
   begin_turn(kind, carry_.get_next_step());
   end_turn();
+}
+
+void LaneLeader::commit_all_batches(TurnKind kind) {
+  snapshot_.reset();  // Its step is applied now.
+  run_turn(kind);
   worker_.commit_all_batches(kind);
 }
 
@@ -254,8 +262,7 @@ Snapshot LaneLeader::settle_steps() {
   turn_.is_last = must_halt_ || speculator_.is_finished();
   Snapshot snapshot = worker_.settle_steps(&carry_, needs_verdict_, [this] {
     Snapshot latest = take_snapshot();
-    begin_turn(TurnKind::kVerdict, carry_.get_next_step());
-    end_turn();
+    run_turn(TurnKind::kVerdict);
     return latest;
   });
   statistics_ = snapshot.statistics;

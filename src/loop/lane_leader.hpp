@@ -46,6 +46,7 @@ class LaneLeader {
   void select_turn_order(TurnKind kind);
   void begin_turn(TurnKind kind, std::uint64_t end_step);
   void end_turn();
+  void run_turn(TurnKind kind);
   void commit_all_batches(TurnKind kind);
   [[nodiscard]] Snapshot take_snapshot() const;
   Snapshot settle_steps();

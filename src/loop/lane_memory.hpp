@@ -31,7 +31,7 @@ enum class StepLayout : std::uint8_t {
 };
 
 // What a rank does in a turn, after it has applied the accepted steps.
-enum class TurnKind : std::uint8_t { kStartBatch, kCommit, kWaitForDisks, kVerdict, kChangeOrder };
+enum class TurnKind : std::uint8_t { kStartBatch, kApplyOnly, kCommit, kWaitForDisks, kVerdict, kChangeOrder };
 
 struct Turn {
   TurnKind kind = TurnKind::kStartBatch;
@@ -49,6 +49,7 @@ struct Turn {
   std::uint32_t fold_count = 0;
   std::uint64_t accepted_step_count = 0;
   std::uint64_t next_new_step = 0;  // The end of the steps in flight.
+  std::uint64_t result_count = 0;   // The finished batches, and the one that the leader is validating.
   std::uint64_t finished_batch_count = 0;
   std::array<BatchSignals, kMaxBatchesInFlight> signals{};  // Of the latest finished batches, by index modulo the size.
   SpeculationStatistics snapshot_statistics{};
@@ -84,8 +85,9 @@ struct LaneShape {
   int rank_count = 1;
   std::uint64_t max_window = 1;
   Slot frame_count = 0;
-  bool has_blocks = false;   // False if every step has StepLayout::kDirect.
-  bool has_carries = false;  // False if neither a follower nor a state log reads them.
+  std::uint64_t max_turn_step_count = UINT64_MAX;  // The most steps that the leader accepts between two turns.
+  bool has_blocks = false;                         // False if every step has StepLayout::kDirect.
+  bool has_carries = false;                        // False if neither a follower nor a state log reads them.
 
   // A rank with a backlog folds nothing, so at most max_window + 1 accepted steps await `apply`. Each has two blocks
   // and a carry. A step in flight has one of each.

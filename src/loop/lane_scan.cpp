@@ -21,7 +21,7 @@ constexpr std::ptrdiff_t kMinHugePageBlockBytes = 512 << 10U;
 }  // namespace
 
 LaneScan::LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_step,
-                   std::function<void()> advance_calls)
+                   std::function<void()> advance_calls, std::function<void()> run_apply_turn)
     : state_(state),
       operation_(state.operation),
       memory_(state.memory),
@@ -33,7 +33,8 @@ LaneScan::LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_s
       blocks_(memory_.get_shape().get_block_count()),
       frames_(memory_.get_shape().frame_count),
       carries_(memory_.get_shape().get_carry_count()),
-      advance_calls_(std::move(advance_calls)) {
+      advance_calls_(std::move(advance_calls)),
+      run_apply_turn_(std::move(run_apply_turn)) {
   RANKSCAN_ASSERT(state.rank_index == 0);
   memory_.get_turn() = {};
   std::ranges::fill(memory_.get_reports(), TurnReport{.applied_step_count = first_step});
@@ -195,6 +196,8 @@ void LaneScan::retain_result(std::uint64_t step) {
   if (rank_count_ == 1) {
     applier_.apply_steps(step);
     retire_steps_before(applier_.get_applied_step_count());
+  } else if (step - memory_.get_turn().accepted_step_count >= memory_.get_shape().max_turn_step_count) {
+    run_apply_turn_();
   }
   RANKSCAN_ASSERT(step - retired_step_count_ <= memory_.get_shape().max_window);
   StepInFlight& scanned = get_step(step);

@@ -26,7 +26,9 @@ struct BatchResult {
 class LaneScan {
  public:
   // `advance_calls` is called during long computations, because other lanes wait for this one's messages.
-  LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_step, std::function<void()> advance_calls);
+  // `run_apply_turn` lets the ranks apply the accepted steps, once there are LaneShape::max_turn_step_count.
+  LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_step, std::function<void()> advance_calls,
+           std::function<void()> run_apply_turn = {});
 
   // The step's parameters follow from `carry`, or from the same carry as those of other_step.
   void set_parameter_carry(std::uint64_t step, std::span<const std::byte> carry);
@@ -106,6 +108,7 @@ class LaneScan {
   std::vector<AlignedBuffer> free_retained_blocks_;
   std::chrono::steady_clock::time_point advance_time_;
   std::function<void()> advance_calls_;
+  std::function<void()> run_apply_turn_;
 };
 
 }  // namespace rankscan::loop

@@ -12,6 +12,9 @@ constexpr std::uint64_t kMaxWindowBytes = std::uint64_t{544} << 10U;
 // In place, a lane has the memory of all its ranks, but a step has several blocks: in lane memory, and in the scan.
 // The largest lane counts, because a takeover adds small lanes to hosts that also have large ones.
 constexpr std::uint64_t kInPlaceBlocksPerStep = 8;
+// The states of a rounding operator take memory in addition to the window's, so a rank applies them once it has about
+// this many bytes.
+constexpr std::uint64_t kTurnStateBytes = std::uint64_t{64} << 10U;
 // The used bytes of a lane's sparse inputs in flight, for each of its ranks. A smaller lane counts as this many ranks.
 constexpr std::uint64_t kSparseWindowBytes = std::uint64_t{192} << 10U;
 constexpr int kMinSparseRankCount = 8;
@@ -42,6 +45,9 @@ LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGe
   }
   if (!shape.has_blocks) {
     shape.frame_count = static_cast<Slot>(shape.max_window + 1);
+    if (rank_count > 1) {
+      shape.max_turn_step_count = std::bit_ceil(kTurnStateBytes / operation.get_block_bytes());
+    }
   } else if (rank_count > 1 && operation.get_block_bytes() <= detail::kLaneMemoryBytesPerRank / 2) {
     shape.frame_count = static_cast<Slot>(find_window(kMaxWindowBytes));
   }

@@ -59,8 +59,8 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
     applier_.record_failure(make_divergence_failure(*step, *step));
   }
   budget_.share_deadline(turn.deadline, !turn.has_progress);
-  if (turn.kind == TurnKind::kStartBatch && state_.get_lane_rank_count() == 1) {
-    applier_.apply_steps(end_step);  // The rank reports its progress after its pending step.
+  if (turn.kind == TurnKind::kApplyOnly || (turn.kind == TurnKind::kStartBatch && state_.get_lane_rank_count() == 1)) {
+    applier_.apply_steps(end_step);  // The rank reports its progress after the batch's last step.
   } else {
     apply_steps(end_step);
   }

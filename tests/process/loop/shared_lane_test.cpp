@@ -7,6 +7,7 @@
 #include <cstring>
 #include <numeric>
 #include <optional>
+#include <set>
 #include <thread>
 
 #include "collectives/rank_job.hpp"
@@ -111,6 +112,34 @@ TEST(SharedLane, TheOperatorRunsOnlyForTouchedElementsOrOnlyForLanes) {
               2.0 / 4 + 1.0 / 32);
     EXPECT_LE(measure_applications(communicator, {without_promise, {.has_exact_identity = true}}), 4 / 2.5);
     EXPECT_LE(measure_applications(communicator, {}), 3.0 / 32);
+  });
+}
+
+// Its states are separate from the batch's memory, so their addresses show how many a rank holds at once.
+TEST(SharedLane, ARoundingOperatorKeepsFewStatesOfALargeWindow) {
+  run_on_ranks("-n 8 --virtual-nodes 2 --cores 1 --timeout 30s", [](Communicator& communicator) {
+    constexpr std::uint64_t kFailedStep = 211;
+    std::set<const double*> state_addresses;
+    std::uint64_t next_step = 0;
+    const auto apply = [&](std::uint64_t step, int parameters, std::span<double> state, StepOutput& /*output*/) {
+      EXPECT_EQ(step, next_step++);
+      EXPECT_EQ(parameters, static_cast<int>(step / 50));
+      EXPECT_EQ(state.back(), static_cast<double>(8 * step + communicator.rank()));
+      state_addresses.insert(state.data());
+      if (step == kFailedStep && communicator.rank() == 6) throw std::runtime_error("an injected failure");
+    };
+    StepLoop loop(communicator, make_sum_operator<double>(), {.step_count = 300, .window = 64});
+    const Status status = catch_error([&] {
+      loop.run(
+          std::vector<double>(1024), [](auto /*step*/, auto carry) { return static_cast<int>(carry.back() / 400); },
+          [](auto /*step*/, int /*parameters*/, std::span<double> input) { input.back() = 1; }, apply);
+    });
+    EXPECT_EQ(status.message(), "step 211: apply failed on rank 6: an injected failure");
+    EXPECT_GE(next_step, kFailedStep);
+    // The backlog of rank 6 keeps the later states of its lane.
+    if (communicator.rank() < 4) {
+      EXPECT_LE(state_addresses.size(), 8U);
+    }
   });
 }
 
