@@ -256,6 +256,11 @@ void LaneScan::retain_result(std::uint64_t step) {
   accepted.slot = frames_.allocate_slot();
   while (seed_state(scanned, carry, memory_.get_frame_block(accepted.slot, accepted.state_count), accepted) &&
          ++accepted.state_count < rank_count_) {
+    // The ranks' blocks are more streams than the hardware prefetches.
+    if (const int index = accepted.state_count + 1; index < rank_count_) {
+      operation_.prefetch_block(get_prefix(scanned, index));
+      operation_.prefetch_block(memory_.get_frame_block(accepted.slot, index));
+    }
     count_operation();
   }
 }
