@@ -10,6 +10,8 @@
 namespace rankscan::loop {
 namespace {
 
+constexpr std::size_t kIdentityPatternBytes = 256;
+
 std::size_t align_size(std::size_t byte_count, std::size_t alignment) {
   return (byte_count + alignment - 1) / alignment * alignment;
 }
@@ -28,7 +30,12 @@ BlockOperator::BlockOperator(const OperatorView& operation, std::size_t vector_b
       vector_offset_(align_size(sizeof(BlockHeader), alignment_)),
       index_offset_(vector_offset_ + align_size(vector_bytes, alignment_)),
       index_bytes_(is_sparse ? align_size(element_count_ * sizeof(std::uint32_t), alignment_) : 0),
-      block_bytes_(index_offset_ + 2 * index_bytes_) {}
+      block_bytes_(index_offset_ + 2 * index_bytes_) {
+  const auto* const identity = static_cast<const std::byte*>(operation.identity);
+  while (identity != nullptr && identities_.size() < std::min(vector_bytes, kIdentityPatternBytes)) {
+    identities_.insert(identities_.end(), identity, identity + operation.element_bytes);
+  }
+}
 
 OperatorView BlockOperator::get_view() const noexcept {
   return {.name = operation_.name,
@@ -53,8 +60,8 @@ OperatorView BlockOperator::get_view() const noexcept {
       operators::copy_element(identity, element, element_bytes);
     }
   } else {
-    std::memcpy(vector, identity, element_bytes);
-    for (std::size_t filled_bytes = element_bytes; filled_bytes < vector_bytes_; filled_bytes *= 2) {
+    std::memcpy(vector, identities_.data(), identities_.size());
+    for (std::size_t filled_bytes = identities_.size(); filled_bytes < vector_bytes_; filled_bytes *= 2) {
       std::memcpy(vector + filled_bytes, vector, std::min(filled_bytes, vector_bytes_ - filled_bytes));
     }
   }

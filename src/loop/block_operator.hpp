@@ -178,6 +178,7 @@ class BlockOperator {
   std::size_t index_offset_;
   std::size_t index_bytes_;  // Of the indices, and of the table of positions after them. 0 if all blocks are dense.
   std::size_t block_bytes_;
+  std::vector<std::byte> identities_;  // The start of a vector of identity elements.
   mutable operators::SelectiveCombiner combiner_;
   mutable operators::PairCombiner pairs_;
   mutable AlignedBuffer scratch_vector_;
