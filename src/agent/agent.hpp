@@ -43,7 +43,8 @@ class Agent final : private protocol::AgentPlatform {
   // The caller must terminate the ranks.
   [[nodiscard]] bool is_job_stopping() const { return core_.get_job_action() == protocol::JobAction::kStop; }
   [[nodiscard]] bool is_stopping_alone() const { return core_.is_stopping_alone(); }
-  [[nodiscard]] int get_host_id() const { return core_.get_job().get_formation().get_self().host_id; }
+  [[nodiscard]] const protocol::Peer& get_self() const { return core_.get_job().get_formation().get_self(); }
+  [[nodiscard]] int get_host_id() const { return get_self().host_id; }
   // The ranks that this host must run, if they have changed. The caller kills the others, and calls forget_rank.
   std::optional<std::vector<int>> take_rank_change();
   void forget_rank(int job_rank);

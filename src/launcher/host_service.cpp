@@ -101,9 +101,10 @@ void HostService::wait_for_join() const {
   }
 }
 
-void HostService::publish_hosts(const protocol::Membership* membership) {
+void HostService::publish_hosts(const protocol::Membership* membership, const protocol::Peer& self) {
   if (membership == nullptr || membership->version == published_version_) return;
-  get_join_flag().store(std::byte{1});
+  const protocol::Peer* const listed = membership->find_listed_peer(self.host_id);
+  if (listed != nullptr && listed->incarnation == self.incarnation) get_join_flag().store(std::byte{1});
   std::map<int, job::HostEntry> entries;
   const auto add_host = [&entries](const protocol::Peer& peer, job::HostRole role) {
     entries[peer.host_id] = {peer.host_id, peer.incarnation, role, peer.address};

@@ -33,7 +33,7 @@ class HostService {
   void on_child_reaped(pid_t process);
 
   // The agent calls it with its latest membership, which may be null or unchanged.
-  void publish_hosts(const protocol::Membership* membership);
+  void publish_hosts(const protocol::Membership* membership, const protocol::Peer& self);
 
  private:
   void fork_server(bool is_restart);

@@ -53,7 +53,7 @@ void Supervisor::abandon_host(const protocol::TerminationReason& termination) {
 void Supervisor::run() {
   while (true) {
     while (const std::optional<int> signal = context_.signals.read_signal()) on_signal(*signal);
-    if (context_.service != nullptr) context_.service->publish_hosts(agent_.get_membership());
+    if (context_.service != nullptr) context_.service->publish_hosts(agent_.get_membership(), agent_.get_self());
     if (const auto ranks = agent_.take_rank_change()) assign_ranks(*ranks);
     follow_job();
     resolve_deferred_exits();

@@ -17,6 +17,8 @@ TEST(HostService, ARequestWaitsUntilTheHostHasJoinedTheJob) {
   const protocol::Peer self{0, 7, transport::get_bound_address(agent_socket.get())};
   HostService service([](Bytes /*request*/) { return std::vector<std::byte>(); });
   service.start_server(key, agent_socket.get(), 1);
+  const protocol::Membership earlier_membership{.version = {1, 1}, .hosts = {{0, 6, self.address}}};
+  service.publish_hosts(&earlier_membership, self);
 
   const transport::WaitLimit limit{60'000'000'000};
   std::optional<transport::SecureStream> stream;
@@ -31,8 +33,8 @@ TEST(HostService, ARequestWaitsUntilTheHostHasJoinedTheJob) {
   ASSERT_TRUE(test::wait_until(connect_client));
   EXPECT_THROW(transport::send_request(stream.value(), {}, 0, {100'000'000}), transport::StreamTimeout);
 
-  const protocol::Membership membership{.version = {1, 1}, .hosts = {self}};
-  service.publish_hosts(&membership);
+  const protocol::Membership membership{.version = {2, 1}, .hosts = {self}};
+  service.publish_hosts(&membership, self);
   ASSERT_TRUE(connect_client());
   EXPECT_TRUE(transport::send_request(stream.value(), {}, 0, limit).empty());
 }
