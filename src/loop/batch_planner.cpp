@@ -18,7 +18,7 @@ detail::BatchPlanning BatchPlanner::plan_batch(std::span<const std::uint64_t> st
   if (is_new) decision->second = scanner_.should_chain(steps.size(), concurrency, planning);
   if (!decision->second) return {.costs = costs_};
 
-  ChainedBatch& batch = get_chained_batch(index).emplace(state_, speculator_, carry_, steps);
+  ChainedBatch& batch = get_chained_batch(index).emplace(state_, applier_, speculator_, carry_, steps);
   if (index == finished_count_) batch.mark_as_oldest();
   scanner_.set_next_chain(batch);
   return planning;

@@ -18,8 +18,8 @@ namespace rankscan::loop {
 // A lockstep batch bypasses it, because the leaders can differ in what such a batch leaves them.
 class BatchPlanner {
  public:
-  BatchPlanner(RankState& state, BatchScanner& scanner, Speculator& speculator, TrueCarry& carry)
-      : state_(state), scanner_(scanner), speculator_(speculator), carry_(carry) {}
+  BatchPlanner(RankState& state, BatchScanner& scanner, StepApplier& applier, Speculator& speculator, TrueCarry& carry)
+      : state_(state), scanner_(scanner), applier_(applier), speculator_(speculator), carry_(carry) {}
 
   // Also gives the scanner the batch's chain.
   [[nodiscard]] detail::BatchPlanning plan_batch(std::span<const std::uint64_t> steps, std::uint64_t window,
@@ -35,6 +35,7 @@ class BatchPlanner {
 
   RankState& state_;
   BatchScanner& scanner_;
+  StepApplier& applier_;
   Speculator& speculator_;
   TrueCarry& carry_;
   ChainPolicy policy_;

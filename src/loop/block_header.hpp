@@ -41,7 +41,9 @@ struct BlockHeader {
   bool has_neutral_identities = false;  // Only in a rank's input. See BlockOperator::mark_neutral_identities.
   BlockForm form = BlockForm::kDense;
   std::uint32_t sparse_count = 0;  // The elements of a sparse block.
-  BatchSignals signals{};          // Used in the first block of a batch.
+  // In a report that holds the next carry: that carry also gives the parameters of this step.
+  bool next_carry_keeps_parameters : 1 = false;
+  BatchSignals signals{};  // Used in the first block of a batch.
 
   [[nodiscard]] bool has_vector() const noexcept {
     return !is_fold_skipped && !has_fold_failed && !has_operator_failed && !has_step_mismatch;

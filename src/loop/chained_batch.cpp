@@ -8,10 +8,11 @@
 
 namespace rankscan::loop {
 
-ChainedBatch::ChainedBatch(RankState& state, Speculator& speculator, TrueCarry& carry,
+ChainedBatch::ChainedBatch(RankState& state, StepApplier& applier, Speculator& speculator, TrueCarry& carry,
                            std::span<const std::uint64_t> steps)
     : operation_(state.operation),
       budget_(state.budget),
+      applier_(applier),
       speculator_(speculator),
       carry_(carry),
       first_step_(steps.front()),
@@ -63,6 +64,13 @@ void ChainedBatch::resolve_slice(const Slice& slice, const std::byte* preceding,
   get_header(last_report).is_state = true;
   std::copy_n(operation_.get_vector(get_block(slice_carries_.blocks.get(), slice_carries_.step_count)),
               operation_.get_vector_bytes(), operation_.get_vector(last_report));
+  get_header(last_report).next_carry_keeps_parameters = does_carry_keep_parameters(last_report);
+}
+
+// Only owners validate predictions, so parameters that change on some leaders alone would go unnoticed. Every leader
+// therefore repeats this comparison on the one carry that it receives.
+bool ChainedBatch::does_carry_keep_parameters(const std::byte* report) {
+  return speculator_.is_prediction_true(get_header(report).step, operation_.get_vector(report));
 }
 
 // Validates the slice's steps in order. Returns true if it has validated all, and a step with true parameters follows.
@@ -104,8 +112,14 @@ ChainedBatch::Outcome ChainedBatch::read_reports(const std::byte* reports) {
   for (; index < step_count_ && get_header(get_block(reports, index)).is_validated; ++index) {
     if (get_header(get_block(reports, index)).is_state) accepted_count = index + 1;
   }
-  if (const std::uint64_t end_step = first_step_ + accepted_count;
-      slice_carries_.step_count > 0 && slice_carries_.first_step < end_step) {
+  const std::uint64_t end_step = first_step_ + accepted_count;
+  if (accepted_count > 0) {
+    const std::byte* const report = get_block(reports, accepted_count - 1);
+    if (get_header(report).next_carry_keeps_parameters != does_carry_keep_parameters(report)) {
+      applier_.record_failure(make_divergence_failure(first_step_, end_step));
+    }
+  }
+  if (slice_carries_.step_count > 0 && slice_carries_.first_step < end_step) {
     slice_carries_.step_count = std::min(slice_carries_.step_count, end_step - slice_carries_.first_step);
     carry_.retain_slice(std::move(slice_carries_));
   }

@@ -20,7 +20,8 @@ namespace rankscan::loop {
 class ChainedBatch final : public detail::BatchChain {
  public:
   // `steps` are consecutive.
-  ChainedBatch(RankState& state, Speculator& speculator, TrueCarry& carry, std::span<const std::uint64_t> steps);
+  ChainedBatch(RankState& state, StepApplier& applier, Speculator& speculator, TrueCarry& carry,
+               std::span<const std::uint64_t> steps);
 
   // Call it once the speculator has taken the results of all earlier batches.
   void mark_as_oldest() noexcept { is_oldest_ = true; }
@@ -30,6 +31,7 @@ class ChainedBatch final : public detail::BatchChain {
     bool is_interrupted = false;     // One of this batch's own steps has met a misprediction or an exception.
   };
   // Passes the carries of the accepted steps, as far as this rank has computed them, to the TrueCarry.
+  // Records a failure if this rank's get_parameters disagrees with that of the last step's owner.
   [[nodiscard]] Outcome read_reports(const std::byte* reports);
 
  private:
@@ -44,6 +46,7 @@ class ChainedBatch final : public detail::BatchChain {
     return is_oldest_ && carry_.get_next_step() == first_step_ && !speculator_.is_blocked();
   }
   bool chain_carries(const Slice& slice, const std::byte* preceding);
+  [[nodiscard]] bool does_carry_keep_parameters(const std::byte* report);
   template <typename Byte>
   [[nodiscard]] Byte* get_block(Byte* blocks, std::size_t index) const noexcept {
     return blocks + index * operation_.get_block_bytes();
@@ -51,6 +54,7 @@ class ChainedBatch final : public detail::BatchChain {
 
   const BlockOperator& operation_;
   WorkBudget& budget_;
+  StepApplier& applier_;
   Speculator& speculator_;
   TrueCarry& carry_;
   std::uint64_t first_step_;

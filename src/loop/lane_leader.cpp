@@ -51,7 +51,7 @@ LaneLeader::LaneLeader(LoopContext& context, RankWorker& worker, const Snapshot&
           [this] { run_turn(TurnKind::kApplyOnly); }),
       speculator_(state_, worker.get_applier(), carry_, scan_, statistics_, end_step),
       policy_(get_window_limits(context, start, state_.memory.get_shape().max_window)),
-      planner_(state_, worker.get_scanner(), speculator_, carry_) {}
+      planner_(state_, worker.get_scanner(), worker.get_applier(), speculator_, carry_) {}
 
 Snapshot LaneLeader::run_steps() {
   while (true) {

@@ -90,6 +90,10 @@ void run_chained(const std::string& layout, const std::function<void(Communicato
   run_on_ranks(layout + " --timeout 60s --algorithm chained-tree", body);
 }
 
+void count_step(std::uint64_t /*step*/, bool /*parameters*/, std::span<std::uint64_t> input) { ++input[0]; }
+void ignore_state(std::uint64_t /*step*/, bool /*parameters*/, std::span<std::uint64_t> /*state*/,
+                  StepOutput& /*output*/) {}
+
 using ChainedLoop = LayoutTest;
 
 TEST_P(ChainedLoop, RareChangesOfTheParametersInterruptTheChain) {
@@ -124,6 +128,22 @@ TEST_P(ChainedLoop, ALocalExceptionWithTwoBatchesInFlightFailsAllRanksWithoutATi
     const Status status = catch_error([&] { program.run_and_check<std::span<CountedMap>>(communicator); });
     EXPECT_THAT(status.message(), testing::HasSubstr("a chosen step"));
     EXPECT_EQ(communicator.get_recovery_count(), 0U);
+  });
+}
+
+// Only one leader validates a step, and only its own prediction.
+TEST_P(ChainedLoop, ParametersThatChangeOnOneHostOnlyFailAllRanks) {
+  run_chained(GetParam(), [](Communicator& communicator) {
+    for (const int deviating_host : {0, 2}) {
+      for (const std::uint64_t change_step : {66, 250}) {
+        const auto get_parameters = [&](std::uint64_t /*step*/, std::span<const std::uint64_t> carry) {
+          return communicator.get_host_index() == deviating_host && carry[0] >= change_step * communicator.size();
+        };
+        StepLoop loop(communicator, make_sum_operator<std::uint64_t>(), {.step_count = 256, .window = 64});
+        const Status status = catch_error([&] { loop.run({0}, get_parameters, count_step, ignore_state); });
+        EXPECT_THAT(status.message(), testing::HasSubstr("returned different values on different ranks"));
+      }
+    }
   });
 }
 
