@@ -25,6 +25,8 @@ detail::BatchPlanning BatchPlanner::plan_batch(std::span<const std::uint64_t> st
 }
 
 void BatchPlanner::finish_batch(std::span<const std::uint64_t> steps, std::uint64_t window, const BatchResult& result) {
+  // A lockstep batch can have blocked this leader alone, which the policy must not notice.
+  const bool was_blocked = speculator_.is_blocked();
   bool is_interrupted = false;
   if (std::optional<ChainedBatch>& batch = get_chained_batch(finished_count_++)) {
     const ChainedBatch::Outcome outcome = batch->read_reports(result.totals);
@@ -39,7 +41,9 @@ void BatchPlanner::finish_batch(std::span<const std::uint64_t> steps, std::uint6
     is_interrupted = speculator_.get_discarded_step_count() > previous_discard_count;
   }
   if (std::optional<ChainedBatch>& next_batch = get_chained_batch(finished_count_)) next_batch->mark_as_oldest();
-  if (is_interrupted || speculator_.is_blocked()) policy_.record_interruption(carry_.get_next_step(), window);
+  if (is_interrupted || (speculator_.is_blocked() && !was_blocked)) {
+    policy_.record_interruption(carry_.get_next_step(), window);
+  }
   update_costs(get_header(result.totals).signals);
   constexpr std::uint64_t kCarrySampleInterval = 32;
   if (state_.rank == 0 && (std::has_single_bit(finished_count_) || finished_count_ % kCarrySampleInterval == 0)) {

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <stdexcept>
+#include <utility>
 
 #include "collectives/rank_job.hpp"
 
@@ -150,6 +151,29 @@ TEST_P(ChainedLoop, ParametersThatChangeOnOneHostOnlyFailAllRanks) {
 INSTANTIATE_TEST_SUITE_P(Layouts, ChainedLoop,
                          testing::Values("-n 6 --virtual-nodes 3 --cores 2", "-n 23 --virtual-nodes 5 --cores 2"),
                          make_layout_name);
+
+// Step 1 is the last in lockstep, where each host may parenthesise the total differently. An operator that
+// throws once on one rank stands for an overflow in that rank's parenthesisation.
+TEST(ChainedLoopAfterLockstep, AllLeadersChainAlikeAfterTheTotalOfOneHasFailed) {
+  run_chained("-n 3 --virtual-nodes 3 --cores 1 --radix 3", [](Communicator& communicator) {
+    bool must_throw = false;
+    const auto add = [&](std::uint64_t lower, std::uint64_t upper) {
+      if (lower == 2 && std::exchange(must_throw, false)) throw std::overflow_error("a chosen total");
+      return lower + upper;
+    };
+    bool has_folded = false;
+    const auto fold = [&](std::uint64_t step, bool parameters, std::span<std::uint64_t> input) {
+      must_throw = communicator.rank() == 1 && step == 1 && !std::exchange(has_folded, true);
+      count_step(step, parameters, input);
+    };
+    StepLoop loop(communicator, make_operator("sum", std::uint64_t{0}, add, {.is_exact = true}), {.step_count = 400});
+    const auto result = loop.run(
+        {0}, [](std::uint64_t /*step*/, std::span<const std::uint64_t> /*carry*/) { return true; }, fold, ignore_state);
+    EXPECT_THAT(result.carry, testing::ElementsAre(1200));
+    EXPECT_EQ(result.statistics.sequential_step_count, 1U);
+    EXPECT_GT(result.statistics.chained_step_count, 0U);
+  });
+}
 
 // Of all ranks. It is 0 in a rank.
 template <typename Vector>
