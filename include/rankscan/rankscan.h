@@ -252,6 +252,7 @@ typedef struct rankscan_step_loop_summary {
   uint64_t digest;
   uint64_t batch_count, rollback_count, discarded_step_count, parameter_change_count;
   double mean_window;
+  uint64_t chained_step_count;
 } rankscan_step_loop_summary;
 
 /* Only `operation`, and `fold` or `fold_sparse`, are required. A callback that returns a string returns NULL or an

@@ -168,7 +168,8 @@ rankscan_step_loop_summary convert_summary(const StepLoopSummary& summary) {
           .rollback_count = statistics.rollback_count,
           .discarded_step_count = statistics.discarded_step_count,
           .parameter_change_count = statistics.parameter_change_count,
-          .mean_window = statistics.get_mean_window()};
+          .mean_window = statistics.get_mean_window(),
+          .chained_step_count = statistics.chained_step_count};
 }
 
 // The result refers to `loop`.
@@ -215,7 +216,10 @@ rankscan_step_loop copy_loop(const rankscan_step_loop* loop) {
 
 void check_loop_arguments(const rankscan_step_loop* loop, const void* carry, std::size_t count,
                           const rankscan_step_loop_summary* summary) {
-  if (summary != nullptr) check_struct_size(summary->struct_size, sizeof(*summary), "summary");
+  // A program that was compiled before the structure had chained_step_count lacks that field.
+  if (summary != nullptr && summary->struct_size != offsetof(rankscan_step_loop_summary, chained_step_count)) {
+    check_struct_size(summary->struct_size, sizeof(*summary), "summary");
+  }
   require_pointer(loop->operation != nullptr, "loop->operation");
   require_pointer(loop->get_parameters != nullptr || loop->parameter_bytes == 0, "loop->get_parameters");
   require_pointer(loop->fold != nullptr || loop->fold_sparse != nullptr, "loop->fold");
@@ -257,7 +261,11 @@ rankscan_code rankscan_run_step_loop(rankscan_communicator* communicator, const 
     const OperatorView& operation = full_loop.operation->view;
     const std::span carry_bytes(static_cast<std::byte*>(carry), count * operation.element_bytes);
     const StepLoopSummary result = run_step_loop(target, operation, program, carry_bytes, options);
-    if (summary != nullptr) *summary = convert_summary(result);
+    if (summary != nullptr) {
+      rankscan_step_loop_summary converted = convert_summary(result);
+      converted.struct_size = summary->struct_size;
+      std::memcpy(summary, &converted, converted.struct_size);
+    }
     return Status();
   });
 }

@@ -13,6 +13,8 @@ add_binding_test(c_api.completion COMMAND $<TARGET_FILE:rankscan_cli> run -n 3 -
                  -- $<TARGET_FILE:c_completion_test>)
 add_binding_test(c_api.step_loop COMMAND $<TARGET_FILE:rankscan_cli> run -n 5 --timeout 30s --virtual-nodes 2
                  --max-restarts 1 -- $<TARGET_FILE:c_step_loop_test>)
+add_binding_test(c_api.chained_loop COMMAND $<TARGET_FILE:rankscan_cli> run -n 5 --timeout 30s --virtual-nodes 2
+                 --algorithm chained-tree -- $<TARGET_FILE:c_step_loop_test> chained)
 add_binding_test(c_api.in_place COMMAND $<TARGET_FILE:rankscan_cli> run -n 7 --timeout 30s --virtual-nodes 2 --cores 1
                  -- $<TARGET_FILE:c_in_place_test>)
 foreach(host_count IN ITEMS 1 3)

@@ -53,10 +53,10 @@ OutputOptions convert_output_options(const py::object& options) {
 
 py::object make_result(const StepLoopSummary& summary, const py::array& carry) {
   const SpeculationStatistics& value = summary.statistics;
-  const py::dict statistics("batch_count"_a = value.batch_count, "rollback_count"_a = value.rollback_count,
-                            "discarded_step_count"_a = value.discarded_step_count,
-                            "parameter_change_count"_a = value.parameter_change_count,
-                            "mean_window"_a = value.get_mean_window());
+  const py::dict statistics(
+      "batch_count"_a = value.batch_count, "rollback_count"_a = value.rollback_count,
+      "discarded_step_count"_a = value.discarded_step_count, "parameter_change_count"_a = value.parameter_change_count,
+      "chained_step_count"_a = value.chained_step_count, "mean_window"_a = value.get_mean_window());
   return py::module_::import("rankscan._step_loop")
       .attr("StepLoopResult")(carry, summary.digest, summary.step_count, summary.is_stopped, statistics);
 }

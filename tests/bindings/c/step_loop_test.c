@@ -140,6 +140,18 @@ static void test_result_is_independent_of_the_window(void) {
   }
 }
 
+static void test_summary_counts_chained_steps_unless_it_is_from_an_earlier_header(void) {
+  Context context = kDefaultContext;
+  rankscan_step_loop loop = make_loop(&context);
+  loop.window = 32;
+  CHECK(check_complete_run(&loop).chained_step_count > 0);
+  const size_t earlier_size = offsetof(rankscan_step_loop_summary, chained_step_count);
+  rankscan_step_loop_summary summary = {.struct_size = earlier_size};
+  DigitMap carry = kInitial;
+  CHECK(rankscan_run_step_loop(world, &loop, &carry, 1, &summary) == RANKSCAN_OK);
+  CHECK(summary.struct_size == earlier_size && summary.mean_window > 1 && summary.chained_step_count == 0);
+}
+
 static void test_errors_of_one_rank_reach_all_ranks_and_leave_the_carry(void) {
   Context context = kDefaultContext;
   context.failing_step = 40;
@@ -239,7 +251,8 @@ static void test_stopped_loop_resumes_from_its_output_directory(void) {
   if (rank == 0) CHECK(nftw(directory, remove_entry, 8, FTW_DEPTH | FTW_PHYS) == 0);
 }
 
-int main(void) {
+/* With an argument, it expects --algorithm chained-tree. */
+int main(int argument_count, char** arguments) {
   const DigitMap identity = {1, 0};
   CHECK(rankscan_connect(NULL, &world) == RANKSCAN_OK);
   CHECK(rankscan_create_operator("compose", apply_compose, NULL, &identity, sizeof(identity), RANKSCAN_OPERATOR_EXACT,
@@ -247,11 +260,16 @@ int main(void) {
   rank = rankscan_get_rank(world);
   size = rankscan_get_size(world);
 
-  test_loop_recovers_from_a_failed_call_in_a_callback(); /* First, because the restarted rank begins here. */
-  test_result_is_independent_of_the_window();
-  test_errors_of_one_rank_reach_all_ranks_and_leave_the_carry();
-  test_operator_fails_the_loop_only_if_a_state_overflows();
-  test_stopped_loop_resumes_from_its_output_directory();
+  if (argument_count > 1) {
+    CHECK(strcmp(arguments[1], "chained") == 0);
+    test_summary_counts_chained_steps_unless_it_is_from_an_earlier_header();
+  } else {
+    test_loop_recovers_from_a_failed_call_in_a_callback(); /* First, because the restarted rank begins here. */
+    test_result_is_independent_of_the_window();
+    test_errors_of_one_rank_reach_all_ranks_and_leave_the_carry();
+    test_operator_fails_the_loop_only_if_a_state_overflows();
+    test_stopped_loop_resumes_from_its_output_directory();
+  }
 
   rankscan_destroy_operator(compose);
   rankscan_close(world);

@@ -53,6 +53,13 @@ def run_loop(initial=INITIAL, get_parameters=get_parameters, fold=fold, apply=ap
     return loop.run(initial, get_parameters, fold, apply)
 
 
+def check_chained_steps():
+    for window in (1, 32):
+        result = run_loop(window=window)
+        check_result(result)
+        assert (result.statistics["chained_step_count"] > 0) == (window > 1)
+
+
 def check_windows():
     for window in (None, 1, 32):
         result = run_loop(window=window, deferred=window != 1)

@@ -61,6 +61,12 @@ def test_step_loop(name, tmp_path):
                 Path(__file__).with_name("step_loop_program.py"), name, cwd=tmp_path)
 
 
+def test_step_loop_counts_chained_steps(tmp_path):
+    run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", "--virtual-nodes", "2",
+                "--algorithm", "chained-tree", "--", sys.executable,
+                Path(__file__).with_name("step_loop_program.py"), "chained_steps", cwd=tmp_path)
+
+
 @pytest.mark.parametrize("name", ["results", "broken_promise", "padding", "invalid_indices", "exact_identity",
                                   "kept_and_changed_arrays", "byte_order"])
 def test_in_place_loop(name):
