@@ -70,5 +70,29 @@ all-reduce of flags would have cost rounds in every batch.
   one's result, which a failing rank never does. The engine now resolves a batch, as void, once its caller waits for it or for a later call.
 - With ordinary entries, a chained plan for 64 hosts fits only batches of about 512 KiB, because each summary takes a whole slot.
 
+- **Parameters that changed on one host only gave a wrong result and success.** That breaks the contract of `get_parameters`, but
+  unchained batches usually detect it, because every leader validates every step. Now each leader repeats one comparison of the
+  last owner: whether the next carry still gives the last step's parameters. A change that reverts within a batch escapes it.
+- **The leaders could differ in their decision to chain.** A lockstep total can overflow on one host only. That leader counted the
+  next batch as an interruption, the others did not, and the job failed with mismatched calls.
+
+## When it pays
+The replay on 64 real machines with 4,096 ranks, one run each:
+
+| Books | Steps a batch | KB that chaining saves a host in a batch | Unchained, s | Chained, s |
+|---|---|---|---|---|
+| 8 | 512 | 154 | 1.91 | 2.15 |
+| 64 (10,000 steps) | 128 | 310 | 3.05 | 2.51 |
+
+The planner chained both, but not 64 books in batches of 64 steps, which save as many bytes as the first row. The model's formulas
+put all such batches near a tie, and its inputs were wrong:
+
+- Sizes were rounded to 3/4 of a power of two. About 280 bytes became 384, and about 1,900 became 1,536. There are now four levels
+  for each doubling.
+- The time of an application was that of the first block after a wait, on the slowest rank. On virtual nodes that gave 3 to 12 µs
+  for 8 books and about 6 µs for 64. The mean of up to 32 blocks gives 0.4 and 2.3 µs, once the batches' pages are mapped.
+
 ## Left
+A fold that is skipped in the first step of a slice voids the earlier slices too, because none of their reports holds a carry.
+
 Every batch still broadcasts the whole carry once. With far more elements than a batch touches, it could carry only those.

@@ -13,20 +13,25 @@ namespace rankscan::detail {
 // With kRestrictedPrefixes, BatchChain::restrict_prefixes is applied to each prefix that is sent, and to each lane's.
 enum class Chaining : std::uint8_t { kNone, kWholePrefixes, kRestrictedPrefixes };
 
-// The cost of one element of a batch, for the planner. A level is the bit width of a value, or 0 if that is unknown.
+// The cost of one element of a batch, for the planner. A level encodes the bit width of a value and its three leading
+// bits. Level 0 means that the value is unknown.
 struct ElementCosts {
-  static constexpr std::uint8_t kMaxLevel = 40;
+  static constexpr int kLevelsPerDoubling = 4;
+  static constexpr int kMaxBitWidth = 40;
 
   std::uint8_t application_level = 0;  // Of one application, in nanoseconds.
   std::uint8_t input_level = 0;        // Of the encoded size of a host's input.
   std::uint8_t carry_level = 0;        // Of the encoded size of the carry.
 
   [[nodiscard]] static std::uint8_t convert_to_level(std::uint64_t value) noexcept {
-    return std::min(static_cast<std::uint8_t>(std::bit_width(value)), kMaxLevel);
+    value = std::clamp<std::uint64_t>(value, 1, (std::uint64_t{1} << kMaxBitWidth) - 1);
+    const auto exponent = std::bit_width(value) - 1;
+    return static_cast<std::uint8_t>(kLevelsPerDoubling * exponent + (kLevelsPerDoubling * value >> exponent));
   }
   // The middle of the level's range.
   [[nodiscard]] static std::uint64_t convert_to_value(std::uint8_t level) noexcept {
-    return (std::uint64_t{3} << std::min(level, kMaxLevel)) / 4;
+    const std::uint64_t sixteenths = 2 * (kLevelsPerDoubling + level % kLevelsPerDoubling) + 1;
+    return (sixteenths << std::min(level / kLevelsPerDoubling, kMaxBitWidth)) / 16;
   }
   bool operator==(const ElementCosts&) const = default;
 };

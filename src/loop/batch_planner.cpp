@@ -51,9 +51,11 @@ void BatchPlanner::finish_batch(std::span<const std::uint64_t> steps, std::uint6
   }
 }
 
-// Every rank plans anew after a change, so a value at the boundary between two levels must not cause one.
+// Every rank plans anew after a change, so a size at the boundary between two levels must not cause one, nor must
+// the noise of a time.
 void BatchPlanner::update_costs(const BatchSignals& signals) {
-  if (std::abs(signals.costs.application_level - costs_.application_level) <= 1 &&
+  if (std::abs(signals.costs.application_level - costs_.application_level) <=
+          detail::ElementCosts::kLevelsPerDoubling &&
       std::abs(signals.costs.input_level - costs_.input_level) <= 1 &&
       std::abs(signals.costs.carry_level - costs_.carry_level) <= 1) {
     return;

@@ -60,13 +60,15 @@ bool BatchScanner::should_chain(std::uint64_t step_count, int concurrency, detai
 [[gnu::hot]] void BatchScanner::combine_blocks(const void* context, const void* lower, const void* upper, void* result,
                                                std::size_t block_count) {
   const auto& self = *static_cast<const BatchScanner*>(context);
-  const bool has_sample = self.sampler_.needs_sample() && block_count > 0;
-  if (has_sample) {
+  std::size_t index = 0;
+  for (; index < block_count && self.sampler_.needs_sample(); ++index) {
+    const std::size_t offset = index * self.operation_.get_block_bytes();
     self.budget_.count_operations();
-    self.sampler_.combine_block(static_cast<const std::byte*>(lower), static_cast<const std::byte*>(upper),
-                                static_cast<std::byte*>(result));
+    self.sampler_.combine_block(static_cast<const std::byte*>(lower) + offset,
+                                static_cast<const std::byte*>(upper) + offset,
+                                static_cast<std::byte*>(result) + offset);
   }
-  for (std::size_t index = has_sample ? 1 : 0; index < block_count; index += WorkBudget::kOperationsPerCheck) {
+  for (; index < block_count; index += WorkBudget::kOperationsPerCheck) {
     const std::size_t offset = index * self.operation_.get_block_bytes();
     const auto count =
         static_cast<std::uint32_t>(std::min<std::size_t>(block_count - index, WorkBudget::kOperationsPerCheck));
