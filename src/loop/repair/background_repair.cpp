@@ -74,10 +74,11 @@ RepairOutcome BackgroundRepair::send_logs(const storage::MissingOutput& missing,
   std::vector<storage::StepSet> logged_steps(missing.groups.size());
   for (const RepairTask& task : plan.tasks)
     logged_steps[task.group_index].insert(missing.groups[task.group_index].get_logged_steps(task.steps));
-  storage::StateLogReader reader = context_.store->make_log_reader();
+  LaneBroadcaster broadcaster(context_.communicator);
   for (std::size_t index = 0; index < missing.groups.size(); ++index) {
     const storage::RepairGroup& group = missing.groups[index];
-    LogSource source{context_.communicator, static_cast<int>(group.reader_rank), reader, group.first_rank};
+    LogSource source{broadcaster, static_cast<int>(group.reader_rank), context_.store->make_log_reader(),
+                     group.first_rank};
     std::vector<LogSegment*> segments;
     for (WorkerTask& task : own_tasks) {
       if (task.group.first_rank == group.first_rank) segments.push_back(&task.log);

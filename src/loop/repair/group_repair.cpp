@@ -98,8 +98,7 @@ class GroupRepair final : private StepOutput {
     for (; log_.steps.begin < group_.get_logged_steps(steps_).begin; ++log_.steps.begin) log_.entries.pop_front();
     if (log_.get_received_end() > steps_.begin) return true;
     storage::StepRange unsent_steps{log_.get_received_end(), steps_.end};
-    LogSource source{communicator_, reader_index_, log_reader_, group_.first_rank};
-    if (transfer_log_entries(source, unsent_steps, std::array{&log_}, false) == RepairOutcome::kFailed) {
+    if (transfer_log_entries(log_source_, unsent_steps, std::array{&log_}, false) == RepairOutcome::kFailed) {
       throw std::runtime_error("the state log is corrupt");
     }
     return log_.get_received_end() > steps_.begin;
@@ -188,7 +187,6 @@ class GroupRepair final : private StepOutput {
   StepProgram& program_;
   BlockOperator operation_;  // Its blocks are dense, whatever the loop's are.
   storage::OutputStore& store_;
-  storage::StateLogReader log_reader_ = store_.make_log_reader();
   VectorDescription vectors_;
   storage::RepairGroup group_;
   Communicator communicator_;
@@ -196,6 +194,8 @@ class GroupRepair final : private StepOutput {
   std::uint32_t rank_;  // In the job.
   int reader_index_;
   bool has_exceeded_budget_ = false;
+  LaneBroadcaster broadcaster_{communicator_};
+  LogSource log_source_{broadcaster_, reader_index_, store_.make_log_reader(), group_.first_rank};
   std::chrono::nanoseconds slice_time_;
   std::uint64_t max_batch_length_;
   std::uint64_t batch_length_ = 1;   // Only the reader's value counts.

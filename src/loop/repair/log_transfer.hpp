@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "loop/repair/lane_broadcast.hpp"
 #include "loop/repair/repair_outcome.hpp"
 #include "loop/storage/state_log_reader.hpp"
 
@@ -21,11 +22,11 @@ struct LogSegment {
 };
 
 struct LogSource {
-  Communicator& communicator;
-  int reader_index;  // In `communicator`.
-  storage::StateLogReader& reader;
+  LaneBroadcaster& broadcaster;
+  int reader_index;  // In the broadcaster's communicator.
+  storage::StateLogReader reader;
   std::uint32_t log_rank;
-  std::vector<std::byte> buffer{};  // Reused, because its page faults cost more than the transfer.
+  double bytes_per_second = 0;  // Of the latest transfer. It limits the next one, so that it ends within the timeout.
 };
 
 // Collective: broadcasts the first entries of `steps`, removes their steps from it, and appends them to those of
