@@ -81,8 +81,8 @@ std::string format_progress(const ReplayProgress& progress, double elapsed_secon
                                 static_cast<double>(repair_start_count - missing_count));
     }
   } else if (done_count > progress.first_step) {
-    const double step_seconds =
-        (elapsed_seconds - progress.start_seconds) / static_cast<double>(done_count - progress.first_step);
+    const double step_seconds = (elapsed_seconds - progress.start_seconds - progress.recovery_seconds) /
+                                static_cast<double>(done_count - progress.first_step);
     line += fmt::format("  {:.0f} steps/s  ETA ", 1 / step_seconds) +
             format_clock_time(step_seconds * static_cast<double>(step_count - done_count + missing_step_count));
   }

@@ -13,6 +13,13 @@ TEST(ReplayProgressLine, TheEtaIncludesOutputThatMustBeRecomputed) {
   EXPECT_EQ(format_progress(progress, 50, 1000, 8), "step 500/1000  250 to recompute  10 steps/s  ETA 1:15");
 }
 
+TEST(ReplayProgressLine, TheRateOmitsTheTimeOfPastRecoveries) {
+  ReplayProgress progress{};
+  progress.step_count = 500;
+  progress.recovery_seconds = 100;
+  EXPECT_EQ(format_progress(progress, 150, 1000, 8), "step 500/1000  10 steps/s  ETA 0:50");
+}
+
 TEST(ReplayProgressLine, AfterTheLastStepTheEtaFollowsTheSpeedOfTheRepair) {
   ReplayMonitor monitor;
   monitor.on_start(0);
