@@ -108,7 +108,11 @@ void DurableRecord::add_retirement(const Retirement& retirement) {
 
 void DurableRecord::store_state(Nanoseconds now) {
   if (!has_begun_store_) flush_state();
-  if (pending_votes_) record_result(options_.finish_store(false));
+  if (pending_votes_) {
+    record_result(options_.finish_store(false));
+    // The interval counts from the end of a store. Otherwise slow failures would keep is_flushed() false forever.
+    retry_time_ = now + kRetryIntervalNs;
+  }
   if (!is_stored_ && now >= retry_time_) {
     has_changed_ = true;
     retry_time_ = now + kRetryIntervalNs;

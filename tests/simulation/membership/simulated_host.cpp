@@ -213,6 +213,7 @@ std::optional<bool> SimulatedHost::finish_store(bool should_wait) {
     if (!should_wait) return std::nullopt;
     job_.block_agent(command_.port, remaining_ns);
   }
+  if (command_.can_finish_store && !command_.can_finish_store()) return false;
   *command_.disk = std::exchange(pending_state_, {});
   return true;
 }

@@ -22,6 +22,7 @@ struct HostCommand {
   std::function<bool()> can_store;                   // If it returns false, a store fails and leaves the old state.
   Nanoseconds timeout_ns = 0;                        // If nonzero, it replaces that of the job's settings.
   std::function<Nanoseconds()> draw_store_duration;  // If empty, stores take no time.
+  std::function<bool()> can_finish_store;            // Like can_store, but the store fails only after its duration.
 };
 
 class SimulatedHost final : public NetworkAgent, private AgentPlatform {
