@@ -270,7 +270,7 @@ void SimulatedHost::exit_rank(int rank) {
   core_.on_close(job_.get_time(), rank, 0);
   const bool has_failed = !state.error.empty() && !is_stopping_;
   core_.get_job().record_termination(has_failed ? TerminationReason{state.error, EXIT_FAILURE}
-                                                : TerminationReason{"a rank exited with status 0"});
+                                                : TerminationReason{"a rank exited with status 0", 0, is_stopping_});
   if (state.has_made_last_call) {
     completed_ranks_.push_back(rank);
   } else if (result_.kind != OutcomeKind::kFailed) {
@@ -364,14 +364,17 @@ void SimulatedHost::request_stop() {
 
 // SIGTERM ends the ranks of a plain program. Those of a step loop continue to the end of their step.
 void SimulatedHost::follow_stop() {
-  if (core_.get_job_action() != JobAction::kStop || std::exchange(is_stopping_, true)) return;
+  // As in Supervisor::follow_job, a rank that has exited for a stop on another host announces that stop.
+  const std::optional<TerminationReason> termination = core_.get_job().get_termination();
+  const bool is_stop = core_.get_job_action() == JobAction::kStop || (termination && termination->is_stop);
+  if (!is_stop || std::exchange(is_stopping_, true)) return;
   if (core_.is_stopping_alone()) ranks_.clear();  // The host leaves without telling the others.
   if (job_.get_program().is_step_loop || ranks_.empty()) return;
   result_ = make_stopped_result();
   for (const auto& [rank, state] : std::exchange(ranks_, {})) {
     core_.on_rank_lost(job_.get_time(), rank, "was killed by signal 15");
   }
-  core_.get_job().record_termination({"a rank was killed by signal 15"});
+  core_.get_job().record_termination({.message = "a rank was killed by signal 15", .is_stop = true});
 }
 
 void SimulatedHost::try_exit() {

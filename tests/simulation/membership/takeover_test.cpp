@@ -45,6 +45,9 @@ INSTANTIATE_TEST_SUITE_P(Takeover, SeededFaults, testing::Range<std::uint64_t>(1
 // In this scenario, spares outlive a job whose hosts have all lost their state and begun another job.
 TEST(Takeover, SparesOfADeadJobDoNotKeepAReturnedHostFromTheRunningJob) { EXPECT_NO_THROW(run_fault_scenario(6497)); }
 
+// In this scenario, a host gets a stop request while the first membership is on its way to it.
+TEST(Takeover, AStopDuringTheFirstMembershipDoesNotFailTheJob) { EXPECT_NO_THROW(run_fault_scenario(2007983)); }
+
 TEST(Takeover, RanksMoveToTheirBackupsWhicheverHostIsLost) {
   constexpr int kHostCount = 7;
   for (int victim = 0; victim < kHostCount; ++victim) {
