@@ -233,6 +233,8 @@ ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count, bool is_tr
     run_phases(job, supervisor, injector, counts);
   } catch (const StatelessRestart&) {
     check_property(injector.has_lost_state(), "only a lost state allows a second job");
+    check_property(!settings.needs_node_majority || injector.has_added_duplicate(),
+                   "only a duplicate node rank allows a second job beside one that needs a majority of the node ranks");
     ++counts.stateless_restart_count;
   }
   count_memberships(job.get_checker(), counts);

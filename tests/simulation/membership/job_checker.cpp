@@ -24,6 +24,16 @@ void JobChecker::record_membership(const Membership& membership) {
                  "a job that needs a majority of the node ranks has one");
 }
 
+void JobChecker::record_store(const DurableState& state) {
+  const Peer* const listed = state.membership ? state.membership->find_listed_peer(state.host_id) : nullptr;
+  if (listed == nullptr ||
+      std::ranges::count(state.incarnations, listed->incarnation, &StoredIncarnation::incarnation) == 0) {
+    return;
+  }
+  check_property(stored_job_ids_.try_emplace(listed->incarnation, state.job_id).first->second == state.job_id,
+                 "an incarnation votes in one job only");
+}
+
 void JobChecker::record_step(Nanoseconds now, const Membership& epoch) {
   JobRecord& job = jobs_.at(epoch.job_id);
   if (job.stepped_epoch != nullptr && stepped_epoch_ != &epoch) {
@@ -44,7 +54,9 @@ bool JobChecker::has_started_without_state(const JobRecord& later_job, const Job
   const bool has_duplicate_voter =
       has_start_timeout_ && std::ranges::any_of(later_job.first_membership->hosts, [&](const Peer& peer) {
         const Peer& other = earlier.hosts.at(peer.host_id);
-        return !peer.is_missing() && !other.is_missing() && peer.address != other.address;
+        return !peer.is_missing() && !other.is_missing() && peer.address != other.address &&
+               later_job.participant_ports.contains(peer.address.port) &&
+               earlier_job.participant_ports.contains(other.address.port);
       });
   return later_job.index > earlier_job.index &&
          std::ranges::none_of(later_job.first_membership->hosts, [&](const Peer& peer) {

@@ -27,6 +27,7 @@ class JobChecker {
     const Membership* stepped_epoch = nullptr;
     Nanoseconds step_time = 0;  // Of the latest completed call.
     std::set<int> completed_ranks;
+    std::set<std::uint16_t> participant_ports;  // Of the machines that have adopted any of its memberships.
     std::optional<JobOutcome> outcome;
     Nanoseconds outcome_time = kNever;  // When the first host learned it.
     std::size_t index = 0;              // In the order in which the jobs started.
@@ -39,6 +40,9 @@ class JobChecker {
   void record_agent(Nanoseconds now, std::uint64_t launcher_id, std::uint64_t incarnation, const DurableState& state);
   // Once for each version of a job's membership, which outlives this object.
   void record_membership(const Membership& membership);
+  void record_participant(std::uint64_t job_id, std::uint16_t port) { jobs_.at(job_id).participant_ports.insert(port); }
+  // `state` has reached a host's disk.
+  void record_store(const DurableState& state);
   void record_step(Nanoseconds now, const Membership& epoch);
   void record_rank_completion(std::uint64_t job_id, int rank) { jobs_.at(job_id).completed_ranks.insert(rank); }
   // An agent of the launcher has learned the agreed outcome.
@@ -56,6 +60,7 @@ class JobChecker {
   std::map<std::uint64_t, JobRecord> jobs_;
   std::map<std::uint64_t, Nanoseconds> launch_times_;      // By launcher.
   std::map<std::uint64_t, std::uint64_t> loaded_job_ids_;  // By incarnation.
+  std::map<std::uint64_t, std::uint64_t> stored_job_ids_;  // By incarnation: the job in which a stored state may vote.
   const Membership* stepped_epoch_ = nullptr;
 };
 

@@ -215,6 +215,7 @@ std::optional<bool> SimulatedHost::finish_store(bool should_wait) {
   }
   if (command_.can_finish_store && !command_.can_finish_store()) return false;
   *command_.disk = std::exchange(pending_state_, {});
+  job_.get_checker().record_store(*command_.disk);
   return true;
 }
 
@@ -411,6 +412,7 @@ void SimulatedHost::report_to_checker() {
   const Membership* const membership = get_membership();
   if (membership != nullptr) {
     for (const int rank : std::exchange(completed_ranks_, {})) checker.record_rank_completion(membership->job_id, rank);
+    checker.record_participant(membership->job_id, command_.port);
   }
   if (const std::optional<JobOutcome> outcome = core_.get_job().get_outcome()) {
     checker.record_outcome(job_.get_time(), command_.launcher_id,
