@@ -28,6 +28,18 @@ one after the other, and then came six blocking writes, the start of the moved r
 - **No launcher waits for a drained host at the end.** That wait took 0.8 s, and the drain itself 0.04 s. Dropping it for
   lost hosts too failed two tests, in which a partition heals just after the end, so those keep it.
 
+## Hosts that are lost together
+On 64 real machines, hosts 20 to 27 stopped at the same instant. Hosts 20 and 27 lost their ranks 0.63 s before the others. A host
+whose neighbors are lost too has fewer reported heartbeats, so its estimate is later, and a second membership again needs a quorum
+for 0.6 s. A takeover now waits for every delay that expires within 0.6 s of the first. Moving the later hosts early would be
+faster still, but a pause shorter than `--takeover-after` could then cost a host its ranks.
+
+| Hosts | Lost, in the simulator | Before | After |
+|---|---|---|---|
+| 64 | 20 to 27 | 2.86 s | 2.38 s |
+| 1,000 | 300 to 499 | 3.00 s | 2.56 s |
+| 1,000 | every fifth | 2.42 s | 2.42 s |
+
 ## The timeline
 Eight launchers with 32 ranks each, on one overloaded machine; one run each. Times are in ms from the failure of the epoch, on a
 host that gets ranks (`RANKSCAN_LOG_RECOVERIES=1`).

@@ -36,6 +36,15 @@ bool have_all_offers(const HostSurvey& survey) {
                              [](const HostResponse* response) { return response->state.offer.has_value(); });
 }
 
+// Maps the time from which a silent host may lose its ranks to its identifier.
+using ExpiryTimes = std::multimap<Nanoseconds, int>;
+
+// Returns the latest time within `interval_ns` of the earliest, or kNever if there is none.
+Nanoseconds coalesce_expiry_times(const ExpiryTimes& times, Nanoseconds interval_ns) {
+  if (times.empty()) return kNever;
+  return std::prev(times.upper_bound(add_duration(times.begin()->first, interval_ns)))->first;
+}
+
 }  // namespace
 
 PlacementPolicy::PlacementPolicy(const FormationOptions& options, const Membership& membership,
@@ -192,18 +201,40 @@ std::optional<Membership> PlacementPolicy::build_takeover(const HostSurvey& surv
   };
   const bool is_survey_complete =
       std::ranges::all_of(state_.silent_hosts, is_missing) && survey.spares.size() >= membership_.idle_hosts.size();
-  LostHosts lost_hosts;
-  for (const SilentHost& host : state_.silent_hosts) {
-    const auto has_elapsed = [&](Nanoseconds delay_ns) {
-      // --start-timeout has replaced the delay.
-      if (is_missing(host)) return (is_survey_complete && earliest_time != kNever) || has_reached(earliest_time);
-      return delay_ns != kNever && has_reached(std::max(earliest_time, add_duration(now_, delay_ns - host.silence_ns)));
-    };
-    if (!survey.spares.empty() && has_elapsed(std::min(kSpareDelayNs, takeover_after_ns))) {
-      lost_hosts.for_spares.insert(host.host_id);
+  const auto list_expiry_times = [&](Nanoseconds delay_ns) {
+    ExpiryTimes times;
+    for (const SilentHost& host : state_.silent_hosts) {
+      if (is_missing(host)) {
+        // --start-timeout has replaced the delay.
+        times.emplace(is_survey_complete ? survey.quorum_time : earliest_time, host.host_id);
+      } else if (delay_ns != kNever) {
+        times.emplace(std::max(earliest_time, add_duration(now_, delay_ns - host.silence_ns)), host.host_id);
+      }
     }
-    if (has_elapsed(takeover_after_ns)) lost_hosts.for_survivors.insert(host.host_id);
+    return times;
+  };
+  const ExpiryTimes survivor_times = list_expiry_times(takeover_after_ns);
+  const ExpiryTimes spare_times =
+      survey.spares.empty() ? ExpiryTimes() : list_expiry_times(std::min(kSpareDelayNs, takeover_after_ns));
+
+  // Hosts that are lost together have slightly different expiry times. A second takeover would wait for its own
+  // earliest_time, so this one waits for all delays that expire sooner than that.
+  const Nanoseconds interval_ns = options_.get_silence_timeout();
+  const Nanoseconds survivor_time = coalesce_expiry_times(survivor_times, interval_ns);
+  Nanoseconds spare_time = coalesce_expiry_times(spare_times, interval_ns);
+  if (survey.spares.size() < spare_times.size() && survivor_time <= add_duration(spare_time, interval_ns)) {
+    spare_time = survivor_time;
   }
+  const auto list_expired_hosts = [this](const ExpiryTimes& times) {
+    std::set<int> host_ids;
+    for (const auto& [time, host_id] : times) {
+      if (has_reached(time)) host_ids.insert(host_id);
+    }
+    return host_ids;
+  };
+  LostHosts lost_hosts;
+  if (has_reached(std::min(spare_time, survivor_time))) lost_hosts.for_spares = list_expired_hosts(spare_times);
+  if (has_reached(survivor_time)) lost_hosts.for_survivors = list_expired_hosts(survivor_times);
   if (lost_hosts.for_spares.empty() && lost_hosts.for_survivors.empty()) return std::nullopt;
   return move_ranks(membership_, state_, survey, std::move(lost_hosts));
 }

@@ -62,6 +62,44 @@ TEST_P(TakeoverTiming, HeartbeatsThatOneBrokenLinkHasLostDoNotShortenTheDelay) {
 
 INSTANTIATE_TEST_SUITE_P(HostCounts, TakeoverTiming, testing::Values(3, 64), testing::PrintToStringParamName());
 
+// Kills `lost_count` consecutive hosts at once. Returns the number of memberships that move their ranks.
+int count_takeovers(int host_count, int lost_count, int spare_count, Nanoseconds phase_ns) {
+  SimulatedJob job(make_replay_settings(host_count), kCloudNetwork);
+  job.start_all_hosts();
+  for (int spare = 0; spare < spare_count; ++spare) {
+    job.start_host({kFirstSpareHostId + spare, SimulatedJob::get_port(host_count + spare)});
+  }
+  EXPECT_TRUE(job.run_until_step());
+  job.run_for(kSecondNs + phase_ns);
+  for (int index = 0; index < lost_count; ++index) job.kill_host(SimulatedJob::get_port(host_count / 3 + index));
+  EXPECT_TRUE(job.run_until_step(2700 * kMillisecondNs));
+  EXPECT_EQ(job.get_latest_membership()->hosts.size(), host_count - lost_count + spare_count);
+  return static_cast<int>(
+      std::ranges::count_if(job.get_events(), [](const auto& event) { return event.second.starts_with("takeover"); }));
+}
+
+TEST(TakeoverRounds, HostsThatAreLostTogetherAreTakenOverTogether) {
+  for (Nanoseconds phase_ns = 0; phase_ns < kSecondNs / 2; phase_ns += 120 * kMillisecondNs) {
+    for (const int spare_count : {0, 1}) {
+      EXPECT_EQ(count_takeovers(64, 8, spare_count, phase_ns), 1) << phase_ns << " ns, spares: " << spare_count;
+    }
+  }
+}
+
+TEST(TakeoverRounds, ATakeoverDoesNotWaitForAHostThatBecameSilentMuchLater) {
+  JobSettings settings = make_replay_settings(9);
+  settings.takeover_after_ns = 5 * kSecondNs;
+  SimulatedJob job(settings, kCloudNetwork);
+  job.start_all_hosts();
+  ASSERT_TRUE(job.run_until_step());
+  job.kill_host(SimulatedJob::get_port(3));
+  job.run_for(3 * kSecondNs);
+  job.kill_host(SimulatedJob::get_port(6));
+  job.run_for(2500 * kMillisecondNs);
+  EXPECT_FALSE(job.get_latest_membership()->find_host(3));
+  EXPECT_TRUE(job.get_latest_membership()->find_host(6));
+}
+
 TEST(EndTiming, NoLauncherWaitsForAHostThatHasDrained) {
   SimulatedJob job(make_replay_settings(5), {});
   job.start_all_hosts();
