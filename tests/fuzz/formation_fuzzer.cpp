@@ -114,7 +114,10 @@ class Cluster {
 const Disks& get_earlier_disks() {
   static const Disks disks = [] {
     Cluster cluster(false, {});
-    while (!cluster.get_disks().back().membership) cluster.run_step();
+    for (int step = 0; !cluster.get_disks().back().membership; ++step) {
+      check_property(step < kRendezvousStepCount, "the undisturbed hosts get a first membership");
+      cluster.run_step();
+    }
     return cluster.get_disks();
   }();
   return disks;
