@@ -54,7 +54,9 @@ needed more:
   batch's signals or a verdict show that all lanes have checked it.
 - **The check can throw.** The step then runs rank after rank, but other lanes may have applied it already. So each rank compares
   `fold` on its state with state·input, and the leader compares the two carries.
-- **Errors can cancel** inside a lane. Every 128th step checks each rank, for 0.8% more folds.
+- **Errors can cancel** inside a lane. Every 128th step checks each rank, for 0.8% more folds. The lane's check is also blind
+  while an element's state is the identity, if `fold` and `apply` make the same mistake, such as overwriting it. With an interval of 1
+  every state is right by induction, because each rank's `apply` is checked, and state · lane input equals the last one.
 
 ## Turns and the work budget
 In rank order, one granted `fold` for each rank could exceed the timeout, although concurrent ranks that block would not. The ranks of
@@ -75,6 +77,20 @@ In place, lane memory is about 4 MiB of a lane's 35 MiB of shared memory. A roun
 
 A lane of one rank pays for orders and slots that it does not need. An empty step took 690 instructions before, 1,220 in the first version,
 and 1,070 after trimming. In lockstep it took 3,720, and now 4,660. With the default window, that is about 115 ns a step instead of 55.
+
+The review recovered part of both costs. Times on that machine varied by half between runs, so they are rough.
+
+| Change | Before lanes had leaders | Without it | With it |
+|---|---|---|---|
+| A turn that only applies, for every 64 KiB of a rank's rounding states: memory of the 256 ranks, 700 steps | 416 MiB | 482 MiB | 434 MiB |
+| The same: processor time of 32 ranks on a core, 64 matrices, median of 3 | 1.46 s | 1.60 s | 1.65 s |
+| Prefetching the next rank's prefix and state: 32 ranks, 1 matrix, rounding, median of 4 | 1.00 s | 1.29 s | 1.03 s |
+| One copy for a short identity vector: instructions of an empty step of 8 integers | 692 | 1,096 | 1,040 |
+| The same in lockstep | 3,725 | 4,821 | 4,763 |
+
+An odd distance between the ranks' frames, against cache conflicts, gained nothing measurable. A single rank's remaining 350
+instructions have no hot spot: about 185 are in accepting and applying a step through lane memory, 85 in the fold orders, and
+45 in copying a batch block by block. Removing them needs a second path for lanes of one rank.
 
 With four batches in flight, one of 700 simulated programs had a timeout without a fault, after a sudden costly `apply`. Presumably
 a rank gets a work period for each result without waiting for the others, so a period must shrink before the policy uses four.

@@ -1,4 +1,5 @@
-// Executes the turns that a lane's leader orders. A follower wakes once for each batch, and applies no operator.
+// Executes the turns that a lane's leader orders. A follower applies no operator. It wakes once for each batch,
+// or with a rounding operator once for every LaneShape::max_turn_step_count steps.
 #pragma once
 
 #include <cstdint>
