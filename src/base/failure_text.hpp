@@ -13,5 +13,7 @@ inline constexpr std::string_view kRemainingLinksText = "the last recovery found
 
 // Marks the failure of a RecoveryRequest. A rank can pass only a message to the others, and no transient status code.
 inline constexpr std::string_view kRecoveryTag = "[recovery requested] ";
+// In kTimeout: it has replaced that tag.
+inline constexpr std::string_view kRecoveryRequestedText = "recovery requested: ";
 
 }  // namespace rankscan

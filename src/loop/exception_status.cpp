@@ -17,7 +17,7 @@ namespace {
 
 std::string remove_tags(std::string message) {
   for (std::size_t offset = 0; (offset = message.find(kRecoveryTag, offset)) != std::string::npos;) {
-    message.replace(offset, kRecoveryTag.size(), "recovery requested: ");
+    message.replace(offset, kRecoveryTag.size(), kRecoveryRequestedText);
   }
   return remove_overrun_tags(std::move(message));
 }

@@ -42,12 +42,12 @@ bool RecoveryPolicy::should_recover(const Status& failure, std::uint64_t step) {
   if (is_subgroup_ && is_process_lost(failure)) return false;
   timeout_count_ = failure.code() == StatusCode::kTimeout ? timeout_count_ + 1 : 0;
   if (timeout_count_ < (first_step_ ? kMaxTimeoutCount : kMaxTimeoutCountWithoutStep)) return true;
+  const bool has_other_cause = has_text(failure, kRemainingLinksText) || has_text(failure, kRecoveryRequestedText);
   // The cause comes last, because the message of a failed call has a limited length.
   throw std::runtime_error(
       fmt::format("{} consecutive attempts timed out {}{}; the last failure: {}", timeout_count_,
                   first_step_ ? fmt::format("at step {}", step) : "before the ranks agreed on a step",
-                  has_text(failure, kRemainingLinksText) ? "" : "; raise --timeout, or use more and shorter steps",
-                  failure.message()));
+                  has_other_cause ? "" : "; raise --timeout, or use more and shorter steps", failure.message()));
 }
 
 Status RecoveryPolicy::explain_failure(const Status& failure) const {

@@ -32,6 +32,14 @@ TEST(RecoveryPolicy, TenTimeoutsWithoutProgressNameTheStepAndTheCause) {
             "failure: rank 3 was late");
 }
 
+TEST(RecoveryPolicy, ARecoveryRequestGetsNoAdviceToRaiseTheTimeout) {
+  RecoveryPolicy policy(false);
+  policy.record_start(0);
+  const std::string cause = std::string(kRecoveryRequestedText) + "the input is unreachable";
+  EXPECT_EQ(add_timeouts(policy, 10, cause),
+            "10 consecutive attempts timed out at step 40970; the last failure: " + cause);
+}
+
 TEST(RecoveryPolicy, ABrokenLinkGetsNoAdviceToRaiseTheTimeout) {
   RecoveryPolicy policy(false);
   policy.record_start(0);
