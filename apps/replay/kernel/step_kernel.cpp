@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.hpp"
 #include "replay/kernel/checked_arithmetic.hpp"
 
 namespace rankscan::replay {
@@ -118,6 +119,45 @@ void apply_book_event(const Event& event, std::uint64_t event_index, AffineMap& 
   sink.add_record(operation.record_count != 0, event_index, tag | std::uint64_t{has_two_legs} << 48U, map.translation);
 }
 
+// Each step has its own maps, which have left the caches since the previous rank's turn. Only a fold's events other
+// than trades need a map's first cache line. The selection is arithmetic, because a branch would be unpredictable.
+template <typename RecordSink>
+void prefetch_map(AffineMap& map, std::uint64_t tag) {
+  const auto* const rows = reinterpret_cast<const std::byte*>(&RecordSink::select_rows(map));
+  const auto* const translation = reinterpret_cast<const std::byte*>(&map.translation);
+  __builtin_prefetch(translation);
+  if (rows != translation) __builtin_prefetch(rows + (translation - rows) * static_cast<int>(tag <= UINT32_MAX));
+  asm volatile("");  // GCC removes a loop that only prefetches.
+}
+
+// Both return a function from the index of an event of `block` to its map.
+template <typename RecordSink>
+auto look_up_maps(const EventBlock& block, std::span<AffineMap> maps) {
+  const auto get_map = [&block, maps](std::size_t index) -> AffineMap& {
+    return maps[static_cast<std::uint32_t>(block.tags[index])];
+  };
+  // The step loop has prefetched a shorter vector.
+  if (maps.size_bytes() > kMaxPrefetchBytes) {
+    for (std::size_t index = 0; index < block.event_count; ++index)
+      prefetch_map<RecordSink>(get_map(index), block.tags[index]);
+  }
+  return get_map;
+}
+
+template <typename RecordSink>
+auto look_up_maps(const EventBlock& block, SparseView<AffineMap> maps) {
+  struct MapTable {
+    EventBlock::Column<AffineMap*> addresses;
+
+    AffineMap& operator()(std::size_t index) const { return *addresses[index]; }
+  } table;
+  for (std::size_t index = 0, event_count = block.event_count; index < event_count; ++index) {
+    table.addresses[index] = &maps[static_cast<std::uint32_t>(block.tags[index])];
+    prefetch_map<RecordSink>(table(index), block.tags[index]);
+  }
+  return table;
+}
+
 }  // namespace
 
 void load_initial_value(const Snapshot& snapshot, std::vector<AffineMap>& initial) {
@@ -142,22 +182,15 @@ template <typename Maps, typename RecordSink>
 void StepKernel::apply_events(EventRange range, std::span<const FeeRate> fee_rates, Maps maps, RecordSink& sink) {
   for (EventBlock block; range.begin < range.end; range.begin += block.event_count) {
     source_.read_block(range, block);
-    // Each step has its own maps, which have left the caches since the previous rank's turn.
-    EventBlock::Column<AffineMap*> event_maps;
-    for (std::size_t index = 0, event_count = block.event_count; index < event_count; ++index) {
-      event_maps[index] = &maps[static_cast<std::uint32_t>(block.tags[index])];
-      __builtin_prefetch(&event_maps[index]->translation);
-      __builtin_prefetch(block.tags[index] <= UINT32_MAX ? static_cast<void*>(&block)
-                                                         : &RecordSink::select_rows(*event_maps[index]));
-    }
+    const auto get_map = look_up_maps<RecordSink>(block, maps);
     price_trades(fee_rates, block);
     std::size_t index = 0;
     try {
       for (const std::size_t event_count = block.event_count; index < event_count; ++index) {
         if (block.tags[index] <= UINT32_MAX) [[likely]] {  // The kind of a trade is 0.
-          apply_trade(block, index, range.begin + index, event_maps[index]->translation, sink);
+          apply_trade(block, index, range.begin + index, get_map(index).translation, sink);
         } else {
-          apply_book_event(block.get_event(index), range.begin + index, *event_maps[index], sink);
+          apply_book_event(block.get_event(index), range.begin + index, get_map(index), sink);
         }
       }
     } catch (const std::overflow_error& error) {
