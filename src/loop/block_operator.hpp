@@ -116,6 +116,12 @@ class BlockOperator {
         !is_sparse() && get_header(previous_input).has_vector() && get_header(input).has_vector() &&
         combiner_.prove_neutral_identities(operation_, get_vector(previous_input), get_vector(input), element_count_);
   }
+  // The same for any upper operand, if the last factor of the lower operand is `input`.
+  void mark_absorbed_identity(std::byte* input) const {
+    get_header(input).absorbs_identity =
+        !is_sparse() && get_header(input).has_vector() &&
+        combiner_.prove_neutral_identities(operation_, get_vector(input), nullptr, element_count_);
+  }
   // The operator's exception sets has_operator_failed. If an operand has only a header, so has the result.
   void combine_block(const std::byte* lower, const std::byte* upper, std::byte* result) const;
   // The function of get_view(). `context` is a BlockOperator.

@@ -95,12 +95,14 @@ bool SelectiveCombiner::check_identities(const OperatorView& operation, const st
   pairs_.clear_pairs();
   check_results_.resize(count * element_bytes);
   for (std::size_t offset = 0; offset < count * element_bytes; offset += element_bytes) {
-    if (!have_equal_bits(operation, upper + offset, operation.identity)) continue;
+    if (upper != nullptr && !have_equal_bits(operation, upper + offset, operation.identity)) continue;
     if (have_equal_bits(operation, lower + offset, operation.identity) && check_idempotence(operation)) continue;
     std::byte* const result = &check_results_[checks.size() * element_bytes];
-    pairs_.add_pair(lower + offset, upper + offset, result);
+    pairs_.add_pair(lower + offset, identity_.bytes.data(), result);
     checks.push_back({result, lower + offset});
   }
+  // An unknown `upper` probably has about as many identities as `lower`.
+  if (upper == nullptr && 2 * checks.size() >= count) return false;
   if (!try_combine_pairs(operation, pairs_)) return false;
   identity_.is_neutral = std::ranges::all_of(
       checks, [&](const IdentityCheck& check) { return have_equal_bits(operation, check.result, check.expected); });

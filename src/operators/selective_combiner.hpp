@@ -58,8 +58,8 @@ class SelectiveCombiner {
   }
 
   // True if lower·upper has the bits of `lower` wherever `upper` has the identity. An exact operator is associative, so
-  // that then holds for every product that ends with `lower`. False if it is unknown, because the operator is too
-  // cheap.
+  // that then holds for every product that ends with `lower`. A null `upper` stands for any vector. The result is also
+  // false if the proof would cost more than it saves.
   [[nodiscard]] bool prove_neutral_identities(const OperatorView& operation, const std::byte* lower,
                                               const std::byte* upper, std::size_t count) {
     return untimed_count_ == 0 && sample_count_ == kSampleCount && operation.is_exact &&
