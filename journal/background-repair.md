@@ -24,7 +24,7 @@ last step, for programs whose `apply` is bound to its rank. The third row needs 
 | Where to run | A thread with its own functions, so a slow remote read cannot time out a call | Slices between batches: every rank would wait for the slowest read |
 | Order in a task | Rank after rank, over up to 4 MiB of states. One input is open at a time | Step after step: 840 open inputs after the loss of 210 hosts |
 | Files | One for each worker, with blocks of many ranks | A part file for each rank and worker: 660,000 files in that case. Extents that span ranks: they cannot be combined with a surviving copy of some of those ranks |
-| Sending the log | A broadcast on the job's communicator | A subgroup of the workers: it saves the other ranks' copies, but uses new paths, which our 1,000-machine network delays by seconds. Not built |
+| Sending the log | A [broadcast to each lane](#the-cost-of-the-broadcast) on the job's communicator | A subgroup of the workers: it saves the other ranks' copies, but uses new paths, which our 1,000-machine network delays by seconds. Not built |
 | A second fault | Cancel, list the files, and plan again | Tracking assigned tasks across epochs |
 
 Nothing about a round is agreed or stored. A worker can only write correct bytes, and the audit before success is the same as before.
@@ -60,7 +60,7 @@ Other jobs kept the load average above 100, so only the comparison counts. Secon
 
 Without a fault the new version took 2.4 and 2.1 s, of which 0.12 and 0.07 s followed the last step. The last two columns
 also include the faster takeover and in-place steps. The recovery includes the broadcast, which is the remaining serial cost:
-2 MiB take 57 ms of processor time on a host with 64 ranks, because every rank gets a copy.
+2 MiB took 57 ms of processor time on a host with 64 ranks, because every rank got a copy.
 
 ## On 64 machines
 From disk to disk with 8 books, T was 5.6 s. With all workers starting at once, a killed host gave 11.7 s, a drained one 10.1 s, a
@@ -71,11 +71,40 @@ ran at 3,070 steps a second again. Eight hosts store the lost input, but all wor
 served at a time, and the steps waited for them. Workers now start one after the other, at different steps, so that all eight
 serve at once. Leaving out the hosts that took over ranks would save only T/126.
 
+## The cost of the broadcast
+On those machines the steps waited 0.7 s for a log of 8 books, and 2.3 s for one of 64 books, which is 9 MB/s. That cost does
+not fall with more hosts, and every range of lost hosts adds its own. If 200 scattered hosts of 1,000 are lost at step 80,000,
+about 160 logs of 23 MB would take minutes. Two changes followed. Each was timed by itself, as a resume of a finished run
+whose directories had been deleted, on one machine with a load average above 100. Seconds, in three alternating runs:
+
+| Change | Job | Before | After |
+|---|---|---|---|
+| The rank that has a log recomputes its group | 60 hosts of 2 ranks, every second one lost, 20,000 steps, 8 books | 26.5, 29.9, 29.1 | 1.3, 1.6, 1.5 |
+| A lane batch replaces `Communicator::broadcast` | 6 hosts of 64 ranks, one lost, a log of 14 MB | 3.2, 3.1, 2.6 | 1.9, 2.0, 2.1 |
+| | 60 hosts of 8 ranks, one lost, a log of 8 MB | 6.5, 7.0, 6.3 | 4.6, 4.9, 5.0 |
+
+The plan broadcasts the logs of the longest groups, so that the broadcasts plus the longest remaining group take the least
+time. A resumed job has timed nothing, so both costs are fractions of a step. An entry's broadcast counts as a sixth of one
+(45 of 280 µs, with 8 books, before the lane batch). A group counts as its members divided by the ranks of a core. One lost host
+of 64 is therefore still divided among all cores, and so are up to twelve scattered ones.
+
+Broadcasting on a subgroup from the workers' threads would not hold the steps at all. It was not built, because a cancelled
+thread would stay in its call until the timeout, and the placement policy would take that for a broken link.
+
+## Verifying a finished run
+A resume reads every inherited file. With 32 such threads on a core, the ranks woke too late for their calls. The threads now
+have a lower priority. With two hosts of 64 ranks, two cores and 3 GB each, and `--timeout 400ms`, 249f1bc had 2, 1 and 1
+timeouts, and this version had none.
+
 ## Disks that fail or are slow
 A rank whose local disk fails raises a signal and asks for a recovery. If it still runs afterwards, its host could not be
 evicted, and it fails the job. That needs no timeout and no answer from the coordinator.
 
-At first the rank called `recover()` alone. That commits its deferred batches, which the other ranks saw as a mismatched call.
+A disk that hangs only in the final `fsync` leaves no steps from which to estimate a gain. And once the other hosts have
+finished, any host that needs two more seconds looks 20 times slower than they do. So the job first waits as long as its steps took,
+which is the most that an eviction repeats, and at least 5 s.
+
+At first a rank with a failed disk called `recover()` alone. That commits its deferred batches, which the other ranks saw as a mismatched call.
 It now fails the epoch with a `RecoveryRequest`.
 
 In-place steps changed the write queue in two ways. Output waits in memory until its states are verified, two batches later,
