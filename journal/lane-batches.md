@@ -27,6 +27,8 @@ opens one turn at a time and enters each batch last, which has the same effect.
 **Events replace polling.** A leader waits at once for its followers, for other lanes and for messages. Pipelined calls poll
 every 200 µs or more for that. Here the source of an event wakes the leader, with an empty datagram if it sleeps on its socket.
 The first version forgot the new futex when the agent publishes a failure. A bound on simulated time found the 20 ms that this cost.
+A subscription to a lane ends at its next signal, which can be an unrelated one just before the leader arms its futex. So the
+leader checks its subscriptions again after arming. A test that interleaves the waits without any timer found that.
 
 ## Address space
 A slice takes a whole slot, and a plan for 64 hosts has about 60 of them. Lane batches therefore have eight entries of their
@@ -39,6 +41,11 @@ own, up to 96 times as large as a rank's. With at most four batches in flight, o
 
 The greatest size for every lane would suit sparse blocks, but a host of 128 cores could then map only a few dozen
 communicators. Merging four ordinary entries would need no address space, but gives batches of only 8 MiB.
+
+At first only the agent's own limits selected the small layout, and that broke three programs on two hosts: ranks with their own
+`ulimit -v` of 8 GB, ranks under Valgrind, and 1,700 subgroups of two ranks, whose 85 GB each filled the agent's 128 TiB. Ranks now
+report their limits, and a subgroup's lanes share a scale of 8. A short address space is recognised by the address of the
+initial stack.
 
 ## Two builds on one host
 One run on 64 machines failed after a drain, with wrong step numbers in its totals. The executable had been replaced during the
@@ -68,6 +75,23 @@ times as long as 04fb530. So the target, no slower than that commit, is missed. 
 of 04fb530, on twice as many pages. Three remedies
 alternated within one run, and none gained beyond the noise: prefetching a line of each stack page, the same for the code pages,
 and kernel blocks of 8 events.
+
+A memory trace shows what limits it. In one wake-up, a follower of 04fb530 touches 23 pages and 318 lines of code and data. A
+follower of the loop touched 74 pages and 778 lines, about 20 of those pages for a snapshot, with only a quarter more
+instructions. The replay's kernel and rules have 9 pages of code, the loop 6, and the engine 8; the stack has 8.
+
+Separate runs differed by half on a loaded machine. So all variants ran at once on one core, and SIGSTOP let one at a time proceed for
+50 ms. Median time of a step, relative to 04fb530:
+
+| Variant | 32 ranks, four runs | 128 ranks, three runs |
+|---|---|---|
+| Commit 249f1bc | 1.18, 1.22, 1.22, 1.21 | 1.79, 1.65, 1.63 |
+| The loop with turns | 1.23, 1.26, 1.32, 1.31 | 2.97, 2.77, 2.45 |
+| Followers take the time from their leader, and free each request at its commit | 1.20, 1.25, 1.29, 1.27 | 2.52, 2.62, 2.21 |
+| **And the loop's objects are prefetched together with the engine's** | 1.20, 1.25, 1.27, 1.24 | 2.43, 2.30, 1.90 |
+
+With 128 ranks even 04fb530 took three times as long as on the idle machine, so that column shows the cost with cold caches.
+The rest is spread over some twenty functions with a miss or two each. Removing it would take a second loop for lockstep.
 
 ## A costly operator
 The loop's simulator ran the real step loop in virtual time: 64 hosts of two lanes, hops of 1.5 ms, and 64 elements that are all

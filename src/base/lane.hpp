@@ -46,7 +46,8 @@ class Lane {
   // A wait has the timeout of a call, and advances the calls in flight. If the communicator has failed, it returns that
   // failure. Its success is not agreed, so a collective call must follow the last turn. Never wait in an InputWriter.
   void pass_turn(TurnOrder order) noexcept;
-  Status wait_for_turn(TurnOrder order);
+  // `working_set` is prefetched after each context switch, together with the engine's own.
+  Status wait_for_turn(TurnOrder order, std::span<const std::span<const std::byte>> working_set = {});
   // Returns once all followers have passed every turn that the leader has.
   Status wait_for_followers();
 

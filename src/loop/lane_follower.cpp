@@ -1,5 +1,6 @@
 #include "loop/lane_follower.hpp"
 
+#include <array>
 #include <optional>
 #include <tuple>
 #include <utility>
@@ -48,8 +49,13 @@ LaneFollower::LaneFollower(LoopContext& context, RankWorker& worker, const Snaps
 
 // Also finishes the batches that the leader has finished.
 [[gnu::hot]] void LaneFollower::wait_for_turn() {
-  lane_.wait_for_turn(turn_order_).throw_if_failed();
   // A rank that shares its core wakes with cold caches, and would otherwise take these misses one at a time.
+  const auto get_bytes = [](const auto& object) {
+    return std::span(reinterpret_cast<const std::byte*>(&object), sizeof object);
+  };
+  const std::array working_set{get_bytes(*this), get_bytes(turn_), get_bytes(worker_.get_state()),
+                               get_bytes(context_.program), get_bytes(context_.options)};
+  lane_.wait_for_turn(turn_order_, working_set).throw_if_failed();
   prefetch<true>(&worker_, sizeof(worker_));
   prefetch<false>(&context_, sizeof(context_));
   if (turn_.kind == TurnKind::kChangeOrder) [[unlikely]] {
@@ -58,7 +64,14 @@ LaneFollower::LaneFollower(LoopContext& context, RankWorker& worker, const Snaps
     lane_.wait_for_turn(turn_order_).throw_if_failed();
   }
   next_new_step_ = turn_.next_new_step;
-  if (std::exchange(result_count_, turn_.result_count) < turn_.result_count) worker_.get_state().budget.start_period();
+  if (std::exchange(result_count_, turn_.result_count) < turn_.result_count) {
+    WorkBudget& budget = worker_.get_state().budget;
+    if (turn_.deadline == kNever) {
+      budget.start_period();
+    } else {
+      budget.start_period_at(turn_.period_start_time);
+    }
+  }
   while (worker_.get_finished_count() < turn_.finished_batch_count) {
     // The engine would copy a prefix that its rank has not read.
     if (turn_.layout == StepLayout::kDirect) std::ignore = worker_.wait_for_result();

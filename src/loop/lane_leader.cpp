@@ -202,6 +202,7 @@ Snapshot LaneLeader::run_steps() {
   const bool is_in_place = scan_.has_in_place_states() || (has_folds && turn_.layout == StepLayout::kInPlace);
   // A lane without frames has no other way to make progress, so each of its ranks keeps its own budget.
   turn_.deadline = is_in_place && state_.memory.get_shape().frame_count > 0 ? state_.budget.get_deadline() : kNever;
+  turn_.period_start_time = state_.budget.get_start_time();
   turn_.has_progress = false;
   const TurnOrder order = is_in_place ? TurnOrder::kSequential : TurnOrder::kConcurrent;
   if (order != turn_order_) {

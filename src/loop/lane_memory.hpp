@@ -45,6 +45,7 @@ struct Turn {
   bool has_progress = false;
   detail::BatchPlanning planning{};
   Nanoseconds deadline = kNever;
+  Nanoseconds period_start_time = 0;  // Of the leader. Reading the clock would cost a follower several TLB misses.
   int concurrency = 1;
   std::uint32_t fold_count = 0;
   std::uint64_t accepted_step_count = 0;

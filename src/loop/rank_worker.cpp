@@ -153,6 +153,7 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
   for (; committed_count_ < end_index; ++committed_count_) {
     PendingBatch& batch = get_batch(committed_count_);
     batch.request.wait().throw_if_failed();
+    batch.request = {};  // The next batch reuses its call, which is now in the cache.
     if (!batch.snapshot) {
       continue;
     }

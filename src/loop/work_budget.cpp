@@ -42,14 +42,17 @@ void WorkBudget::restart_clock() {
 }
 
 [[gnu::hot]] void WorkBudget::start_period() {
+  start_period_at(effective_timeout_ns_ == kNever ? 0 : get_coarse_time());
+}
+
+[[gnu::hot]] void WorkBudget::start_period_at(Nanoseconds start_time) {
   fold_count_ = apply_count_ = operation_count_ = 0;
   if (effective_timeout_ns_ == kNever) {
     return;
   }
-  const Nanoseconds now = get_coarse_time();
-  deadline_ = std::min(now + effective_timeout_ns_ / kPeriodsPerTimeout,
+  deadline_ = std::min(start_time + effective_timeout_ns_ / kPeriodsPerTimeout,
                        start_time_ + effective_timeout_ns_ / kCyclesPerTimeout);
-  start_time_ = check_time_ = now;
+  start_time_ = check_time_ = start_time;
   elapsed_ns_ = 0;
 }
 

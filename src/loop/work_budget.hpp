@@ -41,6 +41,9 @@ class WorkBudget {
   explicit WorkBudget(std::chrono::nanoseconds timeout);
 
   void start_period();
+  // The same without reading the clock, for a rank that shares the period of its leader.
+  void start_period_at(Nanoseconds start_time);
+  [[nodiscard]] Nanoseconds get_start_time() const noexcept { return start_time_; }
   // Starts a period after a wait that says nothing about the cost of steps.
   void restart_clock();
   // Starts a period after the disks have caught up, and grants `apply` again.

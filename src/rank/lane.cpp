@@ -8,8 +8,9 @@
 namespace rankscan::detail {
 namespace {
 
-[[gnu::hot]] Status wait_in_turn(runtime::RankEpoch& epoch, protocol::TurnWait wait) {
-  epoch.wait_until(epoch.get_engine().begin_turn_wait(wait), protocol::Goal::kTurn);
+[[gnu::hot]] Status wait_in_turn(runtime::RankEpoch& epoch, protocol::TurnWait wait,
+                                 std::span<const Bytes> working_set = {}) {
+  epoch.wait_until(epoch.get_engine().begin_turn_wait(wait), protocol::Goal::kTurn, working_set);
   Status status = epoch.get_engine().end_turn_wait();
   epoch.rethrow_idle_exception();
   return status;
@@ -58,10 +59,10 @@ std::uint64_t Lane::find_max_batch_count(const Batch& batch, BatchScope scope) c
   communicator_.state_->get_epoch().get_engine().pass_turn(order);
 }
 
-[[gnu::hot]] Status Lane::wait_for_turn(TurnOrder order) {
-  return wait_in_turn(communicator_.state_->get_epoch(), order == TurnOrder::kSequential
-                                                             ? protocol::TurnWait::kPreviousRank
-                                                             : protocol::TurnWait::kLeader);
+[[gnu::hot]] Status Lane::wait_for_turn(TurnOrder order, std::span<const Bytes> working_set) {
+  return wait_in_turn(communicator_.state_->get_epoch(),
+                      order == TurnOrder::kSequential ? protocol::TurnWait::kPreviousRank : protocol::TurnWait::kLeader,
+                      working_set);
 }
 
 [[gnu::hot]] Status Lane::wait_for_followers() {

@@ -65,18 +65,21 @@ bool RankEpoch::test(protocol::PendingCall& pending, protocol::Goal goal) {
 }
 
 template <typename Function>
-[[gnu::always_inline]] inline void RankEpoch::switch_context(const Function& system_call) {
+[[gnu::always_inline]] inline void RankEpoch::switch_context(std::span<const Bytes> caller_memory,
+                                                             const Function& system_call) {
   constexpr std::uint64_t kCallerStackBytes = 1024;
   protocol::WorkingSet working_set;
   engine_.list_working_set(working_set);
   working_set.add_members(observer_, policy_);
   working_set.add(__builtin_frame_address(0), kCallerStackBytes);
+  for (const Bytes range : caller_memory) working_set.add(range.data(), range.size());
   if (has_avx512_state_) transport::discard_avx512_state();
   system_call();
   working_set.prefetch_all();
 }
 
-[[gnu::hot]] void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) {
+[[gnu::hot]] void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal,
+                                        std::span<const Bytes> caller_memory) {
   Nanoseconds idle_time = 0;
   Nanoseconds progress_time = 0;
   std::uint64_t spin_progress = UINT64_MAX;
@@ -85,7 +88,7 @@ template <typename Function>
     const protocol::Blocker blocker = engine_.get_blocker();
     if (!blocker.is_leader && blocker.chain_mask == 0 &&
         poll_count < std::min<unsigned>(policy_.max_yield_count, blocker.max_yield_count)) {
-      switch_context([] { invoke_system_call(SYS_sched_yield); });
+      switch_context(caller_memory, [] { invoke_system_call(SYS_sched_yield); });
       continue;
     }
     const bool may_spin = blocker.is_leader && policy_.spin_ns != 0;
@@ -111,7 +114,7 @@ template <typename Function>
       progress_time = now;
     }
     if (wake_time <= now || (may_spin && continue_spinning(now, now - progress_time))) continue;
-    sleep(pending, goal, blocker, wake_time);
+    sleep(pending, goal, blocker, wake_time, caller_memory);
   }
   if (is_wait_published) engine_.get_lane_control().is_awaiting_call.store(false, std::memory_order_relaxed);
 }
@@ -121,7 +124,8 @@ bool RankEpoch::continue_spinning(Nanoseconds now, Nanoseconds stall_ns) {
 }
 
 [[gnu::hot]] void RankEpoch::sleep(protocol::PendingCall& pending, protocol::Goal goal,
-                                   const protocol::Blocker& blocker, Nanoseconds wake_time) {
+                                   const protocol::Blocker& blocker, Nanoseconds wake_time,
+                                   std::span<const Bytes> caller_memory) {
   if (blocker.word == nullptr) {
     wait_until_readable(attachment_.socket.get(), wake_time);
     return;
@@ -131,7 +135,7 @@ bool RankEpoch::continue_spinning(Nanoseconds now, Nanoseconds stall_ns) {
   if (!engine_.poll(pending, goal) && engine_.get_progress_count() == progress_count &&
       engine_.get_blocker() == blocker) {
     std::atomic<std::uint32_t>& value = blocker.word->value;
-    switch_context([&] { wait_on_futex(value, expected, wake_time, std::max(blocker.chain_mask, 1U)); });
+    switch_context(caller_memory, [&] { wait_on_futex(value, expected, wake_time, std::max(blocker.chain_mask, 1U)); });
     if (blocker.chain_mask != 0 && value.load() != expected) wake_chain(value, blocker.chain_mask);
   }
 }

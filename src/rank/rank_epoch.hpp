@@ -25,8 +25,8 @@ class RankEpoch final : public protocol::Platform {
   [[nodiscard]] const protocol::SharedRegion& get_region() const { return region_; }
   [[nodiscard]] protocol::RankEngine& get_engine() { return engine_; }
 
-  // Spins while the core has nothing else to do, then sleeps.
-  void wait_until(protocol::PendingCall& pending, protocol::Goal goal);
+  // Spins while the core has nothing else to do, then sleeps. It prefetches `caller_memory` after a context switch.
+  void wait_until(protocol::PendingCall& pending, protocol::Goal goal, std::span<const Bytes> caller_memory = {});
   // Does not block.
   bool test(protocol::PendingCall& pending, protocol::Goal goal);
 
@@ -46,12 +46,12 @@ class RankEpoch final : public protocol::Platform {
  private:
   // Makes a system call that runs other ranks, and limits the cache misses that follow it.
   template <typename Function>
-  void switch_context(const Function& system_call);
+  void switch_context(std::span<const Bytes> caller_memory, const Function& system_call);
   // May yield the core. `stall_ns` is the time since the wait last progressed.
   bool continue_spinning(Nanoseconds now, Nanoseconds stall_ns);
   // Returns when `blocker` may have changed, or at `wake_time`.
   void sleep(protocol::PendingCall& pending, protocol::Goal goal, const protocol::Blocker& blocker,
-             Nanoseconds wake_time);
+             Nanoseconds wake_time, std::span<const Bytes> caller_memory);
   // Returns when to run the idle callback next.
   Nanoseconds run_idle_callback(protocol::PendingCall& pending, Nanoseconds now, Nanoseconds idle_time);
 

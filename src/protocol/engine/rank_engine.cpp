@@ -133,6 +133,11 @@ void RankEngine::advance_calls(Nanoseconds now) {
   failure_.list_working_set(working_set);
   working_set.add(&turns_, sizeof turns_ + sizeof(void*));  // And the start of plans_.
   executions_.list_working_set(working_set);
+  if (turns_.get_wait() != TurnWait::kNone) {
+    working_set.add(&lane_.turns[rank_ - lane_.first_rank], 1);
+    working_set.add(&lane_plans_, 1);
+    working_set.add(&turn_wait_.deadline, 1);
+  }
   working_set.add_members(pending->outcome_execution, pending->outcome);
   working_set.add_members(statistics_.calls, statistics_.max_rounds);
   if (pending->call.input != nullptr) working_set.add_vector(pending->call.input, pending->get_byte_count());

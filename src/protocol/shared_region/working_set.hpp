@@ -43,7 +43,7 @@ class WorkingSet {
   };
 
   std::size_t size_ = 0;
-  std::array<Range, 16> ranges_;
+  std::array<Range, 32> ranges_;
 };
 
 }  // namespace rankscan::protocol

@@ -168,7 +168,8 @@ runtime::RankEpoch::RankEpoch(Attachment attachment, Session& /*session*/, std::
 
 Nanoseconds runtime::RankEpoch::get_time() const { return rank_.get_process().get_time(); }
 
-void runtime::RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal) {
+void runtime::RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal,
+                                    std::span<const Bytes> /*caller_memory*/) {
   rank_.wait_until(engine_, pending, goal);
 }
 

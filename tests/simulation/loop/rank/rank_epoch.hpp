@@ -35,7 +35,7 @@ class RankEpoch {
   [[nodiscard]] simulation::KillableEngine& get_engine() { return engine_; }
   [[nodiscard]] Nanoseconds get_time() const;
 
-  void wait_until(protocol::PendingCall& pending, protocol::Goal goal);
+  void wait_until(protocol::PendingCall& pending, protocol::Goal goal, std::span<const Bytes> caller_memory = {});
   bool test(protocol::PendingCall& pending, protocol::Goal goal) { return engine_.poll(pending, goal); }
 
   // A simulated rank has no idle callback.
