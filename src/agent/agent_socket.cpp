@@ -68,6 +68,8 @@ void AgentSocket::deliver(std::optional<std::uint64_t> epoch_id, const protocol:
 }
 
 void AgentSocket::send(const protocol::Address& destination, const ControlMessage& message) {
+  // A host that was missing at the start has no address. The error would be reported as a network problem.
+  if (destination.port == 0) return;
   const auto* const formation = std::get_if<protocol::FormationMessage>(&message);
   std::uint32_t payload_bytes = kSafePayloadBytes;
   // A large ping measures the datagrams that calls will use.

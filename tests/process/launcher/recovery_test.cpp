@@ -102,6 +102,24 @@ TEST(Rendezvous, EveryCallerGetsTheFailure) {
   EXPECT_THAT(find_matches(result.standard_error, "for host 1"), SizeIs(1)) << result;
 }
 
+// Until the ranks connect, the membership lists host 1 without an address.
+TEST(Rendezvous, RanksThatConnectLongAfterTheStartTimeoutCauseNoNetworkWarning) {
+  const TemporaryDirectory directory;
+  const ProcessResult result = run_rankscan(
+      "run -n 2 --nodes 2 --node-rank 0 --start-timeout 1s --rendezvous " + make_rendezvous() + " --key-file " +
+          create_key_file(directory),
+      {"--", "sh", "-c", "[ $RANKSCAN_RANK = 1 ] || sleep 5; exec $0", get_program_path("recovering_rank")});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("starting without host 1"));
+  EXPECT_THAT(result.standard_error, testing::Not(HasSubstr("cannot send")));
+}
+
+TEST(Rendezvous, AStartWithoutAHostIsNoSuccessIfItsRanksNeverRun) {
+  const ProcessResult result = run_first_of_two_hosts("run --start-timeout 1s", {"--", "sleep", "1.5"});
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("for host 1"));
+}
+
 TEST(Rendezvous, NamesAPortThatIsInUse) {
   const FileDescriptor other = transport::bind_udp_socket(transport::resolve_host_and_port(make_rendezvous()));
   const TemporaryDirectory directory;
