@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <exception>
+#include <string_view>
 #include <system_error>
 
 #include "cli/bench_command.hpp"
@@ -15,6 +16,7 @@
 #include "cli/plan_command.hpp"
 #include "cli/records_command.hpp"
 #include "cli/replay_command.hpp"
+#include "cli/replay_worker_command.hpp"
 #include "cli/run_command.hpp"
 #include "cli/status_command.hpp"
 #include "cli/stop_command.hpp"
@@ -73,15 +75,20 @@ int run_command(int argc, char** argv) {
   app.failure_message(describe_parse_error);
 
   int exit_status = EXIT_SUCCESS;
-  add_run_command(app, exit_status);
-  add_bench_command(app, exit_status);
-  add_replay_command(app, exit_status);
-  add_status_command(app);
-  add_stop_command(app);
-  add_convert_command(app);
-  add_records_command(app);
-  add_plan_command(app);
-  add_keygen_command(app);
+  // The other commands' options would take half of each rank's private memory.
+  if (argc > 1 && std::string_view(argv[1]) == kReplayWorkerCommandName) {
+    add_replay_worker_command(app, exit_status);
+  } else {
+    add_run_command(app, exit_status);
+    add_bench_command(app, exit_status);
+    add_replay_command(app, exit_status);
+    add_status_command(app);
+    add_stop_command(app);
+    add_convert_command(app);
+    add_records_command(app);
+    add_plan_command(app);
+    add_keygen_command(app);
+  }
   reject_empty_values(app);
 
   try {

@@ -169,7 +169,6 @@ void add_replay_command(CLI::App& app, int& exit_status) {
       ->capture_default_str();
   command->add_flag("--json", options->is_json, "Print one JSON object");
   command->callback([options, &exit_status] { exit_status = run_replay(*options); });
-  add_replay_worker_command(app, exit_status);
 }
 
 }  // namespace rankscan::cli

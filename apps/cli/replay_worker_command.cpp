@@ -10,8 +10,6 @@
 namespace rankscan::cli {
 namespace {
 
-constexpr const char* kCommandName = "replay-worker";
-
 // Calls visit(name, field) for each field, so that one list defines both the command line and its parser.
 template <typename Options, typename Visitor>
 void visit_fields(Options& options, Visitor&& visit) {
@@ -58,13 +56,14 @@ int launch_replay_workers(const job::LaunchOptions& launch, replay::ReplayWorker
       arguments.push_back(fmt::format("{}={}", name, value));
     }
   });
-  return launch_workers(launch, kCommandName, std::move(arguments), shard_service ? &*shard_service : nullptr);
+  return launch_workers(launch, kReplayWorkerCommandName, std::move(arguments),
+                        shard_service ? &*shard_service : nullptr);
 }
 
 void add_replay_worker_command(CLI::App& app, int& exit_status) {
   auto options = std::make_shared<replay::ReplayWorkerOptions>();
-  CLI::App* const command =
-      add_worker_command(app, kCommandName, exit_status, [options] { return replay::run_replay_worker(*options); });
+  CLI::App* const command = add_worker_command(app, kReplayWorkerCommandName, exit_status,
+                                               [options] { return replay::run_replay_worker(*options); });
   visit_fields(*options, [&](const char* name, auto& field) { command->add_option(name, field); });
 }
 

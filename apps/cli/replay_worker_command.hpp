@@ -9,6 +9,8 @@
 
 namespace rankscan::cli {
 
+inline constexpr const char* kReplayWorkerCommandName = "replay-worker";
+
 // Serves this host's shards to the other hosts meanwhile. Returns the job's exit status.
 int launch_replay_workers(const job::LaunchOptions& launch, replay::ReplayWorkerOptions options);
 
