@@ -27,6 +27,16 @@ with 64 books and by 15% with 512, while a second copy of the reference differed
 With them, a night's share takes about 46 ns an event with 8 books, 48 with 64 and 140 with 512, including system time. With 8
 and 64 books about 25 ns of that is the kernel. The rest is the start of 64 processes, the leader's blocks, and the turns.
 
+The kernel's prefetch loop later turned out to take a fifth of `replay_events` with 8 books. Its choice of a second address had
+compiled to a branch, which every event other than a trade mispredicted, and the step loop prefetches so short a vector anyway.
+Without the branch, and without that loop for up to 8 books, four simultaneous pairs of runs took 34.2, 38.7, 29.5 and 34.2 ns
+instead of 39.8, 42.3, 32.1 and 37.9. The loop's fixed costs were small in that profile, and were left: 2.8% for applying steps,
+2.3% for folding them, and 1.6% for the ranges of events. The kernel had 56%, and the operating system 14%.
+
+With AVX-512 disabled in both builds, the same share takes 0.76 of the processor time of commit 249f1bc, with the same digest.
+With one rank, the means of six alternating runs are 0.52 s for both with 8 books and 0.50 s for both with 64, but single runs
+differ by up to 25% from them.
+
 ## What failed
 
 - A branch-free overflow check of 128-bit products, and additions in assembly, changed nothing: 6.8, 6.9 and 6.7 ns for the

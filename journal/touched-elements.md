@@ -52,8 +52,15 @@ The window is limited by the bytes that the lane's inputs use. MiB for each of 8
 | 192 KiB (kept) | 233, window 128 | 439, window 64 |
 | 384 KiB | 366, window 256 | 689, window 128 |
 
+On 7 virtual nodes with 512 books, a host had 291 MiB: 155 in the four batch entries through which its two lanes rotate, 40 in
+lane memory and 77 in private memory. With 4,096 books, half of 514 MiB was private, mostly each rank's copies of the carry. Each rank
+also kept the command-line options of all subcommands, which took 288 KiB and has been removed. Only two of the four entries
+have a batch in flight, so sharing their intermediate slots is the next step. It has not been built.
+
 ## What failed
 
+- One stride for the slots of all batch lengths saved only 2 to 5% of a host's memory (119 to 113, 288 to 280 and 518 to 508 MiB
+  with 64, 512 and 4,096 books), and would need more address space.
 - The first window was derived from the stride, and had 4 steps at 4,096 books.
 - Followers never read a batch's result, so the engine saved a private copy for each of them, in huge pages. That took 7 GiB
   on each host, and real machines timed out. The first fix covered overlapping batches only, which was not enough.
