@@ -92,6 +92,11 @@ put all such batches near a tie, and its inputs were wrong:
 - The time of an application was that of the first block after a wait, on the slowest rank. On virtual nodes that gave 3 to 12 µs
   for 8 books and about 6 µs for 64. The mean of up to 32 blocks gives 0.4 and 2.3 µs, once the batches' pages are mapped.
 
+With those inputs 64 books were at the tie instead: three nights on 64 machines chained 1,024, 7,936 and 19,456 steps, and took 5.27,
+5.06 and 4.57 s. The model lacked the codec's time, about 2 ns for each encoded byte. With it, three nights chained 19,712 steps each and
+took 4.13, 4.31 and 4.01 s, alternating with 4.77, 5.07 and 5.01 s unchained. Eight books are now at the tie, where it does not
+matter: 1.68, 1.74 and 1.74 s with 4,608, 16,896 and 18,432 chained steps.
+
 ## Left
 A fold that is skipped in the first step of a slice voids the earlier slices too, because none of their reports holds a carry.
 

@@ -19,6 +19,7 @@ constexpr double kInterconnectByteNs = 0.04;
 constexpr double kSlicedSegmentLaneNs = 500;  // In each segment of a sliced pipeline, all lanes wait for the slowest.
 constexpr double kPrefetchedTransferShare = 0.5;  // Short slices are prefetched from all lanes at once.
 constexpr double kCopyByteNs = 0.06;
+constexpr double kCodecByteNs = 2;  // To encode and decode, for each encoded byte; see journal/wire-codec.md.
 constexpr double kContextSwitchNs = 4'000;
 constexpr double kExecutionNs = 1'500;
 constexpr double kCacheBytes = 1 << 21;
@@ -88,6 +89,9 @@ CostModel::CostModel(const PlanningContext& context, EndpointSize size, const Ca
       size_(size),
       element_count_(static_cast<double>(element_count)),
       bytes_(element_count_ * estimate_encoded_sizes(shape, context.topology.get_endpoint_count()).mean_bytes),
+      codec_ns_(shape.encoded_input_bytes != 0 && shape.encoded_input_bytes < shape.element_bytes
+                    ? kCodecByteNs * bytes_
+                    : 0),
       has_network_(context.topology.get_endpoint_count() > 1),
       is_long_vector_(shape.is_batch ? bytes_ >= kMinPipelinedBytes
                                      : shape.count * shape.element_bytes >= kMinPipelinedBytes),
@@ -219,7 +223,7 @@ Duration CostModel::estimate_whole_vectors(LaneOption option, const PatternNeeds
 Duration CostModel::estimate_endpoints(const PatternCounts& counts) const {
   // A batch cannot be cut into segments that fit the buffer. Its receivers' grants pace it instead.
   const bool overflows = !is_batch_ && counts.round_vectors * bytes_ > get_usable_buffer_bytes(costs_);
-  const double vector_ns = bytes_ * get_link_byte_ns() * (overflows ? kOverflowFactor : 1);
+  const double vector_ns = bytes_ * get_link_byte_ns() * (overflows ? kOverflowFactor : 1) + codec_ns_;
   const auto estimate_load = [&](const PatternCounts::Load& load) {
     return load.messages * costs_.message_overhead_ns + load.vectors * vector_ns +
            load.applications * network_application_ns_;

@@ -75,6 +75,7 @@ class CostModel {
   EndpointSize size_;
   double element_count_;
   double bytes_;
+  double codec_ns_;  // For one vector in a message.
   bool has_network_;
   bool is_long_vector_;
   bool is_sustained_;  // The links are busy for longer than a burst.
