@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <filesystem>
 #include <functional>
@@ -41,22 +42,28 @@ struct InterceptedCall {
                                            BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF),
                                            BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
   const sock_fprog program{instructions.size(), instructions.data()};
+  // This thread starts first, so that it does not inherit the filter. It would otherwise block on its own system calls,
+  // such as the writes with which a sanitizer probes memory.
+  std::atomic<int> shared_listener = -1;
+  std::thread([&] {
+    shared_listener.wait(-1);
+    while (true) {
+      InterceptedCall call{shared_listener};
+      if (::ioctl(call.listener, SECCOMP_IOCTL_NOTIF_RECV, &call.request) == 0) on_call(call);
+    }
+  }).detach();
   ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
   const auto listener =
       static_cast<int>(::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &program));
   if (listener < 0) ::_exit(kUnsupportedStatus);
+  shared_listener = listener;
+  shared_listener.notify_one();
   const pid_t child = ::fork();
   if (child == 0) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     ::execvp(command[0], command);
     ::_exit(EXIT_FAILURE);
   }
-  std::thread([&] {
-    while (true) {
-      InterceptedCall call{listener};
-      if (::ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &call.request) == 0) on_call(call);
-    }
-  }).detach();
   int status = 0;
   ::waitpid(child, &status, 0);
   ::_exit(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
