@@ -21,7 +21,7 @@ With 4,096 books, of which a host touches a fifth, its dense total takes 5.1 B a
 
 ## Choice
 The 4-bit code. It is about as short as zstd at a sixth of the time, and has one implementation for every processor. The
-AVX-512 form saves 40 ns a map but sends 3 to 6 more bytes, which cost 100 ns or more at the test cluster's 30 MB/s a host. On a
+AVX-512 form saves 40 ns a map but sends 3 to 6 more bytes, which cost 100 ns or more at the test cluster's 23 MB/s a host. On a
 network that is ten times faster that balance reverses, but either cost is then a few percent of the 2,344 events that a host
 folds and applies in a step. Eight of the sixteen codes are values themselves. That matters, because the upper half of a negative
 128-bit integer and the zeroed diagonal of a constant map then take no byte.
