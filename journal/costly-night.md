@@ -9,7 +9,7 @@ This entry has the measurements of the whole change. Its parts are in [lane-lead
 ## Method
 64 virtual machines of 2 cores, whose speeds differ by up to a factor of two. The old version is commit 249f1bc, and it alternates
 with the new one on one cluster. Times are seconds for 20,000 steps on 4,096 ranks. A step count in parentheses means that the time
-is scaled; each such run took 3 to 10 s, so both versions pay about the same share for the growth of the window. Digests were equal
+is scaled; each such run took 1.3 to 14 s, and mostly 4 to 9, so both versions pay about the same share for the growth of the window. Digests were equal
 wherever both versions ran the same step count, and `user_loop --verify` agreed in place. The first two rows were measured after the
 last change to the cost model, and the others just before it.
 
@@ -62,14 +62,23 @@ The whole command takes 0.7 to 0.8 s more than `replay_seconds`: 2.4 s with 8 bo
 Lockstep on one core, in 24 alternating runs on 8 machines, took a median of 1.22 times the time of commit 04fb530 with 32 ranks, and
 1.19 times with 128. That target is **missed**. Against 249f1bc the medians are 1.03 and 1.00, with single runs from 0.54 to 1.68.
 
+On one machine of 32 cores, whose speed varied widely, three alternating runs gave these unscaled seconds:
+
+| Case | Old | New |
+|---|---|---|
+| 4,096 ranks on 64 virtual nodes, 8 books, 10,000 steps | 9.0, 12.8, 11.2 | 7.3, 4.6, 5.1 |
+| The same with 64 books, 2,000 steps | 8.2, 6.7, 10.9 | 1.9, 5.2, 2.7 |
+| 16 ranks, 3,000 steps | 1.60, 1.60, 1.51 | 1.63, 1.51, 1.53 |
+| 4 ranks, a million steps of two events | 1.03, 1.04, 1.13 | **1.84, 1.52, 1.47** |
+
 ## What each part gains
-One run each, on three earlier clusters, so compare within a row.
+The first two rows are single runs on one earlier cluster. The last has medians of three runs, on two other clusters.
 
 | Step | 8 books | 64 books |
 |---|---|---|
 | The codec alone | 3.58 to 3.00 | 18.7 to 15.7 |
 | Lane leaders and in-place steps on top of it | 3.00 to 2.73 | 15.7 to 7.5 |
-| The chained carry on top of everything else | 1.95 to 2.24, before its cost was modelled | 5.01 to 4.13 |
+| The chained carry on top of everything else | 1.96 to 2.09 | 5.01 to 4.13 |
 
 The codec removed three quarters of the bytes but only a sixth of the time. **The guess that bytes were the limit was wrong** on this
 cluster: at a window of 64, the round trips and 32 ranks' vectors were.

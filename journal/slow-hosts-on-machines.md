@@ -50,3 +50,11 @@ The first two could overlap the steps. That was not built.
 - **One early drain failed with an assertion** about a total's step. The executable had been replaced during that run, so the moved
   ranks had another layout of shared memory. That was reproduced, and such a rank now fails to connect.
 - One `--resume` printed "rank 1865 exited with status 0" after its result. All launchers exited with 0.
+
+## The history check
+After the last change, four recorded jobs ran at once on nine hosts and a spare: plain calls, and loops in place, with touched elements
+and with a rounding operator. They met two drains, a power loss of two hosts, a slow host, a lost disk, a partition, a pause and a
+host that returned without its data. There was no violation in 2,894,668 outcomes of calls and 2,316,058 applied steps.
+
+The first check of those records reported 126,414 violations. It had used an outdated build of the recorder as its reference, which
+knew neither touched elements nor recomputed files. Give `check_run.py` the binaries that ran.
