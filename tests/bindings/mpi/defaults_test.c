@@ -1,7 +1,6 @@
-/* One rank of the test of the library's default settings. It runs with 3 ranks. */
+/* One rank of the test of RANKSCAN_MPI_EXECUTE=auto, and of the binding of ranks. It runs with 3 ranks. */
 #define _GNU_SOURCE
 #include <sched.h>
-#include <unistd.h>
 
 #include "mpi_checks.h"
 
@@ -10,38 +9,10 @@
 #define MPI_Allreduce_init MPIX_Allreduce_init
 #endif
 
-enum { kTrialBlockCallCount = 16, kLongCount = 16384 };
+enum { kLongCount = 16384 };
 
 static int rank;
 static int size;
-
-/* The library forwards to this definition, which makes MPI's all-reduce of one short integer slow. */
-__attribute__((visibility("default"))) int PMPI_Allreduce(const void* sendbuf, void* recvbuf, int count,
-                                                          MPI_Datatype datatype, MPI_Op op, MPI_Comm comm) {
-  __typeof__(PMPI_Allreduce)* mpi_function = dlsym(RTLD_NEXT, "PMPI_Allreduce");
-  if (datatype == MPI_SHORT) usleep(100000);
-  return mpi_function(sendbuf, recvbuf, count, datatype, op, comm);
-}
-
-static void test_short_exact_calls_are_executed_if_mpi_is_slower(void) {
-  for (int index = 0; index < 2 * kTrialBlockCallCount + 10; ++index) {
-    short value = (short)index;
-    MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_SHORT, MPI_SUM, MPI_COMM_WORLD);
-    CHECK(value == size * index);
-  }
-  check_call_counts(kTrialBlockCallCount + 10, kTrialBlockCallCount);
-}
-
-/* Only the other ranks see the delay of the executed block, so the ranks must agree on the outcome. */
-static void test_short_exact_calls_are_forwarded_if_mpi_is_faster(void) {
-  for (int index = 0; index < 2 * kTrialBlockCallCount + 10; ++index) {
-    int value = index;
-    if (rank == 0 && index < kTrialBlockCallCount) usleep(100000);
-    MPI_Scan(MPI_IN_PLACE, &value, 1, rank == 1 ? MPI_INT32_T : MPI_INT, MPI_SUM, MPI_COMM_WORLD);
-    CHECK(value == (rank + 1) * index);
-  }
-  check_call_counts(kTrialBlockCallCount, kTrialBlockCallCount + 10);
-}
 
 static void check_real_sum(int count, MPI_Comm communicator) {
   static double values[kLongCount];
@@ -51,7 +22,7 @@ static void check_real_sum(int count, MPI_Comm communicator) {
 }
 
 static void test_route_of_a_rounding_operator_depends_only_on_the_length(void) {
-  enum { kCallCount = kTrialBlockCallCount + 2 };
+  enum { kCallCount = 18 };
   for (int index = 0; index < kCallCount; ++index) check_real_sum(kLongCount, MPI_COMM_WORLD);
   check_call_counts(kCallCount, 0);
   for (int index = 0; index < kCallCount; ++index) {
@@ -63,26 +34,19 @@ static void test_route_of_a_rounding_operator_depends_only_on_the_length(void) {
 }
 
 /* The second communicator reuses the handle of the first, and must not inherit its state. */
-static void test_communicator_is_attached_only_after_enough_calls(void) {
-  enum { kForwardedCount = 31 };
+static void test_equal_calls_on_a_new_communicator_take_equal_routes(void) {
   for (int iteration = 0; iteration < 2; ++iteration) {
-    MPI_Comm reversed;
-    MPI_Comm_split(MPI_COMM_WORLD, 0, -rank, &reversed);
-    for (int index = 0; index < kForwardedCount + 2 * iteration; ++index) check_real_sum(kLongCount, reversed);
-    check_call_counts(2 * iteration, kForwardedCount);
-    MPI_Comm_free(&reversed);
+    MPI_Comm communicator;
+    MPI_Comm_split(MPI_COMM_WORLD, 0, iteration == 0 ? -rank : rank, &communicator);
+    for (int index = 0; index < 2; ++index) {
+      check_real_sum(1, communicator);
+      check_call_counts(0, 1);
+      check_real_sum(100, communicator);
+      check_real_sum(kLongCount, communicator);
+      check_call_counts(2, 0);
+    }
+    MPI_Comm_free(&communicator);
   }
-}
-
-static void test_duplicate_of_the_world_is_attached_at_its_first_long_call(void) {
-  MPI_Comm duplicate;
-  MPI_Comm_dup(MPI_COMM_WORLD, &duplicate);
-  check_real_sum(100, duplicate);
-  check_call_counts(0, 1);
-  check_real_sum(kLongCount, duplicate);
-  check_real_sum(100, duplicate);
-  check_call_counts(2, 0);
-  MPI_Comm_free(&duplicate);
 }
 
 static void test_unsupported_functions_are_counted(void) {
@@ -115,11 +79,8 @@ int main(int argc, char** argv) {
   CHECK(sched_getaffinity(0, sizeof(cores), &cores) == 0 && CPU_EQUAL(&cores, &initial_cores));
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
-  test_short_exact_calls_are_executed_if_mpi_is_slower();
-  test_short_exact_calls_are_forwarded_if_mpi_is_faster();
   test_route_of_a_rounding_operator_depends_only_on_the_length();
-  test_communicator_is_attached_only_after_enough_calls();
-  test_duplicate_of_the_world_is_attached_at_its_first_long_call();
+  test_equal_calls_on_a_new_communicator_take_equal_routes();
   test_unsupported_functions_are_counted();
   return MPI_Finalize();
 }
