@@ -18,8 +18,7 @@ using Counts = std::array<std::uint64_t, kRouteCount>;
 constexpr std::array<const char*, kRouteCount> kRouteDescriptions = {
     "executed",
     "forwarded: short vector",
-    "forwarded: MPI was being timed, or was faster",
-    "forwarded: communicator not attached yet",
+    "forwarded: nonblocking call before the first blocking one on its communicator",
     "forwarded: communicator of one rank",
     "forwarded: unsupported communicator, or invalid argument",
     "forwarded: unsupported length, datatype or operator",

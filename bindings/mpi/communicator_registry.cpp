@@ -6,7 +6,6 @@
 #include <numeric>
 #include <utility>
 
-#include "decision_cache.hpp"
 #include "job.hpp"
 #include "mpi_error.hpp"
 
@@ -17,7 +16,6 @@ namespace {
 constexpr std::size_t kMaxSubgroups = 64;
 constexpr std::ptrdiff_t kMaxUnusedSubgroups = 8;
 constexpr std::size_t kInitialSubgroupCount = 2;
-constexpr std::uint64_t kTimeUntilCreationUs = 8000;
 constexpr std::int64_t kNoTag = 0;
 
 // Empty if rankscan cannot serve the communicator. Every member gets the same answer: if the members come from several
@@ -49,12 +47,12 @@ std::array<std::int64_t, kCount> reduce_to_minimum(MPI_Comm handle, std::array<s
 
 CommunicatorRegistry::CommunicatorRegistry(Communicator world)
     : world_(std::make_shared<Communicator>(std::move(world))) {
-  world_state_->next_attachment = Attachment::kNone;
+  world_state_->has_tried_attachment = true;
   world_state_->communicator = world_;
   RANKSCAN_CALL_MPI(MPI_Comm_create_keyval, MPI_COMM_NULL_COPY_FN, &on_attribute_deleted, &key_, nullptr);
   // Most programs and libraries compute on copies of MPI_COMM_WORLD, which then find an attachment to reuse.
   std::vector<Subgroup*> spares(world_->size() > 1 ? kInitialSubgroupCount : 0);
-  for (Subgroup*& spare : spares) spare = bind_subgroup(get_private_world(), true);
+  for (Subgroup*& spare : spares) spare = bind_subgroup(get_private_world());
   for (const Subgroup* spare : spares) release_subgroup(spare, true);
 }
 
@@ -74,11 +72,8 @@ CommunicatorState& CommunicatorRegistry::get_state(MPI_Comm handle) {
 }
 
 void CommunicatorRegistry::attach_communicator(MPI_Comm handle, CommunicatorState& state) {
-  ++cache_generation;
-  const bool may_create = state.next_attachment == Attachment::kCreate;
-  Subgroup* subgroup = bind_subgroup(handle, may_create);
-  state.next_attachment = may_create || subgroup != nullptr ? Attachment::kNone : Attachment::kCreate;
-  state.time_until_attachment_us = kTimeUntilCreationUs;
+  state.has_tried_attachment = true;
+  Subgroup* subgroup = bind_subgroup(handle);
   if (subgroup != nullptr) {
     state.communicator.reset(&subgroup->communicator, [this, subgroup, &state](Communicator*) {
       release_subgroup(subgroup, !state.has_failed);
@@ -94,13 +89,12 @@ void CommunicatorRegistry::close() {
 }
 
 int CommunicatorRegistry::on_attribute_deleted(MPI_Comm, int, void* state, void*) {
-  ++cache_generation;  // MPI may now reuse the handle.
   delete static_cast<std::shared_ptr<CommunicatorState>*>(state);
   return MPI_SUCCESS;
 }
 
 // Members free communicators at different times and belong to different ones, so they agree on every choice.
-CommunicatorRegistry::Subgroup* CommunicatorRegistry::bind_subgroup(MPI_Comm handle, bool may_create) {
+CommunicatorRegistry::Subgroup* CommunicatorRegistry::bind_subgroup(MPI_Comm handle) {
   std::vector<int> world_ranks = get_world_ranks(handle);
   if (world_ranks.empty()) return nullptr;
   const Offer offer = make_offer(world_ranks);
@@ -109,7 +103,7 @@ CommunicatorRegistry::Subgroup* CommunicatorRegistry::bind_subgroup(MPI_Comm han
       reduce_to_minimum<4>(handle, {offered_tag, -offered_tag, offer.new_tag, offer.has_capacity ? 1 : 0});
   if (least_tag != kNoTag && least_tag == -negated_greatest_tag) return offer.reusable;
   release_subgroup(offer.reusable, false);
-  return !may_create || has_capacity == 0 ? nullptr : create_subgroup(handle, std::move(world_ranks), new_tag);
+  return has_capacity == 0 ? nullptr : create_subgroup(handle, std::move(world_ranks), new_tag);
 }
 
 CommunicatorRegistry::Offer CommunicatorRegistry::make_offer(const std::vector<int>& world_ranks) {

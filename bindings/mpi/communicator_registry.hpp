@@ -6,32 +6,23 @@
 #include <atomic>
 #include <cstdint>
 #include <list>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
 
 #include "rankscan/communicator.hpp"
-#include "route_selector.hpp"
 
 namespace rankscan::mpi {
-
-// Reusing an attachment takes one short all-reduce, and creating one most of a millisecond. Each is tried once MPI has
-// spent an estimated ten times as long on the communicator's calls.
-enum class Attachment : std::uint8_t { kReuse, kCreate, kNone };
 
 // MPI forbids concurrent collectives on one communicator, so one thread at a time decides its routes.
 struct CommunicatorState : std::enable_shared_from_this<CommunicatorState> {
   explicit CommunicatorState(int size) : rank_count(size) {}
 
   int rank_count;
-  Attachment next_attachment = Attachment::kReuse;
-  std::uint64_t time_until_attachment_us = 64;
+  bool has_tried_attachment = false;
   bool has_failed = false;                  // Prevents the reuse of `communicator` for a later MPI communicator.
   std::atomic<int> running_call_count = 0;  // Of nonblocking calls.
-  // By collective and by byte count, rounded up to a power of two.
-  std::map<std::pair<Collective, std::size_t>, RouteSelector> selectors;
   // Null on all ranks or on none. It is the last member because its deleter reads `has_failed`.
   std::shared_ptr<Communicator> communicator;
 };
@@ -48,7 +39,7 @@ class CommunicatorRegistry {
   // `handle` is an intra-communicator. It does not communicate. Throws MpiError.
   CommunicatorState& get_state(MPI_Comm handle);
 
-  // Collective. Tries state.next_attachment, and advances it. On success it sets state.communicator. Throws MpiError.
+  // Collective. Sets state.has_tried_attachment, and on success state.communicator. Throws MpiError.
   void attach_communicator(MPI_Comm handle, CommunicatorState& state);
 
   [[nodiscard]] bool has_several_hosts() const { return has_several_hosts_; }
@@ -73,7 +64,7 @@ class CommunicatorRegistry {
 
   static int on_attribute_deleted(MPI_Comm handle, int key, void* state, void*);
 
-  Subgroup* bind_subgroup(MPI_Comm handle, bool may_create);
+  Subgroup* bind_subgroup(MPI_Comm handle);
   Offer make_offer(const std::vector<int>& world_ranks);
   Subgroup* create_subgroup(MPI_Comm handle, std::vector<int> world_ranks, std::int64_t tag);
   void release_subgroup(const Subgroup* subgroup, bool is_reusable);

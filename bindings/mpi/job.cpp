@@ -116,14 +116,10 @@ std::uint64_t read_max_bytes() {
 
 bool may_forward_for_speed() {
   const std::string_view mode = get_variable("RANKSCAN_MPI_EXECUTE");
-  if (mode == "all" || mode == "auto") return mode == "auto";
-  if (!mode.empty()) {
+  if (!mode.empty() && mode != "all" && mode != "auto") {
     throw std::invalid_argument("RANKSCAN_MPI_EXECUTE is \"" + std::string(mode) + "\", expected auto or all");
   }
-  // A forwarded call would lack the guarantee that each of these settings asks for.
-  const std::string_view agreement = get_variable("RANKSCAN_AGREEMENT");
-  return (agreement.empty() || agreement == "none") && get_variable("RANKSCAN_TIMEOUT").empty() &&
-         get_variable("RANKSCAN_PARENTHESISATION") != "canonical";
+  return mode == "auto";
 }
 
 }  // namespace
@@ -141,7 +137,7 @@ MPI_Comm get_private_world() { return private_world; }
 Settings agree_on_settings() {
   std::array<std::uint64_t, 2> values = {read_max_bytes(), may_forward_for_speed() ? 1U : 0U};
   RANKSCAN_CALL_MPI(MPI_Allreduce, MPI_IN_PLACE, values.data(), 2, MPI_UINT64_T, MPI_MIN, private_world);
-  return {.max_bytes = values[0], .executes_all = values[1] == 0};
+  return {.max_bytes = values[0], .forwards_short_vectors = values[1] != 0};
 }
 
 std::optional<Communicator> connect_job() {
@@ -171,11 +167,9 @@ std::optional<Communicator> connect_job() {
   bool has_timed_out = false;
   try {
     communicator = Communicator::connect({.timeout = kNoTimeout,
-                                          .agreement = Agreement::kNone,
                                           .bootstrap = bootstrap,
                                           .on_idle = [probe_count] { return run_idle_work(probe_count); },
-                                          .idle_interval = progress_interval,
-                                          .parenthesisation = Parenthesisation::kLayout});
+                                          .idle_interval = progress_interval});
   } catch (const std::exception& error) {
     has_timed_out = connect_deadline && Clock::now() >= *connect_deadline;
     if (!has_timed_out && !exchange.has_failure()) print_failure(error.what());

@@ -13,9 +13,9 @@ namespace rankscan::mpi {
 // Equal on all ranks, so that all forward the same calls.
 struct Settings {
   std::size_t max_bytes = 0;  // The least RANKSCAN_MPI_MAX_BYTES, or 0 if any rank lacks has_native_packing().
-  // No call is forwarded for speed. It is off by default because short independent calls then take several times as
-  // long. Turn it on for agreement, timeouts or fixed bits in every call. See journal/mpi-short-calls.md.
-  bool executes_all = false;
+  // All ranks have RANKSCAN_MPI_EXECUTE=auto. It makes short independent calls several times faster. It is off by
+  // default because a forwarded call has no agreement, timeout or fixed bits. See journal/mpi-defaults.md.
+  bool forwards_short_vectors = false;
 };
 
 // The library's duplicate of MPI_COMM_WORLD, on which the functions below communicate.

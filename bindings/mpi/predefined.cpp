@@ -111,6 +111,4 @@ std::optional<OperatorView> find_builtin_view(const PredefinedOperator& operatio
   return find_builtin_operator(*operation.builtin, *type.data_type);
 }
 
-bool is_integral_type(const PredefinedType& type) { return (type.group & (kBitwise | kLogical)) != 0; }
-
 }  // namespace rankscan::mpi

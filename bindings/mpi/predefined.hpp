@@ -33,6 +33,4 @@ const PredefinedType* find_predefined_type(MPI_Datatype handle);
 // Returns nullopt if only MPI can apply the operator to the datatype.
 std::optional<OperatorView> find_builtin_view(const PredefinedOperator& operation, const PredefinedType& type);
 
-bool is_integral_type(const PredefinedType& type);
-
 }  // namespace rankscan::mpi

@@ -139,7 +139,6 @@ std::optional<Reduction> classify_reduction(const Arguments& arguments, std::siz
     reduction.operator_name = operation->name;
     reduction.builtin = find_builtin_view(*operation, *type);
     reduction.is_predefined = true;
-    reduction.is_exact = is_integral_type(*type);
   } else if (!is_user_operator(arguments.operation)) {
     return std::nullopt;
   }

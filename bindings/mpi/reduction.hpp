@@ -37,7 +37,6 @@ struct Reduction {
   std::string_view operator_name;
   std::optional<OperatorView> builtin;  // If absent, MPI_Reduce_local applies the operator.
   bool is_predefined = false;
-  bool is_exact = false;  // Any order of evaluation gives the same bits.
   LayoutId layout = kPackedLayout;
 };
 

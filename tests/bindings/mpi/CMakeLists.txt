@@ -29,7 +29,7 @@ function(add_fortran_tests implementation)
 endfunction()
 
 foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
-  foreach(name IN ITEMS arguments_test defaults_test interposition_test nonblocking_test progress_test)
+  foreach(name IN ITEMS arguments_test defaults_test interposition_test nonblocking_test progress_test route_test)
     set(program ${name}_${implementation})
     add_executable(${program} ${name}.c)
     set_target_properties(${program} PROPERTIES ENABLE_EXPORTS ON)
@@ -56,10 +56,10 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
 
   get_mpi_launcher(${implementation} 3 launcher)
   add_binding_test(${prefix}.arguments COMMAND ${launcher} ${execute_all} ${arguments_test})
-  add_binding_test(${prefix}.defaults EXPECT "all ranks: 54 forwarded: short vector.*12 forwarded: unsupported function"
-                   COMMAND ${launcher} ${preload} RANKSCAN_MPI_REPORT=1 ${defaults_test})
+  add_binding_test(${prefix}.defaults EXPECT "all ranks: 66 forwarded: short vector.*12 forwarded: unsupported function"
+                   COMMAND ${launcher} ${preload} RANKSCAN_MPI_EXECUTE=auto RANKSCAN_MPI_REPORT=1 ${defaults_test})
+  add_binding_test(${prefix}.routes_auto COMMAND ${launcher} ${preload} RANKSCAN_MPI_EXECUTE=auto ${route_test} auto)
   add_binding_test(${prefix}.nonblocking COMMAND ${launcher} ${execute_all} ${nonblocking_test})
-  # A timeout implies RANKSCAN_MPI_EXECUTE=all.
   add_binding_test(${prefix}.nonblocking_two_hosts COMMAND ${launcher} ${use_two_hosts} ${preload} RANKSCAN_TIMEOUT=60s
                    ${nonblocking_test} thread-multiple)
   add_fortran_tests(${implementation} ${launcher} ${execute_all})
@@ -67,6 +67,10 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   get_mpi_launcher(${implementation} 5 launcher)
   add_binding_test(${prefix}.one_host COMMAND ${launcher} ${execute_all} ${interposition_test})
   add_binding_test(${prefix}.round_robin_hosts COMMAND ${launcher} ${use_two_hosts} ${execute_all} ${interposition_test})
+  add_binding_test(${prefix}.routes COMMAND ${launcher} ${preload} ${route_test})
+  add_binding_test(${prefix}.routes_two_hosts COMMAND ${launcher} ${use_two_hosts} ${preload} ${route_test})
+  add_binding_test(${prefix}.without_agreement COMMAND ${launcher} ${use_two_hosts} ${preload} RANKSCAN_AGREEMENT=none
+                   RANKSCAN_PARENTHESISATION=layout ${interposition_test})
   # Debian's mpi4py is linked to Debian's Open MPI.
   if(RANKSCAN_PYTHON AND implementation STREQUAL openmpi AND openmpi_PREFIX STREQUAL /usr)
     add_binding_test(mpi.mpi4py EXPECT "executed 3 calls and forwarded 0" COMMAND ${launcher} ${execute_all}
