@@ -24,27 +24,6 @@ bool uses_operator(Collective collective) {
 
 bool can_calibrate(const plan::Plan& plan) { return plan.is_synchronizing && !plan.is_pipelined; }
 
-// With a predicate this is an inline loop; memcmp would add the C library's pages to every execution.
-bool has_same_name(std::string_view first, std::string_view second) {
-  return std::ranges::equal(first, second, [](char left, char right) { return left == right; });
-}
-
-// Equivalent to comparing with make_signature(call), without hashing the operator's name.
-[[gnu::hot]] bool matches(const CachedPlan& cached, const Call& call, const BatchInput& batch) {
-  const Signature& signature = cached.signature;
-  if (!uses_operator(call.collective)) return signature == make_signature(call);
-  const OperatorView& operation = call.operation;
-  return signature.collective == call.collective && signature.commit == call.commit && signature.count == call.count &&
-         signature.batch_concurrency == batch.concurrency && signature.batch_scope == batch.scope &&
-         (signature.has_format != 0) == (batch.format != nullptr) && signature.batch_planning == batch.planning &&
-         signature.element_bytes == operation.element_bytes &&
-         signature.element_alignment == operation.element_alignment &&
-         (call.collective != Collective::kReduce || signature.root == call.root) &&
-         (signature.can_fail != 0) == operation.can_fail && (signature.is_exact != 0) == operation.is_exact &&
-         (signature.is_element_wise != 0) == operation.is_element_wise &&
-         has_same_name(cached.operator_name, operation.name);
-}
-
 plan::CallShape make_planned_shape(const CachedPlan& cached, std::uint64_t lane_entry_scale) {
   plan::CallShape shape = make_call_shape(cached.signature, lane_entry_scale);
   shape.count = cached.planned_count;
@@ -70,18 +49,18 @@ PlanCache::PlanCache(const SharedRegion& region, const LaneView& lane, int rank)
 }
 
 [[gnu::hot]] CachedPlan& PlanCache::find_plan(const Call& call, const BatchInput& batch) {
-  if (latest_plan_ == nullptr || !matches(*latest_plan_, call, batch)) latest_plan_ = &find_other_plan(call, batch);
+  const Signature signature = make_signature(call, batch);
+  if (latest_plan_ == nullptr || latest_plan_->signature != signature) latest_plan_ = &find_other_plan(signature);
   return *latest_plan_;
 }
 
-CachedPlan& PlanCache::find_other_plan(const Call& call, const BatchInput& batch) {
-  const Signature signature = make_signature(call, batch);
+CachedPlan& PlanCache::find_other_plan(const Signature& signature) {
   Signature planned = signature;
   planned.count = plan::round_up_count(context_.settings, make_call_shape(signature));
   const std::uint64_t key = XXH3_64bits(&planned, sizeof planned);
   auto found = std::ranges::find(plans_, key, &Entry::key);
   if (found == plans_.end()) {
-    Entry entry{key, create_plan(planned, call)};
+    Entry entry{key, create_plan(planned)};
     // Evicting the oldest plan would make every call miss in a cycle of kMaxPlanCount + 1 shapes.
     if (plans_.size() == kMaxPlanCount) {
       plans_.erase(plans_.end() - 1 - static_cast<int>(eviction_random_() % (kMaxPlanCount - kProtectedPlanCount)));
@@ -98,17 +77,16 @@ CachedPlan& PlanCache::find_other_plan(const Call& call, const BatchInput& batch
   return cached;
 }
 
-std::unique_ptr<CachedPlan> PlanCache::create_plan(const Signature& signature, const Call& call) const {
+std::unique_ptr<CachedPlan> PlanCache::create_plan(const Signature& signature) const {
   auto cached = std::make_unique<CachedPlan>();
   cached->signature = signature;
   cached->uses_lane_entry = lane_entry_scale_ != 0;
   cached->input_slot = rank_index_;
   cached->planned_count = signature.count;
-  cached->operator_name = call.operation.name;
   install_plan(*cached, plan::choose_plan(context_, make_planned_shape(*cached, lane_entry_scale_)));
   // Adapting replaces the plan, which an overlapping batch could be executing.
   cached->is_calibrating = signature.batch_concurrency <= 1 && signature.batch_planning.costs.application_level == 0 &&
-                           uses_operator(call.collective) && call.count != 0 && can_calibrate(cached->plan);
+                           uses_operator(signature.collective) && signature.count != 0 && can_calibrate(cached->plan);
   return cached;
 }
 

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <memory>
 #include <random>
-#include <string>
 #include <vector>
 
 #include "operators/selective_combiner.hpp"
@@ -40,8 +39,7 @@ struct CachedPlan {
   std::uint32_t application_ns = 0;
   std::uint32_t exactness_search_budget = ExactnessCheck::kSearchBudget;  // What this rank has left.
   std::uint64_t planned_count = 0;  // The plan serves every count that plan::round_up_count() takes to this one.
-  std::string operator_name;
-  Signature signature;  // Of the latest lookup.
+  Signature signature;              // Of the latest lookup.
   plan::Plan plan;
   // One for each variant. Only the leader has in-place programs, whose output slots are fixed.
   std::vector<plan::LaneProgram> programs;
@@ -73,8 +71,8 @@ class PlanCache {
     std::unique_ptr<CachedPlan> cached;
   };
 
-  CachedPlan& find_other_plan(const Call& call, const BatchInput& batch);
-  std::unique_ptr<CachedPlan> create_plan(const Signature& signature, const Call& call) const;
+  CachedPlan& find_other_plan(const Signature& signature);
+  std::unique_ptr<CachedPlan> create_plan(const Signature& signature) const;
   [[nodiscard]] std::vector<plan::LaneProgram> build_programs(const plan::Plan& chosen) const;
   void install_plan(CachedPlan& cached, const plan::Plan& chosen) const;
   // Sets the fields that follow from the signature, the plan and the programs.

@@ -72,6 +72,27 @@ TEST_P(Errors, AnOperatorOrElementSizeMismatchNamesBothValues) {
   });
 }
 
+TEST_P(Errors, ADataDescriptionMismatchIsFoundAfterAnOtherwiseEqualCall) {
+  run_job([](Communicator& communicator) {
+    for (const bool is_grouped : {false, true}) {
+      const auto run_described_call = [&](std::string_view description) {
+        CheckedCall checked(communicator, {});
+        Call call = checked.get_call();
+        call.data_description = description;
+        if (is_grouped) communicator.begin_group();
+        Request request = communicator.start(call);
+        if (is_grouped) communicator.end_group();
+        Status status = request.wait();
+        checked.check_buffers(status);
+        return status;
+      };
+      run_described_call("int64[2, 4]").throw_if_failed();
+      const Status status = run_described_call(communicator.rank() == 2 ? "int64[4, 2]" : "int64[2, 4]");
+      check_failure(communicator, status, StatusCode::kMismatch, {is_grouped ? "operator" : "int64[4, 2]"});
+    }
+  });
+}
+
 TEST_P(Errors, CountsThatDifferOnlyAbove32BitsAreAMismatch) {
   run_job([](Communicator& communicator) {
     constexpr std::size_t kHugeCount = (std::size_t{1} << 32U) + 8;
