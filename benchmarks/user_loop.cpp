@@ -23,6 +23,7 @@ struct Workload {
   std::uint64_t event_count = 37;  // For each rank and step. With 0, every element has one.
   std::uint64_t operator_cost = 0;
   bool is_rounding = false;
+  bool has_exact_identity = false;
   bool must_verify = false;
 };
 
@@ -80,7 +81,8 @@ void run_benchmark(StepLoopOptions options, const Workload& workload) {
     }
     return multiply_matrices(lower, upper);
   };
-  const OperatorOptions operator_options{.is_exact = !workload.is_rounding, .has_exact_identity = workload.is_rounding};
+  const OperatorOptions operator_options{.is_exact = !workload.is_rounding,
+                                         .has_exact_identity = workload.is_rounding || workload.has_exact_identity};
   double start_seconds = 0;
   options.on_start = [&](std::uint64_t /*first_step*/) {
     if (start_seconds == 0) start_seconds = apps::get_monotonic_seconds();
@@ -123,6 +125,8 @@ int main(int argc, char** argv) try {
                  "Zipf-distributed events for each rank and step; 0 touches every element");
   app.add_option("--operator-cost", workload.operator_cost, "Dependent multiplications; 1000 take about 1.6 us");
   app.add_flag("--in-place", options.is_in_place, "Sets StepLoopOptions::is_in_place");
+  app.add_flag("--exact-identity", workload.has_exact_identity,
+               "Declare that the exact operator's identity is neutral");
   app.add_flag("--rounding", workload.is_rounding, "Declares only the operator's identity as exact");
   app.add_flag("--verify", workload.must_verify, "Compares the digest with that of the sequential program");
   CLI11_PARSE(app, argc, argv);

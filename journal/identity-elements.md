@@ -34,24 +34,9 @@ identity·identity needs no declaration: the operator is pure, so one applicatio
 ## Where the identity is trusted
 
 The sample is not enough. A maximum with the placeholder 0 and a rare negative input, a modular sum with one unreduced input,
-and an operator that refuses some operands all pass it, and their results then depend on the timing. Calls therefore copy over
-a single identity only with `has_exact_identity`. They also check identity·identity in each combination, because an
-operator's context can change between two calls.
-
-For the step loop we built both a trusting and a proving version. The proof applies the operator to input·identity. If that
-is the input, associativity extends it to every product that ends with the input, so each copy equals some parenthesisation.
-A lane needs it only where the next rank's input is the identity. These are the applications for each rank, step and element of
-`user_loop`, with 64 elements and 37 events:
-
-| Rule | 32 ranks on each of 8 cores | 1 rank on each of 32 cores |
-|---|---|---|
-| Trust an exact operator's identity (kept) | 0.68 | 0.89 |
-| Prove it between the ranks of a lane | 0.89 | 1.77 |
-| Also prove it for each input of a rank that has its own core | 0.89 | 1.38 |
-
-The commit "Prove once for each input that it absorbs the identity" has the last row. A proof costs every correct program 30 to
-55% more applications. In a loop, unlike in a call, the identity already was the input of a rank that changes nothing, so the
-loop requires a neutral one, with an upgrade step. A program that ignores that step can get wrong results without an error.
+and an operator that refuses some operands all pass it, and their results then depend on the timing. Calls and the step loop
+therefore copy over a single identity only with `has_exact_identity`, or after a proof: see [loop-placeholder-identity.md](loop-placeholder-identity.md).
+Calls also check identity·identity in each combination, because an operator's context can change between two calls.
 
 ## Measurements
 

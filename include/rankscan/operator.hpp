@@ -27,7 +27,6 @@ struct OperatorOptions {
   // Read by the whole-vector overload only.
   bool is_element_wise = false;
   // x·identity and identity·x have the bits of x, so the library may copy x instead.
-  // In a step loop, `is_exact` implies it.
   bool has_exact_identity = false;
 };
 

@@ -86,10 +86,9 @@ typedef const char* (*rankscan_operator_function)(void* context, const void* low
                                                   size_t count);
 
 enum {
-  RANKSCAN_OPERATOR_EXACT = 1,        /* The result does not depend on the parenthesisation. */
-  RANKSCAN_OPERATOR_ELEMENT_WISE = 2, /* A long vector may be cut into segments. */
-  RANKSCAN_OPERATOR_INFALLIBLE = 4,   /* The function always returns NULL; the process aborts if it does not. */
-  /* In a step loop, _EXACT implies the next flag. */
+  RANKSCAN_OPERATOR_EXACT = 1,         /* The result does not depend on the parenthesisation. */
+  RANKSCAN_OPERATOR_ELEMENT_WISE = 2,  /* A long vector may be cut into segments. */
+  RANKSCAN_OPERATOR_INFALLIBLE = 4,    /* The function always returns NULL; the process aborts if it does not. */
   RANKSCAN_OPERATOR_EXACT_IDENTITY = 8 /* x·identity and identity·x have the bits of x. */
 };
 

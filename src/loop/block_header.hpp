@@ -37,12 +37,14 @@ struct BlockHeader {
   bool has_step_mismatch = false;
   bool is_state = false;      // The vector includes the carry and the inputs of all lower ranks.
   bool is_validated = false;  // The true carry gives the parameters that the step was folded with.
-  // BlockOperator sets these two.
+  // BlockOperator sets these three, and sparse_count.
+  bool absorbs_identity = false;        // x·identity is x for each element x.
+  bool has_neutral_identities = false;  // Only in a rank's input. See BlockOperator::mark_neutral_identities.
   BlockForm form = BlockForm::kDense;
-  std::uint32_t sparse_count = 0;  // The elements of a sparse block.
   // In a report that holds the next carry: that carry also gives the parameters of this step.
   bool next_carry_keeps_parameters : 1 = false;
-  BatchSignals signals{};  // Used in the first block of a batch.
+  std::uint32_t sparse_count = 0;  // The elements of a sparse block.
+  BatchSignals signals{};          // Used in the first block of a batch.
 
   [[nodiscard]] bool has_vector() const noexcept {
     return !is_fold_skipped && !has_fold_failed && !has_operator_failed && !has_step_mismatch;
@@ -78,6 +80,7 @@ static_assert(sizeof(BlockHeader) <= 64, "it takes one cache line of each block"
           .has_operator_failed = lower.has_operator_failed || upper.has_operator_failed,
           .has_step_mismatch = lower.has_step_mismatch || upper.has_step_mismatch || lower.step != upper.step,
           .is_state = lower.is_state,
+          .absorbs_identity = upper.absorbs_identity,
           .signals = combine_signals(lower.signals, upper.signals)};
 }
 

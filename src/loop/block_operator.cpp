@@ -90,7 +90,12 @@ OperatorView BlockOperator::get_view() const noexcept {
   if (!header->has_vector()) return;
   try {
     if (lower_form == BlockForm::kDense && upper_form == BlockForm::kDense) {
-      combine_vectors(get_vector(lower), get_vector(upper), get_vector(result));
+      combiner_.combine_vectors(operation_, {.lower = get_vector(lower),
+                                             .upper = get_vector(upper),
+                                             .result = get_vector(result),
+                                             .count = element_count_,
+                                             .has_neutral_identities = get_header(lower).absorbs_identity ||
+                                                                       get_header(upper).has_neutral_identities});
     } else if (lower_form == BlockForm::kHeaderOnly || upper_form == BlockForm::kHeaderOnly) {
       header->form = BlockForm::kHeaderOnly;
     } else {
@@ -115,6 +120,7 @@ OperatorView BlockOperator::get_view() const noexcept {
                                                   std::byte* result) const {
   RANKSCAN_ASSERT(has_elements(lower) && has_elements(upper));
   new (result) BlockHeader(get_header(lower));
+  get_header(result).absorbs_identity = get_header(upper).absorbs_identity;
   if (get_header(lower).form == BlockForm::kDense && get_header(upper).form == BlockForm::kDense) {
     combine_vectors(get_vector(lower), get_vector(upper), get_vector(result));
   } else {

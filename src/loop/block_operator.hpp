@@ -109,6 +109,19 @@ class BlockOperator {
   void copy_block(const std::byte* source, std::byte* destination) const noexcept;
   // Copies the elements of `source` that a sparse `input` has, or all if `input` is dense. `result` may be `source`.
   void restrict_block(const std::byte* source, const std::byte* input, std::byte* result) const noexcept;
+  // Lets combine_block copy its lower operand where the upper operand `input` has the identity, if that gives the same
+  // bits. The last factor of that lower operand must be `previous_input`.
+  void mark_neutral_identities(const std::byte* previous_input, std::byte* input) const {
+    get_header(input).has_neutral_identities =
+        !is_sparse() && get_header(previous_input).has_vector() && get_header(input).has_vector() &&
+        combiner_.prove_neutral_identities(operation_, get_vector(previous_input), get_vector(input), element_count_);
+  }
+  // The same for any upper operand, if the last factor of the lower operand is `input`.
+  void mark_absorbed_identity(std::byte* input) const {
+    get_header(input).absorbs_identity =
+        !is_sparse() && get_header(input).has_vector() &&
+        combiner_.prove_neutral_identities(operation_, get_vector(input), nullptr, element_count_);
+  }
   // The operator's exception sets has_operator_failed. If an operand has only a header, so has the result.
   void combine_block(const std::byte* lower, const std::byte* upper, std::byte* result) const;
   // The function of get_view(). `context` is a BlockOperator.
@@ -172,7 +185,7 @@ class BlockOperator {
   std::size_t index_bytes_;  // Of the indices, and of the table of positions after them. 0 if all blocks are dense.
   std::size_t block_bytes_;
   std::vector<std::byte> identities_;  // The start of a vector of identity elements.
-  mutable operators::SelectiveCombiner combiner_{operators::NeutralityRule::kExact};
+  mutable operators::SelectiveCombiner combiner_;
   mutable operators::PairCombiner pairs_;
   mutable AlignedBuffer scratch_vector_;
   mutable std::vector<std::uint64_t> index_bitmap_;  // All zero between calls.

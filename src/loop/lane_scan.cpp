@@ -110,6 +110,7 @@ LaneScan::LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_s
     std::byte* const next_sum = index + 1 == rank_count_ ? result : get_scratch_block(index);
     if (next_sum != result) operation_.prefetch_block(memory_.get_frame_block(frame_slot, index + 1));
     operation_.seal_block(input);
+    operation_.mark_neutral_identities(memory_.get_frame_block(frame_slot, index - 1), input);
     combine_blocks(std::exchange(sum, next_sum), input, next_sum);
   }
 }

@@ -7,8 +7,6 @@
 namespace rankscan::operators {
 namespace {
 
-// The minimum of several timings excludes page faults and preemptions.
-constexpr std::uint32_t kSampleCount = 3;
 // A selection that does not pay is repeated so rarely that it costs the reciprocal of this.
 constexpr std::uint64_t kRetryFactor = 64;
 constexpr std::uint64_t kMaxUntimedCount = 4096;
@@ -19,22 +17,6 @@ constexpr std::uint64_t kPicosecondsPerNanosecond = 1000;
 // Reading the clock, and comparing, gathering and scattering the elements.
 std::uint64_t estimate_selection_ps(std::size_t count, std::size_t element_bytes) {
   return 200'000 + count * (8'000 + 100 * element_bytes);
-}
-
-// -0.0 + 0.0 is 0.0, so an operator that is exact by value can still change these bits. The pattern is that of a float,
-// and of the high half of a double.
-bool has_negative_zero(const OperatorView& operation, const std::byte* element) noexcept {
-  constexpr std::uint32_t kSignBit = 1U << 31U;
-  const auto* const identity = static_cast<const std::byte*>(operation.identity);
-  std::uint32_t match_count = 0;
-  for (std::size_t offset = 0; offset + sizeof kSignBit <= operation.element_bytes; offset += sizeof kSignBit) {
-    std::uint32_t word = 0;
-    std::uint32_t identity_word = 0;
-    std::memcpy(&word, element + offset, sizeof word);
-    std::memcpy(&identity_word, identity + offset, sizeof word);
-    match_count += static_cast<std::uint32_t>(word == kSignBit) & static_cast<std::uint32_t>(identity_word != kSignBit);
-  }
-  return match_count != 0;
 }
 
 // An exception is left to the combination of the whole vectors.
@@ -101,6 +83,30 @@ void SelectiveCombiner::select_operator(const OperatorView& operation) {
       !std::ranges::equal(identity_.bytes, identity)) {
     identity_ = {operation.apply, operation.context, {identity.begin(), identity.end()}};
   }
+}
+
+bool SelectiveCombiner::check_identities(const OperatorView& operation, const std::byte* lower, const std::byte* upper,
+                                         std::size_t count) {
+  select_operator(operation);
+  if (operation.identity == nullptr || !identity_.is_neutral) return false;
+  const std::size_t element_bytes = operation.element_bytes;
+  std::vector<IdentityCheck>& checks = pending_checks_[kUpper];
+  checks.clear();
+  pairs_.clear_pairs();
+  check_results_.resize(count * element_bytes);
+  for (std::size_t offset = 0; offset < count * element_bytes; offset += element_bytes) {
+    if (upper != nullptr && !have_equal_bits(operation, upper + offset, operation.identity)) continue;
+    if (have_equal_bits(operation, lower + offset, operation.identity) && check_idempotence(operation)) continue;
+    std::byte* const result = &check_results_[checks.size() * element_bytes];
+    pairs_.add_pair(lower + offset, identity_.bytes.data(), result);
+    checks.push_back({result, lower + offset});
+  }
+  // An unknown `upper` probably has about as many identities as `lower`.
+  if (upper == nullptr && 2 * checks.size() >= count) return false;
+  if (!try_combine_pairs(operation, pairs_)) return false;
+  identity_.is_neutral = std::ranges::all_of(
+      checks, [&](const IdentityCheck& check) { return have_equal_bits(operation, check.result, check.expected); });
+  return identity_.is_neutral;
 }
 
 // The operator is a pure function, so one application settles this, even if it rounds. Call it only for operands that
@@ -170,12 +176,10 @@ const std::byte* SelectiveCombiner::find_known_result(const OperatorView& operat
   const bool is_lower_identity = have_equal_bits(operation, lower, operation.identity);
   const bool is_upper_identity = have_equal_bits(operation, upper, operation.identity);
   if (!is_lower_identity && !is_upper_identity) return nullptr;
+  if (is_upper_identity && vectors.has_neutral_identities) return lower;
   if (is_lower_identity && is_upper_identity) return check_idempotence(operation) ? lower : nullptr;
+  if (!operation.has_exact_identity) return nullptr;
   const std::byte* const other = is_upper_identity ? lower : upper;
-  if (!operation.has_exact_identity &&
-      (rule_ != NeutralityRule::kExact || !operation.is_exact || has_negative_zero(operation, other))) {
-    return nullptr;
-  }
   const IdentityOperand operand = is_lower_identity ? kLower : kUpper;
   if (identity_.remaining_check_counts[operand] == 0) return other;
   pending_checks_[operand].push_back({vectors.result + offset, other});

@@ -1,6 +1,6 @@
 // Combines two vectors, and applies a costly element-wise operator only to the elements whose result is not known.
-// A result is known if an earlier application had the same operands, or if an operand is an identity that must be
-// neutral. Otherwise `identity` may be any value, and the operator may normalize or refuse operands.
+// A result is known if an earlier application had the same operands, or if an operand is an identity that is declared
+// or proven to be neutral. Otherwise `identity` may be any value, and the operator may normalize or refuse operands.
 //
 // Finding those elements costs more than a cheap operator, so the combiner times both methods and uses the faster.
 // They give the same bits. journal/identity-elements.md has the measurements.
@@ -31,12 +31,8 @@ struct Combination {
   // Optional: previous_result is lower·previous_upper. Neither overlaps `result`.
   const std::byte* previous_upper = nullptr;
   const std::byte* previous_result = nullptr;
-};
-
-// Which operators must have a neutral identity.
-enum class NeutralityRule : std::uint8_t {
-  kDeclared,  // Those with has_exact_identity. A call uses any other identity only as rank 0's result.
-  kExact,     // All exact ones too. In a step loop, the identity is the input of a rank that changes nothing.
+  // `lower` is a product whose last factor has passed prove_neutral_identities with `upper`.
+  bool has_neutral_identities = false;
 };
 
 // It learns the properties of one operator, and starts again when it gets another.
@@ -45,8 +41,7 @@ class SelectiveCombiner {
   // Returns nanoseconds since any fixed time.
   using Clock = std::function<std::int64_t()>;
 
-  explicit SelectiveCombiner(NeutralityRule rule, Clock clock = &read_steady_clock)
-      : rule_(rule), clock_(std::move(clock)) {}
+  explicit SelectiveCombiner(Clock clock = &read_steady_clock) : clock_(std::move(clock)) {}
 
   [[nodiscard]] static bool can_select(const OperatorView& operation) noexcept {
     return operation.is_element_wise && !operation.is_builtin;
@@ -62,10 +57,21 @@ class SelectiveCombiner {
     combine_all(operation, vectors);
   }
 
+  // True if lower·upper has the bits of `lower` wherever `upper` has the identity. An exact operator is associative, so
+  // that then holds for every product that ends with `lower`. A null `upper` stands for any vector. The result is also
+  // false if the proof would cost more than it saves.
+  [[nodiscard]] bool prove_neutral_identities(const OperatorView& operation, const std::byte* lower,
+                                              const std::byte* upper, std::size_t count) {
+    return untimed_count_ == 0 && sample_count_ == kSampleCount && operation.is_exact &&
+           !operation.has_exact_identity && check_identities(operation, lower, upper, count);
+  }
   // Call it if the operator may have changed although its function, its context's address and its identity have not.
   void reset_idempotence() noexcept { identity_.is_idempotent.reset(); }
 
  private:
+  // The minimum of several timings excludes page faults and preemptions.
+  static constexpr std::uint32_t kSampleCount = 3;
+
   enum IdentityOperand : std::uint8_t { kLower, kUpper };
 
   struct IdentityCheck {
@@ -89,6 +95,8 @@ class SelectiveCombiner {
   }
   void combine_with_timing(const OperatorView& operation, const Combination& vectors);
   void select_operator(const OperatorView& operation);
+  bool check_identities(const OperatorView& operation, const std::byte* lower, const std::byte* upper,
+                        std::size_t count);
   bool check_idempotence(const OperatorView& operation);
   // Both return the number of applications.
   std::size_t combine_selected(const OperatorView& operation, const Combination& vectors);
@@ -99,9 +107,9 @@ class SelectiveCombiner {
   std::uint32_t untimed_count_ = 0;   // The next combinations that use combine_all, and do not read the clock.
   std::uint32_t sample_count_ = 0;    // The timings of combine_all since then.
   std::uint64_t application_ps_ = 0;  // Their minimum, for one element.
-  NeutralityRule rule_;
   IdentityState identity_;
   std::array<std::vector<IdentityCheck>, 2> pending_checks_;
+  std::vector<std::byte> check_results_;
   PairCombiner pairs_;
   Clock clock_;
 };

@@ -154,8 +154,8 @@ void LaneExecutor::combine(ExecutionState& run, const plan::Instruction& instruc
     run.operation->apply(run.operation->context, lower, upper, result, extent.element_count);
   } else {
     if (cached.combiner == nullptr)
-      cached.combiner = std::make_unique<operators::SelectiveCombiner>(
-          operators::NeutralityRule::kDeclared, std::bind_front(&Platform::get_time, &platform_));
+      cached.combiner =
+          std::make_unique<operators::SelectiveCombiner>(std::bind_front(&Platform::get_time, &platform_));
     cached.combiner->reset_idempotence();
     cached.combiner->combine_vectors(*run.operation, {lower, upper, result, extent.element_count});
   }

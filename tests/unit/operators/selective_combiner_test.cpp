@@ -49,11 +49,9 @@ Vector<Line> draw_lines(std::mt19937_64& random, std::size_t period) {
 // A combiner whose clock advances only by the modelled costs of its operator.
 template <typename T>
 struct TimedCombiner {
-  TimedCombiner(const T& identity, std::function<T(const T&, const T&)> element_function, OperatorOptions options,
-                NeutralityRule rule = NeutralityRule::kDeclared)
+  TimedCombiner(const T& identity, std::function<T(const T&, const T&)> element_function, OperatorOptions options)
       : function(std::move(element_function)),
-        operation("timed", identity, std::bind_front(&TimedCombiner::apply_function, this), options),
-        combiner(rule, [this] { return time_ns; }) {}
+        operation("timed", identity, std::bind_front(&TimedCombiner::apply_function, this), options) {}
 
   void apply_function(std::span<const T> lower, std::span<const T> upper, std::span<T> result) {
     for (const T* const address : {lower.data(), upper.data(), static_cast<const T*>(result.data())}) {
@@ -100,7 +98,7 @@ struct TimedCombiner {
   std::int64_t time_ns = 0;
   std::size_t application_count = 0;
   std::size_t invocation_count = 0;
-  SelectiveCombiner combiner;
+  SelectiveCombiner combiner{[this] { return time_ns; }};
 };
 
 constexpr OperatorOptions kExact{.is_exact = true, .is_element_wise = true};
@@ -210,11 +208,27 @@ TEST(SelectiveCombiner, ExactOperatorNormalizesAndValidatesTheOperandOfAnIdentit
                std::invalid_argument);
 }
 
+TEST(SelectiveCombiner, IdentitiesAreProvenNeutralOnlyIfTheyChangeNoOperand) {
+  for (const int rare_value : {96, 97, -1}) {
+    TimedCombiner<int> timed(0, add_residues, kExact);
+    const Vector<int> zeros{};
+    Vector<int> values{};
+    values[2] = 3;
+    timed.count_applications(values, zeros);
+    values[5] = rare_value;
+    timed.application_count = 0;
+    EXPECT_EQ(timed.combiner.prove_neutral_identities(timed.operation.get_view(), values.get_bytes(), zeros.get_bytes(),
+                                                      kCount),
+              rare_value == 96);
+    EXPECT_EQ(timed.application_count, 2U);
+  }
+}
+
 TEST(SelectiveCombiner, ExactFloatingPointSumKeepsTheSignOfZero) {
-  TimedCombiner<double> timed(0.0, std::plus<>(), kExact, NeutralityRule::kExact);
+  TimedCombiner<double> timed(0.0, std::plus<>(), kExact);
   Vector<double> values{};
   values.fill(3.0);
-  ASSERT_EQ(timed.count_applications(values, {}), 0U);
+  timed.count_applications(values, {});
   values[5] = -0.0;
   EXPECT_FALSE(std::signbit(timed.combine_vectors(values, {})[5]));
 }
@@ -227,8 +241,7 @@ TEST(SelectiveCombiner, BuiltinOperatorAndOperatorWithoutIdentityAreAlwaysApplie
   without_identity.identity = nullptr;
   for (const OperatorView& view : {logical_or.get_view(), without_identity}) {
     // The first timings are slow, and all later ones fast.
-    SelectiveCombiner combiner(NeutralityRule::kExact,
-                               [time_ns = 0]() mutable { return time_ns = std::min(time_ns + 1'000'000, 6'000'000); });
+    SelectiveCombiner combiner([time_ns = 0]() mutable { return time_ns = std::min(time_ns + 1'000'000, 6'000'000); });
     Vector<std::uint64_t> values{};
     Vector<std::uint64_t> zeros{};
     Vector<std::uint64_t> result{};
