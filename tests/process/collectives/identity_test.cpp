@@ -71,7 +71,7 @@ std::uint64_t run_loop(Communicator& communicator, const auto& operation) {
 }
 
 // The reference is the same function as a whole-vector operator that is not declared element-wise.
-void compare_with_reference(Communicator& communicator, bool is_exact_identity_implied, const auto& run) {
+void compare_with_reference(Communicator& communicator, const auto& run) {
   for (const bool is_exact : {true, false}) {
     std::array<std::uint64_t, 2> counts{};
     auto& [reference_count, count] = counts;
@@ -84,7 +84,7 @@ void compare_with_reference(Communicator& communicator, bool is_exact_identity_i
         run(communicator, make_operator("reference", Line{}, compose_vectors, {.is_exact = is_exact}));
     EXPECT_EQ(run(communicator,
                   make_operator("costly", Line{}, CountedComposition{is_exact, std::chrono::microseconds(5), &count},
-                                {.is_exact = is_exact, .has_exact_identity = !is_exact || !is_exact_identity_implied})),
+                                {.is_exact = is_exact, .has_exact_identity = true})),
               expected);
     communicator.all_reduce(counts, counts, make_sum_operator<std::uint64_t>()).throw_if_failed();
     EXPECT_LT(count, reference_count / 3) << "is_exact " << is_exact;
@@ -107,26 +107,35 @@ using Identities = LayoutTest;
 
 TEST_P(Identities, AreCopiedInCalls) {
   run_on_ranks("-n 5 --timeout 30s " + GetParam(), [](Communicator& communicator) {
-    compare_with_reference(communicator, false, [](auto&&... arguments) { return run_calls(arguments...); });
+    compare_with_reference(communicator, [](auto&&... arguments) { return run_calls(arguments...); });
   });
 }
 
 TEST_P(Identities, AreCopiedInTheStepLoop) {
   run_on_ranks("-n 5 --timeout 30s " + GetParam(), [](Communicator& communicator) {
-    compare_with_reference(communicator, true, [](auto&&... arguments) { return run_loop(arguments...); });
+    compare_with_reference(communicator, [](auto&&... arguments) { return run_loop(arguments...); });
   });
 }
 
-TEST_P(Identities, AreCombinedInCallsIfTheyAreNeutralOnlyForMostOperands) {
+TEST_P(Identities, AreCombinedIfTheyAreNeutralOnlyForMostOperands) {
   run_on_ranks("-n 5 --timeout 30s " + GetParam(), [](Communicator& communicator) {
     const auto maximum = make_operator<std::int64_t>("maximum", 0, &find_costly_maximum, {.is_exact = true});
+    const auto fold = [&](std::uint64_t step, int /*parameters*/, std::span<std::int64_t> input) {
+      write_signed_input(step, communicator.rank(), input);
+    };
     std::vector<std::int64_t> values;
     for (std::uint64_t step = 0; step < kStepCount; ++step) {
       values.assign(kElementCount, 0);
-      write_signed_input(step, communicator.rank(), values);
+      fold(step, 0, values);
       communicator.all_reduce(values, values, maximum).throw_if_failed();
     }
     EXPECT_EQ(values[0], 0);
+
+    const auto result = StepLoop(communicator, maximum, {.step_count = kStepCount})
+                            .run(
+                                std::vector<std::int64_t>(kElementCount, -1), [](auto&&... /*arguments*/) { return 0; },
+                                fold, [](auto&&... /*arguments*/) {});
+    EXPECT_EQ(result.carry[0], 0);
   });
 }
 

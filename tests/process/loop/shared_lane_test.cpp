@@ -107,7 +107,9 @@ double measure_applications(Communicator& communicator, LaneProgram program) {
 TEST(SharedLane, TheOperatorRunsOnlyForTouchedElementsOrOnlyForLanes) {
   run_on_ranks("-n 32 --cores 1 --timeout 30s", [](Communicator& communicator) {
     const StepLoopOptions without_promise{.step_count = 300};
-    EXPECT_LE(measure_applications(communicator, {.options = without_promise}), 2.0 / 4 + 1.0 / 32);
+    EXPECT_LE(measure_applications(communicator, {.options = without_promise}), 3.0 / 4 + 2.0 / 32);
+    EXPECT_LE(measure_applications(communicator, {without_promise, {.is_exact = true, .has_exact_identity = true}}),
+              2.0 / 4 + 1.0 / 32);
     EXPECT_LE(measure_applications(communicator, {without_promise, {.has_exact_identity = true}}), 4 / 2.5);
     EXPECT_LE(measure_applications(communicator, {}), 3.0 / 32);
   });
