@@ -85,8 +85,13 @@ void CommunicatorState::add_to_group(protocol::PendingCall& pending, const Call&
 }
 
 void CommunicatorState::end_group() {
-  if (group_depth_ == 0) throw Error(StatusCode::kInvalidArgument, "end_group() has no matching begin_group()");
-  if (--group_depth_ == 0) flush_group();
+  if (group_depth_ != 0) {
+    if (--group_depth_ == 0) flush_group();
+  } else if (recovered_group_count_ != 0) {
+    --recovered_group_count_;
+  } else {
+    throw Error(StatusCode::kInvalidArgument, "end_group() has no matching begin_group()");
+  }
 }
 
 void CommunicatorState::flush_group() {
@@ -130,6 +135,7 @@ bool CommunicatorState::test(protocol::PendingCall& pending) {
 
 Status CommunicatorState::recover() {
   flush_group();
+  recovered_group_count_ += std::exchange(group_depth_, 0);  // A restarted rank has no open group either.
   std::ranges::sort(calls_, {}, [](const auto& pending) { return pending->sequence; });
   for (const auto& pending : calls_) static_cast<void>(wait(*pending));
   epoch_->rethrow_idle_exception();

@@ -64,6 +64,7 @@ class CommunicatorState {
   protocol::PublishedProgress* progress_ = nullptr;  // Null unless this is the host's first rank.
   std::vector<protocol::PendingCall*> free_calls_;   // Its capacity covers calls_, so release() cannot throw.
   int group_depth_ = 0;
+  int recovered_group_count_ = 0;  // The groups that recover() has ended. The program may still end each of them.
   Statistics statistics_;
   std::shared_ptr<protocol::CallGroup> open_group_;  // Null if it would be empty.
   std::vector<std::unique_ptr<protocol::PendingCall>> calls_;

@@ -103,17 +103,12 @@ void FailureTracker::fail_as_unknown(StatusCode code, std::string_view reason) {
   phase_ = Phase::kFailed;
 }
 
-Status FailureTracker::get_failure(const PendingCall& pending) const {
+Status FailureTracker::get_failure(std::uint64_t sequence, bool is_repeated) const {
   RANKSCAN_ASSERT(is_failed());
   // The message must be equal on all ranks. Under kSurvivors, a silent host can see its first failure a call later.
-  const bool is_repeated =
-      pending.sequence > unaware_call_count_ && region_.get_settings().plan.agreement != Agreement::kSurvivors;
-  const char* hint = is_repeated ? "; an earlier call failed, and every call fails until all ranks call recover()" : "";
-  return {decision_.code, decision_.message + hint, pending.sequence, decision_.failed_ranks};
-}
-
-void FailureTracker::record_returned_failure(std::uint64_t started_call_count) {
-  unaware_call_count_ = std::min(unaware_call_count_, started_call_count);
+  const bool has_hint = is_repeated && region_.get_settings().plan.agreement != Agreement::kSurvivors;
+  const char* hint = has_hint ? "; an earlier call failed, and every call fails until all ranks call recover()" : "";
+  return {decision_.code, decision_.message + hint, sequence, decision_.failed_ranks};
 }
 
 }  // namespace rankscan::protocol

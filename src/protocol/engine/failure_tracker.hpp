@@ -45,9 +45,8 @@ class FailureTracker {
   void fail_as_decided();
   void fail_as_evicted(std::string_view detail = {});
 
-  [[nodiscard]] Status get_failure(const PendingCall& pending) const;
-  // A wait has returned the failure, after `started_call_count` calls.
-  void record_returned_failure(std::uint64_t started_call_count);
+  // `is_repeated`: an earlier call with Commit::kBlocking has failed too.
+  [[nodiscard]] Status get_failure(std::uint64_t sequence, bool is_repeated) const;
 
   void list_working_set(WorkingSet& working_set) const { working_set.add_members(*this, decision_.commit_index); }
 
@@ -69,7 +68,6 @@ class FailureTracker {
   Platform& platform_;
   Nanoseconds view_change_elapsed_ns_ = 0;
   Nanoseconds view_change_tick_time_ = 0;
-  std::uint64_t unaware_call_count_ = UINT64_MAX;  // The calls started before a wait first returned the failure.
 };
 
 }  // namespace rankscan::protocol

@@ -66,6 +66,8 @@ struct CallProgress {
   bool is_value_read = false;  // wait_provisional has returned it.
   bool is_commit_requested = false;
 
+  std::uint64_t previous_blocking_sequence = 0;  // Of the latest earlier call with Commit::kBlocking.
+
   Nanoseconds deadline = 0;  // 0 until a wait finds the call incomplete.
 };
 

@@ -25,6 +25,8 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
 
 [[gnu::hot]] void RankEngine::start(PendingCall& pending, const Call& call, BatchInput batch) {
   pending.reset(call, batch, ++call_count_);
+  pending.previous_blocking_sequence = started_blocking_sequence_;
+  if (call.commit == Commit::kBlocking) started_blocking_sequence_ = pending.sequence;
   ++statistics_.calls;
   if (failure_.is_failed()) return;
   calls_.push_call(pending);
@@ -114,7 +116,7 @@ void RankEngine::advance_calls(Nanoseconds now) {
   executions_.set_awaits_followers(false);
   if (!failure_.is_failed()) return {};
   turn_wait_.sequence = call_count_ + 1;
-  return failure_.get_failure(turn_wait_);
+  return get_failure(turn_wait_);
 }
 
 [[gnu::hot]] Blocker RankEngine::get_blocker() const {
@@ -147,8 +149,12 @@ void RankEngine::advance_calls(Nanoseconds now) {
   return pending.stage == CallStage::kFinished && pending.outcome_execution <= committed_execution_;
 }
 
+Status RankEngine::get_failure(const PendingCall& pending) const {
+  return failure_.get_failure(pending.sequence, pending.previous_blocking_sequence > committed_blocking_sequence_);
+}
+
 [[gnu::hot]] Provisional RankEngine::read_value(PendingCall& pending) {
-  if (failure_.is_failed() && !is_committed(pending)) return {.status = failure_.get_failure(pending)};
+  if (failure_.is_failed() && !is_committed(pending)) return {.status = get_failure(pending)};
   RANKSCAN_ASSERT(pending.stage == CallStage::kFinished);
   // A call that has been started but not entered could reuse the slots while the caller still reads them.
   if (pending.holder != nullptr && !failure_.is_failed() && calls_.get_first_unentered() != nullptr)
@@ -164,10 +170,7 @@ void RankEngine::advance_calls(Nanoseconds now) {
 
 [[gnu::hot]] Status RankEngine::complete(PendingCall& pending) {
   if (pending.holder != nullptr) *pending.holder = nullptr;
-  if (!is_committed(pending)) {
-    failure_.record_returned_failure(call_count_);
-    return failure_.get_failure(pending);
-  }
+  if (!is_committed(pending)) return get_failure(pending);
   pending.write_outputs();
   return {};
 }
@@ -316,7 +319,10 @@ void RankEngine::enter_barrier(PendingCall* pending) {
     values_.hold_result(run);
   }
   finished_execution_ = run.execution;
-  if (run.is_last_of_call()) calls_.mark_finished(*run.pending);
+  if (run.is_last_of_call()) {
+    calls_.mark_finished(*run.pending);
+    if (run.pending->call.commit == Commit::kBlocking) committed_blocking_sequence_ = run.pending->sequence;
+  }
   if (cached.is_calibrating) {
     RANKSCAN_ASSERT(executions_.get_size() == 1);  // No other execution executes the programs that this replaces.
     get_plans(cached.signature.batch_scope).record_calibration(cached, run.application_ns);

@@ -62,6 +62,7 @@ class RankEngine {
   [[nodiscard]] plan::Algorithm get_latest_algorithm() const { return latest_algorithm_; }
 
  private:
+  [[nodiscard]] Status get_failure(const PendingCall& pending) const;
   Nanoseconds run_execution_timers(Nanoseconds now);
   void request_commit(PendingCall& pending);
   [[nodiscard]] bool is_committed(const PendingCall& pending) const;
@@ -92,6 +93,9 @@ class RankEngine {
   CachedPlan* entering_plan_ = nullptr;
   std::uint64_t entered_segment_count_ = 0;
   std::uint64_t call_count_ = 0;
+  // The sequences of the latest started and the latest committed call with Commit::kBlocking.
+  std::uint64_t started_blocking_sequence_ = 0;
+  std::uint64_t committed_blocking_sequence_ = 0;
   ExecutionIndex finished_execution_ = 0;   // executions_ has the executions that follow it.
   ExecutionIndex committed_execution_ = 0;  // By the commit rule, or by a decision.
   int rank_;

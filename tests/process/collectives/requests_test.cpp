@@ -120,6 +120,34 @@ TEST_P(Requests, OneInvalidOrMismatchedCallFailsItsWholeGroupAndChangesNoBuffer)
   });
 }
 
+TEST_P(Requests, RecoverEndsTheGroupsThatAFailureLeftOpen) {
+  run_job([](Communicator& communicator) {
+    // Rank 2 is like a restarted rank: it recovers without an open group.
+    const int open_group_count = communicator.rank() == 2 ? 0 : 2;
+    EXPECT_FALSE(communicator.fail_call({StatusCode::kInvalidArgument, "no input"}).ok());
+    for (int index = 0; index < open_group_count; ++index) communicator.begin_group();
+    communicator.recover().throw_if_failed();
+    expect_success(communicator, {});
+    for (int index = 0; index < open_group_count; ++index) communicator.end_group();
+    EXPECT_EQ(catch_error([&] { communicator.end_group(); }).code(), StatusCode::kInvalidArgument);
+  });
+}
+
+TEST_P(Requests, AFailedCallHasOneMessageInAnyOrderOfWaits) {
+  const auto fail_two_calls = [](Communicator& communicator) {
+    StartedCall first(communicator, {.count = communicator.rank() == 3 ? 9U : 8U});
+    if (communicator.rank() % 2 == 0) static_cast<void>(first.request.wait());
+    StartedCall second(communicator, {});
+    for (StartedCall* started : {&second, &first}) {
+      const Status status = started->request.wait();
+      EXPECT_EQ(status.code(), StatusCode::kMismatch);
+      print_record(describe_status(status));
+    }
+    communicator.recover().throw_if_failed();
+  };
+  expect_equal_records(run_on_ranks("-n 6 --timeout 20s " + GetParam(), fail_two_calls), kRankCount);
+}
+
 TEST_P(Requests, TestAloneCompletesACall) {
   run_job([](Communicator& communicator) {
     for (const Commit commit : {Commit::kBlocking, Commit::kDeferred}) {
