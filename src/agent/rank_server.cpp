@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
 #include <cerrno>
 
@@ -26,6 +27,7 @@ void RankServer::process_events() {
     const int socket = event.data.fd;
     if (socket == listener_.get()) accept_connections();
     const auto connection = connections_.find(socket);
+    if (connection == connections_.end()) end_connection_of_exited_process(socket);
     if (connection == connections_.end() || read_messages(connection->second)) continue;
     const std::optional<int> job_rank = connection->second.job_rank;
     const pid_t process = connection->second.process;
@@ -42,7 +44,28 @@ void RankServer::accept_connections() {
     const std::optional<pid_t> process = get_trusted_peer(descriptor);
     if (!process) continue;
     watch_descriptor(poller_.get(), descriptor);
-    connections_.emplace(descriptor, Connection{std::move(socket), *process});
+    Connection& connection = connections_.emplace(descriptor, Connection{std::move(socket), *process}).first->second;
+    if (!handlers_.is_rank_process) watch_exit(connection);
+  }
+}
+
+// A forked child of the rank keeps the connection open. Before Linux 5.3, only the connection's end shows an exit.
+void RankServer::watch_exit(Connection& connection) {
+  connection.exit_notifier = FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, connection.process, 0)));
+  if (connection.exit_notifier.is_open()) {
+    watch_descriptor(poller_.get(), connection.exit_notifier.get());
+  } else if (errno == ESRCH) {
+    ::shutdown(connection.socket.get(), SHUT_RD);
+  }
+}
+
+// The messages that the process has sent remain readable, and the end of the connection follows them.
+void RankServer::end_connection_of_exited_process(int exit_notifier) {
+  for (auto& [socket, connection] : connections_) {
+    // The event can be of a closed descriptor whose number has been reused since.
+    if (connection.exit_notifier.get() != exit_notifier || !wait_until_readable(exit_notifier, 0)) continue;
+    ::shutdown(socket, SHUT_RD);
+    connection.exit_notifier = {};
   }
 }
 

@@ -34,10 +34,13 @@ class RankServer {
   struct Connection {
     FileDescriptor socket;
     pid_t process = 0;
-    std::optional<int> job_rank;  // From the Hello.
+    std::optional<int> job_rank;   // From the Hello.
+    FileDescriptor exit_notifier;  // Readable once `process` has exited. Closed if a launcher reports that.
   };
 
   void accept_connections();
+  void watch_exit(Connection& connection);
+  void end_connection_of_exited_process(int exit_notifier);
   bool read_messages(Connection& connection);
   bool admit(Connection& connection, const std::optional<job::RankMessage>& message);
   void close_connection(int socket);

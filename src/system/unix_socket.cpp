@@ -5,7 +5,9 @@
 
 #include <cerrno>
 #include <cstring>
+#include <fstream>
 
+#include "rankscan/status.hpp"
 #include "system/system_error.hpp"
 
 namespace rankscan {
@@ -25,7 +27,23 @@ int apply_name(int (*operation)(int, const sockaddr*, socklen_t), int socket, co
                    static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + 1 + length));
 }
 
+// SO_PEERCRED reports each user that this user namespace does not map as the overflow ID; see user_namespaces(7).
+void check_user_id_is_unique() {
+  uid_t overflow_id = 65534;
+  std::ifstream("/proc/sys/kernel/overflowuid") >> overflow_id;
+  if (::geteuid() != overflow_id) return;
+  std::ifstream map("/proc/self/uid_map");
+  if (!map) return;  // The kernel has no user namespaces.
+  std::uint64_t mapped_count = 0;
+  for (std::uint64_t inner = 0, outer = 0, count = 0; map >> inner >> outer >> count;) mapped_count += count;
+  if (mapped_count >= UINT32_MAX) return;
+  throw Error(StatusCode::kUnavailable, "all users outside this user namespace appear as its user ID " +
+                                            std::to_string(overflow_id) +
+                                            ", so any of them could join the job; run as another user");
+}
+
 FileDescriptor create_socket(int flags) {
+  check_user_id_is_unique();
   return FileDescriptor(
       check_system_call(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0), "create a Unix socket"));
 }

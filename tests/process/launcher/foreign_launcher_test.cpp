@@ -107,5 +107,41 @@ TEST(ForeignLauncher, AgentOutlivesTheRankThatStartedIt) {
   }
 }
 
+// The ranks of one host. They have no call timeout, so only the detection of an exit ends a call.
+std::vector<std::unique_ptr<Subprocess>> start_local_ranks(const std::vector<std::string>& command) {
+  std::vector<std::unique_ptr<Subprocess>> ranks;
+  for (const std::string rank : {"0", "1"}) {
+    ranks.push_back(std::make_unique<Subprocess>(
+        command,
+        std::vector<std::string>{"RANK=" + rank, "LOCAL_RANK=" + rank, "WORLD_SIZE=2", "LOCAL_WORLD_SIZE=2",
+                                 "MASTER_ADDR=" + make_rendezvous(), "MASTER_PORT=9000", "RANKSCAN_TIMEOUT=none"}));
+  }
+  return ranks;
+}
+
+TEST(ForeignLauncher, ForkedChildDoesNotHideTheExitOfItsRank) {
+  const auto first_job =
+      start_local_ranks({get_program_path("recovering_rank"), "worker=1", "fault=kill", "victim=1", "recoveries=1"});
+  ASSERT_TRUE(wait_for_matches(*first_job[0], "failed rank-failed: rank 1 exited without closing", 1));
+  ASSERT_TRUE(wait_for_matches(*first_job[0], "error: cannot assemble all ranks", 1));
+  // The children of the first job are still running. Its agent exits all the same, and releases the socket's name.
+  EXPECT_TRUE(wait_until([] {
+    const auto ranks = start_local_ranks({get_program_path("recovering_rank")});
+    return ranks[0]->wait().exit_status == 0 && ranks[1]->wait().exit_status == 0;
+  }));
+}
+
+TEST(ForeignLauncher, OverflowUserOfANamespaceIsRefusedBecauseOtherUsersHaveItsId) {
+  if (!can_isolate("true")) GTEST_SKIP() << "the kernel refuses user namespaces";
+  const auto run_as_user = [](int user_id) {
+    return Subprocess({"unshare", "--map-user=" + std::to_string(user_id), get_program_path("recovering_rank")}).wait();
+  };
+  const int overflow_id = std::stoi(read_file("/proc/sys/kernel/overflowuid"));
+  expect_finished(run_as_user(overflow_id - 1), 1);
+  const ProcessResult refused = run_as_user(overflow_id);
+  EXPECT_EQ(refused.exit_status, 1) << refused;
+  EXPECT_THAT(refused.standard_output, HasSubstr("run as another user")) << refused;
+}
+
 }  // namespace
 }  // namespace rankscan::test

@@ -5,6 +5,7 @@
 //   recoveries=N   Keeps scanning until the communicator has recovered N times. Default 0.
 //   fault=KIND     kill, bus-error, exit (status 3, without closing), throw, stop, hang, kill-agent or stop-agent; on
 //                  `victim` at step 3, in each of the first `faults` epochs (default 1).
+//   worker=1       Forks a child after connect(), which sleeps until its process group is killed.
 //   split=N        Scans in N sub-communicators, in reverse rank order, too.
 //   subgroup=1     Each epoch begins by forming a subgroup of all ranks; the fault comes before that instead.
 #include <fmt/format.h>
@@ -113,6 +114,9 @@ int run_rank(const Arguments& arguments) {
   print_line(fmt::format("connected rank={} size={} hosts={} cores={} pid={} agent={}", communicator.rank(),
                          communicator.size(), communicator.get_host_count(), count_allowed_cores(), ::getpid(),
                          ::getppid()));
+  if (arguments.get_number("worker") != 0 && ::fork() == 0) {
+    while (true) ::pause();
+  }
   for (rankscan::Status status; !(status = run_epoch(communicator, arguments)).ok();) {
     print_line(fmt::format("failed {}: {} time_ns={}", rankscan::get_code_name(status.code()), status.message(),
                            std::chrono::steady_clock::now().time_since_epoch().count()));
