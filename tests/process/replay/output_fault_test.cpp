@@ -188,7 +188,7 @@ TEST_F(ReplayOutputFaults, AJobWhoseOnlyAgentWasKilledContinuesInItsOwnDirectory
   wait_for_next_checkpoint(output_directory);
   ASSERT_EQ(::kill(find_descendants(launcher.get_pid()).at(0), SIGKILL), 0);
   const nlohmann::json result = parse_replay_result(launcher.wait());
-  EXPECT_TRUE(std::filesystem::exists(output_directory / "part-00001.1"));
+  EXPECT_THAT(hash_files(output_directory), testing::Contains(testing::Key(testing::StartsWith("part-00001."))));
   EXPECT_THAT(run_rankscan("records --check", {output_directory}).standard_output,
               HasSubstr(result["digest"].get<std::string>()));
 }

@@ -60,6 +60,15 @@ std::map<std::string, std::vector<std::byte>> ModelDisk::read_files() {
   return files;
 }
 
+std::vector<std::string> ModelDisk::list_paths(std::string_view prefix) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> paths;
+  for (const auto& entry : names_) {
+    if (entry.first.starts_with(prefix)) paths.push_back(entry.first);
+  }
+  return paths;
+}
+
 void ModelDisk::edit_file(const std::string& path, const std::function<void(std::vector<std::byte>&)>& edit) {
   const std::scoped_lock lock(mutex_);
   if (!names_.contains(path)) return;

@@ -22,6 +22,7 @@ class ModelDisk {
   [[nodiscard]] std::shared_ptr<ModelDisk> copy_after_power_loss(std::mt19937_64* random);
   // The paths and contents of all regular files.
   [[nodiscard]] std::map<std::string, std::vector<std::byte>> read_files();
+  [[nodiscard]] std::vector<std::string> list_paths(std::string_view prefix);
   // Changes a file durably, as another program or a defect would.
   void edit_file(const std::string& path, const std::function<void(std::vector<std::byte>&)>& edit);
   void remove_file(const std::string& path);

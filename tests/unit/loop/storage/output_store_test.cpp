@@ -98,7 +98,7 @@ TEST_F(OutputStoreTest, AMovedRankWithoutOutputDoesNotRewindTheJobAfterASecondLo
   const auto lose_next_host = [&, first_disk = job.config.disks[0]] {
     const int host = lost_host_count;
     if (host == 0 ? !first_disk->read_files()["/data/output/part-00000"].empty()
-                  : host == 1 && disk->read_files().contains("/data/output/part-00000.1")) {
+                  : host == 1 && !disk->list_paths("/data/output/part-00000.").empty()) {
       ++lost_host_count;
       job.kill_host(host, [&, host] {
         job.config.hosts[host] = 2;
@@ -118,8 +118,7 @@ TEST_F(OutputStoreTest, AJobWhosePartsKeepBeingRemovedStops) {
   ModelJob job(config);
   for (std::uint64_t index = 0; index < 10'000; ++index) {
     job.inject_fault(1, index, [&] {
-      for (std::uint32_t generation = 0; generation < 10; ++generation)
-        disk->remove_file("/data/output/" + storage::format_part_name({1, generation}));
+      for (const std::string& path : disk->list_paths("/data/output/part-00001")) disk->remove_file(path);
       return 0;
     });
   }
