@@ -28,7 +28,12 @@ class EventSource {
   [[nodiscard]] bool is_generated() const noexcept { return generator_.has_value(); }
   [[nodiscard]] std::uint64_t get_event_count() const noexcept { return event_count_; }
   [[nodiscard]] std::size_t get_book_count() const noexcept { return book_names_.size(); }
-  // Identifies the events and the opening books, together with the two counts.
+  [[nodiscard]] std::size_t get_opening_book_count() const noexcept { return opening_books_.size(); }
+  // The books of the events, without those that only the opening books have.
+  [[nodiscard]] const std::vector<std::string>& get_input_book_names() const noexcept {
+    return reader_->get_summary().book_names;
+  }
+  // Identifies the events and the opening books, together with the counts of the events and of their books.
   [[nodiscard]] std::uint64_t get_fingerprint() const noexcept { return fingerprint_; }
   [[nodiscard]] std::string get_symbol(std::size_t book) const;
   // Empty if the books have no accounts.

@@ -1,6 +1,9 @@
 #include "replay/output/output_options.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+#include <stdexcept>
 
 #include "loop/storage/io_thread.hpp"
 #include "replay/input/decimal.hpp"
@@ -11,6 +14,8 @@
 namespace rankscan::replay {
 namespace {
 
+constexpr const char* kInputBookCountName = "input's book count (--books)";
+
 // These names and formats are stored, and determine the run's id.
 RunIdentity make_identity(const RunParameters& parameters) {
   return {{"event count", std::to_string(parameters.event_count)},
@@ -18,6 +23,22 @@ RunIdentity make_identity(const RunParameters& parameters) {
           {"input fingerprint (of --trades or --seed)", std::to_string(parameters.input_fingerprint)},
           {"--fee-bps", format_decimal(parameters.fee_rate, kFeeBpsDecimals)},
           {"--steps", std::to_string(parameters.step_count)}};
+}
+
+// True for --generate and its shards, whose fingerprint covers neither the book count nor the division of the steps.
+bool has_generated_books(const EventSource& source) {
+  const std::vector<std::string>& names = source.get_input_book_names();
+  return !names.empty() && names.back() == fmt::format("BOOK-{}", names.size() - 1);
+}
+
+// True if generated events of one more or one less book would give the same count together with the opening books.
+bool is_input_book_count_hidden(const EventSource& source) {
+  const std::size_t count = source.get_input_book_names().size();
+  for (std::size_t book = 0; book < source.get_opening_book_count(); ++book) {
+    const std::string symbol = source.get_symbol(book);
+    if (symbol == fmt::format("BOOK-{}", count - 1) || symbol == fmt::format("BOOK-{}", count)) return true;
+  }
+  return false;
 }
 
 // Passes on what the task throws, and throws if one of its file operations blocks for longer than --io-timeout. Returns
@@ -68,7 +89,8 @@ OutputOptions make_output_options(const ReplayConfig& config, const EventSource&
     identity.emplace_back("--position-limit", format_decimal(config.surcharge.position_limit, kQuantityDecimals));
     identity.emplace_back("--surcharge-bps", format_decimal(config.surcharge.rate.numerator, kFeeBpsDecimals));
   }
-  const RunIdentity added_identity{describe_step_division(source.is_generated())};
+  const RunIdentity added_identity{describe_step_division(source.is_generated()),
+                                   {kInputBookCountName, std::to_string(source.get_input_book_names().size())}};
   if (config.output_directory.empty()) return {.identity = identity, .added_identity = added_identity};
   return {.directory = config.output_directory,
           .resume = config.is_resumed,
@@ -103,17 +125,26 @@ std::optional<std::uint64_t> read_resumed_step_count(const ReplayConfig& config)
 void prepare_resumed_output(const ReplayConfig& config, const EventSource& source) {
   if (!config.is_resumed) return;
   const Partition partition{source.get_event_count(), config.step_count, 1, source.is_generated()};
-  const auto prepare_directory = [partition,
-                                  options = make_output_options(config, source)](const storage::Directory& directory) {
-    const std::optional<RunIdentity> stored = read_stored_identity(directory);
-    const auto is_stored = [&](const auto& parameter) { return std::ranges::count(*stored, parameter) != 0; };
-    // The ranks name any other parameter that differs.
-    if (!stored || (std::ranges::all_of(options.identity, is_stored) && !is_stored(describe_step_division(false)) &&
-                    !is_stored(describe_step_division(true)))) {
-      check_stored_step_division(directory, partition);
-    }
-    migrate_directory(directory, options, partition.step_count);
-  };
+  const auto prepare_directory =
+      [partition, options = make_output_options(config, source), is_generated = has_generated_books(source),
+       is_count_hidden = is_input_book_count_hidden(source)](const storage::Directory& directory) {
+        const RunIdentity stored = read_stored_identity(directory).value_or(RunIdentity());
+        const auto is_stored = [&](const auto& parameter) { return std::ranges::count(stored, parameter) != 0; };
+        const auto has_name = [&](const std::string& name) {
+          return std::ranges::count(stored, name, &RunIdentity::value_type::first) != 0;
+        };
+        // The ranks name any other parameter that differs.
+        if (is_generated && std::ranges::all_of(options.identity, is_stored)) {
+          if (is_count_hidden && !has_name(kInputBookCountName)) {
+            throw std::runtime_error(fmt::format(
+                "{} may belong to another run: its {} is not stored, and --opening hides it. Remove the directory to "
+                "recompute it",
+                directory.get_path(), kInputBookCountName));
+          }
+          if (!has_name(describe_step_division(false).first)) check_stored_step_division(directory, partition);
+        }
+        migrate_directory(directory, options, partition.step_count);
+      };
   inspect_output_directory(config, std::nullopt, prepare_directory);
 }
 

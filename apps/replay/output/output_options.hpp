@@ -16,8 +16,8 @@ namespace rankscan::replay {
 [[nodiscard]] std::optional<std::uint64_t> read_resumed_step_count(const ReplayConfig& config);
 
 // The ranks compare the identity of the run that `config` resumes. If an earlier release has stored it without the
-// division of its steps, this function compares that. It then migrates a directory of format version 1, which the
-// step loop would refuse. Throws std::runtime_error.
+// division of its steps or the input's book count, this function refuses it unless they are evident. It then migrates a
+// directory of format version 1, which the step loop would refuse. Throws std::runtime_error.
 void prepare_resumed_output(const ReplayConfig& config, const EventSource& source);
 
 }  // namespace rankscan::replay

@@ -1,7 +1,9 @@
 #include "replay/output/step_division.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
-#include <cstring>
+#include <stdexcept>
 
 #include "loop/storage/part_reader.hpp"
 #include "replay/record.hpp"
@@ -9,47 +11,53 @@
 namespace rankscan::replay {
 namespace {
 
-// The uneven division repeats every 16 steps, and in each period gives every rank about four times its even share.
-constexpr std::uint64_t kSampleStepCount = 64;
-constexpr std::uint64_t kSampleFileCount = 32;
-
-bool has_record_outside(storage::PartReader& reader, const storage::Extent& extent, EventRange range) {
-  const auto is_outside = [&](std::uint64_t offset) {
+// The smallest range with the events of all records of the intact `extent`.
+EventRange read_event_range(storage::PartReader& reader, const storage::Extent& extent) {
+  const auto read_event_index = [&](std::uint64_t offset) {
     storage::Extent record_extent{extent.file_offset + offset, sizeof(Record)};
-    const std::span<const std::byte> bytes = reader.read_chunk(record_extent);
-    if (bytes.empty()) {
-      return false;
-    }
     Record record{};
-    std::memcpy(&record, bytes.data(), sizeof(record));
-    return record.event_index < range.begin || record.event_index >= range.end;
+    std::ranges::copy(reader.read_chunk(record_extent), std::as_writable_bytes(std::span(&record, 1)).begin());
+    return record.event_index;
   };
-  return extent.byte_count >= sizeof(Record) && (is_outside(0) || is_outside(extent.byte_count - sizeof(Record)));
+  if (extent.byte_count < sizeof(Record)) return {};
+  return {read_event_index(0), read_event_index(extent.byte_count - sizeof(Record)) + 1};
 }
 
-// Returns the number of steps that it has checked.
-std::uint64_t check_part_file(const storage::Directory& directory, const std::string& name, Partition partition) {
-  storage::PartReader reader(directory, name);
-  std::uint64_t checked_step_count = 0;
-  for (auto block = reader.read_next_block(); block && checked_step_count < kSampleStepCount;
-       block = reader.read_next_block()) {
+bool contains_range(EventRange outer, EventRange inner) {
+  return inner.begin == inner.end || (outer.begin <= inner.begin && inner.end <= outer.end);
+}
+
+// In ascending order of precedence.
+enum class Evidence : std::uint8_t {
+  kEqualRecords,  // If the other division has written the records, they are still those of this one.
+  kAmbiguous,     // They fit both divisions, but may lack events of this one. Some events have no record.
+  kSameDivision,
+  kOtherDivision
+};
+
+// Reads up to the first extent that only one division can have written.
+Evidence examine_part_file(storage::PartReader reader, Partition partition) {
+  Evidence evidence = Evidence::kEqualRecords;
+  while (const std::optional<storage::StoredBlock> block = reader.read_next_block()) {
     const storage::BlockHeader& header = block->header;
-    if (header.rank >= header.rank_count) {
-      continue;
-    }
+    if (header.rank >= header.rank_count) continue;
     partition.rank_count = header.rank_count;
+    Partition other_partition = partition;
+    other_partition.is_uneven = !partition.is_uneven;
     std::uint64_t step = header.first_step;
     for (const storage::Extent& extent : reader.read_index(*block)) {
+      const EventRange range = partition.get_range(step, header.rank);
+      const EventRange other_range = other_partition.get_range(step++, header.rank);
       // A corrupt extent is no evidence, and the job computes it again.
-      if (has_record_outside(reader, extent, partition.get_range(step++, header.rank)) &&
-          reader.verify_extent(*block, extent)) {
-        storage::check_same_identity({describe_step_division(!partition.is_uneven)},
-                                     {describe_step_division(partition.is_uneven)}, directory.get_path());
-      }
-      ++checked_step_count;
+      if ((range.begin == other_range.begin && range.end == other_range.end) || !reader.verify_extent(*block, extent))
+        continue;
+      const EventRange stored_range = read_event_range(reader, extent);
+      if (!contains_range(range, stored_range)) return Evidence::kOtherDivision;
+      if (!contains_range(other_range, stored_range)) return Evidence::kSameDivision;
+      if (!contains_range(other_range, range)) evidence = Evidence::kAmbiguous;
     }
   }
-  return checked_step_count;
+  return evidence;
 }
 
 }  // namespace
@@ -59,12 +67,22 @@ RunIdentity::value_type describe_step_division(bool is_uneven) {
 }
 
 void check_stored_step_division(const storage::Directory& directory, Partition partition) {
-  std::uint64_t checked_step_count = 0;
+  Evidence evidence = Evidence::kEqualRecords;
   for (const std::string& name : directory.list_files()) {
     const std::optional<storage::PartName> part = storage::parse_part_name(name);
-    if (part && part->kind == storage::PartKind::kOutput && checked_step_count < kSampleFileCount * kSampleStepCount) {
-      checked_step_count += std::min(kSampleStepCount, check_part_file(directory, name, partition));
+    if (part && part->kind != storage::PartKind::kStateLog && evidence < Evidence::kSameDivision) {
+      evidence = std::max(evidence, examine_part_file({directory, name}, partition));
     }
+  }
+  const RunIdentity::value_type expected = describe_step_division(partition.is_uneven);
+  if (evidence == Evidence::kOtherDivision) {
+    storage::check_same_identity({describe_step_division(!partition.is_uneven)}, {expected}, directory.get_path());
+  }
+  if (evidence == Evidence::kAmbiguous) {
+    throw std::runtime_error(fmt::format(
+        "{} may belong to another run: its {} is not stored, and its records do not show that it is {}. Remove the "
+        "directory to recompute it",
+        directory.get_path(), expected.first, expected.second));
   }
 }
 

@@ -11,8 +11,8 @@ namespace rankscan::replay {
 // The parameter of a run's identity.
 [[nodiscard]] RunIdentity::value_type describe_step_division(bool is_uneven);
 
-// For a directory whose manifest lacks that parameter. Throws std::runtime_error if, in a sample of the stored steps, a
-// rank has a record of an event that `partition` gives to another rank. The stored rank counts replace its own.
+// For a directory whose manifest lacks that parameter. Throws std::runtime_error unless its records show that they fit
+// `partition`. The stored rank counts replace its own.
 void check_stored_step_division(const storage::Directory& directory, Partition partition);
 
 }  // namespace rankscan::replay

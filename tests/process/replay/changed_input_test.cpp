@@ -4,6 +4,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "loop/storage/manifest.hpp"
 #include "replay/replay_job.hpp"
 
 namespace rankscan::test {
@@ -24,12 +25,24 @@ class ChangedInput : public testing::Test {
     return std::filesystem::path(RANKSCAN_SOURCE_DIRECTORY) / "tests/process/replay/stored" / name;
   }
 
-  void expect_refusal(const std::string& options) const {
+  void expect_refusal(const std::string& options,
+                      const std::string& message = "its division of a step among the ranks is") const {
     const auto hashes = hash_files(get_path("output"));
     const ProcessResult result = run_rankscan("replay --resume " + options, {"--output", get_path("output")});
     EXPECT_EQ(result.exit_status, 1) << result;
-    EXPECT_THAT(result.standard_error, HasSubstr("its division of a step among the ranks is"));
+    EXPECT_THAT(result.standard_error, HasSubstr(message));
     EXPECT_EQ(hash_files(get_path("output")), hashes);
+  }
+
+  // Replaces the output's manifest with the one that an earlier release, which lacked the parameter, would have
+  // written.
+  void remove_stored_parameter(const std::string& name_prefix) const {
+    const storage::Directory output(storage::get_kernel_file_system(), get_path("output"));
+    storage::Manifest manifest = storage::read_manifest(output).value();
+    ASSERT_EQ(std::erase_if(manifest.identity, [&](const auto& entry) { return entry.first.starts_with(name_prefix); }),
+              1);
+    output.remove_file(storage::kManifestName);
+    storage::publish_manifest(output, manifest);
   }
 
   // With its link delay the job takes minutes, so it ends only by the error.
@@ -72,6 +85,28 @@ TEST_F(ChangedInput, AGeneratedRunOfFormatVersion1DoesNotResumeFromShards) {
   std::filesystem::copy(get_stored_path("0.1.0/generated-run"), get_path("output"));
   expect_refusal("-n 2 --fee-bps 2.5 --trades " +
                  convert_events("shards", "-n 2 --steps 70 --generate 70 --seed 7 --books 3"));
+}
+
+// In step 0, --generate gives all events to rank 0. The empty output of rank 1 fits any division.
+TEST_F(ChangedInput, AnEarlierRunWhoseRecordsDoNotShowTheirDivisionResumesOnlyIfNoneCanBeMissing) {
+  const std::string generated = "-n 2 --steps 1 --generate 400";
+  run_replay(generated, {"--output", get_path("output")});
+  const std::string records = describe_records(get_path("output"));
+  remove_stored_parameter("division");
+  std::filesystem::remove(get_path("output/part-00000"));
+  expect_refusal("-n 2 --fee-bps 2.5 --trades " + convert_events("shards", generated));
+  run_replay(generated + " --resume", {"--output", get_path("output")});
+  EXPECT_EQ(describe_records(get_path("output")), records);
+}
+
+TEST_F(ChangedInput, OpeningBooksDoNotHideAnotherCountOfGeneratedBooks) {
+  run_replay("-n 1 --generate 1000 --books 16", {"--closing", get_path("opening.csv")});
+  const std::string job = "-n 2 --generate 400 --opening " + get_path("opening.csv");
+  run_replay(job + " --books 8", {"--output", get_path("output")});
+  expect_refusal(job + " --books 16", "(--books) is 8, not 16");
+  run_replay(job + " --books 8 --resume", {"--output", get_path("output")});
+  remove_stored_parameter("input's book count");
+  expect_refusal(job + " --books 16", "(--books) is not stored");
 }
 
 TEST_F(ChangedInput, AFileThatIsOverwrittenInPlaceStopsTheJob) {
