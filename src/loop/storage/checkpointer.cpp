@@ -67,8 +67,8 @@ std::function<void()> Checkpointer::make_write_task(Checkpoint checkpoint, bool 
   if (!is_writer_) return [] {};
   return [files = files_, checkpoint = std::move(checkpoint), may_exist] {
     files->check_manifest();
-    may_exist ? files->checkpoint_writer.ensure_checkpoint(checkpoint)
-              : files->checkpoint_writer.write_checkpoint(checkpoint);
+    may_exist ? files->checkpoint_writer->ensure_checkpoint(checkpoint)
+              : files->checkpoint_writer->write_checkpoint(checkpoint);
   };
 }
 

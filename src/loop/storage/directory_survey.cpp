@@ -8,6 +8,7 @@
 #include <set>
 #include <stdexcept>
 #include <system_error>
+#include <tuple>
 
 #include "loop/storage/checkpoint_file.hpp"
 #include "loop/storage/checksum.hpp"
@@ -15,28 +16,27 @@
 #include "loop/storage/version_1.hpp"
 
 namespace rankscan::storage {
-namespace {
-
-// Some rank has thrown, and fails the next call with its message.
-[[noreturn]] void wait_for_failure(RankGroup& group) {
-  group.reduce_max(0);
-  throw std::logic_error("a rank that refused the output directory did not fail the next call");
-}
-
-}  // namespace
 
 void check_files_belong_to_run(const Directory& directory, const std::vector<std::string>& names,
                                const Manifest& manifest) {
   for (const std::string& name : names) {
-    bool is_foreign = name == kVersion1CheckpointName && !manifest.version_1_parts;
-    if (parse_part_name(name)) {
+    std::optional<std::uint64_t> foreign_id;
+    if (name == kVersion1CheckpointName && !manifest.version_1_parts) {
+      foreign_id = 0;
+    } else if (parse_part_name(name)) {
       const std::optional<StoredBlock> block = PartReader(directory, name).read_next_block();
-      is_foreign = block && !block->belongs_to(manifest);
+      if (block && !block->belongs_to(manifest)) foreign_id = block->header.run_id;
     } else if (parse_checkpoint_name(name)) {
       const auto file = decode_checkpoint(directory.read_file(name).value_or(std::vector<std::byte>()));
-      is_foreign = file && file->run_id != manifest.run_id;
+      if (file && file->run_id != manifest.run_id) foreign_id = file->run_id;
     }
-    if (is_foreign) throw std::runtime_error(fmt::format("{} belongs to another run", directory.get_path(name)));
+    if (foreign_id == manifest.identity_id) {
+      throw std::runtime_error(fmt::format(
+          "{} may belong to another run: an earlier version started it, and stored a part of its identity only in {}, "
+          "which is missing. Copy that file from another directory of the run, or remove the directory to recompute it",
+          directory.get_path(name), kManifestName));
+    }
+    if (foreign_id) throw std::runtime_error(fmt::format("{} belongs to another run", directory.get_path(name)));
   }
 }
 
@@ -45,21 +45,28 @@ struct DirectorySurvey::LeaderReport {
   std::int32_t host_index = 0;
   std::uint64_t launch_id = 0;
   std::uint64_t directory_key = 0;  // Equal for leaders that share the directory. 0 if it has no manifest.
+  RunStart run_start;               // Of the manifest.
   std::uint64_t checkpoint_step = 0;
   Version1Parts version_1_parts;
-  std::uint32_t generation_count = 0;
   std::uint32_t part_rank_count = 0;
   std::uint16_t core_count = 0;
   // Flags, in fields that leave no padding.
-  std::uint16_t has_run = 0;
-  std::uint16_t is_refused = 0;
-  std::uint16_t may_continue_run = 0;
+  std::uint8_t has_run = 0;
+  std::uint8_t is_from_this_job = 0;  // This process has opened the directory before, or its launch has created it.
 };
 
 struct DirectorySurvey::Inspection {
   LeaderReport report;
+  std::vector<std::uint64_t> generations;
   bool is_from_this_launch = false;
   std::string refusal;
+};
+
+// Equal on all ranks, except for own_generations.
+struct DirectorySurvey::Findings {
+  std::vector<LeaderReport> reports;
+  std::optional<RunStart> run_start;  // Of the run that the job continues.
+  std::vector<std::uint64_t> own_generations;
 };
 
 DirectorySurvey::DirectorySurvey(const CollectiveIo& io, std::shared_ptr<const Directory> directory, Manifest manifest,
@@ -68,24 +75,35 @@ DirectorySurvey::DirectorySurvey(const CollectiveIo& io, std::shared_ptr<const D
       directory_(std::move(directory)),
       manifest_(std::make_shared<Manifest>(std::move(manifest))),
       launch_id_(launch.id),
-      may_continue_run_(is_resumed),
+      is_resumed_(is_resumed),
       may_have_created_directory_(launch.is_restarted) {}
 
 SurveyResult DirectorySurvey::open_directories() {
   const std::string location = fmt::format("{} {}", io_.group.get_host_index(), directory_->get_path());
   const std::uint64_t location_key = compute_checksum(std::as_bytes(std::span(location))) | 1U;
   const bool is_leader = io_.group.scan_last(location_key) != location_key;
-  std::vector<LeaderReport> reports = inspect_directories(is_leader);
+  Findings findings = inspect_directories(is_leader);
+  const bool is_new_run = run_start_.run_id == 0 && std::ranges::none_of(findings.reports, &LeaderReport::has_run);
+  std::vector<LeaderReport>& reports = findings.reports;
   if (std::ranges::count(reports, 0U, &LeaderReport::directory_key) > 0) {
-    create_directories(reports);
+    create_directories(findings);
     // A concurrent job may have created a manifest first.
-    reports = inspect_directories(is_leader);
+    findings = inspect_directories(is_leader);
   }
   if (const auto report = std::ranges::find(reports, 0U, &LeaderReport::directory_key); report != reports.end()) {
     throw std::runtime_error(fmt::format("{} of rank {} was removed after its creation", kManifestName, report->rank));
   }
-  may_continue_run_ = true;
-  return summarize_reports(reports);
+  run_start_ = findings.run_start.value_or(RunStart());
+  has_opened_directory_ = true;
+  separate_copied_directories(reports);
+
+  SurveyResult result = summarize_reports(reports);
+  result.run_start = run_start_;
+  const std::vector<std::uint64_t> generations = io_.group.all_gather<std::uint64_t>(findings.own_generations);
+  const std::set<std::uint64_t> distinct_generations(generations.begin(), generations.end());
+  result.generations = {{distinct_generations.begin(), distinct_generations.end()},
+                        io_.group.reduce_max(is_new_run && generations.empty() ? 0 : generate_part_generation())};
+  return result;
 }
 
 DirectorySurvey::Inspection DirectorySurvey::inspect_directory(const Directory& directory, const Manifest& expected,
@@ -93,39 +111,42 @@ DirectorySurvey::Inspection DirectorySurvey::inspect_directory(const Directory& 
   Inspection inspection;
   LeaderReport& report = inspection.report;
   const std::vector<std::string> names = directory.list_files();
+  std::set<std::uint64_t> generations;
   for (const std::string& name : names) {
     const std::optional<PartName> part = parse_part_name(name);
     if (part) {
-      report.generation_count = std::max(report.generation_count, part->generation + 1);
+      generations.insert(part->generation);
       report.part_rank_count = std::max(report.part_rank_count, part->rank + 1);
     }
     if (part || parse_checkpoint_name(name) || name == kVersion1CheckpointName) report.has_run = 1;
   }
+  inspection.generations.assign(generations.begin(), generations.end());
   try {
-    if (const std::optional<Manifest> manifest = read_manifest(directory)) {
-      report.has_run = 1;
-      check_same_run(*manifest, expected, directory.get_path());
-      // The change time tells a copy of the directory from the original.
-      report.directory_key =
-          (manifest->directory_id ^ directory.read_status(kManifestName).value_or(FileStatus()).change_time_ns) | 1U;
-      report.version_1_parts = manifest->version_1_parts.value_or(Version1Parts());
-      inspection.is_from_this_launch = std::ranges::count(manifest->launch_ids, launch_id) > 0;
-    } else {
+    const std::optional<Manifest> manifest = read_manifest(directory);
+    if (!manifest) {
       check_files_belong_to_run(directory, names, expected);
+      return inspection;
     }
+    report.has_run = 1;
+    inspection.is_from_this_launch = std::ranges::count(manifest->launch_ids, launch_id) > 0;
+    check_same_run(*manifest, expected, directory.get_path());
+    // The change time tells most copies of the directory from the original.
+    report.directory_key =
+        (manifest->directory_id ^ directory.read_status(kManifestName).value_or(FileStatus()).change_time_ns) | 1U;
+    report.run_start = manifest->get_start();
+    report.version_1_parts = manifest->version_1_parts.value_or(Version1Parts());
   } catch (const std::system_error&) {
     throw;
   } catch (const std::runtime_error& error) {
     inspection.refusal = error.what();
-    report.is_refused = 1;
     return inspection;
   }
-  const CheckpointSearch search = find_checkpoint(directory, expected.run_id, expected.step_count);
+  const CheckpointSearch search = find_checkpoint(directory, report.run_start.run_id, expected.step_count);
   report.checkpoint_step = search.checkpoint ? search.checkpoint->step : 0;
   return inspection;
 }
 
-std::vector<DirectorySurvey::LeaderReport> DirectorySurvey::inspect_directories(bool is_leader) {
+DirectorySurvey::Findings DirectorySurvey::inspect_directories(bool is_leader) {
   Inspection inspection =
       io_.run_task([is_leader, directory = directory_, manifest = manifest_, launch_id = launch_id_] {
         return is_leader ? inspect_directory(*directory, *manifest, launch_id) : Inspection();
@@ -135,34 +156,95 @@ std::vector<DirectorySurvey::LeaderReport> DirectorySurvey::inspect_directories(
   report.host_index = io_.group.get_host_index();
   report.core_count = static_cast<std::uint16_t>(::sysconf(_SC_NPROCESSORS_ONLN));
   report.launch_id = launch_id_;
-  report.may_continue_run =
-      may_continue_run_ || (may_have_created_directory_ && inspection.is_from_this_launch) ? 1 : 0;
-  std::vector<LeaderReport> reports = io_.group.all_gather<LeaderReport>({&report, is_leader ? 1U : 0U});
+  report.is_from_this_job =
+      has_opened_directory_ || (may_have_created_directory_ && inspection.is_from_this_launch) ? 1 : 0;
+  Findings findings{.reports = io_.group.all_gather<LeaderReport>({&report, is_leader ? 1U : 0U}),
+                    .own_generations = std::move(inspection.generations)};
+  findings.run_start = select_run_start(findings.reports);
 
-  const auto is_set_anywhere = [&](auto flag) { return std::ranges::any_of(reports, std::identity(), flag); };
-  if (is_set_anywhere(&LeaderReport::has_run) && !is_set_anywhere(&LeaderReport::may_continue_run)) {
-    if (report.has_run == 0) wait_for_failure(io_.group);
+  check_directory(inspection, findings.run_start);
+  // A rank that has thrown fails this call, so the others create nothing.
+  io_.group.reduce_max(0);
+  return findings;
+}
+
+// Collective. Returns the run that some rank has joined already, or else a stored run that the job may continue.
+std::optional<RunStart> DirectorySurvey::select_run_start(const std::vector<LeaderReport>& reports) const {
+  if (const std::uint64_t run_id = io_.group.reduce_max(run_start_.run_id); run_id != 0) {
+    return RunStart{run_id, io_.group.reduce_max(run_start_.origin_id)};
+  }
+  for (const LeaderReport& report : reports) {
+    if (report.directory_key != 0 && report.is_from_this_job != 0) return report.run_start;
+  }
+  for (const LeaderReport& report : reports) {
+    if (report.directory_key != 0 && is_resumed_) return report.run_start;
+  }
+  return std::nullopt;
+}
+
+// Throws unless this rank's directory is empty, or belongs to the run `start`.
+void DirectorySurvey::check_directory(const Inspection& inspection, std::optional<RunStart> start) const {
+  const LeaderReport& report = inspection.report;
+  const bool has_manifest = report.directory_key != 0;
+  const bool is_known =
+      report.is_from_this_job != 0 || (has_manifest && start && report.run_start.origin_id == start->origin_id);
+  if (report.has_run != 0 && !is_known && !is_resumed_) {
     throw std::runtime_error(fmt::format(
         "{} already holds a run; continue it with the resume option (--resume), or choose another output directory",
         directory_->get_path()));
   }
-  if (report.is_refused != 0) throw std::runtime_error(inspection.refusal);
-  if (is_set_anywhere(&LeaderReport::is_refused)) wait_for_failure(io_.group);
-  return reports;
+  if (!inspection.refusal.empty()) throw std::runtime_error(inspection.refusal);
+  if (has_manifest && start) check_same_start(report.run_start, *start, *manifest_, directory_->get_path());
 }
 
-void DirectorySurvey::create_directories(const std::vector<LeaderReport>& reports) {
+void DirectorySurvey::create_directories(const Findings& findings) {
   may_have_created_directory_ = true;
+  const RunStart start = findings.run_start.value_or(RunStart{manifest_->run_id, findings.reports.front().launch_id});
+  // A job that resumes joins the run of a concurrent job that creates the manifest first.
+  if (!is_resumed_) run_start_ = start;
   std::optional<Manifest> manifest;
-  const auto own_report = std::ranges::find(reports, io_.group.get_rank(), &LeaderReport::rank);
-  if (own_report != reports.end() && own_report->directory_key == 0) {
+  const auto own_report = std::ranges::find(findings.reports, io_.group.get_rank(), &LeaderReport::rank);
+  if (own_report != findings.reports.end() && own_report->directory_key == 0) {
     std::set<std::uint64_t> launch_ids;
-    for (const LeaderReport& report : reports) launch_ids.insert(report.launch_id);
+    for (const LeaderReport& report : findings.reports) launch_ids.insert(report.launch_id);
     manifest.emplace(*manifest_).launch_ids.assign(launch_ids.begin(), launch_ids.end());
+    manifest->run_id = start.run_id;
+    manifest->origin_id = start.origin_id;
   }
   io_.run_task([directory = directory_, manifest = std::move(manifest)] {
     if (manifest) publish_manifest(*directory, *manifest);
   });
+}
+
+// Collective. The copies of a disk image agree in all that is stored. So the leaders of one key all try to create one
+// new file, and take the key that its creator has written.
+void DirectorySurvey::separate_copied_directories(std::vector<LeaderReport>& reports) const {
+  std::map<std::uint64_t, std::size_t> leader_counts;  // By key.
+  for (const LeaderReport& report : reports) ++leader_counts[report.directory_key];
+  // Each directory of a finished run has the last checkpoint, and may be read-only.
+  const auto is_finished = [&](const LeaderReport& report) { return report.checkpoint_step == manifest_->step_count; };
+  if (leader_counts.size() == reports.size() || std::ranges::all_of(reports, is_finished)) return;
+
+  const auto own_report = std::ranges::find(reports, io_.group.get_rank(), &LeaderReport::rank);
+  const bool is_leader = own_report != reports.end();
+  const bool must_probe = is_leader && leader_counts[own_report->directory_key] > 1;
+  const std::string name = fmt::format("probe.{:016x}.tmp", io_.group.reduce_max(generate_unique_id()));
+  const std::uint64_t new_key = generate_unique_id() | 1U;
+  io_.run_task([directory = directory_, must_probe, name, new_key] {
+    std::optional<File> file = must_probe ? directory->create_file(name) : std::nullopt;
+    if (file) file->append(std::as_bytes(std::span(&new_key, 1)));
+  });
+  const std::uint64_t found_key = io_.run_task([directory = directory_, must_probe, name, new_key] {
+    std::uint64_t stored_key = new_key;
+    const std::optional<File> file = must_probe ? directory->open_file(name) : std::nullopt;
+    if (file) std::ignore = file->read_at(0, std::as_writable_bytes(std::span(&stored_key, 1)));
+    return stored_key;
+  });
+  if (must_probe && found_key == new_key) {
+    io_.io_thread.submit_task([directory = directory_, name] { directory->remove_file(name); });
+  }
+  const std::vector<std::uint64_t> keys = io_.group.all_gather<std::uint64_t>({&found_key, is_leader ? 1U : 0U});
+  for (std::size_t index = 0; index < reports.size(); ++index) reports[index].directory_key = keys.at(index);
 }
 
 std::uint32_t DirectorySurvey::get_end_rank(const std::vector<LeaderReport>& reports, std::size_t index) const {
@@ -196,7 +278,6 @@ SurveyResult DirectorySurvey::summarize_reports(const std::vector<LeaderReport>&
   for (std::size_t index = 0; index < reports.size(); ++index) {
     const LeaderReport& report = reports[index];
     result.checkpoint_step = std::max(result.checkpoint_step, report.checkpoint_step);
-    result.generation_count = std::max(result.generation_count, report.generation_count);
     result.part_rank_count = std::max(result.part_rank_count, report.part_rank_count);
     if (report.directory_key != own_leader.directory_key) continue;
     const std::uint32_t end_rank = get_end_rank(reports, index);

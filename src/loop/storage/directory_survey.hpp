@@ -3,10 +3,12 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "loop/storage/collective_io.hpp"
 #include "loop/storage/manifest.hpp"
+#include "loop/storage/part_format.hpp"
 
 namespace rankscan::storage {
 
@@ -16,9 +18,11 @@ struct Launch {
 };
 
 struct SurveyResult {
+  RunStart run_start;
+  PartGenerations generations;
+
   // Maxima over all directories of the job.
   std::uint64_t checkpoint_step = 0;
-  std::uint32_t generation_count = 0;
   std::uint32_t part_rank_count = 0;  // Exceeds the rank in every part's name.
 
   // One rank for each core of the job. Neighbours in this list are on different hosts, as far as possible.
@@ -48,10 +52,14 @@ class DirectorySurvey {
  private:
   struct LeaderReport;
   struct Inspection;
+  struct Findings;
 
   static Inspection inspect_directory(const Directory& directory, const Manifest& expected, std::uint64_t launch_id);
-  std::vector<LeaderReport> inspect_directories(bool is_leader);
-  void create_directories(const std::vector<LeaderReport>& reports);
+  Findings inspect_directories(bool is_leader);
+  [[nodiscard]] std::optional<RunStart> select_run_start(const std::vector<LeaderReport>& reports) const;
+  void check_directory(const Inspection& inspection, std::optional<RunStart> start) const;
+  void create_directories(const Findings& findings);
+  void separate_copied_directories(std::vector<LeaderReport>& reports) const;
   [[nodiscard]] std::uint32_t get_end_rank(const std::vector<LeaderReport>& reports, std::size_t index) const;
   [[nodiscard]] std::vector<std::uint32_t> select_worker_ranks(const std::vector<LeaderReport>& reports) const;
   [[nodiscard]] SurveyResult summarize_reports(const std::vector<LeaderReport>& reports) const;
@@ -60,8 +68,10 @@ class DirectorySurvey {
   std::shared_ptr<const Directory> directory_;
   std::shared_ptr<const Manifest> manifest_;
   std::uint64_t launch_id_;
-  bool may_continue_run_;
+  bool is_resumed_;
   bool may_have_created_directory_;
+  bool has_opened_directory_ = false;
+  RunStart run_start_;  // Zero until the job is committed to a run.
 };
 
 }  // namespace rankscan::storage

@@ -14,6 +14,30 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr const char* kFormatName = "rankscan-output";
+constexpr std::uint32_t kManifestVersion = 3;
+constexpr const char* kStepCountName = "step count";
+
+// The JSON library copies and prints a value recursively. Returns a discarded value if `text` is nested deeper.
+constexpr int kMaxJsonDepth = 512;
+Json parse_json(std::string_view text, int max_depth) {
+  bool is_too_deep = false;
+  const auto check_depth = [&](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
+    is_too_deep = is_too_deep || depth > max_depth;
+    return !is_too_deep;
+  };
+  Json value = Json::parse(text, check_depth, false);
+  if (is_too_deep) return Json::value_t::discarded;
+  return value;
+}
+
+// A sum, so that the order of the parameters does not matter.
+std::uint64_t hash_identity(const RunIdentity& identity) {
+  std::uint64_t hash = 0;
+  for (const auto& [name, value] : identity) {
+    hash += compute_checksum(std::as_bytes(std::span(value)), compute_checksum(std::as_bytes(std::span(name))));
+  }
+  return hash;
+}
 
 // Many JSON parsers round integers above 2^53.
 std::string format_id(std::uint64_t id) { return fmt::format("{:016x}", id); }
@@ -30,7 +54,10 @@ std::string find_value(const RunIdentity& identity, const std::string& name) {
 }
 
 Manifest parse_fields(const Json& object) {
+  const bool is_version_2 = object.at("version") != kManifestVersion;
   Manifest manifest{.run_id = parse_id(object.at("run_id")),
+                    .identity_id = parse_id(object.at(is_version_2 ? "run_id" : "identity_id")),
+                    .origin_id = is_version_2 ? 0 : parse_id(object.at("origin_id")),
                     .step_count = object.at("step_count"),
                     .directory_id = parse_id(object.at("directory_id"))};
   for (const auto& parameter : object.at("identity").items()) {
@@ -47,19 +74,17 @@ Manifest parse_fields(const Json& object) {
 }  // namespace
 
 Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int rank_count) {
-  if (!options.metadata.empty() && !Json::accept(options.metadata)) {
-    throw std::invalid_argument("the output's metadata is not valid JSON");
+  if (!options.metadata.empty() && parse_json(options.metadata, kMaxJsonDepth).is_discarded()) {
+    throw std::invalid_argument(
+        fmt::format("the output's metadata is not valid JSON of at most {} levels", kMaxJsonDepth));
   }
   Manifest manifest{.identity = options.identity, .step_count = step_count, .metadata = options.metadata};
-  manifest.identity.emplace_back("step count", std::to_string(step_count));
+  manifest.identity.emplace_back(kStepCountName, std::to_string(step_count));
   if (!options.allows_other_rank_count) manifest.identity.emplace_back("rank count", std::to_string(rank_count));
-  // A sum, so that the order of the parameters does not matter.
-  for (const auto& [name, value] : manifest.identity) {
-    manifest.run_id +=
-        compute_checksum(std::as_bytes(std::span(value)), compute_checksum(std::as_bytes(std::span(name))));
-  }
+  manifest.identity_id = hash_identity(manifest.identity);
   manifest.identity.insert(manifest.identity.end(), options.added_identity.begin(), options.added_identity.end());
   manifest.added_identity = options.added_identity;
+  manifest.run_id = hash_identity(manifest.identity);
   return manifest;
 }
 
@@ -77,8 +102,7 @@ void check_same_identity(const RunIdentity& found, const RunIdentity& expected, 
 }
 
 void check_same_run(const Manifest& found, const Manifest& expected, std::string_view origin) {
-  if (found.run_id == expected.run_id) {
-    // The id does not cover OutputOptions::added_identity.
+  if (found.identity_id == expected.identity_id) {
     for (const auto& parameter : found.identity) {
       const auto other = std::ranges::find(expected.added_identity, parameter.first, &RunIdentity::value_type::first);
       if (other != expected.added_identity.end()) check_same_identity({parameter}, {*other}, origin);
@@ -89,10 +113,25 @@ void check_same_run(const Manifest& found, const Manifest& expected, std::string
   throw std::runtime_error(fmt::format("{} belongs to another run", origin));
 }
 
+void check_same_start(RunStart found, RunStart expected, const Manifest& run, std::string_view origin) {
+  if (found.run_id != expected.run_id) {
+    throw std::runtime_error(fmt::format("{} belongs to another run: its run_id is {}, not {}", origin,
+                                         format_id(found.run_id), format_id(expected.run_id)));
+  }
+  // The program's parameters precede the step count.
+  const bool has_program_identity = !run.identity.empty() && run.identity.front().first != kStepCountName;
+  if (found.origin_id != expected.origin_id && !has_program_identity) {
+    throw std::runtime_error(fmt::format(
+        "{} belongs to another run: another job started it, and no identity names the input of either", origin));
+  }
+}
+
 std::vector<std::byte> encode_manifest(const Manifest& manifest) {
   Json object{{"format", kFormatName},
-              {"version", kFormatVersion},
+              {"version", kManifestVersion},
               {"run_id", format_id(manifest.run_id)},
+              {"identity_id", format_id(manifest.identity_id)},
+              {"origin_id", format_id(manifest.origin_id)},
               {"step_count", manifest.step_count},
               {"identity", Json::object()}};
   for (const auto& [name, value] : manifest.identity) object["identity"][name] = value;
@@ -113,18 +152,18 @@ std::vector<std::byte> encode_manifest(const Manifest& manifest) {
 
 Manifest decode_manifest(std::span<const std::byte> content, std::string_view origin) {
   const std::string_view text(reinterpret_cast<const char*>(content.data()), content.size());
-  const Json object = Json::parse(text, nullptr, false);
+  const Json object = parse_json(text, kMaxJsonDepth + 1);
   if (!object.is_discarded() && (!object.contains("format") || object["format"] != kFormatName)) {
     throw std::runtime_error(fmt::format("{} is not the manifest of a rankscan output directory", origin));
   }
-  if (object.contains("version") && object["version"].is_number() && object["version"] != kFormatVersion) {
-    throw std::runtime_error(fmt::format("{} has format version {}, and this program reads {}", origin,
-                                         object["version"].dump(), kFormatVersion));
+  if (object.contains("version") && object["version"].is_number() && object["version"] != 2 &&
+      object["version"] != kManifestVersion) {
+    throw std::runtime_error(fmt::format("{} has format version {}, and this program reads 2 and {}", origin,
+                                         object["version"].dump(), kManifestVersion));
   }
   const std::size_t trailer_offset = text.size() - std::min(text.size(), format_trailer("").size());
   if (object.is_discarded() || text.substr(trailer_offset) != format_trailer(text.substr(0, trailer_offset))) {
-    throw std::runtime_error(
-        fmt::format("{} is truncated or corrupt. Delete it and resume the run; the output stays", origin));
+    throw std::runtime_error(fmt::format("{} is truncated or corrupt. Delete it and resume the run", origin));
   }
   try {
     return parse_fields(object);

@@ -34,7 +34,9 @@ std::optional<SavedRun> read_saved_run(std::span<const Directory> directories) {
     if (!manifest) continue;
     if (!run) run = SavedRun{*manifest};
     check_same_run(*manifest, run->manifest, directory.get_path());
-    // A manifest does not tell which parameters its id omits, so the later directories are compared with all of them.
+    check_same_start(manifest->get_start(), run->manifest.get_start(), *manifest, directory.get_path());
+    // A manifest does not tell which parameters identity_id omits, so the later directories are compared with all of
+    // them.
     RunIdentity& compared = run->manifest.added_identity;
     if (compared.size() < manifest->identity.size()) compared = manifest->identity;
     if (manifest->version_1_parts) run->manifest.version_1_parts = manifest->version_1_parts;

@@ -29,7 +29,7 @@ void check_files(PartSet& set, bool is_final) {
 
 MissingOutput OutputAuditor::gather_missing_output(std::uint64_t end_step, bool is_final) {
   // A run that has found no files has inherited none.
-  const bool must_verify = is_final && survey_.generation_count > 0;
+  const bool must_verify = is_final && !survey_.generations.stored.empty();
   if (must_verify) io_.run_long_task([files = files_] { files->parts.verify_files(); });
   const bool is_complete = io_.run_task([files = files_, end_step, is_final] {
     check_files(files->parts, is_final);

@@ -53,14 +53,22 @@ static_assert(sizeof(BlockHeader) == 64);
 // A file of kRecomputed is named after the rank that wrote it, and holds blocks of any ranks and steps.
 enum class PartKind : std::uint32_t { kOutput, kStateLog, kRecomputed };
 
-// part-RANK in generation 0, and part-RANK.GENERATION later; the other kinds have "states2" and "recomputed" in place
-// of "part". The files that a job creates after a recovery or a resume have a higher generation than any that it found,
-// on any of its disks.
+// part-RANK in generation 0, and part-RANK.GENERATION otherwise; the other kinds have "states2" and "recomputed" in
+// place of "part". Only the first attempt of a new run has generation 0. Every later one draws a random generation, so
+// that the names differ from those on disks that it cannot see. Earlier releases counted generations from 1.
 struct PartName {
   std::uint32_t rank = 0;
-  std::uint32_t generation = 0;
+  std::uint64_t generation = 0;
   PartKind kind = PartKind::kOutput;
 };
+
+struct PartGenerations {
+  std::vector<std::uint64_t> stored;  // Of the files in all directories of the job, ascending.
+  std::uint64_t next = 0;             // For new files. If such a file exists, the following generations are tried.
+};
+
+// Returns a generation that no other call returns, nor any of its near successors.
+[[nodiscard]] std::uint64_t generate_part_generation();
 
 [[nodiscard]] std::string format_part_name(PartName part);
 [[nodiscard]] std::optional<PartName> parse_part_name(std::string_view name);

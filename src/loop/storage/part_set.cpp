@@ -1,7 +1,6 @@
 #include "loop/storage/part_set.hpp"
 
 #include <algorithm>
-#include <stdexcept>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -18,12 +17,12 @@ constexpr std::uint64_t kMaxUnsyncedBytes = std::uint64_t{64} << 20U;
 PartSet::PartSet(const Directory& directory, PartKind kind, std::uint32_t rank, std::uint32_t rank_count)
     : directory_(directory), kind_(kind), rank_(rank), rank_count_(rank_count) {}
 
-bool PartSet::open(const Manifest& manifest, std::uint32_t generation_count, bool uses_direct_io) {
-  generation_count_ = generation_count;
+bool PartSet::open(const Manifest& manifest, const PartGenerations& generations, bool uses_direct_io) {
+  next_generation_ = generations.next;
   if (std::exchange(is_open_, true)) return false;
   manifest_ = manifest;
   uses_direct_io_ = uses_direct_io;
-  inherit_own_files();
+  inherit_own_files(generations.stored);
   return true;
 }
 
@@ -31,9 +30,9 @@ bool PartSet::has_own_files() const noexcept {
   return std::ranges::any_of(parts_, [&](const auto& entry) { return entry.second.rank == rank_; });
 }
 
-void PartSet::inherit_own_files() {
+void PartSet::inherit_own_files(const std::vector<std::uint64_t>& generations) {
   std::vector<std::pair<std::string, std::vector<StoredBlock>>> unsynced_files;
-  for (std::uint32_t generation = 0; generation < generation_count_; ++generation) {
+  for (const std::uint64_t generation : generations) {
     const std::string name = format_part_name({rank_, generation, kind_});
     PartReader reader(directory_, name);
     if (!reader.get_status()) continue;
@@ -97,9 +96,8 @@ void PartSet::copy_blocks(PartReader& reader, const std::vector<StoredBlock>& bl
 }
 
 void PartSet::create_file() {
-  for (std::uint32_t generation = generation_count_; !file_; ++generation) {
+  for (std::uint64_t generation = next_generation_; !file_; ++generation) {
     const std::string name = format_part_name({rank_, generation, kind_});
-    if (!parse_part_name(name)) throw std::runtime_error(directory_.get_path(name) + " exceeds the highest generation");
     std::optional<File> file = directory_.create_file(name);
     if (!file) continue;
     file_ = std::make_unique<File>(std::move(*file));

@@ -26,9 +26,9 @@ class PartSet {
  public:
   PartSet(const Directory& directory, PartKind kind, std::uint32_t rank, std::uint32_t rank_count);
 
-  // Inherits this rank's files of the generations below generation_count, without reading their synchronised extents.
+  // Inherits this rank's files of the stored generations, without reading their synchronised extents.
   // Calls after the first only update the generation of new files, and return false.
-  bool open(const Manifest& manifest, std::uint32_t generation_count, bool uses_direct_io);
+  bool open(const Manifest& manifest, const PartGenerations& generations, bool uses_direct_io);
   // False if the directory holds no trace of this rank.
   [[nodiscard]] bool has_own_files() const noexcept;
   // Creates the file to append to, unless one is open.
@@ -69,7 +69,7 @@ class PartSet {
   // Sets the steps of `part` to its durable ones. Returns the consecutive blocks after the last sync marker.
   std::vector<StoredBlock> scan_file(PartReader& reader, Part& part, bool verifies_extents) const;
   [[nodiscard]] StepSet get_steps(std::uint32_t rank) const;
-  void inherit_own_files();
+  void inherit_own_files(const std::vector<std::uint64_t>& generations);
   void copy_blocks(PartReader& reader, const std::vector<StoredBlock>& blocks);
   void write_block(BlockBuffer& block, std::uint32_t rank);
 
@@ -79,7 +79,7 @@ class PartSet {
   std::uint32_t rank_count_;
   bool is_open_ = false;
   Manifest manifest_;
-  std::uint32_t generation_count_ = 0;
+  std::uint64_t next_generation_ = 0;
   bool uses_direct_io_ = false;
   std::map<std::string, Part> parts_;  // By file name.
 

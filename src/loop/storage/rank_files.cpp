@@ -23,22 +23,24 @@ std::uint64_t get_max_first_step(const PartSet& parts, std::uint64_t checkpoint_
 RankFiles::RankFiles(FileSystem& file_system, const RankGroup& group, const OutputOptions& options, const Manifest& run)
     : watchdog(std::make_shared<IoWatchdog>(options.io_timeout)),
       directory(file_system, options.directory, watchdog),
-      manifest{.run_id = run.run_id,
+      manifest{.identity_id = run.identity_id,
                .identity = run.identity,
                .step_count = run.step_count,
                .added_identity = run.added_identity},
       parts(directory, PartKind::kOutput, group.get_rank(), group.get_rank_count()),
       logs(directory, PartKind::kStateLog, group.get_rank(), group.get_rank_count()),
-      recomputed(directory, PartKind::kRecomputed, group.get_rank(), group.get_rank_count()),
-      checkpoint_writer(directory, run.run_id, run.step_count) {}
+      recomputed(directory, PartKind::kRecomputed, group.get_rank(), group.get_rank_count()) {}
 
 OpenedFiles RankFiles::open_files(const SurveyResult& survey, bool needs_log, std::uint64_t first_begun_step) {
+  manifest.run_id = survey.run_start.run_id;
+  manifest.origin_id = survey.run_start.origin_id;
+  if (!checkpoint_writer) checkpoint_writer.emplace(directory, manifest.run_id, manifest.step_count);
   manifest.version_1_parts = survey.version_1_parts;
   // The page cache lets a few ranks keep a disk busy, but takes up to ten times the processor time of direct I/O.
   const bool uses_direct_io = survey.host_rank_count > ::sysconf(_SC_NPROCESSORS_ONLN);
-  if (parts.open(manifest, survey.generation_count, uses_direct_io)) is_new_on_disk = !parts.has_own_files();
-  recomputed.open(manifest, survey.generation_count, uses_direct_io);
-  const bool is_new_process = logs.open(manifest, survey.generation_count, uses_direct_io);
+  if (parts.open(manifest, survey.generations, uses_direct_io)) is_new_on_disk = !parts.has_own_files();
+  recomputed.open(manifest, survey.generations, uses_direct_io);
+  const bool is_new_process = logs.open(manifest, survey.generations, uses_direct_io);
   // A log continues after its rank has ceased to be the last on the disk, so that it covers all steps.
   OpenedFiles opened{get_max_first_step(parts, survey.checkpoint_step, manifest.step_count), parts.get_own_steps(),
                      needs_log || logs.has_own_files(), logs.get_own_steps()};
@@ -75,6 +77,7 @@ void RankFiles::check_manifest() const {
   const std::optional<Manifest> found = read_manifest(directory);
   if (!found) throw std::runtime_error(directory.get_path(kManifestName) + " was removed while the job ran");
   check_same_run(*found, manifest, directory.get_path());
+  check_same_start(found->get_start(), manifest.get_start(), manifest, directory.get_path());
 }
 
 }  // namespace rankscan::storage

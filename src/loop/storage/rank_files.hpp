@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "loop/storage/checkpoint_file.hpp"
@@ -37,8 +38,8 @@ struct RankFiles {
   PartSet parts;
   PartSet logs;
   PartSet recomputed;
-  CheckpointWriter checkpoint_writer;
-  bool is_new_on_disk = false;  // This process has found no file of its rank.
+  std::optional<CheckpointWriter> checkpoint_writer;  // Set by open_files().
+  bool is_new_on_disk = false;                        // This process has found no file of its rank.
 };
 
 }  // namespace rankscan::storage

@@ -42,6 +42,8 @@ std::optional<Version1Run> read_version_1_run(const Directory& directory) {
 
 void migrate_version_1_run(const Directory& directory, const Version1Run& run, Manifest manifest) {
   manifest.version_1_parts = run.get_parts();
+  // An earlier release may have migrated the other directories of the run.
+  manifest.run_id = manifest.identity_id;
   check_files_belong_to_run(directory, directory.list_files(), manifest);
   if (run.checkpoint)
     CheckpointWriter(directory, manifest.run_id, manifest.step_count).ensure_checkpoint(*run.checkpoint);

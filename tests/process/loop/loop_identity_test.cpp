@@ -29,6 +29,23 @@ TEST_F(LoopIdentity, AResumeWithAnotherInitialCarryOrOperatorIsRefused) {
   });
 }
 
+TEST_F(LoopIdentity, WithoutTheManifestAnotherInitialCarryOrOperatorIsStillRefused) {
+  run_on_ranks("-n 2", [&](Communicator& communicator) {
+    DepositLoop loop{.initial = 5};
+    loop.options.output = {.directory = directory / "output", .resume = true};
+    loop.run_and_check(communicator);
+    std::filesystem::remove(directory / "output/manifest.json");
+    communicator.barrier().throw_if_failed();
+    for (const DepositLoop& other : {DepositLoop{.initial = 6, .options = loop.options},
+                                     DepositLoop{.initial = 5, .options = loop.options, .operator_name = "sum"}}) {
+      EXPECT_THAT(catch_error([&] { other.run_steps(communicator); }).message(), HasSubstr("belongs to another run"));
+      communicator.recover().throw_if_failed();
+    }
+    loop.on_apply = [](std::uint64_t step) { ADD_FAILURE() << "step " << step << " was repeated"; };
+    loop.run_and_check(communicator);
+  });
+}
+
 TEST_F(LoopIdentity, OnlyTheInitialCarryOfRank0CountsInRestartsAndResumes) {
   run_on_ranks("-n 3 --virtual-nodes 3 --max-restarts 9 --timeout 30s", [&](Communicator& communicator) {
     // The other ranks pass another value in each process and each call.

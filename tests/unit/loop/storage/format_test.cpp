@@ -47,6 +47,18 @@ TEST(ManifestFormat, NamesAnUnknownVersion) {
               ThrowsMessage<std::runtime_error>(HasSubstr("file has format version 7")));
 }
 
+TEST(ManifestFormat, RefusesDeeplyNestedJson) {
+  const std::string text = R"({"a":)" + std::string(200'000, '[') + std::string(200'000, ']') + R"(,"b":1})";
+  EXPECT_THAT([&] { std::ignore = decode_manifest(std::as_bytes(std::span(text)), "file"); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("file is truncated or corrupt")));
+  EXPECT_THROW(std::ignore = make_manifest({.metadata = text}, 9, 3), std::invalid_argument);
+}
+
+TEST(ManifestFormat, DecodesTheDeepestMetadataThatItAccepts) {
+  const std::string metadata = std::string(512, '[') + "0" + std::string(512, ']');
+  EXPECT_EQ(decode_manifest(encode_manifest(make_manifest({.metadata = metadata}, 9, 3)), "file").metadata, metadata);
+}
+
 TEST(ManifestFormat, TheRankCountIdentifiesARunUnlessAnotherIsAllowed) {
   EXPECT_THAT([] { check_same_run(make_manifest({}, 9, 3), make_manifest({}, 9, 4), "output"); },
               ThrowsMessage<std::runtime_error>(HasSubstr("its rank count is 3, not 4")));

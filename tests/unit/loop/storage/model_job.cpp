@@ -129,12 +129,14 @@ void ModelJob::start_process(std::uint32_t rank) {
   };
   auto group = std::make_unique<ThreadGroup>(rank, config.hosts.size(), host);
   process->group = group.get();
-  const OutputOptions options{.directory = kModelDirectory,
-                              .resume = config.resume,
-                              .identity = {{"seed", std::to_string(config.seed)}},
-                              .allows_other_rank_count = true,
-                              .checkpoint_interval = config.checkpoint_interval,
-                              .io_timeout = config.io_timeout};
+  const OutputOptions options{
+      .directory = kModelDirectory,
+      .resume = config.resume,
+      .identity = config.has_identity ? RunIdentity{{"seed", std::to_string(config.seed)}} : RunIdentity(),
+      .allows_other_rank_count = true,
+      .checkpoint_interval = config.checkpoint_interval,
+      .io_timeout = config.io_timeout,
+      .added_identity = config.added_identity};
   process->store =
       std::make_unique<storage::OutputStore>(storage::StoreEnvironment{std::move(group),
                                                                        &process->file_system,

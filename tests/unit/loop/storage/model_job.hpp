@@ -23,6 +23,8 @@ struct ModelJobConfig {
   std::chrono::nanoseconds checkpoint_interval{};
   std::chrono::nanoseconds io_timeout = std::chrono::hours(1);
   bool recomputes_on_all_ranks = false;  // Before an epoch's steps, the ranks share the missing output.
+  bool has_identity = true;              // Otherwise the store is not told the seed.
+  RunIdentity added_identity{};
 };
 
 // The output of all ranks in the steps before step_count.

@@ -14,7 +14,7 @@ class UnverifiedOutput : public testing::Test {
 
   UnverifiedOutput() {
     directory.create();
-    parts->open({.step_count = kStepCount}, 0, false);
+    parts->open({.step_count = kStepCount}, {}, false);
     queue.set_verified_step_count(0);
   }
 
