@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstdint>
 
 namespace rankscan::operators {
 
@@ -28,6 +29,24 @@ void PairCombiner::combine_pairs(const OperatorView& operation) {
     offset += element_bytes;
   }
   pairs_.clear();
+}
+
+std::size_t PairCombiner::combine_unaligned_elements(const OperatorView& operation, const std::byte* lower,
+                                                     const std::byte* upper, std::byte* result, std::size_t count) {
+  const std::uintptr_t mask = std::max(kOperandAlignment, operation.element_alignment) - 1;
+  const auto is_aligned = [&](const std::byte* element) {
+    return (reinterpret_cast<std::uintptr_t>(element) & mask) == 0;
+  };
+  clear_pairs();
+  while (pairs_.size() < count && !(is_aligned(lower) && is_aligned(upper) && is_aligned(result))) {
+    add_pair(lower, upper, result);
+    lower += operation.element_bytes;
+    upper += operation.element_bytes;
+    result += operation.element_bytes;
+  }
+  const std::size_t combined_count = pairs_.size();
+  combine_pairs(operation);
+  return combined_count;
 }
 
 }  // namespace rankscan::operators

@@ -49,6 +49,11 @@ class PairCombiner {
     if (pairs_.size() * operation.element_bytes >= kCachedBytes) combine_pairs(operation);
   }
 
+  // Combines the first elements of three vectors of `count` elements, up to the index from which all three have the
+  // alignment of an operator's operands. Returns that index, or `count`.
+  std::size_t combine_unaligned_elements(const OperatorView& operation, const std::byte* lower, const std::byte* upper,
+                                         std::byte* result, std::size_t count);
+
  private:
   struct Pair {
     const std::byte* lower;

@@ -138,6 +138,27 @@ void LaneExecutor::copy(const ExecutionState& run, const plan::Instruction& inst
   }
 }
 
+void LaneExecutor::apply_operator(const ExecutionState& run, operators::Combination vectors) {
+  const OperatorView& operation = *run.operation;
+  if (!operation.is_builtin) {
+    // A slice of an endpoint can begin at any element.
+    const std::size_t count =
+        pairs_.combine_unaligned_elements(operation, vectors.lower, vectors.upper, vectors.result, vectors.count);
+    if (count == vectors.count) return;
+    const std::size_t offset = count * operation.element_bytes;
+    vectors = {vectors.lower + offset, vectors.upper + offset, vectors.result + offset, vectors.count - count};
+  }
+  CachedPlan& cached = *run.cached;
+  if (operation.identity == nullptr || !operators::SelectiveCombiner::can_select(operation) || cached.is_calibrating) {
+    operation.apply(operation.context, vectors.lower, vectors.upper, vectors.result, vectors.count);
+    return;
+  }
+  if (cached.combiner == nullptr)
+    cached.combiner = std::make_unique<operators::SelectiveCombiner>(std::bind_front(&Platform::get_time, &platform_));
+  cached.combiner->reset_idempotence();
+  cached.combiner->combine_vectors(operation, vectors);
+}
+
 void LaneExecutor::combine(ExecutionState& run, const plan::Instruction& instruction, RoundingDetector& rounding) {
   const plan::Extent extent = run.get_extent(instruction);
   if (extent.element_count == 0) return;
@@ -149,16 +170,7 @@ void LaneExecutor::combine(ExecutionState& run, const plan::Instruction& instruc
   const bool is_checked = run.operation->is_equal != nullptr;
   if (is_checked) rounding.clear_flag();
   const Nanoseconds start_time = is_timed ? platform_.get_time() : 0;
-  if (run.operation->identity == nullptr || !operators::SelectiveCombiner::can_select(*run.operation) ||
-      cached.is_calibrating) {
-    run.operation->apply(run.operation->context, lower, upper, result, extent.element_count);
-  } else {
-    if (cached.combiner == nullptr)
-      cached.combiner =
-          std::make_unique<operators::SelectiveCombiner>(std::bind_front(&Platform::get_time, &platform_));
-    cached.combiner->reset_idempotence();
-    cached.combiner->combine_vectors(*run.operation, {lower, upper, result, extent.element_count});
-  }
+  apply_operator(run, {lower, upper, result, extent.element_count});
   const bool has_rounded = is_checked && RoundingDetector::has_rounded();
   ++run.application_count;
   if (is_timed) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "operators/selective_combiner.hpp"
 #include "protocol/engine/exactness_check.hpp"
 #include "protocol/engine/execution_state.hpp"
 #include "protocol/engine/leader_waker.hpp"
@@ -52,6 +53,7 @@ class LaneExecutor {
   void prefetch_operands(const ExecutionState& run) const;
   void prefetch_results(const ExecutionState& run) const;
   void copy(const ExecutionState& run, const plan::Instruction& instruction) const;
+  void apply_operator(const ExecutionState& run, operators::Combination vectors);
   void combine(ExecutionState& run, const plan::Instruction& instruction, RoundingDetector& rounding);
   WaitReason call_chain(ExecutionState& run, const plan::Instruction& instruction) const;
   [[nodiscard]] bool can_tile(const ExecutionState& run, const plan::Instruction& instruction) const;
@@ -71,6 +73,7 @@ class LaneExecutor {
   LeaderWaker waker_;
   ExactnessCheck exactness_check_;
   TiledLoop tiled_loop_;
+  operators::PairCombiner pairs_;
 };
 
 }  // namespace rankscan::protocol
