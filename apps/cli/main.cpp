@@ -22,6 +22,8 @@
 #include "cli/stop_command.hpp"
 #include "job/rank_messages.hpp"
 #include "launcher/signal_source.hpp"
+#include "system/error_stream.hpp"
+#include "system/file_descriptor.hpp"
 #include "system/process_info.hpp"
 #include "transport/wire_format.hpp"
 
@@ -105,10 +107,15 @@ int run_command(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   rankscan::cli::handle_termination_as_init();
+  int exit_status = EXIT_FAILURE;
   try {
-    return rankscan::cli::run_command(argc, argv);
+    rankscan::reserve_standard_descriptors();
+    rankscan::enable_log_backlog();
+    exit_status = rankscan::cli::run_command(argc, argv);
   } catch (const std::exception& error) {
     rankscan::cli::print_error(error);
-    return rankscan::cli::get_exit_status(error);
+    exit_status = rankscan::cli::get_exit_status(error);
   }
+  rankscan::flush_log_backlog(rankscan::kLogFlushTimeoutNs);
+  return exit_status;
 }

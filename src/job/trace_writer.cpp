@@ -8,10 +8,12 @@
 #include <array>
 #include <cerrno>
 #include <cstdlib>
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "protocol/signature.hpp"
 #include "system/clock.hpp"
+#include "system/file_io.hpp"
 #include "system/system_error.hpp"
 
 namespace rankscan::job {
@@ -27,6 +29,24 @@ bool append_text(const FileDescriptor& file, std::string_view text) {
   return ::write(file.get(), text.data(), text.size()) == static_cast<ssize_t>(text.size());
 }
 
+// Every trace begins with a metadata event, unless its job ended before it had one. `name` is the option or variable.
+void check_trace_destination(std::string_view name, const std::string& path) {
+  std::error_code missing_file_error;
+  if (!std::filesystem::is_regular_file(path, missing_file_error)) return;
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 256> buffer{};
+  const file_io::Result read_bytes = file_io::read_at(file.get(), 0, std::as_writable_bytes(std::span(buffer)));
+  const std::string_view start(buffer.data(), std::max<file_io::Result>(read_bytes, 0));
+  if (read_bytes == 0 || start == "[\n" || start.find(R"("ph":"M")") != std::string_view::npos) return;
+  throw Error(StatusCode::kInvalidArgument,
+              fmt::format("{}{} exists and is not a trace, so it is not overwritten", name, path));
+}
+
+FileDescriptor create_trace_file(const std::string& path) {
+  check_trace_destination("--trace ", path);
+  return FileDescriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0666));
+}
+
 double convert_to_microseconds(Nanoseconds time) { return static_cast<double>(time) / 1000; }
 
 nlohmann::json describe_outcome(const Status& outcome) {
@@ -36,8 +56,7 @@ nlohmann::json describe_outcome(const Status& outcome) {
 
 }  // namespace
 
-TraceFile::TraceFile(const std::string& path)
-    : file_(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0666)) {
+TraceFile::TraceFile(const std::string& path) : file_(create_trace_file(path)) {
   if (!file_.is_open() || !append_text(file_, "[\n")) {
     const int error_number = errno;
     throw_system_error(StatusCode::kInvalidArgument, error_number, "cannot write --trace " + path);
@@ -52,6 +71,7 @@ TraceFile::~TraceFile() {
 std::unique_ptr<TraceWriter> TraceWriter::open(int job_rank, std::uint64_t communicator_id) {
   const char* path = std::getenv(kTraceVariable);
   if (path == nullptr || *path == '\0') return nullptr;
+  check_trace_destination(fmt::format("{}=", kTraceVariable), path);
   // Under a foreign launcher no TraceFile exists. The format permits an array without its closing bracket.
   FileDescriptor file(::open(path, O_WRONLY | O_CREAT | O_EXCL | O_APPEND | O_CLOEXEC, 0666));
   if (file.is_open()) append_text(file, "[\n");

@@ -1,7 +1,6 @@
 #include "launcher/launcher.hpp"
 
 #include <fmt/format.h>
-#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -15,6 +14,7 @@
 #include "launcher/supervisor.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
+#include "system/error_stream.hpp"
 #include "system/polling.hpp"
 #include "system/process_info.hpp"
 #include "system/system_error.hpp"
@@ -200,6 +200,7 @@ int Launcher::run() {
     // One agent has ended its ranks for a signal or a stop, which the others may not know.
     if (const int signal = job_status_->get_termination_signal(); signal != 0 && !is_terminating_) on_signal(signal);
     if (hang_policy_.begin_sample(get_monotonic_time())) kill_hung_agents();
+    flush_log_backlog(0);
     if (get_monotonic_time() >= kill_time_) {
       signal_agents(SIGKILL);
       kill_time_ = kNever;
@@ -221,13 +222,15 @@ void Launcher::start_agent(std::size_t index) {
     hosts_by_process_[process] = index;
     return;
   }
+  int exit_status = EXIT_SUCCESS;
   try {
     run_agent(index, launcher);
   } catch (const std::exception& error) {
     job_status_->record_termination({fmt::format("host {}: {}", hosts_[index].host_id, error.what()), EXIT_FAILURE});
-    ::_exit(EXIT_FAILURE);
+    exit_status = EXIT_FAILURE;
   }
-  ::_exit(EXIT_SUCCESS);
+  flush_log_backlog(kLogFlushTimeoutNs);
+  ::_exit(exit_status);
 }
 
 void Launcher::run_agent(std::size_t index, pid_t launcher) {
@@ -335,13 +338,10 @@ void Launcher::reap_orphans(std::size_t index, pid_t target) {
 }
 
 void Launcher::kill_hung_agents() {
-  // An agent that is blocked on standard error waits for the user.
-  pollfd standard_error{STDERR_FILENO, POLLOUT};
-  const bool can_print = ::poll(&standard_error, 1, 0) != 0;
   for (const auto& [process, index] : hosts_by_process_) {
     const AgentActivity activity = job_status_->take_agent_activity(static_cast<int>(index));
-    const bool is_hung = activity != AgentActivity::kRunning &&
-                         ((activity == AgentActivity::kNone && can_print) || is_process_stopped(process));
+    const bool is_hung =
+        activity != AgentActivity::kRunning && (activity == AgentActivity::kNone || is_process_stopped(process));
     int& sample_count = hosts_[index].hung_sample_count;
     sample_count = is_hung ? sample_count + 1 : 0;
     const bool is_unneeded = job_status_->is_agent_dismissed(index) && activity != AgentActivity::kFlushingOutput;

@@ -5,6 +5,7 @@
 #include "base/assert.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
+#include "system/error_stream.hpp"
 
 namespace rankscan::launcher {
 namespace {
@@ -62,6 +63,7 @@ void Supervisor::run() {
     if (const Nanoseconds now = get_monotonic_time(); hang_policy_.begin_sample(now)) {
       job_status_.record_agent_activity(agent_index_, AgentActivity::kRunning);
       ranks_.kill_hung_ranks();
+      flush_log_backlog(0);
       status_reporter_.publish_report(now, agent_.make_local_report(now));
     }
     if (const auto failure = ranks_.spawn_pending_ranks()) abandon_host(*failure);

@@ -171,6 +171,7 @@ std::shared_ptr<Session> Session::connect(const ConnectOptions& options) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("ConnectOptions::timeout is {} ns, expected a positive value", options.timeout->count()));
   }
+  reserve_standard_descriptors();
   return std::make_shared<AgentSession>(options);
 }
 

@@ -2,10 +2,13 @@
 
 #define SPDLOG_FMT_EXTERNAL
 #include <spdlog/logger.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/ostream_sink.h>
 
 #include <cstdlib>
 #include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "system/error_stream.hpp"
 
 namespace rankscan {
 namespace {
@@ -27,9 +30,11 @@ void print_diagnostic(std::string_view message) {
     pattern = R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l","pid":%P,"message":%v})";
     text = nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   }
-  spdlog::logger logger("rankscan", std::make_shared<spdlog::sinks::stderr_sink_st>());
+  std::ostringstream line;
+  spdlog::logger logger("rankscan", std::make_shared<spdlog::sinks::ostream_sink_st>(line));
   logger.set_pattern(pattern, spdlog::pattern_time_type::utc);
   logger.log(find_level(message), spdlog::string_view_t(text));
+  write_log_line(line.view());
 }
 
 }  // namespace rankscan

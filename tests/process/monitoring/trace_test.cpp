@@ -61,6 +61,20 @@ TEST_F(Trace, HasAFailedCallAndItsRecovery) {
   EXPECT_THAT(list_event_names(), Contains("recover").Times(2));
 }
 
+TEST_F(Trace, ReplacesAnEarlierTraceButNoOtherFile) {
+  const TemporaryDirectory directory;
+  const std::string key_path = directory.get_path() / "job.key";
+  ASSERT_EQ(run_rankscan("keygen", {key_path}).exit_status, 0);
+  const std::string key = read_file(key_path);
+  const ProcessResult result = run_rankscan("bench -n 2 --iterations 1 --trace", {key_path});
+  EXPECT_EQ(result.exit_status, 2) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr(key_path + " exists and is not a trace"));
+  EXPECT_EQ(read_file(key_path), key);
+  for (int run = 0; run < 2; ++run) {
+    EXPECT_EQ(run_rankscan("bench -n 2 --iterations 1 --trace", {directory.get_path() / "trace.json"}).exit_status, 0);
+  }
+}
+
 TEST_F(Trace, AnUnwritablePathStopsTheJobBeforeItStarts) {
   const TemporaryDirectory directory;
   const std::string path = directory.get_path() / "missing" / "trace.json";
