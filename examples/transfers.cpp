@@ -26,7 +26,9 @@ static std::uint64_t apply_transfers(std::uint64_t step, std::uint64_t rank, Bal
 int main() try {
   auto communicator = rankscan::Communicator::connect();
   const int rank = communicator.rank();
-  rankscan::StepLoop loop(communicator, rankscan::make_sum_operator<std::int64_t>(), {.step_count = 1000});
+  // The parameters are a constant, so no core needs a copy of each step's carry to check them.
+  rankscan::StepLoop loop(communicator, rankscan::make_sum_operator<std::int64_t>(),
+                          {.step_count = 1000, .has_uniform_parameters = true});
   const auto result = loop.run(
       std::vector<std::int64_t>(100'000, 100),
       [](std::uint64_t /*step*/, std::span<const std::int64_t> /*carry*/) { return 0; },

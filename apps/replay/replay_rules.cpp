@@ -30,6 +30,10 @@ StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOpt
   load_initial_value({.books = get_source().get_opening_books()}, initial);
   // A map's coefficients have 64 bits, so a rank's map can overflow although its books do not.
   options.is_in_place = true;
+  // Both hold by construction: `fold` and `apply` add the same events, and the parameters are a list of books that
+  // follows from the carry and the run's identity.
+  options.in_place_check_interval = 128;
+  options.has_uniform_parameters = true;
   auto get_parameters = [this](std::uint64_t /*step*/, std::span<const AffineMap> carry) {
     return find_surcharged_books(carry);
   };

@@ -47,8 +47,9 @@ struct StepLoopSummary {
   SpeculationStatistics statistics{};
 };
 
-// step_count, window, commit, is_in_place, output.identity and whether output.directory is empty must be equal on all
-// ranks. Callbacks are optional, and run on the loop's thread. An exception in one fails the loop on all ranks.
+// step_count, window, commit, is_in_place, has_uniform_parameters, output.identity and whether output.directory is
+// empty must be equal on all ranks. Callbacks are optional, and run on the loop's thread. An exception in one fails the
+// loop on all ranks.
 struct StepLoopOptions {
   std::uint64_t step_count = 0;
   // The most steps in flight; 1 is lockstep. Memory and the timeout can lower it. kAutoWindow also adapts it to the
@@ -58,9 +59,8 @@ struct StepLoopOptions {
   // With kBlocking each batch runs its own agreement, and batches do not overlap.
   Commit commit = Commit::kDeferred;
   // Promises that `fold` replaces any vector v with v·input, and that `apply` does the same to its state. With an
-  // exact operator, ranks that share a core then work on one vector in rank order, and need no operator among them. A
-  // step also succeeds if `fold` throws on the identity, unless it throws on the rank's state too. The loop checks the
-  // last of those ranks in every step, and fails with kInvalidArgument if the promise is false.
+  // exact operator, ranks that share a core then work on one vector in rank order. A step also succeeds if `fold`
+  // throws on the identity, unless it throws on the rank's state too. A false promise gives kInvalidArgument.
   bool is_in_place = false;
 
   // Polled once for each batch. Once it returns true on any rank, all ranks save a checkpoint and return.
@@ -72,9 +72,12 @@ struct StepLoopOptions {
   // Called with the result; again if a rank fails before all ranks have returned from it. It may make collective calls.
   std::function<void(const StepLoopSummary&, std::span<const std::byte> carry)> on_finish{};
 
-  // With is_in_place, the loop also checks each single rank in the steps that are multiples of this, which takes one
-  // more `fold` and one application of the operator. Set it to 1 in tests. It must be positive.
-  std::uint64_t in_place_check_interval = 128;
+  // With is_in_place, the loop checks each rank in the steps that are multiples of this. It must be positive. Above 1,
+  // ranks that share a core need no operator among them, but a false promise can give a wrong result.
+  std::uint64_t in_place_check_interval = 1;
+  // Promises that get_parameters returns the same value on all ranks, and that equal values also give the same `apply`.
+  // Ranks then reuse parameters, and hosts can omit carries. The loop cannot check this promise completely.
+  bool has_uniform_parameters = false;
 };
 
 // Collects what `apply` produces in one step on one rank.

@@ -179,6 +179,7 @@ StepLoopOptions convert_loop_options(const rankscan_step_loop& loop) {
                           .commit = loop.has_blocking_commit != 0 ? Commit::kBlocking : Commit::kDeferred,
                           .is_in_place = loop.is_in_place != 0 || loop.fold_sparse != nullptr};
   if (loop.in_place_check_interval != 0) options.in_place_check_interval = loop.in_place_check_interval;
+  options.has_uniform_parameters = loop.has_uniform_parameters != 0 || loop.get_parameters == nullptr;
   if (loop.output != nullptr) options.output = convert_output_options(*loop.output);
   if (loop.is_stop_requested != nullptr) {
     options.is_stop_requested = [&loop] { return loop.is_stop_requested(loop.context) != 0; };
@@ -203,10 +204,12 @@ StepLoopOptions convert_loop_options(const rankscan_step_loop& loop) {
   return options;
 }
 
-// A program that was compiled before the structure had is_in_place lacks that field and the later ones.
+// A program that was compiled before the structure had is_in_place or has_uniform_parameters lacks the fields from
+// there on.
 rankscan_step_loop copy_loop(const rankscan_step_loop* loop) {
   require_pointer(loop != nullptr, "loop");
-  if (loop->struct_size != offsetof(rankscan_step_loop, is_in_place)) {
+  if (loop->struct_size != offsetof(rankscan_step_loop, is_in_place) &&
+      loop->struct_size != offsetof(rankscan_step_loop, has_uniform_parameters)) {
     check_struct_size(loop->struct_size, sizeof(*loop), "loop");
   }
   rankscan_step_loop copy{};

@@ -11,7 +11,9 @@ detail::BatchPlanning BatchPlanner::plan_batch(std::span<const std::uint64_t> st
                                                int concurrency) {
   const std::uint64_t index = started_count_++;
   const bool is_consecutive = steps.back() + 1 == steps.front() + steps.size();
-  if (!is_consecutive || !policy_.may_chain(carry_.get_next_step(), window)) return {.costs = costs_};
+  // Only one host has the carry of a chained step, so the other ranks could not check their parameters.
+  if (!state_.has_uniform_parameters || !is_consecutive || !policy_.may_chain(carry_.get_next_step(), window))
+    return {.costs = costs_};
   const detail::BatchPlanning planning{
       state_.operation.is_sparse() ? Chaining::kRestrictedPrefixes : Chaining::kWholePrefixes, costs_};
   const auto [decision, is_new] = chain_decisions_.try_emplace({steps.size(), concurrency});

@@ -94,7 +94,7 @@ class BlockOperator {
     if (get_header(block).form != BlockForm::kDense) return fold_sparse_block(program, step, parameters, block);
     program.fold(step, parameters, {get_vector(block), vector_bytes_});
   }
-  // Call it once between the last fold_block and any other use of the block.
+  // Call it between the last fold_block and any other use of the block.
   void seal_block(std::byte* block) const {
     if (get_header(block).form == BlockForm::kSparse) sort_elements(block);
   }

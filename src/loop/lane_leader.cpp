@@ -97,6 +97,7 @@ Snapshot LaneLeader::run_steps() {
                   .discarded_step_count = statistics_.discarded_step_count,
                   .parameter_change_count = statistics_.parameter_change_count};
   turn_.concurrency = concurrency;
+  turn_.combines_inputs = context_.options.in_place_check_interval == 1;
   turn_.is_lockstep = batch.is_lockstep;
   turn_.planning = batch.is_lockstep ? detail::BatchPlanning() : planner_.plan_batch(batch.steps, window, concurrency);
   if (carry_.get_next_step() < context_.timeouts.get_lockstep_end()) layout_policy_.record_slow_turn();
@@ -150,7 +151,7 @@ Snapshot LaneLeader::run_steps() {
   prefetch_working_set(batch, result);
   state_.budget.start_period();
   ++turn_.result_count;
-  const BatchSignals& signals = turn_.signals[worker_.get_finished_count() % turn_.signals.size()] =
+  BatchSignals& signals = turn_.signals[worker_.get_finished_count() % turn_.signals.size()] =
       get_header(result.totals).signals;
   batch.sample.time = std::chrono::nanoseconds(signals.time_ns);
   batch.sample.output_bytes = signals.output_bytes;
@@ -171,6 +172,8 @@ Snapshot LaneLeader::run_steps() {
     planner_.finish_batch(batch.steps, batch.sample.window, result);
     if (!signals.needs_verdict) carry_.release_slices(batch.sample.validated_step_count);
   }
+  // The leaders have accepted different steps, so this batch verifies neither output nor a snapshot.
+  signals.needs_verdict = signals.needs_verdict || speculator_.has_step_mismatch();
   must_snapshot_ = worker_.finish_batch(signals) || must_snapshot_;
   must_halt_ = must_halt_ || signals.must_halt;
   // A lockstep batch can block some leaders only. The lengths of the next batches do not depend on its result, so such

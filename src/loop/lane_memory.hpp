@@ -39,6 +39,8 @@ struct Turn {
   bool is_lockstep = false;                 // The batch's one step is the only step in flight.
   bool is_blocked = false;                  // The leader has no carry, so the ranks skip all folds.
   bool has_snapshot = false;
+  bool combines_inputs =
+      false;                   // With StepLayout::kInPlace, each rank folds on the identity, and applies the operator.
   bool needs_verdict = false;  // kVerdict: a rank has asked for it.
   bool is_last = false;        // kVerdict: no batch follows it.
   // With a deadline, the ranks share one work budget. The first that calls `fold` or `apply` sets has_progress.
@@ -69,11 +71,12 @@ struct FoldOrder {
 // A step whose parameters are the true ones.
 struct AcceptedStep {
   Slot slot = kNoSlot;
-  Slot carry_slot = kNoSlot;  // As in its FoldOrder.
+  Slot carry_slot = kNoSlot;  // With has_uniform_parameters as in its FoldOrder, and otherwise the true carry.
   int state_count = 0;        // The lane's later ranks lack their states, because of an exception in failed_phase.
   StepLayout layout = StepLayout::kDirect;
   StepPhase failed_phase = StepPhase::kScan;
   bool has_new_parameters = false;
+  bool has_predicted_fold = false;  // The carry of its FoldOrder differs from the one in carry_slot.
 };
 
 struct alignas(64) TurnReport {
@@ -88,7 +91,7 @@ struct LaneShape {
   Slot frame_count = 0;
   std::uint64_t max_turn_step_count = UINT64_MAX;  // The most steps that the leader accepts between two turns.
   bool has_blocks = false;                         // False if every step has StepLayout::kDirect.
-  bool has_carries = false;                        // False if neither a follower nor a state log reads them.
+  bool has_carries = false;                        // False if only the leader needs them.
 
   // A rank with a backlog folds nothing, so at most max_window + 1 accepted steps await `apply`. Each has two blocks
   // and a carry. A step in flight has one of each.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <system_error>
 #include <utility>
 
@@ -67,7 +68,8 @@ LaneScan::LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_s
         .slot = layout == StepLayout::kSeparate ? step.frame_slot : step.input_slot,
         .carry_slot = step.carry_slot,
         .has_parameters = *parameters[index] != nullptr,
-        .repeats_parameters = *parameters[index] == (index > 0 ? *parameters[index - 1] : ordered_parameters_)};
+        .repeats_parameters = state_.has_uniform_parameters &&
+                              *parameters[index] == (index > 0 ? *parameters[index - 1] : ordered_parameters_)};
   }
   if (!steps.empty()) ordered_parameters_ = *parameters.back();
 }
@@ -201,10 +203,16 @@ void LaneScan::retain_result(std::uint64_t step) {
   }
   RANKSCAN_ASSERT(step - retired_step_count_ <= memory_.get_shape().max_window);
   StepInFlight& scanned = get_step(step);
+  const std::span true_carry(carry, operation_.get_vector_bytes());
+  const bool has_predicted_fold =
+      !state_.has_uniform_parameters &&
+      std::memcmp(memory_.get_carry(scanned.carry_slot).data(), carry, true_carry.size()) != 0;
+  if (has_predicted_fold) set_parameter_carry(step, true_carry);
   AcceptedStep& accepted = memory_.get_accepted_step(step);
   accepted = {.carry_slot = std::exchange(scanned.carry_slot, kNoSlot),
               .layout = scanned.layout,
-              .has_new_parameters = has_new_parameters};
+              .has_new_parameters = has_new_parameters || !state_.has_uniform_parameters,
+              .has_predicted_fold = has_predicted_fold};
   if (!get_header(scanned.total).has_vector()) [[unlikely]] {
     accepted.failed_phase = StepPhase::kScan;
   } else if (scanned.layout == StepLayout::kDirect) {

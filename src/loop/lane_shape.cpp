@@ -15,6 +15,8 @@ constexpr std::uint64_t kInPlaceBlocksPerStep = 8;
 // The states of a rounding operator take memory in addition to the window's, so a rank applies them once it has about
 // this many bytes.
 constexpr std::uint64_t kTurnStateBytes = std::uint64_t{64} << 10U;
+// Without has_uniform_parameters, each accepted step holds a dense carry until the lane has applied it.
+constexpr std::uint64_t kTurnCarryBytes = std::uint64_t{4} << 20U;
 // The used bytes of a lane's sparse inputs in flight, for each of its ranks. A smaller lane counts as this many ranks.
 constexpr std::uint64_t kSparseWindowBytes = std::uint64_t{192} << 10U;
 constexpr int kMinSparseRankCount = 8;
@@ -37,7 +39,7 @@ LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGe
   LaneShape shape{.rank_count = rank_count,
                   .max_window = find_window(scale * kMaxWindowBytes, /*is_power_of_two=*/scale == 1),
                   .has_blocks = has_lane_inputs && (operation.is_sparse() || rank_count > 1),
-                  .has_carries = rank_count > 1 || settings.has_state_log};
+                  .has_carries = rank_count > 1 || settings.has_state_log || !settings.has_uniform_parameters};
   // Sparse blocks mostly take address space, of which a lane has enough for 3/4 of two batches. Their memory is limited
   // at run time.
   if (shape.has_blocks && operation.is_sparse()) {
@@ -50,6 +52,10 @@ LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGe
     }
   } else if (rank_count > 1 && operation.get_block_bytes() <= detail::kLaneMemoryBytesPerRank / 2) {
     shape.frame_count = static_cast<Slot>(find_window(kMaxWindowBytes));
+  }
+  if (!settings.has_uniform_parameters) {
+    shape.max_turn_step_count =
+        std::min(shape.max_turn_step_count, std::max<std::uint64_t>(kTurnCarryBytes / operation.get_vector_bytes(), 1));
   }
   return shape;
 }

@@ -23,6 +23,7 @@ struct LaneSettings {
   detail::BatchScope scope = detail::BatchScope::kRanks;
   bool is_in_place = false;
   bool has_state_log = false;
+  bool has_uniform_parameters = false;
 };
 
 // LaneShape::max_window is equal on all ranks. With BatchScope::kRanks, each rank is a lane of its own.

@@ -13,8 +13,9 @@ struct RankState {
   BlockOperator& operation;
   WorkBudget& budget;
   int rank = 0;
-  int rank_index = 0;        // In the lane, whose leader has 0.
-  bool is_in_place = false;  // The program has made that promise, and the operator is exact.
+  int rank_index = 0;                   // In the lane, whose leader has 0.
+  bool is_in_place = false;             // The program has made that promise, and the operator is exact.
+  bool has_uniform_parameters = false;  // Otherwise each rank computes each step's parameters from its true carry.
   LaneMemory memory;
 
   [[nodiscard]] int get_lane_rank_count() const noexcept { return memory.get_shape().rank_count; }

@@ -23,7 +23,8 @@ LaneMemory make_lane_memory(const LoopContext& context, BatchScanner& scanner) {
                                              .max_steps_in_flight = scanner.get_max_steps_in_flight(),
                                              .scope = scanner.get_scope(),
                                              .is_in_place = context.is_in_place(),
-                                             .has_state_log = context.store && context.store->has_state_log()});
+                                             .has_state_log = context.store && context.store->has_state_log(),
+                                             .has_uniform_parameters = context.options.has_uniform_parameters});
   return {context.operation, shape, scanner.get_lane().get_memory()};
 }
 
@@ -39,6 +40,7 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
              .rank = context.communicator.rank(),
              .rank_index = scanner_.get_rank_index(),
              .is_in_place = context.is_in_place(),
+             .has_uniform_parameters = context.options.has_uniform_parameters,
              .memory = make_lane_memory(context, scanner_)},
       folder_(state_),
       applier_(state_, folder_, context.store.get(), start.step) {
@@ -199,7 +201,7 @@ Snapshot RankWorker::settle_steps(TrueCarry* carry, bool waits_for_disks, const 
 }
 
 [[gnu::hot]] void RankWorker::set_verified_step_count(std::uint64_t step_count) {
-  if (!state_.is_in_place || !context_.store) return;
+  if (!context_.store || (!state_.is_in_place && state_.has_uniform_parameters)) return;
   verified_step_count_ = std::max(verified_step_count_, step_count);
   context_.store->set_verified_step_count(verified_step_count_);
 }

@@ -53,8 +53,8 @@ class RankWorker {
   // Collective, with no batch in flight. `run_turn` runs a turn of the kind kVerdict, and returns its snapshot. Returns
   // the state after all accepted steps, or throws the agreed failure of one. `carry` is null on a follower.
   Snapshot settle_steps(TrueCarry* carry, bool waits_for_disks, const std::function<Snapshot()>& run_turn);
-  // Releases the output of the steps before step_count. Until all lanes have checked an in-place step, its output may
-  // come from a wrong state.
+  // Releases the output of the steps before step_count. Until all ranks have checked a step's parameters and the
+  // promise of is_in_place, its output may come from a wrong state.
   void set_verified_step_count(std::uint64_t step_count);
   // Waits for all batches, and ignores their outcomes.
   void complete_requests() noexcept {

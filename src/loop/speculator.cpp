@@ -77,7 +77,7 @@ Speculator::Speculator(RankState& state, StepApplier& applier, TrueCarry& carry,
     if (total.has_step_mismatch) {
       // Every leader gets this flag, and the verdict passes it to the followers.
       applier_.record_failure(make_divergence_failure(carry_.get_next_step(), total.step));
-      has_failed_ = true;
+      has_step_mismatch_ = true;
     }
     entry.has_true_parameters = entry.has_true_parameters || chained_count.has_value();
     if (total.is_fold_skipped || (chained_count && step >= steps.front() + *chained_count)) [[unlikely]] {

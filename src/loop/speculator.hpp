@@ -47,7 +47,8 @@ class Speculator {
   [[nodiscard]] std::uint64_t get_next_new_step() const noexcept { return next_new_step_; }
   [[nodiscard]] std::uint64_t get_discarded_step_count() const noexcept { return statistics_.discarded_step_count; }
   // True if no step can be validated before a verdict. It is equal on all ranks if the totals' flags were.
-  [[nodiscard]] bool is_blocked() const noexcept { return has_failed_ || !carry_.is_known(); }
+  [[nodiscard]] bool is_blocked() const noexcept { return has_failed_ || has_step_mismatch_ || !carry_.is_known(); }
+  [[nodiscard]] bool has_step_mismatch() const noexcept { return has_step_mismatch_; }
   [[nodiscard]] bool is_finished() const noexcept { return carry_.get_next_step() == end_step_; }
 
  private:
@@ -86,6 +87,7 @@ class Speculator {
   std::uint64_t next_new_step_;
   std::uint64_t discarded_count_ = 0;
   bool has_failed_ = false;                    // get_parameters has thrown on the true carry.
+  bool has_step_mismatch_ = false;             // The leaders have put different steps into one batch.
   StepProgram::Parameters latest_parameters_;  // Of the latest accepted step, or null.
   std::vector<const StepProgram::Parameters*> selected_parameters_;
   std::vector<Entry> entries_;                  // A ring whose size is a power of two.

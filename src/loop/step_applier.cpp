@@ -46,20 +46,42 @@ void StepApplier::enable_checks(std::uint64_t first_step, std::uint64_t interval
   }
   if (failure_ != nullptr && !follows_apply(*failure_, next_step_, state_.rank)) return BacklogCause::kFailure;
   if (!state_.budget.try_reserve_apply(output_bytes_)) return BacklogCause::kBudget;
+  if (!state_.has_uniform_parameters && !restore_true_parameters(accepted)) return BacklogCause::kFailure;
   if (next_step_ == next_checked_step_) compute_successor(state);
+  const bool has_fold_failed = check_interval_ == 1 && sequential_state_ == nullptr && !check_fold(state);
   if (store_ != nullptr && store_->has_state_log()) log_state(accepted, state);
   is_stored_ = store_ != nullptr && store_->needs_output(next_step_);
   try {
-    state_.operation.apply_block(state_.program, next_step_, folder_.get_parameters(next_step_), state, *this);
+    state_.operation.apply_block(state_.program, next_step_, get_parameters(), state, *this);
   } catch (...) {
     record_failure(next_step_, StepPhase::kApply, convert_current_exception(StatusCode::kOperatorFailed));
     return BacklogCause::kFailure;
   }
-  if (successor_ != nullptr && !check_successor(state)) return BacklogCause::kFailure;
+  if (has_fold_failed || (successor_ != nullptr && !check_successor(state))) return BacklogCause::kFailure;
   if (store_ != nullptr) store_->end_step();
   sequential_state_.reset();
+  true_parameters_.reset();
   ++next_step_;
   return BacklogCause::kNone;
+}
+
+// Returns false after recording a failure.
+bool StepApplier::restore_true_parameters(const AcceptedStep& accepted) {
+  try {
+    true_parameters_ = state_.program.get_parameters(next_step_, state_.memory.get_carry(accepted.carry_slot), nullptr);
+    if (!accepted.has_predicted_fold ||
+        state_.program.are_equal(folder_.get_parameters(next_step_), true_parameters_.get())) {
+      return true;
+    }
+    record_failure(make_divergence_failure(next_step_, next_step_));
+  } catch (...) {
+    record_failure(next_step_, StepPhase::kGetParameters, convert_current_exception(StatusCode::kOperatorFailed));
+  }
+  return false;
+}
+
+const void* StepApplier::get_parameters() const noexcept {
+  return true_parameters_ != nullptr ? true_parameters_.get() : folder_.get_parameters(next_step_);
 }
 
 void StepApplier::log_state(const AcceptedStep& accepted, const std::byte* state) {
@@ -70,7 +92,7 @@ void StepApplier::log_state(const AcceptedStep& accepted, const std::byte* state
 }
 
 // Computes state·input from this rank's own vector. Either may overflow although the state does not, and the step is
-// then left to the lane's check.
+// then left to check_fold, or to the lane's check.
 [[gnu::noinline]] void StepApplier::compute_successor(const std::byte* state) {
   next_checked_step_ += check_interval_;
   if (successor_ != nullptr) return;
@@ -79,11 +101,32 @@ void StepApplier::log_state(const AcceptedStep& accepted, const std::byte* state
   operation.initialize_input(next_step_, input.get());
   successor_ = operation.allocate_blocks(1);
   const Status error = catch_exception([&] {
-    operation.fold_block(state_.program, next_step_, folder_.get_parameters(next_step_), input.get());
+    operation.fold_block(state_.program, next_step_, get_parameters(), input.get());
     operation.seal_block(input.get());
     operation.combine_block(state, input.get(), successor_.get());
   });
   if (!error.ok() || !get_header(successor_.get()).has_vector()) successor_.reset();
+}
+
+// Compares what `fold` makes of the state with the successor. Without a successor, that result takes its role, as in a
+// step that runs rank after rank. Returns false after recording a failure, which follows this rank's `apply`.
+[[gnu::noinline]] bool StepApplier::check_fold(const std::byte* state) {
+  const BlockOperator& operation = state_.operation;
+  AlignedBuffer folded = operation.allocate_blocks(1);
+  operation.copy_block(state, folded.get());
+  const Status error =
+      catch_exception([&] { operation.fold_block(state_.program, next_step_, get_parameters(), folded.get()); });
+  if (successor_ != nullptr) {
+    const auto index = error.ok() ? operation.find_difference(folded.get(), successor_.get()) : std::nullopt;
+    if (index) record_failure(make_promise_failure(next_step_, state_.rank, state_.rank, *index));
+    return !index;
+  }
+  if (error.ok()) {
+    successor_ = std::move(folded);
+  } else {
+    record_failure(next_step_, StepPhase::kInPlaceFold, error);
+  }
+  return error.ok();
 }
 
 [[gnu::noinline]] bool StepApplier::check_successor(const std::byte* state) {

@@ -56,7 +56,10 @@ class StepApplier final : private StepOutput {
 
   BacklogCause apply_next_step();
   void log_state(const AcceptedStep& accepted, const std::byte* state);
+  bool restore_true_parameters(const AcceptedStep& accepted);
+  [[nodiscard]] const void* get_parameters() const noexcept;
   void compute_successor(const std::byte* state);
+  bool check_fold(const std::byte* state);
   bool check_successor(const std::byte* state);
 
   RankState& state_;
@@ -70,7 +73,8 @@ class StepApplier final : private StepOutput {
   std::uint64_t check_interval_ = 0;
   std::uint64_t digest_ = 0;
   std::uint64_t output_bytes_ = 0;
-  // Both belong to the next step, or are null.
+  // These three belong to the next step, or are null.
+  StepProgram::Parameters true_parameters_;
   AlignedBuffer sequential_state_;
   AlignedBuffer successor_;
   std::unique_ptr<StepFailure> failure_;  // Null, or final. Its message stays out of the working set.

@@ -50,9 +50,9 @@ StepFailure make_promise_failure(std::uint64_t step, int first_rank, int last_ra
       "their vector v with v combined with the rank's input",
       element_index);
   if (first_rank != last_rank) {
-    message += fmt::format(
-        ". This check covers ranks {} to {}; with in_place_check_interval = 1, the loop also checks each rank's apply",
-        first_rank, last_rank);
+    message +=
+        fmt::format(". This check covers ranks {} to {}; with in_place_check_interval = 1, the loop checks each rank",
+                    first_rank, last_rank);
   }
   return make_step_failure(step, StepPhase::kPromise, last_rank, {StatusCode::kInvalidArgument, std::move(message)});
 }

@@ -86,13 +86,32 @@ namespace rankscan::loop {
     return;
   }
   try {
-    state_.operation.fold_block(state_.program, step, parameters, block);
+    const Turn& turn = state_.memory.get_turn();
+    if (turn.combines_inputs && turn.layout == StepLayout::kInPlace && state_.rank_index > 0) {
+      combine_own_input(step, block);
+    } else {
+      state_.operation.fold_block(state_.program, step, parameters, block);
+    }
   } catch (...) {
     Status error = convert_current_exception(StatusCode::kOperatorFailed);
     // An in-place `fold` may yet succeed on the rank's state.
     if (!state_.is_in_place) errors_.emplace(step, std::move(error));
     get_header(block).has_fold_failed = true;
   }
+}
+
+// Replaces `block` with block·input, without relying on the promise of is_in_place.
+void StepFolder::combine_own_input(std::uint64_t step, std::byte* block) {
+  const BlockOperator& operation = state_.operation;
+  if (scratch_blocks_ == nullptr) scratch_blocks_ = operation.allocate_blocks(2);
+  std::byte* const input = scratch_blocks_.get();
+  std::byte* const result = input + operation.get_block_bytes();
+  operation.initialize_input(step, input);
+  operation.fold_block(state_.program, step, get_parameters(step), input);
+  operation.seal_block(input);
+  operation.seal_block(block);
+  operation.combine_elements(block, input, result);
+  operation.copy_block(result, block);
 }
 
 StepFailure StepFolder::find_failure(std::uint64_t accepted_step_count) const {

@@ -24,7 +24,7 @@ class StepFolder {
   // still hold this rank's states.
   void fold_steps(BatchParameters leader_parameters, bool has_backlog, std::byte* inputs = nullptr);
 
-  // Those of the step's latest `fold`, which are the true ones if the step is accepted.
+  // Those of the step's latest `fold`, which equal the leader's true ones if the step is accepted.
   [[nodiscard]] const void* get_parameters(std::uint64_t step) const noexcept {
     return parameters_[step & (parameters_.size() - 1)].get();
   }
@@ -39,11 +39,13 @@ class StepFolder {
   }
   void restore_parameters(std::span<const FoldOrder> orders, std::size_t index);
   void fold_step(std::uint64_t step, std::byte* block);
+  void combine_own_input(std::uint64_t step, std::byte* block);
 
   RankState& state_;
   std::vector<StepProgram::Parameters> parameters_;  // A ring, by step.
   StepProgram::Parameters previous_parameters_;      // Of the previous batch's last step. Null if this rank skipped it.
   std::optional<std::uint64_t> divergent_step_;
+  AlignedBuffer scratch_blocks_;            // Two, for combine_own_input.
   std::map<std::uint64_t, Status> errors_;  // Of each step's latest `fold`.
 };
 

@@ -31,7 +31,11 @@ class StepLoop:
     is_stop_requested() and on_progress(step_count, saved_step_count) are called once for each batch.
 
     is_in_place promises that fold and apply both combine this rank's input onto any vector that they get. The loop
-    checks each rank's promise in the steps that are multiples of in_place_check_interval; use 1 in tests.
+    checks each rank's promise in the steps that are multiples of in_place_check_interval, by default in all. With a
+    greater interval, a false promise can give a wrong result.
+
+    has_uniform_parameters promises that get_parameters returns the same value on all ranks, and that equal values also
+    give the same apply. Ranks then reuse parameters. The loop cannot check that promise completely.
     """
 
     communicator: Communicator
@@ -43,6 +47,7 @@ class StepLoop:
     deferred: bool = True
     is_in_place: bool = False
     in_place_check_interval: int | None = None
+    has_uniform_parameters: bool = False
     is_stop_requested: Callable[[], bool] | None = None
     on_start: Callable[[int], object] | None = None
     on_progress: Callable[[int, int], object] | None = None

@@ -86,6 +86,7 @@ class LoopRun {
     if (const py::object interval = loop.attr("in_place_check_interval"); !interval.is_none()) {
       options_.in_place_check_interval = convert_count(interval, 1, "in_place_check_interval");
     }
+    options_.has_uniform_parameters = get_parameters.is_none() || py::bool_(loop.attr("has_uniform_parameters"));
     if (is_sparse) {
       sparse_program_.emplace(program_, initial.dtype(), require_operator(operation_).get_element_shape(),
                               view_.element_bytes);

@@ -2,6 +2,7 @@
 
 import copy
 import dataclasses
+import decimal
 import itertools
 import math
 import os
@@ -82,9 +83,23 @@ class Terms:
 def test_parameters_equal_only_their_own_copies():
     values = [None, 0, False, 0.0, -0.0, math.nan, "0", (0,), [0], (0, 0), {"a": 0}, {"b": 0}, np.zeros(2), np.zeros(1),
               np.zeros(2, int), np.array([math.nan]), np.ma.array([0], mask=True), np.ma.array([999999]),
-              np.array([1 << 70]), np.array([1 << 71]), Terms(np.zeros(2)), Terms(np.ones(2))]
+              np.array([1 << 70]), np.array([1 << 71]), Terms(np.zeros(2)), Terms(np.ones(2)),
+              decimal.Decimal("2.5"), decimal.Decimal("2.50"), decimal.Decimal("NaN"), complex(0, 0), complex(0, -0.0),
+              np.array([0.0], np.longdouble), np.array([-0.0], np.longdouble), np.array([math.nan], np.clongdouble)]
     for first, second in itertools.product(values, repeat=2):
         assert are_equal(first, copy.deepcopy(second)) == (first is second), (first, second)
+
+
+@pytest.mark.parametrize("value_dtype", [np.int64, np.longdouble, np.clongdouble])
+def test_padding_of_parameters_is_ignored(value_dtype):
+    dtype = np.dtype([("tier", "u1"), ("fees", value_dtype, 2)], align=True)
+    first, second = (np.full(3 * dtype.itemsize, padding, np.uint8).view(dtype) for padding in (0x11, 0x22))
+    for table in (first, second):
+        table["tier"] = 1
+        np.add(np.ones((3, 2), value_dtype), 1, out=table["fees"])
+    assert are_equal(first, second) and are_equal(first[0], second[0])
+    second["fees"][2, 1] = 3
+    assert not are_equal(first, second) and not are_equal(first[2], second[2])
 
 
 def test_process_without_launcher_is_a_job_of_one_rank():
