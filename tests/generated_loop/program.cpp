@@ -232,6 +232,7 @@ std::string describe_program(std::span<const ExpectedLoop> program) {
                           spec.failure->step, spec.failure->rank);
     }
     if (spec.is_in_place) text += fmt::format(", in place with check interval {}", spec.in_place_check_interval);
+    if (spec.has_uniform_parameters) text += ", uniform parameters";
     if (spec.is_sparse) text += ", sparse";
     if (spec.broken_promise) {
       text += fmt::format(", function {} breaks the promise in step {} on rank {}",

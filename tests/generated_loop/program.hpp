@@ -60,8 +60,15 @@ struct LoopSpec {
   bool is_in_place = false;
   bool is_sparse = false;  // `fold` and `apply` take views. It implies is_in_place.
   std::uint64_t in_place_check_interval = 1;
+  bool has_uniform_parameters = true;
   // There, `fold` overwrites its vector, or `apply` leaves its state unchanged.
   std::optional<InjectedFailure> broken_promise;
+
+  // Selects the library's defaults, with which the loop relies on no promise of the program.
+  void enable_all_checks() {
+    in_place_check_interval = 1;
+    has_uniform_parameters = false;
+  }
 
   [[nodiscard]] bool can_operator_fail() const { return operand_failure_period != 0 || max_sum != INT64_MAX; }
   [[nodiscard]] bool has_failure(std::uint64_t step, Function function, int rank) const;

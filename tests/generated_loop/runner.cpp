@@ -31,7 +31,8 @@ class CheckedLoop {
                    .output = environment_.get_output_options(loop_index_),
                    .commit = spec_.is_blocking ? Commit::kBlocking : Commit::kDeferred,
                    .is_in_place = spec_.is_in_place,
-                   .in_place_check_interval = spec_.in_place_check_interval});
+                   .in_place_check_interval = spec_.in_place_check_interval,
+                   .has_uniform_parameters = spec_.has_uniform_parameters});
     const auto run_with = [&](auto fold, auto apply) {
       return loop.run(spec_.make_initial(previous_digest), std::bind_front(&CheckedLoop::get_parameters, this),
                       std::bind_front(fold, this), std::bind_front(apply, this));
@@ -69,9 +70,10 @@ class CheckedLoop {
  private:
   [[nodiscard]] bool has_false_promise() const { return spec_.is_exact && spec_.broken_promise; }
 
-  // A false `fold` reaches the carry, but a false `apply` only the later ranks of its step.
+  // Only if the program has asked for a sample of the checks. A false `fold` then reaches the carry, but a false
+  // `apply` only the later ranks of its step.
   [[nodiscard]] bool may_have_wrong_state(std::uint64_t step) const {
-    if (!has_false_promise()) return false;
+    if (!has_false_promise() || spec_.in_place_check_interval == 1) return false;
     const InjectedFailure& cause = *spec_.broken_promise;
     return step == cause.step ? rank_ > cause.rank : step > cause.step && cause.function == Function::kFold;
   }

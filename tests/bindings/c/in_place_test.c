@@ -148,6 +148,8 @@ static void test_results_equal_the_sequential_program_with_and_without_apply(voi
     CHECK(run_checked_loop(&loop) == RANKSCAN_OK);
     loop.in_place_check_interval = 0;
     CHECK(run_checked_loop(&loop) == RANKSCAN_OK);
+    loop.in_place_check_interval = 128;
+    CHECK(run_checked_loop(&loop) == RANKSCAN_OK);
     loop.apply = NULL;
     loop.apply_sparse = NULL;
     CHECK(run_checked_loop(&loop) == RANKSCAN_OK);
@@ -174,6 +176,9 @@ static void test_the_shorter_structure_of_an_earlier_header_is_accepted(void) {
   CHECK(run_checked_loop(&loop) == RANKSCAN_OK);
   loop.struct_size += sizeof(uint64_t);
   check_failure(&loop, "loop->struct_size");
+  loop = make_loop(1);
+  loop.struct_size = offsetof(rankscan_step_loop, apply_sparse) + sizeof(loop.apply_sparse);
+  CHECK(run_checked_loop(&loop) == RANKSCAN_OK);
 }
 
 static rankscan_operator* create_operator(uint32_t flags) {

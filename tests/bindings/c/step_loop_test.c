@@ -144,6 +144,8 @@ static void test_summary_counts_chained_steps_unless_it_is_from_an_earlier_heade
   Context context = kDefaultContext;
   rankscan_step_loop loop = make_loop(&context);
   loop.window = 32;
+  CHECK(check_complete_run(&loop).chained_step_count == 0);
+  loop.has_uniform_parameters = 1;
   CHECK(check_complete_run(&loop).chained_step_count > 0);
   const size_t earlier_size = offsetof(rankscan_step_loop_summary, chained_step_count);
   rankscan_step_loop_summary summary = {.struct_size = earlier_size};

@@ -76,7 +76,7 @@ def check_results():
         apply_dense(step, surcharge, successor, output)
         return successor
 
-    for options in [{}, {"in_place_check_interval": 1}, {"window": 1}]:
+    for options in [{}, {"in_place_check_interval": 128}, {"window": 1}, {"window": 1, "in_place_check_interval": 128}]:
         for apply in (apply_dense, return_successor):
             check_result(make_loop(is_in_place=True, **options).run(INITIAL, get_surcharge, fold_dense, apply))
         check_result(make_loop(**options).run_sparse(INITIAL, get_surcharge, apply_sparse, apply_sparse))

@@ -1,6 +1,7 @@
 """One rank of the step loop's Python tests: `step_loop_program.py NAME` runs check_NAME in an empty directory."""
 
 import dataclasses
+import datetime
 import os
 import signal
 import sys
@@ -55,7 +56,7 @@ def run_loop(initial=INITIAL, get_parameters=get_parameters, fold=fold, apply=ap
 
 def check_chained_steps():
     for window in (1, 32):
-        result = run_loop(window=window)
+        result = run_loop(window=window, has_uniform_parameters=True)
         check_result(result)
         assert (result.statistics["chained_step_count"] > 0) == (window > 1)
 
@@ -75,6 +76,20 @@ def check_windows():
         return reused
 
     check_result(run_loop(window=32, get_parameters=overwrite_parameters))
+
+    @dataclasses.dataclass
+    class Opening:
+        """Two datetimes of one instant are equal, whatever their time zones."""
+        time: datetime.datetime
+
+    def get_opening(step, carry):
+        zone = datetime.timezone(datetime.timedelta(minutes=int(carry[0])))
+        return Opening(datetime.datetime(2000, 1, 1, tzinfo=datetime.timezone.utc).astimezone(zone))
+
+    result = run_loop([0], get_opening, lambda *arguments: [1],
+                      lambda step, opening, state, output: output.add_to_digest(opening.time.utcoffset().seconds // 60),
+                      operator=rankscan.SUM, step_count=40, window=8)
+    assert result.digest == sum(range(40)) * world.size**2
 
 
 def check_failing_operator():

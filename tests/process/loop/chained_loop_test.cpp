@@ -24,11 +24,20 @@ CountedMap combine_maps(const CountedMap& lower, const CountedMap& upper) {
   return {upper.scale * lower.scale, upper.scale * lower.offset + upper.offset, lower.event_count + upper.event_count};
 }
 
+// Only a loop with uniform parameters chains its carry.
+StepLoopOptions make_chained_options(std::uint64_t step_count, std::uint64_t window, bool is_in_place = true) {
+  return {.step_count = step_count,
+          .window = window,
+          .is_in_place = is_in_place,
+          .in_place_check_interval = 128,
+          .has_uniform_parameters = true};
+}
+
 // In each step, the first event of a rank is on element 0.
 struct ChainedProgram {
   static constexpr std::uint64_t kElementCount = 100;
 
-  StepLoopOptions options{.step_count = 640, .window = 32, .is_in_place = true};
+  StepLoopOptions options = make_chained_options(640, 32);
   std::uint64_t rank_event_count = 2;
   std::uint64_t events_per_parameter = UINT64_MAX;  // Of element 0.
   std::uint64_t failure_period = 0;                 // If nonzero, the operator throws for one in this many results.
@@ -111,7 +120,7 @@ TEST_P(ChainedLoop, RareChangesOfTheParametersInterruptTheChain) {
 // The exceptions occur in totals, summaries, carries and states.
 TEST_P(ChainedLoop, StepsWhosePartialResultsThrowRunRankAfterRank) {
   run_chained(GetParam(), [](Communicator& communicator) {
-    ChainedProgram program{.options = {.step_count = 300, .window = 8, .is_in_place = true}, .failure_period = 3001};
+    ChainedProgram program{.options = make_chained_options(300, 8), .failure_period = 3001};
     for (const SpeculationStatistics& statistics : program.run_in_both_forms(communicator)) {
       EXPECT_GT(statistics.sequential_step_count, 0U);
       EXPECT_GT(statistics.chained_step_count, 0U);
@@ -122,7 +131,7 @@ TEST_P(ChainedLoop, StepsWhosePartialResultsThrowRunRankAfterRank) {
 // The rank never takes the result of its older batch in flight, from which the newer one would get its carry.
 TEST_P(ChainedLoop, ALocalExceptionWithTwoBatchesInFlightFailsAllRanksWithoutATimeout) {
   run_chained(GetParam(), [](Communicator& communicator) {
-    ChainedProgram program{.options = {.step_count = 640, .window = 64, .is_in_place = true}};
+    ChainedProgram program{.options = make_chained_options(640, 64)};
     program.options.on_progress = [&](const StepLoopProgress& progress) {
       if (communicator.rank() == 0 && progress.step_count > 200) throw std::runtime_error("a chosen step");
     };
@@ -140,7 +149,7 @@ TEST_P(ChainedLoop, ParametersThatChangeOnOneHostOnlyFailAllRanks) {
         const auto get_parameters = [&](std::uint64_t /*step*/, std::span<const std::uint64_t> carry) {
           return communicator.get_host_index() == deviating_host && carry[0] >= change_step * communicator.size();
         };
-        StepLoop loop(communicator, make_sum_operator<std::uint64_t>(), {.step_count = 256, .window = 64});
+        StepLoop loop(communicator, make_sum_operator<std::uint64_t>(), make_chained_options(256, 64, false));
         const Status status = catch_error([&] { loop.run({0}, get_parameters, count_step, ignore_state); });
         EXPECT_THAT(status.message(), testing::HasSubstr("returned different values on different ranks"));
       }
@@ -166,7 +175,8 @@ TEST(ChainedLoopAfterLockstep, AllLeadersChainAlikeAfterTheTotalOfOneHasFailed) 
       must_throw = communicator.rank() == 1 && step == 1 && !std::exchange(has_folded, true);
       count_step(step, parameters, input);
     };
-    StepLoop loop(communicator, make_operator("sum", std::uint64_t{0}, add, {.is_exact = true}), {.step_count = 400});
+    StepLoop loop(communicator, make_operator("sum", std::uint64_t{0}, add, {.is_exact = true}),
+                  make_chained_options(400, kAutoWindow, false));
     const auto result = loop.run(
         {0}, [](std::uint64_t /*step*/, std::span<const std::uint64_t> /*carry*/) { return true; }, fold, ignore_state);
     EXPECT_THAT(result.carry, testing::ElementsAre(1200));
@@ -181,8 +191,7 @@ double count_sent_bytes(const char* algorithm, std::uint64_t rank_event_count) {
   const std::string launch =
       fmt::format("-n 16 --virtual-nodes 8 --cores 1 --radix 8 --timeout 60s --algorithm {}", algorithm);
   const Records records = run_on_ranks(launch, [&](Communicator& communicator) {
-    ChainedProgram{.options = {.step_count = 640, .window = 128, .is_in_place = true},
-                   .rank_event_count = rank_event_count}
+    ChainedProgram{.options = make_chained_options(640, 128), .rank_event_count = rank_event_count}
         .run_and_check<Vector>(communicator);
     print_record(std::to_string(communicator.get_statistics().bytes));
   });

@@ -28,9 +28,15 @@ struct GeneratedJob {
   std::uint64_t kill_count = 0;
   std::string layout;
   bool allows_in_place = true;
+  bool has_all_checks = false;
 
   [[nodiscard]] std::vector<ExpectedLoop> generate_program(int group) const {
-    return generated::generate_program(seed * 2 + group, group_size, {.allows_in_place = allows_in_place});
+    std::vector<ExpectedLoop> program =
+        generated::generate_program(seed * 2 + group, group_size, {.allows_in_place = allows_in_place});
+    for (ExpectedLoop& loop : program) {
+      if (has_all_checks) loop.spec.enable_all_checks();
+    }
+    return program;
   }
 };
 
@@ -136,6 +142,12 @@ TEST_P(GeneratedProgram, HasTheSequentialResultAndOutputOrFailsAlikeOnAllRanks) 
 }
 
 TEST_P(GeneratedProgram, HasThemAlsoIfLoopsMayBeInPlace) { run_and_check_job(draw_job(GetParam())); }
+
+TEST_P(GeneratedProgram, HasThemAlsoWithTheDefaultChecks) {
+  GeneratedJob job = draw_job(GetParam());
+  job.has_all_checks = true;
+  run_and_check_job(job);
+}
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedProgram, testing::Range<std::uint64_t>(0, get_seed_count()));
 

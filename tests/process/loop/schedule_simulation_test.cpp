@@ -32,6 +32,7 @@ struct SimulatedRank {
               .operation = operation,
               .budget = budget,
               .rank = rules.rank,
+              .has_uniform_parameters = true,
               .memory = {operation, {.max_window = kMaxWindow, .frame_count = kMaxWindow + 1}, {}}},
         applier(state, folder, nullptr, start.step),
         carry(operation, applier, start),

@@ -39,7 +39,8 @@ using VectorHook = std::function<void(std::uint64_t step, std::span<PaddedMap> v
 struct LaneProgram {
   static constexpr std::uint64_t kElementCount = 4;
 
-  StepLoopOptions options{.step_count = 300, .is_in_place = true};
+  StepLoopOptions options{
+      .step_count = 300, .is_in_place = true, .in_place_check_interval = 128, .has_uniform_parameters = true};
   OperatorOptions operator_options{.is_exact = true};
   VectorHook before_fold = [](std::uint64_t /*step*/, std::span<PaddedMap> /*vector*/) {};
   VectorHook after_apply = [](std::uint64_t /*step*/, std::span<PaddedMap> /*vector*/) {};
@@ -237,7 +238,7 @@ TEST(SharedLane, ParametersThatDependOnTheRankFailAllRanksAlike) {
         return carry[0] > 0 && (deviating_rank == 4 ? step == 6 : step >= 100);
       };
       StepLoop loop(communicator, make_sum_operator<std::uint64_t>(),
-                    {.step_count = deviating_rank == 4 ? 8U : 300U, .window = 8});
+                    {.step_count = deviating_rank == 4 ? 8U : 300U, .window = 8, .has_uniform_parameters = true});
       const Status status = catch_error([&] {
         loop.run(
             {0}, get_parameters, [](auto /*step*/, bool /*parameters*/, std::span<std::uint64_t> input) { ++input[0]; },

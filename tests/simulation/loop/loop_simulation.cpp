@@ -200,6 +200,10 @@ void simulate_program(const Job& job, const std::vector<ExpectedLoop>& program, 
   const std::int64_t boundary_count = ProgramRun(job, program, tree_hashes, coverage).run_to_exit(random, {});
   ProgramRun(job, program, tree_hashes, coverage)
       .run_to_exit(random, {random.draw_between<std::size_t>(1, 4), boundary_count});
+  std::vector<ExpectedLoop> checked_program = program;
+  for (ExpectedLoop& loop : checked_program) loop.spec.enable_all_checks();
+  ProgramRun(job, checked_program, tree_hashes, coverage)
+      .run_to_exit(random, {random.draw_between<std::size_t>(0, 4), boundary_count});
 }
 
 void simulate_program_variants(const Job& job, std::uint64_t seed, Coverage& coverage) {
