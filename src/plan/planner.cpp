@@ -89,9 +89,10 @@ Plan make_prototype(const CallShape& shape, Payload payload, Agreement agreement
   Plan plan{.collective = shape.collective, .root = shape.root, .agreement = agreement, .payload = payload};
   plan.chaining = shape.chaining;
   plan.has_confirm = agreement == Agreement::kUniform && shape.commit == Commit::kBlocking;
-  // A deferred call confirms its predecessor only if every lane depends on every lane.
-  plan.synchronizes_compute = (has_total(shape.collective) && shape.collective != Collective::kReduce) ||
-                              (agreement != Agreement::kNone && !plan.has_confirm);
+  // A decision commits what the answering hosts have prepared, so no lane may prepare before all have entered. A
+  // deferred call also confirms its predecessor only if every lane depends on every lane.
+  plan.synchronizes_compute =
+      (has_total(shape.collective) && shape.collective != Collective::kReduce) || agreement != Agreement::kNone;
   plan.is_synchronizing = plan.synchronizes_compute || plan.has_confirm;
   return plan;
 }

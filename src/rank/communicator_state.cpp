@@ -108,9 +108,11 @@ void CommunicatorState::flush_group() {
 
 void CommunicatorState::wait_for_group(protocol::CallGroup& group) {
   if (&group == open_group_.get()) flush_group();
-  Status status;
+  RANKSCAN_ASSERT(!group.started_calls.empty());
+  // The last call succeeds only if all do, so one wait and its timeout cover the group.
+  const Status status = wait(*group.started_calls.back());
   for (protocol::PendingCall* pending : std::exchange(group.started_calls, {})) {
-    status = wait(*pending);  // If one fails, so does the last.
+    static_cast<void>(wait(*pending));
     release(*pending);
   }
   for (protocol::FusedCall& fused : group.fused_calls) fused.finish_members(status, rank_);

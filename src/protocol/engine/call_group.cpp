@@ -37,10 +37,10 @@ void CallGroup::add_member(PendingCall& pending, int rank, int rank_count) {
 }
 
 bool FusedCall::can_add(const Call& call) const {
-  if (call.collective == Collective::kBarrier) return true;
   const bool has_conflict =
       call.collective == Collective::kInclusiveScan ? has_exclusive_prefix_ || has_total_ : has_inclusive_prefix_;
-  return !has_conflict && input_.size() + call.count * call.operation.element_bytes <= kMaxFusedBytes;
+  return !has_conflict && (call.collective == Collective::kBarrier ||
+                           input_.size() + call.count * call.operation.element_bytes <= kMaxFusedBytes);
 }
 
 void FusedCall::add_member(PendingCall& pending, int rank, int rank_count) {
@@ -50,7 +50,7 @@ void FusedCall::add_member(PendingCall& pending, int rank, int rank_count) {
   signature_hash_ = XXH3_64bits_withSeed(&signature, sizeof signature, signature_hash_);
   has_exclusive_prefix_ |= plan::is_exclusive_scan(call.collective);
   has_inclusive_prefix_ |= call.collective == Collective::kInclusiveScan;
-  has_total_ |= call.collective != Collective::kBarrier && plan::has_total(call.collective);
+  has_total_ |= plan::has_total(call.collective);  // A total depends on every rank, as a barrier must.
   can_fail_ |= signature.can_fail != 0;
   is_exact_ &= signature.is_exact != 0;
   try {

@@ -84,6 +84,32 @@ TEST(LeaderFaults, ATimeoutNamesALeaderThatStoppedBeforeItsLaneHadAllInputs) {
   }
 }
 
+// The other hosts need no value from the silent one: it has the last rank, or neither the root nor an ancestor of
+// theirs.
+TEST(SilentHost, FailsACallThatItHasNotEntered) {
+  for (const Collective collective : {Collective::kExclusiveScan, Collective::kInclusiveScan, Collective::kBroadcast}) {
+    const std::string launch =
+        fmt::format("-n 3 --virtual-nodes 3 --timeout {}ms", 1000 + static_cast<int>(collective));
+    const Records records = run_on_ranks(launch, [&](Communicator& world) {
+      world.barrier().throw_if_failed();
+      if (world.rank() == 2) {
+        const pid_t agent = getppid();
+        pause_process(milliseconds(100));  // The agent may have to repeat a message of the barrier.
+        kill(agent, SIGSTOP);
+        pause_process(milliseconds(2500));
+        kill(agent, SIGCONT);
+      } else {
+        pause_process(milliseconds(500));
+      }
+      const Status status = run_checked_call(world, {.collective = collective});
+      print_record(describe_status(status));
+      EXPECT_EQ(status.code(), StatusCode::kTimeout);
+      EXPECT_THAT(status.failed_ranks(), ElementsAre(2));
+    });
+    if (!is_rank_process()) expect_equal_records(records, 3);
+  }
+}
+
 // The paused host is the subgroup's first, so the other one alone is no quorum of the subgroup's hosts.
 TEST(SubgroupFaults, TwoHostsOfALargerJobGetOneOutcomeAlsoAfterTheJobHasRecovered) {
   const Records records = run_on_ranks("-n 5 --virtual-nodes 5 --timeout 1s", [](Communicator& world) {

@@ -148,6 +148,35 @@ TEST_P(Requests, AFailedCallHasOneMessageInAnyOrderOfWaits) {
   expect_equal_records(run_on_ranks("-n 6 --timeout 20s " + GetParam(), fail_two_calls), kRankCount);
 }
 
+TEST(Groups, ABarrierBesideAScanWaitsForTheLastRankWithoutAgreement) {
+  run_on_ranks("-n 3 --flat --agreement none --timeout 20s", [](Communicator& communicator) {
+    for (const Collective collective : {Collective::kExclusiveScan, Collective::kInclusiveScan}) {
+      if (communicator.rank() == 2) std::this_thread::sleep_for(std::chrono::milliseconds(200));
+      std::array entry_time = {std::chrono::steady_clock::now().time_since_epoch().count()};
+      communicator.begin_group();
+      StartedCall scan(communicator, {.collective = collective});
+      Request barrier = communicator.start_barrier();
+      communicator.end_group();
+      barrier.wait().throw_if_failed();
+      const auto exit_time = std::chrono::steady_clock::now().time_since_epoch().count();
+      scan.expect_outcome(scan.request.wait());
+      communicator.broadcast(entry_time, 2).throw_if_failed();
+      EXPECT_GE(exit_time, entry_time[0]);
+    }
+  });
+}
+
+// Each fused call takes a small part of the timeout, and all of them take several times the timeout.
+TEST(Groups, AllFusedCallsShareOneTimeout) {
+  run_on_ranks("-n 2 --virtual-nodes 2 --link-delay 50ms --timeout 1s", [](Communicator& communicator) {
+    std::deque<StartedCall> calls;
+    communicator.begin_group();
+    for (int index = 0; index < 240; ++index) calls.emplace_back(communicator, CallSpec{.count = 1024});
+    communicator.end_group();
+    EXPECT_EQ(calls.front().request.wait().code(), StatusCode::kTimeout);
+  });
+}
+
 TEST_P(Requests, TestAloneCompletesACall) {
   run_job([](Communicator& communicator) {
     for (const Commit commit : {Commit::kBlocking, Commit::kDeferred}) {
