@@ -1,5 +1,7 @@
 # Which MPI calls to execute
 
+> The timing trials, the delayed attachment and the cache of this entry were later [deleted](mpi-route-divergence.md).
+
 ## Problem
 
 Preloading made some programs slower. With 8 ranks of Open MPI 4.1, consecutive 8-byte calls of `MPI_Exscan` took 2.0 µs
