@@ -66,7 +66,7 @@ CLI::Option* add_real_node_options(CLI::App& command, LaunchOptions& options) {
   for (CLI::Option* const option :
        {command.add_option("--rendezvous", options.rendezvous,
                            "HOST:PORT of node 0, then after commas those of nodes that start the job if it is missing; "
-                           "on a spare or a replacement, of any running node"),
+                           "on a spare or a replacement, also that of any running node"),
         command.add_option("--key-file", options.key_file, "The job key, from `rankscan keygen`")}) {
     option->needs(nodes);
     nodes->needs(option);

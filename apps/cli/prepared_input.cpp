@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "cli/input_options.hpp"
+#include "cli/replay_identity.hpp"
 #include "replay/event_source.hpp"
 #include "replay/input/csv/books_file.hpp"
 #include "replay/input/csv/number_reader.hpp"
@@ -124,6 +125,7 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
   }
   replay::EventSource source(input);
   fit_launch_to_books(source.get_book_count(), launch);
+  launch.identity = make_replay_identity(config, source);
   if (config.step_count == 0) {
     // With a surcharge the result depends on the step count, so its default must not depend on the rank count.
     config.step_count = replay::read_resumed_step_count(config).value_or(

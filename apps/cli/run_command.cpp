@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cli/launch_options.hpp"
+#include "job/command_identity.hpp"
 #include "launcher/launcher.hpp"
 
 namespace rankscan::cli {
@@ -10,12 +11,18 @@ namespace rankscan::cli {
 void add_run_command(CLI::App& app, int& exit_status) {
   struct RunOptions {
     LaunchOptions launch;
+    std::string job_name;
     std::string program;
   };
   const auto options = std::make_shared<RunOptions>();
   CLI::App* const command = app.add_subcommand("run", "Start a program as the ranks of a job");
   add_launch_options(*command, options->launch);
   command->add_flag("!--no-label", options->launch.is_output_labelled, "Do not prefix output lines with the rank");
+  command
+      ->add_option(
+          "--job-name", options->job_name,
+          "Identifies the job instead of the program and its arguments, which may then differ between machines")
+      ->needs("--nodes");
   command->add_option("program", options->program, "The program and its arguments, after --")->required();
   // A list option would split an argument of the form [a,b].
   command->prefix_command();
@@ -30,6 +37,7 @@ void add_run_command(CLI::App& app, int& exit_status) {
     }
     if (has_separator) arguments.erase(separator);
     arguments.insert(arguments.begin(), options->program);
+    options->launch.identity = job::make_command_identity(options->job_name, arguments);
     exit_status = launcher::run_launcher(options->launch, arguments);
   });
 }

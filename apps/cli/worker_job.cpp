@@ -48,6 +48,7 @@ int launch_workers(job::LaunchOptions options, const std::string& name, std::vec
   arguments.insert(arguments.begin(), {std::filesystem::read_symlink("/proc/self/exe"), name,
                                        fmt::format("{}={}", kFilterOption, filter.get_path())});
   options.is_output_labelled = false;
+  options.identity.parameters.insert(options.identity.parameters.begin(), {"the program", "rankscan " + name});
   return launcher::run_launcher(options, arguments, service);
 }
 

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <poll.h>
-#include <xxhash.h>
 
 #include <set>
 
@@ -37,7 +36,6 @@ protocol::JobSettings resolve_settings(const AgentOptions& options, const job::H
 protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const HostCores& cores) {
   const job::LaunchOptions& job = options.job;
   const HostNetwork& network = options.network;
-  const std::string first_name = job::split_rendezvous(job.rendezvous).front();
   protocol::FormationOptions formation{
       .rank_count = job.rank_count,
       .host_count = options.host_count,
@@ -52,7 +50,7 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
                                               .parenthesisation = running.plan.parenthesisation});
           },
       .is_rendezvous_host = network.is_rendezvous_host,
-      .rendezvous_hash = XXH32(first_name.data(), first_name.size(), 0),
+      .identity = job::get_job_identity(job),
       .contacts = network.contacts,
       .generate_random_id = transport::generate_random_id,
       .get_max_payload_bytes = get_max_payload_bytes};

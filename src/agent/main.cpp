@@ -29,6 +29,7 @@ AgentOptions receive_options() {
   options.job.recover_timeout_ns = request->recover_timeout_ns;
   options.job.rendezvous = request->rendezvous;
   options.job.is_pinning_disabled = request->is_pinning_disabled;
+  options.job.identity = request->identity;
   if (packet->descriptors.size() > 1) {
     options.network = {.socket = std::move(packet->descriptors[1]), .spans_machines = true};
   } else if (request->local_rank_count < request->rank_count) {

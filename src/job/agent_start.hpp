@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "protocol/epoch_config.hpp"
+#include "protocol/membership/job_identity.hpp"
 
 namespace rankscan::job {
 
@@ -22,10 +23,11 @@ struct AgentStartRequest {
   protocol::Key key{};
   bool is_rendezvous_host = false;
   bool is_pinning_disabled = false;
+  protocol::JobIdentity identity;
 
   static auto get_fields(auto& self) {
     return std::tie(self.rank, self.rank_count, self.local_rank_count, self.recover_timeout_ns, self.rendezvous,
-                    self.key, self.is_rendezvous_host, self.is_pinning_disabled);
+                    self.key, self.is_rendezvous_host, self.is_pinning_disabled, self.identity);
   }
 };
 

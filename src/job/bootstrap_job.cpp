@@ -81,6 +81,7 @@ ForeignJob exchange_job_description(const Bootstrap& bootstrap, const Environmen
   const auto description = nlohmann::json::parse(gather_contributions(bootstrap, contribution).front());
   if (description.contains("error")) throw Error(StatusCode::kUnavailable, description["error"].get<std::string>());
   job.identity = fmt::format("{} {}", description["identity"].get<std::uint64_t>(), first_local_rank);
+  job.options.identity.parameters = {{"the bootstrap's identifier", description["identity"].dump()}};
   job.options.rendezvous = description["rendezvous"].get<std::string>();
   job.key = transport::parse_key(description["key"].get<std::string>());
   return job;

@@ -17,6 +17,7 @@ struct LauncherVariables {
   const char* local_rank;
   const char* local_size;  // Null for Slurm, which has a list.
   std::array<const char*, 4> identity;
+  std::array<const char*, 2> job_identifiers;  // Equal on all hosts of a job.
 };
 
 // Innermost first: torchrun and mpirun can run inside a Slurm step, whose variables their ranks inherit.
@@ -25,18 +26,21 @@ constexpr std::array<LauncherVariables, 4> kLaunchers = {{
      "WORLD_SIZE",
      "LOCAL_RANK",
      "LOCAL_WORLD_SIZE",
-     {"MASTER_ADDR", "MASTER_PORT", "TORCHELASTIC_RESTART_COUNT", "GROUP_RANK"}},
+     {"MASTER_ADDR", "MASTER_PORT", "TORCHELASTIC_RESTART_COUNT", "GROUP_RANK"},
+     {"TORCHELASTIC_RUN_ID"}},
     {"OMPI_COMM_WORLD_RANK",
      "OMPI_COMM_WORLD_SIZE",
      "OMPI_COMM_WORLD_LOCAL_RANK",
      "OMPI_COMM_WORLD_LOCAL_SIZE",
-     {"PMIX_NAMESPACE", "PMIX_SERVER_URI2", "PMIX_SERVER_URI4"}},
+     {"PMIX_NAMESPACE", "PMIX_SERVER_URI2", "PMIX_SERVER_URI4"},
+     {"PMIX_NAMESPACE"}},
     {"PMI_RANK", "PMI_SIZE", "MPI_LOCALRANKID", "MPI_LOCALNRANKS", {"PMI_PORT"}},
     {"SLURM_PROCID",
      "SLURM_STEP_NUM_TASKS",
      "SLURM_LOCALID",
      nullptr,
-     {"SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_NODEID"}},
+     {"SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_NODEID"},
+     {"SLURM_JOB_ID", "SLURM_STEP_ID"}},
 }};
 
 constexpr const LauncherVariables* kTorchrun = kLaunchers.data();
@@ -152,6 +156,11 @@ void read_placement(const Environment& environment, const LauncherVariables& lau
   if (job.local_rank_count < 1 || job.local_rank_count > job.options.rank_count) {
     throw Error(StatusCode::kInvalidArgument, fmt::format("the launcher reports {} local ranks in a job of {}",
                                                           job.local_rank_count, job.options.rank_count));
+  }
+  for (const char* const name : launcher.job_identifiers) {
+    if (const std::optional<std::string> value = name != nullptr ? environment(name) : std::nullopt) {
+      job.options.identity.parameters.push_back({name, *value});
+    }
   }
   if (is_one_rank_per_host(environment, launcher)) {
     job.local_rank_count = 1;

@@ -30,4 +30,13 @@ std::vector<std::string> split_rendezvous(std::string_view rendezvous) {
   return names;
 }
 
+protocol::JobIdentity get_job_identity(const LaunchOptions& options) {
+  std::string name = split_rendezvous(options.rendezvous).front();
+  // The interface of a link-local address is each host's own.
+  if (const std::size_t start = name.find('%'); start != std::string::npos) name.erase(start, name.find(']') - start);
+  protocol::JobIdentity identity = options.identity;
+  identity.rendezvous_names = {std::move(name)};
+  return identity;
+}
+
 }  // namespace rankscan::job

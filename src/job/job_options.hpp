@@ -9,6 +9,7 @@
 #include "base/duration.hpp"
 #include "plan/planner.hpp"
 #include "protocol/epoch_config.hpp"
+#include "protocol/membership/job_identity.hpp"
 
 namespace rankscan::job {
 
@@ -46,6 +47,7 @@ struct LaunchOptions {
   std::string key_file;
   std::string state_directory;  // Empty for the default.
   bool is_new_job_forced = false;
+  protocol::JobIdentity identity;  // Without the rendezvous; see get_job_identity.
 
   std::string trace_file;
   std::string metrics_address;  // HOST:PORT, or empty.
@@ -68,5 +70,8 @@ Nanoseconds get_start_timeout(const LaunchOptions& options);
 
 // Returns at least one HOST:PORT, without surrounding spaces. The first one identifies the job.
 std::vector<std::string> split_rendezvous(std::string_view rendezvous);
+
+// options.identity, with the first address of the rendezvous.
+protocol::JobIdentity get_job_identity(const LaunchOptions& options);
 
 }  // namespace rankscan::job

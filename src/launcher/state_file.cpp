@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 
 // Increase it with each change to StoredState, or to the encoding of protocol::DurableState. All earlier
 // versions stay readable, so mark the changed fields with mark_added_in or RemovedField.
-constexpr std::uint64_t kFormatVersion = 2;
+constexpr std::uint64_t kFormatVersion = 3;
 // The agent of a killed launcher holds the lock until it has exited too.
 constexpr Nanoseconds kLockTimeoutNs = 1'000'000'000;
 constexpr std::chrono::milliseconds kLockRetryInterval(10);
@@ -85,12 +85,9 @@ FileIdentity read_identity(const FileDescriptor& file, const fs::path& path) {
   return {status.stx_ino, has_birth_time ? status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec : 0};
 }
 
-// A keyed hash, which reveals nothing about the key. Within a --state-directory it omits the rendezvous, because a host
-// may rejoin its job through any running host.
-std::string make_job_name(const job::LaunchOptions& options, const protocol::Key& key) {
-  const std::string job =
-      fmt::format("rankscan state file {} {}", options.node_count,
-                  options.state_directory.empty() ? job::split_rendezvous(options.rendezvous).front() : "");
+// A keyed hash, which reveals nothing about the key.
+std::string make_job_name(int node_count, const std::string& rendezvous_name, const protocol::Key& key) {
+  const std::string job = fmt::format("rankscan state file {} {}", node_count, rendezvous_name);
   std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
   transport::initialize_sodium();
   ::crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(job.data()), job.size(),
@@ -115,6 +112,24 @@ FileDescriptor try_lock_file(const fs::path& path, Nanoseconds deadline) {
 }
 
 fs::path replace_extension(fs::path path, const char* extension) { return path.replace_extension(extension); }
+
+fs::path make_state_path(const std::string& path_prefix, int index) {
+  return index == 0 ? path_prefix + ".state" : fmt::format("{}.{}.state", path_prefix, index);
+}
+
+// Up to format version 2, the names in a --state-directory omitted the rendezvous. A rename preserves the votes.
+void rename_earlier_files(const std::string& earlier_prefix, const std::string& path_prefix) {
+  for (int index = 0;; ++index) {
+    const fs::path earlier_path = make_state_path(earlier_prefix, index);
+    const fs::path path = make_state_path(path_prefix, index);
+    const fs::path lock_path = replace_extension(earlier_path, "lock");
+    if (!fs::exists(earlier_path) && !fs::exists(lock_path)) return;
+    const FileDescriptor lock = try_lock_file(lock_path, 0);
+    if (!lock.is_open() || !fs::exists(earlier_path) || fs::exists(path)) continue;
+    fs::rename(earlier_path, path);
+    fs::rename(lock_path, replace_extension(path, "lock"));
+  }
+}
 
 struct FileContents {
   std::uint64_t version = kFormatVersion;
@@ -186,7 +201,12 @@ StateFile::StateFile(const fs::path& directory, const job::LaunchOptions& option
   try {
     create_durable_directory(role_directory);
     directory_ = open_file(role_directory, O_RDONLY | O_DIRECTORY);
-    lock_free_file(role_directory / make_job_name(options, key), options);
+    const std::string path_prefix =
+        role_directory / make_job_name(options.node_count, job::split_rendezvous(options.rendezvous).front(), key);
+    if (!options.state_directory.empty()) {
+      rename_earlier_files(role_directory / make_job_name(options.node_count, "", key), path_prefix);
+    }
+    lock_free_file(path_prefix, options);
     remove_expired_files(role_directory);
   } catch (const std::system_error& error) {
     warn_once(error.what());
@@ -197,7 +217,7 @@ StateFile::StateFile(const fs::path& directory, const job::LaunchOptions& option
 void StateFile::lock_free_file(const std::string& path_prefix, const job::LaunchOptions& options) {
   const Nanoseconds deadline = get_monotonic_time() + kLockTimeoutNs;
   for (int index = 0;; ++index) {
-    path_ = index == 0 ? path_prefix + ".state" : fmt::format("{}.{}.state", path_prefix, index);
+    path_ = make_state_path(path_prefix, index);
     lock_ = try_lock_file(replace_extension(path_, "lock"), deadline);
     if (lock_.is_open()) return;
     if (!options.is_spare && !options.state_directory.empty()) {

@@ -94,7 +94,8 @@ void spawn_agent(const job::ForeignJob& job, int listener) {
                                        job.options.rendezvous,
                                        job.key.value_or(transport::generate_key()),
                                        job.is_rendezvous_host.value_or(job.rank == 0),
-                                       job.options.is_pinning_disabled};
+                                       job.options.is_pinning_disabled,
+                                       job.options.identity};
   std::vector<int> descriptors = {listener};
   if (job.agent_socket.is_open()) descriptors.push_back(job.agent_socket.get());
   check_system_call(send_packet(socket.get(), encode_fields(request), descriptors) ? 0 : -1,

@@ -52,8 +52,8 @@ class Formation {
   [[nodiscard]] bool is_member() const { return membership_ && membership_->find_member(options_.self); }
   [[nodiscard]] bool is_spare() const { return membership_ && !membership_->find_host(options_.self.host_id); }
   [[nodiscard]] bool is_voter() const { return record_.is_voter(); }
-  // This host has other settings than the job, was not admitted in time, or was replaced and cannot become a spare. It
-  // stays silent.
+  // This host has another identity or other settings than the job, was not admitted in time, or was replaced and cannot
+  // become a spare. It stays silent.
   [[nodiscard]] bool is_excluded() const { return is_excluded_; }
 
   // For the epoch of the newest membership; see StartTree.
@@ -97,6 +97,8 @@ class Formation {
 
  private:
   void on_job_message(Nanoseconds now, const Peer& sender, const FormationMessage& message);
+  bool refuse_other_job(const Peer& sender, const Join& join);
+  void on_refusal(const Refusal& refusal);
   void on_job_end(Nanoseconds now, const Peer& sender, const JobEnd& end);
   void on_progress(Nanoseconds now, const ResponseSummary& summary, const std::vector<JobInquiry>& inquiries);
   void on_misaddressed_message(const Peer& sender, const FormationBody& body);
@@ -135,6 +137,7 @@ class Formation {
   JoinClient join_client_;
   std::optional<Rendezvous> rendezvous_;
   std::vector<JobInquiry> inquiries_;
+  std::string identity_conflict_;  // The latest between this host and another, before the first membership.
   std::shared_ptr<const Membership> first_membership_;  // Built by this host, and not stored yet.
 
   std::shared_ptr<const Membership> membership_;

@@ -14,12 +14,15 @@ bool holds_any(const FormationBody& body) {
 void Formation::on_message(Nanoseconds now, const Address& source, const FormationMessage& message) {
   resume_job(now);
   if (is_excluded_ || first_membership_) return;
-  if (holds_any<Join>(message.body)) join_client_.on_join();
+  const Peer sender{message.sender_host_id, message.sender_incarnation, source};
+  if (const auto* const join = std::get_if<Join>(&message.body)) {
+    if (refuse_other_job(sender, *join)) return;
+    join_client_.on_join();
+  }
   if (message.sender_incarnation == options_.self.incarnation) {
     if (reconfiguration_) reconfiguration_->on_own_message(message.receiver_incarnation);
     return;
   }
-  const Peer sender{message.sender_host_id, message.sender_incarnation, source};
   const EndedJob* const ended_job = message.view ? record_.get_state().find_ended_job(message.view->job_id) : nullptr;
   const bool is_other_job = membership_ && message.view && message.view->job_id != membership_->job_id;
   if (const auto* const end = std::get_if<JobEnd>(&message.body)) {
@@ -36,6 +39,10 @@ void Formation::on_message(Nanoseconds now, const Address& source, const Formati
 void Formation::on_job_message(Nanoseconds now, const Peer& sender, const FormationMessage& message) {
   if (message.receiver_incarnation != options_.self.incarnation) {
     on_misaddressed_message(sender, message.body);
+    return;
+  }
+  if (const auto* const refusal = std::get_if<Refusal>(&message.body)) {
+    on_refusal(*refusal);
     return;
   }
   // A launcher that has not joined the job is no sign that the job runs.

@@ -71,11 +71,23 @@ struct Join {
   Address destination;  // The receiver's address as the sender knows it.
   HostResponse response;
   std::optional<HostHistory> history;
-  bool is_start_vote = false;  // The receiver may start the job without the missing hosts.
+  bool is_start_vote = false;     // The receiver may start the job without the missing hosts.
+  bool is_first_contact = false;  // The receiver has the first address of the sender's --rendezvous.
+  JobIdentity identity;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.destination, self.response, self.history, self.is_start_vote);
+    return std::tuple_cat(
+        std::tie(self.destination, self.response, self.history),
+        std::tuple(pack_flags(self.is_start_vote, self.is_first_contact), OmittedIfDefault(self.identity)));
   }
+};
+
+// Answers the Join of a host that belongs to another job.
+struct Refusal {
+  std::string reason;
+  bool is_final = false;  // False if the sender may be about to exit, and so to free its address.
+
+  static auto get_fields(auto& self) { return std::tie(self.reason, self.is_final); }
 };
 
 // Answers a message that did not name the receiver's incarnation. The fields echo a Join, and are otherwise zero.
@@ -194,8 +206,9 @@ struct JobEnd {
   static auto get_fields(auto& self) { return std::tie(self.job, self.needs_ack); }
 };
 
-using FormationBody = std::variant<Join, Challenge, Progress, Query, QueryAck, Poll, ResponseBatch, ResponseAck,
-                                   MembershipRequest, Membership, MembershipUpdate, TreeAck, Start, Ping, Pong, JobEnd>;
+using FormationBody =
+    std::variant<Join, Challenge, Progress, Query, QueryAck, Poll, ResponseBatch, ResponseAck, MembershipRequest,
+                 Membership, MembershipUpdate, TreeAck, Start, Ping, Pong, JobEnd, Refusal>;
 
 enum class JobPhase : std::uint8_t {
   kRunning,

@@ -20,7 +20,7 @@ struct FormationOptions {
   // What this host's command line makes of a running job's settings, so that a spare is checked before it has ranks.
   std::function<JobSettings(const JobSettings&)> apply_local_settings = std::identity();
   bool is_rendezvous_host = false;            // It forms the job's first membership, unless it is missing.
-  std::uint32_t rendezvous_hash = 0;          // Distinguishes jobs that share a key.
+  JobIdentity identity;                       // Distinguishes jobs that share a key.
   std::vector<Address> contacts;              // Agents through which the host finds the job.
   std::optional<plan::CostParameters> costs;  // If absent, the rendezvous host measures them.
   Nanoseconds retransmission_interval_ns = 20'000'000;

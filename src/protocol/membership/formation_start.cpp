@@ -33,8 +33,35 @@ void Formation::on_progress(Nanoseconds now, const ResponseSummary& summary, con
   }
 }
 
+// Returns true if the sender belongs to another job. Nothing else of its Join then has an effect.
+bool Formation::refuse_other_job(const Peer& sender, const Join& join) {
+  if (has_job_ended()) return false;
+  JobIdentity identity = membership_ ? membership_->identity : options_.identity;
+  if (!membership_) {
+    identity.paths.clear();  // The rendezvous compares them, once it knows which ones the hosts share.
+    // The sender's first address has reached node 0, so it is another spelling of this host's.
+    if (options_.is_rendezvous_host && join.is_first_contact)
+      identity.rendezvous_names = join.identity.rendezvous_names;
+  }
+  const std::string owner = membership_ ? "the running job" : fmt::format("host {}", options_.self.host_id);
+  const std::optional<std::string> conflict = describe_conflict(identity, owner, join.identity, sender.host_id);
+  if (!conflict) return false;
+  identity_conflict_ = *conflict;
+  outbox_.emplace_back(sender, Refusal{*conflict, get_phase() == JobPhase::kRunning && (!membership_ || is_voter())});
+  return true;
+}
+
+// With several contacts, another one may lead to this host's job.
+void Formation::on_refusal(const Refusal& refusal) {
+  if (membership_) return;
+  identity_conflict_ = refusal.reason;
+  if (refusal.is_final && options_.contacts.size() == 1) exclude_host(refusal.reason);
+}
+
 bool Formation::may_join(const Peer& sender, JobPhase phase, const Membership& membership) const {
   if (membership_) return true;
+  // A job queries the addresses of its lost hosts, at which another job with the same key may have started.
+  if (describe_conflict(membership.identity, "", options_.identity, options_.self.host_id)) return false;
   const bool is_stored_job = record_.find_membership(membership.job_id) != nullptr;
   const Peer* const listed = membership.find_listed_peer(options_.self.host_id);
   const bool is_listed = listed != nullptr && record_.is_own_agent(*listed);
@@ -54,10 +81,7 @@ bool Formation::may_join(const Peer& sender, JobPhase phase, const Membership& m
   const bool has_vote = is_listed && membership.is_voter(listed->host_id);
   if (!has_vote && !membership.is_voter(sender.host_id)) return false;
   // The successor of a dead rendezvous host may be building another first membership with this host's offer.
-  if (join_client_.is_superseded(sender) && !is_stored_job) return false;
-  // A job queries the addresses of its lost hosts, at which another job with the same key may have started.
-  return is_stored_job || membership.find_host(options_.self.host_id) ||
-         membership.rendezvous_hash == options_.rendezvous_hash;
+  return is_stored_job || !join_client_.is_superseded(sender);
 }
 
 void Formation::run_rendezvous(Nanoseconds now) {
@@ -76,6 +100,7 @@ void Formation::run_rendezvous(Nanoseconds now) {
   if (!rendezvous_) return;
   std::optional<Membership> membership = rendezvous_->on_tick(now);
   on_progress(now, rendezvous_->get_summary(), rendezvous_->get_inquiries());
+  if (const std::optional<std::string>& conflict = rendezvous_->get_own_conflict()) exclude_host(*conflict);
   if (!membership) return;
   first_membership_ = options_.store_membership(std::move(*membership));
   record_.set_membership(*first_membership_);
@@ -94,6 +119,7 @@ std::string Formation::describe_missing_hosts() const {
         "; an earlier job of this host may still be running, so a new job also needs a majority of its hosts, "
         "or --force-new-job";
   }
+  if (!membership_ && !identity_conflict_.empty()) description += "; " + identity_conflict_;
   return description;
 }
 

@@ -88,7 +88,12 @@ void JoinClient::query_stored_host(Nanoseconds now, const Membership& membership
 
 Join JoinClient::send_join(const HostResponse& response, const std::optional<HostHistory>& history) {
   const auto make_join = [&](const Peer& receiver) {
-    return Join{receiver.address, response, history, is_voting_ && receiver.incarnation == selected_incarnation_};
+    return Join{.destination = receiver.address,
+                .response = response,
+                .history = history,
+                .is_start_vote = is_voting_ && receiver.incarnation == selected_incarnation_,
+                .is_first_contact = !options_.contacts.empty() && receiver.address == options_.contacts.front(),
+                .identity = options_.identity};
   };
   if (options_.host_count == 0 && !response.state.needs_coordinator()) {
     timer_.stop();

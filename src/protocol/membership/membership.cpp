@@ -112,6 +112,7 @@ bool Membership::is_well_formed() const {
 
 MembershipUpdate make_membership_update(const Membership& base, const Membership& membership) {
   MembershipUpdate update{.base_version = base.version, .changes = membership};
+  update.changes.identity = {};
   update.changes.initial_rank_counts = std::vector<int>();
   update.changes.hosts = std::vector<Peer>();
   if (encode_fields(base.endpoints) == encode_fields(membership.endpoints)) update.changes.endpoints.clear();
@@ -128,6 +129,7 @@ MembershipUpdate make_membership_update(const Membership& base, const Membership
 std::optional<Membership> apply_membership_update(const Membership& base, const MembershipUpdate& update) {
   if (update.base_version != base.version || update.changes.version <= base.version) return std::nullopt;
   Membership membership = update.changes;
+  membership.identity = base.identity;
   membership.initial_rank_counts = base.initial_rank_counts;
   if (membership.endpoints.empty()) membership.endpoints = base.endpoints;
   membership.hosts.clear();

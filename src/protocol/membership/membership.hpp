@@ -11,6 +11,7 @@
 
 #include "base/field_codec.hpp"
 #include "base/omitted_if_default.hpp"
+#include "protocol/membership/job_identity.hpp"
 #include "protocol/membership/job_outcome.hpp"
 #include "protocol/membership/job_settings.hpp"
 #include "protocol/policy/policy_state.hpp"
@@ -58,7 +59,7 @@ using KeySalt = std::array<std::uint64_t, 2>;
 // membership begins the epoch. A third kind changes only the idle hosts, and the current epoch continues under it.
 struct Membership {
   std::uint64_t job_id = 0;  // Random, and equal in all memberships of a job.
-  std::uint32_t rendezvous_hash = 0;
+  JobIdentity identity;      // Equal in all memberships of a job. Empty in those of a sub-communicator.
   MembershipVersion version;
   // Present in the third kind: the version of the newest membership of the other two kinds.
   std::optional<MembershipVersion> placement_version;
@@ -108,9 +109,10 @@ struct Membership {
   [[nodiscard]] bool is_well_formed() const;
   static auto get_fields(auto& self) {
     return std::tuple_cat(
-        std::tie(self.job_id, self.rendezvous_hash, self.version, self.job_epoch_id, self.epoch_count, self.key_salt,
-                 self.settings, self.costs, self.cipher, self.max_payload_bytes, self.proposer, self.tie_breaker,
-                 self.placement_version),
+        std::tie(self.job_id),
+        std::tuple(RemovedField<3, std::uint32_t>(), mark_added_in<3>(OmittedIfDefault(self.identity))),
+        std::tie(self.version, self.job_epoch_id, self.epoch_count, self.key_salt, self.settings, self.costs,
+                 self.cipher, self.max_payload_bytes, self.proposer, self.tie_breaker, self.placement_version),
         std::tuple(RemovedField<2, std::uint8_t>(), mark_added_in<2>(self.has_mapping_limit), Packed(self.hosts),
                    Packed(self.endpoints), Packed(self.ports), Packed(self.initial_rank_counts),
                    Packed(self.former_hosts), Packed(self.idle_hosts), OmittedIfDefault(self.superseded_job_ids),
@@ -121,7 +123,7 @@ struct Membership {
 // A membership for a host that has the previous one.
 struct MembershipUpdate {
   MembershipVersion base_version;
-  // Without the hosts whose entries equal those of the base, and without endpoints if all do.
+  // Without the identity and the hosts whose entries equal those of the base, and without endpoints if all do.
   Membership changes;
   std::vector<int> removed_host_ids;
   std::optional<EndedJob> ended_job;  // In a proposal only: the job ends instead, and `changes` is empty.

@@ -75,8 +75,9 @@ std::optional<Membership> Rendezvous::on_tick(Nanoseconds now) {
   if (options_.missing_host_timeout_ns != kNever) {
     std::erase_if(hosts_,
                   [&](const auto& entry) { return now - entry.second.arrival_time > options_.get_join_timeout(); });
-    std::erase_if(unanswered_host_ids_, [this](int host_id) { return !hosts_.contains(host_id); });
   }
+  refuse_other_paths();
+  std::erase_if(unanswered_host_ids_, [this](int host_id) { return !hosts_.contains(host_id); });
   ResponseList responses;
   for (const auto& [host_id, host] : hosts_) responses.push_back(&host.join.response);
   update_progress(now, responses);
@@ -102,6 +103,31 @@ std::optional<Membership> Rendezvous::on_tick(Nanoseconds now) {
   }
   for (const int host_id : std::exchange(unanswered_host_ids_, {})) send_progress(hosts_.at(host_id).join);
   return std::nullopt;
+}
+
+// The Formation has compared the rest of each identity.
+void Rendezvous::refuse_other_paths() {
+  std::vector<const JobIdentity*> identities;
+  identities.reserve(hosts_.size());
+  for (const auto& [host_id, host] : hosts_) identities.push_back(&host.join.identity);
+  identity_ = merge_identities(identities, options_.host_count);
+  for (const auto& [host_id, spare] : spares_) {
+    for (const std::string& name : spare.identity.rendezvous_names) {
+      if (std::ranges::count(identity_.rendezvous_names, name) == 0) identity_.rendezvous_names.push_back(name);
+    }
+  }
+  std::erase_if(hosts_, [this](const auto& entry) {
+    const Join& join = entry.second.join;
+    if (join.identity.paths == identity_.paths || identity_.paths.empty()) return false;
+    const std::optional<std::string> conflict = describe_conflict(identity_, "most hosts", join.identity, entry.first);
+    if (!conflict) return false;
+    if (entry.first == options_.self.host_id) {
+      own_conflict_ = conflict;
+    } else {
+      outbox_.emplace_back(join.response.peer, Refusal{*conflict, true});
+    }
+    return true;
+  });
 }
 
 void Rendezvous::send_progress(const Join& join) {
@@ -205,7 +231,7 @@ std::vector<Peer> Rendezvous::list_peers() const {
 std::optional<Membership> Rendezvous::build_membership(const ResponseList& responses) {
   Membership membership{
       .job_id = options_.generate_random_id() | 1U,
-      .rendezvous_hash = options_.rendezvous_hash,
+      .identity = identity_,
       .settings = {.rank_count = options_.rank_count, .host_count = options_.host_count},
       .costs = calibrator_ ? calibrator_->get_costs() : options_.costs.value_or(plan::CostParameters{}),
       .max_payload_bytes = kProvisionalPayloadBytes,

@@ -28,6 +28,8 @@ class Rendezvous {
   }
   [[nodiscard]] const ResponseSummary& get_summary() const { return summary_; }
   [[nodiscard]] const std::vector<JobInquiry>& get_inquiries() const { return verdict_.inquiries; }
+  // Present if this host lacks a path that most hosts share. It then builds no membership.
+  [[nodiscard]] const std::optional<std::string>& get_own_conflict() const { return own_conflict_; }
 
  private:
   struct JoinedHost {
@@ -38,6 +40,7 @@ class Rendezvous {
   };
 
   void detect_duplicate(Nanoseconds now, JoinedHost& host, const Peer& sender);
+  void refuse_other_paths();
   void update_progress(Nanoseconds now, const ResponseList& responses);
   void check_earlier_jobs();
   void describe_earlier_jobs();
@@ -53,6 +56,8 @@ class Rendezvous {
   Outbox& outbox_;
   std::map<int, JoinedHost> hosts_;
   std::map<int, Join> spares_;
+  JobIdentity identity_;
+  std::optional<std::string> own_conflict_;
   EarlierJobs earlier_jobs_;
   EarlierJobs::Verdict verdict_;
   std::vector<int> unanswered_host_ids_;

@@ -40,6 +40,7 @@ void ClusterTest::define_replay(int host_count, const std::string& options) {
 }
 
 std::string ClusterTest::get_rendezvous() const {
+  if (!rendezvous_.empty()) return rendezvous_;
   std::string rendezvous = get_address(0) + ":7000";
   for (int machine = 1; machine < rendezvous_count_; ++machine)
     rendezvous += fmt::format(",{}:7000", get_address(machine));

@@ -27,6 +27,8 @@ class ClusterTest : public testing::Test {
   void define_replay(int host_count, const std::string& options = "");
   // The first `count` machines are the rendezvous addresses.
   void set_rendezvous_count(int count) { rendezvous_count_ = count; }
+  // Replaces those addresses for the machines that start later.
+  void set_rendezvous(std::string rendezvous) { rendezvous_ = std::move(rendezvous); }
   [[nodiscard]] std::string get_rendezvous() const;
   // Lets the loop finish.
   void open_gate() const;
@@ -68,6 +70,7 @@ class ClusterTest : public testing::Test {
   std::unique_ptr<Subprocess> network_owner_;
   int host_count_ = 0;
   int rendezvous_count_ = 1;
+  std::string rendezvous_;
   std::string words_;
   std::vector<std::string> arguments_;
   std::map<int, std::unique_ptr<Subprocess>> launchers_;

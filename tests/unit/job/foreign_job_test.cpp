@@ -27,6 +27,16 @@ Variables make_slurm_variables() {
           {"RANKSCAN_KEY_FILE", "job.key"}};
 }
 
+TEST(ForeignJob, HasAnIdentityThatIsEqualOnTheHostsOfOneSlurmStepOnly) {
+  Variables variables = make_slurm_variables();
+  variables.insert({{"SLURM_JOB_ID", "41"}, {"SLURM_STEP_ID", "0"}, {"RANKSCAN_RENDEZVOUS", "first:7000"}});
+  const protocol::JobIdentity identity = detect_job(variables).options.identity;
+  variables["SLURM_NODEID"] = "1";
+  EXPECT_EQ(detect_job(variables).options.identity, identity);
+  variables["SLURM_STEP_ID"] = "1";
+  EXPECT_NE(detect_job(variables).options.identity, identity);
+}
+
 TEST(ForeignJob, ReadsSlurmsTaskAndNodeLists) {
   const ForeignJob job = detect_job(make_slurm_variables());
   EXPECT_EQ(job.rank, 9);

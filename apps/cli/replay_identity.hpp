@@ -1,0 +1,13 @@
+// The identity of a job of `rankscan replay`.
+#pragma once
+
+#include "protocol/membership/job_identity.hpp"
+#include "replay/event_source.hpp"
+
+namespace rankscan::cli {
+
+// What the ranks compare before their first step, so that a host which differs is refused before it gets ranks. It has
+// no path. config.step_count is 0 unless --steps is given: the default depends on the host's output directory.
+protocol::JobIdentity make_replay_identity(replay::ReplayConfig config, const replay::EventSource& source);
+
+}  // namespace rankscan::cli

@@ -1,0 +1,41 @@
+#include "job/command_identity.hpp"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <sstream>
+
+namespace rankscan::job {
+namespace {
+
+constexpr std::size_t kMaxPathCount = 16;  // The last entry also has all further paths.
+
+}  // namespace
+
+protocol::JobIdentity make_command_identity(const std::string& job_name, const std::vector<std::string>& arguments) {
+  if (!job_name.empty()) return {.parameters = {{"--job-name", protocol::abbreviate_value(job_name)}}};
+  protocol::JobIdentity identity;
+  std::vector<std::string> words;
+  for (std::size_t index = 1; index < arguments.size(); ++index) {
+    std::istringstream argument(arguments[index]);
+    for (std::string word; argument >> word;) {
+      if (const std::size_t slash = word.find('/'); slash != std::string::npos) {
+        const std::size_t start = word.find('=') < slash ? word.find('=') + 1 : 0;
+        if (identity.paths.size() < kMaxPathCount) {
+          identity.paths.push_back(word.substr(start));
+        } else {
+          identity.paths.back().append(" ").append(word, start);
+        }
+        word.resize(start);
+      }
+      if (!word.empty() && word != "--resume") words.push_back(std::move(word));
+    }
+  }
+  for (std::string& path : identity.paths) path = protocol::abbreviate_value(path);
+  identity.parameters = {{"the program", std::filesystem::path(arguments.at(0)).filename()},
+                         {"the argument list (without paths; see --job-name)",
+                          protocol::abbreviate_value(fmt::format("{}", fmt::join(words, " ")))}};
+  return identity;
+}
+
+}  // namespace rankscan::job

@@ -1,0 +1,131 @@
+// A host joins only the job that its own command describes, although the jobs share a key.
+#include <fmt/core.h>
+
+#include "membership/cluster_fixture.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr const char* kOtherJob = "belongs to another job";
+
+class JobIdentity : public ClusterTest {
+ protected:
+  // The ranks of `machine` must not have joined any job.
+  void expect_refusal(int machine, const std::string& reason) {
+    ASSERT_TRUE(wait_for_log(machine, "belongs to another job|waits as a spare|started step"));
+    ASSERT_GT(count_matches(machine, kOtherJob), 0);
+    const ProcessResult result = wait_for_exit(machine);
+    EXPECT_EQ(result.exit_status, 1);
+    EXPECT_THAT(result.standard_output + result.standard_error, HasSubstr(reason));
+  }
+
+  // Job A runs on machines 0 to 2, and has lost machine 2. Job B has the same command, and its rendezvous on machine 3.
+  void expect_separate_jobs(const std::string& node_2_options) {
+    define_loop(3);
+    start_machine(2, "--node-rank 2 " + node_2_options);
+    start_job(2);
+    crash_machine(2);
+    set_rendezvous("10.9.0.4:7000");
+    start_machine(2, "--node-rank 2 " + node_2_options);
+    // Job A polls the address of its lost host for seconds before this warning.
+    ASSERT_TRUE(wait_for_log(2, "still missing: host 0, which does not answer|started step"));
+    ASSERT_EQ(count_matches(2, "started step"), 0);
+    start_machine(3, "--node-rank 0");
+    start_machine(4, "--node-rank 1");
+    ASSERT_TRUE(wait_for_log(2, "started step=\\d+ hosts=3"));
+    EXPECT_EQ(read_status(0).at("recovery_count"), 0);
+  }
+};
+
+TEST_F(JobIdentity, AnotherJobStartsAtTheAddressOfALostHost) { expect_separate_jobs(""); }
+
+TEST_F(JobIdentity, AnotherJobStartsWithTheStateDirectoryOfALostHost) {
+  expect_separate_jobs("--state-directory " + get_state_home(2).string());
+}
+
+TEST_F(JobIdentity, ARendezvousOnAHostOfAnotherJobReplacesNoneOfItsHosts) {
+  define_loop(3);
+  start_job(3);
+  set_rendezvous("10.9.0.2:7000");
+  start_machine(3, "--node-rank 2");
+  expect_refusal(3, "--rendezvous is '10.9.0.1:7000' on the running job and '10.9.0.2:7000' on host 2");
+  EXPECT_EQ(read_status(0).at("recovery_count"), 0);
+}
+
+TEST_F(JobIdentity, AHostWithOtherArgumentsIsRefusedAtTheStartAndTheOthersWaitForTheRightOne) {
+  define_loop(3);
+  for (const int machine : {0, 1}) start_machine(machine);
+  define_loop(3, "", "declare");
+  start_machine(2);
+  expect_refusal(2, "is '' on host 0 and 'declare' on host 2");
+  define_loop(3);
+  start_machine(2);
+  open_gate();
+  expect_exit_status({0, 1, 2}, 0);
+}
+
+TEST_F(JobIdentity, AReplayOfOtherInputIsRefusedAsAReturnedHostAndAsASpare) {
+  define_replay(3, "--takeover-after 0");
+  start_job(3);
+  crash_machine(2);
+  ASSERT_TRUE(wait_for_log(0, "from lost host 2"));
+  for (const auto& [machine, option, reason] :
+       {std::tuple(2, "--seed 2", "the input fingerprint"),
+        std::tuple(3, "--fee-bps 1", "--fee-bps is '2.5' on the running job")}) {
+    define_replay(3, fmt::format("--takeover-after 0 {}", option));
+    start_machine(machine);
+    expect_refusal(machine, reason);
+  }
+  define_replay(3, "--takeover-after 0");
+  start_machine(2);
+  ASSERT_TRUE(wait_for_log(2, "waits as a spare"));
+  ASSERT_EQ(run_client("stop", 0).exit_status, 0);
+  expect_exit_status({0, 1, 2}, kSigtermStatus);
+}
+
+// The hosts are launchers on this machine.
+class CommandIdentity : public testing::Test {
+ protected:
+  std::unique_ptr<Subprocess> start_host(const std::string& options, const std::vector<std::string>& arguments) {
+    return std::make_unique<Subprocess>(make_rankscan_command(
+        fmt::format("{} -n 3 --nodes 3 --rendezvous {} --key-file {}", options, make_rendezvous(), key_file_),
+        arguments));
+  }
+  std::unique_ptr<Subprocess> start_loop(int node_rank, const std::string& output_name) {
+    return start_host(fmt::format("run --node-rank {}", node_rank),
+                      {"--", get_program_path("gated_rank"), get_path("gate"), get_path(output_name)});
+  }
+  [[nodiscard]] std::string get_path(const std::string& name) const { return directory_.get_path() / name; }
+
+ private:
+  TemporaryDirectory directory_;
+  std::string key_file_ = create_key_file(directory_);
+};
+
+TEST_F(CommandIdentity, APathThatMostHostsShareBelongsToTheJob) {
+  std::filesystem::create_directory(get_path("gate"));
+  const std::array hosts = {start_loop(0, "night-2"), start_loop(1, "night-2")};
+  const ProcessResult refused = start_loop(2, "night-1")->wait();
+  EXPECT_EQ(refused.exit_status, 1) << refused;
+  EXPECT_THAT(refused.standard_output, HasSubstr("path 2 of the program's arguments is"));
+  EXPECT_EQ(start_loop(2, "night-2")->wait().exit_status, 0);
+  for (const auto& host : hosts) EXPECT_EQ(host->wait().exit_status, 0);
+}
+
+TEST_F(CommandIdentity, AReplacementMayDifferInItsPathsAndInResume) {
+  const std::string replay = "replay --generate 20000000 --steps 10000000 --window 1 --takeover-after never";
+  const auto start_replay = [&](int node_rank, const std::string& output_name, const std::string& option) {
+    return start_host(fmt::format("{} --node-rank {} {}", replay, node_rank, option),
+                      {"--output", get_path(output_name), "--checkpoint-interval", "20ms"});
+  };
+  std::array hosts = {start_replay(0, "a", ""), start_replay(1, "a", ""), start_replay(2, "a", "")};
+  wait_for_next_checkpoint(get_path("a"));
+  signal_process_tree(*hosts[2], SIGKILL);
+  hosts[2] = start_replay(2, "b", "--resume");
+  wait_for_next_checkpoint(get_path("b"));
+}
+
+}  // namespace
+}  // namespace rankscan::test
