@@ -160,7 +160,7 @@ TEST_F(RealNodes, ReplaceTheFirstHostThroughASurvivor) {
   for (const int node : {0, 1, 2}) nodes.push_back(start_node(node, "--timeout 30s", {"recoveries=1"}));
   for (const auto& node : nodes) ASSERT_TRUE(wait_for_matches(*node, "connected", 2));
   nodes[0].reset();
-  nodes[0] = start_node(0, "--timeout 30s", {"recoveries=1"}, make_rendezvous(9001));
+  nodes[0] = start_node(0, "--timeout 30s", {"recoveries=1"}, make_rendezvous() + "," + make_rendezvous(9001));
   for (const auto& node : nodes) expect_finished(node->wait(), 2, 1);
 }
 

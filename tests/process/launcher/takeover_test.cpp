@@ -102,7 +102,7 @@ TEST_F(HostTakeover, MinorityDoesNotContinue) {
 
 TEST_F(HostTakeover, SpareWithOtherSettingsIsRefused) {
   start_job("", {"recoveries=1"});
-  const ProcessResult result = start_host("--spare --flat")->wait();
+  const ProcessResult result = start_host("--spare --flat", {"recoveries=1"})->wait();
   EXPECT_EQ(result.exit_status, 1) << result;
   EXPECT_THAT(result.standard_error, HasSubstr("--flat is unset on the running job and set on this host"));
 }

@@ -23,9 +23,10 @@ class DegradedJob : public testing::Test {
   }
 
   void start_host(int host, const std::string& fault = "none") {
-    const std::string words =
-        fmt::format("run -n 12 --nodes {} --node-rank {} --rendezvous {} --key-file {} --cores 1 --no-pin {} --",
-                    kHostCount, host, make_rendezvous(), key_file, options);
+    const std::string words = fmt::format(
+        "run --job-name degraded -n 12 --nodes {} --node-rank {} --rendezvous {} --key-file {} --cores 1 --no-pin {} "
+        "--",
+        kHostCount, host, make_rendezvous(), key_file, options);
     hosts[host] = std::make_unique<Subprocess>(
         make_rankscan_command(words,
                               {get_program_path("degraded_rank"), directory.get_path(), std::to_string(host), fault}),

@@ -26,7 +26,6 @@ std::vector<std::byte> encode_state(std::uint64_t job_id) {
 protocol::DurableState make_version_1_state() {
   const protocol::Membership membership{
       .job_id = 42,
-      .rendezvous_hash = 11,
       .version = {5, 12},
       .placement_version = {{4, 13}},
       .job_epoch_id = 14,
@@ -60,13 +59,19 @@ protocol::DurableState make_version_1_state() {
   return state;
 }
 
-protocol::DurableState make_complete_state() {
+protocol::DurableState make_version_2_state() {
   protocol::DurableState state = make_version_1_state();
   protocol::JobSettings& settings = state.membership.value().settings;
   settings.should_evict_slow_hosts = false;
   settings.needs_node_majority = true;
   state.has_abandoned_job = true;
   state.former_incarnations = {{33, 41, true}};
+  return state;
+}
+
+protocol::DurableState make_complete_state() {
+  protocol::DurableState state = make_version_2_state();
+  state.membership.value().identity = {{{"name", "value"}}, {"/path"}, {"first:7000"}};
   return state;
 }
 
@@ -89,14 +94,22 @@ TEST_F(StateFileTest, TheNextLauncherLoadsTheLatestState) {
 }
 
 // If this fails, increase kFormatVersion and store a file of the new version.
-TEST_F(StateFileTest, AStoredFileOfFormatVersion2KeepsItsMeaning) {
+TEST_F(StateFileTest, AStoredFileOfFormatVersion3KeepsItsMeaning) {
   const StateFile file = open_file();
-  fs::copy_file(RANKSCAN_SOURCE_DIRECTORY "/tests/unit/launcher/stored/version-2.state", file.get_path());
+  fs::copy_file(RANKSCAN_SOURCE_DIRECTORY "/tests/unit/launcher/stored/version-3.state", file.get_path());
   protocol::DurableState expected = make_complete_state();
   const std::vector<std::byte> encoded = encode_fields(expected);
   EXPECT_THAT(test::read_file(file.get_path()),
               testing::EndsWith(std::string(reinterpret_cast<const char*>(encoded.data()), encoded.size())));
   expected.revoke_votes();  // The file is a copy.
+  EXPECT_EQ(encode_fields(file.load_state()), encode_fields(expected));
+}
+
+TEST_F(StateFileTest, AStoredFileOfFormatVersion2KeepsItsMeaning) {
+  const StateFile file = open_file();
+  fs::copy_file(RANKSCAN_SOURCE_DIRECTORY "/tests/unit/launcher/stored/version-2.state", file.get_path());
+  protocol::DurableState expected = make_version_2_state();
+  expected.revoke_votes();
   EXPECT_EQ(encode_fields(file.load_state()), encode_fields(expected));
 }
 
@@ -125,11 +138,22 @@ TEST_F(StateFileTest, TheDefaultNameDependsOnTheKeyTheRendezvousTheNodeCountAndT
   EXPECT_TRUE(is_path_new());
 }
 
-TEST_F(StateFileTest, AnExplicitDirectoryKeepsTheStateForAnotherRendezvous) {
+TEST_F(StateFileTest, AnExplicitDirectoryKeepsTheStateOnlyForTheSameFirstRendezvousAddress) {
   options.state_directory = directory;
   ASSERT_TRUE(open_file().store_state(encode_state(42)));
-  options.rendezvous = "second:7000";
+  options.rendezvous = "first:7000,second:7000";
   EXPECT_EQ(open_file().load_state().job_id, 42U);
+  options.rendezvous = "second:7000";
+  EXPECT_EQ(open_file().load_state().job_id, 0U);
+}
+
+TEST_F(StateFileTest, AFileWithTheNameOfAnEarlierReleaseKeepsItsVotes) {
+  // Within a --state-directory, the earlier name was that of an empty rendezvous.
+  const std::string rendezvous = std::exchange(options.rendezvous, "");
+  ASSERT_TRUE(open_file().store_state(encode_state(42)));
+  options.rendezvous = rendezvous;
+  options.state_directory = directory;
+  EXPECT_EQ(encode_fields(open_file().load_state()), encode_state(42));
 }
 
 TEST_F(StateFileTest, TwoRunningLaunchersNeverShareAState) {
