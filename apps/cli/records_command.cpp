@@ -119,6 +119,7 @@ void add_records_command(CLI::App& app) {
   command->add_flag("--binary", options->is_binary, "Write the 64-byte records instead of CSV")->excludes(check);
   command->callback([options] {
     const std::vector<std::filesystem::path> directories(options->directories.begin(), options->directories.end());
+    if (options->is_check) replay::flush_output_directories(directories);
     replay::RecordReader reader(directories);
     options->is_check ? check_records(reader) : print_records(*options, reader);
   });

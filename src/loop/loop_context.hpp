@@ -38,6 +38,12 @@ struct LoopContext {
     return halt_request != JobRequest::kNone;
   }
 
+  void record_missing_output(const storage::MissingOutput& missing) noexcept {
+    progress.missing_output_count = missing.extent_count;
+    if (missing.extent_count > 0)
+      progress.saved_step_count = std::min(progress.saved_step_count, missing.next_steps.begin);
+  }
+
   void notify_progress() {
     if (update_repair) update_repair();
     std::uint64_t step_count = progress.step_count;

@@ -154,9 +154,9 @@ bool LoopRunner::run_and_save_steps() {
   if (context_.store) {
     if (!is_complete) {
       background_repair_.cancel_round();
-      context_.store->save({result_.step, encode_checkpoint_state(result_)});
+      context_.record_missing_output(context_.store->save({result_.step, encode_checkpoint_state(result_)}));
     }
-    context_.progress.saved_step_count = result_.step;
+    if (context_.progress.missing_output_count == 0) context_.progress.saved_step_count = result_.step;
     context_.notify_progress();
   }
   return is_complete;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "loop/storage/merged_output.hpp"
+#include "loop/storage/rank_files.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/output/version_1.hpp"
 
@@ -34,6 +35,11 @@ std::optional<storage::SavedRun> read_version_1_directories(std::span<const stor
 }
 
 }  // namespace
+
+void flush_output_directories(std::span<const std::filesystem::path> paths) {
+  for (const storage::Directory& directory : storage::make_directories(paths))
+    storage::flush_stored_files(directory, true);
+}
 
 RecordReader::RecordReader(std::span<const std::filesystem::path> paths) : buffer_(kBufferRecordCount) {
   std::vector<storage::Directory> directories = storage::make_directories(paths);

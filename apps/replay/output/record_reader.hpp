@@ -16,6 +16,9 @@ class MergedOutput;
 
 namespace rankscan::replay {
 
+// Lets the next RecordReader of these directories read the devices instead of the page cache.
+void flush_output_directories(std::span<const std::filesystem::path> paths);
+
 // It throws std::runtime_error if a record is missing or corrupt in all directories.
 class RecordReader {
  public:

@@ -44,9 +44,7 @@ void ReplayProgressBar::print_until_stopped(const std::stop_token& stop_token) c
     if (is_terminal) {
       print_bar();
     } else if (saved_step_count != printed_step_count) {
-      print_diagnostic(fmt::format(
-          "saved {} of {} steps{}", saved_step_count, step_count_,
-          monitor_.get_progress().missing_output_count > 0 ? ", except for output that is being recomputed" : ""));
+      print_diagnostic(fmt::format("saved {} of {} steps", saved_step_count, step_count_));
       printed_step_count = saved_step_count;
     }
     if (!is_terminal && ++refresh_count % kRefreshesPerLine == 0) print_diagnostic(describe_progress());

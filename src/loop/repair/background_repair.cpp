@@ -17,10 +17,9 @@ constexpr std::chrono::seconds kPollInterval{1};
 void BackgroundRepair::begin_epoch(std::uint64_t first_step, const VectorDescription& vectors) {
   vectors_ = vectors;
   first_step_ = first_step;
-  context_.progress.missing_output_count = 0;
   is_enabled_ =
       storage::make_rank_group(context_.communicator)->reduce_max(context_.options.output.recomputer ? 0 : 1) == 0;
-  if (is_enabled_ && first_step > 0) start_round_before_first_step();
+  start_round_before_first_step();
 }
 
 void BackgroundRepair::start_round_before_first_step() {
@@ -28,7 +27,8 @@ void BackgroundRepair::start_round_before_first_step() {
 }
 
 RepairOutcome BackgroundRepair::start_round(const storage::MissingOutput& missing) {
-  context_.progress.missing_output_count = missing_extent_count_ = missing.extent_count;
+  context_.record_missing_output(missing);
+  missing_extent_count_ = missing.extent_count;
   if (!is_enabled_ || missing.groups.empty()) return RepairOutcome::kFailed;
   const std::vector<std::uint32_t>& worker_ranks = context_.store->get_auditor().get_survey().worker_ranks;
   const RepairPlan plan = plan_repair(missing.groups, worker_ranks.size(), vectors_.initial.size());
@@ -103,7 +103,10 @@ void BackgroundRepair::schedule_poll() {
   context_.store->get_pause_controller().schedule_task(kPollInterval, [this] {
     const RepairOutcome outcome = poll_round({}, false);
     if (outcome == RepairOutcome::kRunning) schedule_poll();
-    if (outcome == RepairOutcome::kComplete && is_partial_) start_round_before_first_step();
+    if (outcome != RepairOutcome::kComplete) return;
+    // An audit that finds no gap lets checkpoints be saved again.
+    is_partial_ ? start_round_before_first_step()
+                : context_.record_missing_output(context_.store->get_auditor().find_gaps(first_step_));
   });
 }
 

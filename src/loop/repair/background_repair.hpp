@@ -21,7 +21,7 @@ class BackgroundRepair {
  public:
   explicit BackgroundRepair(LoopContext& context) : context_(context) {}
 
-  // Starts to recompute the output that is missing before first_step, if all ranks have a recomputer.
+  // Finds the output that is missing before first_step, and starts to recompute it if all ranks have a recomputer.
   void begin_epoch(std::uint64_t first_step, const VectorDescription& vectors);
   // Returns kRunning if it has started a round, and kFailed if `missing` must be recomputed in another way.
   RepairOutcome start_round(const storage::MissingOutput& missing);

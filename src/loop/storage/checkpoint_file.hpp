@@ -22,6 +22,10 @@ struct Checkpoint {
   friend bool operator==(const Checkpoint&, const Checkpoint&) = default;
 };
 
+// A checkpoint file promises that all output before its step is durable. While some is missing, a job writes the same
+// content to a file named snapshot-STEP.ID, from which a resume continues, and which readers ignore.
+enum class CheckpointKind : std::uint8_t { kSaved, kSnapshot };
+
 inline constexpr std::array<char, 8> kCheckpointMagic{'R', 'S', 'C', 'H', 'K', 'P', 'N', 'T'};
 
 // In every format version a checkpoint file has a header, the state, and the checksum of both. Returns nullopt unless
@@ -49,26 +53,35 @@ struct CheckpointFile {
 // Returns nullopt unless the content is an intact checkpoint of this format version.
 [[nodiscard]] std::optional<CheckpointFile> decode_checkpoint(std::span<const std::byte> content);
 
-// Returns the step, if `name` is that of a checkpoint file.
-[[nodiscard]] std::optional<std::uint64_t> parse_checkpoint_name(std::string_view name);
+// Returns nullopt unless the file is readable and intact.
+[[nodiscard]] std::optional<CheckpointFile> read_checkpoint_file(const Directory& directory, std::string_view name);
+
+// Returns the step, if `name` is that of a file of a kind up to max_kind.
+[[nodiscard]] std::optional<std::uint64_t> parse_checkpoint_name(std::string_view name,
+                                                                 CheckpointKind max_kind = CheckpointKind::kSaved);
 
 struct CheckpointSearch {
   std::optional<Checkpoint> checkpoint;
+  CheckpointKind kind = CheckpointKind::kSaved;
   // The latest corrupt file that the search skipped, if any.
   std::string corrupt_name;
   std::uint64_t corrupt_step = 0;
 };
 
-// Finds the run's latest intact checkpoint at or before max_step.
-[[nodiscard]] CheckpointSearch find_checkpoint(const Directory& directory, std::uint64_t run_id,
-                                               std::uint64_t max_step);
+// Finds the run's latest intact checkpoint at or before max_step, of a kind up to max_kind.
+[[nodiscard]] CheckpointSearch find_checkpoint(const Directory& directory, std::uint64_t run_id, std::uint64_t max_step,
+                                               CheckpointKind max_kind = CheckpointKind::kSaved);
+// Makes later searches ignore the corrupt files that follow the latest intact one. They would hide from readers the
+// earlier checkpoints that a resumed job writes.
+void retire_corrupt_checkpoints(const Directory& directory, std::uint64_t run_id, std::uint64_t step_count);
 
 // It deletes only files that it has created and superseded itself. It keeps the latest two, and one in each sixteenth
 // of the run, from which damaged output is recomputed.
 class CheckpointWriter {
  public:
-  CheckpointWriter(const Directory& directory, std::uint64_t run_id, std::uint64_t step_count)
-      : directory_(directory), run_id_(run_id), step_count_(step_count) {}
+  CheckpointWriter(const Directory& directory, std::uint64_t run_id, std::uint64_t step_count,
+                   CheckpointKind kind = CheckpointKind::kSaved)
+      : directory_(directory), run_id_(run_id), step_count_(step_count), kind_(kind) {}
 
   void write_checkpoint(const Checkpoint& checkpoint);
   // Writes nothing if the directory already has the checkpoint.
@@ -78,6 +91,7 @@ class CheckpointWriter {
   const Directory& directory_;
   std::uint64_t run_id_;
   std::uint64_t step_count_;
+  CheckpointKind kind_;
   std::deque<std::pair<std::uint64_t, std::string>> recent_files_;  // Steps and names.
   std::uint64_t retained_step_ = 0;
 };

@@ -15,7 +15,8 @@ void Checkpointer::begin_epoch(bool is_writer) noexcept {
 std::optional<Checkpoint> Checkpointer::load_checkpoint(std::uint64_t max_step) {
   const Checkpoint found = io_.run_task([files = files_, is_reader = is_writer_, max_step] {
     if (!is_reader) return Checkpoint();
-    return find_checkpoint(files->directory, files->manifest.run_id, max_step).checkpoint.value_or(Checkpoint());
+    return find_checkpoint(files->directory, files->manifest.run_id, max_step, CheckpointKind::kSnapshot)
+        .checkpoint.value_or(Checkpoint());
   });
   const std::uint64_t step = io_.group.reduce_max(found.step);
   if (step == 0) return std::nullopt;
@@ -23,10 +24,9 @@ std::optional<Checkpoint> Checkpointer::load_checkpoint(std::uint64_t max_step) 
   return Checkpoint{step, io_.group.all_gather_bytes(is_sender ? found.state : std::span<const std::byte>())};
 }
 
-void Checkpointer::save_checkpoint(Checkpoint checkpoint) {
+void Checkpointer::save_checkpoint(Checkpoint checkpoint, CheckpointKind kind) {
   phase_ = Phase::kIdle;
-  io_.run_task([files = files_] { files->sync_files(); });
-  io_.run_task(make_write_task(std::move(checkpoint), true));
+  io_.run_task(make_write_task(std::move(checkpoint), kind, true));
 }
 
 [[gnu::hot]] std::uint64_t Checkpointer::get_signals(bool may_request_checkpoint) {
@@ -36,7 +36,8 @@ void Checkpointer::save_checkpoint(Checkpoint checkpoint) {
     return is_due ? kCheckpointRequest : 0;
   }
   if (phase_ == Phase::kRequested || !io_.io_thread.is_complete(phase_ticket_)) return 0;
-  return phase_ == Phase::kSyncingOutput ? kSyncedRank : kCheckpointedRank;
+  if (phase_ == Phase::kWritingCheckpoint) return kCheckpointedRank;
+  return *is_output_complete_ ? kSyncedRank : kSyncedRank + kCheckpointedRank;
 }
 
 [[gnu::hot]] SignalActions Checkpointer::on_signals(std::uint64_t total) {
@@ -46,12 +47,14 @@ void Checkpointer::save_checkpoint(Checkpoint checkpoint) {
     actions.must_checkpoint = true;
   } else if (phase_ == Phase::kSyncingOutput && extract_count(total, kSyncedRank) == io_.group.get_rank_count()) {
     phase_ = Phase::kWritingCheckpoint;
-    if (is_writer_) phase_ticket_ = io_.io_thread.submit_task(make_write_task(pending_checkpoint_, false));
-  } else if (phase_ == Phase::kWritingCheckpoint &&
+    pending_kind_ = extract_count(total, kCheckpointedRank) == 0 ? CheckpointKind::kSaved : CheckpointKind::kSnapshot;
+    if (is_writer_)
+      phase_ticket_ = io_.io_thread.submit_task(make_write_task(pending_checkpoint_, pending_kind_, false));
+  } else if (phase_ == Phase::kWritingCheckpoint && extract_count(total, kSyncedRank) == 0 &&
              extract_count(total, kCheckpointedRank) == io_.group.get_rank_count()) {
     phase_ = Phase::kIdle;
     saved_time_ = std::chrono::steady_clock::now();
-    actions.saved_step = pending_checkpoint_.step;
+    if (pending_kind_ == CheckpointKind::kSaved) actions.saved_step = pending_checkpoint_.step;
   }
   return actions;
 }
@@ -60,15 +63,21 @@ void Checkpointer::start_checkpoint(Checkpoint checkpoint) {
   RANKSCAN_ASSERT(phase_ == Phase::kRequested);
   pending_checkpoint_ = is_writer_ ? std::move(checkpoint) : Checkpoint{.step = checkpoint.step};
   phase_ = Phase::kSyncingOutput;
-  phase_ticket_ = io_.io_thread.submit_task([files = files_] { files->sync_files(); });
+  is_output_complete_ = std::make_shared<bool>();
+  phase_ticket_ = io_.io_thread.submit_task([files = files_, is_complete = is_output_complete_] {
+    files->sync_files();
+    *is_complete = files->is_output_complete();
+  });
 }
 
-std::function<void()> Checkpointer::make_write_task(Checkpoint checkpoint, bool may_exist) const {
+std::function<void()> Checkpointer::make_write_task(Checkpoint checkpoint, CheckpointKind kind, bool may_exist) const {
   if (!is_writer_) return [] {};
-  return [files = files_, checkpoint = std::move(checkpoint), may_exist] {
+  return [files = files_, checkpoint = std::move(checkpoint), kind, may_exist] {
     files->check_manifest();
-    may_exist ? files->checkpoint_writer->ensure_checkpoint(checkpoint)
-              : files->checkpoint_writer->write_checkpoint(checkpoint);
+    std::optional<CheckpointWriter>& writer =
+        kind == CheckpointKind::kSaved ? files->checkpoint_writer : files->snapshot_writer;
+    RANKSCAN_ASSERT(writer.has_value());
+    may_exist ? writer->ensure_checkpoint(checkpoint) : writer->write_checkpoint(checkpoint);
   };
 }
 

@@ -1,5 +1,5 @@
 // Loads and saves a job's checkpoints. A checkpoint is written only after every rank has synchronised the output before
-// its step, and is saved once every directory has it.
+// its step, and is saved once every directory has it. If some of that output is missing, a snapshot is written instead.
 #pragma once
 
 #include <chrono>
@@ -25,8 +25,9 @@ class Checkpointer {
   [[nodiscard]] bool is_writer() const noexcept { return is_writer_; }
 
   std::optional<Checkpoint> load_checkpoint(std::uint64_t max_step);
-  // Collective: returns once the checkpoint is saved. It supersedes the one in progress.
-  void save_checkpoint(Checkpoint checkpoint);
+  // Collective: returns once every directory has the file. It supersedes the checkpoint in progress. The output before
+  // it must be durable.
+  void save_checkpoint(Checkpoint checkpoint, CheckpointKind kind);
 
   // A periodic checkpoint advances with the signals of the batches, and delays no step.
   [[nodiscard]] std::uint64_t get_signals(bool may_request_checkpoint);
@@ -37,7 +38,7 @@ class Checkpointer {
   // Each phase ends when all ranks have signalled that their part of it is complete.
   enum class Phase : std::uint8_t { kIdle, kRequested, kSyncingOutput, kWritingCheckpoint };
 
-  [[nodiscard]] std::function<void()> make_write_task(Checkpoint checkpoint, bool may_exist) const;
+  [[nodiscard]] std::function<void()> make_write_task(Checkpoint checkpoint, CheckpointKind kind, bool may_exist) const;
 
   CollectiveIo io_;
   std::shared_ptr<RankFiles> files_;
@@ -47,6 +48,8 @@ class Checkpointer {
   Phase phase_ = Phase::kIdle;
   IoThread::Ticket phase_ticket_ = 0;
   Checkpoint pending_checkpoint_;
+  std::shared_ptr<bool> is_output_complete_;  // The result of the task of kSyncingOutput.
+  CheckpointKind pending_kind_ = CheckpointKind::kSaved;
 };
 
 }  // namespace rankscan::storage

@@ -177,14 +177,41 @@ void Directory::remove_file(std::string_view name) const {
 }
 
 void Directory::sync() const {
-  // A parent directory need not be readable. EINVAL means that the file system has no fsync for directories, so
-  // nothing more can be done.
+  // A parent directory need not be readable.
   const auto descriptor = static_cast<int>(run_operation(
       "open", path_, EACCES, [&](FileSystem& file_system) { return file_system.open_for_reading(path_); }));
-  if (descriptor < 0) return;
-  const File file(*this, path_, descriptor);
-  run_operation("synchronise", path_, EINVAL,
-                [&](FileSystem& file_system) { return file_system.sync_file(descriptor); });
+  if (descriptor >= 0) sync_existing_file(File(*this, path_, descriptor));
+}
+
+// The file system may be read-only, or have no fsync for directories. Nothing more can be done then.
+void Directory::sync_existing_file(const File& file) const {
+  run_operation("synchronise", file.path_, EINVAL, [&](FileSystem& file_system) {
+    const FileSystem::Result result = file_system.sync_file(file.descriptor_);
+    return result == -EROFS ? 0 : result;
+  });
+}
+
+void Directory::sync_with_ancestors() const {
+  sync();
+  if (path_.has_relative_path()) Directory(*file_system_, path_.parent_path(), watchdog_).sync_with_ancestors();
+}
+
+void Directory::flush_file(std::string_view name) const {
+  std::optional<File> file;
+  try {
+    file = open_file(name);
+  } catch (const std::system_error& error) {
+    if (!is_file_damaged(error)) throw;
+  }
+  if (!file) return;
+  sync_existing_file(*file);
+  run_operation("drop the cached pages of", file->path_, ENOSYS,
+                [&](FileSystem& file_system) { return file_system.drop_cached_pages(file->descriptor_); });
+}
+
+bool is_file_damaged(const std::system_error& error) noexcept {
+  // File systems report corrupt metadata as EUCLEAN, and a wrong checksum of it as EBADMSG.
+  return error.code().value() == EIO || error.code().value() == EUCLEAN || error.code().value() == EBADMSG;
 }
 
 std::vector<Directory> make_directories(std::span<const std::filesystem::path> paths) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <system_error>
 #include <vector>
 
 #include "loop/storage/file_system.hpp"
@@ -32,6 +33,8 @@ class File {
   void sync() const;
 
  private:
+  friend class Directory;
+
   const Directory* directory_;
   std::string path_;
   int descriptor_;
@@ -63,9 +66,16 @@ class Directory {
   void remove_file(std::string_view name) const;
   // Makes the directory's entries durable.
   void sync() const;
+  // Makes the entries of the directory and of all its ancestors durable.
+  void sync_with_ancestors() const;
+  // Makes a file durable, whoever wrote it, and lets the next read come from the device. Ignores a file that is missing
+  // or cannot be opened because it is damaged.
+  void flush_file(std::string_view name) const;
 
  private:
   friend class File;
+
+  void sync_existing_file(const File& file) const;
 
   // Returns the result of call(file_system_), which is negative only if it is -allowed_error.
   template <typename Call>
@@ -75,6 +85,9 @@ class Directory {
   std::filesystem::path path_;
   std::shared_ptr<IoWatchdog> watchdog_;
 };
+
+// True if the device or the file system cannot return what one file holds. Readers treat such a file as corrupt.
+[[nodiscard]] bool is_file_damaged(const std::system_error& error) noexcept;
 
 // On the kernel's file system, without a watchdog.
 [[nodiscard]] std::vector<Directory> make_directories(std::span<const std::filesystem::path> paths);

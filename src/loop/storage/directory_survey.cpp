@@ -26,8 +26,8 @@ void check_files_belong_to_run(const Directory& directory, const std::vector<std
     } else if (parse_part_name(name)) {
       const std::optional<StoredBlock> block = PartReader(directory, name).read_next_block();
       if (block && !block->belongs_to(manifest)) foreign_id = block->header.run_id;
-    } else if (parse_checkpoint_name(name)) {
-      const auto file = decode_checkpoint(directory.read_file(name).value_or(std::vector<std::byte>()));
+    } else if (parse_checkpoint_name(name, CheckpointKind::kSnapshot)) {
+      const std::optional<CheckpointFile> file = read_checkpoint_file(directory, name);
       if (file && file->run_id != manifest.run_id) foreign_id = file->run_id;
     }
     if (foreign_id == manifest.identity_id) {
@@ -49,10 +49,11 @@ struct DirectorySurvey::LeaderReport {
   std::uint64_t checkpoint_step = 0;
   Version1Parts version_1_parts;
   std::uint32_t part_rank_count = 0;
-  std::uint16_t core_count = 0;
+  std::uint32_t core_count = 0;
   // Flags, in fields that leave no padding.
-  std::uint8_t has_run = 0;
-  std::uint8_t is_from_this_job = 0;  // This process has opened the directory before, or its launch has created it.
+  std::uint32_t has_run = 0;
+  std::uint16_t is_finished = 0;
+  std::uint16_t is_from_this_job = 0;  // This process has opened the directory before, or its launch has created it.
 };
 
 struct DirectorySurvey::Inspection {
@@ -99,6 +100,7 @@ SurveyResult DirectorySurvey::open_directories() {
 
   SurveyResult result = summarize_reports(reports);
   result.run_start = run_start_;
+  result.is_new_run = is_new_run;
   const std::vector<std::uint64_t> generations = io_.group.all_gather<std::uint64_t>(findings.own_generations);
   const std::set<std::uint64_t> distinct_generations(generations.begin(), generations.end());
   result.generations = {{distinct_generations.begin(), distinct_generations.end()},
@@ -118,7 +120,8 @@ DirectorySurvey::Inspection DirectorySurvey::inspect_directory(const Directory& 
       generations.insert(part->generation);
       report.part_rank_count = std::max(report.part_rank_count, part->rank + 1);
     }
-    if (part || parse_checkpoint_name(name) || name == kVersion1CheckpointName) report.has_run = 1;
+    if (part || parse_checkpoint_name(name, CheckpointKind::kSnapshot) || name == kVersion1CheckpointName)
+      report.has_run = 1;
   }
   inspection.generations.assign(generations.begin(), generations.end());
   try {
@@ -141,8 +144,10 @@ DirectorySurvey::Inspection DirectorySurvey::inspect_directory(const Directory& 
     inspection.refusal = error.what();
     return inspection;
   }
-  const CheckpointSearch search = find_checkpoint(directory, report.run_start.run_id, expected.step_count);
+  const CheckpointSearch search =
+      find_checkpoint(directory, report.run_start.run_id, expected.step_count, CheckpointKind::kSnapshot);
   report.checkpoint_step = search.checkpoint ? search.checkpoint->step : 0;
+  report.is_finished = report.checkpoint_step == expected.step_count && search.kind == CheckpointKind::kSaved ? 1 : 0;
   return inspection;
 }
 
@@ -154,7 +159,7 @@ DirectorySurvey::Findings DirectorySurvey::inspect_directories(bool is_leader) {
   LeaderReport& report = inspection.report;
   report.rank = io_.group.get_rank();
   report.host_index = io_.group.get_host_index();
-  report.core_count = static_cast<std::uint16_t>(::sysconf(_SC_NPROCESSORS_ONLN));
+  report.core_count = static_cast<std::uint32_t>(::sysconf(_SC_NPROCESSORS_ONLN));
   report.launch_id = launch_id_;
   report.is_from_this_job =
       has_opened_directory_ || (may_have_created_directory_ && inspection.is_from_this_launch) ? 1 : 0;
@@ -222,8 +227,7 @@ void DirectorySurvey::separate_copied_directories(std::vector<LeaderReport>& rep
   std::map<std::uint64_t, std::size_t> leader_counts;  // By key.
   for (const LeaderReport& report : reports) ++leader_counts[report.directory_key];
   // Each directory of a finished run has the last checkpoint, and may be read-only.
-  const auto is_finished = [&](const LeaderReport& report) { return report.checkpoint_step == manifest_->step_count; };
-  if (leader_counts.size() == reports.size() || std::ranges::all_of(reports, is_finished)) return;
+  if (leader_counts.size() == reports.size() || std::ranges::all_of(reports, &LeaderReport::is_finished)) return;
 
   const auto own_report = std::ranges::find(reports, io_.group.get_rank(), &LeaderReport::rank);
   const bool is_leader = own_report != reports.end();

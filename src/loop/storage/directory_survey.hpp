@@ -20,9 +20,10 @@ struct Launch {
 struct SurveyResult {
   RunStart run_start;
   PartGenerations generations;
+  bool is_new_run = false;  // No directory held a run, and this process knows of none.
 
   // Maxima over all directories of the job.
-  std::uint64_t checkpoint_step = 0;
+  std::uint64_t checkpoint_step = 0;  // Including snapshots.
   std::uint32_t part_rank_count = 0;  // Exceeds the rank in every part's name.
 
   // One rank for each core of the job. Neighbours in this list are on different hosts, as far as possible.

@@ -43,6 +43,8 @@ class KernelFileSystem final : public FileSystem {
 
   Result sync_file(int descriptor) override { return file_io::sync_file(descriptor); }
 
+  Result drop_cached_pages(int descriptor) override { return -::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED); }
+
   Result read_status(const std::string& path, FileStatus& status) override {
     struct stat fields {};
     const Result result = retry_on_interrupt([&] { return ::stat(path.c_str(), &fields); });

@@ -32,6 +32,8 @@ class FileSystem {
   virtual Result set_direct_io(int descriptor, bool is_enabled) = 0;
   virtual Result start_writeback(int descriptor, std::uint64_t offset, std::uint64_t byte_count) = 0;
   virtual Result sync_file(int descriptor) = 0;
+  // Removes the file's clean pages from the page cache.
+  virtual Result drop_cached_pages(int descriptor) = 0;
 
   virtual Result read_status(const std::string& path, FileStatus& status) = 0;
   virtual Result list_directory(const std::string& path, std::vector<std::string>& names) = 0;

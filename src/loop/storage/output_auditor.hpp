@@ -19,13 +19,17 @@ class OutputAuditor {
   [[nodiscard]] const SurveyResult& get_survey() const noexcept { return survey_; }
 
   // Collective: the gaps before end_step, whose output must have been submitted. It reads only the headers of blocks.
-  MissingOutput find_gaps(std::uint64_t end_step) { return gather_missing_output(end_step, false); }
-  // Collective, after the last step. It also verifies inherited files, and counts only durable output. Throws if
-  // repeated repairs gain nothing.
-  MissingOutput audit_output(std::uint64_t step_count) { return gather_missing_output(step_count, true); }
+  // No periodic checkpoint of an epoch is saved until this has found none before the epoch's first step.
+  MissingOutput find_gaps(std::uint64_t end_step);
+  // Collective: the same without a message, after it has made all output durable.
+  MissingOutput sync_output(std::uint64_t end_step) { return gather_missing_output(end_step, Depth::kDurable); }
+  // Collective, after the last step. It also reads all files from the devices. Throws if repeated repairs gain nothing.
+  MissingOutput audit_output(std::uint64_t step_count);
 
  private:
-  MissingOutput gather_missing_output(std::uint64_t end_step, bool is_final);
+  enum class Depth : std::uint8_t { kWritten, kDurable, kVerified };
+
+  MissingOutput gather_missing_output(std::uint64_t end_step, Depth depth);
   void report_missing_output(const MissingOutput& missing) const;
 
   CollectiveIo io_;

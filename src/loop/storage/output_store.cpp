@@ -82,8 +82,9 @@ std::uint64_t OutputStore::open_own_files(const SurveyResult& survey) {
   const std::uint32_t disk_rank_count = range->second - range->first;
   const bool is_last_on_disk = range->second == rank + 1 && disk_rank_count < group_->get_rank_count();
 
-  OpenedFiles opened = io_.run_task([files = files_, survey, needs_log = can_log_states_ && is_last_on_disk,
-                                     step = first_begun_step_] { return files->open_files(survey, needs_log, step); });
+  OpenedFiles opened = io_.run_task(
+      [files = files_, survey, is_writer = writes_checkpoints(), needs_log = can_log_states_ && is_last_on_disk,
+       step = first_begun_step_] { return files->open_files(survey, is_writer, needs_log, step); });
   RANKSCAN_ASSERT(opened.max_first_step <= step_count_);
   appender_.get_output().set_stored_steps(std::move(opened.output_steps));
   if (opened.has_log && can_log_states_ && !has_state_log()) {
@@ -119,9 +120,12 @@ void OutputStore::start_checkpoint(Checkpoint checkpoint) {
   checkpointer_.start_checkpoint(std::move(checkpoint));
 }
 
-void OutputStore::save(Checkpoint checkpoint) {
+MissingOutput OutputStore::save(Checkpoint checkpoint) {
   submit_output_before(checkpoint.step);
-  checkpointer_.save_checkpoint(std::move(checkpoint));
+  MissingOutput missing = auditor_->sync_output(checkpoint.step);
+  checkpointer_.save_checkpoint(std::move(checkpoint),
+                                missing.extent_count == 0 ? CheckpointKind::kSaved : CheckpointKind::kSnapshot);
+  return missing;
 }
 
 void OutputStore::submit_output_before(std::uint64_t checkpoint_step) {
@@ -137,10 +141,14 @@ StepRange OutputStore::finish(Checkpoint checkpoint) {
     if (checkpoint.step != step_count_) throw std::logic_error("finish() was called before the last step");
     final_checkpoint_ = writes_checkpoints() ? std::move(checkpoint) : Checkpoint{.step = step_count_};
   }
-  save(final_checkpoint_);
+  const bool is_saved = save(final_checkpoint_).extent_count == 0;
   stage_ = Stage::kRepairing;
   missing_output_ = auditor_->audit_output(step_count_);
-  if (missing_output_.extent_count == 0) return {};
+  if (missing_output_.extent_count == 0) {
+    // A cancelled repair may have written the last missing output meanwhile.
+    if (!is_saved) checkpointer_.save_checkpoint(final_checkpoint_, CheckpointKind::kSaved);
+    return {};
+  }
   appender_.get_output().set_stored_steps(missing_output_.gaps[group_->get_rank()].get_complement(step_count_));
   appender_.set_state_log(nullptr);
   return missing_output_.next_steps;

@@ -4,6 +4,7 @@
 //     steps = store.open();
 //     do {
 //       state = the latest in-memory snapshot or store.load_checkpoint(steps.begin), at most at steps.begin;
+//       the first time, store.get_auditor().find_gaps(state.step);
 //       store.begin_steps(state.step);
 //       for each step from state.step to steps.end:
 //         apply it, with append() if needs_output(step); end_step();
@@ -108,9 +109,10 @@ class OutputStore {
     return io_thread_.wait_for_task(io_thread_.submit_task([] {}), timeout);
   }
 
-  // Collective: returns once `checkpoint` and the output before it are durable. For a drain or a stop.
-  void save(Checkpoint checkpoint);
-  // Collective: saves the checkpoint of the last step, then returns steps whose output is missing on some rank. If
+  // Collective: returns once `checkpoint` and the output before it are durable, except for the output that it returns.
+  // For a drain or a stop.
+  MissingOutput save(Checkpoint checkpoint);
+  // Collective: calls save() for the last step, then returns steps whose output is missing or corrupt on some rank. If
   // there are none, the run is complete. After such steps, `checkpoint` is ignored.
   StepRange finish(Checkpoint checkpoint);
 

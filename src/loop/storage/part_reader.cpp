@@ -22,12 +22,14 @@ bool StoredBlock::belongs_to(const Manifest& manifest) const noexcept {
 }
 
 PartReader::PartReader(const Directory& directory, std::string name, std::size_t buffer_bytes, bool keeps_file_open)
-    : directory_(&directory),
-      name_(std::move(name)),
-      buffer_bytes_(buffer_bytes),
-      keeps_file_open_(keeps_file_open),
-      status_(directory.read_status(name_)),
-      file_bytes_(status_ ? status_->byte_count : 0) {}
+    : directory_(&directory), name_(std::move(name)), buffer_bytes_(buffer_bytes), keeps_file_open_(keeps_file_open) {
+  try {
+    status_ = directory.read_status(name_);
+  } catch (const std::system_error& error) {
+    if (!is_file_damaged(error)) throw;
+  }
+  file_bytes_ = status_ ? status_->byte_count : 0;
+}
 
 std::size_t PartReader::read_file(std::uint64_t offset, std::span<std::byte> bytes) {
   std::size_t byte_count = 0;
@@ -35,7 +37,7 @@ std::size_t PartReader::read_file(std::uint64_t offset, std::span<std::byte> byt
     if (!file_) file_ = directory_->open_file(name_);
     if (file_) byte_count = file_->read_at(offset, bytes);
   } catch (const std::system_error& error) {
-    if (error.code() != std::errc::io_error) throw;
+    if (!is_file_damaged(error)) throw;
   }
   if (!keeps_file_open_) file_.reset();
   return byte_count;

@@ -36,8 +36,8 @@ class PartReader {
  public:
   static constexpr std::size_t kReadAheadBytes = std::size_t{256} << 10U;
 
-  // A missing file has no blocks. An extent is read twice if it exceeds buffer_bytes, a multiple of kBlockAlignment.
-  // Unless keeps_file_open is set, the reader holds no descriptor between reads.
+  // A file that is missing or cannot be looked up has no blocks. An extent is read twice if it exceeds buffer_bytes, a
+  // multiple of kBlockAlignment. Unless keeps_file_open is set, the reader holds no descriptor between reads.
   PartReader(const Directory& directory, std::string name, std::size_t buffer_bytes = kReadAheadBytes,
              bool keeps_file_open = true);
 
@@ -70,7 +70,7 @@ class PartReader {
   std::size_t buffer_bytes_;
   bool keeps_file_open_;
   std::optional<FileStatus> status_;
-  std::uint64_t file_bytes_;
+  std::uint64_t file_bytes_ = 0;
   std::optional<File> file_;
   std::vector<std::byte> buffer_;
   std::uint64_t buffer_offset_ = 0;

@@ -19,6 +19,7 @@ PartSet::PartSet(const Directory& directory, PartKind kind, std::uint32_t rank, 
 
 bool PartSet::open(const Manifest& manifest, const PartGenerations& generations, bool uses_direct_io) {
   next_generation_ = generations.next;
+  has_dropped_steps_ = false;
   if (std::exchange(is_open_, true)) return false;
   manifest_ = manifest;
   uses_direct_io_ = uses_direct_io;
@@ -34,17 +35,23 @@ void PartSet::inherit_own_files(const std::vector<std::uint64_t>& generations) {
   std::vector<std::pair<std::string, std::vector<StoredBlock>>> unsynced_files;
   for (const std::uint64_t generation : generations) {
     const std::string name = format_part_name({rank_, generation, kind_});
-    PartReader reader(directory_, name);
-    if (!reader.get_status()) continue;
-    Part& part = parts_[name] = {.rank = rank_};
-    std::vector<StoredBlock> blocks = scan_file(reader, part, false);
-    if (!blocks.empty() && part.rank_count == rank_count_) unsynced_files.emplace_back(name, std::move(blocks));
+    std::vector<StoredBlock> blocks = inherit_file(name, rank_);
+    if (!blocks.empty() && parts_.at(name).rank_count == rank_count_)
+      unsynced_files.emplace_back(name, std::move(blocks));
   }
   for (const auto& [name, blocks] : unsynced_files) {
     PartReader reader(directory_, name);
     copy_blocks(reader, blocks);
   }
   if (unsynced_bytes_ > 0) sync_files();
+}
+
+std::vector<StoredBlock> PartSet::inherit_file(const std::string& name, std::uint32_t rank) {
+  PartReader reader(directory_, name);
+  if (!reader.get_status()) return {};
+  // A sync marker proves an fsync of the file that its writer created, and this may be a copy.
+  directory_.flush_file(name);
+  return scan_file(reader, parts_[name] = {.rank = rank}, false);
 }
 
 std::vector<StoredBlock> PartSet::scan_file(PartReader& reader, Part& part, bool verifies_extents) const {
@@ -103,7 +110,7 @@ void PartSet::create_file() {
     file_ = std::make_unique<File>(std::move(*file));
     if (uses_direct_io_) file_->request_direct_io();
     const FileStatus status{.inode = directory_.read_status(name).value_or(FileStatus()).inode};
-    current_part_ = &(parts_[name] = {rank_, rank_count_, status, {}, true});
+    current_part_ = &(parts_[name] = {rank_, rank_count_, status});
     directory_.sync();
   }
 }
@@ -119,6 +126,7 @@ void PartSet::append_block(BlockBuffer& block, std::uint32_t rank) {
   create_file();
   write_block(block, rank);
   current_part_->steps[rank].insert(block.get_steps());
+  current_part_->is_verified = false;
   unsynced_bytes_ += block.get_encoded_bytes();
   if (unsynced_bytes_ >= kMaxUnsyncedBytes) sync_files();
 }
@@ -149,21 +157,27 @@ void PartSet::drop_damaged_files() {
     const bool is_intact =
         status && status->inode == part.status.inode &&
         (is_current ? status->byte_count == part.status.byte_count : status->byte_count >= part.status.byte_count);
-    if (is_current && !is_intact) file_.reset();
+    if (is_current && !is_intact) {
+      file_.reset();
+      unsynced_bytes_ = 0;
+    }
+    has_dropped_steps_ = has_dropped_steps_ || (!is_intact && !part.steps.empty());
     return !is_intact;
   });
 }
 
 void PartSet::inherit_orphaned_file(PartName part) {
   const std::string name = format_part_name(part);
-  if (part.kind != kind_ || parts_.contains(name)) return;
-  PartReader reader(directory_, name);
-  if (reader.get_status()) scan_file(reader, parts_[name] = {.rank = part.rank}, false);
+  if (part.kind == kind_ && !parts_.contains(name)) inherit_file(name, part.rank);
 }
 
 void PartSet::verify_files() {
+  sync_files();
   for (auto& [name, part] : parts_) {
     if (part.is_verified || part.steps.empty()) continue;
+    // Later blocks go to a new file, so that this one is read only once.
+    if (&part == current_part_) file_.reset();
+    directory_.flush_file(name);
     PartReader reader(directory_, name);
     scan_file(reader, part, true);
   }

@@ -40,10 +40,12 @@ class PartSet {
   void sync_files();
   // Ceases to count the files that were removed, replaced or truncated.
   void drop_damaged_files();
+  // True if that has happened to a file with steps since the latest open().
+  [[nodiscard]] bool has_dropped_steps() const noexcept { return has_dropped_steps_; }
 
   // Inherits a file of a rank that now uses another directory, or no longer exists. Ignores other kinds.
   void inherit_orphaned_file(PartName part);
-  // Reads each inherited file once, and forgets the extents that are corrupt.
+  // Calls sync_files(), reads each file once from the device, and forgets the extents that are corrupt.
   void verify_files();
 
   // The steps of this rank in this job's rank count.
@@ -63,13 +65,15 @@ class PartSet {
     std::uint32_t rank_count = 0;
     FileStatus status;
     std::map<std::uint32_t, StepSet> steps;  // By the rank whose output it is.
-    bool is_verified = false;                // This process has written or read all extents of `steps`.
+    bool is_verified = false;                // This process has read all extents of `steps`.
   };
 
   // Sets the steps of `part` to its durable ones. Returns the consecutive blocks after the last sync marker.
   std::vector<StoredBlock> scan_file(PartReader& reader, Part& part, bool verifies_extents) const;
   [[nodiscard]] StepSet get_steps(std::uint32_t rank) const;
   void inherit_own_files(const std::vector<std::uint64_t>& generations);
+  // Returns the result of scan_file().
+  std::vector<StoredBlock> inherit_file(const std::string& name, std::uint32_t rank);
   void copy_blocks(PartReader& reader, const std::vector<StoredBlock>& blocks);
   void write_block(BlockBuffer& block, std::uint32_t rank);
 
@@ -78,6 +82,7 @@ class PartSet {
   std::uint32_t rank_;
   std::uint32_t rank_count_;
   bool is_open_ = false;
+  bool has_dropped_steps_ = false;
   Manifest manifest_;
   std::uint64_t next_generation_ = 0;
   bool uses_direct_io_ = false;

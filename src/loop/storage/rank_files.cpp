@@ -4,6 +4,9 @@
 
 #include <algorithm>
 #include <stdexcept>
+#include <utility>
+
+#include "loop/storage/version_1.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -20,6 +23,15 @@ std::uint64_t get_max_first_step(const PartSet& parts, std::uint64_t checkpoint_
 
 }  // namespace
 
+void flush_stored_files(const Directory& directory, bool includes_output) {
+  for (const std::string& name : directory.list_files()) {
+    if (name == kManifestName || name == kVersion1CheckpointName ||
+        parse_checkpoint_name(name, CheckpointKind::kSnapshot) || (includes_output && parse_part_name(name))) {
+      directory.flush_file(name);
+    }
+  }
+}
+
 RankFiles::RankFiles(FileSystem& file_system, const RankGroup& group, const OutputOptions& options, const Manifest& run)
     : watchdog(std::make_shared<IoWatchdog>(options.io_timeout)),
       directory(file_system, options.directory, watchdog),
@@ -31,10 +43,21 @@ RankFiles::RankFiles(FileSystem& file_system, const RankGroup& group, const Outp
       logs(directory, PartKind::kStateLog, group.get_rank(), group.get_rank_count()),
       recomputed(directory, PartKind::kRecomputed, group.get_rank(), group.get_rank_count()) {}
 
-OpenedFiles RankFiles::open_files(const SurveyResult& survey, bool needs_log, std::uint64_t first_begun_step) {
+OpenedFiles RankFiles::open_files(const SurveyResult& survey, bool writes_checkpoints, bool needs_log,
+                                  std::uint64_t first_begun_step) {
   manifest.run_id = survey.run_start.run_id;
   manifest.origin_id = survey.run_start.origin_id;
-  if (!checkpoint_writer) checkpoint_writer.emplace(directory, manifest.run_id, manifest.step_count);
+  if (!checkpoint_writer) {
+    checkpoint_writer.emplace(directory, manifest.run_id, manifest.step_count);
+    snapshot_writer.emplace(directory, manifest.run_id, manifest.step_count, CheckpointKind::kSnapshot);
+  }
+  has_gap = true;
+  // The directory may be a copy that nothing has synchronised.
+  if (writes_checkpoints && !std::exchange(is_directory_flushed, true) && !survey.is_new_run) {
+    flush_stored_files(directory, false);
+    directory.sync_with_ancestors();
+    retire_corrupt_checkpoints(directory, manifest.run_id, manifest.step_count);
+  }
   manifest.version_1_parts = survey.version_1_parts;
   // The page cache lets a few ranks keep a disk busy, but takes up to ten times the processor time of direct I/O.
   const bool uses_direct_io = survey.host_rank_count > ::sysconf(_SC_NPROCESSORS_ONLN);

@@ -74,6 +74,8 @@ struct JobOptions {
   std::function<void(int own_rank, std::uint64_t recovery_count)> on_recompute = [](int, std::uint64_t) {};
   // If set, the steps are slow while output is missing, so that the job cannot end before a repair that overlaps them.
   bool awaits_repair = false;
+  // If set, they are slow until a step is saved.
+  bool awaits_saved_step = false;
 };
 
 class BackgroundRepair : public testing::Test {
@@ -123,11 +125,15 @@ class BackgroundRepair : public testing::Test {
             [&](const StepLoopProgress& next) {
               if (progress.missing_output_count > 0 && next.missing_output_count == 0 && next.step_count < step_count)
                 events.insert("overlapped");
+              EXPECT_TRUE(next.saved_step_count <= progress.saved_step_count || next.missing_output_count == 0);
+              if (job.awaits_saved_step && next.saved_step_count > 0 && next.saved_step_count < step_count)
+                events.insert("saved");
               progress = next;
             }};
     const auto fold = [&](std::uint64_t step, std::uint64_t parameters, std::span<WordMap> input) {
       if (step < first_step) events.insert("folded again");
-      if (job.awaits_repair && progress.missing_output_count > 0)
+      if ((job.awaits_repair && progress.missing_output_count > 0) ||
+          (job.awaits_saved_step && progress.saved_step_count == 0))
         std::this_thread::sleep_for(std::chrono::milliseconds(30));
       fold_step(rank, step, parameters, input);
     };
@@ -198,6 +204,12 @@ TEST_F(BackgroundRepair, AllHostsRecomputeALostDiskBeforeTheLastStep) {
   EXPECT_THAT(run_job({.awaits_repair = true}), testing::ElementsAre("complete", "overlapped"));
   expect_complete_output();
   for (int disk = 0; disk < kDiskCount; ++disk) EXPECT_THAT(list_files(disk, "recomputed-"), Not(testing::IsEmpty()));
+}
+
+TEST_F(BackgroundRepair, StepsAreSavedAfterTheRepairAndNotDuringIt) {
+  run_job({.stop_step = 500});
+  remove_disks({2});
+  EXPECT_THAT(run_job({.awaits_saved_step = true}), testing::ElementsAre("complete", "overlapped", "saved"));
 }
 
 // Later losses include earlier recomputed output, and the logs from which it came. Disk 1 keeps the last complete log.

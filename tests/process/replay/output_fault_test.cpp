@@ -181,6 +181,16 @@ TEST_F(ReplayOutputFaults, APartThatIsRemovedWhileTheJobRunsIsWrittenAgain) {
   expect_all_records(launcher.wait());
 }
 
+TEST_F(ReplayOutputFaults, APartThatIsOverwrittenWhileTheJobRunsIsWrittenAgain) {
+  Subprocess launcher(make_slow_command());
+  ASSERT_TRUE(wait_until([&] { return read_saved_step(output_directory) > 10; }));
+  signal_rank(launcher, 1, SIGSTOP);
+  ASSERT_LT(read_saved_step(output_directory), step_count) << "the job ended before SIGSTOP";
+  corrupt_file(output_directory / "part-00001", 100);
+  signal_rank(launcher, 1, SIGCONT);
+  expect_all_records(launcher.wait());
+}
+
 TEST_F(ReplayOutputFaults, AJobWhoseOnlyAgentWasKilledContinuesInItsOwnDirectory) {
   Subprocess launcher(make_rankscan_command(
       "replay --json --verify -n 2 --generate 400000 --steps 200000 --window 1 --checkpoint-interval 1ms",

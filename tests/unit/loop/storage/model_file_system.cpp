@@ -51,6 +51,16 @@ std::shared_ptr<ModelDisk> ModelDisk::copy_after_power_loss(std::mt19937_64* ran
   return copy;
 }
 
+std::shared_ptr<ModelDisk> ModelDisk::copy_without_sync() {
+  std::shared_ptr<ModelDisk> copy = copy_after_power_loss(nullptr);
+  std::erase_if(copy->durable_names_, [](const auto& entry) { return entry.first != "/"; });
+  for (const auto& [path, inode] : copy->names_) {
+    inode->durable_bytes.clear();
+    for (std::size_t page = 0; page * kPageBytes < inode->cached_bytes.size(); ++page) inode->dirty_pages.insert(page);
+  }
+  return copy;
+}
+
 std::map<std::string, std::vector<std::byte>> ModelDisk::read_files() {
   const std::scoped_lock lock(mutex_);
   std::map<std::string, std::vector<std::byte>> files;
@@ -78,6 +88,21 @@ void ModelDisk::edit_file(const std::string& path, const std::function<void(std:
   inode.dirty_pages.clear();
 }
 
+void ModelDisk::corrupt_device(const std::string& path, std::size_t offset) {
+  const std::scoped_lock lock(mutex_);
+  names_.at(path)->durable_bytes.at(offset) ^= std::byte{0xff};
+}
+
+void ModelDisk::fail_reads(const std::string& path, int error) {
+  const std::scoped_lock lock(mutex_);
+  names_.at(path)->read_error = error;
+}
+
+void ModelDisk::fail_lookups(const std::string& path, int error) {
+  const std::scoped_lock lock(mutex_);
+  names_.at(path)->lookup_error = error;
+}
+
 void ModelDisk::remove_file(const std::string& path) {
   const std::scoped_lock lock(mutex_);
   names_.erase(path);
@@ -95,6 +120,7 @@ Result ModelFileSystem::run_operation(const std::function<Result()>& operation, 
 
 Result ModelFileSystem::open_inode(const std::string& path) {
   if (!disk_->names_.contains(path)) return -ENOENT;
+  if (const int error = disk_->names_.at(path)->lookup_error; error != 0) return -error;
   descriptors_.push_back(disk_->names_.at(path));
   return std::ssize(descriptors_) - 1;
 }
@@ -123,7 +149,8 @@ void ModelFileSystem::close_file(int descriptor) noexcept {
 }
 
 Result ModelFileSystem::read_at(int descriptor, std::uint64_t offset, std::span<std::byte> buffer) {
-  return run_operation([&] {
+  return run_operation([&]() -> Result {
+    if (const int error = descriptors_.at(descriptor)->read_error; error != 0) return -error;
     std::span<const std::byte> bytes = descriptors_.at(descriptor)->cached_bytes;
     bytes = bytes.subspan(std::min<std::size_t>(offset, bytes.size()));
     return std::copy_n(bytes.begin(), std::min(bytes.size(), buffer.size()), buffer.begin()) - buffer.begin();
@@ -163,9 +190,24 @@ Result ModelFileSystem::sync_file(int descriptor) {
   return run_operation(sync_inode, [&] { descriptors_.at(descriptor)->dirty_pages.clear(); });
 }
 
+Result ModelFileSystem::drop_cached_pages(int descriptor) {
+  return run_operation([&] {
+    ModelDisk::Inode& inode = *descriptors_.at(descriptor);
+    std::vector<std::byte> bytes = inode.durable_bytes;
+    bytes.resize(inode.cached_bytes.size());
+    for (const std::size_t page : inode.dirty_pages) {
+      const std::size_t begin = page * kPageBytes;
+      std::copy_n(inode.cached_bytes.data() + begin, std::min(kPageBytes, bytes.size() - begin), bytes.data() + begin);
+    }
+    inode.cached_bytes = std::move(bytes);
+    return 0;
+  });
+}
+
 Result ModelFileSystem::read_status(const std::string& path, storage::FileStatus& status) {
   return run_operation([&] {
     if (!disk_->names_.contains(path)) return -ENOENT;
+    if (const int error = disk_->names_.at(path)->lookup_error; error != 0) return -error;
     status = {disk_->names_.at(path)->number, disk_->names_.at(path)->cached_bytes.size()};
     return 0;
   });

@@ -20,11 +20,18 @@ class ModelDisk {
 
   // The disk after a power loss now. Without `random` all that is not durable is lost, and with it any subset.
   [[nodiscard]] std::shared_ptr<ModelDisk> copy_after_power_loss(std::mt19937_64* random);
+  // A disk to which the files have just been copied, so that nothing on it is durable.
+  [[nodiscard]] std::shared_ptr<ModelDisk> copy_without_sync();
   // The paths and contents of all regular files.
   [[nodiscard]] std::map<std::string, std::vector<std::byte>> read_files();
   [[nodiscard]] std::vector<std::string> list_paths(std::string_view prefix);
   // Changes a file durably, as another program or a defect would.
   void edit_file(const std::string& path, const std::function<void(std::vector<std::byte>&)>& edit);
+  // Inverts a durable byte, and leaves the page cache unchanged.
+  void corrupt_device(const std::string& path, std::size_t offset);
+  // Lets every read of the file, or every operation that looks it up, fail with `error`.
+  void fail_reads(const std::string& path, int error);
+  void fail_lookups(const std::string& path, int error);
   void remove_file(const std::string& path);
 
   bool has_directory_sync = true;  // Otherwise an fsync of a directory gives EINVAL, and names are durable at once.
@@ -39,6 +46,8 @@ class ModelDisk {
     std::vector<std::byte> cached_bytes;
     std::vector<std::byte> durable_bytes;
     std::set<std::size_t> dirty_pages;
+    int read_error = 0;
+    int lookup_error = 0;
 
     void write_back_page(std::size_t page);
   };
@@ -68,6 +77,7 @@ class ModelFileSystem final : public storage::FileSystem {
   Result set_direct_io(int descriptor, bool is_enabled) override;
   Result start_writeback(int descriptor, std::uint64_t offset, std::uint64_t byte_count) override;
   Result sync_file(int descriptor) override;
+  Result drop_cached_pages(int descriptor) override;
   Result read_status(const std::string& path, storage::FileStatus& status) override;
   Result list_directory(const std::string& path, std::vector<std::string>& names) override;
   Result create_directory(const std::string& path) override;

@@ -184,9 +184,9 @@ void ModelJob::run_attempt(Process& process) {
     steps.begin = std::max(snapshot_step, checkpoint ? checkpoint->step : 0);
     if (!is_repair) first_step = steps.begin;
     if (!is_repair && config.recomputes_on_all_ranks) recompute_output(process, steps.begin);
+    if (!is_repair) store.get_auditor().find_gaps(steps.begin);
     if (const std::uint64_t end_step = run_steps(process, steps); end_step < steps.end) {
-      store.save(make_checkpoint(config, end_step));
-      saved_step = end_step;
+      if (store.save(make_checkpoint(config, end_step)).extent_count == 0) saved_step = end_step;
       return;
     }
     steps = store.finish(make_checkpoint(config, steps.end));
@@ -239,7 +239,8 @@ std::uint64_t ModelJob::run_steps(Process& process, storage::StepRange steps) {
     }
     storage::SignalActions actions = exchange_signals(process, delayed_signals);
     process.snapshot_steps.insert(committed_step);
-    while (is_checkpointing && !actions.saved_step) {
+    // A snapshot is not reported, but the next request follows it.
+    while (is_checkpointing && !actions.saved_step && !actions.must_checkpoint) {
       std::this_thread::sleep_for(std::chrono::microseconds(20));
       actions = exchange_signals(process, delayed_signals);
     }
