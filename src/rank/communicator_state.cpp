@@ -29,7 +29,8 @@ CommunicatorState::~CommunicatorState() {
 }
 
 void CommunicatorState::attach() {
-  Attachment attachment = session_->attach(spec_);
+  // Without the members, a recovery cannot create a subgroup again that the agent has disposed of.
+  Attachment attachment = session_->attach(epoch_ ? CommunicatorSpec{.id = spec_.id} : spec_);
   try {
     auto epoch =
         std::make_unique<RankEpoch>(std::move(attachment), *session_, spec_.id, options_, statistics_, trace_.get());

@@ -32,6 +32,13 @@ void AgentCore::on_attach(Nanoseconds now, int job_rank, std::uint64_t request_i
                           const std::vector<int>& job_ranks) {
   if (!get_job().has_member(job_rank)) return;  // The rank has moved to another host, and is about to be killed.
   HostedCommunicator* communicator = find_communicator(communicator_id);
+  if (communicator == nullptr && (job_ranks.empty() || disposed_generations_.contains(communicator_id))) {
+    context_.platform.refuse_attachment(
+        job_rank, request_id, StatusCode::kUnavailable,
+        job_ranks.empty() ? "cannot assemble all ranks: a member has closed the communicator, or has exited"
+                          : "cannot assemble all ranks: an earlier subgroup had the same tag");
+    return;
+  }
   if (communicator == nullptr && std::ranges::count(job_ranks, job_rank) > 0) {
     communicator = create_sub_communicator(now, communicator_id, job_ranks);
   }
@@ -119,8 +126,7 @@ void AgentCore::on_tick(Nanoseconds now) {
   } else if (split_check_time_ == kNever) {
     split_check_time_ = now + context_.settings->timeout_ns / 2;
   }
-  std::erase_if(communicators_,
-                [now](const auto& entry) { return entry.first != 0 && entry.second->is_disposable(now); });
+  dispose_sub_communicators(now);
   apply_policy(now);
   observe_job_membership();
 }
@@ -162,6 +168,16 @@ void AgentCore::update_sub_communicator(Nanoseconds now, HostedCommunicator& com
   if (communicator.get_termination() && !communicator.has_open_members()) communicator.finish(now);
 }
 
+void AgentCore::dispose_sub_communicators(Nanoseconds now) {
+  std::erase_if(communicators_, [&](const auto& entry) {
+    const auto& [id, communicator] = entry;
+    if (id == 0 || !communicator->is_disposable(now)) return false;
+    const Formation& formation = communicator->get_formation();
+    if (formation.has_had_epoch()) disposed_generations_[id] = formation.get_job_generation();
+    return true;
+  });
+}
+
 // No call times out while all ranks wait in split(), so a lost host would not be taken over.
 void AgentCore::detect_loss_during_split(Nanoseconds now) {
   split_check_time_ = kNever;
@@ -180,6 +196,8 @@ void AgentCore::observe_job_membership() {
   const Formation& formation = get_job().get_formation();
   if (observed_membership_ == formation.get_membership()) return;
   const auto previous = std::exchange(observed_membership_, formation.get_membership());
+  const std::uint64_t generation = observed_membership_->get_placement_version().generation;
+  std::erase_if(disposed_generations_, [generation](const auto& entry) { return entry.second < generation; });
   if (const auto description = previous ? describe_membership_change(*previous, *observed_membership_) : std::nullopt) {
     context_.platform.report_event(observed_membership_->version.id, *description);
   }

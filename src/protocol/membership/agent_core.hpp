@@ -26,7 +26,7 @@ class AgentCore {
   // Names one of the host's initial ranks.
   void add_rank(int job_rank);
   void on_rank_connected(int job_rank, const JobSettings& settings);
-  // `job_ranks` are the members of a sub-communicator, in order.
+  // `job_ranks` are the members of a sub-communicator, in order. They are empty in a recovery.
   void on_attach(Nanoseconds now, int job_rank, std::uint64_t request_id, std::uint64_t communicator_id,
                  const std::vector<int>& job_ranks);
   // The rank will not use the epoch that it has requested. `description` follows "rank N ".
@@ -66,6 +66,7 @@ class AgentCore {
   HostedCommunicator* create_sub_communicator(Nanoseconds now, std::uint64_t communicator_id,
                                               const std::vector<int>& job_ranks);
   void update_sub_communicator(Nanoseconds now, HostedCommunicator& communicator) const;
+  void dispose_sub_communicators(Nanoseconds now);
   void detect_loss_during_split(Nanoseconds now);
   void apply_policy(Nanoseconds now);
   void observe_job_membership();
@@ -75,6 +76,9 @@ class AgentCore {
   HostContext context_;
   ConditionTracker tracker_{job_options_};
   std::map<std::uint64_t, std::unique_ptr<HostedCommunicator>> communicators_;
+  // The sub-communicators that were disposed of after an epoch, with their Formation::get_job_generation. Until the job
+  // has a later placement, a new one with the same identifier would accept the messages that formed that epoch.
+  std::map<std::uint64_t, std::uint64_t> disposed_generations_;
   std::shared_ptr<const Membership> observed_membership_;
   std::vector<int> local_ranks_;
   bool has_rank_change_ = false;

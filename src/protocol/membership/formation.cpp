@@ -45,6 +45,8 @@ void Formation::follow_job(Nanoseconds now, const Membership& job, const std::ve
   if (resolve_displacement(membership)) set_membership(now, std::move(membership));
 }
 
+std::uint64_t Formation::get_job_generation() const { return get_version().generation >> kJobGenerationShift; }
+
 void Formation::set_state(Nanoseconds now, HostState state) {
   if (get_reported_fields(state) != get_reported_fields(state_)) {
     join_client_.restart(now, sequence_ + 1);

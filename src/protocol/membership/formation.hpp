@@ -47,8 +47,11 @@ class Formation {
   [[nodiscard]] MembershipVersion get_version() const {
     return membership_ ? membership_->version : MembershipVersion{};
   }
+  // For a sub-communicator: the generation of the job's placement that its newest membership descends from.
+  [[nodiscard]] std::uint64_t get_job_generation() const;
   // The host identifier changes if the host resumes a job under its stored one, or loses its node rank to a duplicate.
   [[nodiscard]] const Peer& get_self() const { return options_.self; }
+  [[nodiscard]] bool has_had_epoch() const { return epoch_count_ > 0; }
   [[nodiscard]] bool is_member() const { return membership_ && membership_->find_member(options_.self); }
   [[nodiscard]] bool is_spare() const { return membership_ && !membership_->find_host(options_.self.host_id); }
   [[nodiscard]] bool is_voter() const { return record_.is_voter(); }
