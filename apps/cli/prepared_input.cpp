@@ -8,7 +8,6 @@
 #include "cli/replay_identity.hpp"
 #include "replay/event_source.hpp"
 #include "replay/input/csv/books_file.hpp"
-#include "replay/input/csv/number_reader.hpp"
 #include "replay/input/csv/symbol_table.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/shards/shard_reader.hpp"
@@ -164,23 +163,6 @@ void PreparedInput::prepare_opening_books(const ReplayInputOptions& options, rep
   replay::File& copy = opening_file_.emplace(replay::File::create_unnamed(std::filesystem::temp_directory_path()));
   copy.write_at(0, std::as_bytes(std::span(text)));
   config.opening_file = copy.get_descriptor_path();
-}
-
-void write_closing_books(const ReplayInputOptions& options, const nlohmann::ordered_json& books) {
-  if (options.closing_path.empty()) {
-    return;
-  }
-  std::vector<replay::NamedBook> named_books;
-  for (const auto& book : books) {
-    replay::NamedBook& named_book = named_books.emplace_back();
-    replay::join_book_name({book.value("account", ""), book.at("symbol").get<std::string>()}, named_book.name);
-    for (std::size_t index = 0; index < kStateSize; ++index) {
-      const auto text = book.at(replay::kStateNames[index]).get<std::string>();
-      named_book.state[index] = replay::NumberReader(',', '.').read_number<Int128>(
-          text, replay::kStateDecimals[index], replay::kStateNames[index], named_books.size() + 1);
-    }
-  }
-  replay::write_books_file(options.closing_path, named_books);
 }
 
 }  // namespace rankscan::cli

@@ -1,8 +1,7 @@
-// What the launcher of a replay does with its input before the ranks start, and with the books after they end.
+// What the launcher of a replay does with its input before the ranks start.
 #pragma once
 
 #include <CLI/CLI.hpp>
-#include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
 
@@ -38,8 +37,5 @@ class PreparedInput {
   std::optional<replay::PreparedTradeFile> trade_file_;
   std::optional<replay::File> opening_file_;
 };
-
-// Writes the file of --closing, if there is one. `books` is that key of the replay's result.
-void write_closing_books(const ReplayInputOptions& options, const nlohmann::ordered_json& books);
 
 }  // namespace rankscan::cli

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <chrono>
 #include <csignal>
 #include <cstdlib>
 #include <memory>
@@ -12,7 +11,7 @@
 #include "cli/prepared_input.hpp"
 #include "cli/replay_worker_command.hpp"
 #include "common/process_metrics.hpp"
-#include "replay/sequential_replay.hpp"
+#include "replay/worker/final_tasks.hpp"
 #include "replay/worker/replay_monitor.hpp"
 #include "replay/worker/replay_report.hpp"
 #include "system/diagnostic.hpp"
@@ -33,90 +32,73 @@ struct ReplayOptions {
   replay::ReplayConfig config{.step_count = 0};  // A step count of 0 is chosen from the event count.
   ReplayInputOptions input;
   std::string commit = "deferred";
-  bool is_verified = false;
   bool is_json = false;
 };
 
-// It runs after the ranks have exited, so it can neither slow them nor make one time out.
-void verify_result(const replay::ReplayConfig& config, nlohmann::ordered_json& result) {
-  const auto start_time = std::chrono::steady_clock::now();
-  const replay::Snapshot snapshot = replay::replay_sequentially(config.input, config.surcharge, config.step_count);
-  const std::chrono::duration<double> duration = std::chrono::steady_clock::now() - start_time;
-  const auto expected = nlohmann::ordered_json::parse(
-      replay::dump_json(replay::describe_snapshot(snapshot, replay::EventSource(config.input))));
-  result["verified"] = true;
-  result["verify_seconds"] = duration.count();
-  for (const auto& [key, value] : expected.items()) {
-    if (result.at(key) != value) {
-      result["verified"] = false;
-      print_diagnostic(fmt::format("error: the sequential replay has another {}: {}", key, replay::dump_json(value)));
-    }
-  }
-}
-
-int report_result(const ReplayOptions& options, nlohmann::ordered_json result) {
-  result["wall_seconds"] = apps::get_seconds_since_launch();
-  if (options.is_verified) {
-    verify_result(options.config, result);
-  }
+void print_result(const ReplayOptions& options, const replay::ReplayMonitor& monitor) {
+  const replay::ReplayProgress& progress = monitor.get_progress();
+  auto result = nlohmann::ordered_json::parse(monitor.read_result());
+  result["wall_seconds"] = apps::get_seconds_since_launch() - progress.verify_seconds;
+  result["verified"] = options.config.is_verified && progress.verification != replay::Verification::kDifferent;
+  if (options.config.is_verified) result["verify_seconds"] = progress.verify_seconds.load();
   fmt::print("{}", options.is_json ? replay::dump_json(result, 2) + "\n" : replay::format_replay_summary(result));
-  if (options.is_verified && result.at("verified") != true) {
-    return EXIT_FAILURE;
-  }
-  write_closing_books(options.input, result.at("books"));
-  return EXIT_SUCCESS;
 }
 
-int report_missing_result(const ReplayOptions& options, const replay::ReplayMonitor& monitor, int job_status) {
-  if (job_status == EXIT_SUCCESS && options.launch.node_count > 0) {
+// A host that has lost its ranks may have the result of an earlier attempt, and may not have completed its tasks.
+void report_success(const ReplayOptions& options, const replay::ReplayMonitor& monitor) {
+  if (!monitor.has_result()) {
     print_diagnostic("the job ended while this host was a spare; the hosts with ranks have its result");
-    if (options.is_verified || !options.input.closing_path.empty()) {
-      print_diagnostic(
-          "warning: only the hosts that print the result apply --verify and --closing, and report failures");
-    }
-    return EXIT_SUCCESS;
   }
+  const std::optional<replay::ResultSummary> summary = monitor.read_summary();
+  if (!summary) throw std::runtime_error("the job is complete, but its outcome is not that of a replay");
+  replay::ReplayConfig remaining = options.config;
+  if (monitor.get_progress().has_closing_file) remaining.closing_path.clear();
+  replay::run_final_tasks_locally(remaining, *summary);
+  if (monitor.has_result()) print_result(options, monitor);
+}
+
+void report_failure(const ReplayOptions& options, const replay::ReplayMonitor& monitor, int job_status) {
+  const replay::ReplayProgress& progress = monitor.get_progress();
+  if (progress.verification == replay::Verification::kDifferent) print_result(options, monitor);
   const bool is_terminated = job_status == kSignalStatusOffset + SIGTERM;
-  const std::string steps =
-      fmt::format("{} of {} steps", monitor.get_progress().step_count.load(), options.config.step_count);
-  if (monitor.get_progress().is_stopped) {
+  const std::string steps = fmt::format("{} of {} steps", progress.step_count.load(), options.config.step_count);
+  if (progress.is_stopped) {
     const char* const advice =
-        monitor.get_progress().missing_output_count > 0
+        progress.missing_output_count > 0
             ? ", which are saved except for lost output; continue it with --resume, which recomputes that output"
             : ", which are saved; continue it with --resume";
     print_diagnostic(fmt::format("a stop request or SIGTERM stopped the replay after {}{}", steps,
                                  options.config.output_directory.empty() ? "" : advice));
-    return kSignalStatusOffset + SIGTERM;
-  }
-  if (is_terminated && monitor.get_progress().error_code == StatusCode::kUnavailable) {
+  } else if (is_terminated && progress.error_code == StatusCode::kUnavailable) {
     print_diagnostic("the replay was stopped while it waited for other ranks, so it has saved no further checkpoint");
-    return job_status;
-  }
-  if (const std::string error = monitor.read_error(); !error.empty()) {
+  } else if (const std::string error = monitor.read_error(); !error.empty()) {
     print_diagnostic("error: " + error);
-    return is_terminated ? job_status : EXIT_FAILURE;
-  }
-  if (!is_terminated) {
+  } else if (!is_terminated) {
     // Until the ranks have agreed on a checkpoint, the step count is 0 whatever an earlier run has saved.
-    print_diagnostic(monitor.get_progress().step_count == 0
+    print_diagnostic(progress.step_count == 0
                          ? "error: the replay ended before this host had run a step; no saved step is lost"
                          : "error: the replay stopped after " + steps);
   }
-  return job_status == EXIT_SUCCESS ? EXIT_FAILURE : job_status;
 }
 
 int run_replay(ReplayOptions options) {
   apps::record_launch_time();
+  // A write to a closed pipe then fails with EPIPE, here and in the ranks, which inherit this.
+  std::signal(SIGPIPE, SIG_IGN);
   replay::ReplayConfig& config = options.config;
   config.is_blocking = options.commit == "blocking";
-  const PreparedInput input(options.input, options.launch, options.is_verified, config);
+  config.closing_path = options.input.closing_path;
+  const PreparedInput input(options.input, options.launch, config.is_verified, config);
 
   const replay::ReplayMonitor monitor;
   const int job_status =
       launch_replay_workers(options.launch, {config, monitor.get_path(), options.launch.node_count > 0});
-  // A result is written only when the replay is complete and saved, so a later failure of a rank does not void it.
-  if (monitor.has_result()) return report_result(options, nlohmann::ordered_json::parse(monitor.read_result()));
-  return report_missing_result(options, monitor, job_status);
+  if (job_status == EXIT_SUCCESS) {
+    report_success(options, monitor);
+  } else {
+    report_failure(options, monitor, job_status);
+  }
+  return job_status;
 }
 
 void add_speculation_options(CLI::App& command, ReplayOptions& options) {
@@ -161,9 +143,8 @@ void add_replay_command(CLI::App& app, int& exit_status) {
   add_duration_option(*command, "--checkpoint-interval", config.checkpoint_interval_ns, "The time between checkpoints")
       ->needs(output);
   add_duration_option(*command, "--io-timeout", config.io_timeout_ns,
-                      "Stop if an operation on the output blocks this long")
-      ->needs(output);
-  command->add_flag("--verify", options->is_verified, "Compare the result with a sequential replay");
+                      "Stop if an operation on the output or the closing file blocks this long");
+  command->add_flag("--verify", config.is_verified, "Compare the result with a sequential replay");
   command->add_option("--commit", options->commit, "When a step's outcome is agreed")
       ->check(CLI::IsMember({"deferred", "blocking"}))
       ->capture_default_str();

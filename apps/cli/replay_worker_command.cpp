@@ -6,6 +6,7 @@
 
 #include "cli/worker_job.hpp"
 #include "replay/input/shards/shard_transfer.hpp"
+#include "replay/worker/replay_monitor.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -33,6 +34,8 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--resume", config.is_resumed);
   visit("--checkpoint-interval-ns", config.checkpoint_interval_ns);
   visit("--io-timeout-ns", config.io_timeout_ns);
+  visit("--verify", config.is_verified);
+  visit("--closing", config.closing_path);
   visit("--monitor", options.monitor_path);
   visit("--report-on-each-host", options.reports_on_each_host);
 }
@@ -56,8 +59,19 @@ int launch_replay_workers(const job::LaunchOptions& launch, replay::ReplayWorker
       arguments.push_back(fmt::format("{}={}", name, value));
     }
   });
+  // An agent does not inherit the launcher's mapping.
+  std::optional<replay::ReplayMonitor> monitor;
+  const auto get_monitor = [&]() -> replay::ReplayMonitor& {
+    return monitor ? *monitor : monitor.emplace(options.monitor_path);
+  };
+  const auto read_summary = [&] {
+    return replay::format_result_summary(get_monitor().read_summary().value_or(replay::ResultSummary{}));
+  };
+  const auto write_summary = [&](const std::string& text) {
+    if (const auto summary = replay::parse_result_summary(text)) get_monitor().write_summary(*summary);
+  };
   return launch_workers(launch, kReplayWorkerCommandName, std::move(arguments),
-                        shard_service ? &*shard_service : nullptr);
+                        {shard_service ? &*shard_service : nullptr, read_summary, write_summary});
 }
 
 void add_replay_worker_command(CLI::App& app, int& exit_status) {

@@ -43,13 +43,13 @@ CLI::App* add_worker_command(CLI::App& app, const std::string& name, int& exit_s
 }
 
 int launch_workers(job::LaunchOptions options, const std::string& name, std::vector<std::string> arguments,
-                   launcher::HostService* service) {
+                   const launcher::JobExtensions& extensions) {
   const apps::WorkerMemory filter(sizeof(launcher::ReportFilter));
   arguments.insert(arguments.begin(), {std::filesystem::read_symlink("/proc/self/exe"), name,
                                        fmt::format("{}={}", kFilterOption, filter.get_path())});
   options.is_output_labelled = false;
   options.identity.parameters.insert(options.identity.parameters.begin(), {"the program", "rankscan " + name});
-  return launcher::run_launcher(options, arguments, service);
+  return launcher::run_launcher(options, arguments, extensions);
 }
 
 }  // namespace rankscan::cli

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "job/job_options.hpp"
-#include "launcher/host_service.hpp"
+#include "launcher/job_extensions.hpp"
 
 namespace rankscan::cli {
 
@@ -17,6 +17,6 @@ CLI::App* add_worker_command(CLI::App& app, const std::string& name, int& exit_s
 
 // Runs the subcommand `name` on every rank, with unlabelled output. Returns the job's exit status.
 int launch_workers(job::LaunchOptions options, const std::string& name, std::vector<std::string> arguments,
-                   launcher::HostService* service = nullptr);
+                   const launcher::JobExtensions& extensions = {});
 
 }  // namespace rankscan::cli

@@ -33,6 +33,9 @@ struct ReplayConfig {
   std::int64_t io_timeout_ns = 60'000'000'000;
   // How long the ranks wait for a host that has a shard. It is 0 on all hosts or on none, since the wait is collective.
   std::int64_t input_timeout_ns = 0;
+  // These two may differ between hosts.
+  bool is_verified = false;
+  std::string closing_path;
 };
 
 }  // namespace rankscan::replay

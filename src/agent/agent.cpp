@@ -270,8 +270,8 @@ void Agent::finish(const protocol::JobOutcome& local_result) {
 }
 
 void Agent::declare_job_complete() {
-  if (options_.on_job_declared_complete) options_.on_job_declared_complete();
-  core_.get_job().declare_outcome({protocol::OutcomeKind::kComplete, "the job is complete", EXIT_SUCCESS});
+  core_.get_job().declare_outcome(
+      {protocol::OutcomeKind::kComplete, options_.on_job_declared_complete(), EXIT_SUCCESS});
 }
 
 std::optional<protocol::TerminationReason> Agent::get_termination() const { return core_.get_job().get_termination(); }

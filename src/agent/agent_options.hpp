@@ -49,7 +49,7 @@ struct AgentOptions {
   std::function<bool(int job_rank, pid_t process)> is_rank_process;
   // Receives each failure that this host learns. All hosts give the same `identifier` for the same failure.
   std::function<void(std::uint64_t identifier, const std::string& message)> report_failure;
-  std::function<void()> on_job_declared_complete;
+  std::function<std::string()> on_job_declared_complete;  // Returns the message of the outcome.
 };
 
 }  // namespace rankscan::agent

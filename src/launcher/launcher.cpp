@@ -97,7 +97,7 @@ int generate_spare_host_id() {
 
 class Launcher {
  public:
-  Launcher(job::LaunchOptions options, RankCommand command, HostService* service);
+  Launcher(job::LaunchOptions options, RankCommand command, JobExtensions extensions);
   Launcher(const Launcher&) = delete;
   Launcher& operator=(const Launcher&) = delete;
   ~Launcher() { signal_agents(SIGKILL); }
@@ -128,7 +128,8 @@ class Launcher {
   job::LaunchOptions options_;
   HangPolicy hang_policy_{options_};
   RankCommand command_;
-  HostService* service_;  // May be null.
+  JobExtensions extensions_;
+  HostService* service_ = extensions_.service;  // May be null.
   protocol::Key key_;
   // Resolved before signals_ blocks the signals, so that they end the wait for the name.
   agent::RendezvousAddresses rendezvous_addresses_ =
@@ -147,10 +148,10 @@ class Launcher {
   Nanoseconds kill_time_ = kNever;
 };
 
-Launcher::Launcher(job::LaunchOptions options, RankCommand command, HostService* service)
+Launcher::Launcher(job::LaunchOptions options, RankCommand command, JobExtensions extensions)
     : options_(std::move(options)),
       command_(std::move(command)),
-      service_(service),
+      extensions_(std::move(extensions)),
       key_(options_.node_count > 0 ? transport::read_key_file(options_.key_file) : transport::generate_key()) {
   command_.on_output_error = [this](int error_number) {
     job_status_->record_output_loss("cannot write the ranks' output: " + std::generic_category().message(error_number));
@@ -206,6 +207,7 @@ int Launcher::run() {
       kill_time_ = kNever;
     }
   }
+  delay_termination_signals();
   const int exit_status = job_status_->get_exit_status();
   if (exit_status == EXIT_SUCCESS && job_status_->has_failure()) {
     print_diagnostic("the hosts have agreed that the job is complete despite that failure");
@@ -272,7 +274,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
        .store_state = std::bind_front(&StateWriter::begin_store, &writer),
        .finish_store = std::bind_front(&StateWriter::finish_store, &writer)},
       std::move(command_),
-      {launcher, *job_status_, signals_, memories_[index], host.restart_count, host.completed_ranks, service_});
+      {launcher, *job_status_, signals_, memories_[index], host.restart_count, host.completed_ranks, extensions_});
   if (host.termination) supervisor.abandon_host(*host.termination);
   if (index == 0 && metrics_listener_.is_open()) supervisor.serve_metrics(metrics_listener_.get());
   supervisor.run();
@@ -395,7 +397,8 @@ void Launcher::signal_agents(int signal) const {
 
 }  // namespace
 
-int run_launcher(const job::LaunchOptions& options, const std::vector<std::string>& arguments, HostService* service) {
+int run_launcher(const job::LaunchOptions& options, const std::vector<std::string>& arguments,
+                 const JobExtensions& extensions) {
   const std::optional<std::string> executable = find_executable(arguments.at(0));
   if (!executable) {
     const std::string local_path = "./" + arguments[0];
@@ -410,7 +413,7 @@ int run_launcher(const job::LaunchOptions& options, const std::vector<std::strin
                    .arguments = arguments,
                    .environment = copy_environment(),
                    .is_output_labelled = options.is_output_labelled},
-                  service)
+                  extensions)
       .run();
 }
 

@@ -5,15 +5,16 @@
 #include <vector>
 
 #include "job/job_options.hpp"
-#include "launcher/host_service.hpp"
+#include "launcher/job_extensions.hpp"
 
 namespace rankscan::launcher {
 
 // Runs `arguments` (the program, then its arguments) as this machine's ranks. The caller must have no other thread.
 // Returns 0 only if the hosts have agreed that the job is complete. Otherwise it returns the status of the first rank
 // that failed permanently, 143 after a stop or a drain, 128 + N after signal N, or 1.
-// Throws Error if the job cannot start. `service` is optional, and needs --nodes.
+// Throws Error if the job cannot start.
+// Afterwards a termination signal ends the process only after a delay, so that it can still report the outcome.
 int run_launcher(const job::LaunchOptions& options, const std::vector<std::string>& arguments,
-                 HostService* service = nullptr);
+                 const JobExtensions& extensions = {});
 
 }  // namespace rankscan::launcher

@@ -15,6 +15,10 @@ constexpr bool is_termination_signal(int signal) {
   return signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT;
 }
 
+// From now on, a termination signal ends the process with status 128 + N only after kTerminationGraceNs. A launcher
+// thus reports the outcome of its job unless its output is blocked. A signal that is ignored stays ignored.
+void delay_termination_signals();
+
 // The signals are blocked while it exists. A forked child may read its own signals from the same source.
 class SignalSource {
  public:

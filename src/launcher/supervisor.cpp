@@ -42,7 +42,11 @@ agent::AgentOptions Supervisor::add_callbacks(agent::AgentOptions options) {
   options.report_failure = [this](std::uint64_t identifier, const std::string& message) {
     if (phase_ < Phase::kStopping) job_status_.report_once(identifier, message);
   };
-  options.on_job_declared_complete = [this] { context_.memory.get_completion_flag() = true; };
+  options.on_job_declared_complete = [this] {
+    context_.memory.get_completion_flag() = true;
+    const auto& read_summary = context_.extensions.read_result_summary;
+    return read_summary ? read_summary() : "the job is complete";
+  };
   return options;
 }
 
@@ -54,7 +58,8 @@ void Supervisor::abandon_host(const protocol::TerminationReason& termination) {
 void Supervisor::run() {
   while (true) {
     while (const std::optional<int> signal = context_.signals.read_signal()) on_signal(*signal);
-    if (context_.service != nullptr) context_.service->publish_hosts(agent_.get_membership(), agent_.get_self());
+    if (HostService* const service = context_.extensions.service)
+      service->publish_hosts(agent_.get_membership(), agent_.get_self());
     if (const auto ranks = agent_.take_rank_change()) assign_ranks(*ranks);
     follow_job();
     resolve_deferred_exits();
@@ -196,7 +201,7 @@ void Supervisor::send_deferred_sigterm() {
 // Reacts to a stop, a failure or the outcome of the whole job.
 void Supervisor::follow_job() {
   const std::optional<protocol::JobOutcome> outcome = agent_.get_outcome();
-  if (outcome) job_status_.record_agreed_outcome(*outcome);
+  if (outcome) record_agreed_outcome(*outcome);
   if (phase_ >= Phase::kStopping) return;
   if (agent_.is_job_stopping() || (outcome && outcome->kind == OutcomeKind::kStopped)) {
     // A host that leaves without the consent of a majority must not end the job.
@@ -213,6 +218,12 @@ void Supervisor::follow_job() {
     job_status_.record_termination(*termination);
     terminate_time_ = get_monotonic_time() + kFailureGraceNs + (job_.timeout_ns == kNever ? 0 : job_.timeout_ns);
   }
+}
+
+void Supervisor::record_agreed_outcome(const protocol::JobOutcome& outcome) {
+  const auto& write_summary = context_.extensions.write_result_summary;
+  if (outcome.is_complete() && write_summary) write_summary(outcome.message);
+  job_status_.record_agreed_outcome(outcome);
 }
 
 void Supervisor::run_termination_timers() {
@@ -276,7 +287,7 @@ void Supervisor::record_exit_reason() {
   }
   const protocol::JobOutcome outcome = agent_.get_exit_outcome();
   if (agent_.get_outcome()) {
-    job_status_.record_agreed_outcome(outcome);
+    record_agreed_outcome(outcome);
     if (outcome.kind != OutcomeKind::kStopped) return;
   }
   RANKSCAN_ASSERT(outcome.exit_status != EXIT_SUCCESS);

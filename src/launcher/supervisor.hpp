@@ -5,7 +5,7 @@
 #include <map>
 
 #include "agent/agent.hpp"
-#include "launcher/host_service.hpp"
+#include "launcher/job_extensions.hpp"
 #include "launcher/job_status.hpp"
 #include "launcher/rank_processes.hpp"
 #include "launcher/signal_source.hpp"
@@ -31,7 +31,7 @@ struct LauncherContext {
   HostMemory memory;
   int host_restart_count;            // The earlier agents of this host under the same launcher.
   std::vector<int> completed_ranks;  // If not empty, all ranks of the host, which succeeded under an earlier agent.
-  HostService* service = nullptr;
+  JobExtensions extensions;
 };
 
 class Supervisor {
@@ -71,6 +71,7 @@ class Supervisor {
   void terminate_ranks(Phase phase, int signal);
   void send_deferred_sigterm();
   void follow_job();
+  void record_agreed_outcome(const protocol::JobOutcome& outcome);
   void run_termination_timers();
   // Reports the host's result once it has no ranks. Returns true if the agent may exit.
   bool try_finish();

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <sstream>
 #include <stdexcept>
 
 namespace rankscan::replay {
@@ -11,6 +12,17 @@ namespace {
 constexpr std::size_t kMaxResultBytes = std::size_t{48} << 20U;
 
 }  // namespace
+
+std::string format_result_summary(const ResultSummary& summary) {
+  return fmt::format("{:016x} {:016x} {:d}", summary.digest, summary.books_hash, summary.is_verified);
+}
+
+std::optional<ResultSummary> parse_result_summary(const std::string& text) {
+  ResultSummary summary;
+  std::istringstream fields(text);
+  fields >> std::hex >> summary.digest >> summary.books_hash >> summary.is_verified;
+  return fields ? std::optional(summary) : std::nullopt;
+}
 
 ReplayMonitor::ReplayMonitor() : memory_(sizeof(ReplayProgress) + 2 * kMaxResultBytes) {}
 
@@ -39,6 +51,23 @@ std::string ReplayMonitor::read_result() const {
 
 char* ReplayMonitor::get_result_slot(std::uint32_t slot) const noexcept {
   return reinterpret_cast<char*>(&progress_ + 1) + slot * kMaxResultBytes;
+}
+
+void ReplayMonitor::write_summary(const ResultSummary& summary) noexcept {
+  progress_.summary_digest = summary.digest;
+  progress_.summary_books_hash = summary.books_hash;
+  progress_.is_summary_verified = summary.is_verified;
+  progress_.has_summary = true;
+}
+
+std::optional<ResultSummary> ReplayMonitor::read_summary() const noexcept {
+  if (!progress_.has_summary) return std::nullopt;
+  return ResultSummary{progress_.summary_digest, progress_.summary_books_hash, progress_.is_summary_verified};
+}
+
+void ReplayMonitor::on_verification(bool is_equal, double seconds) noexcept {
+  progress_.verify_seconds = seconds;
+  progress_.verification = is_equal ? Verification::kEqual : Verification::kDifferent;
 }
 
 void ReplayMonitor::write_error(const Status& status) {

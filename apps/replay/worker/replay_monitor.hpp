@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "common/process_metrics.hpp"
@@ -18,6 +19,20 @@ struct alignas(8) ResultLocation {
   std::uint32_t slot;
   std::uint32_t byte_count;
 };
+
+// What every host learns with the outcome of a complete job, even if it has no ranks.
+struct ResultSummary {
+  std::uint64_t digest = 0;
+  std::uint64_t books_hash = 0;  // Of the text of the closing file.
+  bool is_verified = false;      // On any host.
+
+  friend bool operator==(const ResultSummary&, const ResultSummary&) = default;
+};
+
+[[nodiscard]] std::string format_result_summary(const ResultSummary& summary);
+[[nodiscard]] std::optional<ResultSummary> parse_result_summary(const std::string& text);
+
+enum class Verification : std::uint8_t { kNone, kEqual, kDifferent };
 
 // Zero bytes are its initial value. Times are seconds since the launch.
 struct ReplayProgress {
@@ -39,6 +54,13 @@ struct ReplayProgress {
   std::atomic<bool> has_error;
   std::atomic<double> claimed_attempt_id;
   std::atomic<ResultLocation> result;
+  std::atomic<Verification> verification;
+  std::atomic<double> verify_seconds;
+  std::atomic<bool> has_closing_file;
+  std::atomic<bool> has_summary;
+  std::atomic<std::uint64_t> summary_digest;
+  std::atomic<std::uint64_t> summary_books_hash;
+  std::atomic<bool> is_summary_verified;
   std::atomic<StatusCode> error_code;
   std::atomic<std::size_t> error_bytes;
   std::array<char, 8192> error;
@@ -57,10 +79,13 @@ class ReplayMonitor {
   // Includes a recovery that no new step has followed, such as one after the last step.
   [[nodiscard]] double get_recovery_seconds() const noexcept;
 
+  // A result is no outcome: only the job's exit status shows that the replay is complete.
   void write_result(const std::string& text);
   [[nodiscard]] bool has_result() const noexcept { return progress_.result.load().byte_count != 0; }
   // Empty until write_result has returned.
   [[nodiscard]] std::string read_result() const;
+  void write_summary(const ResultSummary& summary) noexcept;
+  [[nodiscard]] std::optional<ResultSummary> read_summary() const noexcept;
   // Any number of ranks may call it. The first status is kept.
   void write_error(const Status& status);
   [[nodiscard]] std::string read_error() const { return {progress_.error.data(), progress_.error_bytes}; }
@@ -74,6 +99,8 @@ class ReplayMonitor {
   void on_start(std::uint64_t step);
   void on_progress(const StepLoopProgress& loop_progress);
   void on_stop() noexcept { progress_.is_stopped = true; }
+  void on_verification(bool is_equal, double seconds) noexcept;
+  void on_closing_file_written() noexcept { progress_.has_closing_file = true; }
 
  private:
   [[nodiscard]] char* get_result_slot(std::uint32_t slot) const noexcept;

@@ -16,6 +16,7 @@
 #include "rankscan/recovery.hpp"
 #include "replay/output/output_options.hpp"
 #include "replay/replay_rules.hpp"
+#include "replay/worker/final_tasks.hpp"
 #include "replay/worker/input_wait.hpp"
 #include "replay/worker/replay_monitor.hpp"
 #include "replay/worker/replay_progress_bar.hpp"
@@ -53,11 +54,10 @@ class ReplayWorker {
       rules_->run_loop(communicator_, std::move(loop_options));
     } catch (const Error& error) {
       get_monitor().write_error(error.status());
-      if (!get_monitor().has_result()) return EXIT_FAILURE;
-      is_complete_ = true;
+      return EXIT_FAILURE;
     }
     if (!is_complete_) return kSignalStatusOffset + SIGTERM;
-    // No recovery can follow the declaration, so it waits until a launcher has the result.
+    // The loop has returned, so every rank has completed on_finish in the same epoch, after the last repair.
     communicator_.declare_job_complete();
     return EXIT_SUCCESS;
   }
@@ -87,7 +87,10 @@ class ReplayWorker {
     }
     std::array attempt_id{apps::get_monotonic_seconds()};
     communicator_.broadcast(attempt_id, 0).throw_if_failed();
-    return get_monitor().claim_attempt(attempt_id[0]);
+    // A reporter that has survived stays one, because it may be running --verify or --closing.
+    const bool is_reelected = is_reporter() && get_monitor().claim_attempt(attempt_id[0]);
+    communicator_.barrier().throw_if_failed();
+    return is_reelected || get_monitor().claim_attempt(attempt_id[0]);
   }
 
   void on_start(std::uint64_t first_step) {
@@ -125,26 +128,32 @@ class ReplayWorker {
   }
 
   void on_finish(const StepLoopSummary& summary, std::span<const std::byte> carry) {
-    is_complete_ = !summary.is_stopped;
-    if (summary.is_stopped) {
-      if (is_reporter()) monitor_->on_stop();
-      return;
-    }
-    const nlohmann::ordered_json result = is_reporter() ? describe_result(summary, carry) : nullptr;
-    const auto write_result = [&](const apps::LoopReport& report) {
-      if (is_reporter()) {
-        nlohmann::ordered_json object = apps::convert_to_json(report);
-        object.update(result);
-        monitor_->write_result(dump_json(object));
-      }
-    };
-    // The result is agreed and durable, so a failure while the ranks gather their timings must not lose it.
-    write_result({.rank_count = communicator_.size(), .host_count = communicator_.get_host_count()});
-    write_result(apps::gather_loop_report(communicator_, step_calls_.value(), timer_, sizeof(AffineMap), 0));
+    is_complete_ = !summary.is_stopped && finish_replay(summary, carry);
+    if (!is_complete_ && is_reporter()) monitor_->on_stop();
   }
 
-  [[nodiscard]] nlohmann::ordered_json describe_result(const StepLoopSummary& summary,
-                                                       std::span<const std::byte> carry) const {
+  // Collective. Returns false if the job stops first.
+  bool finish_replay(const StepLoopSummary& summary, std::span<const std::byte> carry) {
+    std::optional<Snapshot> snapshot;
+    nlohmann::ordered_json result;
+    if (is_reporter()) {
+      result = describe_result(summary, snapshot.emplace(make_snapshot(summary.step_count, summary.digest, carry)));
+    }
+    const apps::LoopReport report =
+        apps::gather_loop_report(communicator_, step_calls_.value(), timer_, sizeof(AffineMap), 0);
+    if (snapshot) {
+      nlohmann::ordered_json object = apps::convert_to_json(report);
+      object.update(result);
+      monitor_->write_result(dump_json(object));
+    }
+    const Snapshot* const reported = snapshot ? &*snapshot : nullptr;
+    const EventSource& source = rules_->get_source();
+    if (!final_tasks_.verify_result(reported) || !final_tasks_.write_closing_file(reported, source)) return false;
+    if (snapshot) monitor_->write_summary(summarize_result(*snapshot, source, final_tasks_.is_verified_on_any_host()));
+    return true;
+  }
+
+  [[nodiscard]] nlohmann::ordered_json describe_result(const StepLoopSummary& summary, const Snapshot& snapshot) const {
     const ReplayProgress& progress = monitor_->get_progress();
     const SpeculationStatistics& statistics = summary.statistics;
     nlohmann::ordered_json object{{"startup_seconds", progress.start_seconds.load()},
@@ -162,12 +171,14 @@ class ReplayWorker {
                                   {"eviction_count", communicator_.get_eviction_count()},
                                   {"recovery_seconds", monitor_->get_recovery_seconds()},
                                   {"verified", false}};
-    object.update(describe_snapshot(make_snapshot(summary.step_count, summary.digest, carry), rules_->get_source()));
+    object.update(describe_snapshot(snapshot, rules_->get_source()));
     return object;
   }
 
   const ReplayWorkerOptions& options_;
   Communicator communicator_ = Communicator::connect();
+  FinalTasks final_tasks_{communicator_, options_.config, options_.monitor_path,
+                          [] { return is_stop_requested.load(); }};
   std::optional<ReplayRules> rules_;
   apps::StepTimer timer_;
   bool is_timer_started_ = false;

@@ -49,7 +49,7 @@ class StandardDescriptors : public testing::Test {
 };
 
 TEST_F(StandardDescriptors, AReplaySucceedsWithoutStandardError) {
-  const ProcessResult result = Subprocess(wrap_in_shell(R"(exec "$@" <&- 2>&-)", make_replay_command())).wait();
+  const ProcessResult result = Subprocess(wrap_in_shell(R"(exec "$@" 2>&-)", make_replay_command())).wait();
   EXPECT_EQ(result.exit_status, 0) << result;
   EXPECT_THAT(result.standard_output, HasSubstr("1000 events in 100 steps"));
 }
@@ -93,6 +93,23 @@ TEST_F(StandardDescriptors, ASlowReaderGetsTheLinesThatWereLoggedWhileItsPipeWas
     log.append(buffer, 0, std::max<ssize_t>(::read(fifo.get(), buffer.data(), buffer.size()), 0));
     return log.find("rank 3 was killed by signal 9") != std::string::npos;
   }));
+}
+
+// The result of 4,096 books exceeds the capacity of the pipe, so the signal arrives while the launcher prints it.
+TEST_F(StandardDescriptors, SigtermAfterTheOutcomeChangesNeitherTheStatusNorTheResult) {
+  const FileDescriptor fifo(::open(fifo_path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  Subprocess job(wrap_in_shell(R"(exec "$@" >)" + fifo_path,
+                               make_rankscan_command("replay -n 2 --generate 100000 --books 4096 --json")));
+  int available_bytes = 0;
+  ASSERT_TRUE(wait_until([&] { return ::ioctl(fifo.get(), FIONREAD, &available_bytes) == 0 && available_bytes > 0; }));
+  ::kill(job.get_pid(), SIGTERM);
+  ::fcntl(fifo.get(), F_SETFL, 0);
+  std::string output;
+  std::string buffer(1U << 16U, '\0');
+  for (ssize_t count = 0; (count = ::read(fifo.get(), buffer.data(), buffer.size())) > 0;)
+    output.append(buffer, 0, count);
+  EXPECT_EQ(job.wait().exit_status, 0);
+  EXPECT_THAT(output, testing::EndsWith("}\n"));
 }
 
 }  // namespace

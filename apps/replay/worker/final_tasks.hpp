@@ -1,0 +1,50 @@
+// --verify and --closing. The ranks run them before they declare the job complete, so a failure of either is the
+// outcome of the job on all hosts.
+#pragma once
+
+#include <functional>
+#include <future>
+#include <string>
+
+#include "rankscan/communicator.hpp"
+#include "replay/config.hpp"
+#include "replay/event_source.hpp"
+#include "replay/snapshot.hpp"
+#include "replay/worker/replay_monitor.hpp"
+
+namespace rankscan::replay {
+
+// Runs each task on a thread of the host's reporting rank, so that the ranks keep answering faults, drains and stops.
+class FinalTasks {
+ public:
+  // `communicator` and `config` outlive this object.
+  FinalTasks(Communicator& communicator, const ReplayConfig& config, std::string monitor_path,
+             std::function<bool()> is_stop_requested);
+
+  // Both are collective, and return false if the job stops first. `result` is null except on a reporting rank.
+  // After a recovery they continue the tasks of the earlier attempt. They throw the exception of a task.
+  [[nodiscard]] bool verify_result(const Snapshot* result);
+  [[nodiscard]] bool write_closing_file(const Snapshot* result, const EventSource& source);
+
+  // After verify_result: whether any host has --verify.
+  [[nodiscard]] bool is_verified_on_any_host() const { return is_verified_on_any_host_; }
+
+ private:
+  [[nodiscard]] bool wait_for_all_hosts(const std::function<bool()>& is_local_task_complete);
+
+  Communicator& communicator_;
+  const ReplayConfig& config_;
+  std::string monitor_path_;
+  std::function<bool()> is_stop_requested_;
+  std::shared_future<void> verification_;
+  std::shared_future<void> closing_write_;
+  bool is_verified_on_any_host_ = false;
+};
+
+[[nodiscard]] ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified);
+
+// For the launcher of a host that had no ranks when the job completed with the result `agreed`. It recomputes the books
+// unless the job has already done what `config` asks for. Throws if it cannot, or if it gets another result.
+void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed);
+
+}  // namespace rankscan::replay

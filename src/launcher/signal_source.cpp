@@ -1,0 +1,26 @@
+#include "launcher/signal_source.hpp"
+
+#include <atomic>
+
+#include "launcher/supervisor.hpp"
+#include "system/process_info.hpp"
+
+namespace rankscan::launcher {
+namespace {
+
+std::atomic<int> delayed_signal = 0;
+
+void start_exit_timer(int signal) {
+  if (delayed_signal.exchange(signal) == 0) ::alarm(kTerminationGraceNs / 1'000'000'000);
+}
+
+}  // namespace
+
+void delay_termination_signals() {
+  std::signal(SIGALRM, [](int /*signal*/) { ::_exit(kSignalStatusOffset + delayed_signal); });
+  for (int signal = 1; signal < NSIG; ++signal) {
+    if (is_termination_signal(signal) && std::signal(signal, start_exit_timer) == SIG_IGN) std::signal(signal, SIG_IGN);
+  }
+}
+
+}  // namespace rankscan::launcher

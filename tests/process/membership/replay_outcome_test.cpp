@@ -1,0 +1,173 @@
+// Exit status 0 of a replay means, on every host, that its output, --verify and --closing are complete.
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <csignal>
+#include <fstream>
+#include <map>
+#include <memory>
+
+#include "launcher/job_output.hpp"
+#include "replay/replay_job.hpp"
+#include "system/file_descriptor.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr int kHostCount = 3;
+constexpr int kSpare = kHostCount;
+constexpr int kStoppedStatus = 128 + SIGTERM;
+
+// The launchers share the loopback interface. Each has its own directory for its output and its closing file.
+class ReplayOutcome : public testing::Test {
+ protected:
+  [[nodiscard]] std::filesystem::path get_path(int host, const std::string& name) const {
+    const std::filesystem::path host_directory = directory_.get_path() / std::to_string(host);
+    std::filesystem::create_directories(host_directory);
+    return host_directory / name;
+  }
+  [[nodiscard]] std::filesystem::path get_closing_path(int host) const { return get_path(host, "closing.csv"); }
+
+  void start_host(int host, const std::string& options = "", const std::string& input = kInput) {
+    const std::string role = host == kSpare ? "--spare" : fmt::format("--node-rank {}", host);
+    launchers_[host] = std::make_unique<Subprocess>(
+        make_rankscan_command(fmt::format("replay -n 6 --nodes {} {} --rendezvous {} --cores 1 --no-pin --json {} {}",
+                                          kHostCount, role, rendezvous_, input, options),
+                              {"--key-file", key_file_, "--state-directory", get_path(host, "state"), "--output",
+                               get_path(host, "output"), "--closing", get_closing_path(host)}));
+  }
+
+  // Host 0 writes its closing file to a FIFO without a reader, so the job waits after its final checkpoint.
+  void start_blocked_job(const std::string& options = "") {
+    ASSERT_EQ(::mkfifo(get_closing_path(0).c_str(), S_IRUSR | S_IWUSR), 0);
+    for (int host = 0; host < kHostCount; ++host) start_host(host, options);
+    for (int host = 1; host < kHostCount; ++host) {
+      ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_closing_path(host)); }));
+    }
+  }
+  void start_spare(const std::string& options = "") {
+    start_host(kSpare, options);
+    ASSERT_TRUE(wait_for_log(kSpare, "waits as a spare"));
+  }
+  [[nodiscard]] std::string read_fifo() const {
+    const FileDescriptor fifo(::open(get_closing_path(0).c_str(), O_RDONLY | O_NONBLOCK));
+    std::string text(4096, '\0');
+    ssize_t read_bytes = 0;
+    EXPECT_TRUE(wait_until([&] { return (read_bytes = ::read(fifo.get(), text.data(), text.size())) > 0; }));
+    return text.substr(0, std::max<ssize_t>(read_bytes, 0));
+  }
+
+  [[nodiscard]] std::string compute_expected_books() const {
+    const std::filesystem::path path = directory_.get_path() / "expected.csv";
+    run_replay(std::string("-n 1 ") + kInput, {"--closing", path});
+    return read_file(path);
+  }
+  void stop_job() const {
+    ASSERT_EQ(run_rankscan("stop --rendezvous " + rendezvous_, {"--key-file", key_file_}).exit_status, 0);
+  }
+  [[nodiscard]] bool wait_for_log(int host, const std::string& text) const {
+    return wait_until([&] { return get_launcher(host).read_standard_error().find(text) != std::string::npos; });
+  }
+  [[nodiscard]] Subprocess& get_launcher(int host) const { return *launchers_.at(host); }
+  void expect_exit_status(const std::vector<int>& hosts, int expected_status) const {
+    for (const int host : hosts) {
+      const ProcessResult result = get_launcher(host).wait();
+      EXPECT_EQ(result.exit_status, expected_status) << "host " << host << ": " << result;
+      if (expected_status != 0) {
+        EXPECT_EQ(result.standard_output, "") << "host " << host;
+      }
+    }
+  }
+
+ private:
+  static constexpr const char* kInput = "--generate 60000 --steps 20";
+
+  TemporaryDirectory directory_;
+  std::string key_file_ = create_key_file(directory_);
+  std::string rendezvous_ = make_rendezvous();
+  std::map<int, std::unique_ptr<Subprocess>> launchers_;
+};
+
+TEST_F(ReplayOutcome, EveryHostWritesTheClosingFileEvenASpare) {
+  start_blocked_job("--verify");
+  start_spare("--verify");
+  const std::string expected_books = compute_expected_books();
+  EXPECT_EQ(read_fifo(), expected_books);
+  expect_exit_status({0, 1, 2, kSpare}, 0);
+  for (const int host : {1, 2, kSpare}) EXPECT_EQ(read_file(get_closing_path(host)), expected_books) << host;
+}
+
+TEST_F(ReplayOutcome, ASpareThatCannotWriteItsClosingFileFailsAlone) {
+  start_blocked_job();
+  start_spare();
+  std::filesystem::create_directory(get_closing_path(kSpare));
+  EXPECT_NE(read_fifo(), "");
+  expect_exit_status({0, 1, 2}, 0);
+  expect_exit_status({kSpare}, 1);
+}
+
+TEST_F(ReplayOutcome, AClosingFileThatOneHostCannotWriteFailsAllHosts) {
+  std::filesystem::create_symlink("/dev/full", get_closing_path(1));
+  for (int host = 0; host < kHostCount; ++host) start_host(host);
+  const ProcessResult result = get_launcher(0).wait();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("No space left on device"));
+  expect_exit_status({1, 2}, 1);
+}
+
+TEST_F(ReplayOutcome, ABlockedClosingFileFailsAllHostsAtTheIoTimeout) {
+  start_blocked_job("--io-timeout 5s");
+  ASSERT_TRUE(wait_for_log(2, "has blocked for 5s (--io-timeout)"));
+  expect_exit_status({0, 1, 2}, 1);
+}
+
+TEST_F(ReplayOutcome, AStopAfterTheFinalCheckpointAndALostDiskIsNoSuccess) {
+  start_blocked_job("--takeover-after 100ms");
+  signal_process_tree(get_launcher(2), SIGKILL);
+  ASSERT_TRUE(wait_for_log(0, "takeover"));
+  stop_job();
+  expect_exit_status({0, 1}, kStoppedStatus);
+}
+
+TEST_F(ReplayOutcome, AFailedRepairAfterTheFinalCheckpointIsNoSuccess) {
+  start_blocked_job("--takeover-after 100ms");
+  for (const int host : {0, 1}) {
+    std::filesystem::rename(get_path(host, "output"), get_path(host, "moved"));
+    std::ofstream(get_path(host, "output")) << "not a directory";
+  }
+  signal_process_tree(get_launcher(2), SIGKILL);
+  expect_exit_status({0, 1}, 1);
+}
+
+TEST_F(ReplayOutcome, OutputThatIsLostDuringTheLastTasksIsRecomputed) {
+  start_blocked_job("--takeover-after 100ms --verify");
+  signal_process_tree(get_launcher(2), SIGKILL);
+  ASSERT_TRUE(wait_for_log(0, "takeover"));
+  EXPECT_EQ(read_fifo(), compute_expected_books());
+  expect_exit_status({0, 1}, 0);
+  const ProcessResult check = run_rankscan("records --check", {get_path(0, "output"), get_path(1, "output")});
+  EXPECT_EQ(check.exit_status, 0) << check;
+  EXPECT_THAT(check.standard_output, HasSubstr("20 of 20 steps"));
+}
+
+TEST_F(ReplayOutcome, ADrainDuringTheLastTasksMovesTheRanks) {
+  start_blocked_job();
+  ::kill(get_launcher(2).get_pid(), SIGTERM);
+  expect_exit_status({2}, kStoppedStatus);
+  const FileDescriptor reader(::open(get_closing_path(0).c_str(), O_RDONLY | O_NONBLOCK));
+  expect_exit_status({0, 1}, 0);
+}
+
+TEST_F(ReplayOutcome, AllHostsExitWithTheStatusOfAKilledRank) {
+  const std::string input = "--generate 20000000 --steps 10000000 --window 1";
+  for (int host = 0; host < kHostCount; ++host) start_host(host, "--max-restarts 0 --checkpoint-interval 10ms", input);
+  ASSERT_TRUE(wait_for_log(2, "saved"));
+  signal_rank(get_launcher(2), 5, SIGKILL);
+  expect_exit_status({0, 1, 2}, 128 + SIGKILL);
+}
+
+}  // namespace
+}  // namespace rankscan::test
