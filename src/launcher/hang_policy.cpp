@@ -10,12 +10,13 @@ namespace {
 constexpr Nanoseconds kSampleIntervalNs = 250'000'000;
 // The end of the recover timeout, or its second half if that is shorter, is left for the restart.
 constexpr Nanoseconds kRestartTimeNs = 10'000'000'000;
+constexpr Nanoseconds kFinalReapTimeoutNs = 3'000'000'000;
 
 }  // namespace
 
 HangPolicy::HangPolicy(const job::LaunchOptions& options)
     : should_restart_(options.max_restarts > 0 && options.kill_after_ns != kNever),
-      limit_ns_(job::get_recover_timeout(options, options.node_count > 0)) {
+      recover_timeout_ns_(job::get_recover_timeout(options, options.node_count > 0)) {
   if (!should_restart_) return;
   if (limit_ns_ != kNever) limit_ns_ -= std::min(kRestartTimeNs, limit_ns_ / 2);
   if (options.kill_after_ns != 0) limit_ns_ = std::min(limit_ns_, options.kill_after_ns);
@@ -29,6 +30,14 @@ bool HangPolicy::begin_sample(Nanoseconds now) {
 
 bool HangPolicy::should_kill(int hung_sample_count) const {
   return (hung_sample_count - 1) * kSampleIntervalNs >= limit_ns_;
+}
+
+Nanoseconds HangPolicy::get_reap_timeout(bool is_job_ending) const {
+  return is_job_ending ? kFinalReapTimeoutNs : recover_timeout_ns_;
+}
+
+bool HangPolicy::should_abandon(int exiting_sample_count, bool is_job_ending) const {
+  return (exiting_sample_count - 1) * kSampleIntervalNs >= get_reap_timeout(is_job_ending);
 }
 
 std::string HangPolicy::describe_kill() const {

@@ -39,6 +39,10 @@ class JobStatus {
   // Resets kRunning, so that the next call shows whether the agent has run since this one.
   AgentActivity take_agent_activity(int agent_index);
 
+  // The agent has recorded its result and relayed all output, and exits next.
+  void record_agent_finish(std::size_t agent_index) { finished_agents_.at(agent_index) = true; }
+  [[nodiscard]] bool has_agent_finished(std::size_t agent_index) const { return finished_agents_.at(agent_index); }
+
   // The job has ended without this agent's host, whose ranks were taken over.
   void dismiss_agent(int agent_index) { dismissed_agents_.at(agent_index) = true; }
   [[nodiscard]] bool is_agent_dismissed(std::size_t agent_index) const { return dismissed_agents_.at(agent_index); }
@@ -56,6 +60,7 @@ class JobStatus {
   ReportFilter filter_;
   std::array<std::atomic<AgentActivity>, job::kMaxHostCount> agent_activities_{};
   std::array<std::atomic<bool>, job::kMaxHostCount> dismissed_agents_{};
+  std::array<std::atomic<bool>, job::kMaxHostCount> finished_agents_{};
   std::atomic<int> agreed_status_ = kNoOutcome;
   std::atomic<int> failure_status_ = 0;
   std::atomic<int> termination_signal_ = 0;

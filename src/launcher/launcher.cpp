@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <new>
 #include <numeric>
+#include <thread>
 
 #include "base/rank_placement.hpp"
 #include "job/trace_writer.hpp"
@@ -110,6 +111,7 @@ class Launcher {
     agent::HostNetwork network;  // The launcher keeps the socket, so that a restarted agent has the same address.
     int restart_count = 0;
     int hung_sample_count = 0;
+    int exiting_sample_count = 0;
     std::optional<protocol::TerminationReason> termination;  // Set once no restart remains.
     std::vector<int> completed_ranks;                        // See LauncherContext.
   };
@@ -118,9 +120,13 @@ class Launcher {
   void start_agent(std::size_t index);
   void run_agent(std::size_t index, pid_t launcher);
   void reap_agents();
-  void reap_orphans(std::size_t index, pid_t target);
+  void reap_orphans(std::size_t index, pid_t target, Nanoseconds timeout_ns);
+  void abandon_blocked_agents();
+  [[nodiscard]] bool is_job_ending() const { return is_terminating_ || job_status_->has_agreed_outcome(); }
   [[nodiscard]] bool has_completed_rank(std::size_t index) const;
   void kill_hung_agents();
+  [[nodiscard]] bool is_result_final(std::size_t index) const;
+  void record_lost_output(std::size_t index, const std::string& agent_exit_message);
   void on_agent_exit(std::size_t index, ProcessExit exit);
   void on_signal(int signal);
   void signal_agents(int signal) const;
@@ -200,7 +206,10 @@ int Launcher::run() {
     while (const std::optional<int> signal = signals_.read_signal()) on_signal(*signal);
     // One agent has ended its ranks for a signal or a stop, which the others may not know.
     if (const int signal = job_status_->get_termination_signal(); signal != 0 && !is_terminating_) on_signal(signal);
-    if (hang_policy_.begin_sample(get_monotonic_time())) kill_hung_agents();
+    if (hang_policy_.begin_sample(get_monotonic_time())) {
+      kill_hung_agents();
+      abandon_blocked_agents();
+    }
     flush_log_backlog(0);
     if (get_monotonic_time() >= kill_time_) {
       signal_agents(SIGKILL);
@@ -232,6 +241,7 @@ void Launcher::start_agent(std::size_t index) {
     exit_status = EXIT_FAILURE;
   }
   flush_log_backlog(kLogFlushTimeoutNs);
+  if (exit_status == EXIT_SUCCESS) job_status_->record_agent_finish(index);
   ::_exit(exit_status);
 }
 
@@ -259,7 +269,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
        "RANKSCAN_AGENT=" + socket_name,
        "RANKSCAN_RECOVER_TIMEOUT=" + format_duration(job::get_recover_timeout(options_, host.network.spans_machines))});
 
-  StateWriter writer(state_file_ ? &*state_file_ : nullptr, memories_[index]);
+  StateWriter writer(state_file_ ? &*state_file_ : nullptr, memories_[index], hang_policy_.get_store_timeout());
   Supervisor supervisor(
       {.job = options_,
        .host_id = host.host_id,
@@ -313,24 +323,30 @@ void Launcher::reap_agents() {
     const auto [agent, index] = *host;
     // The kernel may pass on the ranks of a dying agent before it reports the agent's own exit.
     if (child.si_pid != agent) {
-      reap_orphans(index, child.si_pid);
+      reap_orphans(index, child.si_pid, 0);
       continue;
     }
     hosts_by_process_.erase(host);
     ::kill(-agent, SIGKILL);
     int wait_status = 0;
     ::waitpid(agent, &wait_status, 0);
-    reap_orphans(index, -agent);
+    reap_orphans(index, -agent, hang_policy_.get_reap_timeout(wait_status == 0 || is_job_ending()));
     on_agent_exit(index, decode_wait_status(wait_status));
   }
 }
 
 // An agent may be killed after a rank has exited, and before it could record that. `target` is as in waitpid.
-void Launcher::reap_orphans(std::size_t index, pid_t target) {
+void Launcher::reap_orphans(std::size_t index, pid_t target, Nanoseconds timeout_ns) {
   std::vector<pid_t> succeeded_processes;
   int wait_status = 0;
-  for (pid_t process = 0; (process = ::waitpid(target, &wait_status, 0)) > 0;) {
-    if (wait_status == 0) succeeded_processes.push_back(process);
+  const Nanoseconds deadline = add_duration(get_monotonic_time(), timeout_ns);
+  for (pid_t process = 0; (process = ::waitpid(target, &wait_status, WNOHANG)) >= 0;) {
+    if (process == 0) {
+      if (get_monotonic_time() >= deadline) break;
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    } else if (wait_status == 0) {
+      succeeded_processes.push_back(process);
+    }
   }
   if (succeeded_processes.empty() || memories_[index].get_signal_flag()) return;
   const std::map<pid_t, int> ranks = memories_[index].list_started_ranks();
@@ -354,11 +370,43 @@ void Launcher::kill_hung_agents() {
   }
 }
 
+// The thread that writes the state file may outlive its agent. No successor could then store a vote.
+void Launcher::abandon_blocked_agents() {
+  std::erase_if(hosts_by_process_, [this](const auto& entry) {
+    const auto [process, index] = entry;
+    int& sample_count = hosts_[index].exiting_sample_count;
+    sample_count = find_pending_exit(process) ? sample_count + 1 : 0;
+    const bool has_finished = job_status_->has_agent_finished(index);
+    if (!hang_policy_.should_abandon(sample_count, has_finished || is_job_ending())) return false;
+    ::kill(-process, SIGKILL);
+    const std::string message = fmt::format("the agent of host {} {}", hosts_[index].host_id, kBlockedExitText);
+    if (has_finished) {
+      print_diagnostic("warning: " + message);
+    } else {
+      record_lost_output(index, message);
+      job_status_->record_termination({message, EXIT_FAILURE});
+    }
+    return true;
+  });
+}
+
 // A stopped agent does not reap its ranks.
 bool Launcher::has_completed_rank(std::size_t index) const {
   return std::ranges::any_of(memories_[index].list_started_ranks(), [](const auto& entry) {
     return has_process_exited(entry.first) && ::kill(entry.first, 0) == 0 && !find_failed_exit(entry.first);
   });
+}
+
+// The other hosts may already have this host's result, so no rank can run again and repeat its output.
+bool Launcher::is_result_final(std::size_t index) const {
+  const HostMemory& memory = memories_[index];
+  return job_status_->has_agreed_outcome() || memory.get_completion_flag() || memory.have_all_ranks_succeeded();
+}
+
+void Launcher::record_lost_output(std::size_t index, const std::string& agent_exit_message) {
+  if (memories_[index].get_open_pipe_count().exchange(0) != 0 && is_result_final(index)) {
+    job_status_->record_output_loss(agent_exit_message + " before it had relayed all output of its ranks");
+  }
 }
 
 void Launcher::on_agent_exit(std::size_t index, ProcessExit exit) {
@@ -367,20 +415,15 @@ void Launcher::on_agent_exit(std::size_t index, ProcessExit exit) {
   if (was_hung) exit.description = hang_policy_.describe_kill();
   if (exit.exit_status == 0 || job_status_->is_agent_dismissed(index)) return;
   const std::string message = fmt::format("the agent of host {} {}", host.host_id, exit.description);
-  const HostMemory& memory = memories_[index];
-  // The other hosts may already have this host's result, so no rank can run again and repeat its output.
-  const bool is_result_final =
-      job_status_->has_agreed_outcome() || memory.get_completion_flag() || memory.have_all_ranks_succeeded();
-  if (memory.get_open_pipe_count().exchange(0) != 0 && is_result_final) {
-    job_status_->record_output_loss(message + " before it had relayed all output of its ranks");
-  }
+  const bool is_final = is_result_final(index);
+  record_lost_output(index, message);
   if (job_status_->get_termination_signal() != 0 || host.termination || job_status_->has_agreed_outcome()) return;
-  host.completed_ranks = memory.collect_completed_ranks();
+  host.completed_ranks = memories_[index].collect_completed_ranks();
   const bool is_restartable = was_hung ? hang_policy_.should_restart() : exit.is_signal;
   // An agent that only reports the result starts no rank, so it may exceed --max-restarts once.
   const bool should_abandon =
-      is_result_final ? host.restart_count > options_.max_restarts
-                      : !is_restartable || host.restart_count >= options_.max_restarts || job_status_->has_failure();
+      is_final ? host.restart_count > options_.max_restarts
+               : !is_restartable || host.restart_count >= options_.max_restarts || job_status_->has_failure();
   if (should_abandon) {
     host.termination = {message, exit.exit_status};
     job_status_->record_termination(*host.termination);

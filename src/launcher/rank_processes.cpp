@@ -41,6 +41,7 @@ void RankProcesses::restart_rank(int rank, bool is_counted) {
   ++(is_counted ? entry.restart_count : entry.uncounted_restart_count);
   entry.process = 0;
   entry.hung_sample_count = 0;
+  entry.exiting_sample_count = 0;
   pending_ranks_.push_back(rank);
 }
 
@@ -119,6 +120,26 @@ void RankProcesses::kill_hung_ranks() {
     kill_rank(rank, process);
     if (hang_policy_.should_restart()) print_diagnostic(fmt::format("rank {} {}", rank, hang_policy_.describe_kill()));
   }
+}
+
+std::vector<RankExit> RankProcesses::abandon_blocked_ranks(bool is_job_ending) {
+  std::vector<RankExit> exits;
+  if (was_job_running_ && !is_job_ending) return exits;
+  std::erase_if(ranks_by_process_, [&](const auto& entry) {
+    const auto [process, rank] = entry;
+    const std::optional<ProcessExit> exit = find_pending_exit(process);
+    Rank& state = ranks_.at(rank);
+    state.exiting_sample_count = exit ? state.exiting_sample_count + 1 : 0;
+    if (!exit) return false;
+    const bool is_permanent_failure = exit->exit_status != 0 && agent_.has_rank_closed(rank);
+    if (!hang_policy_.should_abandon(state.exiting_sample_count, is_job_ending || is_permanent_failure)) return false;
+    exits.push_back({.rank = rank,
+                     .exit = {std::max(exit->exit_status, EXIT_FAILURE), exit->is_signal, kBlockedExitText},
+                     .restart_count = state.restart_count,
+                     .is_abandoned = true});
+    return true;
+  });
+  return exits;
 }
 
 bool RankProcesses::would_sigterm_kill_a_rank() const {

@@ -18,6 +18,7 @@ struct RankExit {
   ProcessExit exit;
   int restart_count = 0;  // Against --max-restarts.
   bool was_hung = false;
+  bool is_abandoned = false;  // The process could not be reaped.
 };
 
 class RankProcesses {
@@ -35,8 +36,10 @@ class RankProcesses {
   void disable_rank_starts();
   // Does not block.
   std::optional<RankExit> reap_rank();
-  // Call it once in each sample interval of the HangPolicy.
+  // Call these two once in each sample interval of the HangPolicy.
   void kill_hung_ranks();
+  // Forgets the ranks that cannot be reaped in time, and returns a failure for each.
+  std::vector<RankExit> abandon_blocked_ranks(bool is_job_ending);
   void kill_all_ranks() const;
 
   [[nodiscard]] const std::vector<int>& get_assigned_ranks() const { return assigned_ranks_; }
@@ -55,6 +58,7 @@ class RankProcesses {
     int restart_count = 0;            // Against --max-restarts.
     int uncounted_restart_count = 0;  // After a takeover or during a drain.
     int hung_sample_count = 0;
+    int exiting_sample_count = 0;
   };
 
   void kill_rank(int rank, pid_t process) const;

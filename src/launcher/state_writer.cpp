@@ -1,28 +1,59 @@
 #include "launcher/state_writer.hpp"
 
-#include "base/assert.hpp"
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "base/duration.hpp"
+#include "system/clock.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::launcher {
+namespace {
+
+// The file comes first, so that the next agent never has a state that a reboot would lose.
+bool write_state(StateFile* file, const HostMemory& memory, Bytes encoded_state) {
+  const bool is_stored = file == nullptr || file->store_state(encoded_state);
+  if (is_stored) memory.store_state(encoded_state);
+  return is_stored;
+}
+
+bool wait_for_result(const std::future<bool>& result, Nanoseconds deadline) {
+  if (deadline == kNever) result.wait();
+  const Nanoseconds duration_ns = deadline == kNever ? 0 : std::max<Nanoseconds>(deadline - get_monotonic_time(), 0);
+  return result.wait_for(std::chrono::nanoseconds(duration_ns)) == std::future_status::ready;
+}
+
+}  // namespace
 
 std::optional<bool> StateWriter::begin_store(const protocol::DurableState& state) {
-  RANKSCAN_ASSERT(!result_.valid());
-  if (file_ == nullptr) return write_state(encode_fields(state));
-  // The write is deferred only if no thread can be created, and finish_store then blocks.
-  result_ = std::async(std::launch::async | std::launch::deferred,
-                       [this, encoded_state = encode_fields(state)] { return write_state(encoded_state); });
+  std::vector<std::byte> encoded_state = encode_fields(state);
+  if (file_ == nullptr) return write_state(file_, memory_, encoded_state);
+  if (result_.valid()) {
+    // The previous store has timed out. Its late success counts, so that a disk that is always slow still gives a vote.
+    if (!wait_for_result(result_, 0)) return false;
+    if (result_.get() && encoded_state == encoded_state_) return true;
+  }
+  encoded_state_ = std::move(encoded_state);
+  std::packaged_task<bool()> task(std::bind_front(write_state, file_, memory_, encoded_state_));
+  std::future<bool> result = task.get_future();
+  try {
+    std::thread(std::move(task)).detach();
+  } catch (const std::system_error&) {
+    return write_state(file_, memory_, encoded_state_);
+  }
+  result_ = std::move(result);
+  deadline_ = add_duration(get_monotonic_time(), timeout_ns_);
   return std::nullopt;
 }
 
 std::optional<bool> StateWriter::finish_store(bool should_wait) {
-  if (!should_wait && result_.wait_for(std::chrono::seconds(0)) == std::future_status::timeout) return std::nullopt;
-  return result_.get();
-}
-
-// The file comes first, so that the next agent never has a state that a reboot would lose.
-bool StateWriter::write_state(Bytes encoded_state) const {
-  const bool is_stored = file_ == nullptr || file_->store_state(encoded_state);
-  if (is_stored) memory_.store_state(encoded_state);
-  return is_stored;
+  if (wait_for_result(result_, should_wait ? deadline_ : 0)) return result_.get();
+  if (!should_wait && get_monotonic_time() < deadline_) return std::nullopt;
+  print_diagnostic(
+      fmt::format("warning: a write of the state file has blocked for {}; this host has no vote until it ends",
+                  format_duration(timeout_ns_)));
+  return false;
 }
 
 }  // namespace rankscan::launcher

@@ -11,18 +11,21 @@ namespace rankscan::launcher {
 
 class StateWriter {
  public:
-  // `file` outlives this object, or is null. The destructor waits for a store that is in progress.
-  StateWriter(StateFile* file, HostMemory memory) : file_(file), memory_(std::move(memory)) {}
+  // `file` is null, or lives until the process exits: a blocked store outlives this object.
+  // A store fails after `timeout_ns`, and so do further ones until it has ended.
+  StateWriter(StateFile* file, HostMemory memory, Nanoseconds timeout_ns)
+      : file_(file), memory_(std::move(memory)), timeout_ns_(timeout_ns) {}
 
   // These two are protocol::FormationOptions::store_state and finish_store.
   std::optional<bool> begin_store(const protocol::DurableState& state);
   std::optional<bool> finish_store(bool should_wait);
 
  private:
-  [[nodiscard]] bool write_state(Bytes encoded_state) const;
-
   StateFile* file_;
   HostMemory memory_;
+  Nanoseconds timeout_ns_;
+  Nanoseconds deadline_ = kNever;
+  std::vector<std::byte> encoded_state_;  // Of result_.
   std::future<bool> result_;
 };
 

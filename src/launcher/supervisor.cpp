@@ -68,6 +68,7 @@ void Supervisor::run() {
     if (const Nanoseconds now = get_monotonic_time(); hang_policy_.begin_sample(now)) {
       job_status_.record_agent_activity(agent_index_, AgentActivity::kRunning);
       ranks_.kill_hung_ranks();
+      abandon_blocked_ranks();
       flush_log_backlog(0);
       status_reporter_.publish_report(now, agent_.make_local_report(now));
     }
@@ -105,6 +106,12 @@ void Supervisor::on_rank_exit(const RankExit& rank_exit) {
   }
 }
 
+void Supervisor::abandon_blocked_ranks() {
+  const bool is_job_ending = has_job_failed_ || !ranks_.may_start_ranks() || context_.memory.get_completion_flag() ||
+                             job_status_.has_agreed_outcome();
+  for (const RankExit& rank_exit : ranks_.abandon_blocked_ranks(is_job_ending)) on_rank_exit(rank_exit);
+}
+
 void Supervisor::resolve_deferred_exits() {
   std::erase_if(deferred_exits_, [this](const auto& entry) {
     const bool is_due = phase_ != Phase::kRunning || get_monotonic_time() >= entry.second.deadline;
@@ -140,6 +147,7 @@ void Supervisor::resolve_rank_exit(const RankExit& rank_exit, const agent::Agent
 
 std::string Supervisor::explain_no_restart(const RankExit& rank_exit, const agent::Agent::RankState& state) const {
   if (rank_exit.restart_count >= job_.max_restarts) return fmt::format("--max-restarts is {}", job_.max_restarts);
+  if (rank_exit.is_abandoned) return "one of its writes may still take effect";
   if (state.has_closed) return "it had closed its communicator";
   if (!rank_exit.exit.is_signal && !state.is_open) return "it was not connected";
   if (rank_exit.was_hung && !hang_policy_.should_restart()) return "--kill-after is never";

@@ -61,6 +61,7 @@ class Supervisor {
   agent::AgentOptions add_callbacks(agent::AgentOptions options);
   void assign_ranks(const std::vector<int>& ranks);
   void on_rank_exit(const RankExit& rank_exit);
+  void abandon_blocked_ranks();
   void resolve_deferred_exits();
   void resolve_rank_exit(const RankExit& rank_exit, const agent::Agent::RankState& state);
   // Returns the empty string if the rank may be restarted.

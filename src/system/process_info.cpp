@@ -9,6 +9,7 @@
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 
@@ -22,31 +23,46 @@ using CoreMask = std::array<cpu_set_t, 8>;
 
 // Positions in /proc/PID/stat; see proc(5).
 constexpr int kParentField = 4;
+constexpr int kFlagsField = 9;
+constexpr int kPendingSignalsField = 31;
 constexpr int kCaughtSignalsField = 34;
 constexpr int kExitCodeField = 52;
+
+constexpr std::uint64_t kExitingFlag = 0x4;  // PF_EXITING
 
 struct ProcessStatus {
   char state = '?';
   pid_t parent = 0;
-  std::uint64_t caught_signals = 0;  // Bit N - 1 for signal N.
-  int wait_status = 0;               // Of a stopped process, the signal that stopped it.
+  std::uint64_t flags = 0;
+  std::uint64_t pending_signals = 0;  // Bit N - 1 for signal N, as in the next.
+  std::uint64_t caught_signals = 0;
+  int wait_status = 0;  // Of a stopped process, the signal that stopped it.
 
   [[nodiscard]] bool is_stopped() const { return state == 'T' || state == 't'; }
+  [[nodiscard]] bool is_exiting() const {
+    return (flags & kExitingFlag) != 0 || (pending_signals >> (SIGKILL - 1) & 1U) != 0;
+  }
 };
 
-ProcessStatus read_process_status(pid_t process) {
+ProcessStatus read_status_file(const std::string& path) {
   std::string text;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), text, '\0');
+  std::getline(std::ifstream(path), text, '\0');
   ProcessStatus status;
   // The fields follow the command name, which is in parentheses and may contain any character.
   std::istringstream fields(text.substr(text.rfind(')') + 1));
   fields >> status.state >> status.parent;
-  for (int field = kParentField + 1; field < kCaughtSignalsField; ++field) fields >> text;
+  for (int field = kParentField + 1; field < kFlagsField; ++field) fields >> text;
+  fields >> status.flags;
+  for (int field = kFlagsField + 1; field < kPendingSignalsField; ++field) fields >> text;
+  fields >> status.pending_signals;
+  for (int field = kPendingSignalsField + 1; field < kCaughtSignalsField; ++field) fields >> text;
   fields >> status.caught_signals;
   for (int field = kCaughtSignalsField + 1; field < kExitCodeField; ++field) fields >> text;
   fields >> status.wait_status;
   return status;
 }
+
+ProcessStatus read_process_status(pid_t process) { return read_status_file(fmt::format("/proc/{}/stat", process)); }
 
 }  // namespace
 
@@ -65,6 +81,18 @@ std::optional<ProcessExit> find_failed_exit(pid_t process) {
   const ProcessStatus status = read_process_status(process);
   if (status.wait_status == 0 || status.is_stopped()) return std::nullopt;
   return decode_wait_status(status.wait_status);
+}
+
+std::optional<ProcessExit> find_pending_exit(pid_t process) {
+  const ProcessStatus status = read_process_status(process);
+  if (!status.is_exiting()) return std::nullopt;
+  // The first thread may have called pthread_exit.
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), error);
+       thread != std::filesystem::directory_iterator(); thread.increment(error)) {
+    if (!read_status_file(thread->path() / "stat").is_exiting()) return std::nullopt;
+  }
+  return error ? std::nullopt : std::optional(decode_wait_status(status.wait_status));
 }
 
 bool is_process_stopped(pid_t process) { return read_process_status(process).is_stopped(); }

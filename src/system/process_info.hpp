@@ -24,6 +24,10 @@ ProcessExit decode_wait_status(int wait_status);
 // The failure of a process that has begun to exit and has not been reaped. It need not be a child of the caller.
 std::optional<ProcessExit> find_failed_exit(pid_t process);
 
+// The exit of a process whose threads have all exited or been killed, but which has not been reaped. A thread in an
+// uninterruptible system call can prevent that for any time. The status is 0 if the kernel does not reveal it.
+std::optional<ProcessExit> find_pending_exit(pid_t process);
+
 bool is_process_stopped(pid_t process);
 // `signal` is not a real-time signal.
 bool has_signal_handler(pid_t process, int signal);

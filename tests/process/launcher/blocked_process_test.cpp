@@ -1,0 +1,66 @@
+// A launcher exits even if a disk blocks one of its processes in the kernel.
+#include <fmt/core.h>
+
+#include <csignal>
+
+#include "harness/process_tracer.hpp"
+#include "launcher/job_output.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+pid_t read_process(const Subprocess& job, const std::string& name) {
+  EXPECT_TRUE(wait_for_matches(job, name + "=\\d+\n", 1));
+  return std::stoi(find_matches(job.read_standard_output(), name + R"(=(\d+))").at(0));
+}
+
+TEST(BlockedProcess, ARankThatCannotBeReapedFailsTheJobAndIsNotRestarted) {
+  Subprocess job(make_rankscan_command("run -n 1 --max-restarts 1 --recover-timeout 1s --",
+                                       {"sh", "-c", "echo rank=$$; exec sleep 600"}));
+  const pid_t rank = read_process(job, "rank");
+  const ProcessTracer tracer(rank);
+  if (!tracer.is_attached()) GTEST_SKIP() << "ptrace is not permitted";
+  ::kill(rank, SIGKILL);
+  const ProcessResult result = job.wait();
+  EXPECT_FALSE(result.has_timed_out);
+  EXPECT_EQ(result.exit_status, 128 + SIGKILL) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("rank 0 has ended, but is still blocked in the kernel"));
+  EXPECT_EQ(find_matches(result.standard_output, "rank=").size(), 1U);
+}
+
+TEST(BlockedProcess, AnAgentThatCannotBeReapedDoesNotChangeTheOutcome) {
+  const TemporaryDirectory directory;
+  const std::string gate = directory.get_path() / "gate";
+  Subprocess job(make_rankscan_command(
+      "run -n 1 --", {"sh", "-c", fmt::format("echo agent=$PPID; until [ -e {} ]; do sleep 0.02; done", gate)}));
+  const ProcessTracer tracer(read_process(job, "agent"));
+  if (!tracer.is_attached()) GTEST_SKIP() << "ptrace is not permitted";
+  std::filesystem::create_directory(gate);
+  const ProcessResult result = job.wait();
+  EXPECT_FALSE(result.has_timed_out);
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("the agent of host 0 has ended, but is still blocked in the kernel"));
+}
+
+TEST(BlockedProcess, AHostWhoseStateFileBlocksStillCompletesTheJob) {
+  const std::string blocker = get_program_path("block_fsync");
+  if (Subprocess({blocker, "true"}).wait().exit_status != 0) GTEST_SKIP() << "cannot intercept system calls";
+  const TemporaryDirectory directory;
+  const std::string options =
+      fmt::format("-n 3 --nodes 3 --rendezvous {} --key-file {} --state-directory {} --max-restarts 1 --kill-after 4s",
+                  make_rendezvous(), create_key_file(directory), (directory.get_path() / "state").string());
+  std::vector<std::string> blocked_command = make_run_command(options + " --node-rank 2");
+  blocked_command.insert(blocked_command.begin(), blocker);
+  Subprocess first(make_run_command(options + " --node-rank 0"));
+  Subprocess second(make_run_command(options + " --node-rank 1"));
+  const ProcessResult result = Subprocess(blocked_command).wait();
+  expect_finished(result, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("a write of the state file has blocked for 2s"));
+  expect_finished(first.wait(), 1);
+  expect_finished(second.wait(), 1);
+}
+
+}  // namespace
+}  // namespace rankscan::test
