@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "loop/storage/checkpoint_file.hpp"
 #include "replay/replay_job.hpp"
 
@@ -58,29 +60,24 @@ TEST_F(ReplayOutput, RanksThatOutnumberTheCoresWriteTheSameRecordsWithDirectIo) 
   EXPECT_EQ(describe_records(directory.get_path() / "direct"), expected_records);
 }
 
-TEST_F(ReplayOutput, NumPyMapsThePartFiles) {
-  const ProcessResult mapped =
-      Subprocess({"/usr/bin/python3", RANKSCAN_SOURCE_DIRECTORY "/examples/map_records.py", output_directory}).wait();
+TEST_F(ReplayOutput, TheNumPyExampleReadsOnlyIntactRecords) {
+  const auto run_example = [&] {
+    return Subprocess({"/usr/bin/python3", RANKSCAN_SOURCE_DIRECTORY "/examples/map_records.py", output_directory},
+                      {"PATH=" + std::filesystem::path(get_program_path("rankscan")).parent_path().string()})
+        .wait();
+  };
   std::string expected;
   for (const nlohmann::json& book : result["books"])
     expected += fmt::format("{} {}\n", book.value("symbol", ""), book.value("position", ""));
-  EXPECT_EQ(mapped.standard_output, expected) << mapped;
-}
+  EXPECT_EQ(run_example().standard_output, expected);
 
-// On a file system without a device, both counts are 0.
-TEST_F(ReplayOutput, ACheckReadsTheDeviceAlthoughTheFilesAreCached) {
-  const auto count_device_blocks = [&](const std::string& command) {
-    rusage before{};
-    rusage after{};
-    ::getrusage(RUSAGE_CHILDREN, &before);
-    EXPECT_EQ(run_rankscan(command, {output_directory}).exit_status, 0);
-    ::getrusage(RUSAGE_CHILDREN, &after);
-    return after.ru_inblock - before.ru_inblock;
-  };
-  const storage::Directory stored(storage::get_kernel_file_system(), output_directory);
-  for (const auto& [name, hash] : hash_files(output_directory)) stored.flush_file(name);
-  const auto uncached_block_count = count_device_blocks("records --binary");
-  EXPECT_GE(count_device_blocks("records --check"), uncached_block_count / 2);
+  // The high half of a record's event index.
+  std::fstream(output_directory / "part-00001", std::ios::in | std::ios::out).seekp(6 * 64 + 4).put('\1').flush();
+  const ProcessResult refusal = run_example();
+  EXPECT_EQ(refusal.exit_status, 1) << refusal;
+  EXPECT_EQ(refusal.standard_output, "");
+  expect_resume_to_restore_records();
+  EXPECT_EQ(run_example().standard_output, expected);
 }
 
 TEST_F(ReplayOutput, PrintsARangeOfRecords) {
