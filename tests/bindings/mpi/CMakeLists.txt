@@ -29,8 +29,8 @@ function(add_fortran_tests implementation)
 endfunction()
 
 foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
-  foreach(name IN ITEMS arguments_test defaults_test interposition_test known_issue_test nonblocking_test
-                            progress_test route_test)
+  foreach(name IN ITEMS arguments_test defaults_test interposition_test known_issue_test lost_agent_test
+                            nonblocking_test progress_test route_test)
     set(program ${name}_${implementation})
     add_executable(${program} ${name}.c)
     set_target_properties(${program} PROPERTIES ENABLE_EXPORTS ON)
@@ -48,6 +48,8 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
     add_binding_test(${prefix}.known_issue_first_${form}_call EXPECT "expected failure: the call did not time out"
                      COMMAND ${launcher} ${preload} RANKSCAN_TIMEOUT=1s ${known_issue_test} ${form})
   endforeach()
+  add_binding_test(${prefix}.lost_agent EXPECT "rankscan_mpi: the agent of this host has exited"
+                   COMMAND sh -c [[! "$@"]] sh ${launcher} ${use_two_hosts} ${preload} ${lost_agent_test})
   add_binding_test(${prefix}.blocked_udp EXPECT "over UDP within.*executed 0 calls.*forwarded: library turned off"
                    COMMAND ${block_udp} ${launcher} ${use_two_hosts} ${preload} RANKSCAN_MPI_REPORT=1
                    $<TARGET_FILE:time_mpi_${implementation}> exscan:sum:1:1)
