@@ -8,6 +8,7 @@
 
 #include "base/assert.hpp"
 #include "base/loop_state.hpp"
+#include "loop/attempts.hpp"
 #include "loop/batch_pipeline.hpp"
 #include "loop/configuration_check.hpp"
 #include "loop/loop_entry.hpp"
@@ -292,7 +293,7 @@ StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& op
     }
     runner->run_attempt();
   };
-  const Status status = run_with_recovery(
+  const Status status = loop::run_attempts(
       communicator, run_attempt, [&](const Status& failure) { return !runner || runner->handle_failure(failure); });
   if (!runner) {
     throw Error(status);

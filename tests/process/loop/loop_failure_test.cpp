@@ -24,6 +24,40 @@ TEST_F(LoopFailure, ASubgroupReportsALostRankAndRunsAgainAfterTheJobHasRecovered
   EXPECT_THAT(records.at(0), testing::ElementsAre(HasSubstr("a step loop on a subgroup cannot replace a lost rank")));
 }
 
+TEST_F(LoopFailure, APermanentErrorOfOneSubgroupFailsTheJobOnAllRanks) {
+  const Records records = run_on_ranks("-n 4 --timeout 30s", [&](Communicator& job) {
+    const auto throw_on_last_rank = [&](std::uint64_t /*step*/) {
+      if (job.rank() == 3) throw std::runtime_error("injected");
+    };
+    const Status status = run_with_recovery(job, [&] {
+      std::optional<Communicator> group = job.split(job.rank() / 2);
+      if (group) DepositLoop{.on_apply = throw_on_last_rank}.run_steps(*group);
+      job.barrier().throw_if_failed();
+    });
+    EXPECT_THAT(status.message(), HasSubstr("injected"));
+    print_record(describe_status(status));
+    EXPECT_FALSE(job.barrier().ok());
+  });
+  expect_equal_records(records, 4);
+}
+
+TEST_F(LoopFailure, AnAgreedErrorIsReturnedUnchangedByRunWithRecovery) {
+  run_on_ranks("-n 3 --timeout 30s", [&](Communicator& job) {
+    const std::vector<std::function<void()>> attempts = {
+        [&] { DepositLoop{.on_apply = [](std::uint64_t) { throw std::runtime_error("injected"); }}.run_steps(job); },
+        [&] {
+          job.fail_call({StatusCode::kResourceExhausted, "injected"}).throw_if_failed();
+        }};
+    for (const auto& attempt : attempts) {
+      Status thrown;
+      const Status returned = run_with_recovery(job, [&] { (thrown = catch_error(attempt)).throw_if_failed(); });
+      EXPECT_THAT(returned.message(), HasSubstr("injected"));
+      EXPECT_EQ(describe_status(returned), describe_status(thrown));
+      job.recover().throw_if_failed();
+    }
+  });
+}
+
 TEST_F(LoopFailure, AStopRequestThatMeetsAKilledRankSavesACheckpoint) {
   run_on_ranks("-n 3 --max-restarts 1 --timeout 30s", [&](Communicator& communicator) {
     DepositLoop loop{.on_apply = make_killer(communicator, 1)};
