@@ -13,7 +13,8 @@
 namespace rankscan {
 
 // The loop calls it on a background thread, one call at a time, while the program's own functions run on the loop's
-// thread. After an exception the loop recomputes the output without it.
+// thread. After an exception, or a call that exceeds OutputOptions::io_timeout, the loop recomputes the output without
+// it. Such a call may outlive the loop, so a recomputer that can block must own the data that it uses.
 class OutputRecomputer {
  public:
   virtual ~OutputRecomputer() = default;

@@ -46,7 +46,7 @@ class BackgroundRepair {
   bool is_running_ = false;
   bool is_partial_ = false;
   std::optional<WorkerAssignment> delayed_assignment_;
-  RepairWorker worker_;
+  RepairWorker worker_{context_.options.output.io_timeout};
 };
 
 }  // namespace rankscan::loop

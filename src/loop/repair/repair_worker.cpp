@@ -16,10 +16,15 @@ namespace {
 // Runs the members one after the other, so that it reads each one's input sequentially and fills whole blocks.
 class TaskRunner final : private StepOutput {
  public:
-  TaskRunner(WorkerAssignment assignment, std::stop_token stop_token, std::atomic<std::uint64_t>& extent_count)
-      : assignment_(std::move(assignment)), stop_token_(std::move(stop_token)), extent_count_(extent_count) {}
+  TaskRunner(WorkerAssignment assignment, std::stop_token stop_token, std::atomic<std::uint64_t>& extent_count,
+             storage::IoWatchdog& watchdog)
+      : assignment_(std::move(assignment)),
+        stop_token_(std::move(stop_token)),
+        extent_count_(extent_count),
+        watchdog_(watchdog) {}
 
   void run_tasks() {
+    throw_if_abandoned();
     for (const storage::RepairGroup& group : assignment_.local_groups) run_local_group(group);
     for (const WorkerTask& task : assignment_.tasks) {
       if (!stop_token_.stop_requested()) run_task(task);
@@ -29,9 +34,33 @@ class TaskRunner final : private StepOutput {
  private:
   [[nodiscard]] bool is_stored() const override { return is_stored_; }
   void append_bytes(std::span<const std::byte> bytes) override {
-    if (is_stored_) std::ranges::copy(bytes, assignment_.queue.append(bytes.size()).begin());
+    if (is_stored_) output_.insert(output_.end(), bytes.begin(), bytes.end());
   }
   void add_to_digest(std::uint64_t /*value*/) noexcept override {}
+
+  void throw_if_abandoned() {
+    if (!watchdog_.check_operation()) throw std::runtime_error(watchdog_.get_timeout_message());
+  }
+
+  // The store may be destroyed during `call`, which therefore must not use it.
+  template <typename Call>
+  void call_recomputer(const Call& call) {
+    watchdog_.begin_operation("return from", operation_name_);
+    try {
+      call(*assignment_.recomputer);
+    } catch (...) {
+      watchdog_.end_operation();
+      throw;
+    }
+    watchdog_.end_operation();
+    throw_if_abandoned();
+  }
+
+  StepProgram::Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry) {
+    StepProgram::Parameters parameters;
+    call_recomputer([&](OutputRecomputer& recomputer) { parameters = recomputer.get_parameters(step, carry); });
+    return parameters;
+  }
 
   void run_local_group(const storage::RepairGroup& group) {
     const std::uint64_t length = get_max_task_length(assignment_.initial.size());
@@ -61,7 +90,7 @@ class TaskRunner final : private StepOutput {
   void run_task(const WorkerTask& task) {
     const storage::RepairGroup& group = task.group;
     LoggedSteps logged(group, task.steps, task.log, {assignment_.initial, assignment_.alignment},
-                       std::bind_front(&OutputRecomputer::get_parameters, assignment_.recomputer));
+                       std::bind_front(&TaskRunner::get_parameters, this));
     std::uint32_t member_count = group.member_count;
     while (member_count > 0 && assignment_.gaps[group.get_member_rank(member_count - 1)].count_steps(task.steps) == 0)
       --member_count;
@@ -79,11 +108,16 @@ class TaskRunner final : private StepOutput {
     storage::OutputQueue& queue = assignment_.queue;
     queue.set_rank(rank);
     queue.begin_steps(steps.begin);
-    assignment_.recomputer->select_steps(static_cast<int>(rank), steps.begin, steps.end);
+    call_recomputer(
+        [&](OutputRecomputer& recomputer) { recomputer.select_steps(static_cast<int>(rank), steps.begin, steps.end); });
     for (std::uint64_t step = steps.begin; step < steps.end && !stop_token_.stop_requested(); ++step) {
       is_stored_ = queue.needs_output(step);
-      assignment_.recomputer->apply(static_cast<int>(rank), step, logged.get_parameters(step),
-                                    logged.get_state(logged.get_row(rank, step)), *this);
+      output_.clear();
+      const void* const parameters = logged.get_parameters(step);
+      call_recomputer([&](OutputRecomputer& recomputer) {
+        recomputer.apply(static_cast<int>(rank), step, parameters, logged.get_state(logged.get_row(rank, step)), *this);
+      });
+      if (!output_.empty()) std::ranges::copy(output_, queue.append(output_.size()).begin());
       queue.end_step();
       if (is_stored_) extent_count_.fetch_add(1, std::memory_order_relaxed);
       if (queue.is_congested()) wait_for_disk();
@@ -104,40 +138,57 @@ class TaskRunner final : private StepOutput {
   WorkerAssignment assignment_;
   std::stop_token stop_token_;
   std::atomic<std::uint64_t>& extent_count_;
+  storage::IoWatchdog& watchdog_;
+  std::string operation_name_ = "a call of the recomputer";
   bool is_stored_ = false;
+  std::vector<std::byte> output_;  // Of the current call.
 };
 
 }  // namespace
+
+RepairWorker::~RepairWorker() {
+  constexpr std::chrono::milliseconds kPollInterval{10};
+  thread_.request_stop();
+  while (thread_.joinable() && result_.wait_for(kPollInterval) != std::future_status::ready) {
+    if (!watchdog_->check_operation()) thread_.detach();
+  }
+}
 
 void RepairWorker::start_assignment(WorkerAssignment assignment) {
   cancel_assignment();
   std::promise<Status> promise;
   result_ = promise.get_future();
+  has_assignment_ = true;
   extent_count_ = std::make_shared<std::atomic<std::uint64_t>>();
-  thread_ =
-      std::jthread([assignment = std::move(assignment), promise = std::move(promise), extent_count = extent_count_,
-                    previous_thread = std::move(thread_)](const std::stop_token& stop_token) mutable {
-        storage::block_signals();
-        // The recomputer gets one call at a time.
-        if (previous_thread.joinable()) previous_thread.join();
-        try {
-          TaskRunner(std::move(assignment), stop_token, *extent_count).run_tasks();
-          promise.set_value({});
-        } catch (...) {
-          promise.set_value(convert_current_exception(StatusCode::kOperatorFailed));
-        }
-      });
+  thread_ = std::jthread([assignment = std::move(assignment), promise = std::move(promise),
+                          extent_count = extent_count_, watchdog = watchdog_,
+                          previous_thread = std::move(thread_)](const std::stop_token& stop_token) mutable {
+    storage::block_signals();
+    // The recomputer gets one call at a time.
+    if (previous_thread.joinable()) previous_thread.join();
+    try {
+      TaskRunner(std::move(assignment), stop_token, *extent_count, *watchdog).run_tasks();
+      promise.set_value({});
+    } catch (...) {
+      promise.set_value(convert_current_exception(StatusCode::kOperatorFailed));
+    }
+  });
 }
 
 void RepairWorker::cancel_assignment() {
   thread_.request_stop();
-  result_ = {};
+  has_assignment_ = false;
 }
 
 RepairStatus RepairWorker::wait_for_status(std::chrono::nanoseconds timeout) const {
-  if (!result_.valid()) return {};
+  if (!has_assignment_) return {};
+  if (!watchdog_->check_operation()) return {RepairOutcome::kFailed, *extent_count_};
   if (result_.wait_for(timeout) != std::future_status::ready) return {RepairOutcome::kRunning, *extent_count_};
   return {result_.get().ok() ? RepairOutcome::kComplete : RepairOutcome::kFailed, *extent_count_};
+}
+
+std::string RepairWorker::get_error_message() const {
+  return watchdog_->check_operation() ? result_.get().message() : watchdog_->get_timeout_message();
 }
 
 }  // namespace rankscan::loop

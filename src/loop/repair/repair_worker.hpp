@@ -34,8 +34,17 @@ struct WorkerAssignment {
 };
 
 // The destructor waits for the current call of the recomputer. The store of the queue must exist until then.
+//
+// A call that exceeds call_timeout fails this assignment and all later ones. The destructor abandons it, and its thread
+// uses the store no more.
 class RepairWorker {
  public:
+  explicit RepairWorker(std::chrono::nanoseconds call_timeout)
+      : watchdog_(std::make_shared<storage::IoWatchdog>(call_timeout)) {}
+  RepairWorker(const RepairWorker&) = delete;
+  RepairWorker& operator=(const RepairWorker&) = delete;
+  ~RepairWorker();
+
   // Cancels the previous assignment. It does not block.
   void start_assignment(WorkerAssignment assignment);
   // Ends the assignment after the current call of the recomputer, without waiting for it. Its output so far stays
@@ -44,11 +53,13 @@ class RepairWorker {
   // Waits for at most `timeout`. Without an assignment the outcome is kComplete.
   [[nodiscard]] RepairStatus wait_for_status(std::chrono::nanoseconds timeout) const;
   // Requires that the outcome is kFailed.
-  [[nodiscard]] std::string get_error_message() const { return result_.get().message(); }
+  [[nodiscard]] std::string get_error_message() const;
 
  private:
   std::shared_ptr<std::atomic<std::uint64_t>> extent_count_;
+  std::shared_ptr<storage::IoWatchdog> watchdog_;
   std::shared_future<Status> result_;
+  bool has_assignment_ = false;
   std::jthread thread_;
 };
 

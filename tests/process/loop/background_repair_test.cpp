@@ -1,6 +1,7 @@
 // With an OutputRecomputer, all hosts recompute the output of a lost disk while the steps continue.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <csignal>
@@ -74,8 +75,9 @@ struct JobOptions {
   std::function<void(int own_rank, std::uint64_t recovery_count)> on_recompute = [](int, std::uint64_t) {};
   // If set, the steps are slow while output is missing, so that the job cannot end before a repair that overlaps them.
   bool awaits_repair = false;
-  // If set, they are slow until a step is saved.
+  // If set, their second half is slow until a step is saved.
   bool awaits_saved_step = false;
+  std::chrono::seconds io_timeout{60};
 };
 
 class BackgroundRepair : public testing::Test {
@@ -113,6 +115,7 @@ class BackgroundRepair : public testing::Test {
         .output = {.directory = root / std::to_string(rank * disk_count / kRankCount),
                    .resume = true,
                    .checkpoint_interval = std::chrono::milliseconds(50),
+                   .io_timeout = job.io_timeout,
                    .recomputer = make_output_recomputer<WordMap>(get_parameters, recompute)},
         .is_in_place = true,
         .is_stop_requested = [&] { return is_stop_requested || progress.step_count >= job.stop_step; },
@@ -132,9 +135,10 @@ class BackgroundRepair : public testing::Test {
             }};
     const auto fold = [&](std::uint64_t step, std::uint64_t parameters, std::span<WordMap> input) {
       if (step < first_step) events.insert("folded again");
-      if ((job.awaits_repair && progress.missing_output_count > 0) ||
-          (job.awaits_saved_step && progress.saved_step_count == 0))
+      if (job.awaits_repair && progress.missing_output_count > 0)
         std::this_thread::sleep_for(std::chrono::milliseconds(30));
+      if (job.awaits_saved_step && progress.saved_step_count == 0 && step > step_count / 2)
+        std::this_thread::sleep_for(std::chrono::milliseconds(5));
       fold_step(rank, step, parameters, input);
     };
     StepLoop loop(communicator, make_operator("word-map", WordMap{}, &compose_maps, {.is_exact = true}), options);
@@ -207,7 +211,8 @@ TEST_F(BackgroundRepair, AllHostsRecomputeALostDiskBeforeTheLastStep) {
 }
 
 TEST_F(BackgroundRepair, StepsAreSavedAfterTheRepairAndNotDuringIt) {
-  run_job({.stop_step = 500});
+  step_count = 6000;
+  run_job({.stop_step = 100});
   remove_disks({2});
   EXPECT_THAT(run_job({.awaits_saved_step = true}), testing::ElementsAre("complete", "overlapped", "saved"));
 }
@@ -259,6 +264,17 @@ TEST_F(BackgroundRepair, AfterAnExceptionTheRanksRecomputeTheirOwnOutput) {
     if (rank == 3 && ++call_count == 100) throw std::runtime_error("no input");
   };
   EXPECT_THAT(run_job({.on_recompute = throw_once}), Contains("folded again"));
+  expect_complete_output();
+}
+
+TEST_F(BackgroundRepair, AfterABlockedCallTheRanksRecomputeTheirOwnOutput) {
+  run_job({});
+  remove_disks({2});
+  const auto block_forever = [](int rank, std::uint64_t) {
+    while (rank == 3) ::pause();
+  };
+  EXPECT_THAT(run_job({.on_recompute = block_forever, .io_timeout = std::chrono::seconds(6)}),
+              testing::ElementsAre("complete", "folded again"));
   expect_complete_output();
 }
 
