@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <stdexcept>
 
 #include "loop/storage/io_thread.hpp"
@@ -14,11 +15,12 @@
 namespace rankscan::replay {
 namespace {
 
+constexpr const char* kEventCountName = "event count";
 constexpr const char* kInputBookCountName = "input's book count (--books)";
 
 // These names and formats are stored, and determine the run's id.
 RunIdentity make_identity(const RunParameters& parameters) {
-  return {{"event count", std::to_string(parameters.event_count)},
+  return {{kEventCountName, std::to_string(parameters.event_count)},
           {"book count", std::to_string(parameters.book_count)},
           {"input fingerprint (of --trades or --seed)", std::to_string(parameters.input_fingerprint)},
           {"--fee-bps", format_decimal(parameters.fee_rate, kFeeBpsDecimals)},
@@ -100,6 +102,11 @@ OutputOptions make_output_options(const ReplayConfig& config, const EventSource&
           .checkpoint_interval = std::chrono::nanoseconds(config.checkpoint_interval_ns),
           .io_timeout = std::chrono::nanoseconds(config.io_timeout_ns),
           .added_identity = added_identity};
+}
+
+std::uint64_t get_event_count(const RunIdentity& identity) {
+  const auto parameter = std::ranges::find(identity, kEventCountName, &RunIdentity::value_type::first);
+  return parameter == identity.end() ? 0 : std::strtoull(parameter->second.c_str(), nullptr, 10);
 }
 
 std::optional<std::uint64_t> read_resumed_step_count(const ReplayConfig& config) {

@@ -11,6 +11,9 @@ namespace rankscan::replay {
 
 [[nodiscard]] OutputOptions make_output_options(const ReplayConfig& config, const EventSource& source);
 
+// Of the run with this stored identity, or 0.
+[[nodiscard]] std::uint64_t get_event_count(const RunIdentity& identity);
+
 // The step count of the run that `config` resumes. Returns nullopt if there is none, or if the output directory is
 // unreadable or blocks, which the ranks report.
 [[nodiscard]] std::optional<std::uint64_t> read_resumed_step_count(const ReplayConfig& config);

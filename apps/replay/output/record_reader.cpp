@@ -7,6 +7,8 @@
 #include "loop/storage/merged_output.hpp"
 #include "loop/storage/rank_files.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/output/output_options.hpp"
+#include "replay/output/step_division.hpp"
 #include "replay/output/version_1.hpp"
 
 namespace rankscan::replay {
@@ -46,6 +48,11 @@ RecordReader::RecordReader(std::span<const std::filesystem::path> paths) : buffe
   std::optional<storage::SavedRun> run = storage::read_saved_run(directories);
   if (run) {
     labels_ = decode_metadata(run->manifest.metadata);
+    // Only generated events have two divisions.
+    if (std::ranges::count(labels_.symbols, "BOOK-0") != 0) {
+      remove_directories_of_other_division(directories,
+                                           {get_event_count(run->manifest.identity), run->manifest.step_count});
+    }
   } else {
     run = read_version_1_directories(directories);
   }

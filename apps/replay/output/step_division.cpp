@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <stdexcept>
 
 #include "loop/storage/part_reader.hpp"
@@ -60,13 +61,7 @@ Evidence examine_part_file(storage::PartReader reader, Partition partition) {
   return evidence;
 }
 
-}  // namespace
-
-RunIdentity::value_type describe_step_division(bool is_uneven) {
-  return {"division of a step among the ranks", is_uneven ? "uneven (--generate)" : "even (--trades)"};
-}
-
-void check_stored_step_division(const storage::Directory& directory, Partition partition) {
+Evidence examine_directory(const storage::Directory& directory, Partition partition) {
   Evidence evidence = Evidence::kEqualRecords;
   for (const std::string& name : directory.list_files()) {
     const std::optional<storage::PartName> part = storage::parse_part_name(name);
@@ -74,6 +69,22 @@ void check_stored_step_division(const storage::Directory& directory, Partition p
       evidence = std::max(evidence, examine_part_file({directory, name}, partition));
     }
   }
+  return evidence;
+}
+
+bool stores_step_division(const storage::Directory& directory) {
+  const RunIdentity identity = storage::read_manifest(directory).value_or(storage::Manifest()).identity;
+  return std::ranges::count(identity, describe_step_division(false).first, &RunIdentity::value_type::first) != 0;
+}
+
+}  // namespace
+
+RunIdentity::value_type describe_step_division(bool is_uneven) {
+  return {"division of a step among the ranks", is_uneven ? "uneven (--generate)" : "even (--trades)"};
+}
+
+void check_stored_step_division(const storage::Directory& directory, Partition partition) {
+  const Evidence evidence = examine_directory(directory, partition);
   const RunIdentity::value_type expected = describe_step_division(partition.is_uneven);
   if (evidence == Evidence::kOtherDivision) {
     storage::check_same_identity({describe_step_division(!partition.is_uneven)}, {expected}, directory.get_path());
@@ -83,6 +94,23 @@ void check_stored_step_division(const storage::Directory& directory, Partition p
         "{} may belong to another run: its {} is not stored, and its records do not show that it is {}. Remove the "
         "directory to recompute it",
         directory.get_path(), expected.first, expected.second));
+  }
+}
+
+void remove_directories_of_other_division(std::vector<storage::Directory>& directories, Partition partition) {
+  if (directories.size() == 1 || std::ranges::all_of(directories, stores_step_division)) return;
+  for (const bool is_uneven : {false, true}) {
+    partition.is_uneven = is_uneven;
+    const auto has_evidence = [&](Evidence evidence, const storage::Directory& directory) {
+      return examine_directory(directory, partition) == evidence;
+    };
+    if (std::ranges::none_of(directories, std::bind_front(has_evidence, Evidence::kSameDivision))) continue;
+    std::erase_if(directories, [&](const storage::Directory& directory) {
+      if (has_evidence(Evidence::kAmbiguous, directory)) return !stores_step_division(directory);
+      check_stored_step_division(directory, partition);
+      return false;
+    });
+    return;
   }
 }
 

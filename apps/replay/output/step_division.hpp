@@ -15,4 +15,8 @@ namespace rankscan::replay {
 // `partition`. The stored rank counts replace its own.
 void check_stored_step_division(const storage::Directory& directory, Partition partition);
 
+// For a reader. A job may have completed such a run with the other division, without a host that refused it. If one
+// directory proves a division, this removes those that may lack its records, and throws if one contradicts it.
+void remove_directories_of_other_division(std::vector<storage::Directory>& directories, Partition partition);
+
 }  // namespace rankscan::replay

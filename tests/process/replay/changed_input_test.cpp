@@ -99,6 +99,22 @@ TEST_F(ChangedInput, AnEarlierRunWhoseRecordsDoNotShowTheirDivisionResumesOnlyIf
   EXPECT_EQ(describe_records(get_path("output")), records);
 }
 
+// Host 0 has no intact record of the earlier run, and completes it from shards without host 1.
+TEST_F(ChangedInput, AReaderDoesNotMixTheTwoDivisionsOfAnEarlierRun) {
+  const std::string generated = "-n 2 --steps 1 --generate 400";
+  run_replay(generated, {"--output", get_path("output")});
+  const std::string expected = run_rankscan("records", {get_path("output")}).standard_output;
+  remove_stored_parameter("division");
+  std::filesystem::remove(get_path("output/part-00000"));
+  std::filesystem::copy(get_path("output"), get_path("other-host"));
+  std::filesystem::remove(get_path("output/part-00001"));
+  run_replay("-n 2 --resume --fee-bps 2.5 --trades " + convert_events("shards", generated),
+             {"--output", get_path("output")});
+  const ProcessResult records = run_rankscan("records", {get_path("output"), get_path("other-host")});
+  EXPECT_EQ(records.exit_status, 0) << records.standard_error;
+  EXPECT_TRUE(records.standard_output == expected);
+}
+
 TEST_F(ChangedInput, OpeningBooksDoNotHideAnotherCountOfGeneratedBooks) {
   run_replay("-n 1 --generate 1000 --books 16", {"--closing", get_path("opening.csv")});
   const std::string job = "-n 2 --generate 400 --opening " + get_path("opening.csv");
