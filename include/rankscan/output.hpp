@@ -25,7 +25,8 @@ struct OutputOptions {
   std::filesystem::path directory;
   // Continue the run in the directory, or start it if there is none. Otherwise a directory with a run is refused.
   bool resume = false;
-  // A directory whose run has another identity is refused, with the first name and the two values that differ.
+  // A directory whose run has another identity is refused, with the first name and the two values that differ. If it is
+  // empty, all directories must stem from the job that started the run.
   RunIdentity identity;
   // Set it if the carry after each step does not depend on the rank count. A run may then resume on another count.
   bool allows_other_rank_count = false;

@@ -35,7 +35,7 @@ struct SpeculationStatistics {
 
 struct StepLoopProgress {
   std::uint64_t step_count = 0;            // This rank has applied the steps before it. A recovery can lower it.
-  std::uint64_t saved_step_count = 0;      // The output before it is durable, unless a disk has been lost.
+  std::uint64_t saved_step_count = 0;      // All output before it is durable. The loss of output lowers it.
   std::uint64_t missing_output_count = 0;  // The pairs of a rank and a step whose lost output is not recomputed yet.
 };
 
