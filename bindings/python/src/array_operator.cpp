@@ -82,7 +82,7 @@ void ArrayOperator::apply(const void* context, const void* lower, const void* up
   try {
     static_cast<const ArrayOperator*>(context)->call_function(lower, upper, result, count);
   } catch (const py::error_already_set& error) {
-    throw std::runtime_error(record_python_error(error));
+    throw_callback_error(error, record_python_error(error));
   }
 }
 

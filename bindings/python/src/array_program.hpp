@@ -77,7 +77,7 @@ class ArrayProgram final : public StepProgram {
     try {
       return function();
     } catch (const py::error_already_set& error) {
-      throw std::runtime_error(record_exception(step, error));
+      throw_callback_error(error, record_exception(step, error));
     }
   }
   // The Python exception that caused the loop's failure `status` on this rank, or null.

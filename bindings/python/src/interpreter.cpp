@@ -1,11 +1,27 @@
 #include "interpreter.hpp"
 
 #include <cmath>
+#include <memory>
+#include <new>
+#include <stdexcept>
 #include <string>
 
 #include "rankscan/options.hpp"
 
 namespace rankscan::python {
+
+namespace {
+
+class MemoryError final : public std::bad_alloc {
+ public:
+  explicit MemoryError(const std::string& text) : text_(std::make_shared<std::string>(text)) {}
+  [[nodiscard]] const char* what() const noexcept override { return text_->c_str(); }
+
+ private:
+  std::shared_ptr<const std::string> text_;  // Copying an exception must not throw.
+};
+
+}  // namespace
 
 std::function<bool()> make_signal_check() {
   const auto main_thread = py::module_::import("threading").attr("main_thread")().attr("ident").cast<unsigned long>();
@@ -21,6 +37,11 @@ std::function<bool()> make_signal_check() {
 std::string record_python_error(const py::error_already_set& error) {
   if (!error.matches(PyExc_Exception)) pending_interrupt = std::make_exception_ptr(error);
   return py::str("{}: {}").format(error.type().attr("__name__"), error.value());
+}
+
+void throw_callback_error(const py::error_already_set& error, const std::string& text) {
+  if (error.matches(PyExc_MemoryError)) throw MemoryError(text);
+  throw std::runtime_error(text);
 }
 
 std::chrono::nanoseconds convert_duration(double seconds, const char* parameter_name) {

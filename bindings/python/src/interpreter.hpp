@@ -51,6 +51,10 @@ std::function<bool()> make_signal_check();
 // Returns the type and the text of `error`. An interrupt, such as KeyboardInterrupt, also becomes pending_interrupt.
 std::string record_python_error(const py::error_already_set& error);
 
+// Throws the C++ exception for `error`, with the message `text`. A MemoryError becomes a std::bad_alloc, which the
+// library does not expect other ranks to have too.
+[[noreturn]] void throw_callback_error(const py::error_already_set& error, const std::string& text);
+
 // Raises the subclass of rankscan.Error that corresponds to `status`, with `cause` as its __cause__ if that is not
 // null.
 void set_python_error(const Status& status, py::handle cause = {});

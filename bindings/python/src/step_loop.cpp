@@ -142,7 +142,7 @@ class LoopRun {
   // A program without is_stop_requested would take a stopped loop's carry for the final one. The loop cannot tell,
   // because this binding always sets that callback.
   bool does_any_rank_expect_stop(Communicator& ranks) const {
-    std::array flags{!is_stop_requested_.is_none() || pending_interrupt || is_thread_stopped() ? 1 : 0};
+    std::array flags{is_stop_requested_.is_none() ? 0 : 1};
     ranks.all_reduce(flags, flags, make_max_operator<int>()).throw_if_failed();
     return flags[0] != 0;
   }

@@ -5,6 +5,7 @@ import datetime
 import os
 import signal
 import sys
+import threading
 
 import numpy as np
 import pytest
@@ -217,12 +218,46 @@ def check_interrupt_in_a_speculated_step():
             raise KeyboardInterrupt
         return [1]
 
-    try:
-        result = run_loop([0], lambda step, carry: int(carry[0]), interrupt_if_mispredicted, lambda *arguments: None,
-                          operator=rankscan.SUM, window=8, step_count=10**9)
-        assert world.rank != 0 and result.is_stopped
-    except (KeyboardInterrupt, rankscan.OperatorFailedError, rankscan.CallInterruptedError) as error:
-        assert isinstance(error, KeyboardInterrupt) == (world.rank == 0)
+    expected = KeyboardInterrupt if world.rank == 0 else (rankscan.OperatorFailedError, rankscan.CallInterruptedError)
+    with pytest.raises(expected):
+        run_loop([0], lambda step, carry: int(carry[0]), interrupt_if_mispredicted, lambda *arguments: None,
+                 operator=rankscan.SUM, window=8, step_count=10**9)
+
+
+def check_exit_during_a_daemon_loop():
+    has_started = threading.Event()
+
+    def run_endless_loop():
+        run_loop([0], None, lambda *arguments: [1], lambda *arguments: has_started.set(), operator=rankscan.SUM,
+                 step_count=10**9)
+
+    if world.rank == 1:
+        threading.Thread(target=run_endless_loop, daemon=True).start()
+        has_started.wait()
+    else:
+        with pytest.raises(rankscan.CallInterruptedError):
+            run_endless_loop()
+
+
+def check_lack_of_memory_on_one_rank():
+    def get_total(step, carry):
+        if world.rank == 0 and carry[0] != step * world.size:
+            raise MemoryError("a predicted step")
+        return int(carry[0])
+
+    def add_vectors(lower, upper):
+        if world.rank == 0 and lower[0] >= 50:
+            raise MemoryError("a large sum")
+        return lower + upper
+
+    def check_state(step, total, state, output):
+        assert state[0] == step * world.size + world.rank
+
+    add = rankscan.Operator("add", add_vectors, 0, exact=True)
+    for get_parameters, operator, text in [(get_total, rankscan.SUM, "a predicted step"), (None, add, "a large sum")]:
+        with pytest.raises(rankscan.ResourceExhaustedError, match=f"MemoryError: {text}"):
+            run_loop([0], get_parameters, lambda *arguments: [1], check_state, operator=operator, window=8)
+        world.recover()
 
 
 if __name__ == "__main__":

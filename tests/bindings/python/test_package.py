@@ -54,7 +54,8 @@ def test_sigterm_to_the_only_launcher_requests_a_stop(name, expected):
 
 
 @pytest.mark.parametrize("name", ["windows", "exceptions", "invalid_arguments", "stop_and_resume", "killed_ranks",
-                                  "interrupt_in_a_speculated_step", "resume_with_other_padding"])
+                                  "interrupt_in_a_speculated_step", "exit_during_a_daemon_loop",
+                                  "lack_of_memory_on_one_rank", "resume_with_other_padding"])
 def test_step_loop(name, tmp_path):
     restart_count = 2 if name == "killed_ranks" else 0
     run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", "--virtual-nodes", "2",
