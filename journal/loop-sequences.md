@@ -44,6 +44,8 @@ one timeout for each loop, and ten of them end the job.
 | Keep a hash of all folds | A new process needs every step's carry to compute it again |
 | Keep each rank's hashes of its path or its `fold` of step 0, and of its `initial`; require one match | Kept. It costs an all-reduce of 12 bytes a rank, and without a directory one more `fold` |
 
+`initial` was later removed from that comparison: see [loop-wrong-record.md](loop-wrong-record.md).
+
 The hashes belong to a rank, because hosts have their own paths and only rank 0's `initial` counts. The `fold` uses rank
 0's `initial`, so the record keeps that too. A tie is not resolved by order: the program that omits a loop and the one that
 does not make the same call. It fails on all ranks, unless the tied loops are known to have the same result. The loop

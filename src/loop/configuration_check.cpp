@@ -62,7 +62,8 @@ LoopConfiguration describe_configuration(const OperatorView& operation, std::siz
   configuration.result_hash = hash_settings(settings);
   add_settings({{"window", options.window == kAutoWindow ? "auto" : std::to_string(options.window)},
                 {"commit mode", options.commit == Commit::kBlocking ? "blocking" : "deferred"},
-                {"is_in_place option", options.is_in_place ? "set" : "not set"}});
+                {"is_in_place option", options.is_in_place ? "set" : "not set"},
+                {"has_uniform_parameters option", options.has_uniform_parameters ? "set" : "not set"}});
   configuration.settings_hash = hash_settings(settings);
   return configuration;
 }

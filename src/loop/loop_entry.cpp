@@ -59,7 +59,7 @@ PositionRange gather_positions(Communicator& communicator, const RankPosition& p
 // If this rank cannot tell its loop from one of those from `first_index` on, neither may a restarted rank.
 LoopKey estimate_running_key(const ResultLog& log, std::uint64_t first_index, LoopCall& call, int rank_count) {
   for (std::uint64_t index = first_index; index < log.get_end_index(); ++index) {
-    if (const LoopKey& key = log.get_record(index).key; call.matches_key(key, MatchLevel::kInitial)) {
+    if (const LoopKey& key = log.get_record(index).key; call.matches_key(key, MatchLevel::kInput)) {
       return {key.configuration, key.step_count, false, key.initial, key.signatures};
     }
   }

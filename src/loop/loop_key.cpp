@@ -9,7 +9,7 @@ namespace {
 
 // Each signature is non-zero on one rank only, so an all-reduce gathers them.
 RankSignature merge_signatures(const RankSignature& lower, const RankSignature& upper) noexcept {
-  return {lower.input | upper.input, lower.initial | upper.initial, lower.launcher | upper.launcher};
+  return {lower.input | upper.input, lower.launcher | upper.launcher};
 }
 
 std::uint32_t hash_launcher() { return static_cast<std::uint32_t>(storage::read_launch_id().value_or(0)); }
@@ -23,8 +23,7 @@ LoopCall::LoopCall(StepProgram& program, const BlockOperator& operation, const S
       options_(options),
       initial_(initial),
       configuration_(configuration),
-      rank_(rank),
-      initial_hash_(static_cast<std::uint32_t>(hash_vector(initial))) {}
+      rank_(rank) {}
 
 std::uint64_t LoopCall::hash_vector(std::span<const std::byte> vector) const {
   const AlignedBuffer copy = operation_.copy_vector(vector.data());
@@ -36,9 +35,7 @@ bool LoopCall::matches_key(const LoopKey& key, MatchLevel level) {
   if (key.configuration != configuration_) return false;
   if (level == MatchLevel::kConfiguration) return true;
   if (key.signatures.empty()) return false;
-  const RankSignature& signature = key.signatures.at(rank_);
-  return (level == MatchLevel::kInput || signature.initial == initial_hash_) &&
-         signature.input == hash_input(key.initial);
+  return key.signatures.at(rank_).input == hash_input(key.initial);
 }
 
 bool LoopCall::contradicts_key(const LoopKey& key) {
@@ -51,7 +48,7 @@ LoopKey LoopCall::agree_on_key(Communicator& communicator) {
   LoopKey key{configuration_, options_.step_count, true, {initial_.begin(), initial_.end()}};
   communicator.broadcast(key.initial, 0).throw_if_failed();
   key.signatures.resize(communicator.size());
-  key.signatures.at(rank_) = {hash_input(key.initial), initial_hash_, hash_launcher()};
+  key.signatures.at(rank_) = {hash_input(key.initial), hash_launcher()};
   const auto operation = make_operator("loop-signatures", RankSignature{}, &merge_signatures, {.is_exact = true});
   communicator.all_reduce(key.signatures, key.signatures, operation).throw_if_failed();
   return key;
@@ -59,7 +56,7 @@ LoopKey LoopCall::agree_on_key(Communicator& communicator) {
 
 LoopKey LoopCall::estimate_key(int rank_count) {
   LoopKey key{configuration_, options_.step_count};
-  if (!options_.output.directory.empty()) key.signatures.assign(rank_count, {hash_input({}), initial_hash_});
+  if (!options_.output.directory.empty()) key.signatures.assign(rank_count, {hash_input({})});
   return key;
 }
 

@@ -1,4 +1,5 @@
 // What tells the loops of a program apart. A restarted process may omit finished loops, so their order does not.
+// Nor does `initial`: a process that has omitted a loop can pass the value that it would have passed to that loop.
 // journal/loop-sequences.md has the alternatives.
 #pragma once
 
@@ -18,7 +19,6 @@ namespace rankscan::loop {
 // loop: through padding that the program cannot clear, or through the path on another host.
 struct RankSignature {
   std::uint32_t input = 0;     // Of the output directory's path, or if possible of the rank's input in step 0.
-  std::uint32_t initial = 0;   // Of the rank's own `initial`.
   std::uint32_t launcher = 0;  // Of the launcher's id. Under another launcher, the program can have other paths.
 };
 
@@ -37,7 +37,7 @@ struct LoopKey {
 };
 
 // How much of a key is compared. Each level includes the previous ones.
-enum class MatchLevel : std::uint8_t { kConfiguration, kInput, kInitial };
+enum class MatchLevel : std::uint8_t { kConfiguration, kInput };
 
 // This rank's call of a loop. Its arguments must outlive it.
 class LoopCall {
@@ -66,7 +66,6 @@ class LoopCall {
   std::span<const std::byte> initial_;
   std::uint64_t configuration_;
   int rank_;
-  std::uint32_t initial_hash_;
   std::optional<std::uint64_t> folded_carry_hash_;  // Of the carry to which fold_hash_ belongs.
   std::uint32_t fold_hash_ = 0;
 };

@@ -76,15 +76,17 @@ void ResultLog::append_record(LoopRecord record) {
 
 const LoopRecord* ResultLog::replay_loop(const KeyMatcher& matches, std::uint64_t recovery_count) {
   RANKSCAN_ASSERT(first_index_ <= next_index_ && next_index_ <= get_end_index());
-  while (next_index_ < get_end_index() && get_record(next_index_).code != StatusCode::kOk) {
-    const LoopRecord& failure = get_record(next_index_++);
-    // A process that made another call in the place of that loop got the failure from that call.
-    const bool is_delivered =
-        first_recovery_count_ <= failure.recovery_count && failure.recovery_count < recovery_count;
-    if (!is_delivered) return &failure;
-  }
+  // A process that made another call instead of a failed loop got the failure from that call.
+  const auto is_delivered = [&](std::uint64_t index) {
+    return has_failed(index) && first_recovery_count_ <= get_record(index).recovery_count &&
+           get_record(index).recovery_count < recovery_count;
+  };
+  while (is_delivered(next_index_)) ++next_index_;
   if (is_catching_up_ && matches) {
-    const std::optional<std::uint64_t> index = find_loop(matches);
+    // Any later loop is a candidate, because a restarted program may omit the finished ones.
+    std::vector<std::uint64_t> candidates = list_candidates(next_index_, matches);
+    std::erase_if(candidates, is_delivered);
+    const std::optional<std::uint64_t> index = select_loop(std::move(candidates), matches);
     if (!index) {
       throw std::runtime_error(
           "this restarted rank cannot tell which of the program's step loops it has called; give each loop its own "
@@ -95,41 +97,58 @@ const LoopRecord* ResultLog::replay_loop(const KeyMatcher& matches, std::uint64_
   return next_index_ < get_end_index() ? &get_record(next_index_++) : nullptr;
 }
 
-// get_end_index() stands for the running loop.
+// In these methods, get_end_index() stands for the running loop.
 const LoopKey& ResultLog::get_key(std::uint64_t index) const {
   return index < get_end_index() ? get_record(index).key : running_key_;
 }
 
-std::vector<std::uint64_t> ResultLog::list_matches(std::uint64_t first_index, const KeyMatcher& matches,
-                                                   MatchLevel level) const {
+bool ResultLog::has_failed(std::uint64_t index) const {
+  return index < get_end_index() && get_record(index).code != StatusCode::kOk;
+}
+
+// Such a loop has no signatures, and its ranks may have had different configurations.
+bool ResultLog::has_failed_at_entry(std::uint64_t index) const {
+  return has_failed(index) && !get_key(index).is_agreed;
+}
+
+std::vector<std::uint64_t> ResultLog::list_candidates(std::uint64_t first_index, const KeyMatcher& matches) const {
   std::vector<std::uint64_t> indexes;
   for (std::uint64_t index = first_index; index <= get_end_index(); ++index) {
-    if (matches(get_key(index), level)) indexes.push_back(index);
+    if (matches(get_key(index), MatchLevel::kConfiguration)) indexes.push_back(index);
   }
   return indexes;
 }
 
-// Any loop from next_index_ on is a candidate, because a restarted program may omit the finished ones.
-std::optional<std::uint64_t> ResultLog::find_loop(const KeyMatcher& matches) const {
-  const std::vector<std::uint64_t> candidates = list_matches(next_index_, matches, MatchLevel::kConfiguration);
-  // An unknown loop then fails the comparison of the ranks' settings.
-  if (candidates.empty()) return get_end_index();
-  // This rank has no signature in a loop that it had not reached, so nothing excludes that loop.
+std::optional<std::uint64_t> ResultLog::select_loop(std::vector<std::uint64_t> candidates,
+                                                    const KeyMatcher& matches) const {
+  // An unknown loop fails the comparison of the ranks' settings, or has failed it.
+  if (candidates.empty()) return has_failed_at_entry(next_index_) ? next_index_ : get_end_index();
+  // This rank has no signature in a loop that it had not reached, so only a path can exclude that loop.
   const bool may_be_new = candidates.back() == get_end_index() && !running_key_.is_agreed;
-  if (candidates.size() == 1 &&
-      (may_be_new || list_matches(first_index_, matches, MatchLevel::kConfiguration).size() == 1)) {
+  if (candidates.size() == 1 && (may_be_new || list_candidates(first_index_, matches).size() == 1)) {
     return candidates.front();
   }
-  std::vector<std::uint64_t> indexes = list_matches(next_index_, matches, MatchLevel::kInitial);
-  if (indexes.empty() && !may_be_new) indexes = list_matches(next_index_, matches, MatchLevel::kInput);
+  const auto is_match = [&](std::uint64_t index) { return matches(get_key(index), MatchLevel::kInput); };
+  std::erase_if(candidates,
+                [&](std::uint64_t index) { return !get_key(index).signatures.empty() && !is_match(index); });
+  if (candidates.empty()) return std::nullopt;
+  // A program cannot omit a loop that has only thrown, so the failed attempts precede their retry.
+  const auto retry = std::ranges::find_if_not(candidates, std::bind_front(&ResultLog::has_failed, this));
+  if (retry == candidates.end()) return candidates.front();
+  // Without signatures, only its position links a failure to a later loop.
+  if (has_failed_at_entry(candidates.front()) &&
+      *retry - candidates.front() != static_cast<std::uint64_t>(retry - candidates.begin())) {
+    return std::nullopt;
+  }
   const auto is_equivalent = [&](std::uint64_t index) {
     // A loop without steps returns its initial carry.
-    if (get_key(index).step_count == 0) return get_key(index).initial == get_key(indexes.front()).initial;
-    return index == indexes.front() ||
-           (index < get_end_index() && have_same_result(get_record(index), get_record(indexes.front())));
+    if (get_key(index).step_count == 0) return get_key(index).initial == get_key(*retry).initial;
+    return index == *retry || (index < get_end_index() && have_same_result(get_record(index), get_record(*retry)));
   };
-  if (indexes.empty() || !std::ranges::all_of(indexes, is_equivalent)) return std::nullopt;
-  return indexes.front();
+  // A signature that this process cannot reproduce must not select the running loop by exclusion.
+  const bool is_selected = retry != candidates.begin() || is_match(*retry);
+  return is_selected && std::all_of(retry, candidates.end(), is_equivalent) ? std::optional(candidates.front())
+                                                                            : std::nullopt;
 }
 
 }  // namespace rankscan::loop

@@ -70,9 +70,12 @@ class ResultLog {
 
  private:
   [[nodiscard]] const LoopKey& get_key(std::uint64_t index) const;
-  [[nodiscard]] std::vector<std::uint64_t> list_matches(std::uint64_t first_index, const KeyMatcher& matches,
-                                                        MatchLevel level) const;
-  [[nodiscard]] std::optional<std::uint64_t> find_loop(const KeyMatcher& matches) const;
+  [[nodiscard]] bool has_failed(std::uint64_t index) const;
+  [[nodiscard]] bool has_failed_at_entry(std::uint64_t index) const;
+  // The loops from first_index on that have the call's configuration.
+  [[nodiscard]] std::vector<std::uint64_t> list_candidates(std::uint64_t first_index, const KeyMatcher& matches) const;
+  [[nodiscard]] std::optional<std::uint64_t> select_loop(std::vector<std::uint64_t> candidates,
+                                                         const KeyMatcher& matches) const;
   void append_record(LoopRecord record);
 
   std::uint64_t first_recovery_count_;
