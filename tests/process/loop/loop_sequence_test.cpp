@@ -61,10 +61,12 @@ TEST_F(LoopSequence, RanksMayDieBetweenLoopsInTheFinalBarrierAndWhileTheyCatchUp
   run_on_ranks(kLaunch, [&](Communicator& communicator) {
     DepositLoop loop;
     loop.initial = loop.run_and_check(communicator);
+    loop.options.output.identity = {{"day", "2"}};
     kill_once(communicator, 0, "between");
     kill_once(communicator, 0, "catching up");
     loop.options.on_finish = [&](auto&&...) { kill_once(communicator, 1); };
     loop.initial = loop.run_and_check(communicator);
+    loop.options.output.identity = {{"day", "3"}};
     loop.run_and_check(communicator);
     EXPECT_EQ(communicator.get_recovery_count(), 3U);
   });
@@ -119,6 +121,42 @@ TEST_F(LoopSequence, ARestartBeforeALoopThatEqualsAnEarlierOneFailsAllRanks) {
     run_unless_done(communicator, 0, {});
     kill_once(communicator, 1);
     run_unless_done(communicator, 1, {});
+  });
+}
+
+// The new process omits day 0, and so passes that day's initial carry to day 1.
+TEST_F(LoopSequence, AStaleInitialCarryDoesNotSelectAnEarlierLoop) {
+  expect_failure("give each loop its own output.identity", [&](Communicator& communicator) {
+    DepositLoop loop;
+    if (communicator.get_recovery_count() == 0) loop.initial = loop.run_and_check(communicator);
+    loop.on_apply = make_killer(communicator, 1);
+    EXPECT_EQ(loop.run_steps(communicator).carry[0], 2 * DepositLoop::kStepCount * kRankCount);
+  });
+}
+
+// Only the killed rank has the same input on both days, so the other ranks see no tie.
+TEST_F(LoopSequence, AnEarlierLoopIsNotTakenForOneThatTheRankHadNotReached) {
+  expect_failure("give each loop its own output.identity", [&](Communicator& communicator) {
+    run_unless_done(communicator, 0, {});
+    kill_once(communicator, 1);
+    const DepositLoop loop{.deposit = communicator.rank() == 1 ? 1U : 2U};
+    EXPECT_EQ(loop.run_steps(communicator).carry[0], 5 * DepositLoop::kStepCount);
+  });
+}
+
+TEST_F(LoopSequence, ARestartedRankThatOmitsARetriedLoopDoesNotGetItsFailure) {
+  run_on_ranks(kLaunch, [&](Communicator& communicator) {
+    std::array<DepositLoop, 3> loops{
+        {{.deposit = 1}, {.deposit = 2}, {.deposit = 3, .on_apply = make_killer(communicator, 1)}}};
+    for (DepositLoop& loop : loops) loop.options.output.identity = {{"day", std::to_string(loop.deposit)}};
+    if (communicator.get_recovery_count() == 0) {
+      DepositLoop failing = loops[0];
+      failing.on_apply = [](std::uint64_t /*step*/) { throw std::runtime_error("injected"); };
+      EXPECT_EQ(catch_error([&] { failing.run_steps(communicator); }).code(), StatusCode::kOperatorFailed);
+      loops[0].run_and_check(communicator);
+    }
+    loops[1].run_and_check(communicator);
+    loops[2].run_and_check(communicator);
   });
 }
 

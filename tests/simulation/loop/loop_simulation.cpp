@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <deque>
+#include <set>
 
 #include "generated_loop/runner.hpp"
 #include "protocol/view_change/timing.hpp"
@@ -50,11 +51,19 @@ Job draw_loop_job(std::uint64_t seed) {
   return job;
 }
 
+bool has_equal_configurations(std::span<const ExpectedLoop> program) {
+  std::set<std::pair<std::uint64_t, std::size_t>> configurations;
+  for (const ExpectedLoop& loop : program) configurations.emplace(loop.spec.step_count, loop.spec.element_count);
+  return configurations.size() < program.size();
+}
+
 // One execution of the program, from its start to the exit of its ranks.
 class ProgramRun final : private generated::RankEnvironment {
  public:
-  ProgramRun(const Job& job, std::span<const ExpectedLoop> program, TreeHashes& tree_hashes, Coverage& coverage)
+  ProgramRun(const Job& job, std::span<const ExpectedLoop> program, TreeHashes& tree_hashes, Coverage& coverage,
+             bool has_identities = false)
       : job_(job),
+        has_identities_(has_identities),
         program_(program),
         tree_hashes_(tree_hashes),
         coverage_(coverage),
@@ -76,6 +85,9 @@ class ProgramRun final : private generated::RankEnvironment {
     if (budget.epoch_count == 0 && epochs_.size() > 1) throw_violation("progress: a recovery without a fault");
     return boundary_count;
   }
+
+  // True if the job has ended because a restarted rank could not tell two loops apart.
+  [[nodiscard]] bool is_ambiguous() const { return is_ambiguous_; }
 
  private:
   struct EpochRun {
@@ -121,10 +133,14 @@ class ProgramRun final : private generated::RankEnvironment {
     const EpochRun& last = epochs_.back();
     const bool has_fault = !last.epoch->history.faults.empty() || last.script.loss_percent > 0;
     const ProgramOutcome& first = **std::ranges::find_if(outcomes_, &std::optional<ProgramOutcome>::has_value);
-    if (!first.status.ok() && !generated::is_step_failure(first.status)) {
+    is_ambiguous_ = !has_identities_ && has_equal_configurations(program_) &&
+                    first.status.message().find("give each loop its own output.identity") != std::string::npos;
+    if (!first.status.ok() && !is_ambiguous_ && !generated::is_step_failure(first.status)) {
       throw_violation("progress: the job ended with " + first.describe());
     }
     for (const std::optional<ProgramOutcome>& outcome : outcomes_) {
+      // A restarted rank gets that refusal in an earlier loop than the others.
+      if (is_ambiguous_ && outcome && outcome->status.message() == first.status.message()) continue;
       if (outcome ? outcome->describe() != first.describe() : !has_fault) {
         throw_violation(fmt::format("one outcome: '{}' and '{}'", first.describe(),
                                     outcome ? outcome->describe() : "waits in recover()"));
@@ -135,7 +151,7 @@ class ProgramRun final : private generated::RankEnvironment {
     for (const ExpectedLoop& loop : program_.first(first.completed_loop_count)) {
       if (loop.spec.is_in_place && loop.spec.is_exact) ++coverage_["completed in-place loops"];
     }
-    if (first.status.ok()) return;
+    if (first.status.ok() || is_ambiguous_) return;
     if (generated::is_promise_failure(first.status)) {
       ++coverage_["broken promises"];
       return;
@@ -159,7 +175,10 @@ class ProgramRun final : private generated::RankEnvironment {
     if (violation_.empty() && !SimulatedRank::get_current().is_killed()) violation_ = "exact: " + description;
   }
 
-  [[nodiscard]] OutputOptions get_output_options(std::size_t /*loop_index*/) const override { return {}; }
+  [[nodiscard]] OutputOptions get_output_options(std::size_t loop_index) const override {
+    if (!has_identities_) return {};
+    return {.identity = {{"loop", std::to_string(loop_index)}}};
+  }
 
   [[noreturn]] void throw_violation(const std::string& description) const {
     Job layout = job_;
@@ -178,6 +197,8 @@ class ProgramRun final : private generated::RankEnvironment {
   }
 
   const Job& job_;
+  bool has_identities_;
+  bool is_ambiguous_ = false;
   std::span<const ExpectedLoop> program_;
   TreeHashes& tree_hashes_;
   Coverage& coverage_;
@@ -190,6 +211,17 @@ class ProgramRun final : private generated::RankEnvironment {
       ranks_;  // Destroyed first, because their programs then run to their ends.
 };
 
+// If a restarted rank refuses loops that it cannot tell apart, the run must succeed once they have identities.
+void run_with_faults(const Job& job, std::span<const ExpectedLoop> program, TreeHashes& tree_hashes, Coverage& coverage,
+                     Random& random, const FaultBudget& budget) {
+  Random repeated_random = random;
+  ProgramRun run(job, program, tree_hashes, coverage);
+  run.run_to_exit(random, budget);
+  if (!run.is_ambiguous()) return;
+  ++coverage["restarts among ambiguous loops"];
+  ProgramRun(job, program, tree_hashes, coverage, /*has_identities=*/true).run_to_exit(repeated_random, budget);
+}
+
 void simulate_program(const Job& job, const std::vector<ExpectedLoop>& program, std::uint64_t seed,
                       Coverage& coverage) {
   std::vector<ExpectedLoop> lockstep_program = program;
@@ -198,12 +230,12 @@ void simulate_program(const Job& job, const std::vector<ExpectedLoop>& program, 
   Random random(~seed);
   ProgramRun(job, lockstep_program, tree_hashes, coverage).run_to_exit(random, {});
   const std::int64_t boundary_count = ProgramRun(job, program, tree_hashes, coverage).run_to_exit(random, {});
-  ProgramRun(job, program, tree_hashes, coverage)
-      .run_to_exit(random, {random.draw_between<std::size_t>(1, 4), boundary_count});
+  run_with_faults(job, program, tree_hashes, coverage, random,
+                  {random.draw_between<std::size_t>(1, 4), boundary_count});
   std::vector<ExpectedLoop> checked_program = program;
   for (ExpectedLoop& loop : checked_program) loop.spec.enable_all_checks();
-  ProgramRun(job, checked_program, tree_hashes, coverage)
-      .run_to_exit(random, {random.draw_between<std::size_t>(0, 4), boundary_count});
+  run_with_faults(job, checked_program, tree_hashes, coverage, random,
+                  {random.draw_between<std::size_t>(0, 4), boundary_count});
 }
 
 void simulate_program_variants(const Job& job, std::uint64_t seed, Coverage& coverage) {

@@ -13,8 +13,7 @@ LoopKey make_key(RankSignature signature) { return {kConfiguration, 1, true, {},
 std::uint64_t replay_digest(ResultLog& log, RankSignature signature, std::uint64_t configuration = kConfiguration) {
   const auto matches = [&](const LoopKey& key, MatchLevel level) {
     return key.configuration == configuration &&
-           (level < MatchLevel::kInput || (!key.signatures.empty() && key.signatures[0].input == signature.input)) &&
-           (level < MatchLevel::kInitial || key.signatures[0].initial == signature.initial);
+           (level < MatchLevel::kInput || (!key.signatures.empty() && key.signatures[0].input == signature.input));
   };
   const LoopRecord* record = log.replay_loop(matches, 1);
   return record != nullptr ? record->summary.digest : 0;
@@ -56,18 +55,44 @@ TEST(ResultLog, AnUnknownInputSelectsNoneOfSeveralLoops) {
   EXPECT_THROW(replay_digest(log, {5}), std::runtime_error);  // The program has omitted the running loop.
 }
 
-TEST(ResultLog, TheInitialCarrySelectsOnlyAmongEqualInputs) {
-  ResultLog log = make_received_log({{1, 10}, {1, 11}, {2, 12}});
-  EXPECT_THROW(replay_digest(log, {1, 99}), std::runtime_error);
-  EXPECT_EQ(replay_digest(log, {1, 11}), 2U);
-  EXPECT_EQ(replay_digest(log, {2, 99}), 3U);
+TEST(ResultLog, EqualInputsSelectNoLoop) {
+  ResultLog log = make_received_log({{1}, {1}, {2}});
+  EXPECT_THROW(replay_digest(log, {1}), std::runtime_error);
+  EXPECT_EQ(replay_digest(log, {2}), 3U);
 }
 
-TEST(ResultLog, ALoopThatTheRankHadNotReachedIsExcludedOnlyByAFullMatch) {
-  ResultLog log = make_received_log({{1, 10}}, {.configuration = kConfiguration});
-  EXPECT_THROW(replay_digest(log, {1, 11}), std::runtime_error);
-  EXPECT_EQ(replay_digest(log, {1, 10}), 1U);
-  EXPECT_EQ(replay_digest(log, {1, 11}), 0U);
+TEST(ResultLog, ALoopThatTheRankHadNotReachedIsExcludedOnlyByItsPath) {
+  ResultLog log = make_received_log({{1}}, {.configuration = kConfiguration, .step_count = 1});
+  EXPECT_THROW(replay_digest(log, {1}), std::runtime_error);
+  EXPECT_THROW(replay_digest(log, {2}), std::runtime_error);
+  log = make_received_log({{1}}, {.configuration = kConfiguration, .step_count = 1, .signatures = {{2}}});
+  EXPECT_EQ(replay_digest(log, {1}), 1U);
+  EXPECT_EQ(replay_digest(log, {2}), 0U);
+}
+
+// The first loop has failed and its retry has returned. The digests 1 and 2 stand for those records.
+ResultLog make_retry_log(const LoopKey& failed_key) {
+  ResultLog log(1);
+  log.add_received_records({{.key = failed_key, .code = StatusCode::kOperatorFailed, .summary = {.digest = 1}},
+                            {.key = make_key({1}), .summary = {.digest = 2}}},
+                           make_key({2}));
+  return log;
+}
+
+TEST(ResultLog, AFailurePrecedesItsRetryAndBelongsToNoOtherLoop) {
+  const LoopKey entry_key{.configuration = kConfiguration};
+  for (const LoopKey& failed_key : {make_key({1}), entry_key}) {
+    ResultLog log = make_retry_log(failed_key);
+    EXPECT_EQ(replay_digest(log, {1}), 1U);
+    EXPECT_EQ(replay_digest(log, {1}), 2U);
+    EXPECT_EQ(replay_digest(log, {2}), 0U);
+  }
+  ResultLog log = make_retry_log(make_key({1}));
+  EXPECT_EQ(replay_digest(log, {2}), 0U);
+  log = make_retry_log(entry_key);
+  EXPECT_THROW(replay_digest(log, {2}), std::runtime_error);
+  log = make_retry_log({.configuration = kConfiguration + 1});
+  EXPECT_EQ(replay_digest(log, {2}), 0U);
 }
 
 TEST(ResultLog, AFailureIsReplayedUnlessThisProcessGotItFromAnotherCall) {
