@@ -105,8 +105,9 @@ void BatchScanner::scan_long_block(const InputWriter& write_input) {
   if (view.can_fail) {
     view.apply = &combine_segments;
     view.context = this;
-    view.is_equal = nullptr;  // After an exception, the results do depend on the parenthesisation.
   }
+  // After an exception, the results do depend on the parenthesisation.
+  if (operation_.get_rounding_guard().get_unguarded_view().can_fail) view.is_equal = nullptr;
   communicator_
       .run({.collective = Collective::kExclusiveScanWithTotal,
             .count = operation_.get_element_count(),
@@ -125,10 +126,12 @@ void BatchScanner::combine_segments(const void* context, const void* lower, cons
                                     std::size_t element_count) {
   const auto& self = *static_cast<const BatchScanner*>(context);
   const OperatorView& view = self.operation_.get_vector_operator();
+  BlockHeader& header = get_header(self.long_blocks_.get() + self.operation_.get_block_bytes());
   try {
     view.apply(view.context, lower, upper, result, element_count);
+  } catch (const RoundingError&) {
+    header.has_operator_failed = true;
   } catch (...) {
-    BlockHeader& header = get_header(self.long_blocks_.get() + self.operation_.get_block_bytes());
     header.has_operator_failed = true;
     self.operation_.record_current_exception(header.step);
     std::memcpy(result, lower, element_count * view.element_bytes);

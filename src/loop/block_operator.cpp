@@ -23,7 +23,8 @@ bool has_elements(const std::byte* block) {
 }  // namespace
 
 BlockOperator::BlockOperator(const OperatorView& operation, std::size_t vector_bytes, bool is_sparse)
-    : operation_(operation),
+    : rounding_guard_(operation),
+      operation_(rounding_guard_.get_view()),
       element_count_(vector_bytes / operation.element_bytes),
       vector_bytes_(vector_bytes),
       alignment_(std::max(operators::kOperandAlignment, operation.element_alignment)),

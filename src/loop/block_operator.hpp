@@ -15,6 +15,7 @@
 #include "base/aligned_buffer.hpp"
 #include "base/prefetch.hpp"
 #include "loop/block_header.hpp"
+#include "loop/rounding_guard.hpp"
 #include "operators/pair_combiner.hpp"
 #include "operators/selective_combiner.hpp"
 #include "rankscan/operator.hpp"
@@ -39,6 +40,7 @@ class BlockOperator {
 
   [[nodiscard]] OperatorView get_view() const noexcept;
   [[nodiscard]] const OperatorView& get_vector_operator() const noexcept { return operation_; }
+  [[nodiscard]] RoundingGuard& get_rounding_guard() const noexcept { return rounding_guard_; }
   [[nodiscard]] bool is_sparse() const noexcept { return index_bytes_ != 0; }
   [[nodiscard]] std::size_t get_element_count() const noexcept { return element_count_; }
   [[nodiscard]] std::size_t get_vector_bytes() const noexcept { return vector_bytes_; }
@@ -176,6 +178,7 @@ class BlockOperator {
 
   [[nodiscard]] std::byte* get_scratch_vector() const;
 
+  mutable RoundingGuard rounding_guard_;
   OperatorView operation_;
   std::size_t element_count_;
   std::size_t vector_bytes_;

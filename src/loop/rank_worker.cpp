@@ -201,7 +201,9 @@ Snapshot RankWorker::settle_steps(TrueCarry* carry, bool waits_for_disks, const 
 }
 
 [[gnu::hot]] void RankWorker::set_verified_step_count(std::uint64_t step_count) {
-  if (!context_.store || (!state_.is_in_place && state_.has_uniform_parameters)) return;
+  const bool has_checks =
+      state_.is_in_place || !state_.has_uniform_parameters || state_.operation.get_rounding_guard().is_enabled();
+  if (!context_.store || !has_checks) return;
   verified_step_count_ = std::max(verified_step_count_, step_count);
   context_.store->set_verified_step_count(verified_step_count_);
 }

@@ -56,21 +56,22 @@ class SequentialStep {
   }
 
   SequentialResult run_rounds() {
-    const auto operation = make_operator("sequential-round", RoundResult{}, &combine_round_results, {.is_exact = true});
     for (int base = 0;;) {
       RoundResult round{.failure = rank_ == base ? compute_successor() : StepFailure()};
       if (base < last_rank_ && environment_.can_scan_blocks) {
-        scan_states();
+        AlignedBuffer state = scan_states();
+        if (state_ == nullptr) state_ = std::move(state);
       } else if (base < last_rank_) {
         AlignedBuffer successor = broadcast_successor(base);
         if (rank_ == base + 1) state_ = std::move(successor);
       }
       round.next_base = state_ == nullptr ? rank_ - 1 : last_rank_;
-      communicator_.all_reduce({&round, 1}, {&round, 1}, operation).throw_if_failed();
+      round = reduce_round_results(round);
       if (round.failure.has_failed()) {
         return {.state = rank_ <= base ? std::move(state_) : nullptr, .failure = round.failure};
       }
       if (base == last_rank_) {
+        if (const StepFailure failure = check_exactness(); failure.has_failed()) return {.failure = failure};
         SequentialResult result{.next_carry = broadcast_successor(base)};
         if (environment_.is_in_place) check_promise(result);
         result.state = std::move(state_);
@@ -92,9 +93,30 @@ class SequentialStep {
     return state;
   }
 
+  RoundResult reduce_round_results(RoundResult round) {
+    const auto operation = make_operator("sequential-round", RoundResult{}, &combine_round_results, {.is_exact = true});
+    communicator_.all_reduce({&round, 1}, {&round, 1}, operation).throw_if_failed();
+    return round;
+  }
+
+  // Compares each rank's state with the successor of the previous rank's. Without scans, they are equal by
+  // construction.
+  StepFailure check_exactness() {
+    if (!operation_.get_rounding_guard().is_enabled() || !environment_.can_scan_blocks) return {};
+    if (!get_header(block_.get()).is_state) compute_successor();
+    RoundResult round;
+    if (const AlignedBuffer expected = scan_states()) {
+      if (const auto index = operation_.find_difference(state_.get(), expected.get())) {
+        round.failure = make_exactness_failure(cause_.step, operation_.get_vector_operator().name, *index);
+      }
+    }
+    return reduce_round_results(round).failure;
+  }
+
   // Other lanes may have used this lane's in-place input, which no check has covered. The caller checks `apply`.
   void check_promise(SequentialResult& result) {
-    if (!get_header(block_.get()).is_state && compute_successor().has_failed()) return;
+    if (!get_header(block_.get()).is_state) compute_successor();
+    if (!get_header(block_.get()).has_vector()) return;
     result.successor = make_state(operation_.get_vector(block_.get()));
     const AlignedBuffer folded = make_state(operation_.get_vector(state_.get()));
     if (!fold_onto(operation_.get_vector(folded.get())).ok()) return;
@@ -135,7 +157,8 @@ class SequentialStep {
     return make_step_failure(cause_.step, StepPhase::kPrefix, rank_ + 1, error);
   }
 
-  void scan_states() {
+  // Returns the state that the lower ranks' blocks give, or null on rank 0 and after an exception.
+  AlignedBuffer scan_states() {
     OperatorView view = operation_.get_view();
     view.name = "sequential-step";
     view.apply = &combine_from_state;
@@ -147,10 +170,9 @@ class SequentialStep {
               .prefix = prefix.get(),
               .operation = view})
         .throw_if_failed();
-    if (state_ == nullptr && get_header(prefix.get()).has_vector()) {
-      RANKSCAN_ASSERT(get_header(prefix.get()).is_state);
-      state_ = make_state(operation_.get_vector(prefix.get()));
-    }
+    if (rank_ == 0 || !get_header(prefix.get()).has_vector()) return nullptr;
+    RANKSCAN_ASSERT(get_header(prefix.get()).is_state);
+    return make_state(operation_.get_vector(prefix.get()));
   }
 
   AlignedBuffer broadcast_successor(int base) {
@@ -176,6 +198,7 @@ class SequentialStep {
 SequentialResult run_sequential_step(const StepEnvironment& environment, const StepFailure& cause,
                                      std::span<const std::byte> carry) {
   RANKSCAN_ASSERT(cause.is_provisional && environment.operation.get_vector_operator().is_exact);
+  const RoundingGuard::Suspension suspension(environment.operation.get_rounding_guard());
   return SequentialStep(environment, cause, carry).run_rounds();
 }
 

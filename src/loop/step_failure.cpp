@@ -57,6 +57,15 @@ StepFailure make_promise_failure(std::uint64_t step, int first_rank, int last_ra
   return make_step_failure(step, StepPhase::kPromise, last_rank, {StatusCode::kInvalidArgument, std::move(message)});
 }
 
+StepFailure make_exactness_failure(std::uint64_t step, std::string_view operator_name, std::size_t element_index) {
+  return make_step_failure(
+      step, StepPhase::kScan, 0,
+      {StatusCode::kInvalidArgument,
+       fmt::format("operator \"{}\" has is_exact = true, but element {} of its result depends on the parenthesisation "
+                   "of its operands; an operator that rounds needs is_exact = false",
+                   operator_name, element_index)});
+}
+
 const StepFailure& select_earlier_failure(const StepFailure& first, const StepFailure& second) noexcept {
   return make_sort_key(second) < make_sort_key(first) ? second : first;
 }

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 #include <type_traits>
 
 #include "rankscan/status.hpp"
@@ -37,6 +38,8 @@ static_assert(std::has_unique_object_representations_v<StepFailure>, "it is sent
 // The ranks from first_rank to last_rank have broken the promise of is_in_place.
 [[nodiscard]] StepFailure make_promise_failure(std::uint64_t step, int first_rank, int last_rank,
                                                std::size_t element_index);
+[[nodiscard]] StepFailure make_exactness_failure(std::uint64_t step, std::string_view operator_name,
+                                                 std::size_t element_index);
 // Orders by step, then by phase, then by rank. The phases kPrefix to kPromise are ordered by rank first, so a rank
 // whose `apply` overflows precedes the higher ranks, which inherit that overflow.
 [[nodiscard]] const StepFailure& select_earlier_failure(const StepFailure& first, const StepFailure& second) noexcept;

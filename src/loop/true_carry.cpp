@@ -76,9 +76,11 @@ void TrueCarry::complete_step(std::uint64_t step, const std::byte* next_carry, b
   if (!is_known_ && step + 1 == next_step_) {
     std::copy_n(operation_.get_vector(next_carry), operation_.get_vector_bytes(), vector_.get());
     is_known_ = true;
-  } else if (is_in_place && expected != nullptr) {
+  } else if (expected != nullptr && (is_in_place || operation_.get_rounding_guard().is_enabled())) {
     if (const auto index = operation_.find_difference(next_carry, expected)) {
-      applier_.record_failure(make_promise_failure(step, 0, rank_count - 1, *index));
+      applier_.record_failure(is_in_place
+                                  ? make_promise_failure(step, 0, rank_count - 1, *index)
+                                  : make_exactness_failure(step, operation_.get_vector_operator().name, *index));
     }
   }
 }

@@ -45,7 +45,8 @@ class TrueCarry {
   // The carry before `step`, if that is incomplete or in a retained slice, or its successor is unknown. Otherwise null.
   [[nodiscard]] const std::byte* find_carry(std::uint64_t step) const;
   // Takes the dense block that `step` gave rank after rank, on rank_count ranks. It must equal the carry from the
-  // step's total, if there is one, because an incomplete step escapes its lane's check of is_in_place.
+  // step's total, if there is one, because an incomplete step escapes its lane's check of is_in_place, and a total that
+  // has not rounded escapes that of is_exact.
   void complete_step(std::uint64_t step, const std::byte* next_carry, bool is_in_place, int rank_count);
 
  private:

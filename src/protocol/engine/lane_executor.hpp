@@ -4,12 +4,12 @@
 #include <optional>
 #include <vector>
 
+#include "base/rounding_detector.hpp"
 #include "operators/selective_combiner.hpp"
 #include "protocol/engine/exactness_check.hpp"
 #include "protocol/engine/execution_state.hpp"
 #include "protocol/engine/leader_waker.hpp"
 #include "protocol/engine/messenger.hpp"
-#include "protocol/engine/rounding_detector.hpp"
 #include "protocol/engine/tiled_loop.hpp"
 #include "protocol/shared_region/shared_region.hpp"
 #include "rankscan/statistics.hpp"

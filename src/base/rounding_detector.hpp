@@ -3,7 +3,7 @@
 
 #include <cfenv>
 
-namespace rankscan::protocol {
+namespace rankscan {
 
 // The flag belongs to the application, so the destructor restores it. Changing it is slow and reading it is not, so one
 // detector should span many functions.
@@ -29,4 +29,4 @@ class RoundingDetector {
   bool is_flag_cleared_ = false;
 };
 
-}  // namespace rankscan::protocol
+}  // namespace rankscan
