@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "loop/storage/checksum.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -14,7 +15,8 @@ constexpr std::size_t kLargeRecordCount = 4;
 
 std::size_t count_bytes(const LoopRecord& record) {
   return sizeof(record) + record.message.size() + record.failed_ranks.size() * sizeof(int) + record.carry.size() +
-         record.key.initial.size() + record.key.signatures.size() * sizeof(RankSignature);
+         record.key.initial.size() + record.key.signatures.size() * sizeof(RankSignature) +
+         record.output_holders.size() * sizeof(OutputHolder);
 }
 
 bool have_same_result(const LoopRecord& first, const LoopRecord& second) {
@@ -60,6 +62,11 @@ void ResultLog::add_received_records(std::vector<LoopRecord> records, LoopKey ru
   is_catching_up_ = true;
   running_key_ = std::move(running_key);
   for (LoopRecord& record : records) append_record(std::move(record));
+}
+
+std::uint64_t ResultLog::allocate_directory_key(const std::filesystem::path& directory) {
+  const std::uint64_t path_hash = storage::compute_checksum(std::as_bytes(std::span(directory.native())));
+  return path_hash + directory_use_counts_[path_hash]++;
 }
 
 void ResultLog::append_record(LoopRecord record) {

@@ -12,6 +12,7 @@
 #include "loop/batch_pipeline.hpp"
 #include "loop/configuration_check.hpp"
 #include "loop/loop_entry.hpp"
+#include "loop/output_holders.hpp"
 #include "loop/recovery_policy.hpp"
 #include "loop/repair/background_repair.hpp"
 #include "loop/repair/group_repair.hpp"
@@ -42,6 +43,7 @@ class LoopRunner {
         configuration_(describe_configuration(operation, initial.size(), options)),
         call_(program, context_.operation, options, initial, configuration_.result_hash, communicator.rank()),
         key_{.configuration = configuration_.result_hash},
+        directory_key_(get_result_log(communicator).allocate_directory_key(options.output.directory)),
         entry_recovery_count_(communicator.get_recovery_count()),
         recovery_policy_(detail::get_loop_state(communicator).is_subgroup) {}
 
@@ -73,11 +75,13 @@ class LoopRunner {
   LoopConfiguration configuration_;
   LoopCall call_;
   LoopKey key_;
+  std::uint64_t directory_key_;
   std::uint64_t entry_recovery_count_;
   RecoveryPolicy recovery_policy_;
   const LoopRecord* replayed_record_ = nullptr;  // Set if the loop had already ended on other ranks.
   Snapshot result_;
   StepLoopSummary summary_;
+  std::vector<OutputHolder> output_holders_;
   std::optional<ScopedLoopSignal> disk_failure_signal_;
   std::uint64_t failed_repair_count_ = 0;
 };
@@ -93,9 +97,19 @@ void LoopRunner::run_attempt() {
     }
     replayed_record_ = enter_loop(communicator, configuration_, call_, key_, entry_recovery_count_);
     if (replayed_record_ != nullptr) {
+      inspect_replayed_output(get_result_log(communicator), *replayed_record_, context_.options.output.directory);
       return;
     }
     const bool is_complete = run_epoch();
+    output_holders_.clear();
+    if (is_complete) {
+      // This loop has saved its own output first, so a resume repeats none of its steps.
+      check_earlier_output(communicator, get_result_log(communicator));
+      if (context_.store) {
+        output_holders_ = gather_output_holders(communicator, context_.store->get_auditor().get_survey(),
+                                                context_.options.output.directory);
+      }
+    }
     if (is_complete || agree_on_halt_request() == JobRequest::kStop) {
       deliver_result(!is_complete);
       return;
@@ -137,8 +151,7 @@ bool LoopRunner::run_and_save_steps() {
     const OperatorView& operation = context_.operation.get_vector_operator();
     context_.store = std::make_unique<storage::OutputStore>(
         context_.communicator, extend_identity(options.output, operation, call_.hash_vector(key_.initial)),
-        options.step_count, operation.is_exact && !context_.operation.is_sparse(),
-        get_result_log(context_.communicator).get_end_index());
+        options.step_count, operation.is_exact && !context_.operation.is_sparse(), directory_key_);
   }
   Snapshot start = restore_state(context_.store ? context_.store->open().begin : options.step_count);
   context_.progress.step_count = start.step;
@@ -194,6 +207,7 @@ const LoopRecord& LoopRunner::record_outcome(const Status& status) {
   if (status.ok()) {
     record.summary = summary_;
     record.carry = std::move(result_.carry);
+    record.output_holders = std::move(output_holders_);
   } else {
     record.set_status(recovery_policy_.explain_failure(status));
   }

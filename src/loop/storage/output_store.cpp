@@ -16,10 +16,10 @@ constexpr int kBlockingTimeDivisor = 8;
 constexpr std::chrono::nanoseconds kMaxBlockingTime = std::chrono::milliseconds(250);
 
 // Each loop of a program has its own id, so that a recovery does not let it continue the run of an earlier loop.
-Launch read_launch(const Communicator& communicator, std::uint64_t loop_index) {
+Launch read_launch(const Communicator& communicator, std::uint64_t directory_key) {
   const std::optional<std::uint64_t> id = read_launch_id();
   const char* const restart_count = std::getenv("RANKSCAN_RESTART_COUNT");
-  return {.id = id ? *id + loop_index : generate_unique_id(),
+  return {.id = id ? *id + directory_key : generate_unique_id(),
           .is_restarted =
               communicator.get_recovery_count() > 0 || (restart_count != nullptr && std::atoi(restart_count) > 0)};
 }
@@ -32,9 +32,9 @@ std::optional<std::uint64_t> read_launch_id() {
 }
 
 OutputStore::OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
-                         bool can_log_states, std::uint64_t loop_index)
+                         bool can_log_states, std::uint64_t directory_key)
     : OutputStore({.group = make_rank_group(communicator),
-                   .launch = read_launch(communicator, loop_index),
+                   .launch = read_launch(communicator, directory_key),
                    .max_blocking_time = std::min(communicator.get_timeout() / kBlockingTimeDivisor, kMaxBlockingTime),
                    .can_log_states = can_log_states,
                    .reporter = detail::get_loop_state(communicator).reporter},

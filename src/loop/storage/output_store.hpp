@@ -56,9 +56,9 @@ struct StoreEnvironment {
 class OutputStore {
  public:
   // Does no I/O. The store outlives recoveries. The identity and the step count are equal on all ranks.
-  // loop_index counts the earlier loops on the communicator.
+  // directory_key differs between the loops of a program, but not between the processes that run one loop.
   OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count, bool can_log_states,
-              std::uint64_t loop_index);
+              std::uint64_t directory_key);
   OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count);
 
   // Collective. The job may start at any step up to `begin`; `end` is the step count.

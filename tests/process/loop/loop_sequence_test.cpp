@@ -101,6 +101,16 @@ TEST_F(LoopSequence, ARestartedRankMayOmitLoopsWithOtherDirectories) {
   });
 }
 
+TEST_F(LoopSequence, RanksThatAllRestartAndOmitALoopContinueTheNextOnesDirectory) {
+  std::vector<DepositLoop> loops{{.deposit = 1}, {.deposit = 2}};
+  for (DepositLoop& loop : loops) loop.options.output.directory = directory / fmt::format("output-{}", loop.deposit);
+  run_on_ranks("-n 1 --max-restarts 1 --timeout 30s", [&](Communicator& communicator) {
+    loops[1].on_apply = make_killer(communicator, 0);
+    for (const int day : {0, 1}) run_unless_done(communicator, day, loops[day]);
+  });
+  EXPECT_EQ(read_output(loops[1].options.output.directory), loops[1].get_expected_output(1));
+}
+
 TEST_F(LoopSequence, ARestartedRankMayOmitLoopsWithOtherInputs) {
   run_on_ranks(kLaunch, [&](Communicator& communicator) {
     for (int day = 0; day < 3; ++day) {

@@ -1,0 +1,34 @@
+# A job of several loops succeeded without the output of its earlier loops
+
+**Found by** an independent model tester of fault histories.
+
+**Symptom.** Two loops wrote to local disks, and one host was drained or killed during the second. The job exited with 0, but the remaining hosts
+lacked that host's part of the first loop.
+
+**Cause.** Only the running loop audits its output. A moved rank gets the earlier loop's result from the [log](loop-sequences.md), and writes nothing.
+
+**Fix.** A loop that completes its output in several directories records who holds each: the hosts that used it, identified by their launchers, and a hash
+of its part files' names and sizes. After any recovery, each later loop ends by checking that every such directory still has one of its hosts, or that
+a restarted rank has found the same files at its own path. Otherwise it throws `kUnavailable` on all ranks, after saving its own steps and
+before `on_finish`. A resume then recomputes the missing output.
+
+| Option, not built | Why not |
+|---|---|
+| Recompute the output in the running job | That needs `fold` of the earlier loop on all ranks, and the survivors have left the scope of those functions |
+| Audit the files of all earlier loops again | A program may have archived and deleted them, and a rank that omits a loop has no path for it |
+| Fail whenever a rank has moved | It would fail jobs on a shared file system, and hosts that return with their disks |
+
+**Test.** `tests/process/loop/earlier_output_test.cpp`.
+
+**Cost.** A job of several loops on local disks no longer finishes by itself after a host has left in a later loop; it needs a resume. A loop with several
+directories lists each once more, and ends with a few more calls.
+
+**Limit.** The record lives in the ranks' memory. If all of them die and the program then omits the earlier loop, nothing knows of its directory.
+
+## Ranks that all restart and omit a loop
+This was a lead from reading the code, and its new test reproduced it. A restarted rank continues a directory without `resume` if its launch created it, and
+the launch's id included the loop's index in the log. After all ranks had died and omitted day 1, day 2 had index 0, and failed with "already holds a run".
+
+The id now includes a hash of the directory's path, and the number of this process's earlier calls with that path. A second loop with the same directory is still
+refused, however it spells the path. Comparing the runs that a process has opened was the first idea, but two loops with equal settings have equal run ids.
+The test is `RanksThatAllRestartAndOmitALoopContinueTheNextOnesDirectory`.

@@ -1,0 +1,97 @@
+#include "loop/output_holders.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <map>
+#include <set>
+#include <string>
+#include <system_error>
+
+#include "loop/storage/checksum.hpp"
+#include "loop/storage/output_store.hpp"
+#include "loop/storage/part_format.hpp"
+
+namespace rankscan::loop {
+namespace {
+
+// Never 0.
+std::uint64_t hash_text(const std::string& text) {
+  return storage::compute_checksum(std::as_bytes(std::span(text))) | 1U;
+}
+
+// Equal for all processes that one launcher starts on one host. Another launcher can have another disk.
+std::uint64_t get_host_token() {
+  static const std::uint64_t token = [] {
+    const char* const host = std::getenv("RANKSCAN_HOST");
+    return hash_text(fmt::format("{} {}", storage::read_launch_id().value_or(storage::generate_unique_id()),
+                                 host != nullptr ? host : ""));
+  }();
+  return token;
+}
+
+// Covers the run, and the names and sizes of the part files. Returns 0 if the directory is unreadable.
+std::uint64_t read_directory_token(const std::filesystem::path& path) try {
+  const storage::Directory directory(storage::get_kernel_file_system(), path);
+  const std::optional<storage::Manifest> manifest = storage::read_manifest(directory);
+  if (!manifest) return 0;
+  std::uint64_t sum = 0;
+  for (const std::string& name : directory.list_files()) {
+    if (!storage::parse_part_name(name)) continue;
+    sum +=
+        hash_text(fmt::format("{} {}", name, directory.read_status(name).value_or(storage::FileStatus()).byte_count));
+  }
+  return hash_text(fmt::format("{} {}", manifest->directory_id, sum));
+} catch (const std::runtime_error&) {
+  return 0;
+}
+
+}  // namespace
+
+std::vector<OutputHolder> gather_output_holders(Communicator& communicator, const storage::SurveyResult& survey,
+                                                const std::filesystem::path& directory) {
+  const std::unique_ptr<storage::RankGroup> group = storage::make_rank_group(communicator);
+  const auto [first_rank, end_rank] = survey.rank_ranges.front();
+  if (end_rank - first_rank == group->get_rank_count()) return {};
+  std::vector<OutputHolder> holders;
+  const std::uint64_t holder_hash = hash_text(fmt::format("{} {}", first_rank, get_host_token()));
+  if (group->scan_last(holder_hash) != holder_hash) holders.push_back({first_rank, get_host_token()});
+  if (const std::uint64_t token = group->get_rank() == first_rank ? read_directory_token(directory) : 0; token != 0) {
+    holders.push_back({first_rank, token});
+  }
+  return group->all_gather<OutputHolder>(holders);
+}
+
+void inspect_replayed_output(ResultLog& log, const LoopRecord& record, const std::filesystem::path& directory) {
+  if (record.output_holders.empty()) return;
+  const std::uint64_t token = read_directory_token(directory);
+  if (std::ranges::count(record.output_holders, token, &OutputHolder::token) > 0) log.add_directory_token(token);
+}
+
+void check_earlier_output(Communicator& communicator, const ResultLog& log) {
+  // Only a recovery changes the hosts.
+  if (communicator.get_recovery_count() == 0 || log.get_end_index() == 0) return;
+  const std::unique_ptr<storage::RankGroup> group = storage::make_rank_group(communicator);
+  std::vector<std::uint64_t> own_tokens = log.get_directory_tokens();
+  if (group->scan_last(get_host_token()) != get_host_token()) own_tokens.push_back(get_host_token());
+  const std::vector<std::uint64_t> all_tokens = group->all_gather<std::uint64_t>(own_tokens);
+  const std::set<std::uint64_t> tokens(all_tokens.begin(), all_tokens.end());
+  for (std::uint64_t index = log.get_first_index(); index < log.get_end_index(); ++index) {
+    std::map<std::uint64_t, bool> is_held;  // By OutputHolder::first_rank.
+    for (const OutputHolder& holder : log.get_record(index).output_holders) {
+      is_held[holder.first_rank] |= tokens.contains(holder.token);
+    }
+    for (const auto& [first_rank, has_holder] : is_held) {
+      if (has_holder) continue;
+      throw Error(
+          StatusCode::kUnavailable,
+          fmt::format("the output of step loop {} is incomplete on the remaining hosts, because the host with the "
+                      "output directory of rank {} has left the job; run the job again with output.resume, and "
+                      "without omitting that loop, to recompute it",
+                      index + 1, first_rank));
+    }
+  }
+}
+
+}  // namespace rankscan::loop

@@ -1,0 +1,25 @@
+// A loop audits only its own output, and the functions of an earlier loop are gone. So the job can only notice that a
+// host has left with the output of an earlier loop, and must then fail. See journal/loop-earlier-output.md.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <vector>
+
+#include "loop/result_log.hpp"
+#include "loop/storage/directory_survey.hpp"
+
+namespace rankscan::loop {
+
+// Collective, once the output in each rank's `directory` is complete. The result is empty if all ranks share one.
+[[nodiscard]] std::vector<OutputHolder> gather_output_holders(Communicator& communicator,
+                                                              const storage::SurveyResult& survey,
+                                                              const std::filesystem::path& directory);
+
+// For a restarted process that has got `record` from the log. Notes whether `directory` is one of that loop's.
+void inspect_replayed_output(ResultLog& log, const LoopRecord& record, const std::filesystem::path& directory);
+
+// Collective. Throws Error on all ranks if no rank has access to some directory of an earlier loop.
+void check_earlier_output(Communicator& communicator, const ResultLog& log);
+
+}  // namespace rankscan::loop

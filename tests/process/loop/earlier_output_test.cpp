@@ -1,0 +1,68 @@
+// A host leaves during the second loop of a program, and another host takes over its rank.
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "loop/deposit_loop.hpp"
+
+namespace rankscan::test {
+namespace {
+
+constexpr int kRankCount = 3;
+
+class EarlierOutput : public DepositLoopTest {
+ protected:
+  // `get_disk` names the calling process's disk. Returns each rank's status of the second loop.
+  Records run_two_days(const std::function<std::string(const Communicator&)>& get_disk, int host_count = 3) {
+    const std::string launch = fmt::format("-n {} --virtual-nodes {} --takeover-after 0 --max-restarts 3 --timeout 3s",
+                                           kRankCount, host_count);
+    return run_on_ranks(launch, [&](Communicator& communicator) {
+      const auto make_loop = [&](std::uint64_t day) {
+        DepositLoop loop{.deposit = day};
+        loop.options.output = {.directory = directory / get_disk(communicator) / std::to_string(day), .resume = true};
+        loop.options.output.identity = {{"day", std::to_string(day)}};
+        return loop;
+      };
+      make_loop(1).run_and_check(communicator);
+      DepositLoop second = make_loop(2);
+      second.on_apply = [&](std::uint64_t step) {
+        // The launcher gives each virtual node its own process group.
+        if (step == 50 && communicator.rank() == 2 && claim_event("stop")) ::kill(-::getpgrp(), SIGSTOP);
+      };
+      const Status status = catch_error([&] { second.run_and_check(communicator); });
+      print_record(fmt::format("{}: {}", get_code_name(status.code()), status.message()));
+    });
+  }
+
+  static void expect_status(const Records& records, const std::string& prefix) {
+    if (is_rank_process()) return;
+    ASSERT_NO_FATAL_FAILURE(expect_equal_records(records, kRankCount));
+    EXPECT_THAT(records.begin()->second, testing::ElementsAre(testing::StartsWith(prefix)));
+  }
+};
+
+std::string get_local_disk(const Communicator& /*communicator*/) { return std::getenv("RANKSCAN_HOST"); }
+
+TEST_F(EarlierOutput, OnALostLocalDiskFailsTheJobAndAResumeRecomputesIt) {
+  expect_status(run_two_days(get_local_disk), "unavailable: the output of step loop 1 is incomplete");
+  expect_status(run_two_days(get_local_disk, 2), "ok");
+  for (const std::uint64_t day : {1, 2}) {
+    const std::array directories{directory / "0" / std::to_string(day), directory / "1" / std::to_string(day)};
+    const std::vector<std::uint64_t> expected = DepositLoop{.deposit = day}.get_expected_output(kRankCount);
+    std::vector<std::uint64_t> output(expected.size());
+    EXPECT_EQ(OutputReader(directories).read(std::as_writable_bytes(std::span(output))),
+              std::span(output).size_bytes());
+    EXPECT_EQ(output, expected);
+  }
+}
+
+TEST_F(EarlierOutput, InASharedDirectorySurvivesTheHost) {
+  expect_status(run_two_days([](const Communicator& /*communicator*/) { return "shared"; }), "ok");
+}
+
+TEST_F(EarlierOutput, InADirectoryThatMovesWithItsRankSurvivesTheHost) {
+  expect_status(run_two_days([](const Communicator& communicator) { return std::to_string(communicator.rank()); }),
+                "ok");
+}
+
+}  // namespace
+}  // namespace rankscan::test
