@@ -39,7 +39,8 @@ HostEpoch::HostEpoch(protocol::EpochConfig config, std::shared_ptr<JobOverlay> o
           {config_.settings, config_.endpoints, config_.has_node_ranks ? config_.host_ids : std::span<const int>(),
            host_names_, job_hosts_, known_fault_},
           overlay_->get_node(),
-          {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_execution(); }}) {}
+          {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_execution(); },
+           [this] { return control_.has_call_timed_out(); }}) {}
 
 protocol::HostReport HostEpoch::freeze_host() {
   protocol::HostReport report = control_.freeze();

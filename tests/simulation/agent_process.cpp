@@ -37,7 +37,8 @@ AgentProcess::AgentProcess(Epoch& epoch, int host)
       control_(memory_.get_address(), config_, *this, *this),
       overlay_(epoch.scheduler.get_time(), config_.settings),
       view_change_({config_.settings, config_.endpoints}, overlay_,
-                   {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_execution(); }}) {
+                   {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_execution(); },
+                    [this] { return control_.has_call_timed_out(); }}) {
   wait_until_readable();
 }
 

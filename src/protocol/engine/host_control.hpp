@@ -33,6 +33,7 @@ class HostControl {
 
   // The greatest execution that a lane of this host knows every lane of the epoch to have prepared, or 0.
   [[nodiscard]] ExecutionIndex find_confirmed_execution() const;
+  [[nodiscard]] bool has_call_timed_out() const { return region_.has_timeout(); }
 
   // Makes `decision` visible to the ranks and wakes them, those in a socket wait too. Only the first call has effect.
   void publish(const Decision& decision);

@@ -384,9 +384,11 @@ void SharedRegion::write_cause(int rank, const Cause& cause) const {
   header_->cause_rank_end.compare_exchange_strong(expected, rank + 1);
 }
 
+bool SharedRegion::has_timeout() const { return header_->has_timeout.load(); }
+
 Cause SharedRegion::read_cause() const {
   const int cause_rank_end = header_->cause_rank_end.load();
-  if (cause_rank_end == 0) return {.code = header_->has_timeout.load() ? StatusCode::kTimeout : StatusCode::kOk};
+  if (cause_rank_end == 0) return {.code = has_timeout() ? StatusCode::kTimeout : StatusCode::kOk};
   const RankRecord& record = get_record(cause_rank_end - 1);
   return {.code = record.code,
           .message = record.message.get_string(),

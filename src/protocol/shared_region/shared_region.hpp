@@ -117,6 +117,8 @@ class SharedRegion {
   // Offers `cause` for the host's report. The first cause other than a timeout wins. A rank calls it at most once.
   void write_cause(int rank, const Cause& cause) const;
   [[nodiscard]] Cause read_cause() const;
+  // Whether a rank has written a kTimeout.
+  [[nodiscard]] bool has_timeout() const;
 
   // The writer sets LaneControl::kDecided afterwards, and a reader has seen it.
   void write_decision(const Decision& decision) const;

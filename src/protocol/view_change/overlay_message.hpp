@@ -1,5 +1,5 @@
-// A message between two hosts of the overlay: a header, then the states of any number of view changes. A heartbeat is
-// a header alone. A message that exceeds a datagram is split into fragments.
+// A message between two hosts of the overlay: a header, then the states of any number of view changes. A heartbeat can
+// be a header alone. A message that exceeds a datagram is split into fragments.
 #pragma once
 
 #include "protocol/view_change/consensus_state.hpp"
@@ -9,9 +9,12 @@ namespace rankscan::protocol {
 struct OverlayHeader {
   int sender = 0;
   bool is_receiver_silent = false;  // The sender has stopped receiving the receiver's heartbeats.
-  bool is_decided = false;          // The sender has the decision of the job's own view change.
+  // In a heartbeat: the sender's communicators that have no decision, whether or not it knows of a view change.
+  std::vector<std::uint64_t> undecided_epoch_ids{};
 
-  static auto get_fields(auto& self) { return std::tie(self.sender, self.is_receiver_silent, self.is_decided); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.sender, self.is_receiver_silent, self.undecided_epoch_ids);
+  }
 };
 
 struct EpochState {

@@ -31,6 +31,7 @@ Voter& OverlayNode::attach_voter(std::uint64_t epoch_id, const std::vector<int>&
   for (const int host : peers) {
     if (std::ranges::count(neighbors_, host) == 0) extra_peers_[epoch_id].push_back(host);
   }
+  attached_epoch_ids_.insert(epoch_id);
   Voter& voter = find_or_add_voter(epoch_id, {});
   voter.add_peers(peers);
   return voter;
@@ -38,12 +39,13 @@ Voter& OverlayNode::attach_voter(std::uint64_t epoch_id, const std::vector<int>&
 
 void OverlayNode::detach_voter(std::uint64_t epoch_id) {
   extra_peers_.erase(epoch_id);
+  attached_epoch_ids_.erase(epoch_id);
   const auto entry = voters_.find(epoch_id);
   if (entry != voters_.end() && entry->second.get_version() == 0) voters_.erase(entry);
 }
 
-bool OverlayNode::is_job_decided() const {
-  const auto entry = voters_.find(settings_.epoch_id);
+bool OverlayNode::is_decided(std::uint64_t epoch_id) const {
+  const auto entry = voters_.find(epoch_id);
   return entry != voters_.end() && entry->second.get_state().is_decided;
 }
 
@@ -58,8 +60,8 @@ bool OverlayNode::on_datagram(Nanoseconds now, Bytes datagram) {
     find_or_add_voter(epoch_id, neighbors_).on_state(now, header.sender, state);
   }
   // A host that was cut off throughout the view change learns the decision before its next call times out.
-  if (message->states.empty() && !header.is_decided && is_job_decided()) {
-    voters_.at(settings_.epoch_id).on_state(now, header.sender, {});
+  for (const std::uint64_t epoch_id : header.undecided_epoch_ids) {
+    if (is_decided(epoch_id)) voters_.at(epoch_id).on_state(now, header.sender, {});
   }
   return true;
 }
@@ -98,7 +100,13 @@ void OverlayNode::send_queued_states(Nanoseconds now, std::vector<OutgoingDatagr
 void OverlayNode::send_message(Nanoseconds now, int host, bool is_heartbeat, std::vector<OutgoingDatagram>& datagrams) {
   RANKSCAN_ASSERT(host >= 0 && host < settings_.host_count && host != settings_.host);
   const bool is_silent = detector_.is_silent(now, host);
-  const std::vector<std::byte> header = encode_fields(OverlayHeader{settings_.host, is_silent, is_job_decided()});
+  OverlayHeader fields{settings_.host, is_silent};
+  if (is_heartbeat) {
+    std::ranges::copy_if(attached_epoch_ids_, std::back_inserter(fields.undecided_epoch_ids),
+                         [this](std::uint64_t epoch_id) { return !is_decided(epoch_id); });
+    for (auto& [epoch_id, voter] : voters_) voter.on_heartbeat_due(host);
+  }
+  const std::vector<std::byte> header = encode_fields(fields);
   std::vector<std::vector<std::byte>> messages;
   for (auto& [epoch_id, voter] : voters_) {
     const ConsensusState* const state = voter.take_state(now, host, is_silent);

@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/fragments.hpp"
 #include "protocol/view_change/failure_detector.hpp"
@@ -44,7 +45,7 @@ class OverlayNode {
 
  private:
   Voter& find_or_add_voter(std::uint64_t epoch_id, const std::vector<int>& peers);
-  [[nodiscard]] bool is_job_decided() const;
+  [[nodiscard]] bool is_decided(std::uint64_t epoch_id) const;
   std::vector<int> take_heartbeat_receivers(Nanoseconds now);
   void send_queued_states(Nanoseconds now, std::vector<OutgoingDatagram>& datagrams);
   void send_message(Nanoseconds now, int host, bool is_heartbeat, std::vector<OutgoingDatagram>& datagrams);
@@ -55,6 +56,7 @@ class OverlayNode {
   FailureDetector detector_;
   std::map<std::uint64_t, Voter> voters_;                  // By epoch identifier.
   std::map<std::uint64_t, std::vector<int>> extra_peers_;  // Of attached voters: the peers that are not neighbors.
+  std::set<std::uint64_t> attached_epoch_ids_;
   Nanoseconds keepalive_time_ = 0;
   std::deque<int> send_queue_;  // Hosts, each at most once.
   Nanoseconds send_time_ = 0;   // The queue is not served earlier.

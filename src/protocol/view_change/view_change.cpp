@@ -58,6 +58,7 @@ void ViewChange::on_tick(Nanoseconds now) {
   if (decision_ || (!is_frozen() && voter_.get_version() == 0)) return;
   advance_clock(now);
   const HostReport& report = freeze();
+  if (!host_.has_call_timed_out()) timeout_start_time_ = clock_;
   if (!std::exchange(is_report_submitted_, true)) {
     update_state({.reports = summarize_report(epoch_.settings.host, report)});
   }
@@ -188,7 +189,7 @@ Nanoseconds ViewChange::get_ballot_time() const {
 
 // Early enough that the ranks see the agent's kNoQuorum, which names the cause, before their own timers expire.
 Nanoseconds ViewChange::get_expiry_time() const {
-  return epoch_.settings.view_change_timeout_ns - epoch_.settings.view_change_timeout_ns / 16;
+  return timeout_start_time_ + epoch_.settings.view_change_timeout_ns - epoch_.settings.view_change_timeout_ns / 16;
 }
 
 }  // namespace rankscan::protocol

@@ -19,6 +19,8 @@ struct HostCallbacks {
   // The greatest execution that a lane of the host knows every lane of the epoch to have prepared. It can grow after
   // freeze.
   std::function<ExecutionIndex()> find_confirmed_execution;
+  // Whether a call of the host has reached its deadline. The view change timeout begins only then.
+  std::function<bool()> has_call_timed_out = [] { return true; };
 };
 
 class ViewChange {
@@ -67,6 +69,7 @@ class ViewChange {
   // The time since the freeze in which the agent ran. All timers are on this clock.
   Nanoseconds clock_ = 0;
   Nanoseconds last_now_ = 0;
+  Nanoseconds timeout_start_time_ = 0;  // The last time at which no call had timed out.
   Nanoseconds periodic_time_ = 0;
   Nanoseconds change_time_ = 0;  // Of the last change of the state.
   Nanoseconds report_time_ = 0;  // Of the arrival of the last new report.

@@ -59,8 +59,11 @@ void Voter::on_tick(Nanoseconds now) {
   for (std::size_t count = std::min(peers.size(), kRetransmissionPeerCount); count > 0; --count) {
     peers[retransmission_cursor_++ % peers.size()].version = 0;
   }
-  // By then the view change has timed out. The voter still answers.
   if (++retransmission_count_ == kIntervalsPerViewChange) retransmission_timer_.stop();
+}
+
+void Voter::on_heartbeat_due(int host) {
+  if (version_ != 0 && !state_.is_decided && get_next_deadline() == kNever) peers_.find_or_add_entry(host).version = 0;
 }
 
 bool Voter::has_receivers() const {

@@ -25,6 +25,8 @@ class Voter {
   void update_state(Nanoseconds now, const ConsensusState& change);
   void on_state(Nanoseconds now, int sender, const ConsensusState& state);
   void on_tick(Nanoseconds now);
+  // Once the retransmissions have ended, each heartbeat carries an undecided state, however long a partition lasts.
+  void on_heartbeat_due(int host);
 
   [[nodiscard]] std::vector<int> list_receivers() const;
   // What to send to `host` now, or null. A silent peer gets only an empty state at first, to which it answers if it

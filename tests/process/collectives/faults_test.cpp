@@ -110,6 +110,27 @@ TEST(SilentHost, FailsACallThatItHasNotEntered) {
   }
 }
 
+// The failure freezes host 2 at once. It reaches no other agent for twice the view change timeout of 2 s.
+TEST(SilentHost, DoesNotMakeAnotherGiveUpWhileItsCallHasTimeLeft) {
+  const Records records = run_on_ranks("-n 3 --virtual-nodes 3 --timeout 30s", [](Communicator& world) {
+    world.barrier().throw_if_failed();
+    if (world.rank() == 2) {
+      pause_process(milliseconds(500));
+    } else {
+      const pid_t agent = getppid();
+      pause_process(milliseconds(100));  // The agent may have to repeat a message of the barrier.
+      kill(agent, SIGSTOP);
+      pause_process(milliseconds(4400));
+      kill(agent, SIGCONT);
+    }
+    const Status status =
+        world.rank() == 2 ? world.fail_call({StatusCode::kInvalidArgument, "no input"}) : world.barrier();
+    print_record(describe_status(status));
+    EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
+  });
+  expect_equal_records(records, 3);
+}
+
 // The paused host is the subgroup's first, so the other one alone is no quorum of the subgroup's hosts.
 TEST(SubgroupFaults, TwoHostsOfALargerJobGetOneOutcomeAlsoAfterTheJobHasRecovered) {
   const Records records = run_on_ranks("-n 5 --virtual-nodes 5 --timeout 1s", [](Communicator& world) {

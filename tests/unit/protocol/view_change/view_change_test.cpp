@@ -128,6 +128,31 @@ TEST(ViewChange, HostThatMissedEveryMessageLearnsTheDecisionThroughHeartbeats) {
   EXPECT_EQ(cluster.get_decision(2).commit_index, 7);
 }
 
+// No host of the majority has a timeout, so only the host that was cut off can begin the view change.
+TEST(ViewChange, FailureOnAHostThatWasCutOffForLongReachesTheMajority) {
+  ViewChangeCluster cluster(3);
+  cluster.is_link_up = [](int source, int destination) { return source != 2 && destination != 2; };
+  cluster.start_host(2, make_exit_cause(9));
+  cluster.run_for(10 * cluster.get_view_change_timeout());
+  cluster.is_link_up = [](int, int) { return true; };
+  cluster.run_for(2 * cluster.get_view_change_timeout());
+  expect_agreement(cluster, 0, 2);
+  EXPECT_THAT(cluster.get_decision(0).failed_ranks, ElementsAre(9));
+}
+
+TEST(SubgroupViewChange, HostThatMissedEveryMessageLearnsTheDecisionThroughHeartbeats) {
+  for (const int host_count : {3, 40}) {
+    ViewChangeCluster cluster(host_count);
+    const int subgroup = cluster.add_subgroup({0, host_count / 2 + 1});
+    cluster.is_link_up = [](int source, int destination) { return source != 0 && destination != 0; };
+    cluster.start_host(host_count / 2 + 1, make_exit_cause(5), subgroup);
+    cluster.run_for(3 * cluster.get_view_change_timeout());
+    cluster.is_link_up = [](int, int) { return true; };
+    cluster.run_for(2 * cluster.get_view_change_timeout());
+    EXPECT_EQ(cluster.get_decision(0, subgroup).code, StatusCode::kRankFailed) << host_count << " hosts";
+  }
+}
+
 TEST(ViewChange, SuspectedHostThatAnswersIsNotNamed) {
   ViewChangeCluster cluster(64);
   cluster.is_link_up = [](int source, int destination) { return source != 9 && destination != 9; };
