@@ -186,7 +186,7 @@ TEST_F(ReplayOutputFaults, APartThatIsOverwrittenWhileTheJobRunsIsWrittenAgain) 
   ASSERT_TRUE(wait_until([&] { return read_saved_step(output_directory) > 10; }));
   signal_rank(launcher, 1, SIGSTOP);
   ASSERT_LT(read_saved_step(output_directory), step_count) << "the job ended before SIGSTOP";
-  corrupt_file(output_directory / "part-00001", 100);
+  corrupt_file(output_directory / "part-00000", 100);
   signal_rank(launcher, 1, SIGCONT);
   expect_all_records(launcher.wait());
 }
