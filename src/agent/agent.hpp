@@ -68,6 +68,9 @@ class Agent final : private protocol::AgentPlatform {
   // Another rank waits in recover(), which this one has not called.
   [[nodiscard]] bool is_blocking_recovery(int job_rank) const;
   [[nodiscard]] bool has_rank_closed(int job_rank) const { return core_.get_job().has_closed(job_rank); }
+  [[nodiscard]] bool has_left_running_epoch(int job_rank) const {
+    return core_.get_job().has_left_running_epoch(job_rank);
+  }
   // The connected process, which may be a descendant of the one that was started as the rank.
   [[nodiscard]] std::optional<pid_t> get_process(int job_rank) const { return server_.get_process(job_rank); }
   [[nodiscard]] bool have_foreign_ranks_exited() const;

@@ -42,6 +42,10 @@ void JobStatus::record_agreed_outcome(const protocol::JobOutcome& outcome) {
   const int exit_status = outcome.is_complete() ? EXIT_SUCCESS : std::clamp(outcome.exit_status, 1, kMaxExitStatus);
   if (outcome.kind == protocol::OutcomeKind::kFailed) record_termination({outcome.message, exit_status});
   const int previous_status = agreed_status_.exchange(exit_status);
+  if (previous_status == kNoOutcome && outcome.kind == protocol::OutcomeKind::kFailed &&
+      failure_status_ != exit_status) {
+    print_diagnostic("error: the first failure was another: " + outcome.message);
+  }
   RANKSCAN_ASSERT(previous_status == kNoOutcome || previous_status == exit_status);
 }
 

@@ -425,7 +425,8 @@ void Launcher::on_agent_exit(std::size_t index, ProcessExit exit) {
       is_final ? host.restart_count > options_.max_restarts
                : !is_restartable || host.restart_count >= options_.max_restarts || job_status_->has_failure();
   if (should_abandon) {
-    host.termination = {message, exit.exit_status};
+    host.termination = {
+        .message = message, .exit_status = exit.exit_status, .is_root_cause = !job_status_->has_failure()};
     job_status_->record_termination(*host.termination);
   } else if (was_hung) {
     print_diagnostic(message);

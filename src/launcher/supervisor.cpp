@@ -138,7 +138,9 @@ void Supervisor::resolve_rank_exit(const RankExit& rank_exit, const agent::Agent
     if (!ranks_.may_start_ranks() || state.has_closed || agent_.get_termination()) return record_termination({message});
     ranks_.restart_rank(rank, false);
   } else if (const std::string reason = explain_no_restart(rank_exit, state); !reason.empty()) {
-    record_termination({fmt::format("{}, and is not restarted because {}", message, reason), exit.exit_status});
+    record_termination({.message = fmt::format("{}, and is not restarted because {}", message, reason),
+                        .exit_status = exit.exit_status,
+                        .is_root_cause = !is_signalled && agent_.has_left_running_epoch(rank)});
   } else {
     ranks_.restart_rank(rank, true);
     agent_.record_crash(rank);
@@ -178,7 +180,8 @@ void Supervisor::on_signal(int signal) {
     // Without --nodes, a signal to the launcher addresses all hosts of the job.
     if (job_.node_count == 0 && job_status_.get_termination_signal() != 0) {
       agent_.request_stop();
-    } else {
+    } else if (!context_.memory.have_all_ranks_succeeded()) {
+      // Otherwise no rank could move, so a drain would stop the job. The host keeps its vote until kill_time_.
       agent_.request_drain();
     }
   }

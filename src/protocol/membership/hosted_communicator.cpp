@@ -45,13 +45,20 @@ void HostedCommunicator::on_attach(Nanoseconds now, int job_rank, std::uint64_t 
   }
   member.state = MemberState::kWaiting;
   member.request_id = request_id;
+  member.has_left_running_epoch = false;
   if (std::exchange(is_finished_, false)) linger_start_time_ = kNever;
   has_changed_ = true;
 }
 
 void HostedCommunicator::on_close(Nanoseconds now, int job_rank) {
-  if (is_attached(job_rank) && epoch_membership_) driver_->on_rank_closed(now, members_.at(job_rank).rank);
-  members_.at(job_rank).state = MemberState::kClosed;
+  const bool was_attached = is_attached(job_rank);
+  record_departure(members_.at(job_rank), MemberState::kClosed);
+  if (was_attached && epoch_membership_) driver_->on_rank_closed(now, members_.at(job_rank).rank);
+}
+
+void HostedCommunicator::record_departure(Member& member, MemberState state) {
+  member.has_left_running_epoch |= member.state == MemberState::kAttached && epoch_membership_ && !driver_->is_frozen();
+  member.state = state;
   has_changed_ = true;
 }
 
@@ -59,15 +66,14 @@ void HostedCommunicator::on_member_lost(Nanoseconds now, int job_rank, StatusCod
                                         const std::string& description) {
   if (!has_member(job_rank) || has_closed(job_rank)) return;
   Member& member = members_.at(job_rank);
-  member.state = MemberState::kAbsent;
-  has_changed_ = true;
+  record_departure(member, MemberState::kAbsent);
   start_view_change(now, {code, fmt::format("rank {} {}", member.rank, description), {member.rank}});
 }
 
 void HostedCommunicator::record_termination(const TerminationReason& reason) {
-  const std::string cause = wait_error_.empty() ? "" : fmt::format(" ({})", wait_error_);
-  has_changed_ |=
-      merge_termination(termination_, TerminationReason{reason.message + cause, reason.exit_status, reason.is_stop});
+  TerminationReason explained = reason;
+  if (!wait_error_.empty()) explained.message += fmt::format(" ({})", wait_error_);
+  has_changed_ |= merge_termination(termination_, explained);
 }
 
 // The waiting ranks report it. An exception would end the agent, and with it the host's other communicators.
@@ -337,6 +343,7 @@ void HostedCommunicator::fail_wait(const std::string& message) {
   if (members_.empty()) record_termination({message, EXIT_FAILURE});
   formation_.on_wait_expired(message);
   wait_error_ = message;
+  wait_start_time_ = kNever;  // A rank may call recover() again before the next tick.
   fail_waiting_members(message);
 }
 

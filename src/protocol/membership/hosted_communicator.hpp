@@ -54,6 +54,10 @@ class HostedCommunicator {
   [[nodiscard]] bool has_closed(int job_rank) const { return has_state(job_rank, MemberState::kClosed); }
   // The member has not called recover() since it got the current epoch.
   [[nodiscard]] bool is_attached(int job_rank) const { return has_state(job_rank, MemberState::kAttached); }
+  // The member was lost, or closed the communicator, before its epoch failed.
+  [[nodiscard]] bool has_left_running_epoch(int job_rank) const {
+    return has_member(job_rank) && members_.at(job_rank).has_left_running_epoch;
+  }
   [[nodiscard]] bool has_open_members() const;
   [[nodiscard]] bool is_waiting() const { return wait_start_time_ != kNever; }
   // The host has no ranks, but may get some.
@@ -83,8 +87,10 @@ class HostedCommunicator {
     int rank = 0;
     MemberState state = MemberState::kAbsent;
     std::uint64_t request_id = 0;
+    bool has_left_running_epoch = false;
   };
 
+  void record_departure(Member& member, MemberState state);
   void update_host_state(Nanoseconds now);
   HostOffer make_offer();
   void adopt_membership(Nanoseconds now);

@@ -1,0 +1,82 @@
+// Faults and signals while some ranks of a job have already ended.
+#include <fmt/core.h>
+#include <gtest/gtest-spi.h>
+
+#include <thread>
+
+#include "harness/process_tracer.hpp"
+#include "membership/cluster_fixture.hpp"
+#include "system/process_info.hpp"
+
+namespace rankscan::test {
+namespace {
+
+// Three launchers on the loopback interface, with one rank each.
+class JobEnd : public testing::Test {
+ protected:
+  void start_job(const std::string& options, const std::vector<std::string>& program) {
+    for (int host = 0; host < 3; ++host) {
+      launchers_.push_back(std::make_unique<Subprocess>(make_rankscan_command(
+          fmt::format("run -n 3 --nodes 3 --node-rank {} --rendezvous {} --key-file {} --state-directory {} {} --",
+                      host, rendezvous_, key_file_, (directory_.get_path() / "state").string(), options),
+          program)));
+    }
+    for (const auto& launcher : launchers_) ASSERT_TRUE(wait_for_matches(*launcher, "ready", 1));
+  }
+  void start_program(const std::string& options, const std::string& ending) {
+    start_job(options, {get_program_path("ending_rank"), ending, get_gate()});
+  }
+  [[nodiscard]] std::string get_gate() const { return directory_.get_path() / "gate"; }
+  void open_gate() const { std::filesystem::create_directory(get_gate()); }
+  [[nodiscard]] Subprocess& get_launcher(int host) const { return *launchers_.at(host); }
+  [[nodiscard]] pid_t get_agent(int host) const { return find_descendants(get_launcher(host).get_pid()).at(0); }
+
+  // Nothing shows when a poll has listed the host as complete. They are sent five times a second.
+  void wait_for_complete_host(int host) const {
+    const std::string children = fmt::format("/proc/{0}/task/{0}/children", get_agent(host));
+    ASSERT_TRUE(wait_until([&] { return read_file(children).empty(); }));
+    std::this_thread::sleep_for(std::chrono::seconds(3));
+  }
+  void expect_exit_status(const std::vector<int>& hosts, int expected_status) const {
+    for (const int host : hosts) {
+      const ProcessResult result = get_launcher(host).wait();
+      EXPECT_EQ(result.exit_status, expected_status) << "host " << host << ": " << result;
+    }
+  }
+
+ private:
+  TemporaryDirectory directory_;
+  std::string key_file_ = create_key_file(directory_);
+  std::string rendezvous_ = make_rendezvous();
+  std::vector<std::unique_ptr<Subprocess>> launchers_;
+};
+
+TEST_F(JobEnd, SigtermToAHostWhoseRanksHaveSucceededDoesNotStopTheJob) {
+  start_program("--grace-period 1s", "late");
+  wait_for_complete_host(1);
+  ::kill(get_launcher(1).get_pid(), SIGTERM);
+  expect_exit_status({1}, kSigtermStatus);
+  open_gate();
+  expect_exit_status({0, 2}, 0);
+}
+
+TEST_F(JobEnd, TheStatusIsThatOfTheRootCauseEvenIfItIsReportedLast) {
+  start_job("", {"sh", "-c", R"("$0" crash gate; status=$?; [ $status = 7 ] || sleep 0.3; exit $status)",
+                 get_program_path("ending_rank")});
+  expect_exit_status({0, 1, 2}, 128 + SIGKILL);
+}
+
+using KnownIssueJobEnd = JobEnd;
+
+// The launcher cannot tell this rank from one that writes a long report.
+TEST_F(KnownIssueJobEnd, ARankThatHangsAfterItsLastCallIsAwaitedWithoutALimit) {
+  start_program("--max-restarts 1 --kill-after 500ms --recover-timeout 5s", "late");
+  const bool has_exited =
+      wait_until([&] { return has_process_exited(get_launcher(2).get_pid()); }, std::chrono::seconds(7));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_exited), "has_exited");
+  open_gate();
+  expect_exit_status({0, 1, 2}, 0);
+}
+
+}  // namespace
+}  // namespace rankscan::test

@@ -1,0 +1,68 @@
+// A rank that makes one barrier, prints "ready", and ends in the way that ENDING names.
+//
+// Usage: ending_rank ENDING GATE
+//   late     The last rank exits once the file GATE exists. The others exit at once.
+//   declare  Once GATE exists, rank 0 declares the job complete and then kills its launcher and its agent.
+//   crash    The last rank kills itself. The others exit with status 7 when their next barrier fails.
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <rankscan/rankscan.hpp>
+#include <thread>
+
+namespace {
+
+constexpr int kSecondaryFailureStatus = 7;
+
+void print_line(const char* line) {
+  std::puts(line);
+  std::fflush(stdout);
+}
+
+void wait_for_file(const std::filesystem::path& path) {
+  while (!std::filesystem::exists(path)) std::this_thread::sleep_for(std::chrono::milliseconds(5));
+}
+
+pid_t find_launcher() {
+  std::string field;
+  pid_t launcher = 0;
+  std::ifstream(fmt::format("/proc/{}/stat", ::getppid())) >> field >> field >> field >> launcher;
+  if (launcher <= 1) throw std::runtime_error("the agent has no launcher");
+  return launcher;
+}
+
+int run_rank(const std::string& ending, const std::filesystem::path& gate) {
+  rankscan::Communicator world = rankscan::Communicator::connect();
+  world.barrier().throw_if_failed();
+  print_line("ready");
+  const bool is_last = world.rank() == world.size() - 1;
+  if (ending == "crash") {
+    if (is_last) std::raise(SIGKILL);
+    return world.barrier().ok() ? EXIT_SUCCESS : kSecondaryFailureStatus;
+  }
+  if (is_last || ending == "declare") wait_for_file(gate);
+  if (ending == "declare" && world.rank() == 0) {
+    const pid_t agent = ::getppid();
+    const pid_t launcher = find_launcher();
+    print_line("declaring");
+    world.declare_job_complete();
+    ::kill(launcher, SIGKILL);
+    ::kill(agent, SIGKILL);
+    ::pause();
+  }
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  try {
+    return argc == 3 ? run_rank(argv[1], argv[2]) : EXIT_FAILURE;
+  } catch (const std::exception& error) {
+    print_line(error.what());
+    return EXIT_FAILURE;
+  }
+}
