@@ -80,6 +80,22 @@ TEST_F(ReplayOutput, TheNumPyExampleReadsOnlyIntactRecords) {
   EXPECT_EQ(run_example().standard_output, expected);
 }
 
+// On a file system without a device, both counts are 0.
+TEST_F(ReplayOutput, ACheckReadsTheDeviceAlthoughTheFilesAreCached) {
+  const auto count_device_blocks = [&](const std::string& command) {
+    rusage before{};
+    rusage after{};
+    ::getrusage(RUSAGE_CHILDREN, &before);
+    EXPECT_EQ(run_rankscan(command, {output_directory}).exit_status, 0);
+    ::getrusage(RUSAGE_CHILDREN, &after);
+    return after.ru_inblock - before.ru_inblock;
+  };
+  const storage::Directory stored(storage::get_kernel_file_system(), output_directory);
+  for (const auto& [name, hash] : hash_files(output_directory)) stored.flush_file(name);
+  const auto uncached_block_count = count_device_blocks("records --binary");
+  EXPECT_GE(count_device_blocks("records --check"), uncached_block_count / 2);
+}
+
 TEST_F(ReplayOutput, PrintsARangeOfRecords) {
   EXPECT_THAT(run_rankscan("records --offset 30000 --count 2", {output_directory}).standard_output,
               testing::MatchesRegex("offset,event,[a-z,]*\n30000,[^\n]*\n30001,[^\n]*\n"));
