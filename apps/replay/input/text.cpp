@@ -12,6 +12,9 @@ bool is_visible_ascii(char character) { return character > ' ' && character <= '
 // The apostrophe is among these, so that escaping is reversible.
 bool needs_apostrophe(std::string_view text) { return text.find_first_of("=+-@'") == 0; }
 
+// For the text after a semicolon, at which a spreadsheet in another locale begins a cell even within quotes.
+bool needs_inner_apostrophe(std::string_view text) { return needs_apostrophe(text) || text.starts_with('"'); }
+
 }  // namespace
 
 std::string_view trim_field(std::string_view text) noexcept {
@@ -56,15 +59,21 @@ std::string quote_value(std::string_view text) {
 
 std::string format_csv_text(std::string_view text) {
   std::string field = needs_apostrophe(text) ? "'" : "";
-  for (const char character : text) {
-    field.append(character == '"' ? 2 : 1, character);
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    field.append(text[index] == '"' ? 2 : 1, text[index]);
+    field.append(text[index] == ';' && needs_inner_apostrophe(text.substr(index + 1)) ? "'" : "");
   }
-  // A spreadsheet in another locale splits fields at semicolons.
   return text.find_first_of(",;\"") == std::string_view::npos ? field : fmt::format("\"{}\"", field);
 }
 
-std::string_view unescape_csv_text(std::string_view field) noexcept {
-  return field.starts_with('\'') && needs_apostrophe(field.substr(1)) ? field.substr(1) : field;
+std::string unescape_csv_text(std::string_view field) {
+  field.remove_prefix(field.starts_with('\'') && needs_apostrophe(field.substr(1)) ? 1 : 0);
+  std::string text;
+  for (std::size_t index = 0; index < field.size(); ++index) {
+    text += field[index];
+    index += field.substr(index).starts_with(";'") && needs_inner_apostrophe(field.substr(index + 2)) ? 1 : 0;
+  }
+  return text;
 }
 
 }  // namespace rankscan::replay

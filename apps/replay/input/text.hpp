@@ -52,9 +52,10 @@ inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 // Quotes a value for an error message, shortened and with control characters escaped.
 [[nodiscard]] std::string quote_value(std::string_view text);
 
-// A field of a comma-delimited file. Text that a spreadsheet would evaluate as a formula gets a leading apostrophe.
+// A field of a comma-delimited file. Text that a spreadsheet would evaluate as a formula gets a leading apostrophe,
+// also after a semicolon.
 [[nodiscard]] std::string format_csv_text(std::string_view text);
-// Removes that apostrophe from an unquoted field.
-[[nodiscard]] std::string_view unescape_csv_text(std::string_view field) noexcept;
+// Removes those apostrophes from an unquoted field.
+[[nodiscard]] std::string unescape_csv_text(std::string_view field);
 
 }  // namespace rankscan::replay

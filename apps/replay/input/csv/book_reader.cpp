@@ -1,23 +1,24 @@
 #include "replay/input/csv/book_reader.hpp"
 
 #include <algorithm>
-#include <array>
+
+#include "replay/input/csv/column_names.hpp"
 
 namespace rankscan::replay {
 namespace {
 
 // What a share has in the columns of an option. Its "expiration" may be the time in force of its order.
-bool is_placeholder(std::string_view value) {
-  constexpr std::array<std::string_view, 5> kPlaceholders{"N/A", "DAY", "GTC", "IOC", "FOK"};
-  return value.find_first_not_of("0.,") == std::string_view::npos ||
-         std::ranges::any_of(kPlaceholders, [&](std::string_view text) { return equals_ignoring_case(value, text); });
+bool is_placeholder(std::string_view column_name, std::string_view value) {
+  return value.find_first_not_of("0.,") == std::string_view::npos || equals_ignoring_case(value, "N/A") ||
+         (value.size() == 3 && NamePattern{"DAY GTC IOC FOK"}.matches_name(value) &&
+          kContractNames.matches_name(column_name));
 }
 
 // Separates the values by spaces.
-void append_values(const CsvRow& row, std::span<const std::size_t> fields, std::string& text) {
+void append_values(const CsvRow& row, const CsvFields& names, std::span<const std::size_t> fields, std::string& text) {
   for (const std::size_t field : fields) {
     const std::string_view value = get_field(row, field);
-    if (!is_placeholder(value)) {
+    if (!is_placeholder(names[field], value)) {
       text.append(text.empty() ? "" : " ").append(value);
     }
   }
@@ -59,13 +60,13 @@ std::string_view BookReader::read_symbol(const CsvRow& row) {
     return symbol;
   }
   symbol_ = symbol;
-  append_values(row, columns_.extra_symbol_fields, symbol_);
+  append_values(row, columns_.names, columns_.extra_symbol_fields, symbol_);
   return symbol_;
 }
 
 void BookReader::check_contract(const CsvRow& row, const BookName& name, std::uint32_t book, SymbolTable& symbols) {
   contract_.clear();
-  append_values(row, columns_.contract_fields, contract_);
+  append_values(row, columns_.names, columns_.contract_fields, contract_);
   if (const std::string_view first_contract = symbols.record_contract(book, contract_);
       !equals_ignoring_case(first_contract, contract_)) {
     throw InputError(fmt::format("{} has {}, but {} in an earlier row, so it names several instruments; {}",

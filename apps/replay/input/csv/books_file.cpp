@@ -1,5 +1,6 @@
 #include "replay/input/csv/books_file.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,10 +8,12 @@
 #include <random>
 
 #include "replay/input/csv/chunk_reader.hpp"
+#include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/csv_header.hpp"
 #include "replay/input/csv/csv_tokenizer.hpp"
 #include "replay/input/csv/number_reader.hpp"
 #include "replay/input/csv/symbol_table.hpp"
+#include "replay/input/csv/table_shape.hpp"
 #include "replay/input/event.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
@@ -37,6 +40,7 @@ class BookRowParser {
       : names_(start.fields),
         account_field_(find_field(names_, "account")),
         symbol_field_(find_field(names_, "symbol")),
+        shape_(names_, start.delimiter, true),
         numbers_(start.delimiter, decimal_separator),
         symbols_(symbol_case) {
     // Cash and fees may be left out, unless a column with another name might hold them.
@@ -57,9 +61,11 @@ class BookRowParser {
   }
 
   void add_row(const CsvRow& row) {
-    if (std::ranges::equal(row.fields, names_, equals_ignoring_case)) {
+    const bool is_text = shape_.is_text_row(row) && !looks_like_number(get_field(row, value_fields_[kPosition]));
+    if (shape_.skip_footer(row, is_text) || shape_.is_repeated_header(row)) {
       return;
     }
+    shape_.check_field_count(row);
     try {
       add_book(row.fields);
     } catch (const InputError& error) {
@@ -72,6 +78,7 @@ class BookRowParser {
             (numbers_.*read)(row.fields[value_fields_[index]], kStateDecimals[index], kStateNames[index], row.line);
       }
     }
+    check_position_sign(row);
   }
 
   std::vector<NamedBook> finish() && {
@@ -97,14 +104,26 @@ class BookRowParser {
     return std::abs(sum) < 1e-4 * std::abs(value);
   }
 
-  void add_book(std::span<const std::string_view> fields) {
-    if (fields.size() != names_.size() || (names_.back().empty() && !fields.back().empty())) {
-      throw InputError(
-          fmt::format("the row has {} fields, but the header names {}; quote values that contain the delimiter",
-                      fields.size(), names_.size() - std::ranges::count(names_, "")));
+  void check_position_sign(const CsvRow& row) const {
+    for (std::size_t field = 0; field < names_.size() && books_.back().state[kPosition] > 0; ++field) {
+      const std::string_view value = get_field(row, field);
+      const bool is_side_column = NamePattern{"LS BS DIRECTION", "LONG SHORT SIDE SELL"}.matches_name(names_[field]);
+      const bool may_be_short =
+          is_side_column ? !value.empty() && value != "0" && !NamePattern{"L LONG B BUY N NO FALSE"}.matches_name(value)
+                         : NamePattern{"SHORT SELL SOLD"}.matches_name(value);
+      if (may_be_short && field != symbol_field_ && field != account_field_) {
+        throw_row_error(row,
+                        "column {} is {}, so the position may be short; write short positions as negative numbers, and "
+                        "remove that column",
+                        quote_value(names_[field]), quote_value(value));
+      }
     }
-    const BookName name{account_field_ == kNoField ? "" : unescape_csv_text(fields[account_field_]),
-                        unescape_csv_text(fields[symbol_field_])};
+  }
+
+  void add_book(std::span<const std::string_view> fields) {
+    const std::string account = account_field_ == kNoField ? "" : unescape_csv_text(fields[account_field_]);
+    const std::string symbol = unescape_csv_text(fields[symbol_field_]);
+    const BookName name{account, symbol};
     if (!books_.empty() && name.account.empty() != split_book_name(books_.front().name).account.empty()) {
       throw InputError("some rows have an account and others have none");
     }
@@ -118,10 +137,65 @@ class BookRowParser {
   std::size_t account_field_;
   std::size_t symbol_field_;
   std::array<std::size_t, kStateSize> value_fields_{};
+  TableShape shape_;
   NumberReader numbers_;
   SymbolTable symbols_;
   std::vector<NamedBook> books_;
 };
+
+// Whether the complete lines of `text` are as format_books_file writes them.
+bool has_closing_format(std::string_view text) {
+  text.remove_prefix(text.starts_with(kAccountHeader) ? kAccountHeader.size() : 0);
+  if (!text.starts_with(fmt::format("{}\n", kHeader))) {
+    return false;
+  }
+  text.remove_prefix(kHeader.size() + 1);
+  for (std::size_t end = text.find('\n'); end != std::string_view::npos; end = text.find('\n')) {
+    std::string_view line = text.substr(0, end);
+    for (std::size_t index = kStateSize; index-- > 0;) {
+      const std::size_t comma = line.rfind(',');
+      const std::string_view value = line.substr(comma + 1);
+      const int decimals = kStateDecimals[index];
+      if (comma == std::string_view::npos ||
+          format_decimal(parse_decimal<Int128>(value, decimals).value, decimals) != value) {
+        return false;
+      }
+      line = line.substr(0, comma);
+    }
+    text.remove_prefix(end + 1);
+  }
+  return true;
+}
+
+// Renaming a file over such a file would discard what the shell appends to it, as in "--closing /dev/stdout >> FILE".
+bool is_open_for_writing(const std::filesystem::path& path) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
+    const int flags = ::fcntl(std::stoi(entry.path().filename()), F_GETFL);
+    if (flags >= 0 && (flags & O_ACCMODE) != O_RDONLY && std::filesystem::equivalent(entry.path(), path, error)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void check_is_replaceable(const std::filesystem::path& path) {
+  constexpr std::uint64_t kMaxFileBytes = kMaxBookCount * 1024;
+  if (!std::filesystem::exists(path)) {
+    return;
+  }
+  if (is_open_for_writing(path)) {
+    throw InputError(fmt::format(
+        "{} is the target of a redirection of this command, so it is not replaced; give --closing a file of its own",
+        path.string()));
+  }
+  const File file = File::open_for_reading(path);
+  std::string text(std::min(file.get_size(), kMaxFileBytes), '\0');
+  text.resize(file.read_at(0, std::as_writable_bytes(std::span(text))));
+  if (!text.empty() && !(text.ends_with('\n') && has_closing_format(text))) {
+    throw InputError(fmt::format("{} exists and is not a closing file, so it is not replaced", path.string()));
+  }
+}
 
 // A pipe or a terminal is written directly.
 bool is_stream(const std::filesystem::path& path) {
@@ -143,14 +217,22 @@ std::vector<NamedBook> read_books_file(const std::filesystem::path& path, Symbol
     if (!start) {
       throw InputError(fmt::format("no header in the first {} lines; expected [account,]{}", kMaxHeaderLine, kHeader));
     }
-    check_no_row_precedes(chunks.peek_text(), *start, "book", true, [&](const CsvFields& row) {
-      const std::size_t field = find_field(start->fields, "position");
-      return row.size() == start->fields.size() && field != kNoField && looks_like_number(row[field]) &&
-             !row.back().empty();
-    });
-    chunks.skip_bytes(start->offset);
+    const auto has_position = [](const CsvFields& names, const CsvFields& row) {
+      const std::size_t field = find_field(names, "position");
+      return field < row.size() && row.size() > 1 &&
+             (estimate_magnitude(row[field]) != 0 ||
+              (looks_like_number(row[field]) && row[field].find_first_of("-/:", 1) == std::string::npos));
+    };
+    check_no_row_precedes(chunks.peek_text(), *start, "book", true,
+                          {.is_data_row = [&](std::string_view /*record*/,
+                                              const CsvFields& row) { return has_position(start->fields, row); },
+                           .is_header = [](const CsvFields& row) { return find_field(row, "position") != kNoField; },
+                           .is_row_of_table = has_position});
     // A closing file has decimal points, whatever the trade files of the same command have.
-    const bool is_closing_format = start->delimiter == ',' && decimal_separator == ',';
+    const std::string_view text = chunks.peek_text();
+    const bool is_closing_format =
+        has_closing_format(text) && (text.ends_with('\n') || text.size() == ChunkReader::kMaxChunkBytes);
+    chunks.skip_bytes(start->offset);
     BookRowParser parser(*start, symbol_case, is_closing_format ? std::nullopt : decimal_separator);
     CsvTokenizer tokenizer(start->delimiter, start->line, [&](const CsvRow& row) { parser.add_row(row); });
     while (!chunks.peek_text().empty()) {
@@ -185,13 +267,7 @@ void check_books_file_destination(const std::filesystem::path& path) {
   if (is_stream(path)) {
     return;
   }
-  if (std::filesystem::exists(path)) {
-    std::string start(kAccountHeader.size() + kHeader.size(), '\0');
-    start.resize(File::open_for_reading(path).read_at(0, std::as_writable_bytes(std::span(start))));
-    if (!start.empty() && start.find(kHeader) == std::string::npos) {
-      throw InputError(fmt::format("{} exists and is not a closing file, so it is not replaced", path.string()));
-    }
-  }
+  check_is_replaceable(path);
   const std::filesystem::path temporary_path = make_temporary_path(std::filesystem::weakly_canonical(path));
   std::ignore = File::create_new(temporary_path);
   std::filesystem::remove(temporary_path);
@@ -203,6 +279,7 @@ void write_books_file(const std::filesystem::path& path, std::span<const NamedBo
     File::open_stream(path).write_next(std::as_bytes(std::span(text)));
     return;
   }
+  check_is_replaceable(path);  // It may have been created during the replay.
   const std::filesystem::path target_path = std::filesystem::weakly_canonical(path);
   const std::filesystem::path temporary_path = make_temporary_path(target_path);
   File file = File::create_new(temporary_path);

@@ -31,7 +31,7 @@ struct NamedBook {
 
 [[nodiscard]] std::string format_books_file(std::span<const NamedBook> books);
 
-// Fails unless write_books_file can create `path`, or would replace only an empty file or another file of books.
+// Fails unless write_books_file can create `path`, or would replace only an empty file or a file that it wrote.
 void check_books_file_destination(const std::filesystem::path& path);
 
 // Replaces a regular file atomically and durably, so several hosts may write the same path.

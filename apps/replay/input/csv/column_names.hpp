@@ -94,6 +94,7 @@ inline constexpr NamePattern kContractNames{
     "CP PC RIGHT EXP EXPDATE", "STRIKE EXPIR MATURITY CALLPUT PUTCALL CALLORPUT PUTORCALL OPTIONTYPE CONTRACTMONTH",
     "ORDER TIME DAYS"};
 inline constexpr NamePattern kPossibleSideNames{"", "BUY SELL SIDE"};
+inline constexpr NamePattern kHoldingNames{"", "VALUE POSITION HOLDING BASIS BALANCE"};
 inline constexpr NamePattern kMultiplierNames{"MULTIPLIER CONTRACTMULTIPLIER CONTRACTSIZE"};
 inline constexpr NamePattern kTotalNames{"", "AMOUNT TOTAL VALUE PROCEEDS CASH"};
 // The money that a trade is worth, and what can explain its difference from quantity times price.

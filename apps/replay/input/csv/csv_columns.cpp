@@ -44,16 +44,6 @@ FieldList find_selected_fields(const CsvFields& names, std::string_view selector
   return fields;
 }
 
-// The magnitude of a value under either decimal separator, or 0 if it is not a number.
-double estimate_magnitude(std::string_view text) {
-  try {
-    const std::int64_t value = NumberReader(',', std::nullopt).read_money(text, kPriceDecimals, "", 0);
-    return std::abs(static_cast<double>(value)) / kPriceScale;
-  } catch (const InputError&) {
-    return 0;
-  }
-}
-
 class ColumnResolver {
  public:
   ColumnResolver(const CsvFields& names, std::span<const CsvFields> sample_rows, const CsvOptions& options)

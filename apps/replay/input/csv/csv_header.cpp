@@ -6,9 +6,12 @@
 #include <string>
 #include <vector>
 
+#include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/csv_tokenizer.hpp"
 #include "replay/input/csv/foreign_format.hpp"
+#include "replay/input/csv/number_reader.hpp"
 #include "replay/input/csv/side.hpp"
+#include "replay/input/csv/table_shape.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 
@@ -73,18 +76,52 @@ bool is_event_row(const CsvFields& row, const CsvHeader& header) {
          (!header.has_names || row.size() > std::ranges::max(fields));
 }
 
+// A statement may begin with a table of holdings. It has their value, and no time, side or negative number.
+bool is_event_of_table(const CsvFields& names, const CsvFields& row) {
+  const auto has_column = [&](const NamePattern& pattern) {
+    return std::ranges::any_of(names, [&](const std::string& name) { return pattern.matches_name(name); });
+  };
+  bool may_be_holding = has_column(kHoldingNames) && !has_column(kDateNames) && !has_column(kTimeNames) &&
+                        !has_column(kEventColumnNames[kSideColumn].certain);
+  int number_count = 0;
+  for (const std::string& field : row) {
+    const bool is_number = estimate_magnitude(field) != 0;
+    number_count += is_number ? 1 : 0;
+    may_be_holding = may_be_holding && (is_number ? !has_negative_sign(field) : find_side(field, {}) == nullptr);
+  }
+  return number_count >= 2 && !may_be_holding;
+}
+
 }  // namespace
 
 void check_no_row_precedes(std::string_view text, const TableStart& start, std::string_view noun, bool has_names,
-                           const std::function<bool(const CsvFields&)>& is_data_row) {
+                           const PrecedingRowTests& tests) {
   std::size_t offset = 0;
+  CsvFields other_header;
+  char other_delimiter = start.delimiter;
+  std::uint64_t other_header_line = 0;
   for (std::uint64_t line = 1; line < start.line; ++line, offset = find_next_line(text, offset)) {
     const std::string_view record = get_first_record(text.substr(offset));
-    if (is_data_row(read_first_row(record, start.delimiter))) {
-      throw InputError(
-          fmt::format("line {}: the {} {} {}", line, noun, quote_value(record),
-                      has_names ? fmt::format("precedes the header in line {}; move the header above it", start.line)
-                                : "lacks a selected column"));
+    if (other_header_line != 0 && tests.is_row_of_table(other_header, read_first_row(record, other_delimiter))) {
+      throw InputError(fmt::format(
+          "line {}: the {} {} belongs to the header in line {}, but line {} begins another table; put each table in a "
+          "file of its own, or remove the one that has no {}s",
+          line, noun, quote_value(record), other_header_line, start.line, noun));
+    }
+    if (tests.is_data_row(record.substr(0, record.find_first_of("\r\n")), read_first_row(record, start.delimiter))) {
+      throw InputError(fmt::format(
+          "line {}: the {} {} {}", line, noun, quote_value(record),
+          has_names
+              ? fmt::format("precedes the header in line {}; move the header above it, or remove it if it is a title",
+                            start.line)
+              : "lacks a selected column"));
+    }
+    for (const char delimiter : kDelimiters) {
+      if (CsvFields fields = read_first_row(record, delimiter); tests.is_header(fields)) {
+        other_header = std::move(fields);
+        other_delimiter = delimiter;
+        other_header_line = line;
+      }
     }
   }
 }
@@ -135,8 +172,15 @@ CsvHeader find_csv_header(std::string_view text, const CsvOptions& options) {
   } catch (const InputError& error) {
     throw InputError(fmt::format("line {}: {}", start->line, error.what()));
   }
-  check_no_row_precedes(text, header.start, "event", header.has_names,
-                        [&](const CsvFields& row) { return is_event_row(row, header); });
+  const PrecedingRowTests tests{
+      .is_data_row = [&](std::string_view record,
+                         const CsvFields& row) { return is_event_row(row, header) || is_event_text(record); },
+      .is_header =
+          [&](const CsvFields& row) {
+            return header.has_names && std::max(count_named_columns(row, options), count_named_columns(row, {})) >= 2;
+          },
+      .is_row_of_table = is_event_of_table};
+  check_no_row_precedes(text, header.start, "event", header.has_names, tests);
   return header;
 }
 

@@ -32,10 +32,18 @@ struct CsvHeader {
 [[nodiscard]] std::optional<TableStart> find_table_start(std::string_view text,
                                                          const std::function<std::size_t(const CsvFields&)>& get_score);
 
-// Sorting or reversing a file moves its header down, and the rows above it must not be skipped as a title. Throws an
-// InputError that calls such a row `noun`.
+struct PrecedingRowTests {
+  // Of a line, and of its fields under the table's delimiter.
+  std::function<bool(std::string_view, const CsvFields&)> is_data_row;
+  // Of the header of another table, and of that header with a later row.
+  std::function<bool(const CsvFields&)> is_header;
+  std::function<bool(const CsvFields&, const CsvFields&)> is_row_of_table;
+};
+
+// Sorting, reversing or concatenating files puts rows above the header, and they must not be skipped as a title. Throws
+// an InputError that calls such a row `noun`.
 void check_no_row_precedes(std::string_view text, const TableStart& start, std::string_view noun, bool has_names,
-                           const std::function<bool(const CsvFields&)>& is_data_row);
+                           const PrecedingRowTests& tests);
 
 // The header of a trade file is the first row that names the most event columns. If `options` select all of them by
 // number, the table needs none. Throws InputError if a column is missing or ambiguous, or an event precedes the table.

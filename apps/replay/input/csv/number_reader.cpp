@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <limits>
 
+#include "replay/input/event.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 
@@ -23,11 +25,13 @@ constexpr auto kCurrencySigns = std::to_array<std::string_view>(
 
 char get_other_separator(char separator) { return separator == '.' ? ',' : '.'; }
 
-// Removes `mark` from a number whose integer part it divides into groups of three digits.
+// Removes `mark` from a number whose integer part it divides into groups of three digits. A number with an exponent
+// has no groups.
 std::optional<std::string> remove_grouping(std::string_view text, std::string_view mark) {
   const std::size_t sign_bytes = text.starts_with('-') || text.starts_with('+') ? 1 : 0;
   const std::size_t first_mark = text.find_first_not_of(kDigits, sign_bytes);
-  if (first_mark == sign_bytes || first_mark > sign_bytes + kGroupDigits || text[sign_bytes] == '0') {
+  if (first_mark == sign_bytes || first_mark > sign_bytes + kGroupDigits || text[sign_bytes] == '0' ||
+      text.find_first_of("eE") != std::string_view::npos) {
     return std::nullopt;
   }
   std::string plain(text.substr(0, first_mark));
@@ -93,6 +97,23 @@ std::optional<MoneyText> split_currency_sign(std::string_view text) {
 }
 
 }  // namespace
+
+double estimate_magnitude(std::string_view text) {
+  if (std::ranges::none_of(text, is_digit)) {
+    return 0;
+  }
+  try {
+    const std::int64_t value = NumberReader(',', std::nullopt).read_money(text, kPriceDecimals, "", 0);
+    return std::abs(static_cast<double>(value)) / kPriceScale;
+  } catch (const InputError&) {
+    return 0;
+  }
+}
+
+bool has_negative_sign(std::string_view text) {
+  const std::optional<MoneyText> money = split_currency_sign(text);
+  return remove_negation(money ? money->number : text).has_value();
+}
 
 NumberReader::NumberReader(char delimiter, std::optional<char> decimal_separator, std::string_view currency_sign)
     : delimiter_(delimiter),

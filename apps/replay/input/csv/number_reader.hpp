@@ -13,6 +13,11 @@
 
 namespace rankscan::replay {
 
+// The magnitude of a value under either decimal separator, or 0 if it is not a number.
+[[nodiscard]] double estimate_magnitude(std::string_view text);
+// Whether the number `text` is written as in "-5", "$-5", "−5", "(5)" or "5-".
+[[nodiscard]] bool has_negative_sign(std::string_view text);
+
 class NumberReader {
  public:
   NumberReader(char delimiter, std::optional<char> decimal_separator, std::string_view currency_sign = {});

@@ -18,31 +18,6 @@
 namespace rankscan::replay {
 namespace {
 
-std::string_view get_first_value(const CsvRow& row) {
-  return *std::ranges::find_if_not(row.fields, &std::string_view::empty);
-}
-
-// Whether `row` may hold an event of a table with other columns or another delimiter. A sentence has no side between
-// delimiters, and at most one number, as in "Created on March 15, 2031".
-bool has_event_values(const CsvRow& row) {
-  int number_count = 0;
-  bool has_phrase = false;
-  for (std::string_view field : row.fields) {
-    while (!field.empty()) {
-      const std::string_view part = field.substr(0, field.find_first_of(",;\t|"));
-      field.remove_prefix(std::min(part.size() + 1, field.size()));
-      const std::string_view value = trim_field(part);
-      if (find_side(value, {}) != nullptr) {
-        return true;
-      }
-      const bool is_phrase = value.find(' ') != std::string_view::npos && std::ranges::any_of(value, is_letter);
-      has_phrase = has_phrase || is_phrase;
-      number_count += !is_phrase && looks_like_number(value) ? 1 : 0;
-    }
-  }
-  return number_count > (has_phrase ? 1 : 0);
-}
-
 // Sets `convention` if it is unset. Returns whether it equals `value`.
 bool follows_convention(std::optional<bool>& convention, bool value) {
   if (!convention) {
@@ -56,6 +31,7 @@ bool follows_convention(std::optional<bool>& convention, bool value) {
 RowParser::RowParser(const CsvHeader& header, const CsvOptions& options, std::string_view currency_sign)
     : header_(header),
       columns_(header.columns),
+      shape_(columns_.names, header.start.delimiter, header.has_names),
       numbers_(header.start.delimiter, options.decimal_separator, currency_sign),
       selector_(columns_),
       books_(columns_),
@@ -63,11 +39,12 @@ RowParser::RowParser(const CsvHeader& header, const CsvOptions& options, std::st
       has_signed_quantities_(options.has_signed_quantities) {}
 
 std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& symbols) {
+  check_is_no_other_header(row);
   // A header does not end a footer, which may be the title of a section such as "Cancelled orders".
-  if (skip_footer(row) || is_repeated_header(row)) {
+  if (skip_footer(row) || shape_.is_repeated_header(row)) {
     return std::nullopt;
   }
-  check_field_count(row);
+  shape_.check_field_count(row);
   if (selector_.is_filtered(row)) {
     ++filtered_row_count_;
     return std::nullopt;
@@ -97,8 +74,7 @@ std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& sy
 
 void RowParser::finish() const {
   numbers_.finish();
-  const bool has_rows = has_trailing_delimiter_.has_value();
-  if (columns_.fields[kSideColumn] == kNoField && has_rows && !has_signed_quantities_) {
+  if (columns_.fields[kSideColumn] == kNoField && shape_.has_rows() && !has_signed_quantities_) {
     if (columns_.possible_side_field != kNoField) {
       throw InputError(
           fmt::format("no column is named \"side\" and no quantity is negative; if {0} holds the side, pass "
@@ -112,8 +88,8 @@ void RowParser::finish() const {
 }
 
 std::size_t RowParser::get_revision() const noexcept {
-  return numbers_.get_revision() + selector_.get_revision() + (footer_line_ != 0 ? 1 : 0) +
-         (has_trailing_delimiter_ ? 1 : 0) + (has_negative_sales_ ? 1 : 0) + (has_signed_quantities_ ? 1 : 0);
+  return numbers_.get_revision() + selector_.get_revision() + shape_.get_revision() + (has_negative_sales_ ? 1 : 0) +
+         (has_signed_quantities_ ? 1 : 0);
 }
 
 std::string_view RowParser::get_value(const CsvRow& row, Column column) const {
@@ -126,62 +102,34 @@ const Side* RowParser::read_side(const CsvRow& row) const {
   return field < row.fields.size() ? find_side(row.fields[field], columns_.side_values) : nullptr;
 }
 
-bool RowParser::is_repeated_header(const CsvRow& row) const {
-  return header_.has_names && std::ranges::equal(row.fields, columns_.names, equals_ignoring_case);
+// Its columns may be in another order, so a filter must not skip it.
+void RowParser::check_is_no_other_header(const CsvRow& row) const {
+  if (looks_like_number(get_value(row, kQuantityColumn)) || looks_like_number(get_value(row, kPriceColumn)) ||
+      shape_.is_repeated_header(row)) {
+    return;
+  }
+  const CsvFields fields(row.fields.begin(), row.fields.end());
+  const auto known_name_count = std::ranges::count_if(columns_.fields, [&](std::size_t field) {
+    return header_.has_names && field != kNoField && !columns_.names[field].empty() &&
+           std::ranges::count(fields, normalize_name(columns_.names[field]), normalize_name) > 0;
+  });
+  if (known_name_count >= 2 || count_named_columns(fields, {}) >= 3) {
+    throw_row_error(row, "the row is a header with other columns than line {}; put each table in a file of its own",
+                    header_.start.line);
+  }
 }
 
-// A sentence may contain the delimiter, but has neither a side, a quantity nor a price.
-bool RowParser::is_text_row(const CsvRow& row) const {
-  const bool has_one_value = std::ranges::count(row.fields, "") + 1 == std::ssize(row.fields);
-  return (has_one_value || row.fields.size() < columns_.names.size()) &&
-         std::ranges::any_of(get_first_value(row), is_letter) && read_side(row) == nullptr &&
-         !looks_like_number(get_value(row, kQuantityColumn)) && !looks_like_number(get_value(row, kPriceColumn)) &&
-         !has_event_values(row);
-}
-
-// A footer begins with several words after an empty row, which distinguishes it from the truncated last row of a table.
 bool RowParser::skip_footer(const CsvRow& row) {
+  if (shape_.get_footer_line() == 0 && !row.follows_empty_row) {
+    return false;
+  }
   // A filter can remove a section and its title, if their rows have as many fields as the header.
-  const auto is_filtered = [&] { return row.fields.size() >= columns_.names.size() && selector_.is_filtered(row); };
-  if (footer_line_ != 0) {
-    if (!is_text_row(row) && !is_filtered()) {
-      throw_row_error(row,
-                      "the table continues after the text in line {}, which may begin a section with another meaning; "
-                      "remove that text or that section",
-                      footer_line_);
-    }
-    return true;
+  if (row.fields.size() >= columns_.names.size() && selector_.is_filtered(row)) {
+    return shape_.get_footer_line() != 0;
   }
-  if (row.follows_empty_row && get_first_value(row).find(' ') != std::string_view::npos && is_text_row(row) &&
-      !is_filtered()) {
-    footer_line_ = row.line;
-  }
-  return footer_line_ != 0;
-}
-
-// An unquoted delimiter or a missing field shifts the columns. A row may therefore lack only unnamed fields at its end,
-// and may have one more empty field than the header only if all rows do.
-void RowParser::check_field_count(const CsvRow& row) {
-  const CsvFields& names = columns_.names;
-  const std::string_view delimiter(&header_.start.delimiter, 1);
-  const std::size_t field_count = row.fields.size();
-  const bool has_trailing_delimiter = field_count == names.size() + 1 && row.fields.back().empty();
-  const bool is_complete = field_count <= names.size() &&
-                           std::all_of(names.begin() + field_count, names.end(), std::mem_fn(&std::string::empty));
-  if (!is_complete && !has_trailing_delimiter) {
-    throw_row_error(row,
-                    "the row {} has {} fields, but the {} has {}; quote values that contain {}, or correct the row",
-                    quote_value(fmt::format("{}", fmt::join(row.fields, delimiter))), field_count,
-                    header_.has_names ? "header" : "first row", names.size(), quote_value(delimiter));
-  }
-  if (!follows_convention(has_trailing_delimiter_, has_trailing_delimiter)) {
-    throw_row_error(row, "the row has {} fields, but the rows above it have {}; quote values that contain {}",
-                    field_count, names.size() + (has_trailing_delimiter ? 0 : 1), quote_value(delimiter));
-  }
-  if (names.back().empty() && !get_field(row, names.size() - 1).empty()) {
-    throw_row_error(row, "the last field, {}, has no header; name its column, or quote values that contain {}",
-                    quote_value(row.fields[names.size() - 1]), quote_value(delimiter));
-  }
+  return shape_.skip_footer(row, shape_.is_text_row(row) && read_side(row) == nullptr &&
+                                     !looks_like_number(get_value(row, kQuantityColumn)) &&
+                                     !looks_like_number(get_value(row, kPriceColumn)));
 }
 
 // A filter is advised only for a row that has no value with which it could change a book.

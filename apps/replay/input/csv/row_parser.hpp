@@ -15,6 +15,7 @@
 #include "replay/input/csv/row_time.hpp"
 #include "replay/input/csv/side.hpp"
 #include "replay/input/csv/symbol_table.hpp"
+#include "replay/input/csv/table_shape.hpp"
 #include "replay/input/event.hpp"
 
 namespace rankscan::replay {
@@ -40,17 +41,15 @@ class RowParser {
   // unchanged gives the same event in every later state without a footer.
   [[nodiscard]] std::size_t get_revision() const noexcept;
   // The first line of the text below the table, or 0.
-  [[nodiscard]] std::uint64_t get_footer_line() const noexcept { return footer_line_; }
+  [[nodiscard]] std::uint64_t get_footer_line() const noexcept { return shape_.get_footer_line(); }
   [[nodiscard]] std::uint64_t get_filtered_row_count() const noexcept { return filtered_row_count_; }
   [[nodiscard]] std::string_view get_currency_sign() const noexcept { return numbers_.get_currency_sign(); }
 
  private:
   [[nodiscard]] std::string_view get_value(const CsvRow& row, Column column) const;
   [[nodiscard]] const Side* read_side(const CsvRow& row) const;
-  [[nodiscard]] bool is_repeated_header(const CsvRow& row) const;
-  [[nodiscard]] bool is_text_row(const CsvRow& row) const;
+  void check_is_no_other_header(const CsvRow& row) const;
   [[nodiscard]] bool skip_footer(const CsvRow& row);
-  void check_field_count(const CsvRow& row);
   [[noreturn]] void throw_unknown_side(const CsvRow& row) const;
   std::int64_t read_value(const CsvRow& row, Column column);
   void check_is_unused(const CsvRow& row, Column column, std::string_view advice);
@@ -64,14 +63,13 @@ class RowParser {
 
   const CsvHeader& header_;
   const CsvColumns& columns_;
+  TableShape shape_;
   NumberReader numbers_;
   RowSelector selector_;
   BookReader books_;
   bool is_reversed_;
-  std::uint64_t footer_line_ = 0;
   std::uint64_t filtered_row_count_ = 0;
   // The conventions of the file. Each is set once.
-  std::optional<bool> has_trailing_delimiter_;
   std::optional<bool> has_negative_sales_;
   bool has_signed_quantities_;  // Without a side column: an option or a negative quantity has confirmed it.
 };

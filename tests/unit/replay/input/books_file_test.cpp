@@ -19,8 +19,8 @@ TEST(BooksFileTest, ReadsBackEveryNameAndValue) {
   constexpr Int128 kMaxValue = std::numeric_limits<Int128>::max();
   for (const std::string account : {"", "=7\x1F"}) {
     std::vector<NamedBook> books;
-    for (const char* symbol :
-         {"A", "a", "=1+1", "'=1+1", "'", "-", "@x", "\"B\", Inc", "C;D", "Bäcker AG", "symbol", "TOTAL"}) {
+    for (const char* symbol : {"A", "a", "=1+1", "'=1+1", "'", "-", "@x", "\"B\", Inc", "C;D", "C;=D;'E;\"=F;",
+                               "Bäcker AG", "symbol", "TOTAL"}) {
       books.push_back({account + symbol, {123'400'000, kMaxValue - Int128(books.size()), -kMaxValue}});
     }
     EXPECT_TRUE(parse_books(format_books_file(books)) == books);
@@ -31,6 +31,49 @@ TEST(BooksFileTest, ReadsBackEveryNameAndValue) {
 TEST(BooksFileTest, TextStaysTextInASpreadsheet) {
   EXPECT_EQ(format_books_file(std::vector<NamedBook>{{"=A1", {-kQuantityScale, 1, 0}}}),
             "symbol,position,cash,fees\n'=A1,-1,0.0000000000000001,0\n");
+}
+
+TEST(BooksFileTest, TextStaysTextInASpreadsheetThatSplitsAtSemicolons) {
+  EXPECT_EQ(format_books_file(std::vector<NamedBook>{{"7\x1FX;=1+1;Y;-2"}}),
+            "account,symbol,position,cash,fees\n7,\"X;'=1+1;Y;'-2\",0,0,0\n");
+}
+
+TEST(BooksFileTest, ReadsAFooterAndATrailingDelimiter) {
+  for (const char* text : {"symbol,position\nA,7,\n", "symbol,position\nA,7\n\nEnd of report\n",
+                           "Date,2031-03-04\nsymbol,position,\nA,7\n"}) {
+    EXPECT_THAT(parse_books(text), ElementsAre(NamedBook{"A", {7 * kQuantityScale, 0, 0}})) << text;
+  }
+  EXPECT_THAT([] { parse_books("symbol,position\nA,7\n\nClosed books\nB,1\n"); },
+              throws_input_error("line 5: the table continues"));
+}
+
+TEST(BooksFileTest, NoBookIsSkippedAsATitle) {
+  for (const char* text :
+       {"A,400,0,0,\nsymbol,position,cash,fees,note\n", "A,400\nsymbol,position,cash,fees\n",
+        "A,0,-5,0,\nsymbol,position,cash,fees,note\n", "symbol,position\nA,400\nsymbol,position,cash,fees\nB,5,0,0\n",
+        "position;symbol\n400;A\nsymbol,position,cash,fees\nB,5,0,0\n"}) {
+    EXPECT_THAT([&] { parse_books(text); }, throws_input_error(": the book ")) << text;
+  }
+}
+
+TEST(BooksFileTest, AColumnThatMarksAPositionAsShortIsRefused) {
+  for (const char* column : {"Long/Short\nA,7,0,0,Short", "L/S\nA,7,0,0,S", "Kind\nA,7,0,0,short"}) {
+    EXPECT_THAT([&] { parse_books(std::string("symbol,position,cash,fees,") + column); },
+                throws_input_error("so the position may be short"));
+  }
+  EXPECT_EQ(parse_books("symbol,position,cash,fees,Side\nA,7,0,0,Long\nB,-7,0,0,Short\n").size(), 2U);
+}
+
+TEST(BooksFileTest, OnlyAClosingFileIsExemptFromTheDecimalComma) {
+  for (const auto& [text, thousandths] :
+       std::vector<std::pair<std::string, std::int64_t>>{{"Symbol,Position\nA,1.500\n", 1'500'000},
+                                                         {"Symbol,Position\nA,\"1,500\"\n", 1'500},
+                                                         {"symbol,position,cash,fees\nA,1.500,0,0", 1'500'000},
+                                                         {"symbol,position,cash,fees\nA,1.501,0,0\n", 1'501}}) {
+    EXPECT_THAT(read_books_file(make_temporary_file(text).get_descriptor_path(), SymbolCase::kDistinct, ','),
+                ElementsAre(NamedBook{"A", {thousandths * kQuantityScale / 1000, 0, 0}}))
+        << text;
+  }
 }
 
 TEST(BooksFileTest, ReadsFilesThatUsersWrite) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "replay/input/conversion.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/trade_input.hpp"
 #include "unit/replay/input/temporary_file.hpp"
@@ -41,6 +42,22 @@ inline auto throws_input_error(const std::string& message) {
 
 inline void expect_error(const std::string& text, const std::string& message, const CsvOptions& options = {}) {
   EXPECT_THAT([&] { convert_text(text, options); }, throws_input_error(message)) << text.substr(0, 200);
+}
+
+inline void expect_sequence_error(const std::vector<std::string>& texts, const std::string& message,
+                                  const CsvOptions& options = {}) {
+  EXPECT_THAT([&] { convert_texts(texts, options); }, throws_input_error(message)) << texts.back().substr(0, 200);
+}
+
+inline std::string read_contents(const File& file) {
+  std::string contents(file.get_size(), '\0');
+  contents.resize(file.read_at(0, std::as_writable_bytes(std::span(contents))));
+  return contents;
+}
+
+inline std::string convert_to_binary(const std::string& text, const CsvOptions& options = {}) {
+  const PreparedTradeFile prepared({{make_temporary_file(text).get_descriptor_path()}, options});
+  return read_contents(File::open_for_reading(prepared.get_path()));
 }
 
 constexpr Event make_trade(std::int64_t quantity, std::int64_t price, std::uint32_t book = 0) {

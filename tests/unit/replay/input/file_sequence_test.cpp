@@ -17,12 +17,6 @@ using testing::ElementsAre;
 
 const std::string kHeader = "symbol,side,quantity,price\n";
 
-std::string read_contents(const File& file) {
-  std::string contents(file.get_size(), '\0');
-  contents.resize(file.read_at(0, std::as_writable_bytes(std::span(contents))));
-  return contents;
-}
-
 std::string compress_gzip(const std::string& text) {
   const File file = make_temporary_file("");
   gzFile stream = gzopen(file.get_descriptor_path().c_str(), "w1");
@@ -38,11 +32,6 @@ std::string compress_zstd(const std::string& text) {
   data.resize(ZSTD_compress2(context, data.data(), data.size(), text.data(), text.size()));
   ZSTD_freeCCtx(context);
   return data;
-}
-
-std::string convert_to_binary(const std::string& text, const CsvOptions& options = {}) {
-  const PreparedTradeFile prepared({{make_temporary_file(text).get_descriptor_path()}, options});
-  return read_contents(File::open_for_reading(prepared.get_path()));
 }
 
 TEST(FileSequenceTest, JoinsFilesOfEveryFormatAndSharesTheirBooks) {
