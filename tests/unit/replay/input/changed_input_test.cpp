@@ -6,6 +6,7 @@
 #include "harness/subprocess.hpp"
 #include "replay/event_source.hpp"
 #include "replay/input/binary/trade_file.hpp"
+#include "replay/input/binary/trade_file_writer.hpp"
 #include "replay/input/conversion.hpp"
 #include "replay/input/shards/shard_reader.hpp"
 #include "unit/replay/input/csv_conversion.hpp"
@@ -49,10 +50,12 @@ class ChangedInputTest : public testing::Test {
   std::filesystem::path write_version_2_file(std::int64_t quantity) {
     std::filesystem::path path = make_path();
     const std::string symbols = "\1A";
+    TradeFileWriter fingerprinter(nullptr);
+    fingerprinter.append_events(std::array{make_trade(quantity, 1)});
     TradeFileHeader header{.version = 2,
                            .symbol_table_bytes = 2,
                            .event_count = 1,
-                           .fingerprint = static_cast<std::uint64_t>(quantity),
+                           .fingerprint = fingerprinter.finish({"A"}).fingerprint,
                            .symbol_table_checksum = compute_symbol_table_checksum(symbols)};
     header.header_checksum = compute_header_checksum(header);
     std::array<StoredEvent, 1> events;

@@ -79,7 +79,7 @@ TEST(AmountTest, FeesRoundingAndOtherCurrenciesExplainADifference) {
   const std::string header = "Total,Commission,Exchange rate," + kHeader;
   for (const char* row :
        {"-14.2,,,A,buy,7,2", "10.95,9.95,,A,buy,1,1", "0.01,,,A,buy,0.001,1", "2107,,150.5,A,buy,7,2",
-        "14,,100,A,buy,7,200", ",,,A,buy,7,2", "7,,,A,buy,7,0.01", "\"1,400\",,,A,buy,7,200", "90,,,A,dividend,,2"}) {
+        "14,,100,A,buy,7,200", ",,,A,buy,7,2", "7,,,A,buy,7,0.013", "\"1,400\",,,A,buy,7,200", "90,,,A,dividend,,2"}) {
     EXPECT_THAT(convert_text(header + row), SizeIs(1)) << row;
   }
   const std::string text = "Total," + kHeader + "2107,A,buy,7,2\n";
@@ -280,7 +280,7 @@ TEST(DuplicateTest, ARowIsComparedWithExactlyTheDocumentedNumberOfRows) {
     expected.push_back(make_trade(row, 1));
   }
   expect_error(text + format_row(kOldestRow, ""), fmt::format("repeats the identifier of line {},", kOldestRow + 2));
-  EXPECT_THAT(convert_text(text + format_row(kOldestRow - 1, "")), SizeIs(kRowCount + 1));
+  expect_error(text + format_row(kOldestRow - 1, ""), "which is more than 65536 rows earlier");
   expect_error(text + format_row(kOldestRow - 1, "Bust"), "none of the 65536 rows before it");
   expected.erase(expected.begin() + kOldestRow);
   EXPECT_TRUE(convert_text(text + format_row(kOldestRow, "Bust")) == expected);
