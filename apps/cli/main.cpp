@@ -13,6 +13,7 @@
 #include "cli/convert_command.hpp"
 #include "cli/error_report.hpp"
 #include "cli/keygen_command.hpp"
+#include "cli/option_values.hpp"
 #include "cli/plan_command.hpp"
 #include "cli/records_command.hpp"
 #include "cli/replay_command.hpp"
@@ -41,14 +42,6 @@ std::string describe_parse_error(const CLI::App* app, const CLI::Error& error) {
                                   unknown.front().starts_with('-') && unknown.front() != "--";
   return has_unknown_option ? CLI::FailureMessage::simple(app, CLI::ExtrasError({unknown.front()}))
                             : CLI::FailureMessage::simple(app, error);
-}
-
-// An unset shell variable must not silently select a default, such as no --output.
-void reject_empty_values(CLI::App& command) {
-  for (CLI::Option* option : command.get_options()) {
-    option->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
-  }
-  for (CLI::App* subcommand : command.get_subcommands({})) reject_empty_values(*subcommand);
 }
 
 // A result that a full disk has truncated is a failure.
@@ -91,7 +84,7 @@ int run_command(int argc, char** argv) {
     add_plan_command(app);
     add_keygen_command(app);
   }
-  reject_empty_values(app);
+  reject_missing_values(app, {argv, argv + argc});
 
   try {
     app.parse(argc, argv);

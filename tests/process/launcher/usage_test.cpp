@@ -50,6 +50,15 @@ TEST(Usage, AnEmptyValueDoesNotSelectADefault) {
   EXPECT_EQ(run_rankscan("run -n 1 -- printf <%s>", {"", "a"}).standard_output, "[0] <><a>\n");
 }
 
+TEST(Usage, AnOptionWithoutAValueDoesNotConsumeTheNextArgument) {
+  expect_usage_error("replay -n 2 --generate 10 --output= --fee-bps=1", "--output: the value is missing");
+  expect_usage_error("replay -n 2 --generate 10 --output --verify", "--output: the value is missing");
+  expect_usage_error("convert --symbol= first.csv second.csv all.bin", "--symbol: the value is empty");
+  expect_usage_error("run -n 1 --trace= env true", "--trace: the value is empty");
+  EXPECT_EQ(run_rankscan("run -n 1 -- printf <%s> --trace=").standard_output, "[0] <--trace=>\n");
+  EXPECT_EQ(run_rankscan("run -n 1 printf <%s> --trace=").standard_output, "[0] <--trace=>\n");
+}
+
 TEST(Usage, AZeroTimeoutAndANanLossAreRefused) {
   expect_usage_error("run -n 2 --timeout 0 -- true", "--timeout: expected a positive duration, or none");
   expect_usage_error("run -n 2 --recover-timeout 0s -- true", "--recover-timeout: expected a positive duration");
