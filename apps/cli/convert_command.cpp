@@ -11,6 +11,7 @@
 #include "replay/event_source.hpp"
 #include "replay/input/conversion.hpp"
 #include "replay/input/shards/shard_format.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -101,6 +102,7 @@ void add_convert_command(CLI::App& app) {
     check_usage(*options, command->count("--generate") > 0);
     // A write past the file size limit then fails with an error, and the incomplete output is removed.
     std::signal(SIGXFSZ, SIG_IGN);
+    raise_descriptor_limit(0, "the shards");
     const replay::EventSummary summary = convert_events(*options);
     fmt::print("events: {}, books: {}, fingerprint: {:016x}\n", summary.event_count, summary.book_names.size(),
                summary.fingerprint);

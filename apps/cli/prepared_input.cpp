@@ -42,6 +42,16 @@ void check_output_paths(const ReplayInputOptions& options, const LaunchOptions& 
   }
 }
 
+// As in "--opening <(cat books.csv) --closing books.csv", where no path shows that the two are one file.
+void check_is_not_piped_closing_file(const ReplayInputOptions& options, const std::vector<replay::NamedBook>& books) {
+  const std::string& path = options.closing_path;
+  if (!std::filesystem::is_regular_file(options.opening_path) && std::filesystem::is_regular_file(path) &&
+      !std::filesystem::is_empty(path) && replay::read_books_file(path) == books) {
+    throw CLI::ValidationError("--closing",
+                               fmt::format("{} has the books of --opening, and would be overwritten", path));
+  }
+}
+
 // Other hosts may have copies, so the job starts without these.
 void report_unusable_shards(const replay::ShardReader& shards) {
   const std::vector<std::string> messages = shards.list_shard_errors();
@@ -66,8 +76,10 @@ void fit_launch_to_books(std::uint64_t book_count, LaunchOptions& launch) {
   replay::check_job_memory(size, replay::read_available_memory());
 }
 
-void check_same_naming(const std::vector<std::string>& opening_names, const std::vector<std::string>& traded_names,
+void check_same_naming(const replay::BookTable& opening, const replay::EventSummary& trades,
                        replay::SymbolCase symbol_case) {
+  const std::vector<std::string>& opening_names = opening.names;
+  const std::vector<std::string>& traded_names = trades.book_names;
   if (opening_names.empty() || traded_names.empty()) {
     return;
   }
@@ -80,8 +92,8 @@ void check_same_naming(const std::vector<std::string>& opening_names, const std:
   // Upper case cannot be applied to the symbols of a converted file, so they must match as they are.
   replay::SymbolTable symbols(symbol_case == replay::SymbolCase::kUpper ? replay::SymbolCase::kConsistent
                                                                         : symbol_case);
-  std::ignore = symbols.add_stored_books(opening_names);
-  std::ignore = symbols.add_stored_books(traded_names);
+  std::ignore = symbols.add_stored_books(opening_names, opening.properties);
+  std::ignore = symbols.add_stored_books(traded_names, trades.properties);
 }
 
 }  // namespace
@@ -150,12 +162,14 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
 void PreparedInput::prepare_opening_books(const ReplayInputOptions& options, replay::InputConfig& config) {
   const replay::CsvOptions& csv = options.files.csv;
   const bool is_upper_case = csv.symbol_case == replay::SymbolCase::kUpper;
-  const std::vector<replay::NamedBook> books = replay::read_books_file(
-      options.opening_path, is_upper_case ? csv.symbol_case : replay::SymbolCase::kDistinct, csv.decimal_separator);
-  std::vector<std::string> names(books.size());
-  std::ranges::transform(books, names.begin(), &replay::NamedBook::name);
+  replay::BookTable opening;
+  const std::vector<replay::NamedBook> books =
+      replay::read_books_file(options.opening_path, is_upper_case ? csv.symbol_case : replay::SymbolCase::kDistinct,
+                              csv.decimal_separator, &opening.properties);
+  check_is_not_piped_closing_file(options, books);
+  std::ranges::transform(books, std::back_inserter(opening.names), &replay::NamedBook::name);
   try {
-    check_same_naming(names, replay::open_event_reader(config)->get_summary().book_names, csv.symbol_case);
+    check_same_naming(opening, replay::open_event_reader(config)->get_summary(), csv.symbol_case);
   } catch (const replay::InputError& error) {
     throw replay::InputError(fmt::format("--opening {}: {}", options.opening_path, error.what()));
   }

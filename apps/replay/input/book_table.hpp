@@ -9,17 +9,18 @@
 
 namespace rankscan::replay {
 
-// 01/02/2024 has two readings, and only the whole file can tell which one is meant.
-enum DateOrder : std::size_t { kDayFirst, kMonthFirst, kDateOrderCount };
+// 01/02/2024 has two readings and 01/02/24 three, and only the whole input can tell which one is meant.
+enum DateOrder : std::size_t { kDayFirst, kMonthFirst, kYearFirst, kDateOrderCount };
 
 // The time of a CSV row. It is only compared with others, and never enters a result.
 struct RowTime {
-  // Only times of one scale are comparable. The values are stored.
+  // The values are stored.
   enum class Scale : std::uint8_t { kNone, kNumber, kTimeOfDay, kCalendar };
 
   std::array<double, kDateOrderCount> values{};  // Seconds, except for kNumber. NaN for a reading that is no date.
   Scale scale = Scale::kNone;
-  bool is_whole_day = false;  // A date without a time of day.
+  bool is_whole_day = false;    // A date without a time of day.
+  std::uint16_t word_hash = 0;  // Of the unknown words beside a time of day, such as a zone. It is not stored.
 };
 
 // Of those events of a book that have a time.
@@ -28,9 +29,16 @@ struct TimeRange {
   RowTime last;
 };
 
+// What all rows of a book must share, whatever their files and columns. Zeros mean that no row has stated it.
+struct BookProperties {
+  std::array<char, 8> currency{};  // In upper case, and truncated.
+  std::uint64_t owner_hash = 0;    // Of an account that is not part of the book's name.
+};
+
 struct BookTable {
-  std::vector<std::string> names;      // In order of first appearance.
-  std::vector<TimeRange> time_ranges;  // By book. Books beyond its end have no times.
+  std::vector<std::string> names;          // In order of first appearance.
+  std::vector<TimeRange> time_ranges;      // By book. Books beyond its end have no times.
+  std::vector<BookProperties> properties;  // Likewise.
 };
 
 }  // namespace rankscan::replay

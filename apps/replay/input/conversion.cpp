@@ -8,7 +8,7 @@ namespace {
 EventSummary write_events(const EventProducer& produce_events, File& output) {
   TradeFileWriter writer(&output);
   BookTable books = produce_events([&](std::span<const Event> events) { writer.append_events(events); });
-  return writer.finish(std::move(books.names), std::move(books.time_ranges));
+  return writer.finish(std::move(books.names), std::move(books.time_ranges), std::move(books.properties));
 }
 
 }  // namespace

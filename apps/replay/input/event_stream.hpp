@@ -24,8 +24,9 @@ struct EventSummary {
   std::uint64_t event_count = 0;
   // A hash of the events and book names. CSV files that differ only in formatting have the same fingerprint.
   std::uint64_t fingerprint = 0;
-  std::vector<std::string> book_names;  // In order of first appearance.
-  std::vector<TimeRange> time_ranges;   // As in BookTable. The fingerprint does not cover them.
+  std::vector<std::string> book_names;     // In order of first appearance.
+  std::vector<TimeRange> time_ranges;      // As in BookTable. The fingerprint does not cover them.
+  std::vector<BookProperties> properties;  // Likewise.
 };
 
 // The fingerprint of generated events does not cover their book count, so an input is identified by both.
@@ -60,6 +61,9 @@ class EventReader {
   // Returns the events at the start of `range`: at least one, valid until the next call. Throws std::out_of_range if
   // `range` is empty or ends after the last event.
   [[nodiscard]] std::span<const Event> read_events(EventRange range);
+
+  // Reads all events, if only the fingerprint can show that some are from another file.
+  virtual void check_fingerprint() {}
 
   // Checks that the events of `plan` are available, and reads ahead of them from now on.
   virtual void prepare_reads(const ReadPlan& /*plan*/) {}

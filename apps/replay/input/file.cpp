@@ -181,12 +181,20 @@ void File::sync() const {
   }
 }
 
+void File::sync_file_system() const {
+  if (::syncfs(descriptor_.get()) != 0) {
+    throw_file_error("synchronise the file system of", name_);
+  }
+}
+
 void sync_parent_directory(const std::filesystem::path& path) {
   try {
     File::open_for_reading(std::filesystem::absolute(path).parent_path()).sync();
   } catch (const std::system_error& error) {
-    // Some network file systems cannot synchronise a directory.
-    if (error.code() != std::errc::invalid_argument) {
+    // A directory of mode 0300 cannot be opened. Some network file systems cannot synchronise a directory.
+    if (error.code() == std::errc::permission_denied) {
+      File::open_for_reading(path).sync_file_system();
+    } else if (error.code() != std::errc::invalid_argument) {
       throw;
     }
   }

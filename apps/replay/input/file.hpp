@@ -56,6 +56,7 @@ class File {
   void truncate(std::uint64_t size);
   // Synchronises a file, or a directory that was opened for reading, to disk.
   void sync() const;
+  void sync_file_system() const;
 
  private:
   File(int descriptor, std::string name);

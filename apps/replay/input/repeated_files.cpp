@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <cmath>
 #include <filesystem>
 #include <set>
 #include <utility>
 
 #include "replay/hash.hpp"
+#include "replay/input/csv/row_time.hpp"
 #include "replay/input/input_error.hpp"
 
 namespace rankscan::replay {
@@ -24,30 +26,40 @@ void check_distinct_paths(const std::vector<std::string>& paths) {
   }
 }
 
-void RepeatedFileChecker::hash_events(std::span<const Event> events, const RowTime& time, std::uint64_t id_hash) {
-  if (current_file_.event_count == 0) {
-    current_file_.first_time = time;
-    current_file_.first_id_hash = id_hash;
-  }
+void RepeatedFileChecker::hash_events(std::span<const Event> events, int count) {
+  current_file_.row_count += events.size();
   for (const Event& event : events) {
-    const std::uint64_t seed =
-        (current_file_.event_count++ * kMaxBookCount + event.book) * 8 + static_cast<std::uint64_t>(event.kind);
-    current_file_.event_hash += hash_object(std::array{event.quantity, event.price}, hash_object(seed));
+    const std::uint64_t seed = std::uint64_t{event.book} * 8 + static_cast<std::uint64_t>(event.kind);
+    current_file_.event_hash +=
+        static_cast<std::uint64_t>(count) * hash_object(std::array{event.quantity, event.price}, hash_object(seed));
   }
 }
 
-void RepeatedFileChecker::finish_file(const std::string& name) {
+void RepeatedFileChecker::add_details(const RowTime& time, std::uint64_t id_hash) {
+  RowTime& earliest_time = current_file_.earliest_time;
+  if (earliest_time.scale == RowTime::Scale::kNone) {
+    earliest_time = time;
+  }
+  for (std::size_t order = 0; is_enabled_ && order < kDateOrderCount && time.scale == earliest_time.scale; ++order) {
+    earliest_time.values[order] = std::fmin(earliest_time.values[order], time.values[order]);
+  }
+  if (id_hash != 0 && (current_file_.least_id_hash == 0 || id_hash < current_file_.least_id_hash)) {
+    current_file_.least_id_hash = id_hash;
+  }
+}
+
+void RepeatedFileChecker::finish_file(const std::string& name, std::uint64_t total_skipped_count) {
   FileSignature file = std::exchange(current_file_, {});
-  if (file.event_count == 0) {
+  const std::uint64_t skipped_count = total_skipped_count - std::exchange(total_skipped_count_, total_skipped_count);
+  if (file.event_hash == 0) {
     return;
   }
   for (auto [entry, end] = earlier_files_.equal_range(file.event_hash); entry != end; ++entry) {
     const FileSignature& earlier = entry->second;
-    const bool has_other_time = file.first_time.scale == earlier.first_time.scale &&
-                                hash_object(file.first_time.values) != hash_object(earlier.first_time.values);
     const bool has_other_id =
-        file.first_id_hash != 0 && earlier.first_id_hash != 0 && file.first_id_hash != earlier.first_id_hash;
-    if (!has_other_time && !has_other_id) {
+        file.least_id_hash != 0 && earlier.least_id_hash != 0 && file.least_id_hash != earlier.least_id_hash;
+    if (skipped_count < file.row_count && !has_other_id &&
+        may_be_same_time(file.earliest_time, earlier.earliest_time)) {
       throw InputError(
           fmt::format("{} has the same events as {}, so they would be applied twice; give only one of these files",
                       name, earlier.name));

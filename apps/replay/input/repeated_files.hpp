@@ -15,33 +15,38 @@ namespace rankscan::replay {
 // Throws InputError if two of `paths` lead to one file or directory.
 void check_distinct_paths(const std::vector<std::string>& paths);
 
-// Two files with equal events are distinct only if their first events have different times or identifiers.
+// A file is compared as it would be converted by itself, whatever the order of its rows. Two files with equal events
+// are distinct only if their earliest times or their least identifiers differ.
 class RepeatedFileChecker {
  public:
   // A disabled checker accepts every file, and costs no time.
   explicit RepeatedFileChecker(bool is_enabled) : is_enabled_(is_enabled) {}
 
-  // In the first call for a file, `time` and `id_hash` are those of events[0], or unset.
-  void add_events(std::span<const Event> events, const RowTime& time = {}, std::uint64_t id_hash = 0) {
+  // Each of `events` is a row that adds `count` such events to the file.
+  void add_events(std::span<const Event> events, int count = 1) {
     if (is_enabled_) {
-      hash_events(events, time, id_hash);
+      hash_events(events, count);
     }
   }
-  // Throws InputError if the events since the previous call repeat a file.
-  void finish_file(const std::string& name);
+  // Either may be unset.
+  void add_details(const RowTime& time, std::uint64_t id_hash = 0);
+  // Throws InputError if the rows since the previous call repeat a file, unless all were skipped or cancelled.
+  // `total_skipped_count` includes the earlier files.
+  void finish_file(const std::string& name, std::uint64_t total_skipped_count);
 
  private:
   struct FileSignature {
     std::string name;
-    std::uint64_t event_count = 0;
-    std::uint64_t event_hash = 0;  // A sum over the events, so that parts of a file can be hashed separately.
-    RowTime first_time;
-    std::uint64_t first_id_hash = 0;
+    std::uint64_t row_count = 0;
+    std::uint64_t event_hash = 0;  // A sum over the events, so that a cancellation can be subtracted.
+    RowTime earliest_time;
+    std::uint64_t least_id_hash = 0;
   };
 
-  void hash_events(std::span<const Event> events, const RowTime& time, std::uint64_t id_hash);
+  void hash_events(std::span<const Event> events, int count);
 
   bool is_enabled_;
+  std::uint64_t total_skipped_count_ = 0;
   FileSignature current_file_;
   std::unordered_multimap<std::uint64_t, FileSignature> earlier_files_;  // By event_hash.
 };

@@ -1,11 +1,24 @@
 #include "replay/input/text.hpp"
 
 #include <fmt/format.h>
+#include <utf8proc.h>
 
 #include <array>
+#include <cstdlib>
+#include <memory>
+#include <new>
 
 namespace rankscan::replay {
 namespace {
+
+std::string map_unicode(decltype(&utf8proc_NFC) mapping, const std::string& text) {
+  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> result(
+      mapping(reinterpret_cast<const utf8proc_uint8_t*>(text.c_str())), &std::free);
+  if (!result) {
+    throw std::bad_alloc();
+  }
+  return reinterpret_cast<const char*>(result.get());
+}
 
 bool is_visible_ascii(char character) { return character > ' ' && character <= '~'; }
 
@@ -51,6 +64,10 @@ bool is_printable_utf8(std::string_view text) {
   const auto escape_count = std::ranges::count(text, '"') + std::ranges::count(text, '\\');
   return fmt::format("{:?}", text).size() == text.size() + 2 + escape_count;
 }
+
+std::string compose_unicode(const std::string& text) { return map_unicode(utf8proc_NFC, text); }
+
+std::string fold_unicode(const std::string& text) { return map_unicode(utf8proc_NFKC_Casefold, text); }
 
 std::string quote_value(std::string_view text) {
   constexpr std::size_t kMaxQuotedBytes = 100;

@@ -49,6 +49,10 @@ inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 [[nodiscard]] bool is_printable_utf8(std::string_view text);
 
+// `text` is valid UTF-8. The first gives its form NFC, and the second NFKC without letter case.
+[[nodiscard]] std::string compose_unicode(const std::string& text);
+[[nodiscard]] std::string fold_unicode(const std::string& text);
+
 // Quotes a value for an error message, shortened and with control characters escaped.
 [[nodiscard]] std::string quote_value(std::string_view text);
 

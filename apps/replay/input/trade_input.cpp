@@ -12,6 +12,7 @@
 #include "replay/input/csv/csv_reader.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/shards/shard_reader.hpp"
+#include "replay/input/text.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -53,6 +54,32 @@ void check_accounts(const std::string& path, const std::vector<std::string>& boo
   }
 }
 
+// The ranks read such an input as it is.
+void check_symbol_case(const std::string& path, const std::vector<std::string>& book_names, SymbolCase symbol_case) {
+  for (const std::string& name : book_names) {
+    if (symbol_case == SymbolCase::kUpper && !std::ranges::equal(name, name, {}, to_upper)) {
+      throw InputError(
+          fmt::format("{} is already converted, and has {}; apply the option with `rankscan convert --symbol-case "
+                      "upper INPUT OUTPUT`",
+                      path, describe_book(split_book_name(name))));
+    }
+  }
+}
+
+// The count of events cannot show that a file was truncated within its last value.
+void check_final_line_end(const CsvColumns& columns, char last_character) {
+  const std::size_t last_field = columns.names.size() - 1;
+  const bool is_used = std::ranges::count(columns.fields, last_field) > 0 || columns.account_field == last_field ||
+                       std::ranges::count(columns.extra_symbol_fields, last_field) > 0;
+  if (is_used && last_character != '\n' && last_character != '\r' && last_character != '"') {
+    throw InputError(
+        fmt::format("the last line has no line end, so --expect-events cannot show that its {} is complete; copy the "
+                    "file again, or "
+                    "add the line end if it is",
+                    quote_value(columns.names.back())));
+  }
+}
+
 class FileSequenceReader {
  public:
   FileSequenceReader(const TradeInput& input, const EventSink& sink)
@@ -67,7 +94,7 @@ class FileSequenceReader {
     } else if (const std::optional<File> binary_file = read_csv_or_spool(path)) {
       read_stored_events(path, binary_file->get_descriptor_path());
     }
-    context_.repeated_files.finish_file(path);
+    context_.repeated_files.finish_file(path, context_.recent_events.get_ineffective_row_count());
     check_accounts(path, context_.symbols.get_book_names(), !input_.csv.account_column.empty());
   }
 
@@ -85,7 +112,8 @@ class FileSequenceReader {
       throw InputError(fmt::format("--where and --where-not leave none of the {} rows", filtered_row_count_));
     }
     check_event_count(event_count_, input_.expected_event_count);
-    return {context_.symbols.get_book_names(), context_.time_order.get_time_ranges()};
+    return {context_.symbols.get_book_names(), context_.time_order.get_time_ranges(),
+            context_.symbols.get_properties()};
   }
 
  private:
@@ -130,10 +158,16 @@ class FileSequenceReader {
     has_used_symbol_option_ = has_used_symbol_option_ || !header.columns.symbol.empty();
     CsvReader reader(chunks.get_name(), header, input_.csv, context_,
                      std::min(std::thread::hardware_concurrency(), kMaxThreadCount));
+    char last_character = '\n';
     while (!chunks.peek_text().empty()) {
-      reader.add_chunk(chunks.take_chunk());
+      std::string chunk = chunks.take_chunk();
+      last_character = chunk.back();
+      reader.add_chunk(std::move(chunk));
     }
     const std::uint64_t filtered_row_count = reader.finish();
+    if (input_.expected_event_count && !chunks.is_compressed() && reader.get_footer_line() == 0) {
+      check_final_line_end(header.columns, last_character);
+    }
     filtered_row_count_ += filtered_row_count;
     if (reader.get_footer_line() != 0) {
       input_.on_notice(fmt::format("{}: the text from line {} on is skipped as a footer", chunks.get_name(),
@@ -148,8 +182,10 @@ class FileSequenceReader {
     check_no_csv_option(name, input_.csv);
     try {
       const std::unique_ptr<EventReader> reader = open_stored_events(path);
+      reader->check_fingerprint();
       const EventSummary& summary = reader->get_summary();
-      const std::vector<std::uint32_t> books = context_.symbols.add_stored_books(summary.book_names);
+      const std::vector<std::uint32_t> books =
+          context_.symbols.add_stored_books(summary.book_names, summary.properties);
       if (input_.csv.row_order != RowOrder::kFile) {
         context_.time_order.begin_file(name, "");
         for (std::size_t book = 0; book < summary.time_ranges.size(); ++book) {
@@ -157,13 +193,15 @@ class FileSequenceReader {
         }
         context_.time_order.finish_file();
       }
+      for (const TimeRange& range : summary.time_ranges) {
+        context_.repeated_files.add_details(range.first);
+      }
+      context_.recent_events.begin_file(name, "");
       BookRenumbering renumbering(books);
       reader->copy_events({0, summary.event_count}, [&](std::span<const Event> stored_events) {
-        const std::uint32_t book = stored_events.front().book;
         const std::span<const Event> events = renumbering.renumber_events(stored_events);
         context_.recent_events.add_events(events);
-        context_.repeated_files.add_events(
-            events, book < summary.time_ranges.size() ? summary.time_ranges[book].first : RowTime());
+        context_.repeated_files.add_events(events);
       });
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}: {}", name, error.what()));
@@ -214,6 +252,7 @@ BookTable read_reversed_files(const TradeInput& input, const EventSink& sink) {
         books[event.book] = static_cast<std::uint32_t>(table.names.size());
         table.names.push_back(summary.book_names[event.book]);
         table.time_ranges.push_back(reversed.time_ranges[event.book]);
+        table.properties.push_back(reversed.properties[event.book]);
       }
       event.book = books[event.book];
     }
@@ -247,7 +286,9 @@ EventSummary check_stored_input(const TradeInput& input) {
   check_symbol_option(input.csv, false);
   const std::unique_ptr<EventReader> reader = open_stored_events(path);
   check_accounts(path, reader->get_summary().book_names, !input.csv.account_column.empty());
+  check_symbol_case(path, reader->get_summary().book_names, input.csv.symbol_case);
   check_event_count(reader->get_summary().event_count, input.expected_event_count);
+  reader->check_fingerprint();
   return reader->get_summary();
 }
 

@@ -1,6 +1,7 @@
 // The replay's input through the command line: CSV options, shards, and the books between two nights.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -192,6 +193,73 @@ TEST_F(ReplayInput, TheClosingFileReplacesOnlyAnotherClosingFileAndOnlyOnSuccess
   expect_failure(command + "@/books.csv", "overflow");
   EXPECT_EQ(read_file(get_path("books.csv")), "symbol,position,cash,fees\nA,1,-1,0\n");
   EXPECT_EQ(read_file(get_path("notes.txt")), "keep");
+}
+
+TEST_F(ReplayInput, ConvertsIntoADirectoryThatCannotBeRead) {
+  write_file("trades.csv", kHeader + "A,buy,1,1\n");
+  std::filesystem::create_directory(get_path("output"));
+  std::filesystem::permissions(get_path("output"),
+                               std::filesystem::perms::owner_write | std::filesystem::perms::owner_exec);
+  std::vector<std::string> arguments = make_rankscan_command("convert");
+  arguments.insert(arguments.end(), {get_path("trades.csv"), get_path("output/trades.bin")});
+  if (::geteuid() == 0) {
+    arguments.insert(arguments.begin(),
+                     {"/usr/bin/setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"});
+  }
+  const ProcessResult result = Subprocess(arguments).wait();
+  std::filesystem::permissions(get_path("output"), std::filesystem::perms::owner_all);
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_TRUE(std::filesystem::exists(get_path("output/trades.bin")));
+}
+
+TEST_F(ReplayInput, ConvertsToMoreShardsThanItMayOpenFiles) {
+  const ProcessResult result =
+      Subprocess({"/bin/bash", "-c", R"(ulimit -n 64 && "$0" convert --generate 9000 -n 90 "$1")",
+                  make_rankscan_command("convert").front(), get_path("shards")})
+          .wait();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(replay_input("-n 1 --fee-bps 2.5 --trades @/shards")["books"],
+            replay_input("-n 1 --generate 9000")["books"]);
+}
+
+TEST_F(ReplayInput, OpeningBooksHaveTheCurrencyOfTheirTrades) {
+  write_file("trades.csv", kHeader + "A,sell,100,JPY 1500\n");
+  const std::string command = "replay -n 1 --trades @/trades.csv --opening @/opening.csv";
+  for (const char* text :
+       {"symbol,position,cash\nA,100,USD -1000\n", "symbol,position,cash,fees,Ccy\nA,100,-1000,0,USD\n"}) {
+    write_file("opening.csv", text);
+    expect_failure(command, "a book has one currency");
+  }
+  write_file("opening.csv", "symbol,position,cash\nA,100,-¥1000\n");
+  expect_success(command);
+}
+
+TEST_F(ReplayInput, TheClosingFileReplacesNoTypedFile) {
+  write_file("trades.csv", kHeader + "A,buy,1,1\n");
+  for (const std::string text :
+       {"symbol,position,cash,fees,note\nB,1,2,3,typed\n", "symbol,position,cash,fees\nB,1,2.50,3\n",
+        "symbol,position,cash,fees\nB,1,2,3\nsymbol,position,cash,fees\nB,2,2,3\n"}) {
+    write_file("typed.csv", text);
+    expect_failure("replay -n 1 --trades @/trades.csv --closing @/typed.csv", "is not a closing file");
+    EXPECT_EQ(read_file(get_path("typed.csv")), text);
+  }
+}
+
+TEST_F(ReplayInput, TheClosingFileReplacesNeitherARedirectionNorAPipedOpeningFile) {
+  const std::string books = "symbol,position,cash,fees\nB,1,2,3\n";
+  write_file("trades.csv", kHeader + "A,buy,1,1\n");
+  write_file("books.csv", books);
+  for (const auto& [options, message] : std::vector<std::pair<std::string, std::string>>{
+           {"--closing /dev/stdout >> books.csv", "is the target of a redirection"},
+           {"--closing /dev/fd/7 7>> books.csv", "is the target of a redirection"},
+           {"--opening <(cat books.csv) --closing books.csv", "has the books of --opening"}}) {
+    const std::string script = R"(cd "$1" && "$0" replay -n 1 --trades trades.csv )" + options;
+    const ProcessResult result =
+        Subprocess({"/bin/bash", "-c", script, make_rankscan_command("replay").front(), get_path("")}).wait();
+    EXPECT_NE(result.exit_status, 0) << options;
+    EXPECT_THAT(result.standard_error, HasSubstr(message));
+    EXPECT_EQ(read_file(get_path("books.csv")), books);
+  }
 }
 
 }  // namespace

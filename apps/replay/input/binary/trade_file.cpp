@@ -7,6 +7,7 @@
 
 #include "base/rank_placement.hpp"
 #include "replay/input/binary/time_table.hpp"
+#include "replay/input/binary/trade_file_writer.hpp"
 #include "replay/input/input_error.hpp"
 
 namespace rankscan::replay {
@@ -27,8 +28,7 @@ TradeFile::TradeFile(const std::filesystem::path& path)
               read_symbol_table(file_, offset, header_.symbol_table_bytes, header_.symbol_table_checksum)};
   offset += header_.symbol_table_bytes;
   if (has_keys()) {
-    summary_.time_ranges = read_time_table(file_, offset, summary_.book_names.size());
-    key_table_offset_ = offset + get_time_table_bytes(summary_.book_names.size());
+    key_table_offset_ = offset + read_time_table(file_, offset, header_.version, summary_);
     offset = key_table_offset_ + count_blocks() * sizeof(BlockKey);
   }
   check_file_size(file_, offset);
@@ -70,6 +70,17 @@ BlockKey TradeFile::read_key(std::uint64_t block) {
     cached_keys_ = std::move(keys);
   }
   return cached_keys_[block - first_cached_block_] ^ static_cast<BlockKey>(header_.fingerprint);
+}
+
+void TradeFile::check_fingerprint() {
+  if (has_keys()) {
+    return;
+  }
+  TradeFileWriter fingerprinter(nullptr);
+  copy_events({0, summary_.event_count}, [&](std::span<const Event> events) { fingerprinter.append_events(events); });
+  if (fingerprinter.finish(summary_.book_names).fingerprint != header_.fingerprint) {
+    throw_corrupt(file_, "its events do not match its fingerprint, so another file may have overwritten some");
+  }
 }
 
 // Without keys, the events of another file have valid checksums. A write updates the file's times before its contents,

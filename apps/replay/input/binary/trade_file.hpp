@@ -22,6 +22,7 @@ class TradeFile final : public EventReader {
   explicit TradeFile(const std::filesystem::path& path);
 
   [[nodiscard]] const EventSummary& get_summary() const noexcept override { return summary_; }
+  void check_fingerprint() override;
   void prepare_reads(const ReadPlan& plan) override;
 
  private:

@@ -54,13 +54,16 @@ void TradeFileWriter::append_events(std::span<const Event> events) {
   }
 }
 
-EventSummary TradeFileWriter::finish(std::vector<std::string> book_names, std::vector<TimeRange> time_ranges) {
+EventSummary TradeFileWriter::finish(std::vector<std::string> book_names, std::vector<TimeRange> time_ranges,
+                                     std::vector<BookProperties> properties) {
   RANKSCAN_ASSERT(book_names.size() <= kMaxBookCount);
   append_block(std::span(block_).first(header_.event_count % kBlockEventCount));
   const std::string table = encode_book_names(book_names);
   extend_fingerprint(std::as_bytes(std::span(table)));
   append_bytes(std::as_bytes(std::span(table)));
-  append_bytes(encode_time_table(time_ranges, book_names.size()));
+  EventSummary summary{header_.event_count, header_.fingerprint, std::move(book_names), std::move(time_ranges),
+                       std::move(properties)};
+  append_bytes(encode_time_table(summary));
   for (BlockKey& key : keys_) {
     key ^= static_cast<BlockKey>(header_.fingerprint);
   }
@@ -69,7 +72,7 @@ EventSummary TradeFileWriter::finish(std::vector<std::string> book_names, std::v
   header_.symbol_table_checksum = compute_symbol_table_checksum(table);
   header_.header_checksum = compute_header_checksum(header_);
   write_bytes(0, std::as_bytes(std::span(&header_, 1)));
-  return {header_.event_count, header_.fingerprint, std::move(book_names), std::move(time_ranges)};
+  return summary;
 }
 
 }  // namespace rankscan::replay

@@ -17,8 +17,9 @@ static_assert(std::endian::native == std::endian::little, "the structures are st
 
 // The first byte is not text, and the line end detects a transfer in text mode.
 inline constexpr std::array<char, 8> kTradeFileMagic{'\x89', 'R', 'S', 'T', 'R', 'D', '\r', '\n'};
-// Version 2 added accounts and dividends with a quantity, and version 3 the time table and the key table.
-inline constexpr std::uint32_t kTradeFileVersion = 3;
+// Version 2 added accounts and dividends with a quantity, version 3 the time table and the key table, and version 4 the
+// properties of the books.
+inline constexpr std::uint32_t kTradeFileVersion = 4;
 inline constexpr std::size_t kMaxSymbolTableBytes = kMaxBookCount * (1 + kMaxSymbolBytes);
 
 // The fingerprint is chained over blocks of this many events.

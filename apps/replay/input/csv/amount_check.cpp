@@ -1,45 +1,22 @@
 #include "replay/input/csv/amount_check.hpp"
 
 #include <algorithm>
-#include <array>
-#include <charconv>
 #include <cmath>
+#include <span>
+
+#include "replay/input/csv/number_reader.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-constexpr double kLeastMultiplier = 1.9;    // A smaller ratio may come from charges that have no column.
+constexpr std::array<char, 2> kSeparators{'.', ','};
 constexpr double kRatioTolerance = 0.05;    // For charges and accrued interest.
 constexpr double kRoundingTolerance = 0.5;  // An amount may be rounded to whole units.
+constexpr double kMaxUnlistedCharge = 50;   // A minimum commission.
+constexpr double kMaxChargedRatio = 1.9;    // No charge, tax or ordinary exchange rate doubles an amount.
+constexpr double kMaxChargeRatio = 0.1;     // A smaller amount may itself be a charge.
 constexpr double kLeastFraction = 0.0005;
-
-// The magnitude of a number if its last separator is the decimal one, and if that separates a group of three digits. It
-// depends on no convention of the file, so every thread gets the same. Both are 0 for text without digits.
-std::array<double, 2> estimate_magnitudes(std::string_view text) {
-  double digits = 0;
-  double divisor = 0;  // Until a separator is found.
-  int exponent = 0;
-  for (std::size_t index = 0; index < text.size(); ++index) {
-    const char character = text[index];
-    if (is_digit(character)) {
-      digits = digits * 10 + (character - '0');
-      divisor *= 10;
-    } else if ((character == '.' || character == ',') && index + 1 < text.size() && is_digit(text[index + 1])) {
-      divisor = 1;
-    } else if (to_upper(character) == 'E' && index > 0 && is_digit(text[index - 1])) {
-      text.remove_prefix(index + (text.substr(index + 1).starts_with('+') ? 2 : 1));
-      std::from_chars(text.begin(), text.end(), exponent);
-      break;
-    }
-  }
-  const double magnitude = digits / std::max(divisor, 1.0) * (exponent == 0 ? 1 : std::pow(10.0, exponent));
-  return {magnitude, divisor == 1000 && exponent == 0 ? digits : magnitude};
-}
-
-bool is_near(double amount, double expected, double fees = 0) {
-  const double slack = kRoundingTolerance + fees;
-  return amount < expected * kLeastMultiplier + slack && amount > expected / kLeastMultiplier - slack;
-}
+constexpr std::size_t kMaxFeeColumnCount = 10;
 
 bool is_power_of_ten(double ratio, double tolerance) {
   return std::abs(ratio / std::pow(10.0, std::round(std::log10(ratio))) - 1) < tolerance;
@@ -51,57 +28,178 @@ bool is_certain_multiplier(double ratio) {
   return ratio > 1 && (is_power_of_ten(ratio, kChargeTolerance) || std::abs(ratio - std::round(ratio)) < 1e-6);
 }
 
-bool is_explained(const CsvRow& row, const CsvColumns& columns, double amount, double notional) {
-  double fees = 0;
-  for (const std::size_t field : columns.fee_fields) {
-    fees += estimate_magnitudes(get_field(row, field))[0];
-  }
-  return is_near(amount, notional, fees) || std::ranges::any_of(columns.exchange_rate_fields, [&](std::size_t field) {
-           const double rate = estimate_magnitudes(get_field(row, field))[0];
-           return rate > 0 && (is_near(amount, notional * rate, fees) || is_near(amount, notional / rate, fees));
-         });
-}
+// One event under one decimal separator.
+class AmountComparison {
+ public:
+  AmountComparison(const CsvRow& row, const CsvColumns& columns, const Event& event, char separator)
+      : row_(row),
+        columns_(columns),
+        event_(event),
+        separator_(separator),
+        price_(std::abs(static_cast<double>(event.price)) / kPriceScale),
+        notional_(std::abs(static_cast<double>(event.quantity)) / kQuantityScale * price_) {}
 
-}  // namespace
-
-void check_trade_amount(const CsvRow& row, const CsvColumns& columns, const Event& trade) {
-  const double quantity = std::abs(static_cast<double>(trade.quantity)) / kQuantityScale;
-  const double notional = quantity * std::abs(static_cast<double>(trade.price)) / kPriceScale;
-  std::size_t scaled_field = kNoField;
-  double ratio = 0;
-  for (const std::size_t field : columns.amount_fields) {
-    for (const double amount : estimate_magnitudes(get_field(row, field))) {
-      // "Amount" also names a number of units.
-      if (amount == 0 || notional == 0 || (std::abs(amount / quantity - 1) < 1e-9 && !is_near(amount, notional))) {
+  // Returns the field of an amount that contradicts the event, or kNoField.
+  [[nodiscard]] std::size_t find_contradiction() const {
+    std::size_t contradicting_field = kNoField;
+    for (const std::size_t field : columns_.amount_fields) {
+      const double amount = read_amount(field);
+      if (amount == 0 || price_ == 0 || (notional_ == 0 && event_.kind == EventKind::kTrade)) {
         continue;
       }
-      if (is_near(amount, notional) || is_explained(row, columns, amount, notional)) {
-        return;
+      if (notional_ == 0 ? !is_price_of_whole_position(amount) : is_explained(amount)) {
+        return kNoField;
       }
-      const bool is_scaled = amount > notional || (amount > notional * kLeastFraction &&
-                                                   is_power_of_ten(amount / notional, kRatioTolerance));
-      // The message takes the comma of "1,400" for a group separator.
-      const bool is_likelier_reading =
-          scaled_field == field && get_field(row, field).find('.') == std::string_view::npos;
-      if (is_scaled && (scaled_field == kNoField || is_likelier_reading)) {
-        scaled_field = field;
-        ratio = amount / notional;
+      // A column such as "Cost" may hold a charge.
+      const double ratio = amount / notional_;
+      const bool may_be_charge =
+          notional_ != 0 && ratio < kMaxChargeRatio &&
+          (ratio < kLeastFraction || !(is_power_of_ten(ratio, kRatioTolerance) || may_be_multiplier(ratio)));
+      if (!may_be_charge && contradicting_field == kNoField) {
+        contradicting_field = field;
       }
     }
+    return contradicting_field;
   }
-  if (scaled_field != kNoField) {
-    const std::string name = quote_value(columns.names[scaled_field]);
-    throw_row_error(
-        row,
-        "column {} is {}, which is {:.4g} times quantity times price, but a trade costs quantity times price; multiply "
-        "the prices by the contract multiplier{}",
-        name, quote_value(get_field(row, scaled_field)), ratio,
+
+  [[nodiscard]] std::string describe_contradiction(std::size_t field) const {
+    const std::string name = quote_value(columns_.names[field]);
+    const std::string subject =
+        fmt::format("line {}: column {} is {}", row_.line, name, quote_value(get_field(row_, field)));
+    if (event_.kind != EventKind::kTrade) {
+      return fmt::format("{}, which does not confirm that the price is for one unit; {}", subject,
+                         event_.kind == EventKind::kDividend
+                             ? "write the total payment as the price, with quantity 1"
+                             : "write the price of one unit, and leave the amount empty");
+    }
+    const double ratio = read_amount(field) / notional_;
+    return fmt::format(
+        "{}, which is {:.4g} times quantity times price, but a trade costs quantity times price; multiply the prices "
+        "by "
+        "the contract multiplier{}",
+        subject, ratio,
         is_certain_multiplier(ratio)
             ? ""
             : fmt::format(
                   " if there is one, or pass --ignore-column {} if another currency or a charge causes the difference",
                   name));
   }
+
+ private:
+  [[nodiscard]] double read_amount(std::size_t field) const {
+    return estimate_magnitude(get_field(row_, field), separator_);
+  }
+
+  // The position is unknown here, so only a placeholder and a total can be recognised.
+  [[nodiscard]] bool is_price_of_whole_position(double amount) const {
+    return (price_ == 1 && event_.kind != EventKind::kCloseOut) ||
+           (amount < price_ * kMaxChargedRatio && amount > price_ / kMaxChargedRatio);
+  }
+
+  // Whether some of `fee_fields` add up to `difference`. A file may list both the parts of a fee and their sum.
+  [[nodiscard]] bool is_sum_of_fees(double difference, double tolerance,
+                                    std::span<const std::size_t> fee_fields) const {
+    if (std::abs(difference) < tolerance || fee_fields.empty()) {
+      return std::abs(difference) < tolerance;
+    }
+    const double fee = read_amount(fee_fields.front());
+    return (fee != 0 && is_sum_of_fees(difference - fee, tolerance, fee_fields.subspan(1))) ||
+           is_sum_of_fees(difference, tolerance, fee_fields.subspan(1));
+  }
+
+  [[nodiscard]] bool is_near(double amount, double expected) const {
+    const auto fee_fields =
+        std::span(columns_.fee_fields).first(std::min(columns_.fee_fields.size(), kMaxFeeColumnCount));
+    const double tolerance = expected * kRatioTolerance + kRoundingTolerance;
+    // The fees of a small sale may exceed its proceeds.
+    return is_sum_of_fees(std::abs(amount - expected), tolerance, fee_fields) ||
+           is_sum_of_fees(amount + expected, tolerance, fee_fields);
+  }
+
+  [[nodiscard]] bool is_explained(double amount) const {
+    if (is_near(amount, notional_) || std::ranges::any_of(columns_.exchange_rate_fields, [&](std::size_t field) {
+          const double rate = estimate_magnitudes(get_field(row_, field))[0];
+          return rate > 0 && (is_near(amount, notional_ * rate) || is_near(amount, notional_ / rate));
+        })) {
+      return true;
+    }
+    const double ratio = amount / notional_;
+    const bool is_within_charges = ratio < kMaxChargedRatio && ratio > 1 / kMaxChargedRatio;
+    if (event_.kind != EventKind::kTrade) {
+      return is_within_charges;  // A dividend is paid less tax.
+    }
+    return ratio < kMaxChargedRatio && !may_be_multiplier(ratio) && !is_power_of_ten(ratio, kRatioTolerance) &&
+           (std::abs(amount - notional_) < kMaxUnlistedCharge || columns_.has_other_currency ||
+            has_other_currency_sign());
+  }
+
+  [[nodiscard]] bool has_other_currency_sign() const {
+    return std::ranges::any_of(columns_.amount_fields, [&](std::size_t field) {
+      const std::string_view sign = find_currency_sign(get_field(row_, field));
+      return !sign.empty() && sign != find_currency_sign(get_field(row_, columns_.fields[kPriceColumn]));
+    });
+  }
+
+  const CsvRow& row_;
+  const CsvColumns& columns_;
+  const Event& event_;
+  char separator_;
+  double price_;
+  double notional_;
+};
+
+}  // namespace
+
+bool may_be_multiplier(double ratio) {
+  constexpr double kTolerance = 0.0005;
+  const double quarters = 4 * ratio / std::pow(10.0, std::floor(std::log10(ratio)));
+  const double step = quarters < 5.5 ? 1 : 2;
+  return std::abs(quarters - step * std::round(quarters / step)) < kTolerance * quarters;
+}
+
+void AmountChecker::check_event(const CsvRow& row, const Event& event) {
+  const std::size_t likely_index = delimiter_ == ';' ? 1 : 0;
+  const AmountComparison likely(row, columns_, event, kSeparators[likely_index]);
+  const AmountComparison other(row, columns_, event, kSeparators[1 - likely_index]);
+  const std::size_t likely_field = likely.find_contradiction();
+  const std::size_t other_field = other.find_contradiction();
+  if (likely_field != kNoField && other_field != kNoField) {
+    throw InputError(likely.describe_contradiction(likely_field));
+  }
+  const bool is_likely = likely_field != kNoField;
+  const std::size_t field = is_likely ? likely_field : other_field;
+  const std::size_t index = is_likely ? likely_index : 1 - likely_index;
+  if (field == kNoField) {
+    return;
+  }
+  const bool has_groups = get_field(row, field).find(kSeparators[index]) == std::string_view::npos;
+  if (std::optional<DeferredError>& error = deferred_errors_[index]; !error || (has_groups && !error->has_groups)) {
+    error = {(is_likely ? likely : other).describe_contradiction(field), has_groups};
+  }
+}
+
+void AmountChecker::finish(std::optional<char> decimal_separator) const {
+  if (!decimal_separator && delimiter_ == ',') {
+    decimal_separator = '.';
+  }
+  for (std::size_t index = 0; index < kSeparators.size(); ++index) {
+    const std::optional<DeferredError>& error = deferred_errors_[index];
+    if (error && decimal_separator == kSeparators[index]) {
+      throw InputError(error->message);
+    }
+    if (error && !decimal_separator && error->has_groups) {
+      throw InputError(fmt::format("{}. If that amount has three decimals, pass --decimal-separator {}", error->message,
+                                   index == 0 ? "comma" : "point"));
+    }
+  }
+}
+
+std::size_t AmountChecker::get_revision() const noexcept {
+  std::size_t revision = 0;
+  for (const std::optional<DeferredError>& error : deferred_errors_) {
+    revision += !error ? 0 : error->has_groups ? 2 : 1;
+  }
+  return revision;
 }
 
 }  // namespace rankscan::replay

@@ -1,5 +1,10 @@
-// Compares a trade with the amount that its row states, which reveals a contract multiplier that has no column.
+// Compares an event with the amount that its row states, which reveals a contract multiplier that has no column.
 #pragma once
+
+#include <array>
+#include <cstddef>
+#include <optional>
+#include <string>
 
 #include "replay/input/csv/csv_columns.hpp"
 #include "replay/input/csv/csv_row.hpp"
@@ -7,8 +12,33 @@
 
 namespace rankscan::replay {
 
-// Throws InputError if no amount of `row` is near quantity times price, and one is a multiple or a decimal fraction of
-// it that the row's fees and exchange rates do not explain.
-void check_trade_amount(const CsvRow& row, const CsvColumns& columns, const Event& trade);
+// Whether `ratio` is as round as 0.01, 0.5, 1.25 or 50.
+[[nodiscard]] bool may_be_multiplier(double ratio);
+
+// Its methods throw InputError.
+class AmountChecker {
+ public:
+  // `columns` outlives the checker.
+  AmountChecker(const CsvColumns& columns, char delimiter) : columns_(columns), delimiter_(delimiter) {}
+
+  // Fails unless an amount of `row` is near quantity times price, or its fees, exchange rates or currency explain the
+  // difference. An amount such as 150,500 depends on the decimal separator, so it may fail only in finish().
+  void check_event(const CsvRow& row, const Event& event);
+  void finish(std::optional<char> decimal_separator) const;
+
+  // As RowParser::get_revision.
+  [[nodiscard]] std::size_t get_revision() const noexcept;
+
+ private:
+  // The first row that fails under one decimal separator only.
+  struct DeferredError {
+    std::string message;
+    bool has_groups = false;  // Its amount is an integer under that separator.
+  };
+
+  const CsvColumns& columns_;
+  char delimiter_;
+  std::array<std::optional<DeferredError>, 2> deferred_errors_;  // Under a decimal point, and a decimal comma.
+};
 
 }  // namespace rankscan::replay

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "replay/input/csv/book_properties.hpp"
 #include "replay/input/csv/column_names.hpp"
+#include "replay/input/csv/number_reader.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -38,12 +40,7 @@ std::uint32_t BookReader::read_book(const CsvRow& row, bool is_trade, SymbolTabl
   }
   try {
     const std::uint32_t book = symbols.find_or_add_book(name);
-    for (const std::size_t field : columns_.owner_fields) {
-      symbols.check_property(book, BookProperty::kOwner, columns_.names[field], get_field(row, field));
-    }
-    for (const std::size_t field : columns_.currency_fields) {
-      symbols.check_property(book, BookProperty::kCurrency, columns_.names[field], get_field(row, field));
-    }
+    check_properties(row, name, book, symbols);
     if (is_trade) {
       check_contract(row, name, book, symbols);
     }
@@ -62,6 +59,36 @@ std::string_view BookReader::read_symbol(const CsvRow& row) {
   symbol_ = symbol;
   append_values(row, columns_.names, columns_.extra_symbol_fields, symbol_);
   return symbol_;
+}
+
+void BookReader::check_properties(const CsvRow& row, const BookName& name, std::uint32_t book,
+                                  SymbolTable& symbols) const {
+  for (const BookProperty property : {BookProperty::kOwner, BookProperty::kCurrency}) {
+    const bool is_owner = property == BookProperty::kOwner;
+    for (const std::size_t field : is_owner ? columns_.owner_fields : columns_.currency_fields) {
+      const std::string& column = columns_.names[field];
+      const std::string_view value = get_field(row, field);
+      const std::optional<std::string> first_value = symbols.record_property(book, property, column, value);
+      if (!first_value) {
+        continue;
+      }
+      std::string advice =
+          fmt::format("a book has one currency, so select one with --where {}", quote_filter(column, *first_value));
+      if (is_owner) {
+        advice =
+            fmt::format("pass --account-column {0} for one book for each account, or --ignore-column {0} to net them",
+                        quote_value(column));
+      } else if (equals_ignoring_case(value, *first_value)) {
+        advice = "a book has one currency, so write all its prices in one unit";
+      }
+      throw InputError(fmt::format("column {} is {}, but {} in an earlier row of {}; {}", quote_value(column),
+                                   quote_value(value), quote_value(*first_value), describe_book(name), advice));
+    }
+  }
+  // A column may have the currency of the account, but a sign is that of the price.
+  const std::string_view sign = find_currency_sign(get_field(row, columns_.fields[kPriceColumn]));
+  symbols.merge_properties(book, {encode_currency(sign.empty() ? get_field(row, columns_.currency_field) : sign),
+                                  hash_owner(get_field(row, columns_.owner_field))});
 }
 
 void BookReader::check_contract(const CsvRow& row, const BookName& name, std::uint32_t book, SymbolTable& symbols) {

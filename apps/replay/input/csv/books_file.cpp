@@ -7,6 +7,7 @@
 #include <cmath>
 #include <random>
 
+#include "replay/input/csv/book_properties.hpp"
 #include "replay/input/csv/chunk_reader.hpp"
 #include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/csv_header.hpp"
@@ -40,6 +41,9 @@ class BookRowParser {
       : names_(start.fields),
         account_field_(find_field(names_, "account")),
         symbol_field_(find_field(names_, "symbol")),
+        currency_field_(
+            std::ranges::find_if(names_, [](const std::string& name) { return kCurrencyNames.matches_name(name); }) -
+            names_.begin()),
         shape_(names_, start.delimiter, true),
         numbers_(start.delimiter, decimal_separator),
         symbols_(symbol_case) {
@@ -79,7 +83,12 @@ class BookRowParser {
       }
     }
     check_position_sign(row);
+    const std::string_view sign = find_currency_sign(get_field(row, value_fields_[kCash]));
+    symbols_.merge_properties(static_cast<std::uint32_t>(books_.size() - 1),
+                              {encode_currency(sign.empty() ? get_field(row, currency_field_) : sign)});
   }
+
+  [[nodiscard]] const std::vector<BookProperties>& get_properties() const { return symbols_.get_properties(); }
 
   std::vector<NamedBook> finish() && {
     numbers_.finish();
@@ -136,6 +145,7 @@ class BookRowParser {
   const CsvFields& names_;
   std::size_t account_field_;
   std::size_t symbol_field_;
+  std::size_t currency_field_;  // Beyond the names if there is none.
   std::array<std::size_t, kStateSize> value_fields_{};
   TableShape shape_;
   NumberReader numbers_;
@@ -210,7 +220,7 @@ std::filesystem::path make_temporary_path(const std::filesystem::path& path) {
 }  // namespace
 
 std::vector<NamedBook> read_books_file(const std::filesystem::path& path, SymbolCase symbol_case,
-                                       std::optional<char> decimal_separator) {
+                                       std::optional<char> decimal_separator, std::vector<BookProperties>* properties) {
   try {
     ChunkReader chunks(path);
     const std::optional<TableStart> start = find_table_start(chunks.peek_text(), count_known_columns);
@@ -239,6 +249,9 @@ std::vector<NamedBook> read_books_file(const std::filesystem::path& path, Symbol
       tokenizer.parse_text(chunks.take_chunk());
     }
     tokenizer.finish();
+    if (properties != nullptr) {
+      *properties = parser.get_properties();
+    }
     return std::move(parser).finish();
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "rankscan/affine.hpp"
+#include "replay/input/book_table.hpp"
 #include "replay/input/csv/csv_options.hpp"
 #include "replay/input/event.hpp"
 
@@ -24,10 +25,12 @@ struct NamedBook {
   friend bool operator==(const NamedBook&, const NamedBook&) = default;
 };
 
-// The names are distinct. The formatting may vary as that of a trade file may.
+// The names are distinct. The formatting may vary as that of a trade file may. `properties` gets the
+// currency that the file states for each book.
 [[nodiscard]] std::vector<NamedBook> read_books_file(const std::filesystem::path& path,
                                                      SymbolCase symbol_case = SymbolCase::kDistinct,
-                                                     std::optional<char> decimal_separator = std::nullopt);
+                                                     std::optional<char> decimal_separator = std::nullopt,
+                                                     std::vector<BookProperties>* properties = nullptr);
 
 [[nodiscard]] std::string format_books_file(std::span<const NamedBook> books);
 

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <array>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "replay/input/csv/csv_columns.hpp"
 
@@ -17,6 +19,17 @@ struct NamePattern {
 
   [[nodiscard]] bool matches_name(std::string_view column_name) const;
 };
+
+// Upper-case words between single spaces. A final asterisk stands for any ending.
+struct WordList {
+  std::string_view words;
+
+  [[nodiscard]] bool contains_word(std::string_view word) const;
+  [[nodiscard]] bool contains_any(std::span<const std::string> candidates) const;
+};
+
+// In upper case. Words end at ASCII spaces and punctuation, and before the capital of "TradeCancel".
+[[nodiscard]] std::vector<std::string> split_words(std::string_view text);
 
 struct EventColumnNames {
   std::string_view role;
@@ -52,6 +65,24 @@ inline constexpr std::array<EventColumnNames, kColumnCount> kEventColumnNames{{
       "FILLEDPRICE EXECUTEDPRICE EXECPRICE"}},
 }};
 
+// Any other column of quantities or prices must agree with the one that is taken, unless its name shows that it is not
+// what was executed.
+inline constexpr NamePattern kExecutedValueNames{"", "FILL EXEC TRADED LAST CUM DONE DEAL MATCH AVG AVERAGE",
+                                                 "UNFILLED UNEXEC COST ENTRY OPEN POSITION DAILY MARKET"};
+inline constexpr NamePattern kQuantityWords{"", "QTY QUANTITY SHARES UNITS", "PRICE"};
+inline constexpr NamePattern kSizeWords{"", "SIZE VOL LOTS CONTRACTS", "PRICE"};
+inline constexpr NamePattern kOtherQuantityWords{
+    "",
+    "ORD ORIG TOTAL BALANCE POSITION HELD HOLD OWNED RUNNING AFTER BEFORE BID ASK OFFER QUOTE DISPLAY VISIBLE MINQ MAX "
+    "OUTSTANDING PER SIGNED ABS"};
+inline constexpr NamePattern kPriceWords{"", "PRICE PX"};
+inline constexpr NamePattern kOtherPriceWords{
+    "",
+    "LIMIT LMT STOP STRIKE TRIGGER TARGET ORD ORIG CLOS OPEN HIGH LOW MARK MTM CURRENT PREV BID ASK OFFER MID QUOTE "
+    "REF "
+    "BENCH ARRIVAL INDEX UNDERLYING SETTL COST ENTRY NET GROSS TOTAL PROFIT LOSS LIQUID CHANGE IMPROV MULT FACTOR TYPE "
+    "DATE TIME CURRENCY BASE LOCAL USD EUR GBP CHF JPY"};
+
 // Possible names of the symbol that as often name a venue, a desk or an asset class.
 inline constexpr NamePattern kCategoryNames{"MARKET BOOK PRODUCT"};
 // Columns of text that do not hold the symbol.
@@ -65,24 +96,51 @@ inline constexpr NamePattern kTimeNames{"TS TSEVENT ZEIT UHRZEIT CREATEDAT EXECU
                                         kOtherTimeParts};
 inline constexpr NamePattern kOtherTimeNames{"SD EXP", kOtherTimeParts};
 inline constexpr NamePattern kExecutionTimeNames{"", "TRADE EXEC FILL TRANSACT"};
+inline constexpr NamePattern kPlainTimeNames{"DATE TIME DATETIME TIMESTAMP DAY TD TS DATUM FECHA ZEIT UHRZEIT"};
+// When the file was made.
+inline constexpr NamePattern kReportTimeNames{"RUNDATE RUNTIME",
+                                              "REPORT STATEMENT EXPORT EXTRACT DOWNLOAD PRINT GENERAT FILE"};
 inline constexpr NamePattern kOwnerNames{"BOOK FUND CLIENT CLIENTID CUSTOMER CUSTOMERID KONTO DEPOT",
                                          "ACCOUNT ACCT PORTFOLIO",
                                          "TYPE CURRENCY BALANCE VALUE AMOUNT CONTRA COUNTERPARTY ACCOUNTING"};
-inline constexpr NamePattern kCurrencyNames{"CURRENCY CCY CURRENCYCODE CURRENCYPRIMARY TRADECURRENCY",
-                                            "PRICECURRENCY CURRENCYPRICE"};
-inline constexpr NamePattern kStatusNames{
-    "STATUS STATE ORDERSTATUS ORDERSTATE ORDSTATUS TRADESTATUS FILLSTATUS EXECTYPE UPDATETYPE"};
+inline constexpr NamePattern kAccountNumberNames{"", "ACCOUNT ACCT", "NAME ALIAS SUB"};
+inline constexpr NamePattern kAnyCurrencyNames{"CUR CURR", "CURRENCY CCY"};
+// The currency of the price.
+inline constexpr NamePattern kCurrencyNames{"CUR CURR", "CURRENCY CCY",
+                                            "FEE COMM TAX CHARGE DUTY BASE SETTL ACCOUNT REPORT TOTAL AMOUNT VALUE NET "
+                                            "GROSS COST RESULT PAIR RATE CONVERSION BUY "
+                                            "SELL"};
+inline constexpr NamePattern kPriceCurrencyNames{"", "PRICE QUOTE TRAD LOCAL"};
+inline constexpr NamePattern kStatusNames{"EXECTYPE UPDATETYPE", "STATUS STATE",
+                                          "STATEMENT ESTATE SETTL CLEARING ALLOC CONFIRM RECON REPORT PAYMENT ACCOUNT "
+                                          "CLIENT CUSTOMER TAX POSITION MARGIN MARKET "
+                                          "DATE TIME"};
 // Columns that may mark a row as the cancellation or the correction of a trade.
-inline constexpr NamePattern kRowTypeNames{"ACTION EVENT ACTIVITY TRANSACTION KIND", "TYPE"};
+inline constexpr NamePattern kRowTypeNames{
+    "ACTION EVENT ACTIVITY TRANSACTION KIND RECORDTYPE OPERATION TRADEACTION ACTIONCODE TRANSCODE TRANSACTIONCODE "
+    "ACTIVITYCODE",
+    "TYPE",
+    "ORDER ORDTYPE LIQUIDITY ACCOUNT CLIENT CUSTOMER PRICE FEE COMM TAX SETTL POSITION MARGIN VENUE MARKET CAPACITY"};
+// Columns whose values are codes of the FIX protocol: any but 0 cancels or replaces a trade.
+inline constexpr NamePattern kTransactionCodeNames{"EXECTRANSTYPE TRADEREPORTTRANSTYPE"};
+// Columns in which a word such as "Total" or "Lot" is a name or a unit.
+inline constexpr NamePattern kProperNames{
+    "NAME UNIT UOM", "SECURITY INSTRUMENT STOCK COMPANY ISSUER PARTY BROKER SYMBOL TICKER UNDERLYING"};
 // A quantity that one execution has added to its order, and one that may be the sum of the order's executions.
-inline constexpr NamePattern kExecutionQuantityNames{"LASTQTY LASTSHARES FILLQTY"};
-inline constexpr NamePattern kCumulativeQuantityNames{"CUMQTY EXECQTY", "EXECUTED FILLED", "UNFILLED UNEXECUTED NOT"};
+inline constexpr NamePattern kExecutionQuantityNames{"LASTQTY LASTQUANTITY LASTSHARES FILLQTY FILLQUANTITY FILLSIZE"};
+inline constexpr NamePattern kCumulativeQuantityNames{"CUMQTY EXECQTY", "EXECUTED FILLED CUMULATIVE CUMQ",
+                                                      "UNFILLED UNEXECUTED NOT"};
 // Taken as the quantity if no column has one of its other names.
 inline constexpr NamePattern kFilledQuantityNames{
     "FILLED FILLEDQTY FILLEDQUANTITY FILLEDSIZE QTYFILLED QUANTITYFILLED EXECQTY EXECUTEDQTY EXECUTEDQUANTITY"};
 inline constexpr NamePattern kTradeIdNames{"TID TRADENO TRADENUMBER DEALID MATCHID",
                                            "TRADEID EXECID EXECUTIONID FILLID",
                                            "ORIG RELATED PARENT REF PREV OPEN FIRST LAST BLOCK"};
+// The trade that a row cancels or corrects.
+inline constexpr NamePattern kReferenceIdNames{
+    "EXECREFID REFEXECID REFTRADEID TRADEREFID ORIGID ORIGINALID",
+    "ORIGTRADEID ORIGINALTRADEID ORIGEXECID ORIGINALEXECID ORIGEXECUTIONID ORIGINALEXECUTIONID ORIGTRANSACTIONID "
+    "ORIGINALTRANSACTIONID"};
 inline constexpr NamePattern kExecutionIdNames{"", "EXEC FILL"};
 inline constexpr NamePattern kOrderIdNames{"ORDERID ORDERNO ORDERNUMBER"};
 // Identifiers that several trades may share.
@@ -93,7 +151,8 @@ inline constexpr NamePattern kPutCallAbbreviations{"CP PC"};  // Without other t
 inline constexpr NamePattern kContractNames{
     "CP PC RIGHT EXP EXPDATE", "STRIKE EXPIR MATURITY CALLPUT PUTCALL CALLORPUT PUTORCALL OPTIONTYPE CONTRACTMONTH",
     "ORDER TIME DAYS"};
-inline constexpr NamePattern kPossibleSideNames{"", "BUY SELL SIDE"};
+inline constexpr NamePattern kPossibleSideNames{"DRCR DC LONGSHORT", "BUY SELL SIDE DIRECTION",
+                                                "PRICE AMOUNT QTY QUANTITY VALUE CURRENCY RESIDEN CONSIDER"};
 inline constexpr NamePattern kHoldingNames{"", "VALUE POSITION HOLDING BASIS BALANCE"};
 inline constexpr NamePattern kMultiplierNames{"MULTIPLIER CONTRACTMULTIPLIER CONTRACTSIZE"};
 inline constexpr NamePattern kTotalNames{"", "AMOUNT TOTAL VALUE PROCEEDS CASH"};
@@ -104,7 +163,8 @@ inline constexpr NamePattern kAmountNames{"NET GROSS COST NETCASH TRADEMONEY",
                                           "UNITS VOLUME ORDER ACCOUNT PORTFOLIO POSITION "
                                           "MARKET CUM RUNNING PROFIT GAIN LOSS PNL TOTALPL REALIZED REALISED RETURN "
                                           "BROKERAGE DUTY LEVY REBATE INTEREST MARGIN"};
-inline constexpr NamePattern kFeeNames{"", "FEE COMM TAX CHARGE DUTY LEVY BROKERAGE"};
+inline constexpr NamePattern kFeeNames{"", "FEE COMM TAX CHARGE DUTY LEVY BROKERAGE ACCRUED",
+                                       "COMMENT COMMODITY YEAR LOT"};
 inline constexpr NamePattern kExchangeRateNames{"FX RATE", "EXCHANGERATE FXRATE CONVERSIONRATE"};
 
 }  // namespace rankscan::replay

@@ -8,11 +8,13 @@
 #include <optional>
 #include <utility>
 
+#include "replay/input/csv/amount_check.hpp"
 #include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/number_reader.hpp"
-#include "replay/input/csv/row_selector.hpp"
+#include "replay/input/csv/row_mark.hpp"
 #include "replay/input/csv/row_time.hpp"
 #include "replay/input/csv/side.hpp"
+#include "replay/input/csv/time_columns.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 
@@ -44,6 +46,21 @@ FieldList find_selected_fields(const CsvFields& names, std::string_view selector
   return fields;
 }
 
+// The relative difference of `product` from the product of the factors, under the decimal separator that fits best.
+// At least 1 if any of them is 0 or no number.
+double find_product_error(std::string_view product, std::string_view first_factor, std::string_view second_factor) {
+  double error = 1;
+  if (estimate_magnitude(product) != 0 && estimate_magnitude(first_factor) != 0) {
+    for (const char separator : {'.', ','}) {
+      error = std::min(
+          error, std::abs(estimate_magnitude(first_factor, separator) * estimate_magnitude(second_factor, separator) /
+                              estimate_magnitude(product, separator) -
+                          1));
+    }
+  }
+  return error;
+}
+
 class ColumnResolver {
  public:
   ColumnResolver(const CsvFields& names, std::span<const CsvFields> sample_rows, const CsvOptions& options)
@@ -69,7 +86,11 @@ class ColumnResolver {
     resolve_filters();
     infer_time_columns();
     infer_checked_columns();
+    infer_amount_columns();
+    infer_rival_columns(kQuantityColumn);
+    infer_rival_columns(kPriceColumn);
     infer_id_column();
+    infer_mark_columns();
     return std::move(columns_);
   }
 
@@ -213,8 +234,12 @@ class ColumnResolver {
   }
 
   void check_side_values() {
-    if (!is_inferred(kSideColumn) || columns_.fields[kSideColumn] != kNoField) {
+    columns_.is_side_selected = !is_inferred(kSideColumn);
+    if (columns_.is_side_selected) {
       return;
+    }
+    if (columns_.fields[kSideColumn] != kNoField) {
+      return check_side_rivals();
     }
     const FieldList sides = find_fields_by_value([&](const CsvFields& row, std::size_t field) {
       return find_side(row[field], options_.side_values) != nullptr;
@@ -225,7 +250,32 @@ class ColumnResolver {
                       "--signed-quantities if the sign of the quantity is the side",
                       quote_name(sides[0])));
     }
-    columns_.possible_side_field = find_best_field(kPossibleSideNames);
+    columns_.possible_side_fields = find_named_fields(kPossibleSideNames);
+  }
+
+  // In a column named "Type", B and S may stand for bond and stock.
+  void check_side_rivals() const {
+    const std::size_t side_field = columns_.fields[kSideColumn];
+    if (!is_inferred_from(kSideColumn, kEventColumnNames[kSideColumn].possible) ||
+        std::ranges::any_of(sample_rows_,
+                            [&](const CsvFields& row) { return parse_row_mark(row[side_field]).direction != 0; })) {
+      return;
+    }
+    FieldList rivals = find_named_fields(kPossibleSideNames);
+    std::ranges::copy(find_fields_by_value([&](const CsvFields& row, std::size_t field) {
+                        return find_side(row[field], options_.side_values) != nullptr;
+                      }),
+                      std::back_inserter(rivals));
+    for (const std::size_t field : rivals) {
+      for (const CsvFields& row : sample_rows_) {
+        const Side* const side = find_side(row[side_field], options_.side_values);
+        const Side* const other_side = find_side(row[field], options_.side_values);
+        if (side != nullptr && side->kind == EventKind::kTrade && !is_empty_field(row[field]) &&
+            (other_side == nullptr || other_side->is_sale != side->is_sale)) {
+          throw_ambiguous(side_field, field, kSideColumn);
+        }
+      }
+    }
   }
 
   // "Amount" and "volume" name the notional as often as the quantity.
@@ -233,12 +283,18 @@ class ColumnResolver {
     if (!is_inferred_from(kQuantityColumn, kEventColumnNames[kQuantityColumn].possible)) {
       return;
     }
-    const FieldList rivals = find_fields_by_value([&](const CsvFields& row, std::size_t field) {
-      const double amount = estimate_magnitude(row[columns_.fields[kQuantityColumn]]);
-      const double price = estimate_magnitude(row[columns_.fields[kPriceColumn]]);
-      const double other = estimate_magnitude(row[field]);
-      // At a price near 1, the other column may just as well be the notional.
-      return std::abs(amount - other * price) < std::min(kNotionalTolerance * amount, std::abs(other - amount * price));
+    const FieldList rivals = find_unassigned_fields([&](std::size_t field) {
+      int match_count = 0;
+      int row_count = 0;
+      for (const CsvFields& row : sample_rows_) {
+        const std::string& amount = row[columns_.fields[kQuantityColumn]];
+        const std::string& price = row[columns_.fields[kPriceColumn]];
+        const double error = find_product_error(amount, row[field], price);
+        row_count += has_nonzero_digit(amount) && has_nonzero_digit(price) ? 1 : 0;
+        // At a price near 1, the other column may just as well be the notional.
+        match_count += error < std::min(kNotionalTolerance, find_product_error(row[field], amount, price)) ? 1 : 0;
+      }
+      return match_count > 0 && 2 * match_count >= row_count;
     });
     if (!rivals.empty()) {
       throw_ambiguous(columns_.fields[kQuantityColumn], rivals[0], kQuantityColumn,
@@ -281,11 +337,12 @@ class ColumnResolver {
   }
 
   void infer_time_columns() {
-    if (options_.row_order == RowOrder::kFile) {
-      columns_.time_field = kNoField;
-    } else if (columns_.time_field == kNoField) {
-      columns_.time_field = find_best_field(kTimeNames, kExecutionTimeNames);
-      const std::size_t date_field = find_best_field(kDateNames, kExecutionTimeNames);
+    if (columns_.time_field == kNoField) {
+      const std::size_t date_field = select_time_field(columns_.names, sample_rows_, find_named_fields(kDateNames));
+      FieldList time_fields = find_named_fields(kTimeNames);
+      std::erase_if(time_fields,
+                    [&](std::size_t field) { return hides_date(columns_.names, sample_rows_, field, date_field); });
+      columns_.time_field = select_time_field(columns_.names, sample_rows_, time_fields);
       columns_.date_field = date_field == columns_.time_field ? kNoField : date_field;
       if (date_field == kNoField && columns_.time_field != kNoField) {
         columns_.date_field = find_date_by_value();
@@ -298,8 +355,10 @@ class ColumnResolver {
   void infer_checked_columns() {
     if (columns_.account_field == kNoField) {
       columns_.owner_fields = find_named_fields(kOwnerNames);
+      columns_.owner_field = find_best_field(kOwnerNames, kAccountNumberNames);
     }
     columns_.currency_fields = find_named_fields(kCurrencyNames);
+    columns_.currency_field = find_best_field(kCurrencyNames, kPriceCurrencyNames);
     columns_.multiplier_field = find_best_field(kMultiplierNames);
     columns_.total_field = find_best_field(kTotalNames);
     columns_.contract_fields = find_named_fields(kContractNames);
@@ -315,17 +374,6 @@ class ColumnResolver {
                         std::back_inserter(columns_.contract_fields));
     }
     columns_.strike_field = find_best_field(kStrikeNames);
-    columns_.status_fields = find_named_fields(kStatusNames);
-    columns_.type_fields = find_unassigned_fields([&](std::size_t field) {
-      return kRowTypeNames.matches_name(columns_.names[field]) && !kStatusNames.matches_name(columns_.names[field]);
-    });
-    columns_.level_fields = find_unassigned_fields([&](std::size_t field) {
-      return std::ranges::any_of(
-          sample_rows_, [&](const CsvFields& row) { return find_detail_level(row[field]) != DetailLevel::kNone; });
-    });
-    columns_.amount_fields = find_named_fields(kAmountNames);
-    columns_.fee_fields = find_named_fields(kFeeNames);
-    columns_.exchange_rate_fields = find_named_fields(kExchangeRateNames);
     const std::string& quantity_name = columns_.names[columns_.fields[kQuantityColumn]];
     if (kExecutionQuantityNames.matches_name(quantity_name)) {
       columns_.quantity_kind = QuantityKind::kExecution;
@@ -334,18 +382,78 @@ class ColumnResolver {
     }
   }
 
+  void infer_amount_columns() {
+    columns_.amount_fields = find_named_fields(kAmountNames);
+    // "Amount" also names a number of units. At a price such as 100, it may be the cost under a multiplier instead.
+    std::erase_if(columns_.amount_fields, [&](std::size_t field) {
+      bool has_distinct_price = false;
+      for (const CsvFields& row : sample_rows_) {
+        const double quantity = estimate_magnitude(row[columns_.fields[kQuantityColumn]]);
+        const double price = estimate_magnitude(row[columns_.fields[kPriceColumn]]);
+        if (quantity != 0 && price != 0) {
+          if (estimate_magnitude(row[field]) != quantity) {
+            return false;
+          }
+          has_distinct_price = has_distinct_price || !may_be_multiplier(1 / price);
+        }
+      }
+      return has_distinct_price;
+    });
+    columns_.fee_fields = find_named_fields(kFeeNames);
+    columns_.exchange_rate_fields = find_named_fields(kExchangeRateNames);
+    columns_.has_other_currency =
+        find_named_fields(kAnyCurrencyNames).size() > (columns_.currency_fields.empty() ? 0 : 1) ||
+        std::ranges::any_of(columns_.amount_fields,
+                            [&](std::size_t field) { return names_currency(columns_.names[field]); });
+  }
+
+  void infer_rival_columns(Column column) {
+    const std::string& taken_name = columns_.names[columns_.fields[column]];
+    if (!is_inferred(column) || kExecutedValueNames.matches_name(taken_name) ||
+        kEventColumnNames[column].executed.matches_name(taken_name)) {
+      return;
+    }
+    const bool is_quantity = column == kQuantityColumn;
+    for (const std::size_t field : find_unassigned_fields([](std::size_t /*field*/) { return true; })) {
+      const std::string& name = columns_.names[field];
+      const bool has_word = (is_quantity ? kQuantityWords : kPriceWords).matches_name(name);
+      if (kExecutedValueNames.matches_name(name) && (has_word || (is_quantity && kSizeWords.matches_name(name)))) {
+        columns_.rival_fields.push_back({field, column, !is_quantity});
+      } else if (has_word && !(is_quantity ? kOtherQuantityWords : kOtherPriceWords).matches_name(name)) {
+        columns_.rival_fields.push_back({field, column, true});
+      }
+    }
+  }
+
+  void infer_mark_columns() {
+    for (const std::size_t field : find_unassigned_fields([](std::size_t /*field*/) { return true; })) {
+      const std::string& name = columns_.names[field];
+      if (kStatusNames.matches_name(name)) {
+        columns_.status_fields.push_back(field);
+      } else if (kRowTypeNames.matches_name(name)) {
+        columns_.type_fields.push_back(field);
+        if (std::ranges::any_of(sample_rows_,
+                                [&](const CsvFields& row) { return parse_row_mark(row[field]).names_execution; })) {
+          columns_.row_type_fields.push_back(field);
+        }
+      } else if (!kProperNames.matches_name(name) && field != columns_.date_field && field != columns_.time_field) {
+        columns_.remark_fields.push_back(field);
+      }
+    }
+  }
+
   void infer_id_column() {
     columns_.id_field = find_best_field(kTradeIdNames, kExecutionIdNames);
     columns_.has_trade_ids = columns_.id_field != kNoField;
     // In a list of orders, two rows of one order would count its executions twice.
-    if (columns_.id_field == kNoField && columns_.quantity_kind == QuantityKind::kCumulative &&
-        !columns_.status_fields.empty()) {
+    if (columns_.id_field == kNoField && columns_.quantity_kind == QuantityKind::kCumulative) {
       columns_.id_field = find_best_field(kOrderIdNames);
     }
     columns_.is_id_unique = columns_.id_field != kNoField;
     if (!columns_.is_id_unique) {
       columns_.id_field = find_best_field(kOtherIdNames);
     }
+    columns_.reference_field = find_best_field(kReferenceIdNames);
   }
 
   const CsvOptions& options_;

@@ -30,6 +30,13 @@ enum class QuantityKind : std::uint8_t {
   kCumulative,   // Executed by the row's order so far.
 };
 
+// A column that could be the quantity or the price, and must therefore agree with it.
+struct RivalField {
+  std::size_t field = 0;
+  Column column = kQuantityColumn;
+  bool may_be_zero = false;
+};
+
 // A field is the index of a column in a row, or kNoField.
 struct CsvColumns {
   CsvFields names;                                 // In a file without a header, the column numbers.
@@ -44,22 +51,29 @@ struct CsvColumns {
   std::vector<FieldFilter> filters;
 
   // These do not enter an event, but can show that the four columns alone give wrong books.
-  std::vector<std::size_t> owner_fields;          // An account that is not selected. One value for each book.
-  std::vector<std::size_t> currency_fields;       // One value for each book.
+  std::vector<std::size_t> owner_fields;     // An account that is not selected. One value for each book.
+  std::vector<std::size_t> currency_fields;  // One value for each book.
+  std::size_t owner_field = kNoField;        // The one of each of these that is compared with other files.
+  std::size_t currency_field = kNoField;
   std::vector<std::size_t> contract_fields;       // One combination of values for each book.
   std::size_t strike_field = kNoField;            // A row with a strike needs a symbol that names a contract.
   std::vector<std::size_t> status_fields;         // Must say that the row was executed.
   std::vector<std::size_t> type_fields;           // May say that the row cancels or corrects a trade.
-  std::vector<std::size_t> level_fields;          // Say whether a row is an execution or a sum of executions.
-  std::vector<std::size_t> amount_fields;         // Must not be a multiple of quantity times price,
+  std::vector<std::size_t> row_type_fields;       // Those of them that tell executions from other rows.
+  std::vector<std::size_t> remark_fields;         // Any other column, which may still mark a cancellation or a sum.
+  std::vector<std::size_t> possible_side_fields;  // Without a side field, must agree with the sign of the quantity.
+  std::vector<RivalField> rival_fields;
+  std::vector<std::size_t> amount_fields;         // One must be near quantity times price,
   std::vector<std::size_t> fee_fields;            // unless these
   std::vector<std::size_t> exchange_rate_fields;  // or these explain it.
   std::size_t id_field = kNoField;
-  bool has_trade_ids = false;                  // id_field identifies a trade, and not an order.
-  bool is_id_unique = false;                   // If false, trades with different values may share an identifier.
-  std::size_t possible_side_field = kNoField;  // Only if there is no side field.
-  std::size_t multiplier_field = kNoField;     // Must be 1.
-  std::size_t total_field = kNoField;          // May hold the payment of a dividend whose price is 0.
+  bool has_trade_ids = false;               // id_field identifies a trade, and not an order.
+  bool is_id_unique = false;                // If false, trades with different values may share an identifier.
+  std::size_t reference_field = kNoField;   // The identifier of the trade that the row cancels.
+  bool is_side_selected = false;            // By an option.
+  bool has_other_currency = false;          // The amounts may be in another currency than the prices.
+  std::size_t multiplier_field = kNoField;  // Must be 1.
+  std::size_t total_field = kNoField;       // May hold the payment of a dividend whose price is 0.
 
   [[nodiscard]] bool has_times() const noexcept { return date_field != kNoField || time_field != kNoField; }
 };

@@ -27,6 +27,7 @@ CsvReader::CsvReader(const std::string& file_name, const CsvHeader& header, cons
     : header_(header),
       context_(context),
       thread_count_(thread_count),
+      skips_duplicates_(options.duplicate_policy == DuplicatePolicy::kSkip),
       parser_(header, options, context.currency_sign),
       tokenizer_(header.start.delimiter, header.start.line, [this](const CsvRow& row) { add_row(row); }) {
   context.time_order.begin_file(file_name,
@@ -43,9 +44,14 @@ void CsvReader::add_row(const CsvRow& row) {
 
 // A duplicate or a cancellation may have the time of the earlier row.
 void CsvReader::add_event(const Event& event, const RowDetails& details) {
-  if (context_.recent_events.add_row(event, details)) {
+  const RowEffect effect = context_.recent_events.add_row(event, details);
+  context_.repeated_files.add_events({&effect.event, 1}, effect.count);
+  context_.repeated_files.add_details(details.time, details.id_hash);
+  const bool is_repeated_trade = effect.is_new_event && skips_duplicates_ &&
+                                 context_.time_order.may_precede_latest_row(event.book, details.time) &&
+                                 context_.recent_events.expect_repeated_cancellation();
+  if (effect.is_new_event && !is_repeated_trade) {
     context_.time_order.check_row(event.book, details.time, details.line);
-    context_.repeated_files.add_events({&event, 1}, details.time, details.id_hash);
   }
 }
 
@@ -69,6 +75,7 @@ std::uint64_t CsvReader::finish() {
   }
   tokenizer_.finish();
   parser_.finish();
+  context_.recent_events.finish_file();
   context_.time_order.finish_file();
   context_.currency_sign = parser_.get_currency_sign();
   return filtered_row_count_ + parser_.get_filtered_row_count();

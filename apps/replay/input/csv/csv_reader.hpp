@@ -78,6 +78,7 @@ class CsvReader {
   const CsvHeader& header_;
   InputContext& context_;
   std::size_t thread_count_;
+  bool skips_duplicates_;
   RowParser parser_;
   CsvTokenizer tokenizer_;
   bool is_first_chunk_ = true;

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <cmath>
 #include <limits>
 
+#include "replay/input/csv/column_names.hpp"
 #include "replay/input/event.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
@@ -108,6 +110,47 @@ double estimate_magnitude(std::string_view text) {
   } catch (const InputError&) {
     return 0;
   }
+}
+
+std::array<double, 2> estimate_magnitudes(std::string_view text) {
+  double digits = 0;
+  double divisor = 0;  // Until a separator is found.
+  int exponent = 0;
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    const char character = text[index];
+    if (is_digit(character)) {
+      digits = digits * 10 + (character - '0');
+      divisor *= 10;
+    } else if ((character == '.' || character == ',') && index + 1 < text.size() && is_digit(text[index + 1])) {
+      divisor = 1;
+    } else if (to_upper(character) == 'E' && index > 0 && is_digit(text[index - 1])) {
+      text.remove_prefix(index + (text.substr(index + 1).starts_with('+') ? 2 : 1));
+      std::from_chars(text.begin(), text.end(), exponent);
+      break;
+    }
+  }
+  const double magnitude = digits / std::max(divisor, 1.0) * (exponent == 0 ? 1 : std::pow(10.0, exponent));
+  return {magnitude, divisor == 1000 && exponent == 0 ? digits : magnitude};
+}
+
+// Only a mark before exactly three digits has two readings.
+double estimate_magnitude(std::string_view text, char separator) {
+  const std::array<double, 2> magnitudes = estimate_magnitudes(text);
+  return magnitudes[0] == magnitudes[1] || text[text.find_last_of(".,")] == separator ? magnitudes[0] : magnitudes[1];
+}
+
+std::string_view find_currency_sign(std::string_view text) {
+  const std::optional<MoneyText> money = split_currency_sign(text);
+  return money ? money->currency_sign : "";
+}
+
+bool names_currency(std::string_view column_name) {
+  const std::vector<std::string> words = split_words(column_name);
+  return WordList{"BASE LOCAL CURRENCY"}.contains_any(words) ||
+         std::ranges::any_of(kCurrencySigns, [&](std::string_view sign) {
+           return is_letter(sign.back()) ? std::ranges::count(words, sign) > 0
+                                         : column_name.find(sign) != std::string_view::npos;
+         });
 }
 
 bool has_negative_sign(std::string_view text) {

@@ -4,6 +4,7 @@
 // value that fits only one must confirm by the end of the file. Only the point in a comma-delimited file needs none.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -15,6 +16,15 @@ namespace rankscan::replay {
 
 // The magnitude of a value under either decimal separator, or 0 if it is not a number.
 [[nodiscard]] double estimate_magnitude(std::string_view text);
+// The magnitude of the digits in `text` if their last separator is the decimal one, and if that separates a group of
+// three digits. It depends on no convention of the file, so every thread gets the same. Both are 0 without digits.
+[[nodiscard]] std::array<double, 2> estimate_magnitudes(std::string_view text);
+// The one of those that the decimal separator `separator` gives.
+[[nodiscard]] double estimate_magnitude(std::string_view text, char separator);
+// The sign or code before or after the number `text`, or empty.
+[[nodiscard]] std::string_view find_currency_sign(std::string_view text);
+// As "Total (EUR)" does.
+[[nodiscard]] bool names_currency(std::string_view column_name);
 // Whether the number `text` is written as in "-5", "$-5", "−5", "(5)" or "5-".
 [[nodiscard]] bool has_negative_sign(std::string_view text);
 
@@ -37,6 +47,10 @@ class NumberReader {
     return (is_confirmed_ ? 1 : 0) + (ambiguity_message_.empty() ? 0 : 1) + (currency_sign_.empty() ? 0 : 1);
   }
 
+  // Nullopt until an option or a value has settled it.
+  [[nodiscard]] std::optional<char> get_decimal_separator() const noexcept {
+    return is_confirmed_ ? std::optional(separator_) : std::nullopt;
+  }
   // Empty until a price has had one. The files of one input share it.
   [[nodiscard]] std::string_view get_currency_sign() const noexcept { return currency_sign_; }
 

@@ -10,6 +10,7 @@
 
 #include "base/assert.hpp"
 #include "replay/hash.hpp"
+#include "replay/input/csv/row_time.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 
@@ -24,17 +25,12 @@ std::size_t get_bucket(std::uint64_t key, std::uint32_t book) {
   return (key + book * kGoldenRatio) * kGoldenRatio >> static_cast<unsigned>(std::countl_zero(kBucketCount - 1));
 }
 
-std::uint32_t hash_time(const RowTime& time) {
-  const std::uint64_t bits =
-      std::bit_cast<std::uint64_t>(time.values[0]) * 3 + std::bit_cast<std::uint64_t>(time.values[1]) * 2;
-  return static_cast<std::uint32_t>(bits ^ (bits >> 32U));
-}
-
 std::uint64_t make_key(const Event& event, const RowDetails& details) {
   if (details.is_id_unique) {
     return details.id_hash;
   }
-  return hash_object(std::array{event.quantity, event.price}, hash_object(details.id_hash, hash_time(details.time))) |
+  return hash_object(std::array{event.quantity, event.price},
+                     hash_object(split_time(details.time).rest, details.id_hash)) |
          1U;
 }
 
@@ -43,13 +39,40 @@ bool has_same_magnitudes(const Event& left, const Event& right) {
          std::abs(left.quantity) == std::abs(right.quantity);
 }
 
+bool depends_on_earlier_trades(const Event& event) {
+  return event.kind != EventKind::kTrade && !(event.kind == EventKind::kDividend && event.quantity != 0);
+}
+
+// For a cancellation that no identifier links to a trade.
+void check_unlinked_cancellation(const RowDetails& details, bool has_trade, bool is_side_ambiguous,
+                                 std::uint64_t row_count) {
+  if (!has_trade) {
+    throw InputError(
+        fmt::format("line {}: the row cancels a trade, but none of the {} rows before it has that trade; remove both "
+                    "rows or, if the trade is in the opening books, write the opposite trade",
+                    details.line, row_count));
+  }
+  if (is_side_ambiguous) {
+    throw InputError(
+        fmt::format("line {}: the row may cancel a purchase or a sale with its quantity and price; remove it and the "
+                    "trade that it cancels or, if that is in the opening books, write the opposite trade",
+                    details.line));
+  }
+  if (details.requires_same_id) {
+    throw InputError(
+        fmt::format("line {}: the row may cancel an earlier trade with the same values, or be a cancelled trade "
+                    "itself, and no identifier links the two; keep only the trades that stand",
+                    details.line));
+  }
+}
+
 }  // namespace
 
 RecentEvents::RecentEvents(DuplicatePolicy policy, EventSink sink) : policy_(policy), sink_(std::move(sink)) {}
 
 void RecentEvents::begin_file(std::string file_name, std::string id_column) {
-  files_.push_back({row_count_, std::move(file_name)});
-  id_column_ = std::move(id_column);
+  may_be_in_overlap_ = policy_ == DuplicatePolicy::kSkip && !id_column.empty();
+  files_.push_back({row_count_, std::move(file_name), std::move(id_column)});
 }
 
 // Returns whether `id_hash` exceeds all earlier ones of the book. Most files number their trades in ascending order,
@@ -61,26 +84,98 @@ bool RecentEvents::update_greatest_id(std::uint32_t book, std::uint64_t id_hash)
   return id_hash > std::exchange(greatest_id_hashes_[book], std::max(id_hash, greatest_id_hashes_[book]));
 }
 
-bool RecentEvents::add_row(const Event& event, const RowDetails& details) {
+RowEffect RecentEvents::add_row(const Event& event, const RowDetails& details) {
   if (details.id_hash != 0 && bucket_heads_.empty()) {
     bucket_heads_.resize(kBucketCount);
     identifiers_.resize(events_.size());
   }
-  State state = State::kLive;
   if (details.role != RowRole::kEvent) {
-    cancel_trade(event, details);
-    state = State::kCancelled;
-  } else if (details.id_hash != 0 && policy_ != DuplicatePolicy::kKeep &&
-             !update_greatest_id(event.book, details.id_hash)) {
+    const RowEffect effect = cancel_trade(event, details);
+    append_row(event, details, State::kCancelled);
+    return effect;
+  }
+  if (details.id_hash == 0) {
+    check_is_not_in_overlap(event, details);
+  } else if (policy_ != DuplicatePolicy::kKeep && !update_greatest_id(event.book, details.id_hash)) {
+    has_ascending_ids_ = false;
     if (const std::optional<std::uint64_t> row = find_same_identifier(event, details)) {
       const std::size_t index = *row % kCapacity;
-      skip_duplicate(*row, details,
-                     events_[index] == event && identifiers_[index].time_hash == hash_time(details.time));
-      state = State::kDuplicate;
+      skip_duplicate(*row, details, events_[index] == event && is_same_time(identifiers_[index].time, details.time));
+      append_row(event, details, State::kDuplicate);
+      return {false, event, *row < files_.back().first_row ? 1 : 0};
     }
   }
-  append_row(event, details, state);
-  return state == State::kLive;
+  may_be_in_overlap_ = may_be_in_overlap_ && details.id_hash == 0;
+  append_row(event, details, State::kLive);
+  return {true, event, 1};
+}
+
+void RecentEvents::check_is_not_in_overlap(const Event& event, const RowDetails& details) const {
+  for (std::uint64_t row = row_count_ - get_max_distance(); may_be_in_overlap_ && row < files_.back().first_row;
+       ++row) {
+    const std::size_t index = row % kCapacity;
+    if (events_[index] == event && states_[index] == State::kLive && !identifiers_.empty() &&
+        identifiers_[index].key == 0 && may_be_same_time(identifiers_[index].time, details.time)) {
+      throw InputError(
+          fmt::format("line {}: the row equals one of {}, but --duplicates skip skips only rows with an identifier; "
+                      "remove it if it "
+                      "repeats that row, and otherwise give it an identifier",
+                      details.line, files_[find_file(row)].name));
+    }
+  }
+}
+
+bool RecentEvents::expect_repeated_cancellation() {
+  const std::size_t latest_index = (row_count_ - 1) % kCapacity;
+  if (identifiers_.empty() || identifiers_[latest_index].key == 0) {
+    return false;
+  }
+  const Identifier& latest = identifiers_[latest_index];
+  for (std::uint64_t row = row_count_ - get_max_distance(); row < row_count_; ++row) {
+    const std::size_t index = row % kCapacity;
+    if (states_[index] == State::kCancelled && identifiers_[index].key == latest.key &&
+        events_[index] == events_[latest_index] && is_same_time(identifiers_[index].time, latest.time)) {
+      expected_cancellations_.emplace(row_count_ - 1, latest.line);
+      return true;
+    }
+  }
+  return false;
+}
+
+void RecentEvents::finish_file() {
+  if (!expected_cancellations_.empty()) {
+    throw InputError(fmt::format(
+        "line {}: the row repeats a cancelled trade, but this file does not cancel it; remove the row, or give it its "
+        "own time if the trade was booked again",
+        expected_cancellations_.begin()->second));
+  }
+}
+
+std::size_t RecentEvents::find_file(std::uint64_t row) const {
+  const auto next_file = std::ranges::upper_bound(files_, row, {}, &FileStart::first_row);
+  RANKSCAN_ASSERT(next_file != files_.begin());
+  return next_file - files_.begin() - 1;
+}
+
+// An exchange may number its trades anew each day, so the day is part of what must repeat.
+void RecentEvents::log_identifiers(EventRange rows) {
+  for (std::uint64_t row = rows.begin; policy_ != DuplicatePolicy::kKeep && !identifiers_.empty() && row < rows.end;
+       ++row) {
+    const std::size_t index = row % kCapacity;
+    const Identifier& identifier = identifiers_[index];
+    if (identifier.key == 0 || states_[index] != State::kLive) {
+      continue;
+    }
+    const Event& event = events_[index];
+    const std::array<std::uint64_t, 6> values{identifier.key,
+                                              identifier.second_id_hash,
+                                              event.book,
+                                              static_cast<std::uint64_t>(event.kind),
+                                              event.quantity < 0 ? 1U : 0U,
+                                              static_cast<std::uint64_t>(split_time(identifier.time).day)};
+    log_.add_entry({hash_object(values), static_cast<std::uint32_t>(hash_object(values, 1)),
+                    static_cast<std::uint32_t>(find_file(row)), identifier.line});
+  }
 }
 
 void RecentEvents::append_row(const Event& event, const RowDetails& details, State state) {
@@ -90,8 +185,9 @@ void RecentEvents::append_row(const Event& event, const RowDetails& details, Sta
   const std::size_t index = row_count_ % kCapacity;
   events_[index] = event;
   states_[index] = state;
-  if (details.id_hash != 0) {
-    identifiers_[index] = {make_key(event, details), details.line, hash_time(details.time)};
+  if (!identifiers_.empty()) {
+    identifiers_[index] = {details.id_hash == 0 ? 0 : make_key(event, details), details.id_hash, details.line,
+                           details.time, details.second_id_hash};
   }
   ++row_count_;
 }
@@ -118,6 +214,7 @@ void RecentEvents::begin_block() {
   if (row_count_ - emitted_row_count_ == kMaxDistance + kBatchRowCount) {
     wait_for_sink();
     const EventRange rows{emitted_row_count_, emitted_row_count_ + kBatchRowCount};
+    log_identifiers(rows);
     pending_batch_ = std::async(std::launch::async | std::launch::deferred, &RecentEvents::emit_rows, this, rows);
     emitted_row_count_ = rows.end;
   }
@@ -137,6 +234,17 @@ void RecentEvents::wait_for_sink() {
 
 void RecentEvents::finish() {
   wait_for_sink();
+  if (!has_ascending_ids_ && row_count_ > kMaxDistance) {
+    log_identifiers({emitted_row_count_, row_count_});
+    if (const auto entries = log_.find_repetition()) {
+      const auto& [earlier, later] = *entries;
+      throw InputError(fmt::format(
+          "{0}: line {1}: column {2} repeats the identifier of line {3} ({4}), which is more than {5} rows earlier; "
+          "remove the rows that repeat a trade, or pass --ignore-column {2} if they are two trades",
+          files_[later.file_index].name, later.line, quote_value(files_[later.file_index].id_column), earlier.line,
+          files_[earlier.file_index].name, kMaxDistance));
+    }
+  }
   emit_rows({std::exchange(emitted_row_count_, row_count_), row_count_});
 }
 
@@ -198,7 +306,8 @@ std::optional<std::uint64_t> RecentEvents::find_same_identifier(const Event& eve
     const Event& other = events_[index];
     // The purchase and the sale of one trade share its identifier.
     if (identifiers_[index].key == key && states_[index] == State::kLive && other.book == event.book &&
-        other.kind == event.kind && (other.quantity < 0) == (event.quantity < 0)) {
+        other.kind == event.kind && (other.quantity < 0) == (event.quantity < 0) &&
+        (details.is_id_unique || is_same_time(identifiers_[index].time, details.time))) {
       return row_count_ - distance;
     }
     link = identifiers_[index].previous_row;
@@ -211,17 +320,17 @@ void RecentEvents::skip_duplicate(std::uint64_t earlier_row, const RowDetails& d
     ++duplicate_count_;
     return;
   }
-  const auto next_file = std::ranges::upper_bound(files_, earlier_row, {}, &FileStart::first_row);
-  RANKSCAN_ASSERT(next_file != files_.begin());
+  const FileStart& earlier_file = files_[find_file(earlier_row)];
+  const std::string column = quote_value(files_.back().id_column);
   throw InputError(
-      fmt::format("line {}: column {} repeats the identifier of line {}{}, {}", details.line, quote_value(id_column_),
+      fmt::format("line {}: column {} repeats the identifier of line {}{}, {}", details.line, column,
                   identifiers_[earlier_row % kCapacity].line,
-                  next_file == files_.end() ? "" : fmt::format(" ({})", next_file[-1].name),
+                  &earlier_file == &files_.back() ? "" : fmt::format(" ({})", earlier_file.name),
                   has_same_values ? "with the same values; pass --duplicates skip if such rows are one trade, or "
                                     "--duplicates keep if they are separate executions of one order"
                                   : fmt::format("with other values; remove the earlier row if this one corrects it, or "
                                                 "pass --ignore-column {} if they are two trades",
-                                                quote_value(id_column_))));
+                                                column)));
 }
 
 // Exports that overlap repeat a cancelled trade along with its cancellation. That trade was not found to be a
@@ -239,6 +348,7 @@ void RecentEvents::remove_repeated_trade(std::uint64_t cancellation_row) {
     } else if (row > cancellation_row && states_[index] == State::kLive &&
                cancelled_keys.contains(identifiers_[index].key)) {
       states_[index] = State::kDuplicate;
+      expected_cancellations_.erase(row);
       ++duplicate_count_;
       return;
     }
@@ -246,55 +356,65 @@ void RecentEvents::remove_repeated_trade(std::uint64_t cancellation_row) {
 }
 
 // Cancellations are rare, so a linear search costs less than an index of all trades.
-void RecentEvents::cancel_trade(const Event& event, const RowDetails& details) {
+RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& details) {
+  const std::uint64_t trade_id_hash = details.reference_hash != 0 ? details.reference_hash : details.id_hash;
   // Among the rows with the same values:
-  std::optional<std::uint64_t> id_row;         // a trade with the same identifier,
-  std::optional<std::uint64_t> cancelled_row;  // one that is already cancelled,
-  std::optional<std::uint64_t> trade_row;      // and the latest other trade.
+  Candidates identified;                       // the trades with that identifier,
+  Candidates others;                           // the other trades,
+  std::optional<std::uint64_t> cancelled_row;  // and the earlier instance of this row.
   bool is_side_ambiguous = false;
   for (std::uint64_t row = row_count_, first_row = row_count_ - get_max_distance(); row-- > first_row;) {
     const std::size_t index = row % kCapacity;
     const Event& other = events_[index];
+    if (other.book == event.book && states_[index] == State::kLive && depends_on_earlier_trades(other)) {
+      identified.has_later_event = identified.row.has_value();
+      others.has_later_event = others.row.has_value();
+    }
     if (!has_same_magnitudes(other, event) ||
         (other.quantity != event.quantity && details.role == RowRole::kSameSideCancellation)) {
       continue;
     }
-    const bool has_same_id = details.id_hash != 0 && identifiers_[index].key == make_key(event, details);
+    const std::uint64_t id_hash = identifiers_.empty() ? 0 : identifiers_[index].id_hash;
     if (states_[index] != State::kLive) {
+      const bool has_same_id = id_hash != 0 && (id_hash == details.id_hash || id_hash == trade_id_hash);
       cancelled_row = has_same_id && !cancelled_row ? row : cancelled_row;
-    } else if (has_same_id) {
-      // If both sides of the trade are in the book, the row cancels its own side.
-      id_row = !id_row || other.quantity == event.quantity ? row : id_row;
-    } else {
-      trade_row = trade_row.value_or(row);
-      const Event& reference = details.role == RowRole::kSidedCancellation ? event : events_[*trade_row % kCapacity];
-      is_side_ambiguous = is_side_ambiguous || other.quantity != reference.quantity;
+      continue;
     }
+    const bool is_identified = id_hash != 0 && id_hash == trade_id_hash;
+    Candidates& candidates = is_identified ? identified : others;
+    candidates.is_order_ambiguous = candidates.has_later_event;
+    // If both sides of the trade are in the book, the row cancels its own side.
+    if (!candidates.row || (is_identified && other.quantity == event.quantity)) {
+      candidates.row = row;
+    }
+    // A file without identifiers may negate the quantity of the trade.
+    const bool may_negate = details.role != RowRole::kSidedCancellation && id_hash == 0 && trade_id_hash == 0;
+    const Event& reference = may_negate ? events_[*candidates.row % kCapacity] : event;
+    is_side_ambiguous = is_side_ambiguous || (!is_identified && other.quantity != reference.quantity);
   }
-  if (!id_row && cancelled_row) {
+  if (!identified.row && cancelled_row) {
     skip_duplicate(*cancelled_row, details, true);
-    return remove_repeated_trade(*cancelled_row);
+    remove_repeated_trade(*cancelled_row);
+    return {false, event, *cancelled_row < files_.back().first_row ? -1 : 0};
   }
-  if (!id_row && !trade_row) {
-    throw InputError(
-        fmt::format("line {}: the row cancels a trade, but none of the {} rows before it has that trade; remove both "
-                    "rows or, if the trade is in the opening books, write the opposite trade",
-                    details.line, get_max_distance()));
+  if (!identified.row) {
+    check_unlinked_cancellation(details, others.row && (details.reference_hash == 0 || identifiers_.empty()),
+                                is_side_ambiguous, get_max_distance());
   }
-  if (!id_row && is_side_ambiguous) {
-    throw InputError(
-        fmt::format("line {}: the row may cancel a purchase or a sale with its quantity and price; remove it and the "
-                    "trade that it cancels or, if that is in the opening books, write the opposite trade",
-                    details.line));
+  const Candidates& candidates = identified.row ? identified : others;
+  if (candidates.is_order_ambiguous) {
+    throw InputError(fmt::format(
+        "line {}: the row may cancel one of several equal trades, and another event lies between them; remove "
+        "it and the trade that it cancels",
+        details.line));
   }
-  if (!id_row && details.requires_same_id) {
-    throw InputError(
-        fmt::format("line {}: the row may cancel an earlier trade with the same values, or be a cancelled trade "
-                    "itself, and no identifier links the two; keep only the trades that stand",
-                    details.line));
-  }
-  states_[(id_row ? *id_row : *trade_row) % kCapacity] = State::kCancelled;
+  const std::uint64_t trade_row = candidates.row.value_or(0);
+  const std::size_t index = trade_row % kCapacity;
+  states_[index] = State::kCancelled;
+  expected_cancellations_.erase(trade_row);
+  paired_row_count_ += trade_row >= files_.back().first_row ? 2 : 0;
   ++cancellation_count_;
+  return {false, events_[index], -1};
 }
 
 }  // namespace rankscan::replay

@@ -1,12 +1,13 @@
 // Delays the events of an input by a fixed number of rows, so that a later row can cancel one or be found to repeat it.
 //
-// A row is compared only with the kMaxDistance rows before it, wherever the chunks and files begin. Those rows and
-// their states are all that the reader of one part of an input needs from the preceding part.
+// A row can cancel or be skipped for only the kMaxDistance rows before it, wherever the chunks and files begin. An
+// identifier that repeats at a greater distance is an error at the end of the input.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <future>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -14,6 +15,7 @@
 #include <vector>
 
 #include "replay/input/csv/csv_options.hpp"
+#include "replay/input/csv/identifier_log.hpp"
 #include "replay/input/event_stream.hpp"
 
 namespace rankscan::replay {
@@ -28,11 +30,20 @@ enum class RowRole : std::uint8_t {
 // What a row says about its event.
 struct RowDetails {
   RowTime time;
-  std::uint64_t id_hash = 0;  // Of the trade identifier, or its value if it is a number; 0 without one.
+  std::uint64_t id_hash = 0;         // Of the trade identifier, or its value if it is a number; 0 without one.
+  std::uint64_t reference_hash = 0;  // The same, of the trade that a cancellation refers to.
   std::uint64_t line = 0;
-  bool is_id_unique = true;  // If false, only a row with the same values and time is a repetition.
+  std::uint32_t second_id_hash = 0;  // Of an identifier that is no number.
+  bool is_id_unique = true;          // If false, only a row with the same values and time is a repetition.
   RowRole role = RowRole::kEvent;
   bool requires_same_id = false;  // A cancellation may only remove a trade with its identifier.
+};
+
+// What a row has done.
+struct RowEffect {
+  bool is_new_event = false;  // False for a skipped duplicate and a cancellation.
+  Event event;                // For a cancellation, the trade.
+  int count = 0;              // How the row changes the number of such events that its file has by itself.
 };
 
 // Its methods throw InputError.
@@ -45,8 +56,11 @@ class RecentEvents {
 
   // Both names are for messages.
   void begin_file(std::string file_name, std::string id_column);
-  // Returns false if the row is no new event, but a skipped duplicate or a cancellation.
-  bool add_row(const Event& event, const RowDetails& details);
+  RowEffect add_row(const Event& event, const RowDetails& details);
+  // Whether the latest row repeats a cancelled trade, as in exports that overlap. Its file must then cancel it again.
+  [[nodiscard]] bool expect_repeated_cancellation();
+  // Fails if the file has not done so.
+  void finish_file();
   // Requests the memory that add_row is going to need for the rows that follow events[0].
   void prefetch_rows(std::span<const Event> events, std::span<const RowDetails> details) const noexcept;
   // For events without an identifier.
@@ -56,6 +70,10 @@ class RecentEvents {
 
   [[nodiscard]] std::uint64_t get_duplicate_count() const noexcept { return duplicate_count_; }
   [[nodiscard]] std::uint64_t get_cancellation_count() const noexcept { return cancellation_count_; }
+  // The duplicates, and the trades that their own file cancels together with those cancellations.
+  [[nodiscard]] std::uint64_t get_ineffective_row_count() const noexcept {
+    return duplicate_count_ + paired_row_count_;
+  }
 
  private:
   // Row i is element i modulo kCapacity of the three rings. Besides the recent rows they hold the batch that the sink
@@ -67,13 +85,22 @@ class RecentEvents {
   enum class State : std::uint8_t { kLive, kDuplicate, kCancelled };  // A cancelling row is kCancelled too.
   struct Identifier {
     std::uint64_t key = 0;  // 0 for none.
+    std::uint64_t id_hash = 0;
     std::uint64_t line = 0;
-    std::uint32_t time_hash = 0;
+    RowTime time;
+    std::uint32_t second_id_hash = 0;
     std::uint32_t previous_row = 0;  // In the same bucket, modulo 2^32.
   };
   struct FileStart {
     std::uint64_t first_row = 0;
     std::string name;
+    std::string id_column;
+  };
+  // The live trades that a cancellation could remove.
+  struct Candidates {
+    std::optional<std::uint64_t> row;  // The best of them.
+    bool has_later_event = false;      // That depends on the position, and precedes `row`.
+    bool is_order_ambiguous = false;   // Another of them precedes such an event.
   };
 
   void begin_block();
@@ -86,12 +113,18 @@ class RecentEvents {
   void update_index();
   void skip_duplicate(std::uint64_t earlier_row, const RowDetails& details, bool has_same_values);
   void remove_repeated_trade(std::uint64_t cancellation_row);
-  void cancel_trade(const Event& event, const RowDetails& details);
+  [[nodiscard]] RowEffect cancel_trade(const Event& event, const RowDetails& details);
+  void check_is_not_in_overlap(const Event& event, const RowDetails& details) const;
+  void log_identifiers(EventRange rows);
+  [[nodiscard]] std::size_t find_file(std::uint64_t row) const;
 
   DuplicatePolicy policy_;
   EventSink sink_;
   std::vector<FileStart> files_;
-  std::string id_column_;
+  bool may_be_in_overlap_ = false;  // With earlier files: this one has had no new identifier yet.
+  std::map<std::uint64_t, std::uint64_t> expected_cancellations_;  // The line of each such row.
+  IdentifierLog log_;
+  bool has_ascending_ids_ = true;
   std::uint64_t row_count_ = 0;
   std::uint64_t emitted_row_count_ = 0;
   std::vector<Event> events_;  // The rings grow until the sink gets its first batch.
@@ -102,6 +135,7 @@ class RecentEvents {
   std::vector<std::uint64_t> greatest_id_hashes_;  // Of each book.
   std::uint64_t duplicate_count_ = 0;
   std::uint64_t cancellation_count_ = 0;
+  std::uint64_t paired_row_count_ = 0;
   std::future<void> pending_batch_;  // Destroyed first, which joins the thread that reads the rings.
 };
 

@@ -9,7 +9,6 @@
 #include <utility>
 
 #include "replay/hash.hpp"
-#include "replay/input/csv/amount_check.hpp"
 #include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/side.hpp"
 #include "replay/input/input_error.hpp"
@@ -17,6 +16,29 @@
 
 namespace rankscan::replay {
 namespace {
+
+std::uint64_t hash_identifier(std::string_view text) {
+  // Rows without an identifier have a placeholder, such as "0", "-1" or "N/A".
+  if (text.find_first_not_of('0') == std::string_view::npos || text == "-1" ||
+      (!has_nonzero_digit(text) && NamePattern{"NA NAN NONE NULL"}.matches_name(text))) {
+    return 0;
+  }
+  // A spreadsheet rounds a long number to "1.23457E+11", which many trades then share.
+  if (text.size() > 2 && (text[1] == '.' || text[1] == ',') && text.find("E+") != std::string_view::npos) {
+    return 0;
+  }
+  std::uint64_t number = 0;
+  if (std::from_chars(text.begin(), text.end(), number).ptr == text.end() && number != 0) {
+    return number;
+  }
+  return std::max<std::uint64_t>(hash_bytes(std::as_bytes(std::span(text))), 1);
+}
+
+// A spreadsheet labels its subtotals as in "ACME Total".
+bool is_subtotal_label(std::string_view symbol) {
+  const std::string_view last_word = symbol.substr(symbol.rfind(' ') + 1);
+  return last_word == "Total" || equals_ignoring_case(last_word, "subtotal");
+}
 
 // Sets `convention` if it is unset. Returns whether it equals `value`.
 bool follows_convention(std::optional<bool>& convention, bool value) {
@@ -34,8 +56,10 @@ RowParser::RowParser(const CsvHeader& header, const CsvOptions& options, std::st
       shape_(columns_.names, header.start.delimiter, header.has_names),
       numbers_(header.start.delimiter, options.decimal_separator, currency_sign),
       selector_(columns_),
+      agreement_(columns_),
+      amounts_(columns_, header.start.delimiter),
       books_(columns_),
-      is_reversed_(options.row_order == RowOrder::kReverse),
+      row_order_(options.row_order),
       has_signed_quantities_(options.has_signed_quantities) {}
 
 std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& symbols) {
@@ -56,30 +80,49 @@ std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& sy
   ParsedRow parsed = meaning == RowMeaning::kEvent ? ParsedRow{read_event(row)} : read_cancellation(row);
   const bool is_trade = parsed.event.kind == EventKind::kTrade;
   parsed.event.book = books_.read_book(row, is_trade, symbols);
-  if (is_trade && meaning == RowMeaning::kEvent) {
-    selector_.check_detail_level(row);
-    if (!columns_.amount_fields.empty()) {
-      check_trade_amount(row, columns_, parsed.event);
-    }
+  parsed.details.id_hash = hash_identifier(get_field(row, columns_.id_field));
+  parsed.details.reference_hash = hash_identifier(get_field(row, columns_.reference_field));
+  if (meaning == RowMeaning::kEvent) {
+    check_event(row, parsed, symbols);
   }
   if (columns_.has_times()) {
     parsed.details.time = read_time(row);
   }
-  parsed.details.id_hash = hash_identifier(row);
+  if (const std::string_view text = get_field(row, columns_.id_field); !std::ranges::all_of(text, is_digit)) {
+    parsed.details.second_id_hash = static_cast<std::uint32_t>(hash_bytes(std::as_bytes(std::span(text)), 1));
+  }
   parsed.details.is_id_unique = columns_.is_id_unique;
   parsed.details.requires_same_id = meaning == RowMeaning::kCancelledStatus;
   parsed.details.line = row.line;
   return parsed;
 }
 
+void RowParser::check_event(const CsvRow& row, const ParsedRow& parsed, SymbolTable& symbols) {
+  if (parsed.details.reference_hash != 0 && parsed.details.reference_hash != parsed.details.id_hash) {
+    throw_row_error(
+        row,
+        "column {} is {}, so the row may cancel or replace that trade; keep only the trades that stand, with "
+        "their final values and without that reference",
+        quote_value(columns_.names[columns_.reference_field]), quote_value(get_field(row, columns_.reference_field)));
+  }
+  if (parsed.event.kind == EventKind::kTrade) {
+    selector_.check_trade(row, parsed.event, symbols);
+    agreement_.check_trade(row, parsed.event);
+  }
+  if (!columns_.amount_fields.empty()) {
+    amounts_.check_event(row, parsed.event);
+  }
+}
+
 void RowParser::finish() const {
   numbers_.finish();
+  amounts_.finish(numbers_.get_decimal_separator());
   if (columns_.fields[kSideColumn] == kNoField && shape_.has_rows() && !has_signed_quantities_) {
-    if (columns_.possible_side_field != kNoField) {
+    if (!columns_.possible_side_fields.empty()) {
       throw InputError(
           fmt::format("no column is named \"side\" and no quantity is negative; if {0} holds the side, pass "
                       "--side-column {0}, and --side-value VALUE=buy or --side-value VALUE=sell for each of its values",
-                      quote_value(columns_.names[columns_.possible_side_field])));
+                      quote_value(columns_.names[columns_.possible_side_fields[0]])));
     }
     throw InputError(
         "no column is named \"side\" and no quantity is negative; select the side with --side-column NAME, or pass "
@@ -88,8 +131,8 @@ void RowParser::finish() const {
 }
 
 std::size_t RowParser::get_revision() const noexcept {
-  return numbers_.get_revision() + selector_.get_revision() + shape_.get_revision() + (has_negative_sales_ ? 1 : 0) +
-         (has_signed_quantities_ ? 1 : 0);
+  return numbers_.get_revision() + selector_.get_revision() + agreement_.get_revision() + amounts_.get_revision() +
+         shape_.get_revision() + (has_negative_sales_ ? 1 : 0) + (has_signed_quantities_ ? 1 : 0);
 }
 
 std::string_view RowParser::get_value(const CsvRow& row, Column column) const {
@@ -169,7 +212,8 @@ void RowParser::check_is_unused(const CsvRow& row, Column column, std::string_vi
 Event RowParser::read_event(const CsvRow& row) {
   if (columns_.fields[kSideColumn] == kNoField) {
     // Nothing else tells a row of totals from a trade.
-    if (const std::string_view symbol = get_value(row, kSymbolColumn); is_total_label(symbol)) {
+    if (const std::string_view symbol = get_value(row, kSymbolColumn);
+        is_total_label(symbol) || is_subtotal_label(symbol)) {
       throw_row_error(
           row, "symbol {} looks like a row of totals; pass --where-not {}, or add a side column if it is a trade",
           quote_value(symbol), quote_filter(columns_.names[columns_.fields[kSymbolColumn]], symbol));
@@ -261,7 +305,7 @@ Event RowParser::read_split(const CsvRow& row) {
 
 // Files repeat the values of the cancelled trade, or negate its quantity, or give the opposite side.
 ParsedRow RowParser::read_cancellation(const CsvRow& row) {
-  if (is_reversed_) {
+  if (row_order_ == RowOrder::kReverse) {
     throw_row_error(
         row,
         "the row cancels a trade, which --row-order reverse cannot apply; sort the rows from the oldest to the newest");
@@ -287,27 +331,15 @@ ParsedRow RowParser::read_cancellation(const CsvRow& row) {
   return parsed;
 }
 
-std::uint64_t RowParser::hash_identifier(const CsvRow& row) const {
-  const std::string_view text = get_field(row, columns_.id_field);
-  // Rows without an identifier have a placeholder, such as "0", "-1" or "N/A".
-  if (text.find_first_not_of('0') == std::string_view::npos || text == "-1" ||
-      (!has_nonzero_digit(text) && NamePattern{"NA NAN NONE NULL"}.matches_name(text))) {
-    return 0;
-  }
-  // A spreadsheet rounds a long number to "1.23457E+11", which many trades then share.
-  if (text.size() > 2 && (text[1] == '.' || text[1] == ',') && text.find("E+") != std::string_view::npos) {
-    return 0;
-  }
-  std::uint64_t number = 0;
-  if (std::from_chars(text.begin(), text.end(), number).ptr == text.end() && number != 0) {
-    return number;
-  }
-  return std::max<std::uint64_t>(hash_bytes(std::as_bytes(std::span(text))), 1);
-}
-
 RowTime RowParser::read_time(const CsvRow& row) const {
   const std::string_view date_text = get_field(row, columns_.date_field);
   const std::optional<RowTime> time = parse_row_time(date_text, get_field(row, columns_.time_field));
+  if (!time && row_order_ == RowOrder::kFile) {
+    // It still tells a repeated row from another trade.
+    const std::string text = fmt::format("{} {}", date_text, get_field(row, columns_.time_field));
+    const double number = -1 - static_cast<double>(hash_bytes(std::as_bytes(std::span(text))) >> 12U);
+    return {{number, number, number}, RowTime::Scale::kNumber};
+  }
   if (!time) {
     const std::size_t field = parse_row_time(date_text, {}) ? columns_.time_field : columns_.date_field;
     throw_row_error(row,

@@ -5,7 +5,9 @@
 #include <string>
 #include <string_view>
 
+#include "replay/input/csv/amount_check.hpp"
 #include "replay/input/csv/book_reader.hpp"
+#include "replay/input/csv/column_agreement.hpp"
 #include "replay/input/csv/csv_header.hpp"
 #include "replay/input/csv/csv_options.hpp"
 #include "replay/input/csv/csv_tokenizer.hpp"
@@ -58,7 +60,7 @@ class RowParser {
   Event read_dividend(const CsvRow& row);
   Event read_split(const CsvRow& row);
   ParsedRow read_cancellation(const CsvRow& row);
-  [[nodiscard]] std::uint64_t hash_identifier(const CsvRow& row) const;
+  void check_event(const CsvRow& row, const ParsedRow& parsed, SymbolTable& symbols);
   [[nodiscard]] RowTime read_time(const CsvRow& row) const;
 
   const CsvHeader& header_;
@@ -66,8 +68,10 @@ class RowParser {
   TableShape shape_;
   NumberReader numbers_;
   RowSelector selector_;
+  ColumnAgreement agreement_;
+  AmountChecker amounts_;
   BookReader books_;
-  bool is_reversed_;
+  RowOrder row_order_;
   std::uint64_t filtered_row_count_ = 0;
   // The conventions of the file. Each is set once.
   std::optional<bool> has_negative_sales_;

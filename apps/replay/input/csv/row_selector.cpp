@@ -1,7 +1,6 @@
 #include "replay/input/csv/row_selector.hpp"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "replay/input/csv/column_names.hpp"
@@ -11,54 +10,12 @@ namespace rankscan::replay {
 namespace {
 
 constexpr std::size_t kMaxCachedValueCount = 16;
-
-constexpr std::array<std::pair<NamePattern, RowStatus>, 5> kStatuses{{
-    {{"FILLED FILL FULLYFILLED EXECUTED TRADE TRADED DONE COMPLETE COMPLETED SETTLED CLEARED MATCHED CONFIRMED BOOKED "
-      "SUCCESS OK"},
-     RowStatus::kExecuted},
-    {{"PARTIAL PARTIALFILL PARTIALFILLED PARTIALLYFILLED PARTFILLED PARTIALLYEXECUTED"}, RowStatus::kPartlyExecuted},
-    {{"TRADECANCEL TRADECANCELLATION CANCELTRADE TRADEBUST TRADEBREAK BUST"}, RowStatus::kTradeCancellation},
-    // A past participle may mark the cancelled trade itself, or a second row that cancels it.
-    {{"TRADECORRECT TRADECORRECTION TRADECORRECTED TRADEAMEND TRADEAMENDMENT CORRECT CORRECTION CORRECTED AMEND "
-      "AMENDMENT "
-      "BUSTED TRADEBUSTED BUSTEDTRADE TRADECANCELLED TRADECANCELED CANCELLEDTRADE CANCELEDTRADE"},
-     RowStatus::kTradeCorrection},
-    {{"CANCEL CANCELLATION CANCELLED CANCELED PARTIALLYCANCELLED PARTIALLYCANCELED EXPIRED REJECTED DONEFORDAY"},
-     RowStatus::kEnded},
-}};
-
-constexpr std::array<std::pair<NamePattern, DetailLevel>, 5> kDetailLevels{{
-    {{"EXECUTION EXEC FILL TRADE CHILD"}, DetailLevel::kExecution},
-    {{"ORDER PARENT PARENTORDER"}, DetailLevel::kOrder},
-    {{"ALLOCATION"}, DetailLevel::kAllocation},
-    {{"LOT CLOSEDLOT TAXLOT"}, DetailLevel::kLot},
-    {{"SUMMARY SYMBOLSUMMARY ASSETSUMMARY SUBTOTAL TOTAL"}, DetailLevel::kSummary},
-}};
-
-// Returns the first enumerator if no pattern matches.
-template <typename Value, std::size_t kSize>
-Value find_value(const std::array<std::pair<NamePattern, Value>, kSize>& table, std::string_view text) {
-  const auto entry =
-      std::ranges::find_if(table, [&](const auto& candidate) { return candidate.first.matches_name(text); });
-  return entry == table.end() ? Value{} : entry->second;
-}
-
-RowStatus find_status(std::string_view text, bool has_fix_codes) {
-  if (has_fix_codes && (text == "G" || text == "H")) {
-    return text == "G" ? RowStatus::kTradeCorrection : RowStatus::kTradeCancellation;
-  }
-  return normalize_name(text).empty() ? RowStatus::kExecuted : find_value(kStatuses, text);
-}
+constexpr std::size_t kMaxRemarkBytes = 24;  // A longer remark is a phrase.
 
 // Whether the quantity of a row with this status is an execution that no other row repeats.
 bool is_final_quantity(RowStatus status, QuantityKind kind) {
   return (status == RowStatus::kEnded && kind == QuantityKind::kCumulative) ||
          (status == RowStatus::kPartlyExecuted && kind == QuantityKind::kExecution);
-}
-
-bool is_changing_type(RowStatus status, std::string_view text) {
-  return status == RowStatus::kTradeCorrection ||
-         (status == RowStatus::kEnded && !equals_ignoring_case(text, "expired"));
 }
 
 bool has_quantity(const CsvRow& row, const CsvColumns& columns) {
@@ -89,62 +46,75 @@ std::string describe_field(const CsvRow& row, const CsvColumns& columns, std::si
                   describe_field(row, columns, field));
 }
 
-// A filter is advised only where it cannot drop an execution that the file shows.
-[[noreturn]] void throw_unknown_execution(const CsvRow& row, const CsvColumns& columns, std::size_t field,
-                                          RowStatus status) {
-  const std::string description = describe_field(row, columns, field);
-  if (columns.quantity_kind == QuantityKind::kCumulative) {
-    throw_row_error(row,
-                    "{}, so a later row of the same order may include this executed quantity again; keep only the last "
-                    "row of each order, and then pass --ignore-column {}",
-                    description, quote_value(columns.names[field]));
-  }
-  if (status == RowStatus::kEnded) {
-    if (columns.is_id_unique || columns.quantity_kind == QuantityKind::kExecution) {
-      throw_changed_trade(row, columns, field);
-    }
-    throw_row_error(row,
-                    "{}, so the row may be an order that was executed in part; select the executed quantity with "
-                    "--quantity-column. Pass --where-not {} only if such rows executed nothing and cancel no other row",
-                    description, quote_filter(columns.names[field], get_field(row, field)));
-  }
-  std::vector<std::string> filters;
-  filters.reserve(columns.status_fields.size());
-  for (const std::size_t status_field : columns.status_fields) {
-    filters.push_back(fmt::format("--where {}", quote_filter(columns.names[status_field], "VALUE")));
-  }
-  throw_row_error(row,
-                  "{}, so the row may be an order that was not executed in full; select every value that means an "
-                  "execution of the row's quantity with {}",
-                  description, fmt::join(filters, " or "));
-}
-
 }  // namespace
 
-DetailLevel find_detail_level(std::string_view text) { return find_value(kDetailLevels, text); }
-
 RowSelector::RowSelector(const CsvColumns& columns) : columns_(columns) {
+  const auto add_column = [&](std::size_t field, ColumnKind kind) {
+    const auto filter = std::ranges::find(columns.filters, field, &FieldFilter::field);
+    const bool is_selected = filter != columns.filters.end() && !filter->included_values.empty();
+    mark_columns_.push_back({field, kind, is_selected,
+                             kind == ColumnKind::kRemark ? find_flag_change(columns.names[field]) : RowChange::kNone});
+    has_selected_message_types_ = has_selected_message_types_ || (is_selected && kind == ColumnKind::kMessageType);
+  };
   for (const std::size_t field : columns.type_fields) {
-    status_columns_.push_back({.field = field, .is_type = true});
+    add_column(field, ColumnKind::kType);
   }
   for (const std::size_t field : columns.status_fields) {
-    status_columns_.push_back({.field = field,
-                               .has_fix_codes = NamePattern{"EXECTYPE"}.matches_name(columns.names[field]),
-                               .is_state = !NamePattern{"", "TYPE"}.matches_name(columns.names[field])});
-    has_selected_statuses_ = has_selected_statuses_ || is_selected_by_filter(field);
+    add_column(field, NamePattern{"", "TYPE"}.matches_name(columns.names[field]) ? ColumnKind::kMessageType
+                                                                                 : ColumnKind::kState);
   }
-  for (const std::size_t field : columns.level_fields) {
-    level_columns_.push_back({.field = field});
+  for (const std::size_t field : columns.remark_fields) {
+    add_column(field, ColumnKind::kRemark);
   }
 }
 
-bool RowSelector::is_selected_by_filter(std::size_t field) const {
-  const auto filter = std::ranges::find(columns_.filters, field, &FieldFilter::field);
-  return filter != columns_.filters.end() && !filter->included_values.empty();
+RowMark RowSelector::parse_mark(std::string_view text, const MarkColumn& column) const {
+  if (column.flag_change != RowChange::kNone) {
+    return is_flag_set(text) ? RowMark{.status = RowStatus::kEnded, .change = column.flag_change} : RowMark{};
+  }
+  const std::string& name = columns_.names[column.field];
+  if ((text == "G" || text == "H") && NamePattern{"EXECTYPE"}.matches_name(name)) {
+    return parse_row_mark(text == "G" ? "Trade Correct" : "Trade Cancel");
+  }
+  if (column.kind == ColumnKind::kType && looks_like_number(text) && kTransactionCodeNames.matches_name(name)) {
+    return parse_row_mark(has_nonzero_digit(text) ? "Trade Correct" : "New");
+  }
+  RowMark mark = parse_row_mark(text);
+  if (column.kind == ColumnKind::kRemark && !mark.is_only_change) {
+    return {.level = mark.level};
+  }
+  return mark;
+}
+
+RowMark RowSelector::read_mark(const CsvRow& row, MarkColumn& column) const {
+  const std::string_view text = get_field(row, column.field);
+  if (column.kind == ColumnKind::kRemark && column.flag_change == RowChange::kNone &&
+      (text.empty() || text.size() > kMaxRemarkBytes || std::ranges::any_of(text, is_digit))) {
+    return {};
+  }
+  for (const auto& [value, mark] : column.cached_marks) {
+    if (value == text) {
+      return mark;
+    }
+  }
+  const RowMark mark = parse_mark(text, column);
+  if (column.cached_marks.size() < kMaxCachedValueCount) {
+    column.cached_marks.emplace_back(text, mark);
+  }
+  return mark;
+}
+
+// A row that is omitted for its value in such a field cannot cancel a row that is kept.
+bool RowSelector::identifies_book(const CsvRow& row, std::size_t field) const {
+  const auto is_among = [&](const std::vector<std::size_t>& fields) { return std::ranges::count(fields, field) > 0; };
+  return !get_field(row, field).empty() &&
+         (field == columns_.fields[kSymbolColumn] || field == columns_.account_field ||
+          is_among(columns_.extra_symbol_fields) || is_among(columns_.owner_fields) ||
+          is_among(columns_.currency_fields) || is_among(columns_.contract_fields));
 }
 
 bool RowSelector::is_filtered(const CsvRow& row) {
-  StatusColumn* omitted_column = nullptr;
+  std::size_t omitting_field = kNoField;
   for (const FieldFilter& filter : columns_.filters) {
     const auto is_equal = [text = get_field(row, filter.field)](std::string_view value) {
       return text.empty() ? is_empty_field(value) : equals_ignoring_case(text, value);
@@ -153,57 +123,71 @@ bool RowSelector::is_filtered(const CsvRow& row) {
       return true;
     }
     if (!filter.included_values.empty() && std::ranges::none_of(filter.included_values, is_equal)) {
-      const auto column = std::ranges::find(status_columns_, filter.field, &StatusColumn::field);
-      if (column == status_columns_.end()) {
+      if (identifies_book(row, filter.field)) {
         return true;
       }
-      omitted_column = &*column;
+      // Another filter that omits the row shows that its execution is not meant to count.
+      if (omitting_field == kNoField || std::ranges::count(columns_.status_fields, filter.field) == 0) {
+        omitting_field = filter.field;
+      }
     }
   }
-  if (omitted_column != nullptr) {
-    check_may_be_omitted(row, *omitted_column);
+  if (omitting_field != kNoField) {
+    check_may_be_omitted(row, omitting_field);
   }
-  return omitted_column != nullptr;
+  return omitting_field != kNoField;
 }
 
-RowStatus RowSelector::StatusColumn::read_status(const CsvRow& row) {
-  const std::string_view text = get_field(row, field);
-  for (const auto& [value, status] : cached_statuses) {
-    if (value == text) {
-      return status;
+void RowSelector::check_may_be_omitted(const CsvRow& row, std::size_t filter_field) {
+  const auto quote_row_filter = [&] {
+    return quote_filter(columns_.names[filter_field], get_field(row, filter_field));
+  };
+  for (MarkColumn& column : mark_columns_) {
+    const RowMark mark = read_mark(row, column);
+    const bool is_filter_column = column.field == filter_field && column.kind != ColumnKind::kRemark;
+    const bool is_final = is_final_quantity(mark.status, columns_.quantity_kind) && has_quantity(row, columns_);
+    const bool is_cancellation = mark.status == RowStatus::kTradeCancellation;
+    if (is_filter_column && !is_cancellation &&
+        (mark.change == RowChange::kTrade || may_be_void_trade(row, columns_, column.field, mark.status))) {
+      throw_changed_trade(row, columns_, column.field);
     }
-  }
-  const RowStatus status = find_status(text, has_fix_codes);
-  if (cached_statuses.size() < kMaxCachedValueCount) {
-    cached_statuses.emplace_back(text, status);
-  }
-  return status;
-}
-
-void RowSelector::check_may_be_omitted(const CsvRow& row, StatusColumn& column) const {
-  const RowStatus status = column.read_status(row);
-  if (status == RowStatus::kTradeCorrection || may_be_void_trade(row, columns_, column.field, status) ||
-      equals_ignoring_case(get_field(row, column.field), "reversal")) {
-    throw_changed_trade(row, columns_, column.field);
-  }
-  const bool is_cancellation = status == RowStatus::kTradeCancellation;
-  if (is_cancellation || (is_final_quantity(status, columns_.quantity_kind) && has_quantity(row, columns_))) {
-    throw_row_error(row, "{}, which --where omits, but the row {}; add --where {}",
-                    describe_field(row, columns_, column.field),
-                    is_cancellation ? "cancels a trade" : "has an executed quantity",
-                    quote_filter(columns_.names[column.field], get_field(row, column.field)));
+    if (is_filter_column && (is_cancellation || is_final)) {
+      throw_row_error(row, "{}, which --where omits, but the row {}; add --where {}",
+                      describe_field(row, columns_, column.field),
+                      is_cancellation ? "cancels a trade" : "has an executed quantity", quote_row_filter());
+    }
+    if (is_filter_column && mark.status == RowStatus::kPartlyExecuted && has_quantity(row, columns_)) {
+      throw_row_error(
+          row,
+          "{}, which --where omits, but the row has executions; write it with its executed quantity and the "
+          "status of a fill, or remove it if a later row of its order includes them",
+          describe_field(row, columns_, column.field));
+    }
+    // The state of a row without an identifier is taken to be that of an order.
+    const bool may_change_trade =
+        mark.change == RowChange::kOrderOrTrade && has_quantity(row, columns_) &&
+        (is_final ? may_be_void_trade(row, columns_, column.field, mark.status)
+                  : column.kind == ColumnKind::kType || columns_.quantity_kind == QuantityKind::kExecution ||
+                        !get_field(row, columns_.id_field).empty());
+    if (mark.change == RowChange::kTrade || may_change_trade) {
+      throw_row_error(
+          row,
+          "{}, so the row may cancel or replace another row, but --where omits it; keep only the trades that "
+          "stand. Only --where-not can skip rows that change no trade of the other rows",
+          describe_field(row, columns_, column.field));
+    }
   }
 }
 
 RowMeaning RowSelector::classify_row(const CsvRow& row) {
   // The other statuses of a cancellation describe its order.
   bool has_cancelled_status = false;
-  for (StatusColumn& column : status_columns_) {
-    if (column.read_status(row) != RowStatus::kTradeCancellation) {
+  for (MarkColumn& column : mark_columns_) {
+    if (column.kind == ColumnKind::kRemark || read_mark(row, column).status != RowStatus::kTradeCancellation) {
       continue;
     }
     // "Bust" is also a past participle.
-    if (!column.is_state && !NamePattern{"BUST"}.matches_name(get_field(row, column.field))) {
+    if (column.kind != ColumnKind::kState && !NamePattern{"BUST"}.matches_name(get_field(row, column.field))) {
       return RowMeaning::kCancellation;
     }
     has_cancelled_status = true;
@@ -211,51 +195,126 @@ RowMeaning RowSelector::classify_row(const CsvRow& row) {
   if (has_cancelled_status) {
     return RowMeaning::kCancelledStatus;
   }
-  for (StatusColumn& column : status_columns_) {
-    const RowStatus status = column.read_status(row);
-    // A type column has many other uses, such as the type of the order or the expiry of an option.
-    if (status == RowStatus::kExecuted || (column.is_type && !is_changing_type(status, get_field(row, column.field)))) {
+  for (MarkColumn& column : mark_columns_) {
+    const RowMark mark = read_mark(row, column);
+    if (column.is_status() ? mark.status == RowStatus::kExecuted : mark.change == RowChange::kNone) {
       continue;
     }
-    if (status == RowStatus::kTradeCorrection || may_be_void_trade(row, columns_, column.field, status)) {
+    if (mark.change == RowChange::kTrade || may_be_void_trade(row, columns_, column.field, mark.status)) {
       throw_changed_trade(row, columns_, column.field);
     }
     if (columns_.quantity_kind != QuantityKind::kUnspecified && !has_quantity(row, columns_) &&
         is_order(row, columns_)) {
       return RowMeaning::kUnexecutedOrder;
     }
-    if (column.is_type) {
+    if (column.kind != ColumnKind::kType && is_final_quantity(mark.status, columns_.quantity_kind)) {
+      continue;
+    }
+    if (!column.is_status()) {
       throw_changed_trade(row, columns_, column.field);
     }
-    if (!has_selected_statuses_ && !is_final_quantity(status, columns_.quantity_kind)) {
-      throw_unknown_execution(row, columns_, column.field, status);
+    const bool is_state_of_order = has_selected_message_types_ && mark.change == RowChange::kNone;
+    if (!column.is_selected && !is_state_of_order) {
+      throw_unknown_execution(row, column.field, mark.status);
     }
   }
   return RowMeaning::kEvent;
 }
 
-void RowSelector::check_detail_level(const CsvRow& row) {
-  for (LevelColumn& column : level_columns_) {
-    const std::string_view value = get_field(row, column.field);
-    const DetailLevel level =
-        value.empty() || value == column.first_value ? DetailLevel::kNone : find_detail_level(value);
-    if (level == DetailLevel::kNone) {
-      continue;
+// A filter is advised only where it cannot drop an execution that the file shows.
+void RowSelector::throw_unknown_execution(const CsvRow& row, std::size_t field, RowStatus status) const {
+  const std::string description = describe_field(row, columns_, field);
+  if (columns_.quantity_kind == QuantityKind::kCumulative) {
+    throw_row_error(row,
+                    "{}, so a later row of the same order may include this executed quantity again; keep only the last "
+                    "row of each order, and then pass --ignore-column {}",
+                    description, quote_value(columns_.names[field]));
+  }
+  if (status == RowStatus::kEnded) {
+    if (columns_.is_id_unique || columns_.quantity_kind == QuantityKind::kExecution) {
+      throw_changed_trade(row, columns_, field);
     }
-    if (column.first_value.empty()) {
-      column.first_value = value;
-    } else if (const DetailLevel first_level = find_detail_level(column.first_value); level != first_level) {
-      throw_row_error(row,
-                      "{}, but {} in an earlier trade, so the file may list its trades at two levels of detail; if it "
-                      "does, pass --where-not {}",
-                      describe_field(row, columns_, column.field), quote_value(column.first_value),
-                      quote_filter(columns_.names[column.field], level > first_level ? value : column.first_value));
+    throw_row_error(row,
+                    "{}, so the row may be an order that was executed in part; select the executed quantity with "
+                    "--quantity-column. Pass --where-not {} only if such rows executed nothing and cancel no other row",
+                    description, quote_filter(columns_.names[field], get_field(row, field)));
+  }
+  std::vector<std::string> filters;
+  for (const MarkColumn& column : mark_columns_) {
+    if (column.field == field || (column.kind == ColumnKind::kMessageType && !column.is_selected)) {
+      filters.push_back(fmt::format("--where {}", quote_filter(columns_.names[column.field], "VALUE")));
+    }
+  }
+  throw_row_error(row,
+                  "{}, so the row may be an order that was not executed in full; select every value that means an "
+                  "execution of the row's quantity with {}",
+                  description, fmt::join(filters, " or "));
+}
+
+void RowSelector::check_trade(const CsvRow& row, const Event& trade, SymbolTable& symbols) {
+  for (MarkColumn& column : mark_columns_) {
+    check_detail_level(row, column);
+    if (column.kind == ColumnKind::kType) {
+      check_type(row, trade, column, symbols);
     }
   }
 }
 
+// An unknown type is harmless only if it describes the instrument. A reversal differs from the trade that it reverses.
+void RowSelector::check_type(const CsvRow& row, const Event& trade, MarkColumn& column, SymbolTable& symbols) const {
+  const RowMark mark = read_mark(row, column);
+  const std::string& name = columns_.names[column.field];
+  const bool has_other_side = trade.quantity != 0 && mark.direction == (trade.quantity < 0 ? 1 : -1);
+  if (has_other_side && !columns_.is_side_selected) {
+    throw_row_error(row, "{}, but the row would be a {}; select the side with --side-column NAME",
+                    describe_field(row, columns_, column.field), trade.quantity < 0 ? "sale" : "purchase");
+  }
+  if (mark.names_other_event && columns_.fields[kSideColumn] == kNoField && !column.is_selected) {
+    throw_row_error(row, "{}, but without a side column every row is a trade; pass --side-column {}",
+                    describe_field(row, columns_, column.field), quote_value(name));
+  }
+  if (column.is_selected) {
+    return;
+  }
+  constexpr std::string_view kKnownType = "-";  // No field has this value.
+  const std::string_view value = mark.is_known_type ? kKnownType : get_field(row, column.field);
+  const std::optional<std::string> earlier_value =
+      value != kKnownType && std::ranges::count(columns_.row_type_fields, column.field) > 0
+          ? std::optional<std::string>(kKnownType)
+          : symbols.record_property(trade.book, BookProperty::kType, name, value);
+  if (earlier_value) {
+    throw_row_error(row,
+                    "column {} is {} in only some trades, and such a row may cancel, replace or repeat another; keep "
+                    "only the trades that stand or, if each of its values means an execution, select them all with "
+                    "--where {}",
+                    quote_value(name), quote_value(value == kKnownType ? *earlier_value : value),
+                    quote_filter(name, "VALUE"));
+  }
+}
+
+// Any value that names no other level, and an empty one, marks an execution.
+void RowSelector::check_detail_level(const CsvRow& row, MarkColumn& column) const {
+  const DetailLevel level = read_mark(row, column).level;
+  const std::string_view value = level == DetailLevel::kExecution ? "" : get_field(row, column.field);
+  if (!column.first_level_value) {
+    column.first_level_value = value;
+  }
+  if (*column.first_level_value == value) {
+    return;
+  }
+  if (const DetailLevel first_level = parse_row_mark(*column.first_level_value).level; level != first_level) {
+    const std::string& name = columns_.names[column.field];
+    const std::string_view sum_value = level > first_level ? value : *column.first_level_value;
+    throw_row_error(row,
+                    "column {} is {} in only some trades, so the file may list its trades at two levels of detail; if "
+                    "it does, pass --where-not {}",
+                    quote_value(name), quote_value(sum_value), quote_filter(name, sum_value));
+  }
+}
+
 std::size_t RowSelector::get_revision() const noexcept {
-  return std::ranges::count_if(level_columns_, [](const LevelColumn& column) { return !column.first_value.empty(); });
+  return std::ranges::count_if(mark_columns_,
+                               [](const MarkColumn& column) { return column.first_level_value.has_value(); });
 }
 
 }  // namespace rankscan::replay

@@ -1,8 +1,9 @@
-// Decides from the filters and from the status and type columns which rows are events. Throws InputError.
+// Decides from the filters and from the columns that enter no event which rows are events. Throws InputError.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -10,23 +11,11 @@
 
 #include "replay/input/csv/csv_columns.hpp"
 #include "replay/input/csv/csv_row.hpp"
+#include "replay/input/csv/row_mark.hpp"
+#include "replay/input/csv/symbol_table.hpp"
+#include "replay/input/event.hpp"
 
 namespace rankscan::replay {
-
-// A statement may list the same trades at several of these levels.
-enum class DetailLevel : std::uint8_t { kNone, kExecution, kOrder, kAllocation, kLot, kSummary };
-
-[[nodiscard]] DetailLevel find_detail_level(std::string_view text);
-
-// What the value of a status or type column says.
-enum class RowStatus : std::uint8_t {
-  kUnknown,
-  kExecuted,
-  kPartlyExecuted,  // An order that later rows may continue.
-  kEnded,           // An order that ended before it was executed in full.
-  kTradeCancellation,
-  kTradeCorrection,
-};
 
 enum class RowMeaning : std::uint8_t {
   kEvent,
@@ -40,38 +29,45 @@ class RowSelector {
   // `columns` outlives the selector.
   explicit RowSelector(const CsvColumns& columns);
 
-  // Fails if --where omits a status that changes a book.
+  // Fails if --where omits a row that may change a book of the other rows.
   [[nodiscard]] bool is_filtered(const CsvRow& row);
   // Fails if the columns leave open what the row has executed.
   [[nodiscard]] RowMeaning classify_row(const CsvRow& row);
-  // Fails if `row`, which is a trade, has another level than the trades before it.
-  void check_detail_level(const CsvRow& row);
+  // Fails unless the types and the level of detail of `row` show that it is one more execution.
+  void check_trade(const CsvRow& row, const Event& trade, SymbolTable& symbols);
 
   // As RowParser::get_revision.
   [[nodiscard]] std::size_t get_revision() const noexcept;
 
  private:
-  struct StatusColumn {
-    std::size_t field = 0;
-    bool is_type = false;        // An unknown value is then no error.
-    bool has_fix_codes = false;  // Those of the FIX protocol's field ExecType.
-    bool is_state = false;       // It may hold the final state of a trade, and not the type of a message.
-    std::vector<std::pair<std::string, RowStatus>> cached_statuses;
-
-    [[nodiscard]] RowStatus read_status(const CsvRow& row);
+  enum class ColumnKind : std::uint8_t {
+    kState,        // May hold the final state of a trade. An unknown value is an error.
+    kMessageType,  // The same, but says what this row reports.
+    kType,         // Of the row, the order or the instrument.
+    kRemark,       // Any other column.
   };
-  struct LevelColumn {
+  struct MarkColumn {
     std::size_t field = 0;
-    std::string first_value;  // That names a level.
+    ColumnKind kind = ColumnKind::kRemark;
+    bool is_selected = false;  // By --where. The user has then said which values are executions.
+    RowChange flag_change = RowChange::kNone;
+    std::optional<std::string> first_level_value;  // Of the first trade. Empty for an execution.
+    std::vector<std::pair<std::string, RowMark>> cached_marks;
+
+    [[nodiscard]] bool is_status() const noexcept { return kind <= ColumnKind::kMessageType; }
   };
 
-  [[nodiscard]] bool is_selected_by_filter(std::size_t field) const;
-  void check_may_be_omitted(const CsvRow& row, StatusColumn& column) const;
+  [[nodiscard]] RowMark read_mark(const CsvRow& row, MarkColumn& column) const;
+  [[nodiscard]] RowMark parse_mark(std::string_view text, const MarkColumn& column) const;
+  [[nodiscard]] bool identifies_book(const CsvRow& row, std::size_t field) const;
+  void check_may_be_omitted(const CsvRow& row, std::size_t filter_field);
+  void check_type(const CsvRow& row, const Event& trade, MarkColumn& column, SymbolTable& symbols) const;
+  void check_detail_level(const CsvRow& row, MarkColumn& column) const;
+  [[noreturn]] void throw_unknown_execution(const CsvRow& row, std::size_t field, RowStatus status) const;
 
   const CsvColumns& columns_;
-  std::vector<StatusColumn> status_columns_;
-  std::vector<LevelColumn> level_columns_;
-  bool has_selected_statuses_ = false;  // A user who selects rows by one status has said which rows are executions.
+  std::vector<MarkColumn> mark_columns_;
+  bool has_selected_message_types_ = false;  // A state then describes the order, and not the row.
 };
 
 }  // namespace rankscan::replay

@@ -5,7 +5,10 @@
 #include <chrono>
 #include <cmath>
 #include <limits>
+#include <string>
+#include <utility>
 
+#include "replay/input/csv/column_names.hpp"
 #include "replay/input/text.hpp"
 
 namespace rankscan::replay {
@@ -15,6 +18,17 @@ using Scale = RowTime::Scale;
 
 constexpr std::array<std::string_view, 12> kMonthNames{"JAN", "FEB", "MAR", "APR", "MAY", "JUN",
                                                        "JUL", "AUG", "SEP", "OCT", "NOV", "DEC"};
+
+constexpr WordList kFillerWords{
+    "T AT OF ST ND RD TH MON MONDAY TUE TUES TUESDAY WED WEDNESDAY THU THUR THURS THURSDAY FRI "
+    "FRIDAY SAT SATURDAY SUN SUNDAY"};
+// Hours east of Greenwich. Any other zone can be compared only with itself.
+constexpr auto kZones = std::to_array<std::pair<std::string_view, int>>(
+    {{"Z", 0},    {"UTC", 0},  {"GMT", 0},  {"WET", 0},   {"WEST", 1},  {"BST", 1},   {"CET", 1},
+     {"CEST", 2}, {"MEZ", 1},  {"MESZ", 2}, {"EET", 2},   {"EEST", 3},  {"EST", -5},  {"EDT", -4},
+     {"CST", -6}, {"CDT", -5}, {"MST", -7}, {"MDT", -6},  {"PST", -8},  {"PDT", -7},  {"HKT", 8},
+     {"SGT", 8},  {"JST", 9},  {"KST", 9},  {"AEST", 10}, {"AEDT", 11}, {"NZST", 12}, {"NZDT", 13}});
+constexpr double kNoDate = std::numeric_limits<double>::quiet_NaN();
 
 struct Number {
   std::uint64_t value = 0;
@@ -31,22 +45,30 @@ double convert_date_to_seconds(std::uint64_t year, std::uint64_t month, std::uin
       return static_cast<double>(std::chrono::sys_days(date).time_since_epoch().count()) * kSecondsPerDay;
     }
   }
-  return std::numeric_limits<double>::quiet_NaN();
+  return kNoDate;
 }
 
-// Splits a field into the numbers of a date, a month name, a time of day and a zone offset. Other words are ignored.
+RowTime make_time(double value, Scale scale) { return {{value, value, value}, scale}; }
+
+bool is_year(std::uint64_t value) { return value >= 1900 && value < 2100; }
+
+bool is_word_character(char character) {
+  return is_letter(character) || static_cast<unsigned char>(character) > '\x7F';
+}
+
+// Splits a field into the numbers of a date, a month name, a time of day, a zone and other words.
 class TimeScanner {
  public:
-  explicit TimeScanner(std::string_view text) : text_(text) {}
+  // If `is_date`, a number such as 310127 is a date.
+  TimeScanner(std::string_view text, bool is_date) : text_(text), is_date_(is_date) {}
 
   std::optional<RowTime> scan_field() {
     while (!text_.empty()) {
-      if (is_letter(text_.front())) {
+      if (is_word_character(text_.front())) {
         scan_word();
       } else if (has_clock_ && (text_.front() == '+' || text_.front() == '-')) {
         scan_zone_offset();
       } else if (!is_digit(text_.front())) {
-        has_dots_ = has_dots_ || text_.front() == '.';
         text_.remove_prefix(1);
       } else if (!scan_number()) {
         return std::nullopt;
@@ -73,14 +95,34 @@ class TimeScanner {
   }
 
   void scan_word() {
-    const std::string_view word(text_.begin(), std::ranges::find_if_not(text_, is_letter));
+    std::string word(text_.begin(),
+                     is_letter(text_.front()) ? std::ranges::find_if_not(text_, is_letter) : text_.begin() + 1);
     text_.remove_prefix(word.size());
-    if (equals_ignoring_case(word, "AM") || equals_ignoring_case(word, "PM")) {
-      hour_ = hour_ % 12 + (to_upper(word.front()) == 'P' ? 12 : 0);
+    std::ranges::transform(word, word.begin(), to_upper);
+    if (word == "T") {
+      return;
     }
-    for (std::size_t index = 0; word.size() >= 3 && index < kMonthNames.size(); ++index) {
-      month_ = equals_ignoring_case(word.substr(0, 3), kMonthNames[index]) ? index + 1 : month_;
+    if (word == "AM" || word == "PM" || ((word == "A" || word == "P") && take_rest_of_meridiem())) {
+      is_afternoon_ = word.front() == 'P';
+    } else if (const auto* const zone = std::ranges::find(kZones, word, &std::pair<std::string_view, int>::first);
+               zone != kZones.end()) {
+      zone_hours_ = zone->second;
+    } else if (const auto* const month = std::ranges::find(kMonthNames, word.substr(0, 3));
+               month != kMonthNames.end()) {
+      month_ = month - kMonthNames.begin() + 1;
+    } else if (!kFillerWords.contains_word(word)) {
+      for (const char character : word) {
+        word_hash_ = static_cast<std::uint16_t>(word_hash_ * 31 + static_cast<unsigned char>(character));
+      }
     }
+  }
+
+  // After the first letter of "p.m.", "p. m." or "3:30p".
+  bool take_rest_of_meridiem() {
+    const std::size_t index = text_.find_first_not_of(". ");
+    const bool has_second_letter = index != std::string_view::npos && to_upper(text_[index]) == 'M';
+    text_.remove_prefix(has_second_letter ? index + 1 : 0);
+    return has_second_letter || has_clock_;
   }
 
   void scan_zone_offset() {
@@ -90,7 +132,7 @@ class TimeScanner {
     const std::uint64_t minutes = number.digit_count > 2
                                       ? number.value / 100 * 60 + number.value % 100
                                       : number.value * 60 + (take_separator(':') ? take_number().value : 0);
-    seconds_ -= sign * static_cast<double>(minutes) * 60;
+    offset_seconds_ = sign * static_cast<double>(minutes) * 60;
   }
 
   void scan_minutes_and_seconds(char separator) {
@@ -104,6 +146,32 @@ class TimeScanner {
     }
   }
 
+  bool split_compact_date(std::uint64_t value, std::size_t digit_count) {
+    if (digit_count == 14) {  // YYYYMMDDHHMMSS
+      set_compact_clock(value % 1'000'000);
+      value /= 1'000'000;
+      digit_count = 8;
+    }
+    part_count_ = parts_.size();
+    parts_ = {value / 10'000, value / 100 % 100, value % 100};
+    if (digit_count == 8 && is_year(parts_[0]) && parts_[1] <= 12) {
+      return true;
+    }
+    if (digit_count == 6) {
+      return is_date_;
+    }
+    // A spreadsheet removes the leading zero of DDMMYYYY.
+    parts_ = {value / 1'000'000, value / 10'000 % 100, value % 10'000};
+    return is_date_ && digit_count <= 8 && is_year(parts_[2]);
+  }
+
+  void set_compact_clock(std::uint64_t value) {  // HHMMSS
+    has_clock_ = true;
+    hour_ = value / 10'000;
+    const std::uint64_t seconds = value / 100 % 100 * 60 + value % 100;
+    seconds_ = static_cast<double>(seconds);
+  }
+
   bool scan_number() {
     const auto [value, digit_count] = take_number();
     const bool follows_date = part_count_ == parts_.size() && !has_clock_;
@@ -111,16 +179,13 @@ class TimeScanner {
       has_clock_ = true;
       hour_ = value;
       scan_minutes_and_seconds(separator);
-    } else if (follows_date && digit_count == 6) {  // HHMMSS
-      has_clock_ = true;
-      hour_ = value / 10'000;
-      const std::uint64_t seconds = value / 100 % 100 * 60 + value % 100;
-      seconds_ = static_cast<double>(seconds);
-    } else if (part_count_ == 0 && digit_count == 8) {  // YYYYMMDD
-      parts_ = {value / 10'000, value / 100 % 100, value % 100};
-      part_count_ = parts_.size();
+    } else if (follows_date && digit_count == 6) {
+      set_compact_clock(value);
+    } else if (part_count_ == 0 && digit_count >= 6) {
+      return split_compact_date(value, digit_count);
     } else if (part_count_ < parts_.size()) {
       parts_[part_count_++] = value;
+      has_dots_ = has_dots_ || text_.starts_with('.');
       take_separator('-');  // It is no zone offset, even after a time of day.
     } else {
       return false;
@@ -130,46 +195,62 @@ class TimeScanner {
 
   [[nodiscard]] double get_date_seconds(DateOrder order) const {
     const auto [first, second, third] = parts_;
-    const bool is_year_first = first > 31;
-    if (month_ != 0) {
-      return is_year_first ? convert_date_to_seconds(first, month_, second)
-                           : convert_date_to_seconds(second, month_, first);
+    if (first > 31 || order == kYearFirst) {
+      return month_ != 0 ? convert_date_to_seconds(first, month_, second)
+                         : convert_date_to_seconds(first, second, third);
     }
-    if (is_year_first) {
-      return convert_date_to_seconds(first, second, third);
+    if (month_ != 0) {
+      return convert_date_to_seconds(second, month_, first);
     }
     return order == kDayFirst || has_dots_ ? convert_date_to_seconds(third, second, first)
                                            : convert_date_to_seconds(third, first, second);
   }
 
+  // A spreadsheet exports a time of day with a date such as 1899-12-30, and a database with 1970-01-01.
+  [[nodiscard]] bool is_base_date() const {
+    return std::ranges::any_of(parts_, [](std::uint64_t part) { return part >= 1899 && part <= 1904; }) ||
+           get_date_seconds(kDayFirst) == 0;
+  }
+
   [[nodiscard]] std::optional<RowTime> combine_parts() const {
-    const double clock_seconds = static_cast<double>(hour_) * 3600 + seconds_;
-    if (part_count_ == 0 && has_clock_) {
-      return RowTime{{clock_seconds, clock_seconds}, Scale::kTimeOfDay};
+    const std::uint64_t hour = is_afternoon_ ? hour_ % 12 + (*is_afternoon_ ? 12 : 0) : hour_;
+    const double clock_seconds =
+        has_clock_ ? static_cast<double>(hour) * 3600 + seconds_ - offset_seconds_.value_or(zone_hours_ * 3600) : 0;
+    RowTime time = make_time(clock_seconds, Scale::kTimeOfDay);
+    time.word_hash = has_clock_ && !offset_seconds_ ? word_hash_ : 0;
+    if (has_clock_ && (part_count_ == 0 || (!is_date_ && is_base_date()))) {
+      return time;
     }
-    const RowTime time{{get_date_seconds(kDayFirst) + clock_seconds, get_date_seconds(kMonthFirst) + clock_seconds},
-                       Scale::kCalendar,
-                       !has_clock_};
+    for (const DateOrder order : {kDayFirst, kMonthFirst, kYearFirst}) {
+      time.values[order] += get_date_seconds(order);
+    }
+    time.scale = Scale::kCalendar;
+    time.is_whole_day = !has_clock_;
     const bool is_date = part_count_ + (month_ != 0 ? 1 : 0) == parts_.size() &&
-                         !(std::isnan(time.values[kDayFirst]) && std::isnan(time.values[kMonthFirst]));
+                         std::ranges::any_of(time.values, [](double value) { return !std::isnan(value); });
     return is_date ? std::optional(time) : std::nullopt;
   }
 
   std::string_view text_;
+  bool is_date_;
   std::array<std::uint64_t, 3> parts_{};  // The numbers of the date, as written.
   std::size_t part_count_ = 0;
   std::uint64_t month_ = 0;  // From 1, if it is written as a name.
   bool has_dots_ = false;    // As in 01.02.2024, which has the day first.
   bool has_clock_ = false;
   std::uint64_t hour_ = 0;
-  double seconds_ = 0;  // After the hour, less the zone offset.
+  double seconds_ = 0;  // After the hour.
+  std::optional<bool> is_afternoon_;
+  std::optional<double> offset_seconds_;  // It takes precedence over the name of a zone.
+  int zone_hours_ = 0;
+  std::uint16_t word_hash_ = 0;
 };
 
-std::optional<RowTime> parse_time_field(std::string_view text) {
+std::optional<RowTime> parse_time_field(std::string_view text, bool is_date) {
   if (std::ranges::none_of(text, is_digit)) {
     return RowTime{};
   }
-  if (const std::optional<RowTime> time = TimeScanner(text).scan_field()) {
+  if (const std::optional<RowTime> time = TimeScanner(text, is_date).scan_field()) {
     return time;
   }
   // A count of seconds or smaller units, or a spreadsheet's day number.
@@ -180,21 +261,57 @@ std::optional<RowTime> parse_time_field(std::string_view text) {
   if (std::from_chars(digits.data(), end, number).ptr != end) {
     return std::nullopt;
   }
-  return RowTime{{number, number}, Scale::kNumber};
+  return make_time(number, Scale::kNumber);
+}
+
+// The units in a second, if `time` is a Unix timestamp of 1989 to 2100, and otherwise 0.
+double find_unix_unit(const RowTime& time) {
+  for (const double unit : {1.0, 1e3, 1e6, 1e9}) {
+    if (time.scale == Scale::kNumber && time.values[0] >= 6e8 * unit && time.values[0] < 4.1e9 * unit) {
+      return unit;
+    }
+  }
+  return 0;
+}
+
+// A spreadsheet's day number of 1954 to 2119.
+bool is_day_number(const RowTime& time) {
+  return time.scale == Scale::kNumber && time.values[0] >= 20'000 && time.values[0] < 80'000;
+}
+
+std::optional<RowTime> convert_to_calendar(const RowTime& time) {
+  constexpr double kDayNumberOf1970 = 25'569;
+  const double number = time.values[0];
+  if (const double unit = find_unix_unit(time); unit != 0) {
+    return make_time(number / unit, Scale::kCalendar);
+  }
+  if (is_day_number(time)) {
+    RowTime date = make_time((number - kDayNumberOf1970) * kSecondsPerDay, Scale::kCalendar);
+    date.is_whole_day = number == std::floor(number);
+    return date;
+  }
+  return time.scale == Scale::kCalendar ? std::optional(time) : std::nullopt;
+}
+
+// Under `order` or, if that gives no date, under the first reading that does.
+double get_value(const RowTime& time, std::size_t order) {
+  const auto* const valid = std::ranges::find_if(time.values, [](double value) { return !std::isnan(value); });
+  return std::isnan(time.values[order]) && valid != time.values.end() ? *valid : time.values[order];
 }
 
 }  // namespace
 
 std::optional<RowTime> parse_row_time(std::string_view date_text, std::string_view time_text) {
-  const std::optional<RowTime> time = parse_time_field(time_text);
+  const std::optional<RowTime> time = parse_time_field(time_text, false);
   if (!time || time->scale == Scale::kCalendar) {
     return time;
   }
-  std::optional<RowTime> date = parse_time_field(date_text);
+  std::optional<RowTime> date = parse_time_field(date_text, true);
   if (!date || time->scale == Scale::kNone) {
     return date;
   }
-  if (date->scale == Scale::kNone) {
+  // A count of units since midnight may be as large as a Unix timestamp, but is not near the date.
+  if (date->scale == Scale::kNone || (has_own_date(*time) && get_least_distance(*time, *date) < 366 * kSecondsPerDay)) {
     return time;
   }
   // A number has unknown units, such as HHMMSS or nanoseconds. Its logarithm keeps the order, and stays within the day.
@@ -204,7 +321,60 @@ std::optional<RowTime> parse_row_time(std::string_view date_text, std::string_vi
     value += day_fraction * (date->scale == Scale::kNumber ? 1 : kSecondsPerDay);
   }
   date->is_whole_day = false;
+  date->word_hash = time->word_hash;
   return date;
+}
+
+bool has_own_date(const RowTime& time) { return time.scale == Scale::kCalendar || find_unix_unit(time) != 0; }
+
+bool convert_to_same_scale(RowTime& left, RowTime& right) {
+  if (left.scale == right.scale && (left.scale != Scale::kNumber || find_unix_unit(left) == find_unix_unit(right))) {
+    return true;
+  }
+  const std::optional<RowTime> left_date = convert_to_calendar(left);
+  const std::optional<RowTime> right_date = convert_to_calendar(right);
+  if (left_date && right_date) {
+    left = *left_date;
+    right = *right_date;
+  }
+  return left.scale == right.scale;
+}
+
+double get_least_distance(RowTime left, RowTime right) {
+  double distance = std::numeric_limits<double>::infinity();
+  if (convert_to_same_scale(left, right)) {
+    for (std::size_t order = 0; order < kDateOrderCount; ++order) {
+      distance = std::fmin(distance, std::abs(get_value(left, order) - get_value(right, order)));
+    }
+  }
+  return distance;
+}
+
+bool is_same_time(const RowTime& left, const RowTime& right) {
+  constexpr double kRoundingSeconds = 3e-7;  // Of a double that holds a Unix time.
+  return get_least_distance(left, right) <= (left.scale == right.scale ? 0 : kRoundingSeconds);
+}
+
+bool may_be_same_time(const RowTime& left, const RowTime& right) {
+  const double distance = get_least_distance(left, right);
+  const auto is_truncation_of = [&](const RowTime& time, const RowTime& other) {
+    if (time.is_whole_day) {
+      return !other.is_whole_day && distance < kSecondsPerDay && std::abs(distance - split_time(other).rest) < 1;
+    }
+    return time.scale != Scale::kNumber && distance < (std::fmod(split_time(time).rest, 60) == 0 ? 60 : 0);
+  };
+  return std::isinf(distance) || is_same_time(left, right) || is_truncation_of(left, right) ||
+         is_truncation_of(right, left);
+}
+
+SplitTime split_time(const RowTime& time) {
+  const std::optional<RowTime> date = has_own_date(time) ? convert_to_calendar(time) : std::nullopt;
+  if (!date) {
+    return {0, time.values[0]};
+  }
+  const double value = get_value(*date, kMonthFirst);
+  const double day = std::floor(value / kSecondsPerDay);
+  return {static_cast<std::int64_t>(day), std::round((value - day * kSecondsPerDay) * 1000) / 1000};
 }
 
 }  // namespace rankscan::replay

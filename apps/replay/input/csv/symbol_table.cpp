@@ -1,29 +1,16 @@
 #include "replay/input/csv/symbol_table.hpp"
 
 #include <fmt/format.h>
-#include <utf8proc.h>
 
 #include <algorithm>
-#include <cstdlib>
-#include <memory>
-#include <new>
 
+#include "replay/input/csv/book_properties.hpp"
 #include "replay/input/event.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 
 namespace rankscan::replay {
 namespace {
-
-// `text` is valid UTF-8.
-std::string map_unicode(decltype(&utf8proc_NFC) mapping, const std::string& text) {
-  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> result(
-      mapping(reinterpret_cast<const utf8proc_uint8_t*>(text.c_str())), &std::free);
-  if (!result) {
-    throw std::bad_alloc();
-  }
-  return reinterpret_cast<const char*>(result.get());
-}
 
 // "55.50" becomes "55.5", and "55.00" becomes "55".
 std::string remove_fraction_zeros(std::string text) {
@@ -42,15 +29,9 @@ std::string remove_fraction_zeros(std::string text) {
 // Removes what varies when a name is typed again or passes through a spreadsheet: letter case, the Unicode form,
 // leading zeros, zeros at the end of a fraction and a final period.
 std::string fold_spelling(std::string_view text) {
-  std::string spelling = remove_fraction_zeros(map_unicode(utf8proc_NFKC_Casefold, std::string(text)));
+  std::string spelling = remove_fraction_zeros(fold_unicode(std::string(text)));
   spelling.erase(spelling.find_last_not_of('.') + 1);
   return spelling.erase(0, spelling.find_first_not_of('0'));
-}
-
-// An accent that is composed in one row and decomposed in another is the same text.
-bool is_canonically_equal(const std::string& left, const std::string& right) {
-  return is_printable_utf8(left) && is_printable_utf8(right) &&
-         map_unicode(utf8proc_NFC, left) == map_unicode(utf8proc_NFC, right);
 }
 
 [[noreturn]] void throw_similar_names(std::string_view name, std::string_view earlier_name) {
@@ -84,8 +65,7 @@ std::uint32_t SymbolTable::find_or_add_book(const BookName& name, std::optional<
   if (symbol_case_ != SymbolCase::kDistinct) {
     std::string spelling = fold_spelling(name.account) + kAccountSeparator + fold_spelling(name.symbol);
     const std::uint32_t similar_book = books_by_spelling_.emplace(std::move(spelling), book).first->second;
-    if (!first_stored_book && similar_book != book &&
-        map_unicode(utf8proc_NFC, key_) == map_unicode(utf8proc_NFC, names_[similar_book])) {
+    if (!first_stored_book && similar_book != book && compose_unicode(key_) == compose_unicode(names_[similar_book])) {
       return books_[key_] = similar_book;
     }
     if (similar_book < first_stored_book.value_or(book)) {
@@ -94,26 +74,32 @@ std::uint32_t SymbolTable::find_or_add_book(const BookName& name, std::optional<
   }
   names_.push_back(key_);
   contracts_.emplace_back();
+  properties_.emplace_back();
   return books_[key_] = book;
 }
 
-std::vector<std::uint32_t> SymbolTable::add_stored_books(const std::vector<std::string>& names) {
+std::vector<std::uint32_t> SymbolTable::add_stored_books(const std::vector<std::string>& names,
+                                                         std::span<const BookProperties> properties) {
   const std::size_t first_new_book = names_.size();
   std::vector<std::uint32_t> books;
   books.reserve(names.size());
   for (const std::string& name : names) {
     books.push_back(find_or_add_book(split_book_name(name), first_new_book));
   }
+  for (std::size_t book = 0; book < properties.size(); ++book) {
+    merge_properties(books[book], properties[book]);
+  }
   return books;
 }
 
-void SymbolTable::check_property(std::uint32_t book, BookProperty property, std::string_view column,
-                                 std::string_view value) {
+std::optional<std::string> SymbolTable::record_property(std::uint32_t book, BookProperty property,
+                                                        std::string_view column, std::string_view value) {
   if (value.empty()) {
-    return;
+    return std::nullopt;
   }
-  auto entry = std::ranges::find_if(
-      property_columns_, [&](const PropertyColumn& candidate) { return equals_ignoring_case(candidate.name, column); });
+  auto entry = std::ranges::find_if(property_columns_, [&](const PropertyColumn& candidate) {
+    return candidate.property == property && equals_ignoring_case(candidate.name, column);
+  });
   if (entry == property_columns_.end()) {
     entry = property_columns_.insert(entry, {property, std::string(column), {}});
   }
@@ -121,17 +107,15 @@ void SymbolTable::check_property(std::uint32_t book, BookProperty property, std:
   std::string& first_value = entry->values[book];
   if (first_value.empty()) {
     first_value = value;
-  } else if (!equals_ignoring_case(first_value, value) && !is_canonically_equal(first_value, std::string(value))) {
-    const std::string advice =
-        property == BookProperty::kOwner
-            ? fmt::format("pass --account-column {0} for one book for each account, or --ignore-column {0} to net them",
-                          quote_value(column))
-            : fmt::format("a book has one currency, so select one with --where {}",
-                          quote_value(fmt::format("{}={}", column, first_value)));
-    throw InputError(fmt::format("column {} is {}, but {} in an earlier row of {}; {}", quote_value(column),
-                                 quote_value(value), quote_value(first_value),
-                                 describe_book(split_book_name(names_[book])), advice));
   }
+  const bool is_equal = first_value == value ||
+                        (property == BookProperty::kCurrency ? encode_currency(first_value) == encode_currency(value)
+                                                             : hash_owner(first_value) == hash_owner(value));
+  return is_equal ? std::nullopt : std::optional(first_value);
+}
+
+void SymbolTable::merge_properties(std::uint32_t book, const BookProperties& properties) {
+  merge_book_properties(properties_[book], properties, names_[book]);
 }
 
 std::string_view SymbolTable::record_contract(std::uint32_t book, std::string_view contract) {
@@ -145,10 +129,13 @@ std::optional<std::vector<std::uint32_t>> SymbolTable::merge_table(const SymbolT
   try {
     for (const std::string& name : other.names_) {
       books.push_back(find_or_add_book(split_book_name(name)));
+      merge_properties(books.back(), other.properties_[books.size() - 1]);
     }
     for (const PropertyColumn& column : other.property_columns_) {
       for (std::size_t book = 0; book < column.values.size(); ++book) {
-        check_property(books[book], column.property, column.name, column.values[book]);
+        if (record_property(books[book], column.property, column.name, column.values[book])) {
+          return std::nullopt;
+        }
       }
     }
   } catch (const InputError&) {

@@ -3,18 +3,20 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <unordered_map>
 #include <vector>
 
 #include "replay/input/book_name.hpp"
+#include "replay/input/book_table.hpp"
 #include "replay/input/csv/csv_options.hpp"
 
 namespace rankscan::replay {
 
 // A value that all rows of a book must share.
-enum class BookProperty : std::uint8_t { kOwner, kCurrency };
+enum class BookProperty : std::uint8_t { kOwner, kCurrency, kType };
 
 // Its methods throw InputError, without a line number.
 class SymbolTable {
@@ -25,9 +27,13 @@ class SymbolTable {
   [[nodiscard]] std::uint32_t find_or_add_book(const BookName& name) { return find_or_add_book(name, std::nullopt); }
   // Returns the index of each of `names`. They are distinct books even if they look alike, because an
   // option has settled that when they were stored.
-  [[nodiscard]] std::vector<std::uint32_t> add_stored_books(const std::vector<std::string>& names);
-  // Records the first value of `column` for `book`, and fails if a later one differs.
-  void check_property(std::uint32_t book, BookProperty property, std::string_view column, std::string_view value);
+  [[nodiscard]] std::vector<std::uint32_t> add_stored_books(const std::vector<std::string>& names,
+                                                            std::span<const BookProperties> properties = {});
+  // Records the first value of `column` for `book`, and returns it if `value` differs.
+  [[nodiscard]] std::optional<std::string> record_property(std::uint32_t book, BookProperty property,
+                                                           std::string_view column, std::string_view value);
+  // Fails if `properties` contradict those of `book`, whichever columns or files they come from.
+  void merge_properties(std::uint32_t book, const BookProperties& properties);
   // Returns the first `contract` that was passed for `book`: its strike, expiry and the like, or empty for none.
   [[nodiscard]] std::string_view record_contract(std::uint32_t book, std::string_view contract);
   // Adds the books and properties of `other`, and returns the index here of each of its books. Returns nullopt on a
@@ -35,6 +41,7 @@ class SymbolTable {
   [[nodiscard]] std::optional<std::vector<std::uint32_t>> merge_table(const SymbolTable& other);
 
   [[nodiscard]] const std::vector<std::string>& get_book_names() const noexcept { return names_; }
+  [[nodiscard]] const std::vector<BookProperties>& get_properties() const noexcept { return properties_; }
   [[nodiscard]] SymbolCase get_symbol_case() const noexcept { return symbol_case_; }
 
  private:
@@ -53,6 +60,7 @@ class SymbolTable {
   std::unordered_map<std::string, std::uint32_t> books_by_spelling_;  // Finds names that look alike.
   std::vector<PropertyColumn> property_columns_;
   std::vector<std::optional<std::string>> contracts_;  // Of each book.
+  std::vector<BookProperties> properties_;             // Of each book.
   std::string key_;                                    // Reused, so that a lookup does not allocate.
 };
 

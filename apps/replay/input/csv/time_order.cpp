@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
+#include <tuple>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -10,6 +12,16 @@
 
 namespace rankscan::replay {
 namespace {
+
+constexpr std::array<std::string_view, kDateOrderCount> kConditions{
+    " if dates have the day first", " if dates have the month first", " if dates have the year first"};
+
+// Whole days, so that readings with equal intervals tie exactly.
+double count_days(const RowTime& left, const RowTime& right, std::size_t order) {
+  const double day_count =
+      std::abs(std::floor(left.values[order] / kSecondsPerDay) - std::floor(right.values[order] / kSecondsPerDay));
+  return std::isnan(day_count) ? 0 : day_count;
+}
 
 bool is_earlier(const RowTime& left, const RowTime& right, std::size_t order) {
   return left.is_whole_day ? left.values[order] + kSecondsPerDay <= right.values[order]
@@ -25,30 +37,25 @@ void TimeOrderChecker::begin_file(std::string file_name, std::string column_name
 }
 
 void TimeOrderChecker::check_row(std::uint32_t book, const RowTime& time, std::uint64_t line) {
-  if (time.scale == RowTime::Scale::kNone) {
+  if (time.scale == RowTime::Scale::kNone || row_order_ == RowOrder::kFile) {
     return;
   }
   if (book >= latest_rows_.size()) {
     latest_rows_.resize(book + 1);
     first_times_.resize(book + 1);
   }
+  for (std::size_t order = 0; order < kDateOrderCount; ++order) {
+    readings_[order].is_possible = readings_[order].is_possible && !std::isnan(time.values[order]);
+  }
   LatestRow& previous = latest_rows_[book];
   if (previous.time.scale == RowTime::Scale::kNone) {
     first_times_[book] = time;
+  } else {
+    compare_times(previous, time, line);
   }
-  const RowTime& applied_first = is_reversed_ ? time : previous.time;
-  const RowTime& applied_second = is_reversed_ ? previous.time : time;
   const Violation* violation = nullptr;
   bool has_ordered_reading = false;
-  for (std::size_t order = 0; order < kDateOrderCount; ++order) {
-    Reading& reading = readings_[order];
-    reading.is_possible = reading.is_possible && !std::isnan(time.values[order]);
-    if (previous.time.scale == time.scale) {
-      reading.has_advanced = reading.has_advanced || is_earlier(applied_first, applied_second, order);
-      if (!reading.first_violation && is_earlier(applied_second, applied_first, order)) {
-        reading.first_violation = {line, previous.location, time.scale == RowTime::Scale::kTimeOfDay};
-      }
-    }
+  for (const Reading& reading : readings_) {
     if (!reading.first_violation) {
       has_ordered_reading = has_ordered_reading || reading.is_possible;
     } else if (violation == nullptr || reading.is_possible) {
@@ -56,14 +63,46 @@ void TimeOrderChecker::check_row(std::uint32_t book, const RowTime& time, std::u
     }
   }
   if (violation != nullptr && !has_ordered_reading) {
-    throw_violation(*violation, "");
+    throw InputError(describe_violation(*violation, ""));
   }
   previous.time = time;
   previous.location = {file_names_.size() - 1, line};
 }
 
+void TimeOrderChecker::compare_times(const LatestRow& previous, RowTime time, std::uint64_t line) {
+  constexpr double kMaxZoneSeconds = 26 * 3600;
+  RowTime previous_time = previous.time;
+  const bool has_other_words = time.word_hash != previous_time.word_hash && line != 0 && previous.location.line != 0 &&
+                               !time.is_whole_day && !previous_time.is_whole_day;
+  if (!convert_to_same_scale(previous_time, time) ||
+      (has_other_words && get_least_distance(previous_time, time) < kMaxZoneSeconds)) {
+    throw InputError(fmt::format(
+        "{} has another form or zone than {} of the same book, so their order cannot be checked; write both as in "
+        "2024-05-31T16:00:00Z, or pass --row-order file if the rows are in order and no file overlaps another",
+        describe_subject(line), describe_location(previous.location)));
+  }
+  const RowTime& applied_first = is_reversed() ? time : previous_time;
+  const RowTime& applied_second = is_reversed() ? previous_time : time;
+  for (std::size_t order = 0; order < kDateOrderCount; ++order) {
+    Reading& reading = readings_[order];
+    const bool is_same_file = previous.location.file_index + 1 == file_names_.size();
+    (is_same_file ? reading.inner_day_count : reading.outer_day_count) += count_days(previous_time, time, order);
+    reading.has_advanced = reading.has_advanced || is_earlier(applied_first, applied_second, order);
+    if (!reading.first_violation && is_earlier(applied_second, applied_first, order)) {
+      reading.first_violation = {line, previous.location, time.scale == RowTime::Scale::kTimeOfDay};
+    }
+  }
+}
+
+bool TimeOrderChecker::may_precede_latest_row(std::uint32_t book, RowTime time) const {
+  RowTime latest_time = book < latest_rows_.size() ? latest_rows_[book].time : RowTime();
+  return convert_to_same_scale(latest_time, time) &&
+         std::ranges::any_of(std::array{kDayFirst, kMonthFirst, kYearFirst},
+                             [&](DateOrder order) { return is_earlier(time, latest_time, order); });
+}
+
 void TimeOrderChecker::check_range(std::uint32_t book, const TimeRange& range) {
-  RANKSCAN_ASSERT(!is_reversed_);
+  RANKSCAN_ASSERT(row_order_ == RowOrder::kAscending);
   if (range.first.scale == RowTime::Scale::kNone) {
     return;
   }
@@ -73,6 +112,7 @@ void TimeOrderChecker::check_range(std::uint32_t book, const TimeRange& range) {
     if (range.first.scale == range.last.scale) {
       reading.is_possible = reading.is_possible && !is_earlier(range.last, range.first, order);
       reading.has_advanced = reading.has_advanced || is_earlier(range.first, range.last, order);
+      reading.inner_day_count += count_days(range.first, range.last, order);
     }
   }
   check_row(book, range.first, 0);
@@ -83,44 +123,98 @@ std::vector<TimeRange> TimeOrderChecker::get_time_ranges() const {
   std::vector<TimeRange> ranges;
   for (std::size_t book = 0; book < first_times_.size(); ++book) {
     const RowTime& latest_time = latest_rows_[book].time;
-    ranges.push_back(is_reversed_ ? TimeRange{latest_time, first_times_[book]}
-                                  : TimeRange{first_times_[book], latest_time});
+    ranges.push_back(is_reversed() ? TimeRange{latest_time, first_times_[book]}
+                                   : TimeRange{first_times_[book], latest_time});
   }
   return ranges;
 }
 
-void TimeOrderChecker::finish_file() const {
+// A file follows the convention of the earlier files, unless its own dates rule that out.
+std::vector<std::size_t> TimeOrderChecker::list_candidate_orders() const {
+  std::vector<std::size_t> possible_orders;
+  std::vector<std::size_t> continued_orders;
+  const std::string* earlier_error = nullptr;
   for (std::size_t order = 0; order < kDateOrderCount; ++order) {
+    const Convention& convention = conventions_[order];
+    if (!readings_[order].is_possible) {
+      continue;
+    }
+    possible_orders.push_back(order);
+    if (convention.is_possible && convention.error.empty()) {
+      continued_orders.push_back(order);
+    } else if (convention.is_possible) {
+      earlier_error = &convention.error;
+    }
+  }
+  if (continued_orders.empty() && earlier_error != nullptr) {
+    throw InputError(*earlier_error);
+  }
+  return continued_orders.empty() ? possible_orders : continued_orders;
+}
+
+void TimeOrderChecker::finish_file() {
+  const std::vector<std::size_t> orders = list_candidate_orders();
+  if (orders.empty()) {
+    return;
+  }
+  // A misreading turns days into months or years, so the likeliest reading has the shortest intervals.
+  const std::size_t likeliest_order = std::ranges::min(orders, {}, [&](std::size_t order) {
     const Reading& reading = readings_[order];
-    if (reading.is_possible && reading.first_violation && !reading.has_advanced) {
-      throw_violation(*reading.first_violation,
-                      order == kDayFirst ? " if dates have the day first" : " if dates have the month first");
+    return std::tuple(reading.inner_day_count, reading.outer_day_count, reading.first_violation.has_value());
+  });
+  for (const std::size_t order : orders) {
+    const Reading& reading = readings_[order];
+    if (reading.first_violation && (order == likeliest_order || (order != kYearFirst && !reading.has_advanced))) {
+      throw InputError(describe_violation(*reading.first_violation, kConditions[order]));
+    }
+  }
+  for (std::size_t order = 0; order < kDateOrderCount; ++order) {
+    Convention& convention = conventions_[order];
+    if (std::ranges::count(orders, order) == 0) {
+      convention.is_possible = convention.is_possible && readings_[order].is_possible;
+    } else if (const std::optional<Violation>& violation = readings_[order].first_violation) {
+      convention = {true, fmt::format("its dates show the form of those in {}: {}", file_names_.back(),
+                                      describe_violation(*violation, kConditions[order]))};
+    } else {
+      convention = {};
+      continue;
+    }
+    // Later files, which may have another convention, are compared with the times that these really are.
+    for (std::size_t book = 0; book < latest_rows_.size(); ++book) {
+      for (RowTime* const time : {&latest_rows_[book].time, &first_times_[book]}) {
+        time->values[order] = time->values[likeliest_order];
+      }
     }
   }
 }
 
-void TimeOrderChecker::throw_violation(const Violation& violation, std::string_view condition) const {
+std::string TimeOrderChecker::describe_subject(std::uint64_t line) const {
+  return line == 0 ? "the first time of a book" : fmt::format("line {}: {}", line, column_names_);
+}
+
+std::string TimeOrderChecker::describe_location(const Location& location) const {
+  return fmt::format(
+      "{}{}", location.line == 0 ? "the last time" : fmt::format("in line {}", location.line),
+      location.file_index + 1 == file_names_.size() ? "" : fmt::format(" ({})", file_names_[location.file_index]));
+}
+
+std::string TimeOrderChecker::describe_violation(const Violation& violation, std::string_view condition) const {
   const bool is_same_file = violation.previous.file_index + 1 == file_names_.size();
-  const std::string& previous_file = file_names_[violation.previous.file_index];
   const char* advice = "give the files from the oldest to the newest, without an overlap";
   if (violation.lacks_date) {
     advice =
         "the times have no date, so if the input spans several days, name the column of the date \"date\"; if the "
         "newest row is first, pass --row-order reverse";
   } else if (is_same_file) {
-    advice = is_reversed_ ? "--row-order reverse needs the newest row first, so sort the rows"
-                          : "pass --row-order reverse if the newest row is first, or sort the rows";
+    advice = is_reversed() ? "--row-order reverse needs the newest row first, so sort the rows"
+                           : "pass --row-order reverse if the newest row is first, or sort the rows";
   }
-  const std::string subject =
-      violation.line == 0 ? "the first time of a book" : fmt::format("line {}: {}", violation.line, column_names_);
-  const std::string previous =
-      violation.previous.line == 0 ? "the last time" : fmt::format("in line {}", violation.previous.line);
   // For files that overlap, --row-order file would apply their common trades twice.
   const bool may_be_in_order = is_same_file || violation.lacks_date || !condition.empty();
-  throw InputError(fmt::format(
-      "{} is {} than {}{} of the same book{}; {}{}", subject, is_reversed_ ? "later" : "earlier", previous,
-      is_same_file ? "" : fmt::format(" ({})", previous_file), condition, advice,
-      may_be_in_order ? ", or pass --row-order file if the events really happened in the given order" : ""));
+  return fmt::format(
+      "{} is {} than {} of the same book{}; {}{}", describe_subject(violation.line),
+      is_reversed() ? "later" : "earlier", describe_location(violation.previous), condition, advice,
+      may_be_in_order ? ", or pass --row-order file if the events really happened in the given order" : "");
 }
 
 }  // namespace rankscan::replay

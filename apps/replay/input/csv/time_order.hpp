@@ -15,15 +15,17 @@ namespace rankscan::replay {
 // One checker sees all files of an input, so it also finds files in the wrong order. Its methods throw InputError.
 class TimeOrderChecker {
  public:
-  explicit TimeOrderChecker(RowOrder row_order) : is_reversed_(row_order == RowOrder::kReverse) {}
+  explicit TimeOrderChecker(RowOrder row_order) : row_order_(row_order) {}
 
   // `column_names` are for messages.
   void begin_file(std::string file_name, std::string column_names);
   void check_row(std::uint32_t book, const RowTime& time, std::uint64_t line);
+  // Under any reading of the dates.
+  [[nodiscard]] bool may_precede_latest_row(std::uint32_t book, RowTime time) const;
   // For a converted file, whose own rows were checked when it was converted.
   void check_range(std::uint32_t book, const TimeRange& range);
-  // Fails if the file is in order under one reading of its dates, and in the opposite order under the other.
-  void finish_file() const;
+  // Fails if the file is out of order under the likeliest reading of its dates, or in the opposite order under another.
+  void finish_file();
   // By book, in the order in which the events are applied.
   [[nodiscard]] std::vector<TimeRange> get_time_ranges() const;
 
@@ -46,16 +48,29 @@ class TimeOrderChecker {
     bool is_possible = true;
     bool has_advanced = false;
     std::optional<Violation> first_violation;
+    double inner_day_count = 0;  // The sum of the intervals between the rows of each book,
+    double outer_day_count = 0;  // and of those from earlier files.
+  };
+  // What the earlier files have shown under one DateOrder.
+  struct Convention {
+    bool is_possible = true;
+    std::string error;  // If a later file proves this order.
   };
 
-  [[noreturn]] void throw_violation(const Violation& violation, std::string_view condition) const;
+  [[nodiscard]] bool is_reversed() const noexcept { return row_order_ == RowOrder::kReverse; }
+  void compare_times(const LatestRow& previous, RowTime time, std::uint64_t line);
+  [[nodiscard]] std::vector<std::size_t> list_candidate_orders() const;
+  [[nodiscard]] std::string describe_subject(std::uint64_t line) const;
+  [[nodiscard]] std::string describe_location(const Location& location) const;
+  [[nodiscard]] std::string describe_violation(const Violation& violation, std::string_view condition) const;
 
-  bool is_reversed_;
+  RowOrder row_order_;
   std::vector<std::string> file_names_;
   std::string column_names_;
   std::vector<LatestRow> latest_rows_;  // Of each book.
   std::vector<RowTime> first_times_;    // Of each book.
   std::array<Reading, kDateOrderCount> readings_;
+  std::array<Convention, kDateOrderCount> conventions_;
 };
 
 }  // namespace rankscan::replay

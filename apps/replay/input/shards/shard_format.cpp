@@ -184,8 +184,7 @@ void write_manifest(const std::filesystem::path& directory, const ShardManifest&
   const std::string table = encode_book_names(manifest.summary.book_names);
   File file = File::create_new(get_manifest_path(directory));
   file.write_at(sizeof(ManifestHeader), std::as_bytes(std::span(table)));
-  file.write_at(sizeof(ManifestHeader) + table.size(),
-                encode_time_table(manifest.summary.time_ranges, manifest.summary.book_names.size()));
+  file.write_at(sizeof(ManifestHeader) + table.size(), encode_time_table(manifest.summary));
   const std::uint64_t copy_count = manifest.selection.copy_count;
   const ManifestTrailer trailer{copy_count, hash_object(copy_count)};
   file.write_at(file.get_size(), std::as_bytes(std::span(&trailer, 1)));
@@ -219,8 +218,7 @@ ShardManifest read_manifest(const std::filesystem::path& directory) {
       read_symbol_table(file, sizeof(header), header.symbol_table_bytes, header.symbol_table_checksum)};
   std::uint64_t offset = sizeof(header) + header.symbol_table_bytes;
   if (header.version >= 2) {
-    summary.time_ranges = read_time_table(file, offset, summary.book_names.size());
-    offset += get_time_table_bytes(summary.book_names.size());
+    offset += read_time_table(file, offset, header.version, summary);
   }
   ManifestTrailer trailer{std::min(kVersion2CopyCount, header.host_count)};
   if (header.version >= 3) {

@@ -18,8 +18,8 @@ namespace rankscan::replay {
 inline constexpr std::array<char, 8> kManifestMagic{'\x89', 'R', 'S', 'M', 'A', 'N', '\r', '\n'};
 inline constexpr std::array<char, 8> kShardMagic{'\x89', 'R', 'S', 'S', 'H', 'D', '\r', '\n'};
 inline constexpr std::uint32_t kShardFormatVersion = 1;
-// Version 2 added the time table, and version 3 the copy count.
-inline constexpr std::uint32_t kManifestFormatVersion = 3;
+// Version 2 added the time table, version 3 the copy count, and version 4 the properties of the books.
+inline constexpr std::uint32_t kManifestFormatVersion = 4;
 inline constexpr std::uint32_t kMaxShardCount = 1 << 20;
 inline constexpr std::uint32_t kMaxCopyCount = 16;
 

@@ -1,6 +1,7 @@
 #include "replay/input/shards/shard_writer.hpp"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <future>
@@ -20,14 +21,25 @@ constexpr std::size_t kMaxBufferEventCount = 32 << 10;
 constexpr std::size_t kMaxBufferedEventCount = 8 << 20;  // Over all shards.
 constexpr std::size_t kMaxThreadCount = 16;
 
-// The file is open only while it is written, so thousands of shards need few descriptors.
+bool can_keep_files_open(std::size_t file_count) {
+  rlimit limit{};
+  return ::getrlimit(RLIMIT_NOFILE, &limit) == 0 && file_count <= limit.rlim_cur / 2;
+}
+
+// Only a descriptor that was open during a write is sure to report its write-back error. The file therefore stays open
+// until it is synchronised or, if there are too few descriptors for that, is synchronised after each write.
 class ShardFileWriter {
  public:
-  ShardFileWriter(const std::filesystem::path& directory, const ShardHeader& header, std::size_t buffer_event_count)
+  ShardFileWriter(const std::filesystem::path& directory, const ShardHeader& header, std::size_t buffer_event_count,
+                  bool keeps_file_open)
       : path_(get_shard_path(directory, header.shard)), header_(header) {
     const std::uint64_t event_count = header.layout.count_events(header.shard);
     // The files grow in turns, and would otherwise be interleaved on the disk.
-    File::create_new(path_).reserve_space(kShardHeaderBytes + event_count * sizeof(StoredEvent));
+    File file = File::create_new(path_);
+    file.reserve_space(kShardHeaderBytes + event_count * sizeof(StoredEvent));
+    if (keeps_file_open) {
+      file_.emplace(std::move(file));
+    }
     buffer_.resize(std::min<std::uint64_t>(buffer_event_count, event_count));
   }
 
@@ -48,26 +60,40 @@ class ShardFileWriter {
 
   void write_header(std::uint64_t input_id) {
     header_.input_id = input_id;
-    File file = File::open_for_writing(path_);
     flush_buffer();
     RANKSCAN_ASSERT(written_count_ == header_.layout.count_events(header_.shard));
-    write_shard_header(file, header_);
+    write_file([&](File& file) { write_shard_header(file, header_); });
   }
 
-  void sync_file() const { File::open_for_writing(path_).sync(); }
+  void sync_file() const {
+    if (file_) {
+      file_->sync();
+    }
+  }
 
  private:
-  void flush_buffer() {
+  void write_file(const std::function<void(File&)>& write) {
+    if (file_) {
+      return write(*file_);
+    }
     File file = File::open_for_writing(path_);
+    write(file);
+    file.sync();
+  }
+
+  void flush_buffer() {
     const std::uint64_t offset = kShardHeaderBytes + written_count_ * sizeof(StoredEvent);
     const std::span<const std::byte> bytes = std::as_bytes(std::span(buffer_).first(buffered_count_));
-    file.write_at(offset, bytes);
-    file.start_writeback(offset, bytes.size());
+    write_file([&](File& file) {
+      file.write_at(offset, bytes);
+      file.start_writeback(offset, bytes.size());
+    });
     written_count_ += std::exchange(buffered_count_, 0);
   }
 
   std::filesystem::path path_;
   ShardHeader header_;
+  std::optional<File> file_;
   std::vector<StoredEvent> buffer_;
   std::size_t buffered_count_ = 0;
   std::uint64_t written_count_ = 0;
@@ -85,7 +111,8 @@ class ShardGroupWriter {
       const ShardHeader header{
           .shard = shard, .layout = layout, .checksum_seed = std::uniform_int_distribution<std::uint64_t>()(random)};
       writers_.emplace_back(directory, header,
-                            std::min(kMaxBufferEventCount, kMaxBufferedEventCount / total_shard_count));
+                            std::min(kMaxBufferEventCount, kMaxBufferedEventCount / total_shard_count),
+                            can_keep_files_open(total_shard_count));
     }
   }
 
@@ -247,7 +274,8 @@ EventSummary write_shards_in_order(const EventProducer& produce_events, std::uin
       index += events.size();
     });
     RANKSCAN_ASSERT(index == event_count);
-    EventSummary summary = fingerprinter.finish(std::move(books.names), std::move(books.time_ranges));
+    EventSummary summary =
+        fingerprinter.finish(std::move(books.names), std::move(books.time_ranges), std::move(books.properties));
     writer.finish(get_input_id(summary));
     return summary;
   });

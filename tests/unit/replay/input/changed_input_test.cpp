@@ -107,6 +107,26 @@ TEST_F(ChangedInputTest, AnOverwriteOfAVersion2FileIsDetected) {
   }
 }
 
+TEST_F(ChangedInputTest, AnEarlierOverwriteOfAVersion2FileIsDetected) {
+  const std::filesystem::path path = write_version_2_file(1);
+  overwrite_file(path, write_version_2_file(2), sizeof(TradeFileHeader));
+  EXPECT_THAT([&] { return PreparedTradeFile({{path}}); }, throws_input_error("do not match its fingerprint"));
+  expect_error(test::read_file(path), "do not match its fingerprint");
+}
+
+TEST_F(ChangedInputTest, AnExpectedEventCountAlsoRequiresTheLastValueToBeComplete) {
+  const auto convert_file = [](const std::string& rest) {
+    return [rest] {
+      return PreparedTradeFile(
+          {{make_temporary_file("symbol,side,quantity,price" + rest).get_descriptor_path()}, {}, 1});
+    };
+  };
+  EXPECT_THAT(convert_file("\nA,buy,10,18"), throws_input_error("the last line has no line end"));
+  for (const char* rest : {"\nA,buy,10,187.25\n", "\nA,buy,10,\"187.25\"", ",note\nA,buy,10,187.25,x"}) {
+    EXPECT_NO_THROW(convert_file(rest)()) << rest;
+  }
+}
+
 TEST_F(ChangedInputTest, AnOverwriteThatRestoresTheModificationTimeIsDetected) {
   const std::filesystem::path path = write_version_2_file(1);
   const auto modification_time = std::filesystem::last_write_time(path);

@@ -139,6 +139,20 @@ TEST_F(ShardTest, ReadsAShardThatIsNotInThePageCacheAndReportsItsDamageWhenItIsR
   }
 }
 
+// A descriptor that is opened later need not report the failure of an earlier write.
+TEST_F(ShardTest, AShardStaysOpenFromItsFirstWriteUntilItIsSynchronised) {
+  const std::filesystem::path directory = get_root() / "shards";
+  const auto produce_events = [&](const EventSink& sink) {
+    sink(std::vector(4, make_trade(1, 1)));
+    EXPECT_TRUE(std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/fd"), [&](const auto& entry) {
+      std::error_code error;
+      return std::filesystem::equivalent(entry.path(), get_shard_path(directory, 1), error);
+    }));
+    return BookTable{{"A"}};
+  };
+  write_shards_in_order(produce_events, 4, {2}, directory);
+}
+
 TEST_F(ShardTest, TheBufferGrowsUntilEachChunkIsLoadedOnceAndStaysCorrectAtItsLimit) {
   constexpr std::uint64_t kEventCount = 3000;
   const std::filesystem::path directory = write_directory(make_csv_text(kEventCount), {1, 1});

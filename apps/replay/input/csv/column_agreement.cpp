@@ -1,0 +1,67 @@
+#include "replay/input/csv/column_agreement.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "replay/input/csv/column_names.hpp"
+#include "replay/input/csv/number_reader.hpp"
+#include "replay/input/csv/side.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+bool agrees_with_value(std::string_view text, double magnitude, bool may_be_zero) {
+  if (!has_nonzero_digit(text)) {
+    return may_be_zero || magnitude == 0 || std::ranges::any_of(text, is_letter);
+  }
+  return std::ranges::any_of(estimate_magnitudes(text),
+                             [&](double value) { return std::abs(value - magnitude) <= 1e-12 * magnitude; });
+}
+
+}  // namespace
+
+ColumnAgreement::ColumnAgreement(const CsvColumns& columns) : columns_(columns) {
+  for (const std::size_t field : columns.possible_side_fields) {
+    if (!NamePattern{"", "BUYER SELLER"}.matches_name(columns.names[field])) {
+      side_columns_.push_back({.field = field});
+    }
+  }
+}
+
+// Unknown codes agree if the purchases have one, and the sales another.
+bool ColumnAgreement::agrees_with_sign(SideColumn& column, std::string_view value, bool is_sale) {
+  if (const Side* const side = find_side(value, columns_.side_values)) {
+    return side->kind == EventKind::kTrade && side->is_sale == is_sale;
+  }
+  std::optional<std::string>& expected = column.values[is_sale ? 1 : 0];
+  if (!expected) {
+    expected = value;
+    ++revision_;
+  }
+  return *expected == value && column.values[0] != column.values[1];
+}
+
+void ColumnAgreement::check_trade(const CsvRow& row, const Event& trade) {
+  for (SideColumn& column : side_columns_) {
+    const std::string_view value = get_field(row, column.field);
+    if (trade.quantity != 0 && !value.empty() && !agrees_with_sign(column, value, trade.quantity < 0)) {
+      throw_row_error(row,
+                      "column {0} is {1}, and its values do not follow the sign of the quantity; if it holds the side, "
+                      "pass --side-column {0}, and --side-value VALUE=buy or --side-value VALUE=sell for each of its "
+                      "values, and otherwise remove it",
+                      quote_value(columns_.names[column.field]), quote_value(value));
+    }
+  }
+  for (const RivalField& rival : columns_.rival_fields) {
+    const double magnitude = rival.column == kQuantityColumn ? static_cast<double>(trade.quantity) / kQuantityScale
+                                                             : static_cast<double>(trade.price) / kPriceScale;
+    if (!agrees_with_value(get_field(row, rival.field), std::abs(magnitude), rival.may_be_zero)) {
+      throw_row_error(
+          row, "both {0} and {1} could be the {2}, and they differ; select the executed one with --{2}-column NAME",
+          quote_value(columns_.names[columns_.fields[rival.column]]), quote_value(columns_.names[rival.field]),
+          kEventColumnNames[rival.column].role);
+    }
+  }
+}
+
+}  // namespace rankscan::replay

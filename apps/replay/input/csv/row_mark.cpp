@@ -1,0 +1,107 @@
+#include "replay/input/csv/row_mark.hpp"
+
+#include <algorithm>
+#include <array>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "replay/input/csv/column_names.hpp"
+#include "replay/input/text.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+constexpr std::array<std::pair<NamePattern, RowStatus>, 5> kStatuses{{
+    {{"FILLED FILL FULLYFILLED EXECUTED TRADE TRADED DONE COMPLETE COMPLETED SETTLED CLEARED MATCHED CONFIRMED BOOKED "
+      "SUCCESS OK"},
+     RowStatus::kExecuted},
+    {{"PARTIAL PARTIALFILL PARTIALFILLED PARTIALLYFILLED PARTFILLED PARTIALLYEXECUTED"}, RowStatus::kPartlyExecuted},
+    {{"TRADECANCEL TRADECANCELLATION CANCELTRADE TRADEBUST TRADEBREAK BUST"}, RowStatus::kTradeCancellation},
+    // A past participle may mark the cancelled trade itself, or a second row that cancels it.
+    {{"TRADECORRECT TRADECORRECTION TRADECORRECTED TRADEAMEND TRADEAMENDMENT CORRECT CORRECTION CORRECTED AMEND "
+      "AMENDMENT "
+      "BUSTED TRADEBUSTED BUSTEDTRADE TRADECANCELLED TRADECANCELED CANCELLEDTRADE CANCELEDTRADE"},
+     RowStatus::kTradeCorrection},
+    {{"CANCEL CANCELLATION CANCELLED CANCELED PARTIALLYCANCELLED PARTIALLYCANCELED EXPIRED REJECTED DONEFORDAY"},
+     RowStatus::kEnded},
+}};
+
+constexpr std::array<std::pair<NamePattern, DetailLevel>, 4> kDetailLevels{{
+    {{"ORDER PARENT PARENTORDER ORDERSUMMARY ORDERTOTAL"}, DetailLevel::kOrder},
+    {{"ALLOCATION"}, DetailLevel::kAllocation},
+    {{"LOT CLOSEDLOT TAXLOT"}, DetailLevel::kLot},
+    {{"SUMMARY SYMBOLSUMMARY ASSETSUMMARY SUBTOTAL SUBTOTALS TOTAL TOTALS GRANDTOTAL AGGREGATE"},
+     DetailLevel::kSummary},
+}};
+
+// Returns the first enumerator if no pattern matches.
+template <typename Value, std::size_t kSize>
+Value find_value(const std::array<std::pair<NamePattern, Value>, kSize>& table, std::string_view text) {
+  const auto entry =
+      std::ranges::find_if(table, [&](const auto& candidate) { return candidate.first.matches_name(text); });
+  return entry == table.end() ? Value{} : entry->second;
+}
+
+// A type that is in none of these lists is not accepted for that reason: see RowSelector::check_trade.
+constexpr WordList kOrderChangeWords{
+    "CANC CANCEL* CXL CXLD CNCL REJECT* REPLACE* DELETE DELETED DELETION MODIFY MODIFIED FAILED AMENDED"};
+constexpr WordList kTradeChangeWords{
+    "REVERSAL REVERSE REVERSED VOID VOIDED BUST BUSTED CORRECT CORRECTED CORRECTION AMEND AMENDMENT STORN* ANNUL* "
+    "REBOOK*"};
+constexpr WordList kTermWords{"IMMEDIATE GOOD TILL TIL UNTIL AFTER ON OTHER SPLIT REPO RISK"};  // "Good till cancelled"
+constexpr WordList kFlagWords{
+    "CANCEL* CXL REVERSAL REVERSED VOID VOIDED BUST BUSTED DELETED STORN* CORRECTION REJECTED"};
+constexpr WordList kPurchaseWords{"BUY BOUGHT BOT PURCHASE PURCHASED"};
+constexpr WordList kSaleWords{"SELL SOLD SLD SALE"};
+constexpr WordList kExecutionWords{"TRADE TRADES TRADED FILL FILLED EXEC EXECUTED EXECUTION NEW NEWT"};
+constexpr WordList kOtherEventWords{"DIVIDEND* DIV SPLIT FINANCING INTEREST FEE FEES TAX DEPOSIT WITHDRAWAL TRANSFER"};
+constexpr WordList kTypeWords{
+    "PARTIAL PARTIALLY FULL REGULAR NORMAL STANDARD WAY BLOCK CROSS AUCTION EXCH EXCHANGE BOOK FRAC FRACTIONAL OTC "
+    "MANUAL "
+    "AUTO DETAIL CHILD ORDER OPEN OPENING CLOSE CLOSING SHORT LONG COVER ASSIGN* EXERCISE* EXPIR* LIQUIDAT* REINVEST* "
+    "MARKET MKT LIMIT LMT STOP STP LOSS TAKE PROFIT TRAIL TRAILING ICEBERG PEG* MID MIDPOINT POST ONLY IOC FOK GTC GTD "
+    "DAY "
+    "MOC MOO LOC LOO OCO TWAP VWAP ALGO IMMEDIATE GOOD TILL TIL CANCEL* KILL MAKER TAKER AGENCY PRINCIPAL CASH MARGIN "
+    "SPOT "
+    "STOCK STOCKS STK SHARE SHARES EQUITY EQUITIES COMMON ETF FUND BOND OPTION OPTIONS OPT CALL PUT FUTURE FUTURES FUT "
+    "FX "
+    "FOREX CRYPTO CFD SWAP REVERSE TO OR AND ON AT IN OUT"};
+
+}  // namespace
+
+RowMark parse_row_mark(std::string_view text) {
+  const std::vector<std::string> words = split_words(text);
+  RowMark mark{words.empty() ? RowStatus::kExecuted : find_value(kStatuses, text), find_value(kDetailLevels, text)};
+  if (mark.status == RowStatus::kTradeCancellation || mark.status == RowStatus::kTradeCorrection) {
+    mark.change = RowChange::kTrade;
+  } else if (!kTermWords.contains_any(words)) {
+    mark.change = kTradeChangeWords.contains_any(words)   ? RowChange::kTrade
+                  : kOrderChangeWords.contains_any(words) ? RowChange::kOrderOrTrade
+                                                          : RowChange::kNone;
+  }
+  mark.direction = (kPurchaseWords.contains_any(words) ? 1 : 0) - (kSaleWords.contains_any(words) ? 1 : 0);
+  mark.names_execution = mark.direction != 0 || kExecutionWords.contains_any(words);
+  mark.names_other_event = !mark.names_execution && kOtherEventWords.contains_any(words);
+  const auto has_only_words_of = [&](const auto&... lists) {
+    return std::ranges::all_of(words, [&](const std::string& word) {
+      return kExecutionWords.contains_word(word) || kPurchaseWords.contains_word(word) ||
+             kSaleWords.contains_word(word) || (lists.contains_word(word) || ...);
+    });
+  };
+  mark.is_only_change = mark.change != RowChange::kNone &&
+                        (mark.status != RowStatus::kUnknown || has_only_words_of(kOrderChangeWords, kTradeChangeWords));
+  mark.is_known_type = words.empty() ? is_empty_field(text) : has_only_words_of(kTypeWords, kOtherEventWords);
+  return mark;
+}
+
+RowChange find_flag_change(std::string_view column_name) {
+  return kFlagWords.contains_any(split_words(column_name)) ? parse_row_mark(column_name).change : RowChange::kNone;
+}
+
+bool is_flag_set(std::string_view text) {
+  return text.find_first_not_of("0.,") != std::string_view::npos &&
+         !NamePattern{"N NO F FALSE NA NAN NONE NULL"}.matches_name(text);
+}
+
+}  // namespace rankscan::replay

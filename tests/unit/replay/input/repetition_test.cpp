@@ -1,0 +1,108 @@
+// No trade counts twice, and a cancellation removes its own trade.
+#include <fmt/format.h>
+
+#include "unit/replay/input/csv_conversion.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+using testing::ElementsAre;
+using testing::SizeIs;
+
+const std::string kHeader = "symbol,side,quantity,price\n";
+const CsvOptions kSkip{.duplicate_policy = DuplicatePolicy::kSkip};
+constexpr Event kDividend{0, kPriceScale, 0, EventKind::kDividend};
+
+TEST(RepetitionTest, ACopyWithAnotherNotationOfItsTimesIsRecognised) {
+  const auto make_file = [](const char* column, const char* time) {
+    return fmt::format("date,{0},{1}{2},501,A,buy,100,10\n{2},502,A,sell,40,11\n", column, kHeader, time);
+  };
+  for (const auto& [time, copied_time] : std::vector<std::array<const char*, 2>>{
+           {"2031-03-20", "3/20/2031"}, {"2031-03-04", "04/03/31"}, {"20/03/2031", "3/20/2031"}}) {
+    const std::vector<std::string> texts{make_file("Transaction ID", time), make_file("Transaction ID", copied_time)};
+    expect_sequence_error(texts, "repeats the identifier");
+    EXPECT_THAT(convert_texts(texts, kSkip).events, SizeIs(2)) << copied_time;
+    expect_sequence_error({make_file("Note", time), make_file("Note", copied_time)}, "has the same events");
+  }
+  expect_sequence_error({make_file("Note", "2031-03-20 10:00:30"), make_file("Note", "3/20/2031")},
+                        "has the same events");
+}
+
+TEST(RepetitionTest, AFileIsComparedAsItWouldBeConvertedByItself) {
+  const std::string header = "date,trade id,type," + kHeader;
+  const std::string morning = header + "2031-03-04,T1,Trade,A,buy,100,10\n";
+  const std::string day = morning + "2031-03-04,T2,Trade,A,buy,5,11\n";
+  const std::string cancelled = day + "2031-03-04,T2,Trade Cancel,A,buy,5,11\n";
+  expect_sequence_error({convert_to_binary(cancelled), cancelled}, "has the same events");
+  expect_sequence_error({morning, day, convert_to_binary(day)}, "has the same events", kSkip);
+  const std::string cancellation = header + "2031-03-04,,Trade Cancel,A,buy,1,1\n";
+  expect_sequence_error({kHeader + "A,buy,1,1\nA,buy,1,1\n", cancellation, cancellation}, "has the same events");
+}
+
+TEST(RepetitionTest, ARowWithoutAnIdentifierInAnOverlapIsRefused) {
+  const std::string text = "date,trade id," + kHeader + "2031-03-04,T1,A,buy,100,10\n2031-03-04,,A,dividend,,1\n";
+  for (const std::string& later_text : {text, text + "2031-03-04,T2,A,buy,5,11\n"}) {
+    expect_sequence_error({text, later_text}, "line 3: the row equals one of", kSkip);
+  }
+  EXPECT_THAT(convert_texts({text, "date,trade id," + kHeader + "2031-03-05,,A,dividend,,1\n"}, kSkip).events,
+              SizeIs(3));
+}
+
+TEST(RepetitionTest, AnOverlapMayHaveACancelledTradeAndLaterRows) {
+  const std::string trade = "time,trade id,type," + kHeader + "2031-03-04 10:00,T1,Trade,A,buy,100,10\n";
+  const std::string text =
+      trade + "2031-03-04 10:05,T1,Trade Cancel,A,buy,100,10\n2031-03-04 11:00,T2,Trade,A,buy,5,11\n";
+  EXPECT_THAT(convert_texts({text, text + "2031-03-05 09:00,T3,Trade,A,buy,1,12\n"}, kSkip).events,
+              ElementsAre(make_trade(5, 11), make_trade(1, 12)));
+  EXPECT_THAT(convert_texts({text, text}, kSkip).events, ElementsAre(make_trade(5, 11)));
+  expect_sequence_error({text, trade}, "repeats a cancelled trade, but this file does not cancel it", kSkip);
+}
+
+TEST(RepetitionTest, TimesTellTradesApartEvenIfTheirOrderIsNotChecked) {
+  const CsvOptions options{.row_order = RowOrder::kFile, .duplicate_policy = DuplicatePolicy::kSkip};
+  for (const char* rows :
+       {"2031-03-04,1,A,buy,1,1\n2031-03-05,1,A,buy,1,1\n", "3. Okt 2031,1,A,buy,1,1\n4. Okt 2031,1,A,buy,1,1\n"}) {
+    EXPECT_THAT(convert_text("date,ID," + kHeader + rows, options), SizeIs(2));
+    expect_error("date,Trade ID," + kHeader + rows, "with other values", options);
+  }
+}
+
+// There are enough rows for some blocks of identifiers to be read back from the temporary file.
+TEST(RepetitionTest, AnIdentifierOfOneDayIsRefusedAtAnyDistance) {
+  constexpr int kRowCount = 540'000;
+  std::string text = "date,trade id," + kHeader;
+  for (int row = 1; row <= kRowCount; ++row) {
+    text += fmt::format("20310304,{},A,buy,1,1\n", row);
+  }
+  std::string overlap;
+  for (int row = 1; row <= 100; ++row) {
+    overlap += fmt::format("{{0}},{},A,buy,1,1\n", row);
+  }
+  expect_error(text + fmt::format(fmt::runtime(overlap), "20310304"), "which is more than 65536 rows earlier", kSkip);
+  EXPECT_EQ(convert_text(text + fmt::format(fmt::runtime(overlap), "20310305")).size(), kRowCount + 100U);
+}
+
+TEST(CancellationTest, RemovesOnlyTheTradeThatItsIdentifierOrReferenceNames) {
+  const auto make_file = [](const char* column, const char* identifiers) {
+    return fmt::format(
+        "{},ExecRefID,time,type,{}7,,10:00,Trade,A,buy,100,10\n8,,11:00,,A,dividend,,1\n"
+        "9,,12:00,Trade,A,buy,100,10\n{},13:00,Trade Cancel,A,buy,100,10\n",
+        column, kHeader, identifiers);
+  };
+  for (const char* column : {"Transaction ID", "ExecID"}) {
+    for (const char* identifiers : {"7,", "10,7"}) {
+      EXPECT_THAT(convert_text(make_file(column, identifiers)), ElementsAre(kDividend, make_trade(100, 10)));
+    }
+    expect_error(make_file(column, "10,"), "another event lies between them");
+    expect_error(make_file(column, ","), "another event lies between them");
+    expect_error(make_file(column, "10,6"), "has that trade");
+  }
+}
+
+TEST(CancellationTest, ASignedRowRemovesNoOppositeTradeWithAnotherIdentifier) {
+  expect_error("trade id,symbol,quantity,price,exec type\nT5,A,-100,10,Trade\nT1,A,100,10,Trade Cancel\n",
+               "may cancel a purchase or a sale");
+}
+
+}  // namespace
+}  // namespace rankscan::replay
