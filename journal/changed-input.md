@@ -34,3 +34,5 @@ The parameter is therefore stored and compared, but is outside the id (`OutputOp
 without it, the launcher reads the first and last record of up to 2,048 stored extents, and refuses if one belongs to
 another rank's range. That is a sample: the uneven shares repeat every 16 steps, so a directory with fewer stored steps
 may show no difference.
+
+A complete check has since replaced the sample; see `resumed-generated-input.md`.

@@ -1,0 +1,36 @@
+# A directory of another run counted for this one
+
+| Found by | Trigger | How it showed |
+|---|---|---|
+| An independent model tester of histories | A loop without `resume` loses a host, and the spare has an earlier run's directory | Status 0, the earlier run's carry, and about 7,800 of 9,000 records wrong |
+| A documented limit | `manifest.json` is deleted, as the manual advises, and the loop resumes with another initial carry | The stored run's result |
+
+**Causes.** Once any host could continue the run, the survey accepted every directory. And the id in blocks and checkpoints omitted
+the operator's name and the initial carry, so that released directories would keep their id.
+
+## The fix
+Each directory is now checked by itself. The manifest (version 3) records the launch that started the run, and later directories
+copy that value. Without `resume`, a directory must have this job's value. With `resume` it may have another only if the program has
+named an identity: two empty identities are no evidence of equal input. Readers apply the same rule.
+
+A new run's id covers its whole identity. A job takes the id from the stored manifest, so an older run keeps its id, also on a host
+whose disk is empty. Its files prove nothing without a manifest, so such a directory is refused.
+
+| Option | Why not |
+|---|---|
+| Require that the directories share a launch id | A released run that was resumed with one empty disk has directories that share none |
+| A random id for the start | If the first creation is interrupted and all ranks restart, one job creates directories with two ids |
+| Put the missing parameters into checkpoints | Part files that precede the first checkpoint stay unprotected |
+| Recompute an older run without a manifest, instead of refusing it | If another directory has a manifest, the job adopts the old id, and the unproven files count again |
+
+My first draft compared a directory with the id that a new run would get. Two programs under one launcher would then have continued
+each other's run without `resume`. I noticed that before I ran it.
+
+**What remains.** Version 0.2.0 stored neither the operator's name nor the initial carry anywhere, and a checkpoint does not reveal
+them. Only refusing all its unfinished loops would exclude a resume with other values; they are still accepted. If a loop with
+an empty identity resumes in a directory whose manifest was deleted, nothing tells which job wrote it.
+
+**Cost.** A few more small collective calls when a loop opens its output.
+With an empty identity, a spare whose directory stems from another start now stops a resumed job, even if the input was equal.
+
+**Tests.** `DirectoryIdentity.*` and `LoopIdentity.WithoutTheManifestAnotherInitialCarryOrOperatorIsStillRefused`.
