@@ -67,6 +67,7 @@ class Agent final : private protocol::AgentPlatform {
   [[nodiscard]] bool is_job_running() const;
   // Another rank waits in recover(), which this one has not called.
   [[nodiscard]] bool is_blocking_recovery(int job_rank) const;
+  [[nodiscard]] bool is_blocking_subgroup(int job_rank) const { return core_.is_blocking_subgroup(job_rank); }
   [[nodiscard]] bool has_rank_closed(int job_rank) const { return core_.get_job().has_closed(job_rank); }
   [[nodiscard]] bool has_left_running_epoch(int job_rank) const {
     return core_.get_job().has_left_running_epoch(job_rank);

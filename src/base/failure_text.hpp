@@ -8,6 +8,8 @@ namespace rankscan {
 
 // In kRankFailed: a live rank has left the epoch.
 inline constexpr std::string_view kCalledRecoverText = "called recover()";
+// In kUnavailable, from recover() on a subgroup: the process of a member has ended.
+inline constexpr std::string_view kLostMemberText = "the subgroup has lost a process: ";
 // In kTimeout: the broken links follow.
 inline constexpr std::string_view kRemainingLinksText = "the last recovery found that ";
 

@@ -114,7 +114,9 @@ void RankProcesses::kill_hung_ranks() {
     int& sample_count = ranks_.at(rank).hung_sample_count;
     if (hang_policy_.should_kill(sample_count)) continue;
     const pid_t connected_process = agent_.get_process(rank).value_or(process);
-    const bool is_hung = is_job_stalled && (agent_.is_blocking_recovery(rank) || is_process_stopped(connected_process));
+    const bool is_hung =
+        agent_.is_blocking_subgroup(rank) ||
+        (is_job_stalled && (agent_.is_blocking_recovery(rank) || is_process_stopped(connected_process)));
     sample_count = is_hung ? sample_count + 1 : 0;
     if (!hang_policy_.should_kill(sample_count)) continue;
     kill_rank(rank, process);

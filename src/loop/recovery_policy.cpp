@@ -52,7 +52,9 @@ bool RecoveryPolicy::should_recover(const Status& failure, std::uint64_t step) {
 
 Status RecoveryPolicy::explain_failure(const Status& failure) const {
   if (!is_subgroup_ || !(is_process_lost(failure) || failure.code() == StatusCode::kUnavailable)) return failure;
-  return append_to_message(failure,
+  // The rank was lost while the others recovered from a timeout. The job's communicator can replace it all the same.
+  const bool is_lost_in_recovery = failure.code() == StatusCode::kUnavailable && has_text(failure, kLostMemberText);
+  return append_to_message(is_lost_in_recovery ? Status(StatusCode::kRankFailed, failure.message()) : failure,
                            "; a step loop on a subgroup cannot replace a lost rank, because the new process joins only "
                            "the job's communicator: recover that one, create the subgroup again and rerun the loop");
 }

@@ -88,7 +88,22 @@ void AgentCore::on_close(Nanoseconds now, int job_rank, std::uint64_t communicat
 void AgentCore::on_rank_lost(Nanoseconds now, int job_rank, const std::string& description) {
   for (const auto& [id, communicator] : communicators_) {
     communicator->on_member_lost(now, job_rank, StatusCode::kRankFailed, description);
+    // A new process joins only the job's communicator, so no recovery can complete. See abort_first_formation for
+    // split().
+    if (id != 0 && communicator->get_epoch() != nullptr && communicator->has_member(job_rank) &&
+        !communicator->has_closed(job_rank)) {
+      communicator->record_termination(
+          {fmt::format("{}rank {} of the job {}", kLostMemberText, job_rank, description)});
+    }
   }
+}
+
+bool AgentCore::is_blocking_subgroup(int job_rank) const {
+  return std::ranges::any_of(communicators_, [job_rank](const auto& entry) {
+    const HostedCommunicator& communicator = *entry.second;
+    return entry.first != 0 && communicator.is_attached(job_rank) && !communicator.get_termination() &&
+           communicator.get_formation().is_any_host_waiting();
+  });
 }
 
 void AgentCore::on_message(Nanoseconds now, const Address& source, const FormationMessage& message) {

@@ -56,6 +56,8 @@ class AgentCore {
   [[nodiscard]] bool is_stopping_alone() const { return tracker_.is_stopping_alone(); }
   // After request_drain: the host has no ranks, and may exit.
   [[nodiscard]] bool is_drained() const { return tracker_.is_drained(); }
+  // Another member of one of its subgroups waits in recover(), which this rank has not called.
+  [[nodiscard]] bool is_blocking_subgroup(int job_rank) const;
   [[nodiscard]] const HostCondition& get_condition() const { return tracker_.get_condition(); }
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   [[nodiscard]] HostedCommunicator& get_job() const { return *communicators_.at(0); }

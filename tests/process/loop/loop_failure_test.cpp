@@ -24,6 +24,23 @@ TEST_F(LoopFailure, ASubgroupReportsALostRankAndRunsAgainAfterTheJobHasRecovered
   EXPECT_THAT(records.at(0), testing::ElementsAre(HasSubstr("a step loop on a subgroup cannot replace a lost rank")));
 }
 
+TEST_F(LoopFailure, ARankThatHangsInASubgroupIsRestartedAndItsPeersAreNot) {
+  const Records records =
+      run_on_ranks("-n 4 --virtual-nodes 4 --max-restarts 1 --timeout 2s --kill-after 2s --recover-timeout 20s",
+                   [&](Communicator& job) {
+                     print_record("started");
+                     const auto stop_last_rank = [&](std::uint64_t step) {
+                       if (job.rank() == 3 && step == 1 && job.get_recovery_count() == 0) std::raise(SIGSTOP);
+                     };
+                     run_with_recovery(job, [&] {
+                       std::optional<Communicator> group = job.split(0);
+                       if (group) DepositLoop{.on_apply = stop_last_rank}.run_and_check(*group);
+                       job.barrier().throw_if_failed();
+                     }).throw_if_failed();
+                   });
+  for (int rank = 0; rank < 4; ++rank) EXPECT_EQ(records.at(rank).size(), rank == 3 ? 2U : 1U) << "rank " << rank;
+}
+
 TEST_F(LoopFailure, APermanentErrorOfOneSubgroupFailsTheJobOnAllRanks) {
   const Records records = run_on_ranks("-n 4 --timeout 30s", [&](Communicator& job) {
     const auto throw_on_last_rank = [&](std::uint64_t /*step*/) {
