@@ -34,4 +34,5 @@ previous choice can arrive.
 - Restarted hosts left a running job for a first membership that only its builder had, and so lost their votes (seed 2005354).
 - **Two machines with node rank 0 completed a majority on each side of a partition** (seed 6934). No rule can prevent that, since
   each side sees a valid start. It is a documented limit, and the checker counts it as lost state if both machines have
-  joined their jobs. It still checks, without exception, that an incarnation votes in one job only.
+  joined their jobs. It still checks, without exception, that an incarnation votes in one job only. "No rule" was wrong, and
+  the exception is gone: see `duplicate-node-ranks.md`.

@@ -58,6 +58,7 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
   formation.launcher_id = options.launcher_id;
   formation.force_new_job = job.is_new_job_forced;
   formation.missing_host_timeout_ns = job::get_start_timeout(job);
+  formation.rendezvous_addresses = network.rendezvous_addresses;
   formation.store_state = options.store_state;
   formation.finish_store = options.finish_store;
   formation.retransmission_interval_ns += 2 * (job.link.delay_ns + job.link.jitter_ns);
@@ -124,9 +125,9 @@ void Agent::on_tick() {
     rank.report_time = kNever;
     core_.on_rank_lost(now, job_rank, rank.description);
   }
-  if (const auto contacts = resolver_.on_tick(now, needs_rendezvous_address())) {
-    options_.network.contacts = *contacts;
-    core_.get_job().get_formation().set_contacts(now, *contacts);
+  if (const auto addresses = resolver_.on_tick(now, needs_rendezvous_address())) {
+    options_.network.contacts = list_contacts(*addresses);
+    core_.get_job().get_formation().set_contacts(now, options_.network.contacts, *addresses);
   }
   core_.on_tick(now);
   options_.host_id = get_host_id();

@@ -74,7 +74,7 @@ RendezvousAddresses resolve_rendezvous(const std::string& rendezvous, Nanosecond
 RendezvousResolver::RendezvousResolver(std::string rendezvous, RendezvousAddresses addresses)
     : rendezvous_(std::move(rendezvous)), addresses_(std::move(addresses)), timer_(make_lookup_timer()) {}
 
-std::optional<std::vector<protocol::Address>> RendezvousResolver::on_tick(Nanoseconds now, bool is_needed) {
+std::optional<RendezvousAddresses> RendezvousResolver::on_tick(Nanoseconds now, bool is_needed) {
   if (!is_needed) {
     timer_.stop();
   } else if (timer_.get_deadline() == kNever) {
@@ -88,7 +88,7 @@ std::optional<std::vector<protocol::Address>> RendezvousResolver::on_tick(Nanose
       for (std::size_t index = 0; index < addresses_.size(); ++index) {
         if (resolved[index]) has_changed |= std::exchange(addresses_[index], resolved[index]) != resolved[index];
       }
-      return has_changed ? std::optional(list_contacts(addresses_)) : std::nullopt;
+      return has_changed ? std::optional(addresses_) : std::nullopt;
     }
     if (!is_due || lookup_.valid()) return std::nullopt;
     std::packaged_task<RendezvousAddresses()> task([rendezvous = rendezvous_] { return resolve_names(rendezvous); });

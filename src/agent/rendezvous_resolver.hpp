@@ -23,8 +23,8 @@ class RendezvousResolver {
  public:
   RendezvousResolver(std::string rendezvous, RendezvousAddresses addresses);
 
-  // Returns the contacts if a lookup has changed them. Lookups repeat while `is_needed`.
-  std::optional<std::vector<protocol::Address>> on_tick(Nanoseconds now, bool is_needed);
+  // Returns the addresses if a lookup has changed them. Lookups repeat while `is_needed`.
+  std::optional<RendezvousAddresses> on_tick(Nanoseconds now, bool is_needed);
   [[nodiscard]] Nanoseconds get_next_deadline() const { return timer_.get_deadline(); }
 
  private:

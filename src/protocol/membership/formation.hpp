@@ -30,7 +30,8 @@ class Formation {
   // Adopts the stored membership or outcome, if this agent's launcher has joined that job. Only the first call has an
   // effect, and on_message and on_tick imply it.
   void resume_job(Nanoseconds now);
-  void set_contacts(Nanoseconds now, std::vector<Address> contacts);
+  void set_contacts(Nanoseconds now, std::vector<Address> contacts,
+                    std::vector<std::optional<Address>> rendezvous_addresses);
   // An offer's ports stay bound until an epoch is adopted, even if the offer is withdrawn. Adoption withdraws it.
   void set_state(Nanoseconds now, HostState state);
   // The ranks have waited for --recover-timeout. A learner that replaces a host then leaves, without failing the job.

@@ -70,7 +70,7 @@ void FormationCoordinator::inherit_complete_result(int host) {
 
 template <typename Predicate>
 bool FormationCoordinator::has_quorum(Predicate has_voted) const {
-  return membership_.is_quorum([&](const Peer& voter) {
+  return membership_.can_choose_successor([&](const Peer& voter) {
     const auto vote = votes_.find(voter.host_id);
     return vote != votes_.end() && has_voted(vote->second);
   });

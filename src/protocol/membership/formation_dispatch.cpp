@@ -17,7 +17,7 @@ void Formation::on_message(Nanoseconds now, const Address& source, const Formati
   const Peer sender{message.sender_host_id, message.sender_incarnation, source};
   if (const auto* const join = std::get_if<Join>(&message.body)) {
     if (refuse_other_job(sender, *join)) return;
-    join_client_.on_join();
+    join_client_.on_join(join->destination);
   }
   if (message.sender_incarnation == options_.self.incarnation) {
     if (reconfiguration_) reconfiguration_->on_own_message(message.receiver_incarnation);

@@ -46,6 +46,8 @@ struct FormationOptions {
 
   // --start-timeout: after this time the host votes for a start without the missing hosts.
   Nanoseconds missing_host_timeout_ns = kNever;
+  // One for each entry of --rendezvous. Absent where the name does not resolve.
+  std::vector<std::optional<Address>> rendezvous_addresses;
 
   [[nodiscard]] int get_scale() const { return std::max(host_count, estimated_host_count); }
 

@@ -16,7 +16,9 @@ void Formation::resume_job(Nanoseconds now) {
   }
 }
 
-void Formation::set_contacts(Nanoseconds now, std::vector<Address> contacts) {
+void Formation::set_contacts(Nanoseconds now, std::vector<Address> contacts,
+                             std::vector<std::optional<Address>> rendezvous_addresses) {
+  options_.rendezvous_addresses = std::move(rendezvous_addresses);
   options_.contacts = std::move(contacts);
   join_client_.restart(now, sequence_ + 1);
 }
@@ -98,7 +100,7 @@ void Formation::run_rendezvous(Nanoseconds now) {
     if (const auto& stored = record_.get_state().membership) join_client_.query_stored_host(now, *stored);
   }
   if (!rendezvous_) return;
-  std::optional<Membership> membership = rendezvous_->on_tick(now);
+  std::optional<Membership> membership = rendezvous_->on_tick(now, join_client_.list_witnesses());
   on_progress(now, rendezvous_->get_summary(), rendezvous_->get_inquiries());
   if (const std::optional<std::string>& conflict = rendezvous_->get_own_conflict()) exclude_host(*conflict);
   if (!membership) return;

@@ -33,6 +33,26 @@ void JoinClient::on_challenge(Nanoseconds now, const Peer& sender, const Challen
   contact->sequence = challenge.sequence;
 }
 
+void JoinClient::on_join(const Address& destination) {
+  is_contact_ = true;
+  if (std::ranges::count(options_.contacts, destination) > std::ranges::count(own_addresses_, destination)) {
+    own_addresses_.push_back(destination);
+  }
+}
+
+std::vector<std::uint64_t> JoinClient::list_witnesses() const {
+  std::vector<std::uint64_t> incarnations;
+  for (const std::optional<Address>& address : options_.rendezvous_addresses) {
+    std::uint64_t& incarnation = incarnations.emplace_back();
+    if (!address) continue;
+    const auto contact = std::ranges::find(known_contacts_, *address, kGetAddress);
+    if (contact != known_contacts_.end()) incarnation = contact->peer.incarnation;
+    if (std::ranges::count(own_addresses_, *address) > 0) incarnation = options_.self.incarnation;
+  }
+  if (!incarnations.empty() && incarnations.size() % 2 == 0) incarnations.pop_back();
+  return incarnations;
+}
+
 void JoinClient::select_rendezvous_host(Nanoseconds now) {
   if (options_.is_rendezvous_host) return;
   const bool is_candidate =

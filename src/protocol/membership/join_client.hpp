@@ -20,7 +20,7 @@ class JoinClient {
   void start_timer(Nanoseconds now);
   void on_challenge(Nanoseconds now, const Peer& sender, const Challenge& challenge);
   // A Join has reached this host, so its address is one of the job's contacts.
-  void on_join() { is_contact_ = true; }
+  void on_join(const Address& destination);
   // Another host has a membership. Postpones the start vote, so that this host can fetch it.
   void on_job_found(Nanoseconds now);
   // Returns true if `sender` is this host's rendezvous host.
@@ -37,6 +37,9 @@ class JoinClient {
   }
   [[nodiscard]] bool is_rendezvous_host() const { return selected_incarnation_ == options_.self.incarnation; }
   [[nodiscard]] bool has_contact() const { return !known_contacts_.empty(); }
+  // The incarnation of the agent at each of the first n rendezvous addresses, or 0 if none has answered there. n is the
+  // greatest odd number possible, so there are no ties, and an address that is appended to an odd list has no effect.
+  [[nodiscard]] std::vector<std::uint64_t> list_witnesses() const;
   [[nodiscard]] bool is_unanswered() const;
   [[nodiscard]] bool is_contact(const Peer& peer) const;
   // Whether a later agent of the same host has answered at a contact's address.
@@ -60,6 +63,7 @@ class JoinClient {
   Nanoseconds query_time_ = kNever;
   std::uint64_t query_count_ = 0;
   bool is_contact_ = false;
+  std::vector<Address> own_addresses_;  // The contacts at which a Join has reached this host.
   std::uint64_t selected_incarnation_ = options_.is_rendezvous_host ? options_.self.incarnation : 0;
   Nanoseconds vote_time_ = kNever;  // From then on, the Join to the selected host is a start vote.
   bool is_voting_ = false;

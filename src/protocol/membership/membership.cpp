@@ -56,6 +56,14 @@ bool Membership::is_quorum(const std::function<bool(const Peer&)>& is_included) 
   return is_majority(std::ranges::count_if(voters, is_included), std::ssize(voters), is_included(hosts[tie_breaker]));
 }
 
+bool Membership::can_choose_successor(const std::function<bool(const Peer&)>& is_included) const {
+  const auto witness_count = std::ranges::count_if(witness_ids, [&](int host_id) {
+    const Peer* const peer = find_listed_peer(host_id);
+    return peer != nullptr && is_included(*peer);
+  });
+  return is_quorum(is_included) && (witness_ids.empty() || 2 * witness_count > std::ssize(witness_ids));
+}
+
 bool Membership::has_missing_hosts() const {
   return version.generation == 1 && std::ranges::any_of(hosts, &Peer::is_missing);
 }

@@ -81,6 +81,9 @@ struct Membership {
   std::vector<Peer> former_hosts;                 // They may return here. A drained one has incarnation 0.
   std::vector<IdleHost> idle_hosts;               // By ascending identifier.
   std::vector<std::uint64_t> superseded_job_ids;  // Earlier jobs of these hosts, which must not continue.
+  // In a first membership only: the host at each rendezvous address, or -1. If there are any, the next membership also
+  // needs the votes of a majority of these entries. See Rendezvous.
+  std::vector<int> witness_ids;
   PolicyState policy;
 
   [[nodiscard]] bool has_epoch() const { return !ports.empty(); }
@@ -97,6 +100,8 @@ struct Membership {
   [[nodiscard]] std::vector<Peer> list_voters() const;
   // Whether the voters for which `is_included` holds are a majority.
   [[nodiscard]] bool is_quorum(const std::function<bool(const Peer&)>& is_included) const;
+  // Whether they are a majority of the witnesses too, and so can choose the next membership.
+  [[nodiscard]] bool can_choose_successor(const std::function<bool(const Peer&)>& is_included) const;
   // Such a membership runs nothing. It only lets a majority of the node ranks choose the next one.
   [[nodiscard]] bool has_missing_hosts() const;
   // False if JobSettings::needs_node_majority forbids this placement.
@@ -116,7 +121,7 @@ struct Membership {
         std::tuple(RemovedField<2, std::uint8_t>(), mark_added_in<2>(self.has_mapping_limit), Packed(self.hosts),
                    Packed(self.endpoints), Packed(self.ports), Packed(self.initial_rank_counts),
                    Packed(self.former_hosts), Packed(self.idle_hosts), OmittedIfDefault(self.superseded_job_ids),
-                   OmittedIfDefault(self.policy)));
+                   mark_added_in<3>(OmittedIfDefault(self.witness_ids)), OmittedIfDefault(self.policy)));
   }
 };
 

@@ -60,6 +60,7 @@ bool add_epoch(const FormationOptions& options, const ResponseList& responses, M
 
 void advance_version(const FormationOptions& options, Membership& membership) {
   if (!membership.has_epoch()) membership.job_epoch_id = membership.get_job_epoch_id();
+  membership.witness_ids.clear();
   membership.version = {membership.version.generation + 1, options.generate_random_id()};
   std::ranges::generate(membership.key_salt, std::cref(options.generate_random_id));
   membership.proposer = membership.find_host(options.self.host_id).value_or(0);

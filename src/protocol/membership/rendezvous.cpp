@@ -67,7 +67,7 @@ void Rendezvous::terminate(const TerminationReason& reason) {
   should_notify_all_ |= merge_termination(summary_.termination, reason);
 }
 
-std::optional<Membership> Rendezvous::on_tick(Nanoseconds now) {
+std::optional<Membership> Rendezvous::on_tick(Nanoseconds now, const std::vector<std::uint64_t>& witnesses) {
   if (calibrator_) calibrator_->on_tick(now);
   // Answers would delay the pongs, and the job would keep that delay as its latency.
   if (calibrator_ ? !calibrator_->is_complete() : !has_new_response_) return std::nullopt;
@@ -82,7 +82,7 @@ std::optional<Membership> Rendezvous::on_tick(Nanoseconds now) {
   for (const auto& [host_id, host] : hosts_) responses.push_back(&host.join.response);
   update_progress(now, responses);
   is_started_by_vote_ = should_start_by_vote();
-  const bool are_hosts_ready = is_complete(responses);
+  const bool are_hosts_ready = is_complete(responses) && select_witnesses(witnesses);
   if (are_hosts_ready) check_earlier_jobs();
   describe_earlier_jobs();
   if (are_hosts_ready && verdict_.inquiries.empty()) {
@@ -149,6 +149,32 @@ void Rendezvous::update_progress(Nanoseconds now, const ResponseList& responses)
   // Under a foreign launcher on several machines, further hosts may still arrive and need the reason.
   summary_.is_released &= options_.host_count > 0 || options_.costs;
   should_notify_all_ |= summary_.termination != previous.termination || summary_.is_released != previous.is_released;
+}
+
+// Returns false unless the first membership would list enough witnesses.
+bool Rendezvous::select_witnesses(const std::vector<std::uint64_t>& witnesses) {
+  witness_ids_.clear();
+  const auto is_forced = [](const auto& entry) {
+    return entry.second.join.history && entry.second.join.history->force_new_job;
+  };
+  // This host stores its first membership before any other learns it, which is as good as its vote.
+  if (!options_.apply_local_settings({}).needs_node_majority || std::ranges::any_of(hosts_, is_forced) ||
+      2 * std::ranges::count(witnesses, options_.self.incarnation) > std::ssize(witnesses)) {
+    return true;
+  }
+  const std::vector<Peer> peers = list_peers();
+  for (const std::uint64_t incarnation : witnesses) {
+    const auto peer = std::ranges::find(peers, incarnation, &Peer::incarnation);
+    witness_ids_.push_back(incarnation != 0 && peer != peers.end() ? peer->host_id : -1);
+  }
+  if (2 * std::ranges::count(witness_ids_, -1) < std::ssize(witness_ids_)) return true;
+  summary_.have_all_responded = false;
+  summary_.missing_hosts = fmt::format(
+      "{} of --rendezvous, without which --start-timeout could start the job twice; pass --force-new-job if no other "
+      "copy can run",
+      witnesses.size() == 1 ? "a host at the first address"
+                            : fmt::format("hosts at a majority of the first {} addresses", witnesses.size()));
+  return false;
 }
 
 void Rendezvous::check_earlier_jobs() {
@@ -240,6 +266,7 @@ std::optional<Membership> Rendezvous::build_membership(const ResponseList& respo
   membership.settings =
       inherit_placement_settings(membership.settings, options_.apply_local_settings(membership.settings));
   advance_version(options_, membership);
+  membership.witness_ids = witness_ids_;
   for (const auto& [host_id, spare] : spares_) {
     Peer& peer = membership.idle_hosts.emplace_back(IdleHost{spare.response.peer}).peer;
     peer.address = make_routable(peer.address, membership.hosts[membership.proposer].address);
@@ -257,7 +284,7 @@ std::optional<Membership> Rendezvous::build_membership(const ResponseList& respo
     }
     membership.initial_rank_counts = std::get<std::vector<int>>(std::move(counts));
   }
-  if (is_started_by_vote_ || is_placement_first(responses)) {
+  if (is_started_by_vote_ || !witness_ids_.empty() || is_placement_first(responses)) {
     std::vector<int> rank_hosts;
     for (std::size_t host = 0; host < membership.hosts.size(); ++host) {
       rank_hosts.insert(rank_hosts.end(), membership.initial_rank_counts[host], membership.hosts[host].host_id);

@@ -4,6 +4,9 @@
 // Once a majority of the node ranks has voted for it, the job starts without the missing hosts. Two rendezvous hosts
 // may both get that far. So their first memberships list every node rank, missing or not, and begin no epoch. The next
 // membership then needs the stored votes of a majority of the node ranks, and each agent votes in one job only.
+//
+// Two such majorities share no machine if a node rank has two. An address has only one, so the hosts at the rendezvous
+// addresses are witnesses: with JobSettings::needs_node_majority, those votes must include a majority of them.
 #pragma once
 
 #include "protocol/membership/calibrator.hpp"
@@ -21,7 +24,8 @@ class Rendezvous {
   void on_join(Nanoseconds now, const Join& join);
   void on_pong(Nanoseconds now, std::uint32_t round);
   // Returns the first membership once enough hosts are present, and no job that they remember can be running.
-  std::optional<Membership> on_tick(Nanoseconds now);
+  // `witnesses` is JoinClient::list_witnesses().
+  std::optional<Membership> on_tick(Nanoseconds now, const std::vector<std::uint64_t>& witnesses);
 
   [[nodiscard]] Nanoseconds get_next_deadline() const {
     return calibrator_ ? calibrator_->get_next_deadline() : kNever;
@@ -42,6 +46,7 @@ class Rendezvous {
   void detect_duplicate(Nanoseconds now, JoinedHost& host, const Peer& sender);
   void refuse_other_paths();
   void update_progress(Nanoseconds now, const ResponseList& responses);
+  [[nodiscard]] bool select_witnesses(const std::vector<std::uint64_t>& witnesses);
   void check_earlier_jobs();
   void describe_earlier_jobs();
   void send_progress(const Join& join);
@@ -58,6 +63,7 @@ class Rendezvous {
   std::map<int, Join> spares_;
   JobIdentity identity_;
   std::optional<std::string> own_conflict_;
+  std::vector<int> witness_ids_;  // For the first membership.
   EarlierJobs earlier_jobs_;
   EarlierJobs::Verdict verdict_;
   std::vector<int> unanswered_host_ids_;

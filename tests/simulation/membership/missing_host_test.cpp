@@ -184,6 +184,43 @@ TEST(MissingHosts, AJobThatNeedsANodeMajorityNeverRunsBesideHostsThatHaveLostThe
   EXPECT_THAT(job.list_running_hosts(), ElementsAre(1, 2));
 }
 
+// Hosts 0 and 3 and a duplicate of host 4 are a majority of the node ranks, and so are hosts 1, 2 and 4.
+TEST(MissingHosts, OfTwoMajoritiesWithADuplicateOnlyTheOneWithMostRendezvousAddressesStarts) {
+  PartialJob job(make_run_settings(5, kNever));
+  partition_ports(job, {1, 4, kSparePort});
+  job.start_launchers({0, 1, 2, 3, 4});
+  job.start_host({4, kSparePort});
+  job.run_for(3 * kStartTimeoutNs);
+  EXPECT_EQ(job.get_checker().get_jobs().size(), 1);
+  EXPECT_THAT(job.list_running_hosts(), ElementsAre(1, 2, 4));
+  EXPECT_THAT(job.get_hosts().at(4)->get_job_communicator().get_formation().describe_missing_hosts(),
+              HasSubstr("a majority of the first 3 addresses"));
+}
+
+// Host 0 lists host 1 and a duplicate of host 2, which would be a majority without host 1. That one joins another job.
+TEST(MissingHosts, AFirstMembershipWhoseWitnessHasJoinedAnotherJobRunsNothing) {
+  PartialJob job(make_run_settings(3, Nanoseconds{0}));
+  job.set_partition([&job](std::uint16_t source, std::uint16_t destination) {
+    const auto is_first_side = [](std::uint16_t port) { return port == 1 || port == kSparePort; };
+    return is_first_side(source) != is_first_side(destination) && job.get_membership(0) != nullptr;
+  });
+  job.start_launchers({0, 1});
+  job.start_host({2, kSparePort});
+  ASSERT_TRUE(job.run_until([&] { return job.get_membership(0) != nullptr; }));
+  job.start_launchers({2});
+  job.run_for(3 * kStartTimeoutNs);
+  ASSERT_EQ(job.get_checker().get_jobs().size(), 2);
+  EXPECT_EQ(job.get_membership(0)->version.generation, 1);
+  EXPECT_THAT(job.list_running_hosts(), ElementsAre(1, 2));
+}
+
+TEST(MissingHosts, ForceNewJobStartsWithoutAMajorityOfTheRendezvousAddresses) {
+  PartialJob job(make_run_settings(5, kNever));
+  job.start_launchers({0, 3});
+  job.start_host({.host_id = 4, .port = 5, .force_new_job = true});
+  EXPECT_TRUE(job.run_until_step());
+}
+
 TEST(MissingHosts, OfTwoFirstMembershipsOnlyOneRunsAJob) {
   PartialJob job(5);
   job.start_launchers({0, 1, 2, 3});

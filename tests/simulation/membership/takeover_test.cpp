@@ -48,6 +48,9 @@ TEST(Takeover, SparesOfADeadJobDoNotKeepAReturnedHostFromTheRunningJob) { EXPECT
 // In this scenario, a host gets a stop request while the first membership is on its way to it.
 TEST(Takeover, AStopDuringTheFirstMembershipDoesNotFailTheJob) { EXPECT_NO_THROW(run_fault_scenario(2007983)); }
 
+// In this scenario, two machines have node rank 0, and each side of a partition has a majority of the node ranks.
+TEST(Takeover, ADuplicateNodeRankStartsNoSecondJob) { EXPECT_NO_THROW(run_fault_scenario(6934)); }
+
 TEST(Takeover, RanksMoveToTheirBackupsWhicheverHostIsLost) {
   constexpr int kHostCount = 7;
   for (int victim = 0; victim < kHostCount; ++victim) {

@@ -72,6 +72,7 @@ protocol::DurableState make_version_2_state() {
 protocol::DurableState make_complete_state() {
   protocol::DurableState state = make_version_2_state();
   state.membership.value().identity = {{{"name", "value"}}, {"/path"}, {"first:7000"}};
+  state.membership.value().witness_ids = {0, -1, 1};
   return state;
 }
 
