@@ -98,7 +98,7 @@ class Cluster:
         subprocess.run([command[0], "keygen", key_file], check=True, capture_output=True)
         self._key_options = ["--key-file", str(key_file)]
         self._command = [*command, "--nodes", str(scenario.host_count), *self._key_options, "--log-format", "text",
-                         *make_rendezvous_options(*range(3 if scenario.has_start_timeout else 1))]
+                         *make_rendezvous_options(*range(scenario.host_count if scenario.has_start_timeout else 1))]
         self._make_arguments = make_arguments
         self._host_count = scenario.host_count
         self._directory = directory

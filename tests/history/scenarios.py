@@ -45,7 +45,7 @@ class Scenario:
     # If positive, each host is a machine of cluster.py, and `cluster_faults` replaces `faults`.
     spare_count: int = 0
     cluster_faults: tuple[str, ...] = ()
-    has_start_timeout: bool = False  # The job may start without some machines, and --rendezvous names three.
+    has_start_timeout: bool = False  # The job may start without some machines, and --rendezvous names all.
 
     def get_launch_options(self) -> list[str]:
         hosts = f"--virtual-nodes {self.host_count}" if self.host_count > 1 and self.spare_count == 0 else ""

@@ -22,6 +22,7 @@ class MissingHost : public ClusterTest {
 };
 
 TEST_F(MissingHost, TheOthersStartWithoutNodeZeroWhichLaterJoinsTheirJob) {
+  set_rendezvous_count(3);
   define_loop(3, "--start-timeout 1s");
   for (const int machine : {1, 2}) start_machine(machine);
   ASSERT_TRUE(wait_for_log(2, "started step=0 hosts=2"));
@@ -32,6 +33,17 @@ TEST_F(MissingHost, TheOthersStartWithoutNodeZeroWhichLaterJoinsTheirJob) {
   ASSERT_TRUE(wait_for_log(0, "host 0 is a voter without ranks"));
   open_gate();
   expect_exit_status({0, 1, 2}, 0);
+}
+
+TEST_F(MissingHost, OnlyOneSideOfAPartitionStartsAlthoughBothHaveNodeRankOne) {
+  define_loop(3, "--start-timeout 1s");
+  set_rendezvous("10.9.0.1:7000,10.9.0.3:7000");
+  block_links({0, 1}, {2, 3});
+  for (const int machine : {0, 1, 2}) start_machine(machine);
+  start_machine(3, "--node-rank 1");
+  ASSERT_TRUE(wait_for_log(0, "started step"));
+  ASSERT_TRUE(wait_for_log(2, "still missing|started step"));
+  EXPECT_EQ(count_matches(2, "started step"), 0);
 }
 
 TEST_F(MissingHost, ASpareTakesTheRanksOfTheMissingHost) {

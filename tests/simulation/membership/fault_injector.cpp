@@ -211,7 +211,7 @@ void FaultInjector::isolate_ranks() {
 }
 
 std::uint16_t FaultInjector::add_duplicate(int host_id, std::uint16_t contact_port) {
-  has_lost_state_ = has_added_duplicate_ = true;
+  has_added_duplicate_ = true;
   return supervisor_.add_extra_machine(host_id, contact_port);
 }
 
@@ -254,7 +254,7 @@ FaultInjector::Damage FaultInjector::draw_damage() {
 void FaultInjector::damage_state(std::uint16_t port, Damage damage) {
   if (damage == Damage::kNone) return;
   job_.trace_event(fmt::format("port {} gets an {} state", port, damage == Damage::kEmptyState ? "empty" : "old"));
-  has_lost_state_ = true;
+  has_damaged_state_ = true;
   DurableState& state = *supervisor_.get_machines().at(port).disk;
   state = damage == Damage::kEmptyState ? DurableState{} : state_copies_[port];
   state.revoke_votes();  // As the state file does when it finds that it is a copy.

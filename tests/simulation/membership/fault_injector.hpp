@@ -42,7 +42,8 @@ class FaultInjector {
   void wait_for_next_fault();
   void inject_fault();
 
-  [[nodiscard]] bool has_lost_state() const { return has_lost_state_ || supervisor_.has_lost_writes(); }
+  [[nodiscard]] bool has_lost_state() const { return has_added_duplicate_ || has_damaged_state(); }
+  [[nodiscard]] bool has_damaged_state() const { return has_damaged_state_ || supervisor_.has_lost_writes(); }
   [[nodiscard]] bool has_added_duplicate() const { return has_added_duplicate_; }
   [[nodiscard]] bool has_sent_request() const { return has_sent_request_; }
 
@@ -70,7 +71,7 @@ class FaultInjector {
   MachineSupervisor& supervisor_;
   bool may_lose_state_;
   std::vector<Fault> faults_;
-  bool has_lost_state_ = false;
+  bool has_damaged_state_ = false;
   bool has_added_duplicate_ = false;
   bool has_sent_request_ = false;  // For a drain or a stop.
   std::map<std::uint16_t, DurableState> state_copies_;

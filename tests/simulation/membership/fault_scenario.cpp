@@ -46,7 +46,7 @@ bool has_connected_majority(SimulatedJob& job, const SimulatedHost& host) {
     Membership remainder = membership;
     std::erase_if(remainder.hosts, std::not_fn(is_connected));
     return remainder.has_required_node_ranks() && membership.find_host(host.get_peer().host_id) &&
-           membership.is_quorum(is_connected) && std::ranges::any_of(membership.hosts, is_connected) &&
+           membership.can_choose_successor(is_connected) && std::ranges::any_of(membership.hosts, is_connected) &&
            (membership.settings.takeover_after_ns != kNever || std::ranges::all_of(membership.hosts, is_connected));
   });
 }
@@ -233,8 +233,8 @@ ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count, bool is_tr
     run_phases(job, supervisor, injector, counts);
   } catch (const StatelessRestart&) {
     check_property(injector.has_lost_state(), "only a lost state allows a second job");
-    check_property(!settings.needs_node_majority || injector.has_added_duplicate(),
-                   "only a duplicate node rank allows a second job beside one that needs a majority of the node ranks");
+    check_property(!settings.needs_node_majority || (injector.has_added_duplicate() && injector.has_damaged_state()),
+                   "a second job beside one with witnesses needs both a duplicate node rank and a damaged state");
     ++counts.stateless_restart_count;
   }
   count_memberships(job.get_checker(), counts);

@@ -49,19 +49,10 @@ void JobChecker::record_step(Nanoseconds now, const Membership& epoch) {
 
 bool JobChecker::has_started_without_state(const JobRecord& later_job, const JobRecord& earlier_job) const {
   const Membership& earlier = *earlier_job.first_membership;
-  // Two majorities of the node ranks need not share a machine if a node rank has two. The job that an agent of both
-  // first memberships does not join then continues without it.
-  const bool has_duplicate_voter =
-      has_start_timeout_ && std::ranges::any_of(later_job.first_membership->hosts, [&](const Peer& peer) {
-        const Peer& other = earlier.hosts.at(peer.host_id);
-        return !peer.is_missing() && !other.is_missing() && peer.address != other.address &&
-               later_job.participant_ports.contains(peer.address.port) &&
-               earlier_job.participant_ports.contains(other.address.port);
-      });
   return later_job.index > earlier_job.index &&
          std::ranges::none_of(later_job.first_membership->hosts, [&](const Peer& peer) {
-           return !peer.is_missing() && (loaded_job_ids_.at(peer.incarnation) == earlier.job_id ||
-                                         (earlier.find_member(peer) && !has_duplicate_voter));
+           return !peer.is_missing() &&
+                  (loaded_job_ids_.at(peer.incarnation) == earlier.job_id || earlier.find_member(peer));
          });
 }
 

@@ -27,7 +27,6 @@ class JobChecker {
     const Membership* stepped_epoch = nullptr;
     Nanoseconds step_time = 0;  // Of the latest completed call.
     std::set<int> completed_ranks;
-    std::set<std::uint16_t> participant_ports;  // Of the machines that have adopted any of its memberships.
     std::optional<JobOutcome> outcome;
     Nanoseconds outcome_time = kNever;  // When the first host learned it.
     std::size_t index = 0;              // In the order in which the jobs started.
@@ -35,12 +34,10 @@ class JobChecker {
 
   explicit JobChecker(int rank_count) : rank_count_(rank_count) {}
 
-  void set_start_timeout(Nanoseconds timeout_ns) { has_start_timeout_ = timeout_ns != kNever; }
   // `state` is what the agent has loaded.
   void record_agent(Nanoseconds now, std::uint64_t launcher_id, std::uint64_t incarnation, const DurableState& state);
   // Once for each version of a job's membership, which outlives this object.
   void record_membership(const Membership& membership);
-  void record_participant(std::uint64_t job_id, std::uint16_t port) { jobs_.at(job_id).participant_ports.insert(port); }
   // `state` has reached a host's disk.
   void record_store(const DurableState& state);
   void record_step(Nanoseconds now, const Membership& epoch);
@@ -56,7 +53,6 @@ class JobChecker {
   [[nodiscard]] bool has_started_without_state(const JobRecord& later_job, const JobRecord& earlier_job) const;
 
   int rank_count_;
-  bool has_start_timeout_ = false;
   std::map<std::uint64_t, JobRecord> jobs_;
   std::map<std::uint64_t, Nanoseconds> launch_times_;      // By launcher.
   std::map<std::uint64_t, std::uint64_t> loaded_job_ids_;  // By incarnation.

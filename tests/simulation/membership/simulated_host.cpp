@@ -197,6 +197,9 @@ AgentCoreOptions SimulatedHost::make_core_options() {
   for (int host_id = 1; command_.contact_port == 1 && host_id < job.get_program().rendezvous_count; ++host_id) {
     formation.contacts.push_back({.port = SimulatedJob::get_port(host_id)});
   }
+  for (int host_id = 0; host_id < job.get_program().rendezvous_count; ++host_id) {
+    formation.rendezvous_addresses.emplace_back(Address{.port = SimulatedJob::get_port(host_id)});
+  }
   formation.start_timeout_ns += 10 * job.get_model().path_setup_ns;
   return {std::move(formation), static_cast<int>(initial_ranks_.size()), job.get_program().recover_timeout_ns};
 }
@@ -412,7 +415,6 @@ void SimulatedHost::report_to_checker() {
   const Membership* const membership = get_membership();
   if (membership != nullptr) {
     for (const int rank : std::exchange(completed_ranks_, {})) checker.record_rank_completion(membership->job_id, rank);
-    checker.record_participant(membership->job_id, command_.port);
   }
   if (const std::optional<JobOutcome> outcome = core_.get_job().get_outcome()) {
     checker.record_outcome(job_.get_time(), command_.launcher_id,

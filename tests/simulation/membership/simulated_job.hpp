@@ -47,10 +47,7 @@ class SimulatedJob : public ControlNetwork {
   // It is called before each attempt to complete a call.
   void set_step_handler(std::function<void()> handler) { step_handler_ = std::move(handler); }
   // Before any host starts.
-  void set_program(const ProgramModel& program) {
-    program_ = program;
-    checker_.set_start_timeout(program.start_timeout_ns);
-  }
+  void set_program(const ProgramModel& program) { program_ = program; }
   // Blocks calls and link probes, but not the agents' other messages.
   void set_data_partition(std::function<bool(std::uint16_t source, std::uint16_t destination)> is_blocked) {
     is_data_blocked_ = std::move(is_blocked);
