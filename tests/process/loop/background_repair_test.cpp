@@ -271,7 +271,7 @@ TEST_F(BackgroundRepair, AfterABlockedCallTheRanksRecomputeTheirOwnOutput) {
   run_job({});
   remove_disks({2});
   const auto block_forever = [](int rank, std::uint64_t) {
-    while (rank == 3) ::pause();
+    if (rank == 3) ::pause();  // This thread blocks all signals.
   };
   EXPECT_THAT(run_job({.on_recompute = block_forever, .io_timeout = std::chrono::seconds(6)}),
               testing::ElementsAre("complete", "folded again"));
