@@ -68,7 +68,8 @@ class ArrayCommunicator : public std::enable_shared_from_this<ArrayCommunicator>
   int size_;
   bool is_busy_ = false;
   std::optional<std::thread::id> loop_thread_;  // Set during run_loop.
-  Status latest_failure_;
+  // Of any communicator, because a loop's callback may also call a subgroup.
+  static inline thread_local Status latest_failure_;
   // Set by abandon_all. The reference cycle prevents destruction.
   std::shared_ptr<ArrayCommunicator> inherited_self_;
   // The library may write the arrays of these calls, so they outlive a Request that Python has dropped.

@@ -212,6 +212,17 @@ def check_killed_ranks():
     assert world.get_recovery_count() == 2 and rankscan.OutputReader("output").read() == check_result(result)
 
 
+def check_killed_rank_in_a_subgroup_callback():
+    def synchronize_subgroup(first_step):
+        group = world.split(0)
+        if world.rank == 1 and world.get_recovery_count() == 0:
+            os.kill(os.getpid(), signal.SIGKILL)
+        group.barrier()
+
+    check_result(run_loop(on_start=synchronize_subgroup))
+    assert world.get_recovery_count() == 1
+
+
 def check_interrupt_in_a_speculated_step():
     def interrupt_if_mispredicted(step, total, vector):
         if world.rank == 0 and total != step * world.size:
