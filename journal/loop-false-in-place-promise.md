@@ -20,6 +20,9 @@ before the failure. The checks of the generated programs had been widened to acc
 **Tests.** `tests/process/loop/default_checks_test.cpp`. With an interval of 1, the generated programs again accept no wrong state in
 any `apply`, and the simulator runs every program with that interval too.
 
+**A mistake on the way.** The check made an `apply` three calls long, but the work budget still read the clock only for every fourth. Three of
+about 1,000 further simulator seeds had a timeout without a fault, after `fold` had become costly. Each checked step now reads the clock.
+
 **What cannot be fixed.** With an interval above 1, the next rank's state is by definition what `apply` has left. Only state·input can
 show that it is wrong, and computing that for each rank is exactly the work that the option exists to save. Errors that cancel leave
 the lane's input and final state correct, so no check of the lane can see them. A program must therefore ask for a sample explicitly.

@@ -45,7 +45,7 @@ void StepApplier::enable_checks(std::uint64_t first_step, std::uint64_t interval
     state = memory.get_rank_block(accepted.layout, accepted.slot, rank_index);
   }
   if (failure_ != nullptr && !follows_apply(*failure_, next_step_, state_.rank)) return BacklogCause::kFailure;
-  if (!state_.budget.try_reserve_apply(output_bytes_)) return BacklogCause::kBudget;
+  if (!state_.budget.try_reserve_apply(output_bytes_, check_interval_ == 1)) return BacklogCause::kBudget;
   if (!state_.has_uniform_parameters && !restore_true_parameters(accepted)) return BacklogCause::kFailure;
   if (next_step_ == next_checked_step_) compute_successor(state);
   const bool has_fold_failed = check_interval_ == 1 && sequential_state_ == nullptr && !check_fold(state);

@@ -39,6 +39,11 @@ TEST(LoopSimulationSeeds, ACostlyApplyInTheLastBatchesCausesNoTimeout) {
   for (const std::uint64_t seed : {1001928, 1012188, 1022034}) EXPECT_NO_THROW(simulate_loop_seed(seed, coverage));
 }
 
+TEST(LoopSimulationSeeds, ACostlyFoldInTheChecksOfEveryStepCausesNoTimeout) {
+  Coverage coverage;
+  for (const std::uint64_t seed : {1072, 1835, 1924}) EXPECT_NO_THROW(simulate_chained_loop_seed(seed, coverage));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LoopSimulation, testing::Range<std::uint64_t>(0, 6 * kSeedsPerTest, kSeedsPerTest));
 
 }  // namespace
