@@ -7,6 +7,9 @@
    of integer calls on `MPI_COMM_WORLD`, and some ranks that also called a sub-communicator.
 2. Of 200,000 equal calls of `MPI_MIN` on `MPI_UNSIGNED_LONG`, between 2,224 and 194,736 were exact, depending on the run.
 
+3. A second tester later found that the bits of floating-point sums varied between runs, because threads raced for free attachments, and the
+   losers' calls were forwarded for longer. That tester's program gives one result in ten runs now.
+
 ## Cause
 The library timed both routes, executing and forwarding, and kept the faster for some thousand calls.
 

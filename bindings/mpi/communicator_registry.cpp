@@ -18,6 +18,14 @@ constexpr std::ptrdiff_t kMaxUnusedSubgroups = 8;
 constexpr std::size_t kInitialSubgroupCount = 2;
 constexpr std::int64_t kNoTag = 0;
 
+// A communicator that this thread is freeing. A delete callback may free another one.
+struct FreedCommunicator {
+  MPI_Comm handle;
+  std::shared_ptr<CommunicatorState> state;
+  const FreedCommunicator* outer;
+};
+thread_local const FreedCommunicator* innermost_freed = nullptr;
+
 // Empty if rankscan cannot serve the communicator. Every member gets the same answer: if the members come from several
 // MPI_COMM_WORLDs, each finds one outside its own.
 std::vector<int> get_world_ranks(MPI_Comm handle) {
@@ -59,6 +67,9 @@ CommunicatorRegistry::CommunicatorRegistry(Communicator world)
 CommunicatorState& CommunicatorRegistry::get_state(MPI_Comm handle) {
   if (handle == MPI_COMM_WORLD) return *world_state_;
   if (handle == MPI_COMM_SELF) return self_state_;
+  for (const FreedCommunicator* freed = innermost_freed; freed != nullptr; freed = freed->outer) {
+    if (freed->handle == handle) return *freed->state;
+  }
   std::shared_ptr<CommunicatorState>* state = nullptr;
   int has_state = 0;
   RANKSCAN_CALL_MPI(MPI_Comm_get_attr, handle, key_, &state, &has_state);
@@ -69,6 +80,15 @@ CommunicatorState& CommunicatorRegistry::get_state(MPI_Comm handle) {
     RANKSCAN_CALL_MPI(MPI_Comm_set_attr, handle, key_, state);
   }
   return **state;
+}
+
+int CommunicatorRegistry::free_communicator(int (*mpi_function)(MPI_Comm*), MPI_Comm* handle) {
+  if (handle == nullptr || *handle == MPI_COMM_NULL || *handle == MPI_COMM_SELF) return mpi_function(handle);
+  const FreedCommunicator freed{*handle, get_state(*handle).shared_from_this(), innermost_freed};
+  innermost_freed = &freed;
+  const int code = mpi_function(handle);
+  innermost_freed = freed.outer;
+  return code;
 }
 
 void CommunicatorRegistry::attach_communicator(MPI_Comm handle, CommunicatorState& state) {

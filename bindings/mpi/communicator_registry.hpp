@@ -39,6 +39,10 @@ class CommunicatorRegistry {
   // `handle` is an intra-communicator. It does not communicate. Throws MpiError.
   CommunicatorState& get_state(MPI_Comm handle);
 
+  // Calls MPI_Comm_free or MPI_Comm_disconnect. The delete callbacks of the program's attributes may still reduce on
+  // the communicator, after MPI has deleted the attribute that holds its state. Throws MpiError.
+  int free_communicator(int (*mpi_function)(MPI_Comm*), MPI_Comm* handle);
+
   // Collective. Sets state.has_tried_attachment, and on success state.communicator. Throws MpiError.
   void attach_communicator(MPI_Comm handle, CommunicatorState& state);
 

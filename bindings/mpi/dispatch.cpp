@@ -102,4 +102,14 @@ int dispatch_call(const Arguments& arguments) {
   }
 }
 
+int dispatch_free(int (*mpi_function)(MPI_Comm*), MPI_Comm* handle) {
+  try {
+    return registry == nullptr ? mpi_function(handle) : registry->free_communicator(mpi_function, handle);
+  } catch (const MpiError& error) {
+    return error.get_code();  // MPI has refused the handle, and has called the error handler.
+  } catch (const std::bad_alloc& error) {
+    abort_job(error);
+  }
+}
+
 }  // namespace rankscan::mpi

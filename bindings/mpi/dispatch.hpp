@@ -14,4 +14,7 @@ void configure_dispatch(CommunicatorRegistry* new_registry, const Settings& new_
 // Returns an MPI error code, after it has called the communicator's error handler.
 int dispatch_call(const Arguments& arguments);
 
+// `mpi_function` is MPI's own MPI_Comm_free or MPI_Comm_disconnect. Returns an MPI error code.
+int dispatch_free(int (*mpi_function)(MPI_Comm*), MPI_Comm* handle);
+
 }  // namespace rankscan::mpi

@@ -2,6 +2,7 @@
 #include <mpi.h>
 
 #include "dispatch.hpp"
+#include "mpi_library.hpp"
 
 using enum rankscan::Collective;
 using rankscan::mpi::dispatch_call;
@@ -42,3 +43,8 @@ RANKSCAN_DEFINE_REDUCE(MPI_Reduce_c, MPI_Ireduce_c, MPI_Count)
 #endif
 
 }  // extern "C"
+
+RANKSCAN_OVERRIDE_WITH_PMPI(MPI_Comm_free, (MPI_Comm * comm),
+                            { return rankscan::mpi::dispatch_free(mpi_function, comm); })
+RANKSCAN_OVERRIDE_WITH_PMPI(MPI_Comm_disconnect, (MPI_Comm * comm),
+                            { return rankscan::mpi::dispatch_free(mpi_function, comm); })

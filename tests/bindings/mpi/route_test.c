@@ -75,6 +75,34 @@ static void test_mismatch_on_the_last_rank_fails_on_all(void) {
   MPI_Comm_free(&duplicate);
 }
 
+static int sum_ranks(MPI_Comm communicator, int key, void* value, void* context) {
+  (void)key, (void)value, (void)context;
+  int member_count = 0;
+  int sum = 1;
+  MPI_Comm_size(communicator, &member_count);
+  MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, communicator);
+  CHECK(sum == member_count);
+  return MPI_SUCCESS;
+}
+
+/* MPI may delete the library's attribute before the program's. A state that leaked then would keep one of the 64
+   attachments, so later calls would be forwarded. */
+static void test_reduction_in_the_delete_callback_of_an_attribute(void) {
+  enum { kCommunicatorCount = 100 };
+  int key = MPI_KEYVAL_INVALID;
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, sum_ranks, &key, NULL);
+  for (int index = 0; index < kCommunicatorCount; ++index) {
+    MPI_Comm communicator;
+    MPI_Comm_dup(MPI_COMM_WORLD, &communicator);
+    if (index % 4 == 0) sum_ranks(communicator, key, NULL, NULL);
+    MPI_Comm_set_attr(communicator, key, NULL);
+    if (index % 4 != 0 && index != 1) sum_ranks(communicator, key, NULL, NULL);
+    MPI_Comm_free(&communicator);
+    sum_ranks(MPI_COMM_WORLD, key, NULL, NULL);
+  }
+  check_call_counts(3 * kCommunicatorCount - 1, 0);
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -83,6 +111,7 @@ int main(int argc, char** argv) {
   test_route_depends_neither_on_timing_nor_on_other_communicators(forwards_short_vectors);
   if (!forwards_short_vectors) {
     test_unsigned_minimum_is_exact_from_the_first_call_of_a_communicator();
+    test_reduction_in_the_delete_callback_of_an_attribute();
     test_rounding_follows_the_canonical_tree();
     test_mismatch_on_the_last_rank_fails_on_all();
   }
