@@ -30,7 +30,7 @@ Status::Status(StatusCode code, std::string message, std::uint64_t sequence, std
 StatusCode Status::code() const noexcept { return ok() ? StatusCode::kOk : details_->code; }
 
 const std::string& Status::message() const noexcept {
-  static const std::string empty_message;
+  static const auto& empty_message = *new std::string;  // An exit handler may still read it.
   return ok() ? empty_message : details_->message;
 }
 

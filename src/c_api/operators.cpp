@@ -64,15 +64,16 @@ void check_operator_arguments(rankscan_operator_function function, std::size_t e
 using namespace rankscan::c_api;
 
 const rankscan_operator* rankscan_get_builtin_operator(int kind, int data_type) {
-  static const auto table = make_builtin_table();
+  // Neither function's operators are ever destroyed: a program may use them in its exit handlers.
+  static const auto& table = *new auto(make_builtin_table());
   if (kind < 0 || kind >= kBuiltinKindCount || data_type < 0 || data_type >= kDataTypeCount) return nullptr;
   const rankscan_operator& operation = table[kind][data_type];
   return operation.view.apply == nullptr ? nullptr : &operation;
 }
 
 const rankscan_operator* rankscan_get_affine_operator() {
-  static const rankscan::AffineOperator affine = rankscan::make_affine_operator();
-  static const rankscan_operator operation{.view = affine.get_view()};
+  static const auto& affine = *new auto(rankscan::make_affine_operator());
+  static const auto& operation = *new rankscan_operator{.view = affine.get_view()};
   return &operation;
 }
 

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <array>
 #include <exception>
 #include <new>
 
@@ -12,10 +13,16 @@ static_assert(RANKSCAN_TIMED_OUT == static_cast<int>(StatusCode::kTimeout));
 static_assert(RANKSCAN_OPERATOR_FAILED == static_cast<int>(StatusCode::kOperatorFailed));
 static_assert(RANKSCAN_UNAVAILABLE == static_cast<int>(StatusCode::kUnavailable));
 
-thread_local Status latest_failure;
+// The exit handlers run after the main thread's destructors, so the status is cleared then, but never destroyed.
+alignas(Status) thread_local std::array<std::byte, sizeof(Status)> failure_storage;
+thread_local Status& latest_failure = *new (failure_storage.data()) Status;
+struct FailureReleaser {
+  ~FailureReleaser() { latest_failure = {}; }
+};
+thread_local const FailureReleaser failure_releaser;
 
 // Built in advance, because reporting a failed allocation must not allocate.
-const Status kOutOfMemory(StatusCode::kResourceExhausted, "memory allocation failed");
+const Status& kOutOfMemory = *new Status(StatusCode::kResourceExhausted, "memory allocation failed");
 
 Status convert_current_exception() {
   try {

@@ -4,13 +4,17 @@ include(${PROJECT_SOURCE_DIR}/cmake/binding_tests.cmake)
 add_executable(c_api_test c/c_api_test.c)
 add_executable(c_step_loop_test c/step_loop_test.c)
 add_executable(c_completion_test c/completion_test.c)
+add_executable(c_exit_handler_test c/exit_handler_test.c)
 add_executable(c_in_place_test c/in_place_test.c)
-foreach(program IN ITEMS c_api_test c_completion_test c_in_place_test c_step_loop_test)
+foreach(program IN ITEMS c_api_test c_completion_test c_exit_handler_test c_in_place_test c_step_loop_test)
   set_target_properties(${program} PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF)
   target_link_libraries(${program} PRIVATE rankscan::rankscan)
 endforeach()
 add_binding_test(c_api.completion COMMAND $<TARGET_FILE:rankscan_cli> run -n 3 --timeout 30s
                  -- $<TARGET_FILE:c_completion_test>)
+# The C library then overwrites freed memory.
+add_binding_test(c_api.exit_handler COMMAND $<TARGET_FILE:rankscan_cli> run -n 2 --timeout 30s
+                 -- env GLIBC_TUNABLES=glibc.malloc.tcache_count=0:glibc.malloc.perturb=85 $<TARGET_FILE:c_exit_handler_test>)
 add_binding_test(c_api.step_loop COMMAND $<TARGET_FILE:rankscan_cli> run -n 5 --timeout 30s --virtual-nodes 2
                  --max-restarts 1 -- $<TARGET_FILE:c_step_loop_test>)
 add_binding_test(c_api.chained_loop COMMAND $<TARGET_FILE:rankscan_cli> run -n 5 --timeout 30s --virtual-nodes 2
