@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/socket.h>
 
+#include <filesystem>
 #include <regex>
 
 #include "system/unix_socket.hpp"
@@ -66,15 +67,24 @@ int get_slurm_local_size(const Environment& environment) {
 }
 
 // Hydra has no variable that names the job; its ranks on a host share the proxy at the other end of PMI_FD.
+std::string identify_hydra_proxy(const Environment& environment) {
+  const pid_t proxy = get_trusted_peer(get_count_variable(environment, "PMI_FD").value_or(-1)).value_or(::getppid());
+  if (proxy == 0) {
+    if (const std::optional<std::string> rendezvous = environment("RANKSCAN_RENDEZVOUS")) return *rendezvous;
+    throw Error(StatusCode::kInvalidArgument,
+                "mpiexec is outside this rank's PID namespace, so its jobs cannot be told apart: set "
+                "RANKSCAN_RENDEZVOUS to a HOST:PORT that no other job uses");
+  }
+  std::error_code error;  // A kernel without PID namespaces has no such link.
+  return fmt::format("{} {}", proxy, std::filesystem::read_symlink("/proc/self/ns/pid", error).string());
+}
+
 std::string get_job_identity(const Environment& environment, const LauncherVariables& launcher) {
   std::string identity;
   for (const char* const name : launcher.identity) {
     if (name != nullptr) identity += environment(name).value_or("") + '\n';
   }
-  if (const std::optional<int> descriptor = get_count_variable(environment, "PMI_FD"); &launcher == kHydra) {
-    identity += std::to_string(get_trusted_peer(descriptor.value_or(-1)).value_or(::getppid()));
-  }
-  return identity;
+  return &launcher == kHydra ? identity + identify_hydra_proxy(environment) : identity;
 }
 
 // torchrun's store listens on the TCP port of the same number. A Slurm node list has the form "a[01-04,07],b". It is
@@ -143,6 +153,21 @@ const LauncherVariables* select_launcher(const Environment& environment) {
   return selected;
 }
 
+// Each such process would otherwise be a job of one rank, or take the place of its Slurm task.
+void refuse_unsupported_launcher(const Environment& environment, const LauncherVariables* selected) {
+  const char* variable = nullptr;
+  if (selected == nullptr && get_count_variable(environment, "PMI_SIZE").value_or(1) > 1) variable = "PMI_SIZE";
+  if (selected == nullptr && get_count_variable(environment, "PMIX_RANK").value_or(0) > 0) variable = "PMIX_RANK";
+  if ((selected == nullptr || selected == kSlurm) && environment("PMI_ID") && environment(kHydra->local_size))
+    variable = "PMI_ID";
+  if (variable == nullptr) return;
+  throw Error(
+      StatusCode::kInvalidArgument,
+      fmt::format("{} is set by a launcher that does not describe this rank's placement, such as mpiexec -pmi-port; "
+                  "use a supported launcher, or ConnectOptions::bootstrap",
+                  variable));
+}
+
 void read_placement(const Environment& environment, const LauncherVariables& launcher, ForeignJob& job) {
   job.rank = get_count_variable(environment, launcher.rank).value_or(0);
   job.options.rank_count = get_count_variable(environment, launcher.size).value_or(1);
@@ -175,8 +200,9 @@ void read_placement(const Environment& environment, const LauncherVariables& lau
 ForeignJob detect_foreign_job(const Environment& environment) {
   ForeignJob job{.options = read_launch_options(environment),
                  .identity = std::to_string(transport::generate_random_id())};
-  if (const LauncherVariables* const launcher = select_launcher(environment))
-    read_placement(environment, *launcher, job);
+  const LauncherVariables* const launcher = select_launcher(environment);
+  refuse_unsupported_launcher(environment, launcher);
+  if (launcher != nullptr) read_placement(environment, *launcher, job);
   if (!job.spans_machines()) return job;
 
   if (job.options.rendezvous.empty()) set_default_rendezvous(environment, job);

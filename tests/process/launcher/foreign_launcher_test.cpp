@@ -23,6 +23,25 @@ TEST(ForeignLauncher, OpenMpi) { check_mpi_launcher({"mpirun.openmpi", "--allow-
 
 TEST(ForeignLauncher, Mpich) { check_mpi_launcher({"mpiexec.mpich"}); }
 
+TEST(ForeignLauncher, MpichWithAPortDoesNotStartJobsOfOneRank) {
+  const ProcessResult result =
+      Subprocess({"mpiexec.mpich", "-iface", "lo", "-pmi-port", "-n", "2", get_program_path("recovering_rank")}).wait();
+  EXPECT_NE(result.exit_status, 0) << result;
+  EXPECT_THAT(result.standard_output, testing::AllOf(HasSubstr("PMI_ID"), testing::Not(HasSubstr("connected"))));
+}
+
+TEST(ForeignLauncher, MpichRanksThatCannotSeeTheirProxyNeedARendezvousToNameTheJob) {
+  if (!can_isolate("true")) GTEST_SKIP() << "the kernel refuses user namespaces";
+  const std::vector<std::string> command = {
+      "mpiexec.mpich",      "-n",    "2",      "unshare",
+      "--map-current-user", "--pid", "--fork", get_program_path("recovering_rank")};
+  const ProcessResult refusal = Subprocess(command).wait();
+  EXPECT_NE(refusal.exit_status, 0) << refusal;
+  EXPECT_THAT(refusal.standard_output, HasSubstr("set RANKSCAN_RENDEZVOUS"));
+  const ProcessResult named = Subprocess(command, {"RANKSCAN_RENDEZVOUS=" + make_rendezvous()}).wait();
+  EXPECT_THAT(named.standard_output, HasSubstr("connected rank=0 size=2")) << named;
+}
+
 TEST(ForeignLauncher, ExportedRankAndWorldSizeDoNotSplitAnMpiJob) {
   check_mpi_launcher({"env", "RANK=0", "WORLD_SIZE=1", "mpiexec.mpich"});
 }

@@ -67,6 +67,14 @@ TEST(ForeignJob, RankWithoutLocalVariablesIsAHostOfItsOwn) {
   EXPECT_EQ(job.options.rendezvous, "[2001:db8::1]:7000");
 }
 
+TEST(ForeignJob, RankOfAnUnsupportedLauncherIsNoJobOfOneRank) {
+  for (const Variables& variables :
+       std::vector<Variables>{{{"PMI_RANK", "0"}, {"PMI_SIZE", "2"}}, {{"PMIX_RANK", "1"}}}) {
+    EXPECT_THAT([&] { detect_job(variables); }, ThrowsMessage<Error>(HasSubstr("ConnectOptions::bootstrap")));
+  }
+  EXPECT_EQ(detect_job({{"PMI_RANK", "0"}, {"PMI_SIZE", "1"}, {"PMIX_RANK", "0"}}).options.rank_count, 1);
+}
+
 TEST(ForeignJob, BatchScriptWithoutSrunIsAJobOfOneRank) {
   EXPECT_EQ(detect_job({{"SLURM_PROCID", "0"}, {"SLURM_NTASKS", "8"}}).options.rank_count, 1);
 }
