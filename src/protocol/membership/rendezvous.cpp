@@ -210,11 +210,10 @@ bool Rendezvous::should_start_by_vote() const {
                      hosts_.contains(0) && has_voted(*hosts_.find(0)));
 }
 
-// Hosts that wait for their ranks need a placement. Those whose ranks have exited without connect() need one to agree
-// on the outcome.
+// Hosts that wait for their ranks need a placement. Once a rank has exited without connect(), the hosts need one to
+// agree on the outcome, even if this host is lost before the other ranks exit.
 bool Rendezvous::is_placement_first(const ResponseList& responses) const {
-  return options_.host_count > 0 &&
-         (summary_.termination ? have_all_results(responses) : has_requested_ranks(responses));
+  return options_.host_count > 0 && (summary_.termination || has_requested_ranks(responses));
 }
 
 bool Rendezvous::is_complete(const ResponseList& responses) const {

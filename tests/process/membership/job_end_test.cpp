@@ -66,6 +66,15 @@ TEST_F(JobEnd, TheStatusIsThatOfTheRootCauseEvenIfItIsReportedLast) {
   expect_exit_status({0, 1, 2}, 128 + SIGKILL);
 }
 
+TEST_F(JobEnd, AJobThatNeverConnectsSurvivesNode0AfterItsRanksHaveSucceeded) {
+  start_job("--recover-timeout 20s",
+            {"sh", "-c", R"(echo ready; until [ $RANKSCAN_RANK = 0 -o -e "$0" ]; do sleep 0.02; done)", get_gate()});
+  wait_for_complete_host(0);
+  signal_process_tree(get_launcher(0), SIGKILL);
+  open_gate();
+  expect_exit_status({1, 2}, 0);
+}
+
 using KnownIssueJobEnd = JobEnd;
 
 // The launcher cannot tell this rank from one that writes a long report.
