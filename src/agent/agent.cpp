@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <xxhash.h>
 
 #include <set>
 
@@ -181,7 +182,15 @@ void Agent::on_message(int job_rank, const job::Hello& hello) {
     core_.on_rank_lost(get_monotonic_time(), job_rank, node.mapped().description);
   if (is_foreign()) add_foreign_rank(job_rank);
   resources_.has_rank_mapping_limit |= hello.has_mapping_limit;
-  core_.on_rank_connected(job_rank, resolve_settings(options_, hello));
+  core_.on_rank_connected(job_rank, resolve_settings(options_, hello), identify_program(job_rank));
+}
+
+protocol::RankPrograms Agent::identify_program(int job_rank) {
+  const pid_t process = server_.get_process(job_rank).value_or(0);
+  ConnectedProcess& latest = connected_processes_.try_emplace(job_rank, ConnectedProcess{process}).first->second;
+  if (std::exchange(latest.process, process) != process) ++latest.index;
+  const std::string command = read_command_line(process);
+  return {latest.index, XXH3_64bits(command.data(), command.size())};
 }
 
 // The host's cores are those of its ranks together. Ranks that their launcher has bound keep their binding.
@@ -247,10 +256,12 @@ std::optional<std::vector<int>> Agent::take_rank_change() {
 void Agent::forget_rank(int job_rank) {
   server_.disconnect(job_rank);
   disconnected_ranks_.erase(job_rank);
+  connected_processes_.erase(job_rank);
 }
 
 Agent::RankState Agent::on_rank_exit(int job_rank, const std::string& description, bool is_failure) {
   server_.disconnect(job_rank);
+  connected_processes_.erase(job_rank);
   const auto node = disconnected_ranks_.extract(job_rank);
   protocol::HostedCommunicator& job = core_.get_job();
   const RankState state{node ? node.mapped().was_open : job.is_open(job_rank), job.has_closed(job_rank)};

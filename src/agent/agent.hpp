@@ -86,6 +86,13 @@ class Agent final : private protocol::AgentPlatform {
     bool was_open = false;
   };
 
+  // The latest process that has connected as a rank, since that rank was started.
+  struct ConnectedProcess {
+    pid_t process = 0;
+    std::uint64_t index = 0;
+  };
+
+  protocol::RankPrograms identify_program(int job_rank);
   void on_message(int job_rank, const job::Hello& hello);
   void on_message(int job_rank, const job::AttachRequest& request);
   void on_message(int job_rank, const job::CancelRequest& request);
@@ -121,6 +128,7 @@ class Agent final : private protocol::AgentPlatform {
   StatusService status_{options_, socket_, core_};
   // Ranks whose connection has ended, with the time until which their exit status may still arrive.
   std::map<int, DisconnectedRank> disconnected_ranks_;
+  std::map<int, ConnectedProcess> connected_processes_;
   std::map<int, std::vector<int>> foreign_rank_cores_;
   std::vector<pid_t> foreign_processes_;
   std::optional<Nanoseconds> wait_warning_time_;  // While ranks wait for an epoch.

@@ -95,6 +95,12 @@ std::optional<ProcessExit> find_pending_exit(pid_t process) {
   return error ? std::nullopt : std::optional(decode_wait_status(status.wait_status));
 }
 
+std::string read_command_line(pid_t process) {
+  std::ostringstream text;
+  text << std::ifstream(fmt::format("/proc/{}/cmdline", process)).rdbuf();
+  return std::move(text).str();
+}
+
 bool is_process_stopped(pid_t process) { return read_process_status(process).is_stopped(); }
 
 bool has_signal_handler(pid_t process, int signal) {

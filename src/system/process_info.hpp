@@ -28,6 +28,8 @@ std::optional<ProcessExit> find_failed_exit(pid_t process);
 // uninterruptible system call can prevent that for any time. The status is 0 if the kernel does not reveal it.
 std::optional<ProcessExit> find_pending_exit(pid_t process);
 
+// The arguments, each followed by a null character. Empty if the process has exited.
+std::string read_command_line(pid_t process);
 bool is_process_stopped(pid_t process);
 // `signal` is not a real-time signal.
 bool has_signal_handler(pid_t process, int signal);

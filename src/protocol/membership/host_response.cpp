@@ -24,6 +24,22 @@ std::optional<TerminationReason> compare_settings(const ResponseList& responses)
   return std::nullopt;
 }
 
+// Only the offers of all hosts together would form an epoch.
+std::optional<TerminationReason> compare_programs(const ResponseList& responses) {
+  RankPrograms programs;
+  for (const HostResponse* response : responses) {
+    const std::optional<HostOffer>& offer = response->state.offer;
+    if (!offer) return std::nullopt;
+    if (response == responses.front()) programs = offer->programs;
+    programs.merge(offer->programs);
+  }
+  if (!programs.are_mixed()) return std::nullopt;
+  return TerminationReason{
+      "the ranks run different programs of their script, because one was restarted or has continued after a failure; "
+      "run each program as a job of its own",
+      EXIT_FAILURE};
+}
+
 std::string describe_missing_hosts(const ResponseList& responses, const std::vector<int>& silent_host_ids) {
   std::vector<std::string> parts;
   if (!silent_host_ids.empty()) parts.push_back(format_index_list("host", silent_host_ids));
@@ -43,6 +59,7 @@ std::string describe_missing_hosts(const ResponseList& responses, const std::vec
 
 bool update_summary(ResponseSummary& summary, const ResponseList& responses, const std::vector<int>& silent_host_ids) {
   bool has_changed = merge_termination(summary.termination, compare_settings(responses));
+  has_changed |= merge_termination(summary.termination, compare_programs(responses));
   bool are_all_finished = silent_host_ids.empty();
   summary.is_waiting = false;
   for (const HostResponse* response : responses) {

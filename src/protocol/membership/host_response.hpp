@@ -5,6 +5,7 @@
 #include <string>
 
 #include "protocol/membership/membership.hpp"
+#include "protocol/membership/rank_programs.hpp"
 #include "protocol/membership/termination_reason.hpp"
 #include "protocol/policy/host_condition.hpp"
 
@@ -19,10 +20,12 @@ struct HostOffer {
   std::uint32_t max_payload_bytes = 0;  // Of a UDP datagram.
   std::uint64_t receive_buffer_bytes = 0;
   bool has_mapping_limit = false;  // See EpochSettings.
+  RankPrograms programs;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.endpoints, self.ports, self.lanes_per_core, self.cipher, self.max_payload_bytes,
-                    self.receive_buffer_bytes, self.has_mapping_limit);
+    return std::tuple_cat(std::tie(self.endpoints, self.ports, self.lanes_per_core, self.cipher, self.max_payload_bytes,
+                                   self.receive_buffer_bytes, self.has_mapping_limit),
+                          std::tuple(OmittedIfDefault(self.programs)));
   }
 };
 
@@ -100,8 +103,8 @@ struct ResponseSummary {
   }
 };
 
-// Unequal settings terminate the communicator. Returns true if `termination`, `declared_outcome` or `is_released`
-// changed.
+// Unequal settings and mixed programs terminate the communicator. Returns true if `termination`, `declared_outcome` or
+// `is_released` changed.
 bool update_summary(ResponseSummary& summary, const ResponseList& responses, const std::vector<int>& silent_host_ids);
 
 // Whether every host of `responses` has a result.

@@ -219,7 +219,11 @@ HostOffer HostedCommunicator::make_offer() {
   std::vector<int> ranks;
   for (const auto& [job_rank, member] : members_) ranks.push_back(member.rank);
   std::ranges::sort(ranks);
-  return driver_->make_offer(ranks);
+  HostOffer offer = driver_->make_offer(ranks);
+  if (!is_job_communicator()) return offer;
+  offer.programs = context_.programs[ranks.front()];
+  for (const int rank : ranks) offer.programs.merge(context_.programs[rank]);
+  return offer;
 }
 
 void HostedCommunicator::adopt_membership(Nanoseconds now) {

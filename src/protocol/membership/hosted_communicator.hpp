@@ -10,7 +10,8 @@ namespace rankscan::protocol {
 struct HostContext {
   AgentPlatform& platform;
   Nanoseconds recover_timeout_ns = kNever;
-  std::optional<JobSettings> settings;  // Known once a rank has connected.
+  std::optional<JobSettings> settings;   // Known once a rank has connected.
+  std::map<int, RankPrograms> programs;  // By job rank: that of its latest connection.
 };
 
 class HostedCommunicator {
