@@ -132,7 +132,9 @@ class BackgroundRepair : public testing::Test {
               if (job.awaits_saved_step && next.saved_step_count > 0 && next.saved_step_count < step_count)
                 events.insert("saved");
               progress = next;
-            }};
+            },
+        // Each further `fold` of the checks would sleep too.
+        .in_place_check_interval = 128};
     const auto fold = [&](std::uint64_t step, std::uint64_t parameters, std::span<WordMap> input) {
       if (step < first_step) events.insert("folded again");
       if (job.awaits_repair && progress.missing_output_count > 0)
