@@ -43,11 +43,27 @@ constexpr auto kTokens = std::to_array<std::string_view>({"A,sell,-1,$2\n",
                                                           "A,-,1,2\n"});
 // The same for the header that has a column for each check across rows.
 constexpr std::string_view kStatementHeader = "trade id,symbol,side,filled,price,strike,status,level,total\n";
-constexpr auto kStatementTokens = std::to_array<std::string_view>(
-    {"1,A1,buy,1,2,,Filled,Fill,2\n", "2,A1,sell,1,2,,,,\n", ",A1,buy,1,2,,,,\n", ",A1,buy,1,2,,,,\r\n",
-     "1,A1,buy,3,2,,,,\n", "1,A1,buy,1,2,,Trade Cancel,,\n", ",A1,buy (x),-1,2,,Bust,,\n", ",A1,K,1,2,5.0,,,\n",
-     ",A1,buy,1,2,5,,,\n", ",B,buy,0,,,Cancelled,,\n", ",B,buy,1,2,,Cancelled,Order,\n", ",B,buy,1,2,,,,", "2e2\n",
-     "\n", "End of the report\n", kStatementHeader});
+constexpr auto kStatementTokens = std::to_array<std::string_view>({"1,A1,buy,1,2,,Filled,Fill,2\n",
+                                                                   "2,A1,sell,1,2,,,,\n",
+                                                                   ",A1,buy,1,2,,,,\n",
+                                                                   ",A1,buy,1,2,,,,\r\n",
+                                                                   "1,A1,buy,3,2,,,,\n",
+                                                                   "1,A1,buy,1,2,,Trade Cancel,,\n",
+                                                                   ",A1,buy (x),-1,2,,Bust,,\n",
+                                                                   ",A1,K,1,2,5.0,,,\n",
+                                                                   ",A1,buy,1,2,5,,,\n",
+                                                                   ",B,buy,0,,,Cancelled,,\n",
+                                                                   ",B,buy,1,2,,Cancelled,Order,\n",
+                                                                   ",B,buy,1,2,,,,",
+                                                                   "2e2\n",
+                                                                   "\n",
+                                                                   "End of the report\n",
+                                                                   "\"2,000\"\n",
+                                                                   ",C,buy,1,2,,,,2.000\n",
+                                                                   ",C,buy,1,\"2,5\",,,,\n",
+                                                                   ",C,buy,1,€2,,,,\n",
+                                                                   ",A1,dividend,,2,,,,\n",
+                                                                   kStatementHeader});
 constexpr auto kHeaders = std::to_array<std::string_view>(
     {"date,account,symbol,qty,price\n", "symbol,side,quantity,price\n", "symbol;side;qty;price\n", "",
      "note,side,quantity,price\n", kStatementHeader, kStatementHeader});
@@ -95,7 +111,8 @@ std::string convert_text(std::string_view text, const CsvOptions& options, std::
     }
     reader.finish();
     context.recent_events.finish();
-    writer.finish(context.symbols.get_book_names(), context.time_order.get_time_ranges());
+    writer.finish(context.symbols.get_book_names(), context.time_order.get_time_ranges(),
+                  context.symbols.get_properties());
   } catch (const InputError& error) {
     return error.what();
   }

@@ -15,6 +15,10 @@ constexpr char to_upper(char character) noexcept {
 
 constexpr bool is_letter(char character) noexcept { return to_upper(character) >= 'A' && to_upper(character) <= 'Z'; }
 
+inline bool is_ascii(std::string_view text) noexcept {
+  return std::ranges::all_of(text, [](char character) { return static_cast<unsigned char>(character) <= '\x7F'; });
+}
+
 inline bool looks_like_number(std::string_view text) noexcept {
   return std::ranges::any_of(text, is_digit) && std::ranges::none_of(text, is_letter);
 }

@@ -69,7 +69,7 @@ class AmountComparison {
     if (event_.kind != EventKind::kTrade) {
       return fmt::format("{}, which does not confirm that the price is for one unit; {}", subject,
                          event_.kind == EventKind::kDividend
-                             ? "write the total payment as the price, with quantity 1"
+                             ? "write the total payment in the book's currency as the price, with quantity 1"
                              : "write the price of one unit, and leave the amount empty");
     }
     const double ratio = read_amount(field) / notional_;

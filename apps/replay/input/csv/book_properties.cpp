@@ -58,8 +58,7 @@ std::uint64_t hash_owner(std::string_view text) {
     return 0;
   }
   std::string owner(text);
-  if (std::ranges::any_of(text, [](char character) { return static_cast<unsigned char>(character) > '\x7F'; }) &&
-      is_printable_utf8(text)) {
+  if (!is_ascii(text) && is_printable_utf8(text)) {
     owner = compose_unicode(owner);
   }
   std::ranges::transform(owner, owner.begin(), to_upper);

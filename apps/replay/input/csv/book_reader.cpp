@@ -78,6 +78,11 @@ void BookReader::check_properties(const CsvRow& row, const BookName& name, std::
         advice =
             fmt::format("pass --account-column {0} for one book for each account, or --ignore-column {0} to net them",
                         quote_value(column));
+      } else if (field != columns_.currency_field) {
+        advice = fmt::format(
+            "a book has one currency, so replay each separately, or pass --ignore-column {} if it is not that of the "
+            "prices",
+            quote_value(column));
       } else if (equals_ignoring_case(value, *first_value)) {
         advice = "a book has one currency, so write all its prices in one unit";
       }

@@ -97,6 +97,7 @@ inline constexpr NamePattern kTimeNames{"TS TSEVENT ZEIT UHRZEIT CREATEDAT EXECU
 inline constexpr NamePattern kOtherTimeNames{"SD EXP", kOtherTimeParts};
 inline constexpr NamePattern kExecutionTimeNames{"", "TRADE EXEC FILL TRANSACT"};
 inline constexpr NamePattern kPlainTimeNames{"DATE TIME DATETIME TIMESTAMP DAY TD TS DATUM FECHA ZEIT UHRZEIT"};
+inline constexpr NamePattern kZoneNames{"TZ ZONE UTCOFFSET", "TIMEZONE"};
 // When the file was made.
 inline constexpr NamePattern kReportTimeNames{"RUNDATE RUNTIME",
                                               "REPORT STATEMENT EXPORT EXTRACT DOWNLOAD PRINT GENERAT FILE"};
@@ -106,10 +107,11 @@ inline constexpr NamePattern kOwnerNames{"BOOK FUND CLIENT CLIENTID CUSTOMER CUS
 inline constexpr NamePattern kAccountNumberNames{"", "ACCOUNT ACCT", "NAME ALIAS SUB"};
 inline constexpr NamePattern kAnyCurrencyNames{"CUR CURR", "CURRENCY CCY"};
 // The currency of the price.
-inline constexpr NamePattern kCurrencyNames{"CUR CURR", "CURRENCY CCY",
-                                            "FEE COMM TAX CHARGE DUTY BASE SETTL ACCOUNT REPORT TOTAL AMOUNT VALUE NET "
-                                            "GROSS COST RESULT PAIR RATE CONVERSION BUY "
-                                            "SELL"};
+inline constexpr NamePattern kCurrencyNames{
+    "CUR CURR", "CURRENCY CCY",
+    "FEE COMM TAX CHARGE DUTY LEVY BROKERAGE REBATE PROFIT PNL BASE SETTL ACCOUNT REPORT TOTAL AMOUNT VALUE NET "
+    "GROSS COST RESULT PAIR RATE CONVERSION BUY "
+    "SELL"};
 inline constexpr NamePattern kPriceCurrencyNames{"", "PRICE QUOTE TRAD LOCAL"};
 inline constexpr NamePattern kStatusNames{"EXECTYPE UPDATETYPE", "STATUS STATE",
                                           "STATEMENT ESTATE SETTL CLEARING ALLOC CONFIRM RECON REPORT PAYMENT ACCOUNT "
@@ -123,9 +125,9 @@ inline constexpr NamePattern kRowTypeNames{
     "ORDER ORDTYPE LIQUIDITY ACCOUNT CLIENT CUSTOMER PRICE FEE COMM TAX SETTL POSITION MARGIN VENUE MARKET CAPACITY"};
 // Columns whose values are codes of the FIX protocol: any but 0 cancels or replaces a trade.
 inline constexpr NamePattern kTransactionCodeNames{"EXECTRANSTYPE TRADEREPORTTRANSTYPE"};
-// Columns in which a word such as "Total" or "Lot" is a name or a unit.
+// Columns in which a word such as "Total", "Reversal" or "Lot" is a name or a unit.
 inline constexpr NamePattern kProperNames{
-    "NAME UNIT UOM", "SECURITY INSTRUMENT STOCK COMPANY ISSUER PARTY BROKER SYMBOL TICKER UNDERLYING"};
+    "NAME UNIT UOM", "STRATEGY SIGNAL SECURITY INSTRUMENT STOCK COMPANY ISSUER PARTY BROKER SYMBOL TICKER UNDERLYING"};
 // A quantity that one execution has added to its order, and one that may be the sum of the order's executions.
 inline constexpr NamePattern kExecutionQuantityNames{"LASTQTY LASTQUANTITY LASTSHARES FILLQTY FILLQUANTITY FILLSIZE"};
 inline constexpr NamePattern kCumulativeQuantityNames{"CUMQTY EXECQTY", "EXECUTED FILLED CUMULATIVE CUMQ",
@@ -154,7 +156,7 @@ inline constexpr NamePattern kContractNames{
 inline constexpr NamePattern kPossibleSideNames{"DRCR DC LONGSHORT", "BUY SELL SIDE DIRECTION",
                                                 "PRICE AMOUNT QTY QUANTITY VALUE CURRENCY RESIDEN CONSIDER"};
 inline constexpr NamePattern kHoldingNames{"", "VALUE POSITION HOLDING BASIS BALANCE"};
-inline constexpr NamePattern kMultiplierNames{"MULTIPLIER CONTRACTMULTIPLIER CONTRACTSIZE"};
+inline constexpr NamePattern kMultiplierNames{"MULT CONTRACTSIZE", "MULTIPLIER", "FEE LEVERAGE"};
 inline constexpr NamePattern kTotalNames{"", "AMOUNT TOTAL VALUE PROCEEDS CASH"};
 // The money that a trade is worth, and what can explain its difference from quantity times price.
 inline constexpr NamePattern kAmountNames{"NET GROSS COST NETCASH TRADEMONEY",

@@ -336,7 +336,23 @@ class ColumnResolver {
     return fields.empty() ? kNoField : fields[0];
   }
 
+  // Without a column that has the name of a date or time, the order is checked by one that has only dates.
+  [[nodiscard]] std::size_t find_unnamed_date() const {
+    const FieldList fields = find_unassigned_fields([&](std::size_t field) {
+      const auto has_date = [&](const CsvFields& row) {
+        const std::string& text = row[field];
+        return !text.empty() && is_digit(text[0]) && !std::ranges::all_of(text, is_digit) &&
+               parse_row_time(text, {}).value_or(RowTime()).scale == RowTime::Scale::kCalendar;
+      };
+      const auto has_event = [&](const CsvFields& row) { return !row[columns_.fields[kPriceColumn]].empty(); };
+      return !kOtherTimeNames.matches_name(columns_.names[field]) && std::ranges::any_of(sample_rows_, has_date) &&
+             std::ranges::all_of(sample_rows_, [&](const CsvFields& row) { return has_date(row) || !has_event(row); });
+    });
+    return select_time_field(columns_.names, sample_rows_, fields);
+  }
+
   void infer_time_columns() {
+    columns_.zone_field = find_best_field(kZoneNames);
     if (columns_.time_field == kNoField) {
       const std::size_t date_field = select_time_field(columns_.names, sample_rows_, find_named_fields(kDateNames));
       FieldList time_fields = find_named_fields(kTimeNames);
@@ -344,8 +360,8 @@ class ColumnResolver {
                     [&](std::size_t field) { return hides_date(columns_.names, sample_rows_, field, date_field); });
       columns_.time_field = select_time_field(columns_.names, sample_rows_, time_fields);
       columns_.date_field = date_field == columns_.time_field ? kNoField : date_field;
-      if (date_field == kNoField && columns_.time_field != kNoField) {
-        columns_.date_field = find_date_by_value();
+      if (date_field == kNoField) {
+        columns_.date_field = columns_.time_field != kNoField ? find_date_by_value() : find_unnamed_date();
       }
     } else {
       columns_.date_field = find_date_by_value();
@@ -445,8 +461,10 @@ class ColumnResolver {
   void infer_id_column() {
     columns_.id_field = find_best_field(kTradeIdNames, kExecutionIdNames);
     columns_.has_trade_ids = columns_.id_field != kNoField;
-    // In a list of orders, two rows of one order would count its executions twice.
-    if (columns_.id_field == kNoField && columns_.quantity_kind == QuantityKind::kCumulative) {
+    // In a list of orders, two rows of one order would count its executions twice. Rows with identifiers of their own
+    // and no status are executions.
+    if (columns_.id_field == kNoField && columns_.quantity_kind == QuantityKind::kCumulative &&
+        (!find_named_fields(kStatusNames).empty() || find_named_fields(kOtherIdNames).empty())) {
       columns_.id_field = find_best_field(kOrderIdNames);
     }
     columns_.is_id_unique = columns_.id_field != kNoField;

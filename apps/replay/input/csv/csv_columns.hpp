@@ -48,6 +48,7 @@ struct CsvColumns {
   std::size_t account_field = kNoField;
   std::size_t date_field = kNoField;
   std::size_t time_field = kNoField;
+  std::size_t zone_field = kNoField;
   std::vector<FieldFilter> filters;
 
   // These do not enter an event, but can show that the four columns alone give wrong books.

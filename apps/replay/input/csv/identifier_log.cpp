@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <span>
+#include <tuple>
 
 #include "replay/input/binary/event_buffer.hpp"
 
@@ -32,7 +33,9 @@ std::optional<std::pair<IdentifierLog::Entry, IdentifierLog::Entry>> IdentifierL
                    std::as_writable_bytes(std::span(entries).subspan(index * kBlockEntryCount, kBlockEntryCount)));
     }
     entries.insert(entries.end(), partition.unwritten_entries.begin(), partition.unwritten_entries.end());
-    std::ranges::sort(entries);
+    std::ranges::sort(entries, {}, [](const Entry& entry) {
+      return std::tie(entry.hash, entry.second_hash, entry.file_index, entry.line);
+    });
     const auto first = std::ranges::adjacent_find(entries, [](const Entry& left, const Entry& right) {
       return left.hash == right.hash && left.second_hash == right.second_hash;
     });

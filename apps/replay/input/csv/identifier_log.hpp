@@ -20,8 +20,6 @@ class IdentifierLog {
     std::uint32_t second_hash = 0;
     std::uint32_t file_index = 0;
     std::uint64_t line = 0;
-
-    friend auto operator<=>(const Entry&, const Entry&) = default;
   };
 
   void add_entry(const Entry& entry);

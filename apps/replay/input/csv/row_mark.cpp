@@ -43,13 +43,19 @@ Value find_value(const std::array<std::pair<NamePattern, Value>, kSize>& table, 
   return entry == table.end() ? Value{} : entry->second;
 }
 
-// A type that is in none of these lists is not accepted for that reason: see RowSelector::check_trade.
+constexpr std::size_t kMinSentenceWordCount = 4;
+
+// A type that is in none of these lists is not accepted for that reason: see RowSelector::check_unknown_type.
 constexpr WordList kOrderChangeWords{
     "CANC CANCEL* CXL CXLD CNCL REJECT* REPLACE* DELETE DELETED DELETION MODIFY MODIFIED FAILED AMENDED"};
 constexpr WordList kTradeChangeWords{
     "REVERSAL REVERSE REVERSED VOID VOIDED BUST BUSTED CORRECT CORRECTED CORRECTION AMEND AMENDMENT STORN* ANNUL* "
     "REBOOK*"};
-constexpr WordList kTermWords{"IMMEDIATE GOOD TILL TIL UNTIL AFTER ON OTHER SPLIT REPO RISK"};  // "Good till cancelled"
+// The terms of an order or an instrument, which change no other row.
+constexpr NamePattern kTermPhrases{
+    "",
+    "IMMEDIATEORCANCEL TILCANCEL TILLCANCEL CANCELSOTHER CANCELSTHEOTHER CANCELONDISCONNECT "
+    "REVERSESPLIT REVERSESTOCKSPLIT REVERSEREPO RISKREVERSAL"};
 constexpr WordList kFlagWords{
     "CANCEL* CXL REVERSAL REVERSED VOID VOIDED BUST BUSTED DELETED STORN* CORRECTION REJECTED"};
 constexpr WordList kPurchaseWords{"BUY BOUGHT BOT PURCHASE PURCHASED"};
@@ -71,11 +77,16 @@ constexpr WordList kTypeWords{
 }  // namespace
 
 RowMark parse_row_mark(std::string_view text) {
+  std::string folded_text;  // For full-width letters.
+  if (!is_ascii(text) && is_printable_utf8(text)) {
+    folded_text = fold_unicode(std::string(text));
+    text = folded_text;
+  }
   const std::vector<std::string> words = split_words(text);
   RowMark mark{words.empty() ? RowStatus::kExecuted : find_value(kStatuses, text), find_value(kDetailLevels, text)};
   if (mark.status == RowStatus::kTradeCancellation || mark.status == RowStatus::kTradeCorrection) {
     mark.change = RowChange::kTrade;
-  } else if (!kTermWords.contains_any(words)) {
+  } else if (!kTermPhrases.matches_name(text)) {
     mark.change = kTradeChangeWords.contains_any(words)   ? RowChange::kTrade
                   : kOrderChangeWords.contains_any(words) ? RowChange::kOrderOrTrade
                                                           : RowChange::kNone;
@@ -92,6 +103,8 @@ RowMark parse_row_mark(std::string_view text) {
   mark.is_only_change = mark.change != RowChange::kNone &&
                         (mark.status != RowStatus::kUnknown || has_only_words_of(kOrderChangeWords, kTradeChangeWords));
   mark.is_known_type = words.empty() ? is_empty_field(text) : has_only_words_of(kTypeWords, kOtherEventWords);
+  // As in "You bought Acme Corp".
+  mark.is_known_type = mark.is_known_type || (mark.direction != 0 && words.size() >= kMinSentenceWordCount);
   return mark;
 }
 

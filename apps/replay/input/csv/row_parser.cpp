@@ -105,8 +105,8 @@ void RowParser::check_event(const CsvRow& row, const ParsedRow& parsed, SymbolTa
         "their final values and without that reference",
         quote_value(columns_.names[columns_.reference_field]), quote_value(get_field(row, columns_.reference_field)));
   }
+  selector_.check_event(row, parsed.event, symbols);
   if (parsed.event.kind == EventKind::kTrade) {
-    selector_.check_trade(row, parsed.event, symbols);
     agreement_.check_trade(row, parsed.event);
   }
   if (!columns_.amount_fields.empty()) {
@@ -332,11 +332,19 @@ ParsedRow RowParser::read_cancellation(const CsvRow& row) {
 }
 
 RowTime RowParser::read_time(const CsvRow& row) const {
-  const std::string_view date_text = get_field(row, columns_.date_field);
-  const std::optional<RowTime> time = parse_row_time(date_text, get_field(row, columns_.time_field));
+  std::string_view date_text = get_field(row, columns_.date_field);
+  std::string_view time_text = get_field(row, columns_.time_field);
+  std::string zoned_text;
+  std::string_view& clock_text = time_text.empty() ? date_text : time_text;
+  if (const std::string_view zone = get_field(row, columns_.zone_field);
+      !zone.empty() && clock_text.find(':') != std::string_view::npos) {
+    zoned_text = fmt::format("{} {}{}", clock_text, is_digit(zone.front()) ? "+" : "", zone);
+    clock_text = zoned_text;
+  }
+  const std::optional<RowTime> time = parse_row_time(date_text, time_text);
   if (!time && row_order_ == RowOrder::kFile) {
     // It still tells a repeated row from another trade.
-    const std::string text = fmt::format("{} {}", date_text, get_field(row, columns_.time_field));
+    const std::string text = fmt::format("{} {}", date_text, time_text);
     const double number = -1 - static_cast<double>(hash_bytes(std::as_bytes(std::span(text))) >> 12U);
     return {{number, number, number}, RowTime::Scale::kNumber};
   }

@@ -251,44 +251,57 @@ void RowSelector::throw_unknown_execution(const CsvRow& row, std::size_t field, 
                   description, fmt::join(filters, " or "));
 }
 
-void RowSelector::check_trade(const CsvRow& row, const Event& trade, SymbolTable& symbols) {
+void RowSelector::check_event(const CsvRow& row, const Event& event, SymbolTable& symbols) {
   for (MarkColumn& column : mark_columns_) {
-    check_detail_level(row, column);
+    if (event.kind == EventKind::kTrade) {
+      check_detail_level(row, column);
+    }
     if (column.kind == ColumnKind::kType) {
-      check_type(row, trade, column, symbols);
+      const RowMark mark = read_mark(row, column);
+      check_side_of_type(row, event, column, mark);
+      check_unknown_type(row, event, column, mark, symbols);
     }
   }
 }
 
-// An unknown type is harmless only if it describes the instrument. A reversal differs from the trade that it reverses.
-void RowSelector::check_type(const CsvRow& row, const Event& trade, MarkColumn& column, SymbolTable& symbols) const {
-  const RowMark mark = read_mark(row, column);
-  const std::string& name = columns_.names[column.field];
-  const bool has_other_side = trade.quantity != 0 && mark.direction == (trade.quantity < 0 ? 1 : -1);
-  if (has_other_side && !columns_.is_side_selected) {
+void RowSelector::check_side_of_type(const CsvRow& row, const Event& event, const MarkColumn& column,
+                                     const RowMark& mark) const {
+  if (event.kind == EventKind::kTrade && event.quantity != 0 && mark.direction == (event.quantity < 0 ? 1 : -1) &&
+      !columns_.is_side_selected) {
     throw_row_error(row, "{}, but the row would be a {}; select the side with --side-column NAME",
-                    describe_field(row, columns_, column.field), trade.quantity < 0 ? "sale" : "purchase");
+                    describe_field(row, columns_, column.field), event.quantity < 0 ? "sale" : "purchase");
   }
   if (mark.names_other_event && columns_.fields[kSideColumn] == kNoField && !column.is_selected) {
     throw_row_error(row, "{}, but without a side column every row is a trade; pass --side-column {}",
-                    describe_field(row, columns_, column.field), quote_value(name));
+                    describe_field(row, columns_, column.field), quote_value(columns_.names[column.field]));
   }
+}
+
+// An unknown type is harmless if all such events of the book have it. A reversal differs from the row that it reverses.
+void RowSelector::check_unknown_type(const CsvRow& row, const Event& event, const MarkColumn& column,
+                                     const RowMark& mark, SymbolTable& symbols) const {
   if (column.is_selected) {
     return;
   }
   constexpr std::string_view kKnownType = "-";  // No field has this value.
+  const std::string& name = columns_.names[column.field];
   const std::string_view value = mark.is_known_type ? kKnownType : get_field(row, column.field);
-  const std::optional<std::string> earlier_value =
-      value != kKnownType && std::ranges::count(columns_.row_type_fields, column.field) > 0
-          ? std::optional<std::string>(kKnownType)
-          : symbols.record_property(trade.book, BookProperty::kType, name, value);
+  std::optional<std::string> earlier_value;
+  if (event.kind != EventKind::kTrade) {
+    earlier_value = symbols.record_property(event.book, BookProperty::kType,
+                                            fmt::format("{}\n{}", name, static_cast<int>(event.kind)), value);
+  } else if (value != kKnownType && std::ranges::count(columns_.row_type_fields, column.field) > 0) {
+    earlier_value = kKnownType;
+  } else {
+    earlier_value = symbols.record_property(event.book, BookProperty::kType, name, value);
+  }
   if (earlier_value) {
-    throw_row_error(row,
-                    "column {} is {} in only some trades, and such a row may cancel, replace or repeat another; keep "
-                    "only the trades that stand or, if each of its values means an execution, select them all with "
-                    "--where {}",
-                    quote_value(name), quote_value(value == kKnownType ? *earlier_value : value),
-                    quote_filter(name, "VALUE"));
+    throw_row_error(
+        row,
+        "column {} is {} in only some rows, and such a row may cancel, replace or repeat another; keep "
+        "only the trades that stand or, if each of its values means an event of its own, select them all with "
+        "--where {}",
+        quote_value(name), quote_value(value == kKnownType ? *earlier_value : value), quote_filter(name, "VALUE"));
   }
 }
 

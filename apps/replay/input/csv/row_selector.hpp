@@ -33,8 +33,8 @@ class RowSelector {
   [[nodiscard]] bool is_filtered(const CsvRow& row);
   // Fails if the columns leave open what the row has executed.
   [[nodiscard]] RowMeaning classify_row(const CsvRow& row);
-  // Fails unless the types and the level of detail of `row` show that it is one more execution.
-  void check_trade(const CsvRow& row, const Event& trade, SymbolTable& symbols);
+  // Fails unless the types and the level of detail of `row` show that it is an event of its own.
+  void check_event(const CsvRow& row, const Event& event, SymbolTable& symbols);
 
   // As RowParser::get_revision.
   [[nodiscard]] std::size_t get_revision() const noexcept;
@@ -61,7 +61,9 @@ class RowSelector {
   [[nodiscard]] RowMark parse_mark(std::string_view text, const MarkColumn& column) const;
   [[nodiscard]] bool identifies_book(const CsvRow& row, std::size_t field) const;
   void check_may_be_omitted(const CsvRow& row, std::size_t filter_field);
-  void check_type(const CsvRow& row, const Event& trade, MarkColumn& column, SymbolTable& symbols) const;
+  void check_side_of_type(const CsvRow& row, const Event& event, const MarkColumn& column, const RowMark& mark) const;
+  void check_unknown_type(const CsvRow& row, const Event& event, const MarkColumn& column, const RowMark& mark,
+                          SymbolTable& symbols) const;
   void check_detail_level(const CsvRow& row, MarkColumn& column) const;
   [[noreturn]] void throw_unknown_execution(const CsvRow& row, std::size_t field, RowStatus status) const;
 

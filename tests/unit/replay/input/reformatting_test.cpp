@@ -64,7 +64,7 @@ class InputGenerator {
     }
     for (const Row& row : live_rows) {
       expected.push_back({(row.side == "sell" ? -row.quantity : row.quantity) * kQuantityScale,
-                          row.price_cents * kPriceScale / 100, static_cast<std::uint32_t>(row.symbol[0]),
+                          row.price_cents * kPriceScale / 100, static_cast<unsigned char>(row.symbol[0]),
                           row.side == "dividend" ? EventKind::kDividend : EventKind::kTrade});
     }
     return rows;
@@ -170,7 +170,7 @@ bool check_seed(std::uint64_t seed, bool renames_column) {
   try {
     ConvertedInput result = convert_texts(texts);
     for (Event& event : result.events) {
-      event.book = static_cast<std::uint32_t>(result.book_names[event.book].at(0));
+      event.book = static_cast<unsigned char>(result.book_names[event.book].at(0));
     }
     // Without identifiers a cancellation may remove an equal trade, if only trades lie between the two.
     const auto sort_trades = [](std::vector<Event>& events) {

@@ -76,7 +76,7 @@ TEST(TimeOrderTest, FilesShareTheOrderOfDayAndMonth) {
                         "line 4: column \"date\" is earlier than in line 3");
 }
 
-TEST(TimeOrderTest, TheTimeOfAReportDoesNotHideTheTradeDate) {
+TEST(TimeOrderTest, TheColumnsThatTellTheTimeOfTheTradeAreChecked) {
   for (const auto& [columns, earlier, later] : std::vector<std::array<std::string, 3>>{
            {"Report Timestamp,Trade Date", "2031-04-01 06:00:01,2031-03-04", "2031-04-01 06:00:00,2031-03-20"},
            {"Timestamp,Date", "2031-03-21 06:00:00,2031-03-19", "2031-03-21 06:00:00,2031-03-20"},
@@ -84,6 +84,8 @@ TEST(TimeOrderTest, TheTimeOfAReportDoesNotHideTheTradeDate) {
            {"Closing date,Activity date", "2031-03-31,2031-03-04", "2031-03-31,2031-03-20"},
            {"Date,Time", "2031-03-04,1899-12-30 10:00:00", "2031-03-20,1899-12-30 09:00:00"},
            {"Date,Time", "2031-03-04,1/1/1970 10:00:00", "2031-03-20,1/1/1970 09:00:00"},
+           {"Time,Time zone", "2031-03-04 14:00,UTC", "2031-03-04 10:00,EST"},
+           {"Wann", "2031-03-04", "2031-03-20"},
            {"date,timestamp", "2031-03-04,1930384800150", "2031-03-04,1930384800300"}}) {
     EXPECT_THAT(convert_text(make_file({earlier, later}, columns)), SizeIs(2)) << columns;
     expect_error(make_file({later, earlier}, columns), "is earlier than in line 2");

@@ -47,12 +47,21 @@ TEST(UnusedColumnTest, AReversalIsNoSecondTrade) {
     }
   }
   expect_error("Type," + kHeader + "Trade,A,buy,1,1\nRückbuchung,B,buy,1,1\n", "keep only the trades that stand");
+  for (const char* type : {"Split cancel", "Rückbuchung"}) {
+    expect_error(fmt::format("Type,{}Split,A,split,2,\n{},A,split,2,\n", kHeader, type),
+                 "keep only the trades that stand");
+  }
 }
 
 TEST(UnusedColumnTest, OrdinaryTypesAndRemarksAreRead) {
   for (const auto& [column, value, last_value] :
        std::vector<std::array<const char*, 3>>{{"Type", "Limit", "Trailing stop"},
                                                {"Type", "ADR", "ADR"},
+                                               {"Action", "Buy", "You bought Acme Corp"},
+                                               {"Strategy", "Momentum", "Reversal"},
+                                               {"Brokerage currency", "AUD", "USD"},
+                                               {"Type", "Trade", "Ｔｒａｄｅ"},
+                                               {"Type", "Limit", "Immediate or cancel"},
                                                {"ExecTransType", "0", "0"},
                                                {"Transaction Type", "ExchTrade", "BookTrade"},
                                                {"Order type", "1", "K"},
@@ -113,6 +122,7 @@ TEST(UnusedColumnTest, AnAmountIsNotTakenAsTheQuantityUnderAnyDecimalSeparator) 
 
 TEST(UnusedColumnTest, TheCumulativeQuantitiesOfOneOrderAreNotAdded) {
   expect_error("order id,symbol,side,filled,price\n1,A,buy,30,10\n1,A,buy,100,10\n", "repeats the identifier");
+  EXPECT_THAT(convert_text("id,order id,symbol,side,filled,price\n7,1,A,buy,30,10\n8,1,A,buy,100,10\n"), SizeIs(2));
 }
 
 TEST(UnusedColumnTest, AColumnThatCouldBeTheSideMustAgreeWithIt) {
