@@ -18,7 +18,7 @@ TEST(KnownIssueInputTest, PlainCsvThatIsTruncatedWithoutAnExpectedEventCountIsAc
 
 // The row cancels a purchase of an earlier night, but may as well negate the quantity of the sale.
 TEST(KnownIssueInputTest, ASignedCancellationWithoutIdentifiersRemovesAnOppositeTrade) {
-  const std::vector<Event> events = convert_text("type,symbol,quantity,price\nTrade,A,-8,3\nTrade Cancel,A,8,3\n");
+  const std::vector<Event> events = convert_text("exec type,symbol,quantity,price\nTrade,A,-8,3\nTrade Cancel,A,8,3\n");
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(events.empty()), "events.empty()");
 }
 
