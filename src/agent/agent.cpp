@@ -199,6 +199,7 @@ void Agent::add_foreign_rank(int job_rank) {
   foreign_processes_.push_back(server_.get_process(job_rank).value_or(0));
   foreign_rank_cores_[job_rank] = get_allowed_cores(server_.get_process(job_rank).value_or(0));
   if (std::ssize(foreign_rank_cores_) != options_.local_rank_count) return;
+  server_.stop_listening();  // The next program of a rank's script waits for an agent of its own.
   std::set<int> distinct_cores(resources_.cores.cores.begin(), resources_.cores.cores.end());
   for (const auto& [rank, cores] : foreign_rank_cores_) distinct_cores.insert(cores.begin(), cores.end());
   const std::vector<int> host_cores(distinct_cores.begin(), distinct_cores.end());

@@ -17,6 +17,8 @@ class Agent final : private protocol::AgentPlatform {
   explicit Agent(AgentOptions options);
   Agent(const Agent&) = delete;
   Agent& operator=(const Agent&) = delete;
+  // The ranks wait for the Unix sockets to close, and may then start another agent on the same port.
+  ~Agent() override { options_.network.socket = {}; }
 
   // Handles events. Returns after the first, at `deadline`, or once `wake_descriptor` (if not negative) is readable.
   void run_once(Nanoseconds deadline, int wake_descriptor = -1);

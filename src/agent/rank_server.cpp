@@ -36,6 +36,11 @@ void RankServer::process_events() {
   }
 }
 
+void RankServer::stop_listening() {
+  ::epoll_ctl(poller_.get(), EPOLL_CTL_DEL, listener_.get(), nullptr);
+  ::shutdown(listener_.get(), SHUT_RDWR);
+}
+
 void RankServer::accept_connections() {
   while (true) {
     FileDescriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));

@@ -22,6 +22,8 @@ class RankServer {
   // Readable when process_events has work.
   [[nodiscard]] int get_descriptor() const { return poller_.get(); }
   void process_events();
+  // Refuses all further connections, but keeps the name of the socket.
+  void stop_listening();
   // Handles what a rank sent before it exited, and closes its connection without calling on_disconnect.
   void disconnect(int job_rank);
   // Has no effect if the rank is not connected.

@@ -25,6 +25,10 @@ struct ForeignJob {
 // Without a known launcher, the job has one rank. Throws Error(kInvalidArgument).
 ForeignJob detect_foreign_job(const Environment& environment);
 
+// The rendezvous of the connect() that follows `success_count` successful ones, whose agents may still have their
+// ports. Returns an address unchanged if it is malformed, or if its port is too high.
+std::string shift_rendezvous(const std::string& rendezvous, std::uint64_t success_count);
+
 // Collective over the bootstrap's ranks. Throws Error.
 ForeignJob exchange_job_description(const Bootstrap& bootstrap, const Environment& environment);
 

@@ -16,15 +16,22 @@
 namespace rankscan::runtime {
 namespace {
 
-FileDescriptor wait_for_agent(const std::string& socket_name, Nanoseconds timeout_ns, const ConnectOptions& options) {
+// Without a bootstrap, under a foreign launcher: the connect() calls of this process that have succeeded.
+std::atomic<std::uint64_t>& get_success_count() {
+  static std::atomic<std::uint64_t> count = 0;
+  return count;
+}
+
+// Retries until `open_socket` returns an open descriptor. `event` completes "waited 1min for ".
+FileDescriptor wait_for_socket(const std::function<FileDescriptor()>& open_socket, std::string_view event,
+                               Nanoseconds timeout_ns, const ConnectOptions& options) {
   const Nanoseconds deadline = add_duration(get_monotonic_time(), timeout_ns);
   constexpr Nanoseconds kFirstIntervalNs = 500'000;
   BackoffTimer timer(std::min(kFirstIntervalNs, options.idle_interval.count()), options.idle_interval.count());
   for (timer.restart_after_interval(get_monotonic_time());; timer.consume_expiry(get_monotonic_time())) {
-    if (FileDescriptor socket = connect_to_unix_socket(socket_name); socket.is_open()) return socket;
+    if (FileDescriptor socket = open_socket(); socket.is_open()) return socket;
     if (get_monotonic_time() >= deadline) {
-      throw Error(StatusCode::kUnavailable, fmt::format("waited {} for the first rank of this host to call connect()",
-                                                        format_duration(timeout_ns)));
+      throw Error(StatusCode::kUnavailable, fmt::format("waited {} for {}", format_duration(timeout_ns), event));
     }
     if (options.on_idle && !options.on_idle()) throw Error(StatusCode::kInterrupted, "connect() was interrupted");
     std::this_thread::sleep_for(std::chrono::nanoseconds(timer.get_deadline() - get_monotonic_time()));
@@ -38,6 +45,7 @@ AgentConnection join_foreign_job(const ConnectOptions& options) {
                                           : job::detect_foreign_job(job::get_process_variable);
   // Every rank reads the file, so that every rank reports a bad one.
   if (job.spans_machines() && !job.key) job.key = transport::read_key_file(job.options.key_file);
+  if (!options.bootstrap) job.options.rendezvous = job::shift_rendezvous(job.options.rendezvous, get_success_count());
   const std::uint64_t seed = options.bootstrap ? 0 : connect_count++;
   const std::string socket_name = fmt::format("rankscan-{}-{:016x}", ::geteuid(),
                                               XXH3_64bits_withSeed(job.identity.data(), job.identity.size(), seed));
@@ -48,13 +56,19 @@ AgentConnection join_foreign_job(const ConnectOptions& options) {
   AgentConnection connection{.job_rank = job.rank,
                              .recover_timeout_ns = job::get_recover_timeout(job.options, job.spans_machines()),
                              .is_agent_unsupervised = true};
+  if (!options.bootstrap) connection.on_success = [] { ++get_success_count(); };
   if (job.is_first_local_rank) {
-    const FileDescriptor listener = listen_on_unix_socket(socket_name);
+    const FileDescriptor listener =
+        wait_for_socket([&] { return try_listen_on_unix_socket(socket_name); },
+                        "the agent of an earlier program with the same launcher variables to exit",
+                        connection.recover_timeout_ns, options);
     // Connecting first guarantees that the agent sees a connection end, even if this process dies now.
     connection.socket = connect_to_unix_socket(socket_name);
     spawn_agent(job, listener.get());
   } else {
-    connection.socket = wait_for_agent(socket_name, connection.recover_timeout_ns, options);
+    connection.socket =
+        wait_for_socket([&] { return connect_to_unix_socket(socket_name); },
+                        "the first rank of this host to call connect()", connection.recover_timeout_ns, options);
   }
   return connection;
 }

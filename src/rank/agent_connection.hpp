@@ -13,6 +13,7 @@ struct AgentConnection {
   Nanoseconds recover_timeout_ns = kNever;
   // A rank started the agent. A foreign launcher may kill it as soon as the host's last rank has exited.
   bool is_agent_unsupervised = false;
+  std::function<void()> on_success;  // If it is not empty, the session calls it when it gets its first epoch.
 };
 
 // Throws Error.

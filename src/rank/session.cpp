@@ -115,7 +115,7 @@ Attachment AgentSession::attach(const CommunicatorSpec& spec) {
     cancel_attachment(spec.id, reason);
     throw Error(StatusCode::kResourceExhausted, reason);
   }
-  has_attached_ = true;
+  if (!has_attached_.exchange(true) && connection_.on_success) connection_.on_success();
   // A takeover can change the rank's lane, and with it its core.
   const int core = reply.message.core;
   if (spec.id == 0 && core != job::kNoCore && bound_core_.exchange(core) != core) set_allowed_cores({core});

@@ -51,8 +51,16 @@ FileDescriptor create_socket(int flags) {
 }  // namespace
 
 FileDescriptor listen_on_unix_socket(const std::string& name) {
+  FileDescriptor listener = try_listen_on_unix_socket(name);
+  if (!listener.is_open()) throw Error(StatusCode::kUnavailable, "the name of the agent's Unix socket is in use");
+  return listener;
+}
+
+FileDescriptor try_listen_on_unix_socket(const std::string& name) {
   FileDescriptor listener = create_socket(SOCK_NONBLOCK);
-  check_system_call(apply_name(::bind, listener.get(), name), "bind the agent's Unix socket");
+  const int result = apply_name(::bind, listener.get(), name);
+  if (result != 0 && errno == EADDRINUSE) return {};
+  check_system_call(result, "bind the agent's Unix socket");
   check_system_call(::listen(listener.get(), SOMAXCONN), "listen on the agent's Unix socket");
   return listener;
 }

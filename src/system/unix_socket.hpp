@@ -15,6 +15,8 @@ namespace rankscan {
 
 // Returns a non-blocking listener. Throws Error.
 FileDescriptor listen_on_unix_socket(const std::string& name);
+// The same, but returns a closed descriptor if another socket has the name.
+FileDescriptor try_listen_on_unix_socket(const std::string& name);
 // Returns a blocking socket, or a closed one if nobody listens. Throws Error.
 FileDescriptor connect_to_unix_socket(const std::string& name);
 // Returns nullopt if the peer belongs to another user.
