@@ -71,6 +71,15 @@ Manifest parse_fields(const Json& object) {
   return manifest;
 }
 
+// The JSON library reads an integer of more than 64 bits as a floating-point number.
+struct IntegerRangeCheck : nlohmann::detail::json_sax_acceptor<Json> {
+  static bool number_float(double /*value*/, const std::string& text) {
+    if (text.find_first_not_of("-0123456789") != std::string::npos) return true;
+    throw std::invalid_argument(
+        fmt::format("the integer {} in the output's metadata exceeds 64 bits; store it as a string", text));
+  }
+};
+
 }  // namespace
 
 Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int rank_count) {
@@ -78,6 +87,8 @@ Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, i
     throw std::invalid_argument(
         fmt::format("the output's metadata is not valid JSON of at most {} levels", kMaxJsonDepth));
   }
+  IntegerRangeCheck range_check;
+  if (!options.metadata.empty()) Json::sax_parse(options.metadata, &range_check);
   Manifest manifest{.identity = options.identity, .step_count = step_count, .metadata = options.metadata};
   manifest.identity.emplace_back(kStepCountName, std::to_string(step_count));
   if (!options.allows_other_rank_count) manifest.identity.emplace_back("rank count", std::to_string(rank_count));

@@ -70,6 +70,13 @@ TEST(ManifestFormat, RefusesMetadataThatIsNotJson) {
   EXPECT_THROW(std::ignore = make_manifest({.metadata = "{"}, 9, 3), std::invalid_argument);
 }
 
+TEST(ManifestFormat, RefusesMetadataWithAnIntegerThatItWouldRound) {
+  EXPECT_THAT([] { std::ignore = make_manifest({.metadata = R"({"cash":[-1180591620717411303425]})"}, 9, 3); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("-1180591620717411303425")));
+  EXPECT_NO_THROW(std::ignore =
+                      make_manifest({.metadata = R"([18446744073709551615,1e30,"1180591620717411303425"])"}, 9, 3));
+}
+
 TEST(FileNames, TemporaryFilesAndBackupsAreNeitherPartsNorCheckpoints) {
   EXPECT_EQ(parse_part_name("part-00012.3").value_or(PartName()).generation, 3);
   EXPECT_EQ(parse_checkpoint_name("checkpoint-00000032.0123456789abcdef"), 32);
