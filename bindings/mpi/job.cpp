@@ -170,7 +170,10 @@ std::optional<Communicator> connect_job() {
                                           .bootstrap = bootstrap,
                                           .on_idle = [probe_count] { return run_idle_work(probe_count); },
                                           .idle_interval = progress_interval});
+    // The ranks use other ports than the agents, and later calls have no timeout.
+    communicator->barrier().throw_if_failed();
   } catch (const std::exception& error) {
+    communicator.reset();
     has_timed_out = connect_deadline && Clock::now() >= *connect_deadline;
     if (!has_timed_out && !exchange.has_failure()) print_failure(error.what());
   }
@@ -178,7 +181,8 @@ std::optional<Communicator> connect_job() {
   if (exchange.agree_on_outcome(communicator.has_value())) return communicator;
   if (has_timed_out && exchange.get_first_failed_rank() == bootstrap.rank) {
     print_failure("not all hosts reached the host of rank 0 over UDP within " + std::to_string(timeout_seconds) +
-                  " s; check the firewall, or set RANKSCAN_RENDEZVOUS to a reachable HOST:PORT of that host");
+                  " s; open all of rankscan's ports in the firewall, or set RANKSCAN_RENDEZVOUS to a reachable "
+                  "HOST:PORT of that host");
   }
   return std::nullopt;
 }

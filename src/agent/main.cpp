@@ -33,8 +33,8 @@ AgentOptions receive_options() {
   if (packet->descriptors.size() > 1) {
     options.network = {.socket = std::move(packet->descriptors[1]), .spans_machines = true};
   } else if (request->local_rank_count < request->rank_count) {
-    const RendezvousAddresses addresses =
-        resolve_rendezvous(request->rendezvous, job::get_recover_timeout(options.job, true));
+    const RendezvousAddresses addresses = resolve_rendezvous(
+        request->rendezvous, job::get_recover_timeout(options.job, true), job::kAgentStartDescriptor);
     options.network = bind_cluster_network(request->rendezvous, addresses, request->is_rendezvous_host ? 0 : -1);
   } else {
     options.network = bind_loopback_network();

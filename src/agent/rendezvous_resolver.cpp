@@ -2,12 +2,11 @@
 
 #include <fmt/core.h>
 
-#include <thread>
-
 #include "base/duration.hpp"
 #include "job/job_options.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
+#include "system/polling.hpp"
 #include "system/process_info.hpp"
 #include "transport/address.hpp"
 
@@ -49,7 +48,7 @@ std::vector<protocol::Address> list_contacts(const RendezvousAddresses& addresse
   return contacts;
 }
 
-RendezvousAddresses resolve_rendezvous(const std::string& rendezvous, Nanoseconds timeout_ns) {
+RendezvousAddresses resolve_rendezvous(const std::string& rendezvous, Nanoseconds timeout_ns, int cancel_descriptor) {
   const Nanoseconds deadline = add_duration(get_monotonic_time(), timeout_ns);
   BackoffTimer timer = make_lookup_timer();
   while (true) {
@@ -66,7 +65,7 @@ RendezvousAddresses resolve_rendezvous(const std::string& rendezvous, Nanosecond
                                      format_duration(timeout_ns)));
         timer.restart_after_interval(now);
       }
-      std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(timer.get_deadline(), deadline) - now));
+      if (wait_until_readable(cancel_descriptor, std::min(timer.get_deadline(), deadline))) throw;
     }
   }
 }

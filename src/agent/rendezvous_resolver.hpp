@@ -13,8 +13,10 @@ namespace rankscan::agent {
 // One for each name of --rendezvous. Absent where the name does not resolve.
 using RendezvousAddresses = std::vector<std::optional<protocol::Address>>;
 
-// Retries for `timeout_ns` until at least one name resolves, unless a name is malformed. Throws Error.
-RendezvousAddresses resolve_rendezvous(const std::string& rendezvous, Nanoseconds timeout_ns);
+// Retries for `timeout_ns` until at least one name resolves, unless a name is malformed or
+// `cancel_descriptor` becomes readable. Throws Error.
+RendezvousAddresses resolve_rendezvous(const std::string& rendezvous, Nanoseconds timeout_ns,
+                                       int cancel_descriptor = -1);
 // The distinct addresses, in order.
 std::vector<protocol::Address> list_contacts(const RendezvousAddresses& addresses);
 

@@ -64,7 +64,7 @@ AgentConnection join_foreign_job(const ConnectOptions& options) {
                         connection.recover_timeout_ns, options);
     // Connecting first guarantees that the agent sees a connection end, even if this process dies now.
     connection.socket = connect_to_unix_socket(socket_name);
-    spawn_agent(job, listener.get());
+    spawn_agent(job, listener.get(), options);
   } else {
     connection.socket =
         wait_for_socket([&] { return connect_to_unix_socket(socket_name); },

@@ -12,6 +12,7 @@
 
 #include "base/field_codec.hpp"
 #include "job/agent_start.hpp"
+#include "system/clock.hpp"
 #include "system/polling.hpp"
 #include "system/system_error.hpp"
 #include "system/unix_socket.hpp"
@@ -25,6 +26,7 @@ namespace {
 std::filesystem::path find_library_directory() {
   const auto address = reinterpret_cast<std::uintptr_t>(&find_library_directory);
   std::ifstream mappings("/proc/self/maps");
+  mappings.imbue(std::locale::classic());
   std::uintptr_t begin = 0;
   std::uintptr_t end = 0;
   char separator = 0;
@@ -81,7 +83,7 @@ pid_t spawn_process(const std::string& executable, int start_socket) {
 
 }  // namespace
 
-void spawn_agent(const job::ForeignJob& job, int listener) {
+void spawn_agent(const job::ForeignJob& job, int listener, const ConnectOptions& options) {
   std::array<int, 2> ends{};
   check_system_call(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()),
                     "create a socket pair for the agent");
@@ -105,7 +107,12 @@ void spawn_agent(const job::ForeignJob& job, int listener) {
   TEMP_FAILURE_RETRY(::waitpid(process, nullptr, 0));
 
   std::optional<Packet> packet;
-  while (!(packet = receive_packet(socket.get()))) wait_until_readable(socket.get(), kNever);
+  // The agent may be waiting for the name of the rendezvous host to resolve. It gives up when `socket` is closed.
+  while (!(packet = receive_packet(socket.get()))) {
+    if (options.on_idle && !options.on_idle()) throw Error(StatusCode::kInterrupted, "connect() was interrupted");
+    wait_until_readable(socket.get(),
+                        options.on_idle ? add_duration(get_monotonic_time(), options.idle_interval.count()) : kNever);
+  }
   const job::AgentStartReply reply =
       decode_fields<job::AgentStartReply>(packet->bytes)
           .value_or(job::AgentStartReply{StatusCode::kUnavailable, "rankscan-agent exited during its start-up"});

@@ -50,6 +50,7 @@ ProcessStatus read_status_file(const std::string& path) {
   ProcessStatus status;
   // The fields follow the command name, which is in parentheses and may contain any character.
   std::istringstream fields(text.substr(text.rfind(')') + 1));
+  fields.imbue(std::locale::classic());
   fields >> status.state >> status.parent;
   for (int field = kParentField + 1; field < kFlagsField; ++field) fields >> text;
   fields >> status.flags;

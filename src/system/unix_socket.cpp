@@ -34,6 +34,7 @@ void check_user_id_is_unique() {
   if (::geteuid() != overflow_id) return;
   std::ifstream map("/proc/self/uid_map");
   if (!map) return;  // The kernel has no user namespaces.
+  map.imbue(std::locale::classic());
   std::uint64_t mapped_count = 0;
   for (std::uint64_t inner = 0, outer = 0, count = 0; map >> inner >> outer >> count;) mapped_count += count;
   if (mapped_count >= UINT32_MAX) return;

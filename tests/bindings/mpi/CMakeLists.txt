@@ -53,7 +53,18 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   add_binding_test(${prefix}.blocked_udp EXPECT "over UDP within.*executed 0 calls.*forwarded: library turned off"
                    COMMAND ${block_udp} ${launcher} ${use_two_hosts} ${preload} RANKSCAN_MPI_REPORT=1
                    $<TARGET_FILE:time_mpi_${implementation}> exscan:sum:1:1)
-  set_tests_properties(${prefix}.blocked_udp PROPERTIES SKIP_REGULAR_EXPRESSION "skipped: no network namespace")
+  # The two agents have the ports 7000 and 7001.
+  add_binding_test(${prefix}.blocked_data_ports EXPECT "over UDP within.*forwarded: library turned off"
+                   COMMAND env "DROPPED=udp dport ge 7002" ${block_udp} ${launcher} ${use_two_hosts}
+                   ${preload} RANKSCAN_RENDEZVOUS=127.0.0.1:7000 RANKSCAN_MPI_REPORT=1
+                   $<TARGET_FILE:time_mpi_${implementation}> allreduce:sum:1:1)
+  # Only rank 0 has a host name that does not resolve. MPI itself does not need it.
+  add_binding_test(${prefix}.unresolved_host EXPECT "over UDP within.*forwarded: library turned off"
+                   COMMAND ${block_udp} ${launcher} ${use_two_hosts} unshare --uts
+                   sh -c [[test $RANKSCAN_HOST = 1 || hostname unlisted-host && exec "$@"]] sh ${preload}
+                   RANKSCAN_MPI_REPORT=1 $<TARGET_FILE:time_mpi_${implementation}> allreduce:sum:1:1)
+  set_tests_properties(${prefix}.blocked_udp ${prefix}.blocked_data_ports ${prefix}.unresolved_host
+                       PROPERTIES SKIP_REGULAR_EXPRESSION "skipped: no network namespace")
   foreach(other IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
     if(NOT other STREQUAL implementation)
       add_binding_test(${prefix}.library_of_${other} EXPECT "librankscan_mpi_${other}.so was built for another MPI"

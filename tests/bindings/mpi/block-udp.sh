@@ -1,9 +1,11 @@
 #!/bin/sh
-# block-udp.sh COMMAND...: runs the command in a network namespace of its own, which drops all UDP datagrams.
+# block-udp.sh COMMAND...: runs the command in a network namespace of its own, which drops the UDP datagrams that the
+# nftables expression DROPPED selects, by default all.
 PATH=$PATH:/usr/sbin:/sbin
+# shellcheck disable=SC2016 # The inner shell expands the variable.
 setup='ip link set lo up && hostname localhost &&
   nft "add table inet test; add chain inet test input { type filter hook input priority 0; }" &&
-  nft add rule inet test input meta l4proto udp drop'
+  nft add rule inet test input ${DROPPED:-meta l4proto udp} drop'
 if ! unshare --map-root-user --net --uts sh -c "$setup"; then
   if [ "${CI:-}" = true ]; then
     echo "CI is true, but provides no network namespace with a packet filter"

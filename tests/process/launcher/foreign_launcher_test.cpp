@@ -14,6 +14,10 @@ TEST(ForeignLauncher, ProgramAloneIsAJobOfOneRank) {
   EXPECT_THAT(result.standard_output, HasSubstr("rank=0 size=1"));
 }
 
+TEST(ForeignLauncher, GlobalLocaleDoesNotAffectConnect) {
+  expect_finished(Subprocess({get_program_path("recovering_rank"), "locale=1"}).wait(), 1);
+}
+
 void check_mpi_launcher(std::vector<std::string> command) {
   command.insert(command.end(), {"-n", "3", get_program_path("recovering_rank"), "split=2"});
   expect_finished(Subprocess(command, {"RANKSCAN_TIMEOUT=30s"}).wait(), 3);

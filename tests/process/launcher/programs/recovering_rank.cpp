@@ -6,6 +6,7 @@
 //   fault=KIND     kill, bus-error, exit (status 3, without closing), throw, stop, hang, kill-agent or stop-agent; on
 //                  `victim` at step 3, in each of the first `faults` epochs (default 1).
 //   worker=1       Forks a child after connect(), which sleeps until its process group is killed.
+//   locale=1       Selects a global locale that separates thousands by spaces.
 //   split=N        Scans in N sub-communicators, in reverse rank order, too.
 //   subgroup=1     Each epoch begins by forming a subgroup of all ranks; the fault comes before that instead.
 #include <fmt/format.h>
@@ -15,6 +16,7 @@
 #include <chrono>
 #include <csignal>
 #include <cstdio>
+#include <locale>
 #include <map>
 #include <numeric>
 #include <rankscan/rankscan.hpp>
@@ -109,7 +111,13 @@ int count_allowed_cores() {
   return CPU_COUNT(&mask);
 }
 
+struct SpaceSeparatedThousands : std::numpunct<char> {
+  char do_thousands_sep() const override { return ' '; }
+  std::string do_grouping() const override { return "\3"; }
+};
+
 int run_rank(const Arguments& arguments) {
+  if (arguments.get_number("locale") != 0) std::locale::global(std::locale(std::locale(), new SpaceSeparatedThousands));
   rankscan::Communicator communicator = rankscan::Communicator::connect();
   print_line(fmt::format("connected rank={} size={} hosts={} cores={} pid={} agent={}", communicator.rank(),
                          communicator.size(), communicator.get_host_count(), count_allowed_cores(), ::getpid(),
