@@ -52,13 +52,14 @@ void check_is_not_piped_closing_file(const ReplayInputOptions& options, const st
   }
 }
 
-// Other hosts may have copies, so the job starts without these.
-void report_unusable_shards(const replay::ShardReader& shards) {
+// Other hosts may have copies, so the job starts without these. Returns true if there are any.
+bool report_unusable_shards(const replay::ShardReader& shards) {
   const std::vector<std::string> messages = shards.list_shard_errors();
   if (!messages.empty()) {
     print_diagnostic(
         fmt::format("warning: this host cannot use {} of its shards: {}", messages.size(), messages.front()));
   }
+  return !messages.empty();
 }
 
 // All hosts must choose the same timeout, so it depends on the mean share of the ranks, and not on this host's own.
@@ -153,7 +154,8 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
   if (std::filesystem::is_directory(input.trade_file)) {
     const replay::ShardReader shards(input.trade_file);
     const replay::ShardSelection& selection = shards.get_manifest().selection;
-    if (selection.is_host_share()) report_unusable_shards(shards);
+    if (selection.is_host_share())
+      launch.input_share_host_id = report_unusable_shards(shards) ? -1 : static_cast<int>(selection.host);
     launch.input_copy_count = selection.is_host_share() ? static_cast<int>(selection.copy_count) : 0;
   }
 }

@@ -55,8 +55,12 @@ struct HostState {
 struct HostCapacity {
   int requested_rank_count = 0;       // --local-ranks, or 0.
   std::uint8_t input_copy_count = 0;  // See list_copy_hosts. 0 if the host has the input of all ranks.
+  // The node rank whose share of the input this host has intact, or -1 for none. Absent if it is its own.
+  std::optional<int> input_share_host_id;
 
-  static auto get_fields(auto& self) { return std::tie(self.requested_rank_count, self.input_copy_count); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.requested_rank_count, self.input_copy_count, self.input_share_host_id);
+  }
 };
 
 enum class HostRole : std::uint8_t {

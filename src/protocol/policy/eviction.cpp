@@ -14,7 +14,8 @@ bool keeps_all_input(const Membership& current, const HostSurvey& survey, const 
     for (const HostResponse* response : *responses) {
       copy_count = std::max<int>(copy_count, response->capacity.input_copy_count);
       const int host_id = response->peer.host_id;
-      if (!response->state.condition.is_draining && !vacated_ids.contains(host_id)) serving_ids.insert(host_id);
+      if (response->state.condition.is_draining || vacated_ids.contains(host_id)) continue;
+      serving_ids.insert(response->capacity.input_share_host_id.value_or(host_id));
     }
   }
   if (copy_count == 0) return true;

@@ -118,6 +118,19 @@ TEST_F(RemoteShards, TheJobFinishesWithoutHostZeroAndItsBackup) {
   expect_success();
 }
 
+TEST_F(RemoteShards, ADrainStopsTheJobIfTheOtherCopyOfAShardIsMissing) {
+  events_ = "--generate 600000 --steps 600000";
+  convert_input(3, 3, "--copies 2");
+  ASSERT_TRUE(std::filesystem::remove(get_shard(get_default_backup_host(3, 3, 1), 1)));
+  start_hosts("--recover-timeout 10s");
+  wait_for_next_checkpoint(get_path("output"));
+  ::kill(hosts_.at(1)->get_pid(), SIGTERM);
+  for (const auto& [host, process] : hosts_) {
+    const ProcessResult result = process->wait();
+    EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
+  }
+}
+
 TEST_F(RemoteShards, TheJobFinishesWithoutThreeConsecutiveHosts) {
   events_ = "--generate 600000 --steps 1500";
   convert_input(7, 21);
