@@ -69,6 +69,7 @@ class RANKSCAN_EXPORT Communicator {
   [[nodiscard]] JobRequest poll_job_request() noexcept;
   // States that the work of all ranks is complete and saved. The launchers then exit with status 0 even if a rank or a
   // host fails afterwards. One rank's call suffices. Call it after the last collective call: no recovery can follow.
+  // It waits until a majority of the hosts has the declaration, for up to the recover timeout.
   void declare_job_complete() noexcept;
 
   // Waits until all ranks are present again; it pairs with connect() in restarted ranks. Incomplete requests get

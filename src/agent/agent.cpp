@@ -61,6 +61,8 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
   formation.force_new_job = job.is_new_job_forced;
   formation.missing_host_timeout_ns = job::get_start_timeout(job);
   formation.rendezvous_addresses = network.rendezvous_addresses;
+  // The last quarter of the grace period is for the checkpoint.
+  formation.stop_recovery_timeout_ns = std::max(formation.stop_recovery_timeout_ns, job.grace_period_ns / 4 * 3);
   formation.store_state = options.store_state;
   formation.finish_store = options.finish_store;
   formation.retransmission_interval_ns += 2 * (job.link.delay_ns + job.link.jitter_ns);
@@ -107,7 +109,7 @@ Agent::Agent(AgentOptions options)
 
 void Agent::run_once(Nanoseconds deadline, int wake_descriptor) {
   deadline = std::min({deadline, socket_.get_next_deadline(), core_.get_next_deadline(), resolver_.get_next_deadline(),
-                       resources_.overlays.get_next_deadline(), status_.get_next_deadline()});
+                       resources_.overlays.get_next_deadline(), status_.get_next_deadline(), declaration_deadline_});
   for (const auto& [job_rank, rank] : disconnected_ranks_) deadline = std::min(deadline, rank.report_time);
   const timespec timeout = to_timespec(deadline - get_monotonic_time());
   std::array<pollfd, 3> sources = {
@@ -135,6 +137,7 @@ void Agent::on_tick() {
   options_.host_id = get_host_id();
   resources_.overlays.on_tick(now);
   status_.on_tick(now);
+  acknowledge_declarations(now);
   report_long_wait(now);
   if (const auto line = timeline_ ? timeline_->observe_job(now, core_.get_job()) : std::nullopt)
     print_diagnostic(*line);
@@ -143,6 +146,17 @@ void Agent::on_tick() {
   if (mismatch && !core_.get_job().get_epoch() && !std::exchange(has_reported_mismatch_, true)) {
     print_diagnostic("warning: " + *mismatch);
   }
+}
+
+void Agent::acknowledge_declarations(Nanoseconds now) {
+  const protocol::Formation& formation = core_.get_job().get_formation();
+  const bool is_final =
+      is_foreign() || formation.is_declaration_replicated() || formation.has_job_ended() || formation.is_excluded();
+  if (!is_final && now < declaration_deadline_) return;
+  for (const auto& [job_rank, request_id] : std::exchange(pending_declarations_, {})) {
+    server_.send_reply(job_rank, {request_id});
+  }
+  declaration_deadline_ = kNever;
 }
 
 void Agent::report_long_wait(Nanoseconds now) {
@@ -226,7 +240,10 @@ void Agent::on_message(int job_rank, const job::CloseNotice& notice) {
   core_.on_close(get_monotonic_time(), job_rank, notice.communicator_id);
 }
 
-void Agent::on_message(int /*job_rank*/, const job::CompletionNotice& /*notice*/) {
+void Agent::on_message(int job_rank, const job::CompletionNotice& notice) {
+  pending_declarations_.emplace_back(job_rank, notice.request_id);
+  const Nanoseconds timeout_ns = job::get_recover_timeout(options_.job, options_.network.spans_machines);
+  declaration_deadline_ = std::min(declaration_deadline_, add_duration(get_monotonic_time(), timeout_ns));
   if (!is_foreign()) declare_job_complete();
 }
 

@@ -104,6 +104,7 @@ class Agent final : private protocol::AgentPlatform {
   void on_control_message(const protocol::Address& source, const ControlMessage& message);
   void on_disconnect(int job_rank, pid_t process);
   void on_tick();
+  void acknowledge_declarations(Nanoseconds now);
   void report_long_wait(Nanoseconds now);
   HostCores assign_host_cores(std::vector<int> allowed_cores, int local_rank_count, bool may_pin = true);
   void add_foreign_rank(int job_rank);
@@ -131,6 +132,8 @@ class Agent final : private protocol::AgentPlatform {
   // Ranks whose connection has ended, with the time until which their exit status may still arrive.
   std::map<int, DisconnectedRank> disconnected_ranks_;
   std::map<int, ConnectedProcess> connected_processes_;
+  std::vector<std::pair<int, std::uint64_t>> pending_declarations_;  // The job rank and the request identifier.
+  Nanoseconds declaration_deadline_ = kNever;
   std::map<int, std::vector<int>> foreign_rank_cores_;
   std::vector<pid_t> foreign_processes_;
   std::optional<Nanoseconds> wait_warning_time_;  // While ranks wait for an epoch.

@@ -56,9 +56,9 @@ struct CloseNotice {
   std::uint64_t communicator_id = 0;
 };
 
-// The work of the whole job is complete.
+// The work of the whole job is complete. The agent sends an AttachReply once the loss of its host cannot undo that.
 struct CompletionNotice {
-  static auto get_fields(auto& /*self*/) { return std::tie(); }
+  std::uint64_t request_id = 0;
 };
 
 using RankMessage = std::variant<Hello, AttachRequest, CancelRequest, FailureNotice, CloseNotice, CompletionNotice>;

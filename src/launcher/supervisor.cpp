@@ -107,8 +107,8 @@ void Supervisor::on_rank_exit(const RankExit& rank_exit) {
 }
 
 void Supervisor::abandon_blocked_ranks() {
-  const bool is_job_ending = has_job_failed_ || !ranks_.may_start_ranks() || context_.memory.get_completion_flag() ||
-                             job_status_.has_agreed_outcome();
+  const bool is_job_ending = has_job_failed_ || phase_ >= Phase::kStopping || !ranks_.may_start_ranks() ||
+                             context_.memory.get_completion_flag() || job_status_.has_agreed_outcome();
   for (const RankExit& rank_exit : ranks_.abandon_blocked_ranks(is_job_ending)) on_rank_exit(rank_exit);
 }
 
@@ -126,7 +126,10 @@ void Supervisor::resolve_rank_exit(const RankExit& rank_exit, const agent::Agent
   const ProcessExit& exit = rank_exit.exit;
   const std::string message = fmt::format("rank {} {}", rank, exit.description);
   const bool is_signalled = context_.memory.get_signal_flag() || job_status_.get_termination_signal() != 0;
-  if (exit.exit_status == 0 || phase_ == Phase::kStopping) {
+  if (phase_ == Phase::kStopping && ranks_.may_start_ranks() && exit.is_signal && exit.exit_status != kSigtermStatus &&
+      explain_no_restart(rank_exit, state).empty()) {
+    ranks_.restart_rank(rank, true);
+  } else if (exit.exit_status == 0 || phase_ == Phase::kStopping) {
     // A program may answer SIGTERM by exiting with status 0, although its work is incomplete.
     if (exit.exit_status == 0 && !is_signalled) context_.memory.record_rank_success(rank);
     record_termination({.message = message, .is_stop = phase_ == Phase::kStopping});
@@ -191,7 +194,9 @@ void Supervisor::terminate_ranks(Phase phase, int signal) {
   RANKSCAN_ASSERT(phase >= Phase::kStopping && phase >= phase_);
   phase_ = phase;
   context_.memory.get_signal_flag() = true;
-  ranks_.disable_rank_starts();
+  // A program that polls learns of the stop after a restart too, and needs all its ranks to save its state.
+  if (phase != Phase::kStopping || !agent_.is_job_request_polled() || !agent_.is_job_running())
+    ranks_.disable_rank_starts();
   kill_time_ = std::min(kill_time_, get_kill_time(job_, signal));
   if (phase == Phase::kStopping && agent_.is_job_running() && ranks_.would_sigterm_kill_a_rank()) {
     deferred_stop_time_ = get_monotonic_time();

@@ -39,7 +39,7 @@ class AgentSession final : public Session {
   void notify_failure(std::uint64_t communicator_id, std::uint64_t epoch_id) noexcept override {
     send_message(job::FailureNotice{communicator_id, epoch_id});
   }
-  void declare_job_complete() noexcept override { send_message(job::CompletionNotice{}); }
+  void declare_job_complete() noexcept override;
   void close(std::uint64_t communicator_id) noexcept override { send_message(job::CloseNotice{communicator_id}); }
 
  private:
@@ -121,6 +121,15 @@ Attachment AgentSession::attach(const CommunicatorSpec& spec) {
   if (spec.id == 0 && core != job::kNoCore && bound_core_.exchange(core) != core) set_allowed_cores({core});
   reply.descriptors.resize(2);
   return {reply.message.rank, std::move(reply.descriptors[0]), std::move(reply.descriptors[1])};
+}
+
+void AgentSession::declare_job_complete() noexcept {
+  const std::uint64_t request_id = ++request_count_;
+  try {
+    if (send_message(job::CompletionNotice{request_id})) wait_for_reply(request_id);
+  } catch (...) {
+    return;  // An interrupt or a stopped agent ends only the wait.
+  }
 }
 
 AgentSession::Reply AgentSession::wait_for_reply(std::uint64_t request_id) {

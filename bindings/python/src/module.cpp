@@ -126,7 +126,14 @@ void define_job_methods(CommunicatorClass& type) {
       .def("poll_job_request", &poll_job_request,
            "Return the launchers' request: 'drain', 'stop' or None. Does not communicate.")
       .def(
-          "declare_job_complete", [](ArrayCommunicator& self) { self.get_communicator().declare_job_complete(); },
+          "declare_job_complete",
+          [](ArrayCommunicator& self) {
+            Communicator& communicator = self.get_communicator();
+            run_without_gil([&] {
+              communicator.declare_job_complete();
+              return Status();
+            });
+          },
           "State that the work of all ranks is complete and saved, so that no later fault fails the job.");
 }
 

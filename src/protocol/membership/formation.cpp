@@ -10,6 +10,8 @@ namespace {
 
 // A sub-communicator's generation has the job's in its high bits.
 constexpr unsigned kJobGenerationShift = 32;
+// In silence timeouts. It covers the election of another coordinator.
+constexpr int kMaxPollGapFactor = 3;
 constexpr std::uint64_t kSpareHostIdCount = 1'000'000'000;
 
 // The list of missing ranks is left out: it changes with each attachment, and travels with the next response.
@@ -94,10 +96,15 @@ void Formation::on_wait_expired(std::string reason) {
   }
 }
 
+bool Formation::has_had_quorum(Nanoseconds now, Nanoseconds duration_ns) const {
+  return quorum_start_time_ <= now - duration_ns && now <= quorum_end_time_;
+}
+
 void Formation::merge_summary(const ResponseSummary& summary) {
   summary_.is_waiting = summary.is_waiting;
   summary_.missing_hosts = summary.missing_hosts;
   summary_.directive = summary.directive;
+  summary_.is_declaration_replicated |= summary.is_declaration_replicated;
   summary_.is_released |= summary.is_released && state_.is_finished;
   merge_termination(summary_.termination, summary.termination);
   merge_declaration(summary_.declared_outcome, summary.declared_outcome);
@@ -185,6 +192,10 @@ void Formation::run_reconfiguration(Nanoseconds now) {
   const std::optional<MembershipUpdate> update = reconfiguration.on_tick(now, {outcome_time, is_started()});
   if (const std::optional<Poll>& poll = reconfiguration.get_poll()) merge_summary(poll->summary);
   response_time_ = std::max(response_time_, reconfiguration.get_response_time());
+  if (const std::optional<Nanoseconds>& quorum_time = reconfiguration.get_quorum_time()) {
+    if (quorum_start_time_ == kNever || *quorum_time > quorum_end_time_) quorum_start_time_ = *quorum_time;
+    quorum_end_time_ = *quorum_time + kMaxPollGapFactor * options_.get_silence_timeout();
+  }
   if (!update) return;
   if (update->ended_job) {
     end_job(now, *update->ended_job);

@@ -36,6 +36,8 @@ class Formation {
   void set_state(Nanoseconds now, HostState state);
   // The ranks have waited for --recover-timeout. A learner that replaces a host then leaves, without failing the job.
   void on_wait_expired(std::string reason);
+  // This host takes no further part in the job. To the others it is lost.
+  void exclude_host(std::string reason);
   void on_message(Nanoseconds now, const Address& source, const FormationMessage& message);
   void on_tick(Nanoseconds now);
   std::vector<AddressedMessage> take_messages();
@@ -56,8 +58,8 @@ class Formation {
   [[nodiscard]] bool is_member() const { return membership_ && membership_->find_member(options_.self); }
   [[nodiscard]] bool is_spare() const { return membership_ && !membership_->find_host(options_.self.host_id); }
   [[nodiscard]] bool is_voter() const { return record_.is_voter(); }
-  // This host has another identity or other settings than the job, was not admitted in time, or was replaced and cannot
-  // become a spare. It stays silent.
+  // This host has another identity or other settings than the job, was not admitted in time, gave up without a quorum,
+  // or was replaced and cannot become a spare. It stays silent.
   [[nodiscard]] bool is_excluded() const { return is_excluded_; }
 
   // For the epoch of the newest membership; see StartTree.
@@ -94,6 +96,10 @@ class Formation {
   // Absent unless the job has ended with an outcome, and this host's launcher started before that was proposed.
   [[nodiscard]] std::optional<JobOutcome> get_outcome() const;
   [[nodiscard]] const std::optional<JobOutcome>& get_declared_outcome() const { return summary_.declared_outcome; }
+  // The loss of this host can no longer change the outcome that was declared.
+  [[nodiscard]] bool is_declaration_replicated() const { return summary_.is_declaration_replicated; }
+  // Whether polls have shown this host in contact with a quorum throughout the last `duration_ns`.
+  [[nodiscard]] bool has_had_quorum(Nanoseconds now, Nanoseconds duration_ns) const;
   // When this host first knew of a failure, a declaration or the end of the job.
   [[nodiscard]] Nanoseconds get_conclusion_time() const { return conclusion_time_; }
   // When this host last learned that all the hosts respond which the outcome needs.
@@ -123,7 +129,6 @@ class Formation {
   void merge_summary(const ResponseSummary& summary);
   [[nodiscard]] std::optional<std::string> find_settings_difference(const Membership& membership) const;
   void check_settings();
-  void exclude_host(std::string reason);
   HostResponse make_response();
   [[nodiscard]] JobPhase get_phase() const;
   [[nodiscard]] std::string describe_awaited_hosts() const;
@@ -153,6 +158,8 @@ class Formation {
   std::optional<EndAnnouncer> announcer_;
   Nanoseconds conclusion_time_ = kNever;
   Nanoseconds response_time_ = 0;
+  Nanoseconds quorum_start_time_ = kNever;  // Of the latest interval of contact with a quorum.
+  Nanoseconds quorum_end_time_ = 0;         // That interval ends then, unless another poll extends it.
 
   Peer newer_peer_;  // It has a newer membership, which this host requests at request_time_.
   Nanoseconds request_time_ = kNever;

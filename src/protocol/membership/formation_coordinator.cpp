@@ -54,7 +54,7 @@ void FormationCoordinator::on_response(Nanoseconds now, const HostResponse& resp
   }
   if (response.role != HostRole::kVoter) return;
   Vote& vote = votes_[response.peer.host_id];
-  vote = {now, vote.has_accepted || response.has_accepted};
+  vote = {now, vote.has_accepted || response.has_accepted, response.state.declared_outcome.has_value()};
 }
 
 // The entry is no vote and is never recent. Its sequence is 0, so any response of the member replaces it.
@@ -112,6 +112,9 @@ std::optional<Poll> FormationCoordinator::on_tick(Nanoseconds now, const std::op
   const RecentResponses responses = list_recent_responses(now);
   const bool had_proposal = proposal_.has_value();
   bool has_summary_changed = update_summary(summary_, responses.hosts, responses.silent_host_ids);
+  summary_.has_quorum = is_quorum_recent;
+  const bool is_replicated = has_quorum([](const Vote& vote) { return vote.has_declaration; });
+  has_summary_changed |= std::exchange(summary_.is_declaration_replicated, is_replicated) != is_replicated;
   PolicyDecision decision = policy_.make_decision(now, make_survey(now, responses));
   has_summary_changed |= std::exchange(summary_.directive, decision.directive) != decision.directive;
   if (has_summary_changed) poll_timer_.restart(now);

@@ -48,6 +48,7 @@ class FormationCoordinator {
   struct Vote {
     Nanoseconds arrival_time = 0;
     bool has_accepted = false;
+    bool has_declaration = false;
   };
   struct RecentResponses {
     ResponseList hosts;

@@ -48,6 +48,8 @@ struct FormationOptions {
   Nanoseconds missing_host_timeout_ns = kNever;
   // One for each entry of --rendezvous. Absent where the name does not resolve.
   std::vector<std::optional<Address>> rendezvous_addresses;
+  // A checkpoint needs an epoch, so a stop waits this long for a recovery to make progress.
+  Nanoseconds stop_recovery_timeout_ns = 4'000'000'000;
 
   [[nodiscard]] int get_scale() const { return std::max(host_count, estimated_host_count); }
 

@@ -98,12 +98,15 @@ struct ResponseSummary {
   bool have_all_responded = false;
   bool is_released = false;  // Every host is finished, and there is no outcome to agree on.
   JobDirective directive;
+  bool has_quorum = false;                 // The coordinator has recent responses from one.
+  bool is_declaration_replicated = false;  // A quorum has the declared outcome, so every later coordinator learns it.
 
   [[nodiscard]] bool has_failed() const { return is_failure(termination); }
   static auto get_fields(auto& self) {
-    return std::tuple_cat(std::tie(self.is_waiting, self.missing_hosts, self.termination, self.declared_outcome,
-                                   self.have_all_responded, self.is_released),
-                          std::tuple(OmittedIfDefault(self.directive)));
+    return std::tuple_cat(
+        std::tie(self.is_waiting, self.missing_hosts, self.termination, self.declared_outcome, self.have_all_responded,
+                 self.is_released, self.has_quorum, self.is_declaration_replicated),
+        std::tuple(OmittedIfDefault(self.directive)));
   }
 };
 

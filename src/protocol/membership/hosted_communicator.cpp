@@ -13,6 +13,8 @@ namespace {
 
 // A host whose contact only ever rejects its datagrams waits this long, instead of the recover timeout.
 constexpr Nanoseconds kRejectionTimeoutNs = 5'000'000'000;
+// After this much contact with a quorum, a wait does not expire only because of an earlier partition.
+constexpr Nanoseconds kMinQuorumDurationNs = 10'000'000'000;
 
 }  // namespace
 
@@ -133,10 +135,16 @@ void HostedCommunicator::on_tick(Nanoseconds now) {
   formation_.resume_job(now);
   adopt_membership(now);
   if (now >= get_result_deadline()) {
+    was_cut_off_at_timeout_ = is_cut_off(now);
     record_termination(
         {fmt::format("waited {} (--recover-timeout) at the end of the job for {}",
                      rankscan::format_duration(context_.recover_timeout_ns), formation_.describe_missing_hosts()),
          EXIT_FAILURE});
+  }
+  // The majority may be healthy, so this failure must not reach it when the partition heals.
+  if (termination_ && termination_->exit_status != 0 && was_cut_off_at_timeout_ && formation_.is_member() &&
+      formation_.get_conclusion_time() == kNever && !formation_.is_excluded()) {
+    formation_.exclude_host(termination_->message);
   }
   update_host_state(now);
   report_silent_neighbors();
@@ -307,6 +315,7 @@ void HostedCommunicator::begin_epoch(Nanoseconds now) {
   has_assigned_members_ = true;
   is_takeover_prepared_ = false;
   wait_error_.clear();
+  was_cut_off_at_timeout_ = false;
   wait_start_time_ = kNever;
   if (!is_finished_) linger_start_time_ = kNever;
 }
@@ -335,15 +344,23 @@ void HostedCommunicator::check_wait(Nanoseconds now) {
     fail_waiting_members(reason->message);
   } else if (is_rejected && now - wait_start_time_ >= kRejectionTimeoutNs) {
     is_rejected_ = true;
-    fail_wait(problem->description);
+    fail_wait(now, problem->description);
   } else if (now >= get_wait_deadline()) {
-    fail_wait(fmt::format("waited {} (--recover-timeout) for {}{}",
-                          rankscan::format_duration(context_.recover_timeout_ns), formation_.describe_missing_hosts(),
-                          problem ? "; " + problem->description : ""));
+    fail_wait(now, fmt::format("waited {} (--recover-timeout) for {}{}",
+                               rankscan::format_duration(context_.recover_timeout_ns),
+                               formation_.describe_missing_hosts(), problem ? "; " + problem->description : ""));
   }
 }
 
-void HostedCommunicator::fail_wait(const std::string& message) {
+// Under a foreign launcher no host can continue without this one.
+bool HostedCommunicator::is_cut_off(Nanoseconds now) const {
+  const Membership* const membership = formation_.get_membership().get();
+  return is_job_communicator() && membership != nullptr && membership->settings.host_count > 0 &&
+         !formation_.has_had_quorum(now, std::min(kMinQuorumDurationNs, context_.recover_timeout_ns / 2));
+}
+
+void HostedCommunicator::fail_wait(Nanoseconds now, const std::string& message) {
+  was_cut_off_at_timeout_ = is_cut_off(now);
   if (members_.empty()) record_termination({message, EXIT_FAILURE});
   formation_.on_wait_expired(message);
   wait_error_ = message;

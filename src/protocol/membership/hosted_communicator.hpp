@@ -102,7 +102,8 @@ class HostedCommunicator {
   void prepare_takeover(const Decision& decision);
   void attach_assigned_members();
   void check_wait(Nanoseconds now);
-  void fail_wait(const std::string& message);
+  void fail_wait(Nanoseconds now, const std::string& message);
+  [[nodiscard]] bool is_cut_off(Nanoseconds now) const;
   void record_local_error(const Error& error);
   [[nodiscard]] bool has_state(int job_rank, MemberState state) const;
   [[nodiscard]] bool is_job_communicator() const { return job_ranks_.empty(); }
@@ -125,6 +126,7 @@ class HostedCommunicator {
   bool is_takeover_prepared_ = false;  // For the current epoch.
   bool is_finished_ = false;
   bool is_idle_voter_ = false;
+  bool was_cut_off_at_timeout_ = false;  // When a wait last reached the recover timeout, since the latest epoch.
   std::optional<TerminationReason> termination_;
   std::optional<JobOutcome> local_result_;
   std::optional<JobOutcome> declared_outcome_;

@@ -114,6 +114,7 @@ void Reconfiguration::on_poll(Nanoseconds now, const Peer& sender, const Poll& p
   }
   if (poll.proposal) record_.accept_proposal(*poll.proposal);
   if (poll.summary.have_all_responded) response_time_ = now;
+  if (poll.summary.has_quorum && (has_responded || !host_index_)) quorum_time_ = now;
   poll_senders_ = {sender.incarnation};
   should_forward_poll_ = true;
   should_report_ = true;

@@ -35,6 +35,8 @@ class Reconfiguration {
   [[nodiscard]] const std::optional<Poll>& get_poll() const { return poll_; }
   // When a poll last showed that all hosts with ranks, and a quorum, respond.
   [[nodiscard]] Nanoseconds get_response_time() const { return response_time_; }
+  // When a poll last showed that a quorum responds, and this host too if it has ranks.
+  [[nodiscard]] const std::optional<Nanoseconds>& get_quorum_time() const { return quorum_time_; }
   [[nodiscard]] const NeighborTable& get_neighbors() const { return neighbors_; }
 
  private:
@@ -73,6 +75,7 @@ class Reconfiguration {
   bool has_idle_request_ = false;  // To enter or leave the idle hosts, or to stop the job.
 
   Nanoseconds response_time_ = 0;
+  std::optional<Nanoseconds> quorum_time_;
   std::optional<Poll> poll_;  // A proposal in it is accepted.
   // Of the greatest ballot that this host, or one whose response it relays, accepted before poll_.
   std::optional<AcceptedMembership> earlier_proposal_;

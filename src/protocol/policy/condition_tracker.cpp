@@ -90,9 +90,16 @@ void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
   update_departure(job);
   probe_links(job);
   job.set_condition(condition_);
-  if (action_ == JobAction::kStop && job.is_waiting() && job.has_open_members()) {
+  if (action_ == JobAction::kStop && job.is_waiting() && job.has_open_members() && !may_recover_during_stop(job)) {
     job.fail_waiting_members("the job is stopping");
   }
+}
+
+bool ConditionTracker::may_recover_during_stop(const HostedCommunicator& job) {
+  const Formation& formation = job.get_formation();
+  return condition_.is_stop_requested && formation.get_membership() && !job.get_termination() &&
+         !formation.get_directive().is_recovery_abandoned &&
+         !has_reached(add_duration(acknowledgement_time_, kAcknowledgementTimeoutNs));
 }
 
 bool ConditionTracker::has_reached(Nanoseconds time) {
@@ -123,6 +130,9 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
   condition_.is_stop_requested |= directive.action == JobAction::kStop;
   if (std::ranges::binary_search(directive.draining_host_ids, formation.get_self().host_id))
     acknowledgement_time_ = now_;
+  if (condition_.is_stop_requested && (acknowledgement_time_ == kNever || formation.has_had_quorum(now_, 0))) {
+    acknowledgement_time_ = now_;
+  }
   if (action_ != JobAction::kStop) {
     action_ = condition_.is_terminating() && job.get_termination() ? JobAction::kStop : directive.action;
   }

@@ -35,6 +35,7 @@ class ConditionTracker {
 
  private:
   void observe_membership(const HostedCommunicator& job);
+  bool may_recover_during_stop(const HostedCommunicator& job);
   void update_action(const HostedCommunicator& job);
   void update_departure(const HostedCommunicator& job);
   void probe_links(const HostedCommunicator& job);

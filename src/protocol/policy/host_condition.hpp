@@ -83,12 +83,13 @@ struct JobDirective {
   JobAction action = JobAction::kNone;
   // Ascending. With kNone, a coordinator that has a quorum acknowledges their requests, and has not decided yet.
   std::vector<int> draining_host_ids;
-  bool should_probe_links = false;    // Every rank has left the epoch, so the agents may use its sockets.
-  std::vector<int> evicted_host_ids;  // Ascending. With kDrain: the faulty hosts, for whose ranks nobody waits long.
+  bool should_probe_links = false;     // Every rank has left the epoch, so the agents may use its sockets.
+  std::vector<int> evicted_host_ids;   // Ascending. With kDrain: the faulty hosts, for whose ranks nobody waits long.
+  bool is_recovery_abandoned = false;  // With kStop: no further epoch will form, so no checkpoint can be saved.
 
   bool operator==(const JobDirective&) const = default;
   static auto get_fields(auto& self) {
-    return std::tuple_cat(std::tie(self.action, self.should_probe_links),
+    return std::tuple_cat(std::tie(self.action, self.should_probe_links, self.is_recovery_abandoned),
                           std::tuple(Packed(self.draining_host_ids), Packed(self.evicted_host_ids)));
   }
 };

@@ -15,8 +15,6 @@ constexpr Nanoseconds kCoalescingIntervalNs = 500'000'000;
 constexpr Nanoseconds kMaxCoalescingNs = 3'000'000'000;
 // A rank that is still in the epoch may need a draining host's shared memory to finish its committed steps.
 constexpr Nanoseconds kEpochExitTimeoutNs = 2'000'000'000;
-// A checkpoint needs an epoch, so a stop waits this long for a recovery to make progress.
-constexpr Nanoseconds kStopRecoveryTimeoutNs = 4'000'000'000;
 // In units of the time that the probes of one broken link take.
 constexpr int kProbeTimeoutFactor = 5;
 // Above the median of the hosts, so that a job whose ranks crash everywhere quarantines nobody.
@@ -175,16 +173,17 @@ bool PlacementPolicy::may_late_hosts_allow_drain(HostSurvey survey) const {
   return evict_hosts(membership_, state_, survey, draining_ids_, EvictionReason::kDrain).has_value();
 }
 
-// After the directive no rank is started. So a recovery that can complete comes first, and the coordinator of its
-// membership decides the stop again.
+// A recovery that can complete comes first, even after the directive, and the coordinator of its membership decides
+// the stop again.
 bool PlacementPolicy::decide_stop(const HostSurvey& survey, PolicyDecision& decision) {
   std::set<int> silent_ids;
   for (const auto& [host_id, response_time] : survey.silent_hosts) silent_ids.insert(host_id);
   const bool is_running = silent_ids.empty() && is_epoch_running(survey);
-  if (is_running || survey.is_terminated || has_reached(stop_time_ + kStopRecoveryTimeoutNs) ||
+  if (is_running || survey.is_terminated || has_reached(add_duration(stop_time_, options_.stop_recovery_timeout_ns)) ||
       (!silent_ids.empty() && !vacate_hosts(membership_, state_, survey, silent_ids) &&
        has_reached(stop_time_ + options_.get_max_poll_interval()))) {
     decision.directive.action = JobAction::kStop;
+    decision.directive.is_recovery_abandoned = !is_running;
     return true;
   }
   const Nanoseconds takeover_after_ns = membership_.settings.takeover_after_ns;

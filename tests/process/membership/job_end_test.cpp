@@ -66,6 +66,17 @@ TEST_F(JobEnd, TheStatusIsThatOfTheRootCauseEvenIfItIsReportedLast) {
   expect_exit_status({0, 1, 2}, 128 + SIGKILL);
 }
 
+TEST_F(JobEnd, ADeclarationThatHasReturnedSurvivesItsHost) {
+  start_program("--recover-timeout 20s", "declare");
+  // Until they continue, no other host can learn anything.
+  for (const int host : {1, 2}) ::kill(get_agent(host), SIGSTOP);
+  open_gate();
+  ASSERT_TRUE(wait_for_matches(get_launcher(0), "declaring", 1) || has_process_exited(get_launcher(0).get_pid()));
+  EXPECT_FALSE(wait_until([&] { return has_process_exited(get_launcher(0).get_pid()); }, std::chrono::seconds(1)));
+  for (const int host : {1, 2}) ::kill(get_agent(host), SIGCONT);
+  expect_exit_status({1, 2}, 0);
+}
+
 TEST_F(JobEnd, AJobThatNeverConnectsSurvivesNode0AfterItsRanksHaveSucceeded) {
   start_job("--recover-timeout 20s",
             {"sh", "-c", R"(echo ready; until [ $RANKSCAN_RANK = 0 -o -e "$0" ]; do sleep 0.02; done)", get_gate()});
@@ -85,6 +96,60 @@ TEST_F(KnownIssueJobEnd, ARankThatHangsAfterItsLastCallIsAwaitedWithoutALimit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_exited), "has_exited");
   open_gate();
   expect_exit_status({0, 1, 2}, 0);
+}
+
+using ClusterEnd = ClusterTest;
+
+TEST_F(ClusterEnd, AHostThatGaveUpBehindAPartitionDoesNotFailTheJobWhenItHeals) {
+  define_loop(3, "--max-restarts 3 --timeout 1s --takeover-after 8s");
+  start_machine(0);
+  start_machine(1);
+  ASSERT_TRUE(wait_until([&] { return run_client("status", 0).exit_status == 0; }));
+  start_machine(2, "--node-rank 2 --recover-timeout 4s");
+  ASSERT_TRUE(wait_for_log(2, "started step", 2));
+  block_links({2}, {0, 1});
+  ASSERT_TRUE(wait_for_log(2, "error: .*--recover-timeout"));
+  heal_links();
+  open_gate();
+  expect_exit_status({0, 1}, 0);
+  expect_exit_status({2}, 1);
+}
+
+// A replay that saves no checkpoint of its own gets SIGTERM while one rank is blocked.
+class StopWithBlockedRank : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(wait_until([&] { return job.read_standard_error().find("steps/s") != std::string::npos; }));
+    if (!tracer.emplace(find_rank_process(job, 1)).is_attached()) GTEST_SKIP() << "ptrace is not permitted";
+    tracer->suspend_process();
+    ::kill(job.get_pid(), SIGTERM);
+  }
+  void expect_checkpoint() {
+    const ProcessResult result = job.wait();
+    EXPECT_EQ(result.exit_status, kSigtermStatus) << result;
+    EXPECT_GT(read_saved_step(output_directory), 0U) << result;
+  }
+
+  TemporaryDirectory directory;
+  std::filesystem::path output_directory = directory.get_path() / "output";
+  Subprocess job{make_rankscan_command(
+      "replay -n 3 --virtual-nodes 3 --generate 20000000 --steps 10000000 --window 1 --link-delay 1ms "
+      "--checkpoint-interval 10min --kill-after 1min --grace-period 1min --output",
+      {output_directory})};
+  std::optional<ProcessTracer> tracer;
+};
+
+TEST_F(StopWithBlockedRank, SavesACheckpointOnceTheRankContinues) {
+  // The call times out after 2 s. The recovery then stalls for more than 5 s.
+  std::this_thread::sleep_for(std::chrono::seconds(8));
+  tracer->release_process();
+  expect_checkpoint();
+}
+
+TEST_F(StopWithBlockedRank, SavesACheckpointAfterTheRankHasCrashed) {
+  std::this_thread::sleep_for(std::chrono::seconds(1));  // The stop reaches all hosts first.
+  tracer.reset();
+  expect_checkpoint();
 }
 
 }  // namespace
