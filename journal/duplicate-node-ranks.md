@@ -48,3 +48,8 @@ can, where it matters least: a host that is behind must fetch the newest members
 that lists an incarnation which its state lacks. What remains is a majority of an old membership that is cut off from every host
 with newer knowledge. Those hosts see what they would see after a power failure of the cluster, from which they must restart without an
 operator. Telling the two apart needs a counter outside the disk, such as a TPM's.
+
+## What remains
+The three `KnownIssueMissingHosts` tests show a second job beside a replay: with a duplicate, with lost state and after a rollback.
+My first rollback test restored one disk of the two cut-off hosts, and no second job started: the other had learned the newer
+membership, and reported it at the rendezvous.

@@ -1,5 +1,6 @@
 // The start of a job without some of its hosts.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "fault_injector.hpp"
 
@@ -46,6 +47,12 @@ class PartialJob : public SimulatedJob {
     set_partition([this](std::uint16_t source, std::uint16_t /*destination*/) {
       return source == get_port(0) && get_membership(0) != nullptr;
     });
+  }
+  // Returns true once two jobs have an epoch, before the checker could see both complete a call.
+  bool starts_second_job() {
+    const auto has_epoch = [](const auto& entry) { return entry.second.memberships.rbegin()->second->epoch_count > 0; };
+    return run_until([&] { return std::ranges::count_if(get_checker().get_jobs(), has_epoch) > 1; },
+                     3 * kStartTimeoutNs);
   }
   void expect_completion(const std::vector<int>& host_ids) {
     run_to_end(20 * kSecondNs);
@@ -291,6 +298,50 @@ TEST(MissingHosts, ManyHostsStartPromptlyWithoutTheInnerNodesOfTheStartTree) {
   ASSERT_TRUE(job.run_until_step(kStartTimeoutNs + 3 * kSecondNs / 2));
   EXPECT_EQ(job.list_running_hosts().size(), kHostCount - 4);
   EXPECT_EQ(job.get_timeout_count(), 0);
+}
+
+// journal/duplicate-node-ranks.md has the reasons why these three remain.
+TEST(KnownIssueMissingHosts, AReplayStartsOnOneSideOnlyAlthoughANodeRankHasTwoMachines) {
+  PartialJob job(3);
+  partition_ports(job, {1, 2});
+  job.start_launchers({0, 1, 2});
+  job.start_host({1, kSparePort});
+  ASSERT_TRUE(job.run_until([&] { return !job.get_checker().get_jobs().empty(); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(job.starts_second_job()), "starts_second_job");
+}
+
+// The job shrinks to host 0, behind a partition.
+void isolate_job_on_host_zero(PartialJob& job) {
+  for (const std::set<std::uint16_t>& side : {std::set<std::uint16_t>{3}, {2, 3}}) {
+    partition_ports(job, side);
+    ASSERT_TRUE(job.run_until_step());
+  }
+}
+
+TEST(KnownIssueMissingHosts, HostsWithoutStateStartNoSecondJob) {
+  PartialJob job(3);
+  job.start_launchers({0, 1, 2});
+  ASSERT_TRUE(job.run_until_step());
+  ASSERT_NO_FATAL_FAILURE(isolate_job_on_host_zero(job));
+  job.erase_disks();
+  job.start_launchers({1, 2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(job.starts_second_job()), "starts_second_job");
+}
+
+TEST(KnownIssueMissingHosts, HostsWithRolledBackDisksStartNoSecondJob) {
+  PartialJob job(3);
+  job.start_launchers({0, 1, 2});
+  ASSERT_TRUE(job.run_until_step());
+  std::map<std::shared_ptr<DurableState>, DurableState> snapshots;
+  for (const std::uint16_t port : std::set<std::uint16_t>{2, 3}) {
+    const std::shared_ptr<DurableState>& disk = job.get_hosts().at(port)->get_command().disk;
+    ASSERT_TRUE(disk->membership.has_value());
+    snapshots[disk] = *disk;
+  }
+  ASSERT_NO_FATAL_FAILURE(isolate_job_on_host_zero(job));
+  for (const auto& [disk, snapshot] : snapshots) *disk = snapshot;
+  job.start_launchers({1, 2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(job.starts_second_job()), "starts_second_job");
 }
 
 }  // namespace
