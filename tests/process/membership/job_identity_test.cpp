@@ -1,6 +1,9 @@
 // A host joins only the job that its own command describes, although the jobs share a key.
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <filesystem>
+
 #include "membership/cluster_fixture.hpp"
 
 namespace rankscan::test {
@@ -124,7 +127,15 @@ TEST_F(CommandIdentity, AReplacementMayDifferInItsPathsAndInResume) {
   wait_for_next_checkpoint(get_path("a"));
   signal_process_tree(*hosts[2], SIGKILL);
   hosts[2] = start_replay(2, "b", "--resume");
-  wait_for_next_checkpoint(get_path("b"));
+  // If the killed rank's last output is missing, the job writes only snapshots until it has recomputed that at its end.
+  const auto is_state_file = [](const std::filesystem::directory_entry& entry) {
+    const std::string name = entry.path().filename().string();
+    return name.starts_with("checkpoint-") || name.starts_with("snapshot-");
+  };
+  EXPECT_TRUE(wait_until([&] {
+    std::error_code error;
+    return std::ranges::any_of(std::filesystem::directory_iterator(get_path("b"), error), is_state_file);
+  }));
 }
 
 }  // namespace
