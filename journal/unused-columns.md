@@ -34,6 +34,10 @@ The cause was one: names and values were refused only if a list had them. Earlie
   currency, a strategy named `Reversal`, fills with an order's and their own identifier, and full-width letters. These are
   read again. Three of the 24 stay newly refused: a dividend priced in pence with a total in pounds, `Executed Qty` twice
   for one order without another identifier, and a trader named `Lot`.
+- Of 62 further model-written files with other spellings of the reader's faults, the first version accepted 41. A column is
+  therefore also a status, a type or a currency if its first values are. 17 are still accepted, most because neither the name
+  nor the values of a column are known: `Aktion` with `Kauf` and `Verkauf` beside signed quantities, `VWAP`, `Premium paid`.
+  `ESTATE`, meant to exclude real estate from the statuses, also excluded `Trade State`.
 - The property test found a case that no tester had: `Amount` was taken as the quantity beside `Anzahl`, because the
   sample check read `1.025` with a decimal point, and counted dividends as rows that disagree. It failed for 107 of
   40,000 inputs, and for none after the fix.

@@ -128,7 +128,13 @@ class AmountComparison {
     if (event_.kind != EventKind::kTrade) {
       return is_within_charges;  // A dividend is paid less tax.
     }
-    return ratio < kMaxChargedRatio && !may_be_multiplier(ratio) && !is_power_of_ten(ratio, kRatioTolerance) &&
+    // A charge may blur a common multiplier.
+    const bool is_near_multiplier =
+        std::ranges::any_of(std::array{0.2, 0.25, 0.5, 1.5},
+                            [&](double multiplier) { return std::abs(ratio / multiplier - 1) < 0.005; }) &&
+        std::abs(amount - notional_) >= kMaxUnlistedCharge;
+    return ratio < kMaxChargedRatio && !may_be_multiplier(ratio) && !is_near_multiplier &&
+           !is_power_of_ten(ratio, kRatioTolerance) &&
            (std::abs(amount - notional_) < kMaxUnlistedCharge || columns_.has_other_currency ||
             has_other_currency_sign());
   }

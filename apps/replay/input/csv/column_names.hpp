@@ -70,12 +70,13 @@ inline constexpr std::array<EventColumnNames, kColumnCount> kEventColumnNames{{
 inline constexpr NamePattern kExecutedValueNames{"", "FILL EXEC TRADED LAST CUM DONE DEAL MATCH AVG AVERAGE",
                                                  "UNFILLED UNEXEC COST ENTRY OPEN POSITION DAILY MARKET"};
 inline constexpr NamePattern kQuantityWords{"", "QTY QUANTITY SHARES UNITS", "PRICE"};
-inline constexpr NamePattern kSizeWords{"", "SIZE VOL LOTS CONTRACTS", "PRICE"};
+inline constexpr NamePattern kSizeWords{"DONE TRADED EXECAMOUNT", "SIZE VOL LOTS CONTRACTS", "PRICE"};
 inline constexpr NamePattern kOtherQuantityWords{
     "",
     "ORD ORIG TOTAL BALANCE POSITION HELD HOLD OWNED RUNNING AFTER BEFORE BID ASK OFFER QUOTE DISPLAY VISIBLE MINQ MAX "
     "OUTSTANDING PER SIGNED ABS"};
 inline constexpr NamePattern kPriceWords{"", "PRICE PX"};
+inline constexpr NamePattern kRateWords{"", "RATE", "FX EXCHANGE CONVERSION FEE COMM FILLRATE"};
 inline constexpr NamePattern kOtherPriceWords{
     "",
     "LIMIT LMT STOP STRIKE TRIGGER TARGET ORD ORIG CLOS OPEN HIGH LOW MARK MTM CURRENT PREV BID ASK OFFER MID QUOTE "
@@ -101,9 +102,10 @@ inline constexpr NamePattern kZoneNames{"TZ ZONE UTCOFFSET", "TIMEZONE"};
 // When the file was made.
 inline constexpr NamePattern kReportTimeNames{"RUNDATE RUNTIME",
                                               "REPORT STATEMENT EXPORT EXTRACT DOWNLOAD PRINT GENERAT FILE"};
-inline constexpr NamePattern kOwnerNames{"BOOK FUND CLIENT CLIENTID CUSTOMER CUSTOMERID KONTO DEPOT",
-                                         "ACCOUNT ACCT PORTFOLIO",
-                                         "TYPE CURRENCY BALANCE VALUE AMOUNT CONTRA COUNTERPARTY ACCOUNTING"};
+inline constexpr NamePattern kOwnerNames{
+    "BOOK FUND OWNER ACC ACCNO ACCID CLIENT CLIENTID CLIENTCODE CLIENTNAME CUSTOMER CUSTOMERID CUSTOMERNAME KONTO "
+    "DEPOT",
+    "ACCOUNT ACCT PORTFOLIO", "TYPE CURRENCY BALANCE VALUE AMOUNT CONTRA COUNTERPARTY ACCOUNTING"};
 inline constexpr NamePattern kAccountNumberNames{"", "ACCOUNT ACCT", "NAME ALIAS SUB"};
 inline constexpr NamePattern kAnyCurrencyNames{"CUR CURR", "CURRENCY CCY"};
 // The currency of the price.
@@ -113,16 +115,20 @@ inline constexpr NamePattern kCurrencyNames{
     "GROSS COST RESULT PAIR RATE CONVERSION BUY "
     "SELL"};
 inline constexpr NamePattern kPriceCurrencyNames{"", "PRICE QUOTE TRAD LOCAL"};
-inline constexpr NamePattern kStatusNames{"EXECTYPE UPDATETYPE", "STATUS STATE",
-                                          "STATEMENT ESTATE SETTL CLEARING ALLOC CONFIRM RECON REPORT PAYMENT ACCOUNT "
-                                          "CLIENT CUSTOMER TAX POSITION MARGIN MARKET "
-                                          "DATE TIME"};
+inline constexpr NamePattern kStatusNames{
+    "EXECTYPE UPDATETYPE", "STATUS STATE",
+    "STATEMENT REALESTATE SETTL CLEARING ALLOC CONFIRM RECON REPORT PAYMENT ACCOUNT "
+    "CLIENT CUSTOMER TAX POSITION MARGIN MARKET "
+    "DATE TIME"};
 // Columns that may mark a row as the cancellation or the correction of a trade.
 inline constexpr NamePattern kRowTypeNames{
-    "ACTION EVENT ACTIVITY TRANSACTION KIND RECORDTYPE OPERATION TRADEACTION ACTIONCODE TRANSCODE TRANSACTIONCODE "
+    "ACTION EVENT ACTIVITY TRANSACTION KIND TXNCODE RECORDTYPE OPERATION TRADEACTION ACTIONCODE TRANSCODE "
+    "TRANSACTIONCODE "
     "ACTIVITYCODE",
     "TYPE",
     "ORDER ORDTYPE LIQUIDITY ACCOUNT CLIENT CUSTOMER PRICE FEE COMM TAX SETTL POSITION MARGIN VENUE MARKET CAPACITY"};
+// Columns of free text, and types and statuses of something other than the row.
+inline constexpr NamePattern kDescriptiveNames{"", "NOTE COMMENT REMARK MEMO DESC TYPE STATUS STATE SETTL SOURCE SIDE"};
 // Columns whose values are codes of the FIX protocol: any but 0 cancels or replaces a trade.
 inline constexpr NamePattern kTransactionCodeNames{"EXECTRANSTYPE TRADEREPORTTRANSTYPE"};
 // Columns in which a word such as "Total", "Reversal" or "Lot" is a name or a unit.
@@ -159,12 +165,13 @@ inline constexpr NamePattern kHoldingNames{"", "VALUE POSITION HOLDING BASIS BAL
 inline constexpr NamePattern kMultiplierNames{"MULT CONTRACTSIZE", "MULTIPLIER", "FEE LEVERAGE"};
 inline constexpr NamePattern kTotalNames{"", "AMOUNT TOTAL VALUE PROCEEDS CASH"};
 // The money that a trade is worth, and what can explain its difference from quantity times price.
-inline constexpr NamePattern kAmountNames{"NET GROSS COST NETCASH TRADEMONEY",
-                                          "AMOUNT TOTAL VALUE PROCEEDS NOTIONAL PRINCIPAL CONSIDERATION",
-                                          "FEE COMM TAX CHARGE DATE TIME CURRENCY CCY BALANCE QTY QUANTITY SHARES "
-                                          "UNITS VOLUME ORDER ACCOUNT PORTFOLIO POSITION "
-                                          "MARKET CUM RUNNING PROFIT GAIN LOSS PNL TOTALPL REALIZED REALISED RETURN "
-                                          "BROKERAGE DUTY LEVY REBATE INTEREST MARGIN"};
+inline constexpr NamePattern kAmountNames{
+    "NET GROSS COST NETCASH DEBIT CREDIT",
+    "AMOUNT TOTAL VALUE PROCEEDS NOTIONAL PRINCIPAL CONSIDERATION TRADEMONEY NETMONEY",
+    "FEE COMM TAX CHARGE DATE TIME CURRENCY CCY BALANCE QTY QUANTITY SHARES "
+    "UNITS VOLUME ORDER ACCOUNT PORTFOLIO POSITION "
+    "MARKET CUM RUNNING PROFIT GAIN LOSS PNL TOTALPL REALIZED REALISED RETURN "
+    "BROKERAGE DUTY LEVY REBATE INTEREST MARGIN"};
 inline constexpr NamePattern kFeeNames{"", "FEE COMM TAX CHARGE DUTY LEVY BROKERAGE ACCRUED",
                                        "COMMENT COMMODITY YEAR LOT"};
 inline constexpr NamePattern kExchangeRateNames{"FX RATE", "EXCHANGERATE FXRATE CONVERSIONRATE"};

@@ -8,13 +8,13 @@
 #include <optional>
 #include <utility>
 
-#include "replay/input/csv/amount_check.hpp"
 #include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/number_reader.hpp"
 #include "replay/input/csv/row_mark.hpp"
 #include "replay/input/csv/row_time.hpp"
 #include "replay/input/csv/side.hpp"
 #include "replay/input/csv/time_columns.hpp"
+#include "replay/input/csv/unused_columns.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 
@@ -86,11 +86,9 @@ class ColumnResolver {
     resolve_filters();
     infer_time_columns();
     infer_checked_columns();
-    infer_amount_columns();
-    infer_rival_columns(kQuantityColumn);
-    infer_rival_columns(kPriceColumn);
     infer_id_column();
-    infer_mark_columns();
+    classify_unused_columns(columns_, sample_rows_, find_unassigned_fields([](std::size_t /*field*/) { return true; }),
+                            options_);
     return std::move(columns_);
   }
 
@@ -342,6 +340,7 @@ class ColumnResolver {
       const auto has_date = [&](const CsvFields& row) {
         const std::string& text = row[field];
         return !text.empty() && is_digit(text[0]) && !std::ranges::all_of(text, is_digit) &&
+               estimate_magnitude(text) == 0 &&
                parse_row_time(text, {}).value_or(RowTime()).scale == RowTime::Scale::kCalendar;
       };
       const auto has_event = [&](const CsvFields& row) { return !row[columns_.fields[kPriceColumn]].empty(); };
@@ -395,66 +394,6 @@ class ColumnResolver {
       columns_.quantity_kind = QuantityKind::kExecution;
     } else if (kCumulativeQuantityNames.matches_name(quantity_name)) {
       columns_.quantity_kind = QuantityKind::kCumulative;
-    }
-  }
-
-  void infer_amount_columns() {
-    columns_.amount_fields = find_named_fields(kAmountNames);
-    // "Amount" also names a number of units. At a price such as 100, it may be the cost under a multiplier instead.
-    std::erase_if(columns_.amount_fields, [&](std::size_t field) {
-      bool has_distinct_price = false;
-      for (const CsvFields& row : sample_rows_) {
-        const double quantity = estimate_magnitude(row[columns_.fields[kQuantityColumn]]);
-        const double price = estimate_magnitude(row[columns_.fields[kPriceColumn]]);
-        if (quantity != 0 && price != 0) {
-          if (estimate_magnitude(row[field]) != quantity) {
-            return false;
-          }
-          has_distinct_price = has_distinct_price || !may_be_multiplier(1 / price);
-        }
-      }
-      return has_distinct_price;
-    });
-    columns_.fee_fields = find_named_fields(kFeeNames);
-    columns_.exchange_rate_fields = find_named_fields(kExchangeRateNames);
-    columns_.has_other_currency =
-        find_named_fields(kAnyCurrencyNames).size() > (columns_.currency_fields.empty() ? 0 : 1) ||
-        std::ranges::any_of(columns_.amount_fields,
-                            [&](std::size_t field) { return names_currency(columns_.names[field]); });
-  }
-
-  void infer_rival_columns(Column column) {
-    const std::string& taken_name = columns_.names[columns_.fields[column]];
-    if (!is_inferred(column) || kExecutedValueNames.matches_name(taken_name) ||
-        kEventColumnNames[column].executed.matches_name(taken_name)) {
-      return;
-    }
-    const bool is_quantity = column == kQuantityColumn;
-    for (const std::size_t field : find_unassigned_fields([](std::size_t /*field*/) { return true; })) {
-      const std::string& name = columns_.names[field];
-      const bool has_word = (is_quantity ? kQuantityWords : kPriceWords).matches_name(name);
-      if (kExecutedValueNames.matches_name(name) && (has_word || (is_quantity && kSizeWords.matches_name(name)))) {
-        columns_.rival_fields.push_back({field, column, !is_quantity});
-      } else if (has_word && !(is_quantity ? kOtherQuantityWords : kOtherPriceWords).matches_name(name)) {
-        columns_.rival_fields.push_back({field, column, true});
-      }
-    }
-  }
-
-  void infer_mark_columns() {
-    for (const std::size_t field : find_unassigned_fields([](std::size_t /*field*/) { return true; })) {
-      const std::string& name = columns_.names[field];
-      if (kStatusNames.matches_name(name)) {
-        columns_.status_fields.push_back(field);
-      } else if (kRowTypeNames.matches_name(name)) {
-        columns_.type_fields.push_back(field);
-        if (std::ranges::any_of(sample_rows_,
-                                [&](const CsvFields& row) { return parse_row_mark(row[field]).names_execution; })) {
-          columns_.row_type_fields.push_back(field);
-        }
-      } else if (!kProperNames.matches_name(name) && field != columns_.date_field && field != columns_.time_field) {
-        columns_.remark_fields.push_back(field);
-      }
     }
   }
 

@@ -60,7 +60,7 @@ struct CsvColumns {
   std::size_t strike_field = kNoField;            // A row with a strike needs a symbol that names a contract.
   std::vector<std::size_t> status_fields;         // Must say that the row was executed.
   std::vector<std::size_t> type_fields;           // May say that the row cancels or corrects a trade.
-  std::vector<std::size_t> row_type_fields;       // Those of them that tell executions from other rows.
+  std::vector<std::size_t> row_type_fields;       // Types and remarks that tell executions from other rows.
   std::vector<std::size_t> remark_fields;         // Any other column, which may still mark a cancellation or a sum.
   std::vector<std::size_t> possible_side_fields;  // Without a side field, must agree with the sign of the quantity.
   std::vector<RivalField> rival_fields;

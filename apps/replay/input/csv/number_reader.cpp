@@ -144,6 +144,8 @@ std::string_view find_currency_sign(std::string_view text) {
   return money ? money->currency_sign : "";
 }
 
+bool is_currency_sign(std::string_view text) { return std::ranges::count(kCurrencySigns, text) > 0; }
+
 bool names_currency(std::string_view column_name) {
   const std::vector<std::string> words = split_words(column_name);
   return WordList{"BASE LOCAL CURRENCY"}.contains_any(words) ||

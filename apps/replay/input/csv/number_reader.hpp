@@ -23,6 +23,7 @@ namespace rankscan::replay {
 [[nodiscard]] double estimate_magnitude(std::string_view text, char separator);
 // The sign or code before or after the number `text`, or empty.
 [[nodiscard]] std::string_view find_currency_sign(std::string_view text);
+[[nodiscard]] bool is_currency_sign(std::string_view text);
 // As "Total (EUR)" does.
 [[nodiscard]] bool names_currency(std::string_view column_name);
 // Whether the number `text` is written as in "-5", "$-5", "−5", "(5)" or "5-".

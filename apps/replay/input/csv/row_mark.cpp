@@ -92,6 +92,7 @@ RowMark parse_row_mark(std::string_view text) {
                                                           : RowChange::kNone;
   }
   mark.direction = (kPurchaseWords.contains_any(words) ? 1 : 0) - (kSaleWords.contains_any(words) ? 1 : 0);
+  mark.is_partial = WordList{"PART PARTLY PARTIAL*"}.contains_any(words);
   mark.names_execution = mark.direction != 0 || kExecutionWords.contains_any(words);
   mark.names_other_event = !mark.names_execution && kOtherEventWords.contains_any(words);
   const auto has_only_words_of = [&](const auto&... lists) {
@@ -106,6 +107,15 @@ RowMark parse_row_mark(std::string_view text) {
   // As in "You bought Acme Corp".
   mark.is_known_type = mark.is_known_type || (mark.direction != 0 && words.size() >= kMinSentenceWordCount);
   return mark;
+}
+
+std::string_view find_leading_mark(std::string_view text) {
+  constexpr std::array<std::string_view, 10> kMarks{"CANCEL",     "CANCELLED", "CANCELED", "CANCELLATION", "CORRECTED",
+                                                    "CORRECTION", "REVERSAL",  "REVERSED", "VOIDED",       "STORNO"};
+  const std::string_view word(text.begin(), std::ranges::find_if_not(text, is_letter));
+  const bool is_mark =
+      std::ranges::any_of(kMarks, [&](std::string_view mark) { return equals_ignoring_case(word, mark); });
+  return is_mark && !kTermPhrases.matches_name(text) ? word : "";
 }
 
 RowChange find_flag_change(std::string_view column_name) {

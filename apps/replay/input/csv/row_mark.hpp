@@ -29,10 +29,14 @@ struct RowMark {
   bool is_known_type = false;    // All its words describe an execution, an order or an instrument.
   bool names_execution = false;  // Such as "Trade" or "Buy", so its column tells executions from other rows.
   bool names_other_event = false;
-  int direction = 0;  // 1 for a purchase, -1 for a sale.
+  bool is_partial = false;  // The order has executions, whatever else it says.
+  int direction = 0;        // 1 for a purchase, -1 for a sale.
 };
 
 [[nodiscard]] RowMark parse_row_mark(std::string_view text);
+
+// The first word of a remark such as "Cancel: bought 5 ACME", if it is a mark. Otherwise empty.
+[[nodiscard]] std::string_view find_leading_mark(std::string_view text);
 
 // For a column such as "Cancelled" or "Is reversal", the change that a value in it means. Otherwise kNone.
 [[nodiscard]] RowChange find_flag_change(std::string_view column_name);

@@ -52,7 +52,7 @@ RowSelector::RowSelector(const CsvColumns& columns) : columns_(columns) {
   const auto add_column = [&](std::size_t field, ColumnKind kind) {
     const auto filter = std::ranges::find(columns.filters, field, &FieldFilter::field);
     const bool is_selected = filter != columns.filters.end() && !filter->included_values.empty();
-    mark_columns_.push_back({field, kind, is_selected,
+    mark_columns_.push_back({field, kind, is_selected, std::ranges::count(columns.row_type_fields, field) > 0,
                              kind == ColumnKind::kRemark ? find_flag_change(columns.names[field]) : RowChange::kNone});
     has_selected_message_types_ = has_selected_message_types_ || (is_selected && kind == ColumnKind::kMessageType);
   };
@@ -80,17 +80,20 @@ RowMark RowSelector::parse_mark(std::string_view text, const MarkColumn& column)
     return parse_row_mark(has_nonzero_digit(text) ? "Trade Correct" : "New");
   }
   RowMark mark = parse_row_mark(text);
-  if (column.kind == ColumnKind::kRemark && !mark.is_only_change) {
+  if (column.kind == ColumnKind::kRemark && !column.is_row_type && !mark.is_only_change) {
     return {.level = mark.level};
   }
   return mark;
 }
 
 RowMark RowSelector::read_mark(const CsvRow& row, MarkColumn& column) const {
-  const std::string_view text = get_field(row, column.field);
-  if (column.kind == ColumnKind::kRemark && column.flag_change == RowChange::kNone &&
-      (text.empty() || text.size() > kMaxRemarkBytes || std::ranges::any_of(text, is_digit))) {
-    return {};
+  std::string_view text = get_field(row, column.field);
+  if (column.kind == ColumnKind::kRemark && !column.is_row_type && column.flag_change == RowChange::kNone) {
+    if (const std::string_view leading_mark = find_leading_mark(text); !leading_mark.empty()) {
+      text = leading_mark;
+    } else if (text.empty() || text.size() > kMaxRemarkBytes || std::ranges::any_of(text, is_digit)) {
+      return {};
+    }
   }
   for (const auto& [value, mark] : column.cached_marks) {
     if (value == text) {
@@ -156,7 +159,7 @@ void RowSelector::check_may_be_omitted(const CsvRow& row, std::size_t filter_fie
                       describe_field(row, columns_, column.field),
                       is_cancellation ? "cancels a trade" : "has an executed quantity", quote_row_filter());
     }
-    if (is_filter_column && mark.status == RowStatus::kPartlyExecuted && has_quantity(row, columns_)) {
+    if (is_filter_column && mark.is_partial && has_quantity(row, columns_)) {
       throw_row_error(
           row,
           "{}, which --where omits, but the row has executions; write it with its executed quantity and the "
@@ -169,7 +172,9 @@ void RowSelector::check_may_be_omitted(const CsvRow& row, std::size_t filter_fie
         (is_final ? may_be_void_trade(row, columns_, column.field, mark.status)
                   : column.kind == ColumnKind::kType || columns_.quantity_kind == QuantityKind::kExecution ||
                         !get_field(row, columns_.id_field).empty());
-    if (mark.change == RowChange::kTrade || may_change_trade) {
+    const bool may_be_reversal = column.is_row_type && !mark.is_known_type && has_quantity(row, columns_) &&
+                                 is_order(row, columns_) && !get_field(row, columns_.id_field).empty();
+    if (mark.change == RowChange::kTrade || may_change_trade || may_be_reversal) {
       throw_row_error(
           row,
           "{}, so the row may cancel or replace another row, but --where omits it; keep only the trades that "
@@ -256,7 +261,7 @@ void RowSelector::check_event(const CsvRow& row, const Event& event, SymbolTable
     if (event.kind == EventKind::kTrade) {
       check_detail_level(row, column);
     }
-    if (column.kind == ColumnKind::kType) {
+    if (column.kind == ColumnKind::kType || column.is_row_type) {
       const RowMark mark = read_mark(row, column);
       check_side_of_type(row, event, column, mark);
       check_unknown_type(row, event, column, mark, symbols);
@@ -290,7 +295,7 @@ void RowSelector::check_unknown_type(const CsvRow& row, const Event& event, cons
   if (event.kind != EventKind::kTrade) {
     earlier_value = symbols.record_property(event.book, BookProperty::kType,
                                             fmt::format("{}\n{}", name, static_cast<int>(event.kind)), value);
-  } else if (value != kKnownType && std::ranges::count(columns_.row_type_fields, column.field) > 0) {
+  } else if (value != kKnownType && column.is_row_type) {
     earlier_value = kKnownType;
   } else {
     earlier_value = symbols.record_property(event.book, BookProperty::kType, name, value);

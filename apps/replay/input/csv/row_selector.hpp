@@ -50,6 +50,7 @@ class RowSelector {
     std::size_t field = 0;
     ColumnKind kind = ColumnKind::kRemark;
     bool is_selected = false;  // By --where. The user has then said which values are executions.
+    bool is_row_type = false;  // Its values tell executions from other rows.
     RowChange flag_change = RowChange::kNone;
     std::optional<std::string> first_level_value;  // Of the first trade. Empty for an execution.
     std::vector<std::pair<std::string, RowMark>> cached_marks;

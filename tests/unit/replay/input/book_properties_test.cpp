@@ -25,6 +25,10 @@ TEST(BookPropertiesTest, AreComparedAcrossColumnsAndConvertedFiles) {
   }
 }
 
+TEST(BookPropertiesTest, AColumnOfCurrencyCodesIsCheckedWhateverItsName) {
+  expect_error(make_file("Währung", "EUR", "1") + "A,sell,100,2,USD\n", "one currency");
+}
+
 TEST(BookPropertiesTest, SurviveAConversionToShards) {
   const test::TemporaryDirectory shards;
   convert_to_shards({{make_temporary_file(make_file("Currency", "USD", "1")).get_descriptor_path()}}, {2},

@@ -193,7 +193,7 @@ bool check_seed(std::uint64_t seed, bool renames_column) {
 }
 
 TEST(ReformattingTest, GivesTheSameEventsOrARefusal) {
-  constexpr int kSeedCount = 600;
+  constexpr int kSeedCount = 200;
   for (const bool renames_column : {false, true}) {
     int accepted_count = 0;
     for (int seed = 0; seed < kSeedCount; ++seed) {

@@ -37,6 +37,8 @@ TEST(UnusedColumnTest, AReversalIsNoSecondTrade) {
                                                {"Order type", "Limit", "Cancel"},
                                                {"Remark", "", "Reversed"},
                                                {"Art", "Trade", "Trade Cancel"},
+                                               {"Category", "Trade", "Backout"},
+                                               {"Description", "Bought 100 A", "CANCEL: Bought 100 A"},
                                                {"IsCancelled", "false", "true"},
                                                {"Reversal flag", "", "Y"},
                                                {"Original Trade ID", "", "E1"}}) {
@@ -80,7 +82,7 @@ TEST(UnusedColumnTest, OrdinaryTypesAndRemarksAreRead) {
 TEST(UnusedColumnTest, AStatusIsCheckedWhateverItsColumnIsNamed) {
   for (const char* column : {"Transaction Status", "Execution Status", "Exec Status", "Deal Status", "Trade State",
                              "txn_status", "Result", "Zustand"}) {
-    for (const char* status : {"Rejected", "Cancelled", "Failed"}) {
+    for (const char* status : {"Rejected", "Cancelled", "Failed", "Declined", "Expired"}) {
       expect_error(make_marked_file(column, "Executed", status), "line 4: column");
     }
   }
@@ -101,14 +103,14 @@ TEST(UnusedColumnTest, ASumIsNotAddedToItsExecutions) {
 
 TEST(UnusedColumnTest, TheExecutedQuantityAndPriceMustAgreeWithThoseThatAreTaken) {
   for (const char* column : {"Fill Quantity", "Exec Quantity", "Quantity Executed", "Traded Qty", "LastShares",
-                             "Filled Shares", "cumulative_quantity", "Matched size", "Actual qty"}) {
+                             "Filled Shares", "cumulative_quantity", "Matched size", "Traded", "Actual qty"}) {
     const std::string text = fmt::format("{},{}300,A,buy,1000,10\n", column, kHeader);
     expect_error(text, "could be the quantity");
     EXPECT_THAT(convert_text(text, {.quantity_column = column}), ElementsAre(make_trade(300, 10)));
     EXPECT_THAT(convert_text(fmt::format("{},{}\"1,000\",A,buy,1000,10\n", column, kHeader)), SizeIs(1));
   }
   for (const char* column : {"Avg. Filled Price", "filled_avg_price", "Average Execution Price", "Traded Price",
-                             "Deal Price", "Achieved px"}) {
+                             "Deal Price", "Achieved px", "Avg rate"}) {
     expect_error(fmt::format("{},{}10.25,A,buy,100,0\n", column, kHeader), "could be the price");
   }
   EXPECT_THAT(convert_text("Limit price,Close Price,Order Qty,Leaves qty," + kHeader + "11,12,500,0,A,buy,100,10\n"),
@@ -131,6 +133,7 @@ TEST(UnusedColumnTest, AColumnThatCouldBeTheSideMustAgreeWithIt) {
                        negative);
   };
   expect_error(make_file("Buy/Sell Indicator", "1", "2", "1"), R"(--side-column "Buy/Sell Indicator")");
+  expect_error(make_file("Way", "Purchase", "Sale", "Adjustment"), "select the side with --side-column");
   expect_error(make_file("Transaction Type", "Purchase", "Sale", "Adjustment"), "select the side with --side-column");
   expect_error(make_file("Transaction Type", "Purchase", "Dividend", "Sale"),
                "without a side column every row is a trade");
@@ -152,6 +155,7 @@ TEST(FilterTest, WhereOmitsNoRowThatMayCancelAKeptTrade) {
                                                {"type", "Trade", "Cancel"},
                                                {"type", "Trade", "Voided"},
                                                {"status", "Executed", "Cancelled"},
+                                               {"type", "Trade", "Rückbuchung"},
                                                {"Art", "Trade", "Storno"}}) {
     const std::string text = make_marked_file(column, value, last_value);
     expect_error(text, "keep only the trades that stand", {.filters = {{column, value}}});
@@ -166,10 +170,12 @@ TEST(FilterTest, WhereOmitsNoRowThatMayCancelAKeptTrade) {
 }
 
 TEST(FilterTest, WhereOmitsNoPartialFill) {
-  for (const char* column : {"Filled qty", "Quantity"}) {
-    expect_error(
-        fmt::format("symbol,side,{},price,status\nA,buy,100,10,Filled\nA,buy,30,10,Partially Filled\n", column),
-        "which --where omits, but the row has executions", {.filters = {{"status", "Filled"}}});
+  for (const auto& [column, status] :
+       std::vector<std::array<const char*, 2>>{{"Filled qty", "Partially Filled"},
+                                               {"Quantity", "Partially Filled"},
+                                               {"Quantity", "Part filled / cancelled"}}) {
+    expect_error(fmt::format("symbol,side,{},price,status\nA,buy,100,10,Filled\nA,buy,30,10,{}\n", column, status),
+                 "which --where omits, but the row has executions", {.filters = {{"status", "Filled"}}});
   }
 }
 
@@ -182,9 +188,10 @@ TEST(FilterTest, WhereOnOneStatusLeavesTheOthersChecked) {
 }
 
 TEST(AmountTest, NoMultiplierPassesAsUnitsAFeeOrAFraction) {
-  for (const char* row : {"-5000.00,,A,buy,5000,100.00", "500.00,,A,buy,500,0.01", "2000,,A,buy,10,400",
-                          "6000,,A,buy,10,400", "5000,,A,buy,10,400", "4800,,A,buy,10,400", "100,,A,buy,10,400",
-                          "15,,A,buy,1,10", "\"$150,500\",,A,buy,2,75.25", "\"150,000\",,A,buy,2,75"}) {
+  for (const char* row :
+       {"-5000.00,,A,buy,5000,100.00", "500.00,,A,buy,500,0.01", "2000,,A,buy,10,400", "6000,,A,buy,10,400",
+        "5000,,A,buy,10,400", "$2001.50,,A,buy,10,400", "4800,,A,buy,10,400", "100,,A,buy,10,400", "15,,A,buy,1,10",
+        "\"$150,500\",,A,buy,2,75.25", "\"150,000\",,A,buy,2,75"}) {
     expect_error(fmt::format("amount,note,{}{}\n", kHeader, row), "multiply the prices by the contract multiplier");
   }
   for (const char* column : {"Comment", "Commodity", "Tax Year", "Fee tier"}) {
