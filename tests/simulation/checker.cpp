@@ -22,8 +22,6 @@ bool are_equal(const Status& first, const Status& second) {
          first.sequence() == second.sequence() && std::ranges::equal(first.failed_ranks(), second.failed_ranks());
 }
 
-bool is_unknown_outcome(StatusCode code) { return code == StatusCode::kNoQuorum || code == StatusCode::kEvicted; }
-
 class OutcomeChecker {
  public:
   OutcomeChecker(const Job& job, const EpochScript& script, const History& history)
@@ -57,6 +55,14 @@ class OutcomeChecker {
       check_fault_free_bounds();
       check_application_bound();
     }
+  }
+
+  // Whether the history guarantees that the rank's host reaches a quorum in time.
+  [[nodiscard]] bool is_live(int rank) const {
+    const int stable_count = settings_.host_count - static_cast<int>(affected_hosts_.size());
+    const bool has_quorum = 2 * stable_count + (affected_hosts_.contains(0) ? 0 : 1) > settings_.host_count;
+    return has_quorum && !has_loss_ &&
+           (!affected_hosts_.contains(job_.find_host(rank)) || is_only_fault_a_host_pause());
   }
 
  private:
@@ -210,14 +216,6 @@ class OutcomeChecker {
            history_.faults.front().fault.duration_ns != kNever && !has_program_error();
   }
 
-  // Whether the history guarantees that the rank's host reaches a quorum in time.
-  [[nodiscard]] bool is_live(int rank) const {
-    const int stable_count = settings_.host_count - static_cast<int>(affected_hosts_.size());
-    const bool has_quorum = 2 * stable_count + (affected_hosts_.contains(0) ? 0 : 1) > settings_.host_count;
-    return has_quorum && !has_loss_ &&
-           (!affected_hosts_.contains(job_.find_host(rank)) || is_only_fault_a_host_pause());
-  }
-
   // Under kSurvivors the commit index can exceed what a member has prepared, and only the loss of the repair host
   // may prevent the repair.
   [[nodiscard]] bool can_reach_commit_index() const {
@@ -226,6 +224,9 @@ class OutcomeChecker {
   }
 
   [[nodiscard]] bool are_faults_transient() const {
+    if (!has_loss_ && history_.faults.size() == 1 && history_.faults.front().fault.kind <= FaultKind::kHost) {
+      return history_.faults.front().fault.duration_ns <= settings_.timeout_ns / 8;
+    }
     return script_.loss_percent == 0 && std::ranges::all_of(history_.faults, [&](const FaultRecord& record) {
              return record.fault.kind != FaultKind::kInterrupt && record.fault.duration_ns <= settings_.timeout_ns / 16;
            });
@@ -255,6 +256,10 @@ class OutcomeChecker {
 
 void check_outcomes(const Job& job, const EpochScript& script, const History& history) {
   OutcomeChecker(job, script, history).check_all();
+}
+
+bool is_live(const Job& job, const EpochScript& script, const History& history, int rank) {
+  return OutcomeChecker(job, script, history).is_live(rank);
 }
 
 ValueChecker::ValueChecker(const Job& job) : job_(job) {

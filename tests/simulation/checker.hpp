@@ -33,6 +33,13 @@ class ValueChecker {
   std::map<int, std::uint64_t> batch_trees_;  // By owner.
 };
 
+inline bool is_unknown_outcome(StatusCode code) {
+  return code == StatusCode::kNoQuorum || code == StatusCode::kEvicted;
+}
+
+// Whether the faults of `history` guarantee that the host of `rank` reaches a quorum in time.
+bool is_live(const Job& job, const EpochScript& script, const History& history, int rank);
+
 // Promises 2 and 4, and progress.
 void check_outcomes(const Job& job, const EpochScript& script, const History& history);
 

@@ -44,12 +44,6 @@ void draw_layout(Random& random, int endpoint_count, protocol::EpochConfig& conf
   if ((first_rank + host_count) % 3 != 0) plan::assign_gateways(config.endpoints);
 }
 
-void set_timeout(protocol::EpochSettings& settings, Nanoseconds timeout_ns) {
-  settings.timeout_ns = timeout_ns;
-  settings.view_change_timeout_ns =
-      protocol::compute_view_change_timeout(timeout_ns, static_cast<Nanoseconds>(settings.costs.latency_ns));
-}
-
 void draw_settings(Random& random, protocol::EpochSettings& settings) {
   const Nanoseconds latency_ns = random.draw_one_of({5, 50, 300}) * kMicrosecond;
   settings.max_datagram_bytes = random.draw_one_of({1400U, 1400U, 9000U});
@@ -198,6 +192,12 @@ void draw_program_error(Random& random, const Job& job, EpochScript& script) {
 }
 
 }  // namespace
+
+void set_timeout(protocol::EpochSettings& settings, Nanoseconds timeout_ns) {
+  settings.timeout_ns = timeout_ns;
+  settings.view_change_timeout_ns =
+      protocol::compute_view_change_timeout(timeout_ns, static_cast<Nanoseconds>(settings.costs.latency_ns));
+}
 
 Job draw_job(std::uint64_t seed, int endpoint_count) {
   Random random(seed);

@@ -92,6 +92,9 @@ struct EpochScript {
   Bottleneck* bottleneck = nullptr;  // The run updates its counters.
 };
 
+// Sets the view change timeout too.
+void set_timeout(protocol::EpochSettings& settings, Nanoseconds timeout_ns);
+
 // `endpoint_count` 0 draws a small layout.
 Job draw_job(std::uint64_t seed, int endpoint_count);
 // Returns nullopt if the drawn defect does not apply to the job.

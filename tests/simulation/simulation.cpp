@@ -117,6 +117,19 @@ void simulate_seed(std::uint64_t seed, int endpoint_count, Coverage& coverage) {
   runner.run_checked_epoch(pause);
 }
 
+void simulate_pauses(std::uint64_t seed, Nanoseconds duration_ns, Coverage& coverage) {
+  Job job = draw_job(seed, 0);
+  set_timeout(job.config.settings, protocol::EpochSettings{}.timeout_ns);
+  JobRunner runner(job, coverage);
+  Random random(~seed);
+  EpochScript script = draw_fault_free_script(random, job);
+  const std::int64_t boundary_count = runner.run_checked_epoch(script).boundary_count;
+  for (const FaultKind kind : {FaultKind::kProcess, FaultKind::kAgent, FaultKind::kHost}) {
+    script.faults = {{kind, duration_ns, random.draw_between<std::int64_t>(0, boundary_count)}};
+    runner.run_checked_epoch(script);
+  }
+}
+
 bool uses_survivors(std::uint64_t seed) {
   const Job job = draw_job(seed, 0);
   return std::ranges::any_of(

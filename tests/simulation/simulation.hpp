@@ -16,6 +16,10 @@ using Coverage = std::map<std::string, std::int64_t>;
 // is paused beyond the timeout. `endpoint_count` 0 draws a small layout. Throws Violation.
 void simulate_seed(std::uint64_t seed, int endpoint_count, Coverage& coverage);
 
+// With the default timeout: a fault-free epoch, and one each in which a process, an agent or a host is paused for
+// `duration_ns` at a random boundary. Throws Violation.
+void simulate_pauses(std::uint64_t seed, Nanoseconds duration_ns, Coverage& coverage);
+
 // Whether the seed's small job has a call whose plan implements Agreement::kSurvivors.
 bool uses_survivors(std::uint64_t seed);
 

@@ -44,6 +44,18 @@ TEST(Simulation, AFaultAtAnyPointOfABatchKeepsAllPromises) {
   }
 }
 
+TEST(Simulation, APauseOf200MillisecondsFailsNoCall) {
+  constexpr std::int64_t kSeedCount = 400;
+  for (const std::uint64_t first_seed : {std::uint64_t{0}, kFirstBatchSeed}) {
+    Coverage coverage;
+    for (std::uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
+      simulate_pauses(seed, 200 * kMillisecond, coverage);
+    }
+    EXPECT_GT(coverage["faults"], 2 * kSeedCount);
+    EXPECT_EQ(coverage["status timeout"], 0);
+  }
+}
+
 TEST(Simulation, ThousandEndpointsKeepAllPromises) { EXPECT_GT(simulate_seeds(0, 2, 1000)["faults"], 0); }
 
 // These seeds are too rare for the quick set. Each exposed a defect (journal/simulator.md, second-faults.md).
