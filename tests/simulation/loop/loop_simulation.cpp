@@ -6,7 +6,6 @@
 #include <set>
 
 #include "generated_loop/runner.hpp"
-#include "protocol/view_change/timing.hpp"
 #include "simulation/agent_process.hpp"
 #include "simulation/checker.hpp"
 #include "simulation/loop/simulated_rank.hpp"
@@ -27,7 +26,8 @@ using TreeHashes = std::map<std::tuple<std::size_t, std::uint64_t, int>, std::ui
 
 struct FaultBudget {
   std::size_t epoch_count = 0;
-  std::int64_t boundary_count = 0;  // Of a run without faults.
+  std::int64_t boundary_count = 0;   // Of a run without faults.
+  std::optional<Fault> first_fault;  // Added to the first epoch.
 };
 
 Job draw_shared_lane_job(std::uint64_t seed) {
@@ -44,9 +44,7 @@ Job draw_shared_lane_job(std::uint64_t seed) {
 Job draw_loop_job(std::uint64_t seed) {
   Job job = seed >= kFirstSharedLaneSeed ? draw_shared_lane_job(seed) : draw_job(kFirstBatchSeed + seed, 0);
   protocol::EpochSettings& settings = job.config.settings;
-  settings.timeout_ns = kTimeoutNs;
-  settings.view_change_timeout_ns =
-      protocol::compute_view_change_timeout(kTimeoutNs, static_cast<Nanoseconds>(settings.costs.latency_ns));
+  set_timeout(settings, kTimeoutNs);
   settings.max_segment_bytes = protocol::EpochSettings{}.max_segment_bytes;
   return job;
 }
@@ -79,10 +77,13 @@ class ProgramRun final : private generated::RankEnvironment {
                                ? draw_faulty_script(random, job_, budget.boundary_count >> random.draw_index(4))
                                : draw_fault_free_script(random, job_);
       std::erase_if(script.faults, [](const Fault& fault) { return fault.kind == FaultKind::kInterrupt; });
+      if (epochs_.empty() && budget.first_fault) script.faults.push_back(*budget.first_fault);
       boundary_count += run_epoch(std::move(script)).boundary_count;
     }
     check_outcomes();
-    if (budget.epoch_count == 0 && epochs_.size() > 1) throw_violation("progress: a recovery without a fault");
+    if (budget.epoch_count == 0 && !budget.first_fault && epochs_.size() > 1) {
+      throw_violation("progress: a recovery without a fault");
+    }
     return boundary_count;
   }
 
@@ -128,23 +129,41 @@ class ProgramRun final : private generated::RankEnvironment {
     if (!rank.is_killed()) outcomes_[rank.get_rank()] = outcome;
   }
 
-  // A fault in the last call can leave some ranks without the outcome with which the others have exited.
-  void check_outcomes() {
+  // A rank lacks the outcome with which others have exited only if it is dead, or if it is not live and one of its
+  // calls in the last epoch has reported an unknown outcome.
+  [[nodiscard]] bool may_lack_outcome(int rank) const {
     const EpochRun& last = epochs_.back();
-    const bool has_fault = !last.epoch->history.faults.empty() || last.script.loss_percent > 0;
+    if (!ranks_[rank] || may_outcomes_differ()) return true;
+    return ranks_[rank]->has_unknown_outcome() && !is_live(last.job, last.script, last.epoch->history, rank);
+  }
+
+  // After a fault they may under kNone, and under kSurvivors if all ranks that have exited are on lost hosts.
+  [[nodiscard]] bool may_outcomes_differ() const {
+    const History& history = epochs_.back().epoch->history;
+    const Agreement agreement = job_.config.settings.plan.agreement;
+    if (agreement == Agreement::kNone) return !history.faults.empty() || epochs_.back().script.loss_percent > 0;
+    for (int rank = 0; rank < job_.get_rank_count(); ++rank) {
+      if (outcomes_[rank] && !std::ranges::binary_search(history.silent_hosts, job_.find_host(rank))) return false;
+    }
+    return agreement == Agreement::kSurvivors;
+  }
+
+  void check_outcomes() {
     const ProgramOutcome& first = **std::ranges::find_if(outcomes_, &std::optional<ProgramOutcome>::has_value);
     is_ambiguous_ = !has_identities_ && has_equal_configurations(program_) &&
                     first.status.message().find("give each loop its own output.identity") != std::string::npos;
     if (!first.status.ok() && !is_ambiguous_ && !generated::is_step_failure(first.status)) {
       throw_violation("progress: the job ended with " + first.describe());
     }
-    for (const std::optional<ProgramOutcome>& outcome : outcomes_) {
+    for (int rank = 0; rank < job_.get_rank_count(); ++rank) {
+      const std::optional<ProgramOutcome>& outcome = outcomes_[rank];
       // A restarted rank gets that refusal in an earlier loop than the others.
       if (is_ambiguous_ && outcome && outcome->status.message() == first.status.message()) continue;
-      if (outcome ? outcome->describe() != first.describe() : !has_fault) {
-        throw_violation(fmt::format("one outcome: '{}' and '{}'", first.describe(),
+      if (outcome ? outcome->describe() != first.describe() : !may_lack_outcome(rank)) {
+        throw_violation(fmt::format("one outcome: '{}', but on rank {} '{}'", first.describe(), rank,
                                     outcome ? outcome->describe() : "waits in recover()"));
       }
+      if (!outcome && ranks_[rank] && !may_outcomes_differ()) ++coverage_["ranks that end with an unknown outcome"];
     }
     coverage_["chained steps"] += static_cast<std::int64_t>(first.chained_step_count);
     coverage_["completed loops"] += static_cast<std::int64_t>(first.completed_loop_count);
@@ -252,6 +271,24 @@ void simulate_program_variants(const Job& job, std::uint64_t seed, Coverage& cov
 
 void simulate_loop_seed(std::uint64_t seed, Coverage& coverage) {
   simulate_program_variants(draw_loop_job(seed), seed, coverage);
+}
+
+void simulate_loop_ending(std::uint64_t seed, Coverage& coverage) {
+  constexpr int kBoundariesPerRank = 12;  // About those of the final barrier.
+  const Job job = draw_loop_job(seed);
+  const std::vector<ExpectedLoop> program = generated::generate_program(seed, job.get_rank_count(), {});
+  TreeHashes tree_hashes;
+  Random random(~seed);
+  // Each run equals the fault-free one until its fault.
+  const auto run_program = [&](const FaultBudget& budget) {
+    Random run_random(seed);
+    return ProgramRun(job, program, tree_hashes, coverage, /*has_identities=*/true).run_to_exit(run_random, budget);
+  };
+  const std::int64_t boundary_count = run_program({});
+  for (const FaultKind kind : {FaultKind::kProcess, FaultKind::kAgent, FaultKind::kHost, FaultKind::kPartition}) {
+    const std::int64_t index = boundary_count - 1 - random.draw_index(kBoundariesPerRank * job.get_rank_count());
+    run_program({.first_fault = Fault{kind, random.draw_one_of({kNever, 2 * kTimeoutNs}), index}});
+  }
 }
 
 void simulate_chained_loop_seed(std::uint64_t seed, Coverage& coverage) {

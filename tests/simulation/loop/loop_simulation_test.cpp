@@ -34,6 +34,12 @@ TEST(LoopSimulationSeeds, LanesOfSeveralRanksEqualTheSequentialProgramOrFailAlik
   EXPECT_GT(coverage["broken promises"], 0);
 }
 
+TEST(LoopSimulationSeeds, AFaultInTheLastCallsLeavesNoLiveRankWithoutTheOutcome) {
+  Coverage coverage;
+  for (std::uint64_t seed = 0; seed < kSeedsPerTest; ++seed) simulate_loop_ending(seed, coverage);
+  EXPECT_GT(coverage["ranks that end with an unknown outcome"], 0);
+}
+
 TEST(LoopSimulationSeeds, ACostlyApplyInTheLastBatchesCausesNoTimeout) {
   Coverage coverage;
   for (const std::uint64_t seed : {1001928, 1012188, 1022034}) EXPECT_NO_THROW(simulate_loop_seed(seed, coverage));

@@ -7,7 +7,10 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   rankscan::simulation::SeedSweep sweep(app, "The first seed");
   bool forces_chaining = false;
   app.add_flag("--chained", forces_chaining, "Chain the carry wherever a plan exists");
+  bool is_ending_only = false;
+  app.add_flag("--endings", is_ending_only, "Inject one fault into the last calls of each run")->excludes("--chained");
   CLI11_PARSE(app, argument_count, arguments);
+  if (is_ending_only) return sweep.run_seeds(rankscan::simulation::simulate_loop_ending);
   return sweep.run_seeds(forces_chaining ? rankscan::simulation::simulate_chained_loop_seed
                                          : rankscan::simulation::simulate_loop_seed);
 }

@@ -5,6 +5,7 @@
 #include "base/assert.hpp"
 #include "rank/rank_epoch.hpp"
 #include "simulation/agent_process.hpp"
+#include "simulation/checker.hpp"
 #include "system/clock.hpp"
 #include "system/coarse_clock.hpp"
 
@@ -73,11 +74,14 @@ std::unique_ptr<EngineProcess> SimulatedRank::join_epoch(Epoch& epoch, int rank,
   start_time_ = start_time;
   state_ = State::kRunning;
   has_new_epoch_ = true;
+  has_unknown_outcome_ = false;
   return process;
 }
 
 // A program runs after the end of its epoch only to unwind its stack.
 bool SimulatedRank::is_killed() const { return epoch_->scheduler.is_stopping(); }
+
+void SimulatedRank::record_status(const Status& status) { has_unknown_outcome_ |= is_unknown_outcome(status.code()); }
 
 int SimulatedRank::get_rank() const { return process_->get_rank(); }
 
@@ -135,7 +139,10 @@ Provisional KillableEngine::read_value(protocol::PendingCall& pending) {
 }
 
 Status KillableEngine::complete(protocol::PendingCall& pending) {
-  return current_rank->is_killed() ? make_killed_status() : RankEngine::complete(pending);
+  if (current_rank->is_killed()) return make_killed_status();
+  const Status status = RankEngine::complete(pending);
+  current_rank->record_status(status);
+  return status;
 }
 
 void KillableEngine::advance_calls(Nanoseconds now) {

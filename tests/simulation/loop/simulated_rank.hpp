@@ -26,8 +26,11 @@ class SimulatedRank {
   [[nodiscard]] State get_state() const { return state_; }
   // Nothing that the program does afterwards counts.
   [[nodiscard]] bool is_killed() const;
+  // Whether a call of the latest epoch has returned kNoQuorum or kEvicted.
+  [[nodiscard]] bool has_unknown_outcome() const { return has_unknown_outcome_; }
 
   // For the program's fiber.
+  void record_status(const Status& status);
   [[nodiscard]] int get_rank() const;
   [[nodiscard]] Nanoseconds get_time() const;
   [[nodiscard]] protocol::SharedRegion get_region() const;
@@ -49,6 +52,7 @@ class SimulatedRank {
   Nanoseconds start_time_ = 0;
   State state_ = State::kAwaitingEpoch;
   bool has_new_epoch_ = false;
+  bool has_unknown_outcome_ = false;
 };
 
 }  // namespace rankscan::simulation
