@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple, Optional
 
-from mutations import CALL_MUTATIONS, CHAIN_MUTATIONS, LOOP_MUTATIONS, MEMBERSHIP_MUTATIONS, Mutation
+from mutations import CALL_MUTATIONS, CHAIN_MUTATIONS, LOOP_MUTATIONS, MEMBERSHIP_MUTATIONS, TEST_MUTATIONS, Mutation
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 SOURCE_DIRECTORY = PROJECT_DIRECTORY / "src"
@@ -41,6 +41,9 @@ SIMULATORS = [
               r"seed (?P<seed>\d+): violated: (?P<property>.*)"),
     Simulator("loop_simulator", LOOP_MUTATIONS, (0, 100_000_000), 20, LOOP_VIOLATION_PATTERN),
     Simulator("loop_simulator", CHAIN_MUTATIONS, (0,), 20, LOOP_VIOLATION_PATTERN, ("--chained",)),
+    # A test ignores the options for seeds, so it runs once.
+    *(Simulator(target, [mutation], (0,), sys.maxsize, r"\[  FAILED  \] (?P<property>\S+)", (f"--gtest_filter={test}",))
+      for target, test, mutation in TEST_MUTATIONS),
 ]
 
 
@@ -124,7 +127,7 @@ def run_seeds(simulator: Simulator, program: Path, first_seed: int) -> Optional[
     result = subprocess.run([*command, *simulator.options], capture_output=True, text=True, check=False,
                             timeout=RUN_TIMEOUT_S)
     if match := re.search(simulator.violation_pattern, result.stdout):
-        return f"{match['property']}, seed {match['seed']}"
+        return match["property"] + (f", seed {match['seed']}" if "seed" in match.groupdict() else "")
     return f"assertion, seeds from {first_seed}" if "assertion" in result.stderr else None
 
 

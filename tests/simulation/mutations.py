@@ -1,4 +1,4 @@
-"""Deliberate defects of the production code. check_mutations.py requires that a simulator finds each."""
+"""Deliberate defects of the production code. check_mutations.py requires that a simulator or a test finds each."""
 
 from typing import NamedTuple
 
@@ -86,8 +86,6 @@ MEMBERSHIP_MUTATIONS = [
     Mutation("returned-host-has-no-vote", "membership/formation_coordinator.cpp",
              "entry.response.role != HostRole::kSpare", "false"),
     Mutation("idle-voters-move-running-ranks", "membership/formation_coordinator.cpp", "!has_epoch_ended_", "false"),
-    Mutation("idle-voters-end-a-running-job", "membership/formation_coordinator.cpp",
-             "has_epoch_ended_ ||", "true ||"),
     Mutation("new-job-ignores-the-old", "membership/earlier_jobs.cpp", "is_forced = false", "is_forced = true"),
     Mutation("minority-ends-a-job", "membership/earlier_jobs.cpp", "membership.is_quorum(is_included)", "true"),
     Mutation("later-launcher-inherits-the-outcome", "membership/formation_end.cpp", "has_taken_part ?", "true ?"),
@@ -129,4 +127,28 @@ CHAIN_MUTATIONS = [
     Mutation("chain-ignores-the-previous-batch", "../loop/chained_batch.cpp", "follows_accepted_steps()", "true"),
     Mutation("chained-carries-are-released-early", "../loop/lane_leader.cpp",
              "if (!signals.needs_verdict) carry_.release", "carry_.release"),
+]
+
+# No seed of a simulator finds these. Each entry has a test program, the test that must fail, and the defect.
+TEST_MUTATIONS = [
+    ("protocol_tests", "MailboxTest.ALateDuplicateKeepsTheMessagesOfALaterExecution",
+     Mutation("late-duplicate-resets-an-inbox", "messaging/mailbox.cpp",
+              "if (header.key.execution < inbox.execution) return {};",
+              "if (header.key.execution < inbox.execution) reset_inbox(inbox, header.key.execution);")),
+    ("protocol_tests", "ComposeProposal.CommitIndexStaysBelowTheInvalidExecutionOfASecondaryCause",
+     Mutation("commit-index-ignores-invalid-execution", "view_change/proposal.cpp", "reports_.invalid_execution}",
+              "Cause().invalid_execution}")),
+    ("protocol_tests", "ViewChange.PauseDoesNotConsumeTheViewChangeTimeout",
+     Mutation("pause-consumes-view-change-timeout", "view_change/view_change.cpp", "kMaxCreditedIntervalCount = ",
+              "kMaxCreditedIntervalCount = 1'000'000 * ")),
+    ("protocol_tests", "DecidedLane.SendsNoConfirmationOfTheCommitIndex",
+     Mutation("decided-lane-confirms", "engine/lane_executor.cpp", "if (is_confirmed) break;", "")),
+    ("protocol_tests", "JobEnd.AStoppedLearnerAndIdleVotersDoNotEndAJobWhoseRanksMayRun",
+     Mutation("idle-voters-end-a-running-job", "membership/formation_coordinator.cpp",
+              "(has_epoch_ended_ || summary_", "(true || summary_")),
+    ("protocol_tests", "JobEnd.ALearnersFailureDoesNotSpreadInAJobWhoseRanksMayRun",
+     Mutation("learner-fails-a-running-job", "membership/formation_coordinator.cpp",
+              "is_member_recent || !has_epoch_ended_", "is_member_recent")),
+    ("membership_tests", "Takeover.AHostWithoutAVoteDoesNotJoinADeadJobThroughASpare",
+     Mutation("spare-passes-on-a-dead-job", "membership/formation_start.cpp", "!has_vote &&", "false &&")),
 ]

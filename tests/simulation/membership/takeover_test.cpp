@@ -42,8 +42,23 @@ TEST_P(SeededFaults, ViolateNoProperty) {
 
 INSTANTIATE_TEST_SUITE_P(Takeover, SeededFaults, testing::Range<std::uint64_t>(1, 301, kSeedsPerTest));
 
-// In this scenario, spares outlive a job whose hosts have all lost their state and begun another job.
-TEST(Takeover, SparesOfADeadJobDoNotKeepAReturnedHostFromTheRunningJob) { EXPECT_NO_THROW(run_fault_scenario(6497)); }
+TEST(Takeover, AHostWithoutAVoteDoesNotJoinADeadJobThroughASpare) {
+  constexpr std::uint16_t kSparePort = 100;
+  SimulatedJob job(make_replay_settings(3), {});
+  job.start_host({kFirstSpareHostId, kSparePort});
+  job.start_all_hosts();
+  ASSERT_TRUE(job.run_until_step());
+  job.run_for(kSecondNs);
+  const std::uint64_t dead_job_id = job.get_latest_membership()->job_id;
+  for (const int host_id : {0, 1, 2}) job.kill_host(SimulatedJob::get_port(host_id));
+  // The spare queries the addresses of the lost hosts, which return without their state.
+  job.start_host(1);
+  job.run_for(20 * kSecondNs);
+  ASSERT_EQ(job.get_hosts().at(kSparePort)->get_membership()->job_id, dead_job_id);
+  EXPECT_EQ(job.get_hosts().at(SimulatedJob::get_port(1))->get_membership(), nullptr);
+  for (const int host_id : {0, 2}) job.start_host(host_id);
+  EXPECT_TRUE(job.run_until_step());
+}
 
 // In this scenario, a host gets a stop request while the first membership is on its way to it.
 TEST(Takeover, AStopDuringTheFirstMembershipDoesNotFailTheJob) { EXPECT_NO_THROW(run_fault_scenario(2007983)); }

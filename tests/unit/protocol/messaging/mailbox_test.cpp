@@ -40,6 +40,15 @@ TEST_F(MailboxTest, OnlyALaterExecutionOfTheSameSenderAndRoundOvertakesAMessage)
   EXPECT_TRUE(get_mailbox().has_later_message(missing));
 }
 
+TEST_F(MailboxTest, ALateDuplicateKeepsTheMessagesOfALaterExecution) {
+  const MessageKey earlier{.execution = 1, .sender = 1};
+  const MessageKey later{.execution = 5, .sender = 1};
+  ASSERT_TRUE(store_message(earlier, 8));
+  ASSERT_TRUE(store_message(later, 8));
+  EXPECT_FALSE(store_message(earlier, 8));
+  EXPECT_NE(get_mailbox().find(later), nullptr);
+}
+
 TEST_F(MailboxTest, NeedlessRetransmissionOfALongMessageDelaysGapRequestsUntilExecutionsPass) {
   const Nanoseconds base_delay = get_gap_delay();
   ASSERT_TRUE(store_message({.execution = 1}, kFragmentBytes));
