@@ -38,6 +38,8 @@ be able to fail the job. Fetching the books from another host would need a TCP p
 
 After the outcome, a termination signal takes effect 2 s late. Ignoring it would make a launcher with a blocked output unkillable.
 
+The agent first crashed when it read the summary: it does not inherit the launcher's mapping of the monitor, and must open it.
+
 ## Costs
 
 - The ranks stay alive during `--verify`, and a stop during it gives 143. `--resume` then repeats only the verification.

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <climits>
 #include <csignal>
+#include <memory>
 #include <mutex>
 #include <string>
 
@@ -75,8 +76,8 @@ void write_log_line(std::string_view line) {
 
 void enable_log_backlog() {
   backlog = new Backlog;
-  // Another thread may hold the mutex during a fork.
-  ::pthread_atfork(nullptr, nullptr, [] { backlog = new Backlog; });
+  // Another thread may hold the mutex during a fork, and the child must not allocate.
+  ::pthread_atfork(nullptr, nullptr, [] { std::construct_at(backlog); });
 }
 
 void flush_log_backlog(Nanoseconds timeout_ns) {

@@ -118,6 +118,22 @@ TEST_F(ReplayOutcome, AClosingFileThatOneHostCannotWriteFailsAllHosts) {
   expect_exit_status({1, 2}, 1);
 }
 
+// A resume of a complete run reads no event, so only the verification meets the damage.
+TEST_F(ReplayOutcome, AVerificationThatFailsOnOneHostFailsAllHostsBeforeAnyClosingFile) {
+  const std::filesystem::path shards = get_path(0, "shards");
+  ASSERT_EQ(run_rankscan("convert --generate 60000 --steps 20 -n 6", {shards}).exit_status, 0);
+  const std::string input = "--steps 20 --trades " + shards.string();
+  for (int host = 0; host < kHostCount; ++host) start_host(host, "", input);
+  expect_exit_status({0, 1, 2}, 0);
+  for (int host = 0; host < kHostCount; ++host) ASSERT_TRUE(std::filesystem::remove(get_closing_path(host)));
+  corrupt_file(shards / "shard-00003", 8192);
+
+  for (int host = 0; host < kHostCount; ++host) start_host(host, host == 1 ? "--resume --verify" : "--resume", input);
+  ASSERT_TRUE(wait_for_log(0, "shard-00003"));
+  expect_exit_status({0, 1, 2}, 1);
+  for (int host = 0; host < kHostCount; ++host) EXPECT_FALSE(std::filesystem::exists(get_closing_path(host)));
+}
+
 TEST_F(ReplayOutcome, ABlockedClosingFileFailsAllHostsAtTheIoTimeout) {
   start_blocked_job("--io-timeout 5s");
   ASSERT_TRUE(wait_for_log(2, "has blocked for 5s (--io-timeout)"));
