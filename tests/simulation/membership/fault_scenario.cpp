@@ -45,7 +45,7 @@ bool has_connected_majority(SimulatedJob& job, const SimulatedHost& host) {
   return std::ranges::all_of(memberships, [&](const Membership& membership) {
     Membership remainder = membership;
     std::erase_if(remainder.hosts, std::not_fn(is_connected));
-    return remainder.has_required_node_ranks() && membership.find_host(host.get_peer().host_id) &&
+    return has_node_majority_if_needed(remainder) && membership.find_host(host.get_peer().host_id) &&
            membership.can_choose_successor(is_connected) && std::ranges::any_of(membership.hosts, is_connected) &&
            (membership.settings.takeover_after_ns != kNever || std::ranges::all_of(membership.hosts, is_connected));
   });

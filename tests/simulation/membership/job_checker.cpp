@@ -2,6 +2,14 @@
 
 namespace rankscan::protocol {
 
+bool has_node_majority_if_needed(const Membership& membership) {
+  const int host_count = membership.settings.host_count;
+  const auto node_count =
+      std::ranges::count_if(membership.hosts, [&](const Peer& peer) { return peer.host_id < host_count; });
+  return !membership.settings.needs_node_majority || 2 * node_count > host_count ||
+         (2 * node_count == host_count && membership.hosts.front().host_id == 0);
+}
+
 void JobChecker::record_agent(Nanoseconds now, std::uint64_t launcher_id, std::uint64_t incarnation,
                               const DurableState& state) {
   launch_times_.try_emplace(launcher_id, now);
@@ -16,12 +24,7 @@ void JobChecker::record_membership(const Membership& membership) {
                  "each generation has one membership");
   check_property(!job.outcome, "no membership follows the outcome");
   check_property(std::ssize(membership.list_rank_hosts()) == rank_count_, "each rank has one host");
-  const int host_count = membership.settings.host_count;
-  const auto node_count =
-      std::ranges::count_if(membership.hosts, [&](const Peer& peer) { return peer.host_id < host_count; });
-  check_property(!membership.settings.needs_node_majority || 2 * node_count > host_count ||
-                     (2 * node_count == host_count && membership.hosts.front().host_id == 0),
-                 "a job that needs a majority of the node ranks has one");
+  check_property(has_node_majority_if_needed(membership), "a job that needs a majority of the node ranks has one");
 }
 
 void JobChecker::record_store(const DurableState& state) {

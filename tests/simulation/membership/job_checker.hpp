@@ -19,6 +19,9 @@ struct StatelessRestart : std::runtime_error {
   StatelessRestart() : std::runtime_error("hosts without any state have started a second job") {}
 };
 
+// The rule of JobSettings::needs_node_majority, written independently of Membership::has_required_node_ranks.
+bool has_node_majority_if_needed(const Membership& membership);
+
 class JobChecker {
  public:
   struct JobRecord {

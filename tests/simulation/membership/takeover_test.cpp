@@ -33,11 +33,18 @@ constexpr std::uint64_t kSeedsPerTest = 30;
 using SeededFaults = testing::TestWithParam<std::uint64_t>;
 
 TEST_P(SeededFaults, ViolateNoProperty) {
-  std::uint64_t takeover_count = 0;
+  ScenarioCounts total;
   for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
-    ASSERT_NO_THROW(takeover_count += run_fault_scenario(seed).takeover_count) << "seed " << seed;
+    ScenarioCounts counts;
+    ASSERT_NO_THROW(counts = run_fault_scenario(seed)) << "seed " << seed;
+    total.takeover_count += counts.takeover_count;
+    total.majority_count += counts.majority_count;
+    total.forced_job_count += counts.forced_job_count;
   }
-  EXPECT_GT(takeover_count, kSeedsPerTest);
+  EXPECT_GT(total.takeover_count, kSeedsPerTest);
+  // The liveness checks have exemptions, which must not cover most seeds.
+  EXPECT_GT(total.majority_count, kSeedsPerTest / 3);
+  EXPECT_LT(total.forced_job_count, kSeedsPerTest / 3);
 }
 
 INSTANTIATE_TEST_SUITE_P(Takeover, SeededFaults, testing::Range<std::uint64_t>(1, 301, kSeedsPerTest));
