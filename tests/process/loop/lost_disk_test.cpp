@@ -48,6 +48,10 @@ class LostDisk : public testing::Test {
                        };
                        EXPECT_EQ(run_on_loop(communicator, program, options, observe_call).result, expected.result);
                      });
+    check_resumed_run(records);
+  }
+
+  void check_resumed_run(const Records& records) {
     for (const auto& entry : records) {
       if (!entry.second.empty()) folding_ranks.push_back(entry.first);
     }
@@ -77,6 +81,23 @@ class LostDisk : public testing::Test {
 
 TEST_F(LostDisk, OnlyItsRanksAndTheirPredecessorFoldAgain) {
   resume_without({"2"});
+  EXPECT_THAT(folding_ranks, testing::ElementsAre(5, 6, 7, 8));
+}
+
+TEST_F(LostDisk, ALaterLoopOfTheSameJobRepairsIt) {
+  const auto run_rank = [&](Communicator& communicator) {
+    const StepLoopOptions options = make_options(communicator);
+    EXPECT_EQ(run_on_loop(communicator, program, options).result, expected.result);
+    if (communicator.rank() == 0) std::filesystem::remove_all(root / "2");
+    communicator.barrier().throw_if_failed();
+    program.repairs_output = true;
+    bool has_folded = false;
+    const auto observe_call = [&](Callback callback) {
+      if (callback == Callback::kFold && !std::exchange(has_folded, true)) print_record("fold");
+    };
+    EXPECT_EQ(run_on_loop(communicator, program, options, observe_call).result, expected.result);
+  };
+  check_resumed_run(run_on_ranks(fmt::format("-n {} --virtual-nodes 4 --timeout 30s", kRankCount), run_rank));
   EXPECT_THAT(folding_ranks, testing::ElementsAre(5, 6, 7, 8));
 }
 
