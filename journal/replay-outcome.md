@@ -42,6 +42,8 @@ The agent first crashed when it read the summary: it does not inherit the launch
 
 ## Costs
 
+- On 4 shared cores, `-n 64 --virtual-nodes 4 --generate 50000000` took 329, 396 and 401 ms before, and 351, 352 and 398 ms after. With
+  `--verify` it took 1,155, 1,259 and 1,404 ms before, and 1,286, 1,502 and 1,589 ms after. Those runs include the wait for the declaration.
 - The ranks stay alive during `--verify`, and a stop during it gives 143. `--resume` then repeats only the verification.
 - A host without ranks that has a local `--closing` path spends a sequential replay. With only a share of the shards it exits with 1.
 - A host that is cut off just after its last step exits with 1, where it used to trust its own result.
