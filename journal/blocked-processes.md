@@ -34,4 +34,4 @@ the pipe only then. No signal can end it.
 A rank that hangs before `connect()` or after its last call is awaited without a limit, if no other rank waits for it. Seen from
 outside, `sleep 600; program` and a deadlock are the same for 600 s, and so are a long report and an endless loop. Any deadline
 would kill correct programs, and a false kill there loses work that no recovery repeats. The caller knows the limit, and can put
-`timeout` around the program. `KnownIssueJobEnd.ARankThatHangsAfterItsLastCallIsAwaitedWithoutALimit` shows the case.
+`timeout` around the program. `KnownIssueJobEnd.*` shows both cases.
