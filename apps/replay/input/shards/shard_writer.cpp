@@ -192,36 +192,43 @@ void link_host_directories(const std::filesystem::path& directory, ShardManifest
   }
 }
 
+// Returns the path of a marker file, which excludes other conversions until the caller removes it.
+std::filesystem::path lock_empty_directory(const std::filesystem::path& directory) {
+  if (std::filesystem::is_empty(directory)) {
+    std::filesystem::path marker_path = directory / "incomplete";
+    std::ignore = File::create_new(marker_path);
+    // Another conversion may have run to its end since the first check.
+    if (std::distance(std::filesystem::directory_iterator(directory), {}) == 1) return marker_path;
+    std::filesystem::remove(marker_path);
+  }
+  throw InputError(fmt::format("the directory {} is not empty", directory.string()));
+}
+
 // Calls write_files(shards), which returns the summary, and then completes or cleans the directory.
 template <typename WriteFiles>
 EventSummary fill_directory(const std::filesystem::path& directory, const ShardLayout& layout,
                             const ShardOptions& options, const WriteFiles& write_files) {
   const bool is_created = std::filesystem::create_directories(directory);
-  if (!std::filesystem::is_empty(directory)) {
-    throw InputError(fmt::format("the directory {} is not empty", directory.string()));
-  }
-  // Only one of two conversions into the same directory can create this file, so the clean-up removes only its own.
-  const std::filesystem::path marker_path = directory / "incomplete";
-  std::ignore = File::create_new(marker_path);
+  const std::filesystem::path marker_path = lock_empty_directory(directory);
   try {
     ShardManifest manifest{layout, options.host ? select_share(options, *options.host) : ShardSelection{}};
     manifest.summary = write_files(manifest.selection.list_shards(layout.shard_count));
     if (!options.host && options.host_count > 1) {
       link_host_directories(directory, manifest, options);
     }
-    std::filesystem::remove(marker_path);
     write_manifest(directory, manifest);
     sync_parent_directory(std::filesystem::canonical(directory));
+    std::filesystem::remove(marker_path);
     return manifest.summary;
   } catch (...) {
     std::error_code ignored;
     for (const auto& entry : std::filesystem::directory_iterator(directory, ignored)) {
       const std::string name = entry.path().filename();
-      if (name.starts_with("shard-") || name.starts_with("host-") || entry.path() == marker_path ||
-          entry.path() == get_manifest_path(directory)) {
+      if (name.starts_with("shard-") || name.starts_with("host-") || entry.path() == get_manifest_path(directory)) {
         std::filesystem::remove_all(entry.path(), ignored);
       }
     }
+    std::filesystem::remove(marker_path, ignored);
     if (is_created) {
       std::filesystem::remove(directory, ignored);
     }
