@@ -11,6 +11,7 @@
 #include "cli/prepared_input.hpp"
 #include "cli/replay_worker_command.hpp"
 #include "common/process_metrics.hpp"
+#include "replay/output/output_options.hpp"
 #include "replay/worker/final_tasks.hpp"
 #include "replay/worker/replay_monitor.hpp"
 #include "replay/worker/replay_report.hpp"
@@ -88,6 +89,7 @@ int run_replay(ReplayOptions options) {
   replay::ReplayConfig& config = options.config;
   config.is_blocking = options.commit == "blocking";
   config.closing_path = options.input.closing_path;
+  replay::create_directory_for_closing_file(config);
   const PreparedInput input(options.input, options.launch, config.is_verified, config);
 
   const replay::ReplayMonitor monitor;

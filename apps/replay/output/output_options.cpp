@@ -129,6 +129,17 @@ std::optional<std::uint64_t> read_resumed_step_count(const ReplayConfig& config)
   }
 }
 
+void create_directory_for_closing_file(const ReplayConfig& config) {
+  if (config.output_directory.empty() || config.closing_path.empty()) return;
+  const auto normalize_path = [](const std::string& path) {
+    return std::filesystem::absolute(path).lexically_normal();
+  };
+  const std::filesystem::path parent = normalize_path(config.closing_path).parent_path();
+  const std::filesystem::path output = normalize_path(config.output_directory);
+  if (std::ranges::mismatch(parent, output).in1 != parent.end() || std::filesystem::exists(parent)) return;
+  inspect_output_directory(config, std::nullopt, [](const storage::Directory& directory) { directory.create(); });
+}
+
 void prepare_resumed_output(const ReplayConfig& config, const EventSource& source) {
   if (!config.is_resumed) return;
   const Partition partition{source.get_event_count(), config.step_count, 1, source.is_generated()};

@@ -23,4 +23,7 @@ namespace rankscan::replay {
 // directory of format version 1, which the step loop would refuse. Throws std::runtime_error.
 void prepare_resumed_output(const ReplayConfig& config, const EventSource& source);
 
+// Creates the output directory ahead of the ranks if that also creates the directory of the closing file.
+void create_directory_for_closing_file(const ReplayConfig& config);
+
 }  // namespace rankscan::replay

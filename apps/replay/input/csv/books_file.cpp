@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/param.h>
 
 #include <algorithm>
 #include <cmath>
@@ -212,6 +213,17 @@ bool is_stream(const std::filesystem::path& path) {
   return std::filesystem::is_fifo(path) || std::filesystem::is_character_file(path);
 }
 
+// weakly_canonical alone stops at a link whose target does not exist.
+std::filesystem::path resolve_symbolic_links(const std::filesystem::path& path) {
+  std::filesystem::path target_path = std::filesystem::weakly_canonical(path);
+  for (int link_count = 0; std::filesystem::is_symlink(target_path); ++link_count) {
+    if (link_count == MAXSYMLINKS) throw std::system_error(ELOOP, std::generic_category(), path.string());
+    target_path =
+        std::filesystem::weakly_canonical(target_path.parent_path() / std::filesystem::read_symlink(target_path));
+  }
+  return target_path;
+}
+
 std::filesystem::path make_temporary_path(const std::filesystem::path& path) {
   std::random_device random;
   return fmt::format("{}.{:08x}{:08x}.tmp", path.string(), random(), random());
@@ -281,7 +293,7 @@ void check_books_file_destination(const std::filesystem::path& path) {
     return;
   }
   check_is_replaceable(path);
-  const std::filesystem::path temporary_path = make_temporary_path(std::filesystem::weakly_canonical(path));
+  const std::filesystem::path temporary_path = make_temporary_path(resolve_symbolic_links(path));
   std::ignore = File::create_new(temporary_path);
   std::filesystem::remove(temporary_path);
 }
@@ -293,7 +305,7 @@ void write_books_file(const std::filesystem::path& path, std::span<const NamedBo
     return;
   }
   check_is_replaceable(path);  // It may have been created during the replay.
-  const std::filesystem::path target_path = std::filesystem::weakly_canonical(path);
+  const std::filesystem::path target_path = resolve_symbolic_links(path);
   const std::filesystem::path temporary_path = make_temporary_path(target_path);
   File file = File::create_new(temporary_path);
   try {
