@@ -5,6 +5,8 @@
 #include <memory>
 
 #include "cli/worker_job.hpp"
+#include "common/worker_memory.hpp"
+#include "replay/input/binary/event_buffer.hpp"
 #include "replay/input/shards/shard_transfer.hpp"
 #include "replay/worker/replay_monitor.hpp"
 
@@ -24,6 +26,7 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--hosts", config.input.host_count);
   visit("--input-id", config.input.input_id);
   visit("--host-table", config.input.host_table);
+  visit("--manifest", config.input.manifest_file);
   visit("--input-timeout-ns", config.input_timeout_ns);
   visit("--steps", config.step_count);
   visit("--blocking", config.is_blocking);
@@ -45,10 +48,15 @@ void visit_fields(Options& options, Visitor&& visit) {
 int launch_replay_workers(const job::LaunchOptions& launch, replay::ReplayWorkerOptions options) {
   replay::ReplayConfig& config = options.config;
   std::optional<launcher::HostService> shard_service;
+  std::optional<apps::WorkerMemory> manifest_copy;
   if (launch.node_count > 0 && !config.input.trade_file.empty()) {
     // Another host may have the same events as shards, even if this one has them in one file.
     config.input_timeout_ns = job::get_recover_timeout(launch, true);
     if (std::filesystem::is_directory(config.input.trade_file)) {
+      const replay::File manifest = replay::File::open_for_reading(replay::get_manifest_path(config.input.trade_file));
+      const std::size_t byte_count = manifest.get_size();
+      replay::read_exactly(manifest, 0, {manifest_copy.emplace(byte_count).get_address(), byte_count});
+      config.input.manifest_file = manifest_copy->get_path();
       config.input.host_table =
           shard_service.emplace(replay::make_shard_handler(config.input.trade_file)).get_table_path();
     }

@@ -19,6 +19,7 @@ struct InputConfig {
   std::uint32_t host_count = 1;  // Affects only how far ranks read ahead.
   std::uint64_t input_id = 0;    // Of trade_file when the launcher checked it, or 0 for any.
   std::string host_table;        // The path of a job::HostTable, if shards may come from other hosts.
+  std::string manifest_file;     // With host_table: a copy of the shards' manifest, which outlives their disk.
 };
 
 struct ReplayConfig {

@@ -102,7 +102,14 @@ bool FinalTasks::verify_result(const Snapshot* result) {
       if (!is_equal) throw std::runtime_error("--verify: the result differs from that of the sequential replay");
     });
   }
-  return wait_for_all_hosts([&] { return !verification_.valid() || is_task_complete(verification_); });
+  return wait_for_all_hosts([&] {
+    try {
+      return !verification_.valid() || is_task_complete(verification_);
+    } catch (const RecoveryRequest&) {
+      verification_ = {};  // No host with a copy of a shard has answered, so the next attempt starts again.
+      throw;
+    }
+  });
 }
 
 bool FinalTasks::write_closing_file(const Snapshot* result, const EventSource& source) {

@@ -231,6 +231,39 @@ TEST_F(RemoteShards, CopiesThatAreDamagedAtDifferentEventsGiveTheResultWithoutAR
   EXPECT_EQ(result_["recovery_count"], 0);
 }
 
+TEST_F(RemoteShards, RanksRestartOnHostsThatHaveLostTheirDirectoryOrTheirManifest) {
+  convert_input(3, 3);
+  start_hosts();
+  wait_for_next_checkpoint(get_path("output"));
+  signal_rank(*hosts_.at(1), 1, SIGSTOP);  // It keeps the job from finishing before the fault.
+  std::filesystem::remove_all(get_share(1));
+  std::filesystem::resize_file(get_share(2) / "manifest", 10);
+  for (const int host : {1, 2}) signal_rank(*hosts_.at(host), host, SIGKILL);
+  expect_success();
+}
+
+TEST_F(RemoteShards, VerificationReadsAnotherCopyOfADamagedShard) {
+  convert_input(2, 2);
+  std::filesystem::remove(get_shard(0, 1));  // The shares are hard links.
+  std::filesystem::copy(get_shard(1, 1), get_shard(0, 1));
+  corrupt_file(get_shard(0, 1), 1'000'000);
+  start_hosts("--verify");
+  EXPECT_THAT(expect_success(), HasSubstr("host-0/shard-00001 is corrupt"));
+  EXPECT_EQ(result_["verified"], true);
+}
+
+TEST_F(RemoteShards, SharesOfGeneratedEventsWithOtherBookCountsAreNotCombined) {
+  const std::string opening_path = get_path("opening.csv");
+  run_replay("-n 1 --generate 100 --books 10", {"--closing", opening_path});
+  convert_input(2, 2, "--books 4");
+  std::filesystem::remove_all(get_share(1));
+  ASSERT_EQ(run_rankscan("convert -n 2 --nodes 2 --node-rank 1 --books 8 " + events_, {get_share(1)}).exit_status, 0);
+  start_hosts("--opening " + opening_path);
+  const ProcessResult result = hosts_.at(1)->wait();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("--books"));
+}
+
 TEST_F(RemoteShards, TheJobFailsWithoutWaitingIfEveryCopyIsDamaged) {
   convert_input(3, 3, "--copies 2");
   corrupt_file(get_shard(1, 1), 1'000'000);

@@ -26,8 +26,8 @@ ClusterShardReader::RemoteShard::RemoteShard(ClusterShardReader& reader, std::ui
                fetch_shard_events(reader.client_, reader.local_.get_manifest(), index, range, chunk, stop_token);
              }) {}
 
-ClusterShardReader::ClusterShardReader(std::filesystem::path directory, job::HostTable hosts)
-    : local_(std::move(directory)), client_(std::move(hosts)) {}
+ClusterShardReader::ClusterShardReader(std::filesystem::path directory, ShardManifest manifest, job::HostTable hosts)
+    : local_(std::move(directory), std::move(manifest)), client_(std::move(hosts)) {}
 
 void ClusterShardReader::prepare_reads(const ReadPlan& plan) {
   remote_shards_.clear();

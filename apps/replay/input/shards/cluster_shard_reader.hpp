@@ -13,7 +13,8 @@ namespace rankscan::replay {
 // A read throws RecoveryRequest if no host answers that may have its events, and InputError if all hosts lack them.
 class ClusterShardReader final : public EventReader {
  public:
-  ClusterShardReader(std::filesystem::path directory, job::HostTable hosts);
+  // `directory` need not exist.
+  ClusterShardReader(std::filesystem::path directory, ShardManifest manifest, job::HostTable hosts);
 
   [[nodiscard]] const EventSummary& get_summary() const noexcept override { return local_.get_summary(); }
   [[nodiscard]] std::optional<std::uint64_t> get_stored_step_count() const noexcept override {

@@ -205,7 +205,11 @@ ShardManifest read_manifest(const std::filesystem::path& directory) {
                     "--ranks`, or list the trade files themselves",
                     directory.string()));
   }
-  const File file = File::open_for_reading(get_manifest_path(directory));
+  return read_manifest_file(get_manifest_path(directory));
+}
+
+ShardManifest read_manifest_file(const std::filesystem::path& path) {
+  const File file = File::open_for_reading(path);
   const auto header = read_header<ManifestHeader>(file);
   const ShardLayout& layout = header.layout;
   if (layout.event_count > kMaxEventCount || layout.step_count - 1 >= kMaxStepCount ||

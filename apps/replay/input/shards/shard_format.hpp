@@ -117,5 +117,6 @@ struct OpenShard {
 // Creates the manifest and synchronises it, which completes the directory.
 void write_manifest(const std::filesystem::path& directory, const ShardManifest& manifest);
 [[nodiscard]] ShardManifest read_manifest(const std::filesystem::path& directory);
+[[nodiscard]] ShardManifest read_manifest_file(const std::filesystem::path& path);
 
 }  // namespace rankscan::replay

@@ -41,9 +41,9 @@ bool is_mostly_cached(const File& file) {
 
 }  // namespace
 
-ShardReader::ShardReader(std::filesystem::path directory)
+ShardReader::ShardReader(std::filesystem::path directory, ShardManifest manifest)
     : directory_(std::move(directory)),
-      manifest_(read_manifest(directory_)),
+      manifest_(std::move(manifest)),
       pattern_{manifest_.layout.shard_count, kMaxReaderEventCount / manifest_.layout.shard_count} {}
 
 std::optional<std::string> ShardReader::find_shard_error(std::uint32_t index) const {

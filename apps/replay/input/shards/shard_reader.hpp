@@ -19,7 +19,8 @@ namespace rankscan::replay {
 class ShardReader final : public EventReader {
  public:
   // Reads the manifest. A shard's header and size are checked when it is opened, and each event when it is read.
-  explicit ShardReader(std::filesystem::path directory);
+  explicit ShardReader(const std::filesystem::path& directory) : ShardReader(directory, read_manifest(directory)) {}
+  ShardReader(std::filesystem::path directory, ShardManifest manifest);
 
   [[nodiscard]] const EventSummary& get_summary() const noexcept override { return manifest_.summary; }
   [[nodiscard]] std::optional<std::uint64_t> get_stored_step_count() const noexcept override {

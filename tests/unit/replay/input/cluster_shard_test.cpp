@@ -67,7 +67,9 @@ class ClusterShardTest : public testing::Test {
   }
 
   [[nodiscard]] EventSource open_source() const {
-    return EventSource({.trade_file = get_path("local"), .host_table = table_.get_path()});
+    return EventSource({.trade_file = get_path("local"),
+                        .host_table = table_.get_path(),
+                        .manifest_file = get_manifest_path(get_path("local"))});
   }
 
   void expect_steps(EventSource& source, const Partition& partition, std::uint64_t rank, std::uint64_t first_step,
