@@ -24,6 +24,7 @@ struct RecordsOptions {
   std::uint64_t count = UINT64_MAX;
   bool is_binary = false;
   bool is_check = false;
+  bool expects_complete_run = false;
 };
 
 std::vector<std::size_t> find_books(const std::vector<std::string>& labels, const std::string& name) {
@@ -59,13 +60,17 @@ std::vector<bool> select_books(const RecordsOptions& options, const replay::Book
   return matches_both;
 }
 
+void report_unfinished_run(const RecordsOptions& options, const replay::RecordReader& reader) {
+  const std::uint64_t step = reader.get_snapshot().step;
+  if (step == reader.get_step_count()) return;
+  const std::string message =
+      fmt::format("the run is unfinished; {} of its {} steps are saved", step, reader.get_step_count());
+  if (options.expects_complete_run) throw std::runtime_error(message);
+  print_diagnostic(message);
+}
+
 void print_records(const RecordsOptions& options, replay::RecordReader& reader) {
-  const replay::Snapshot& snapshot = reader.get_snapshot();
-  const std::vector<bool> is_selected = select_books(options, reader.get_labels(), snapshot.books.size());
-  if (snapshot.step < reader.get_step_count()) {
-    print_diagnostic(
-        fmt::format("the run is unfinished; {} of its {} steps are saved", snapshot.step, reader.get_step_count()));
-  }
+  const std::vector<bool> is_selected = select_books(options, reader.get_labels(), reader.get_snapshot().books.size());
   const replay::RecordCsvFormatter formatter(reader.get_labels());
   std::string text = options.is_binary ? "" : formatter.get_header();
   reader.skip_records(options.offset);
@@ -104,6 +109,7 @@ void add_records_command(CLI::App& app) {
       ->required()
       ->check(CLI::ExistingDirectory);
   CLI::Option* check = command->add_flag("--check", options->is_check, "Only check all records against the digest");
+  command->add_flag("--expect-complete", options->expects_complete_run, "Fail unless all steps of the run are saved");
   command->add_option("--book", options->books, "Print only the books with this symbol, or else this index; repeatable")
       ->allow_extra_args(false)
       ->excludes(check);
@@ -121,6 +127,7 @@ void add_records_command(CLI::App& app) {
     const std::vector<std::filesystem::path> directories(options->directories.begin(), options->directories.end());
     if (options->is_check) replay::flush_output_directories(directories);
     replay::RecordReader reader(directories);
+    report_unfinished_run(*options, reader);
     options->is_check ? check_records(reader) : print_records(*options, reader);
   });
 }

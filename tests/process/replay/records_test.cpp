@@ -1,6 +1,7 @@
 // The columns and filters of `rankscan records`.
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "replay/replay_job.hpp"
@@ -42,6 +43,20 @@ TEST_F(RecordsCommand, FiltersBySymbolIndexAndAccount) {
   expect_rows(" --book ACME --offset 1 --count 1", {2});
   expect_rows(" --offset 9", {});
   EXPECT_EQ(run_rankscan("records --binary --book 0", {output_directory}).standard_output.size(), 2 * 64);
+}
+
+TEST_F(RecordsCommand, ConfirmsOnlyACompleteRun) {
+  EXPECT_EQ(run_rankscan("records --check --expect-complete", {output_directory}).exit_status, 0);
+  const std::filesystem::path stopped_directory = directory.get_path() / "stopped";
+  Subprocess replay(make_rankscan_command("replay -n 2 --generate 1000 --steps 16000000 --window 1",
+                                          {"--checkpoint-interval", "20ms", "--output", stopped_directory}));
+  wait_for_next_checkpoint(stopped_directory);
+  ::kill(replay.get_pid(), SIGTERM);
+  ASSERT_EQ(replay.wait().exit_status, 128 + SIGTERM);
+  EXPECT_THAT(run_rankscan("records --check", {stopped_directory}).standard_error, HasSubstr("the run is unfinished"));
+  const ProcessResult result = run_rankscan("records --check --expect-complete", {stopped_directory});
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("the run is unfinished"));
 }
 
 TEST_F(RecordsCommand, RefusesAnUnknownBookOrAccount) {
