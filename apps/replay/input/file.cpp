@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -20,6 +21,17 @@ namespace {
 
 [[noreturn]] void throw_file_error(const char* action, const std::string& name, std::int64_t error = errno) {
   throw std::system_error(static_cast<int>(error), std::generic_category(), fmt::format("cannot {} {}", action, name));
+}
+
+// The kernel reports every page as resident if this user may not write the file, which then gets buffered reads.
+bool is_page_resident(int descriptor, std::uint64_t offset) {
+  const auto page_offset = static_cast<off_t>(offset - offset % static_cast<std::uint64_t>(::getpagesize()));
+  void* const page = ::mmap(nullptr, 1, PROT_READ, MAP_SHARED, descriptor, page_offset);
+  if (page == MAP_FAILED) return false;
+  unsigned char residency = 0;
+  ::mincore(page, 1, &residency);
+  ::munmap(page, 1);
+  return (residency & 1U) != 0;
 }
 
 // Repeats transfer(byte count so far) until `size` bytes are transferred or it returns 0.
@@ -123,8 +135,9 @@ bool File::is_cached(std::uint64_t offset) const noexcept {
   const iovec vector{&byte, 1};
   ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);  // A miss must not start read-ahead.
   const bool is_read = ::preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT) == 1;
+  const bool is_unsupported = !is_read && errno == EOPNOTSUPP;  // As on overlayfs and tmpfs.
   ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_NORMAL);
-  return is_read;
+  return is_unsupported ? is_page_resident(descriptor_.get(), offset) : is_read;
 }
 
 void File::try_direct_reads() noexcept {
