@@ -1,6 +1,9 @@
 #include "transport/request_server.hpp"
 
 #include <fcntl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -10,7 +13,7 @@
 
 #include "base/assert.hpp"
 #include "system/clock.hpp"
-#include "system/polling.hpp"
+#include "system/timespec.hpp"
 
 namespace rankscan::transport {
 namespace {
@@ -18,12 +21,18 @@ namespace {
 constexpr Nanoseconds kIdleTimeoutNs = 60'000'000'000;
 // A client has this long to send its first request, or to take a reply, before another may replace it.
 constexpr Nanoseconds kEvictionDelayNs = 1'000'000'000;
+constexpr Nanoseconds kGreetingTimeoutNs = 2'000'000'000;
+constexpr std::size_t kMaxPendingConnectionCount = 256;
 constexpr std::chrono::milliseconds kRetryInterval{10};
 constexpr std::size_t kMaxRefusalBytes = 1024;
 
 // The last byte of a reply.
 constexpr std::byte kResult{0};
 constexpr std::byte kRefusal{1};
+
+void set_socket_option(int socket, int level, int name, int value) {
+  ::setsockopt(socket, level, name, &value, sizeof value);
+}
 
 std::vector<std::byte> make_reply(const RequestHandler& handle_request, Bytes request) {
   std::vector<std::byte> reply;
@@ -68,16 +77,50 @@ RequestServer::~RequestServer() {
 }
 
 void RequestServer::accept_connections(const std::stop_token& stop_token) {
+  // The kernel keeps a silent connection for a second, so a client's greeting usually arrives before its acceptance.
+  set_socket_option(listener_.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);
   while (!stop_token.stop_requested()) {
-    if (!wait_until_readable(listener_.get(), kNever)) continue;
-    wait_for_free_connection(stop_token);
-    FileDescriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
-    if (socket.is_open()) {
-      start_connection(std::move(socket));
-    } else {
-      // The listener stays readable while there is no free descriptor.
-      std::this_thread::sleep_for(kRetryInterval);
+    std::vector<pollfd> entries;
+    entries.reserve(pending_connections_.size() + 1);
+    for (const PendingConnection& pending : pending_connections_) entries.push_back({pending.socket.get(), POLLIN});
+    entries.push_back({listener_.get(), POLLIN});
+    const Nanoseconds now = get_monotonic_time();
+    const timespec timeout = to_timespec(pending_connections_.empty() ? 0 : pending_connections_[0].deadline - now);
+    if (::ppoll(entries.data(), entries.size(), pending_connections_.empty() ? nullptr : &timeout, nullptr) < 0)
+      continue;
+    for (std::size_t index = 0; index < pending_connections_.size(); ++index) {
+      if (entries[index].revents != 0) check_greeting(std::move(pending_connections_[index].socket), stop_token);
     }
+    std::erase_if(pending_connections_, [now](const PendingConnection& pending) {
+      return !pending.socket.is_open() || pending.deadline <= now;
+    });
+    if (entries.back().revents != 0) accept_connection();
+  }
+}
+
+void RequestServer::accept_connection() {
+  FileDescriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+  if (!socket.is_open()) {
+    // The listener stays readable while there is no free descriptor.
+    std::this_thread::sleep_for(kRetryInterval);
+    return;
+  }
+  set_socket_option(socket.get(), SOL_SOCKET, SO_RCVLOWAT, kStreamGreetingBytes);
+  if (pending_connections_.size() == kMaxPendingConnectionCount) pending_connections_.pop_front();
+  pending_connections_.push_back({std::move(socket), get_monotonic_time() + kGreetingTimeoutNs});
+}
+
+void RequestServer::check_greeting(FileDescriptor socket, const std::stop_token& stop_token) {
+  set_socket_option(socket.get(), SOL_SOCKET, SO_RCVLOWAT, 1);
+  if (has_authentic_greeting(socket.get(), key_)) {
+    wait_for_free_connection(stop_token);
+    return start_connection(std::move(socket));
+  }
+  try {
+    // The server's half of the handshake tells the client that the keys or the versions differ.
+    SecureStream::accept(std::move(socket), key_, {.idle_timeout_ns = 0});
+  } catch (const StreamError&) {
+    return;
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <functional>
 #include <list>
 #include <mutex>
@@ -31,7 +32,7 @@ class RequestServer {
  public:
   static constexpr std::size_t kMaxConnectionCount = 256;
 
-  // At the limit, a new connection waits in the kernel's backlog until it can replace one that is idle.
+  // At the limit, a new connection with the key waits until it can replace one that is idle.
   RequestServer(FileDescriptor listener, const protocol::Key& key, RequestHandler handle_request,
                 std::size_t max_connection_count = kMaxConnectionCount);
   RequestServer(const RequestServer&) = delete;
@@ -47,7 +48,15 @@ class RequestServer {
     std::jthread thread;
   };
 
+  // Its greeting has not arrived yet. It has no thread, and does not count against max_connection_count_.
+  struct PendingConnection {
+    FileDescriptor socket;
+    Nanoseconds deadline = 0;
+  };
+
   void accept_connections(const std::stop_token& stop_token);
+  void accept_connection();
+  void check_greeting(FileDescriptor socket, const std::stop_token& stop_token);
   void wait_for_free_connection(const std::stop_token& stop_token);
   void start_connection(FileDescriptor socket);
   void serve_connection(Connection& connection);
@@ -60,6 +69,7 @@ class RequestServer {
   std::mutex mutex_;  // Guards eviction_time and is_closed. Only acceptor_ changes the list itself.
   std::condition_variable changed_;
   std::list<Connection> connections_;
+  std::deque<PendingConnection> pending_connections_;  // The oldest is the first. Only acceptor_ uses them.
   std::jthread acceptor_;
 };
 

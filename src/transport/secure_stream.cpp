@@ -23,9 +23,19 @@ constexpr Nanoseconds kStopPollIntervalNs = 20'000'000;
 
 // The first bytes in each direction. Both salts enter the keys, so neither side accepts a recorded connection.
 struct Greeting {
-  std::array<char, 8> magic{'R', 'S', 'S', 'T', 'R', 'M', '0', '1'};  // The last two are the protocol version.
+  std::array<char, 8> magic{'R', 'S', 'S', 'T', 'R', 'M', '0', '2'};  // The last two are the protocol version.
   std::array<std::uint64_t, 2> salt{};
+  std::array<unsigned char, 8> salt_tag{};  // Lets a server recognize a client with the key before it allots a thread.
 };
+static_assert(sizeof(Greeting) == kStreamGreetingBytes);
+
+std::array<unsigned char, 8> compute_salt_tag(const protocol::Key& key, const std::array<std::uint64_t, 2>& salt) {
+  // The keys of a connection descend from derive_salted_key(key, salt), so the tag must reveal no part of that.
+  const protocol::Key digest = derive_salted_key(derive_datagram_key(key, 0), salt);
+  std::array<unsigned char, 8> tag{};
+  std::memcpy(tag.data(), digest.data(), tag.size());
+  return tag;
+}
 
 // A message travels as its length, its ciphertext and its tag.
 using MessageLength = std::uint32_t;
@@ -83,10 +93,18 @@ FileDescriptor listen_for_streams(const protocol::Address& local) {
   return listener;
 }
 
+bool has_authentic_greeting(int socket, const protocol::Key& key) {
+  Greeting peer;
+  return ::recv(socket, &peer, sizeof peer, MSG_PEEK | MSG_DONTWAIT) == sizeof peer &&
+         ::sodium_memcmp(peer.salt_tag.data(), compute_salt_tag(key, peer.salt).data(), peer.salt_tag.size()) == 0;
+}
+
 SecureStream::SecureStream(FileDescriptor socket, const protocol::Key& key, bool is_server, const WaitLimit& limit)
     : socket_(std::move(socket)) {
   enable_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY);
-  const Greeting own{.salt = {generate_random_id(), generate_random_id()}};
+  Greeting own{.salt = {generate_random_id(), generate_random_id()}};
+  // A server's tag would give anyone who connects a valid greeting.
+  if (!is_server) own.salt_tag = compute_salt_tag(key, own.salt);
   send_bytes(std::as_bytes(std::span(&own, 1)), limit);
   Greeting peer;
   receive_bytes(std::as_writable_bytes(std::span(&peer, 1)), limit);

@@ -37,6 +37,11 @@ protocol::Key derive_stream_key(const protocol::Key& job_key);
 // Returns a non-blocking listener. Throws StreamError.
 FileDescriptor listen_for_streams(const protocol::Address& local);
 
+inline constexpr int kStreamGreetingBytes = 32;  // A client sends them first, without waiting for the server.
+
+// Whether the unread bytes of an accepted socket begin with a greeting that was made with `key`. It may be a recording.
+bool has_authentic_greeting(int socket, const protocol::Key& key);
+
 // All functions throw StreamError.
 class SecureStream {
  public:

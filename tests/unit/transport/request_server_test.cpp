@@ -21,7 +21,7 @@ using testing::ThrowsMessage;
 
 const WaitLimit kLimit{60'000'000'000};
 constexpr std::size_t kMaxReplyBytes = 1 << 24;
-constexpr std::size_t kGreetingBytes = 24;
+constexpr std::size_t kGreetingBytes = kStreamGreetingBytes;
 
 std::vector<std::byte> to_bytes(std::string_view text) {
   const Bytes bytes = std::as_bytes(std::span(text));
@@ -162,6 +162,24 @@ TEST_F(RequestServerTest, ANewClientReplacesOneThatIsSilentIdleOrNotReading) {
   unread_stream.send_message({}, kLimit);
   SecureStream stream = connect_client();
   expect_echo(stream, "last");
+}
+
+// If each of them had a turn of 1 s, the client would time out.
+TEST_F(RequestServerTest, ConnectionsWithoutTheKeyNeitherDelayNorReplaceAClient) {
+  start_server(1);
+  SecureStream idle_stream = connect_client();
+  expect_echo(idle_stream, "first");
+  const std::string forged_greeting = std::string("RSSTRM02").append(kGreetingBytes - 8, 'x');
+  std::vector<FileDescriptor> sockets(450);
+  for (std::size_t index = 0; index < sockets.size(); ++index) {
+    sockets[index] = connect_plain_socket(address_);
+    const std::size_t byte_count = std::array<std::size_t, 4>{0, 1, kGreetingBytes - 1, kGreetingBytes}[index % 4];
+    ASSERT_EQ(::send(sockets[index].get(), forged_greeting.data(), byte_count, 0), static_cast<ssize_t>(byte_count));
+  }
+  wait_until_closed(sockets[3]);
+  expect_echo(idle_stream, "second");
+  SecureStream stream = connect_client();
+  expect_echo(stream, "third");
 }
 
 TEST_F(RequestServerTest, ClientsBeyondTheLimitWaitForTheirTurn) {
