@@ -47,7 +47,7 @@ bool SendBatch::can_extend_last_message(const protocol::Address& destination, st
 
 std::span<std::byte> SendBatch::append(const protocol::Address& destination, std::size_t byte_count) {
   if (message_count_ == kMaxBatchDatagrams || used_bytes_ + byte_count > kSendBufferBytes) flush();
-  if (message_count_ == 0) start_time_ = get_monotonic_time();
+  if (message_count_ == 0) start_time_ = get_raw_monotonic_time();
   const std::span<std::byte> datagram(buffer_.get() + used_bytes_, byte_count);
   used_bytes_ += byte_count;
 
@@ -127,7 +127,7 @@ void ReceiveBatch::load_message(mmsghdr& message) {
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS && !has_clock_stepped_) {
       timespec timestamp{};
       std::memcpy(&timestamp, CMSG_DATA(control), sizeof timestamp);
-      arrival_time_ = to_nanoseconds(timestamp) - clock_offset_ns_;
+      arrival_time_ -= refill_real_time_ - to_nanoseconds(timestamp);
     }
   }
   header.msg_controllen = sizeof(ControlBuffer);
@@ -151,8 +151,9 @@ bool ReceiveBatch::refill() {
   constexpr Nanoseconds kMinClockStepNs = 200'000;
   timespec real_time{};
   ::clock_gettime(CLOCK_REALTIME, &real_time);
-  refill_time_ = get_monotonic_time();
-  const Nanoseconds offset_ns = to_nanoseconds(real_time) - refill_time_;
+  refill_real_time_ = to_nanoseconds(real_time);
+  refill_time_ = get_raw_monotonic_time();
+  const Nanoseconds offset_ns = refill_real_time_ - get_monotonic_time();
   has_clock_stepped_ = std::abs(offset_ns - clock_offset_ns_) >= kMinClockStepNs || (has_clock_stepped_ && was_full);
   clock_offset_ns_ = offset_ns;
   return true;

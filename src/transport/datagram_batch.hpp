@@ -27,7 +27,7 @@ class SendBatch {
   std::span<std::byte> append(const protocol::Address& destination, std::size_t byte_count);
   void flush();
 
-  // When the first of the queued datagrams was appended.
+  // The raw monotonic time at which the first of the queued datagrams was appended.
   [[nodiscard]] Nanoseconds get_start_time() const { return start_time_; }
 
  private:
@@ -61,7 +61,7 @@ class ReceiveBatch {
 
   // Returns the next datagram, valid until the next call. Skips those above max_datagram_bytes. Does not block.
   std::optional<std::span<std::byte>> receive();
-  // The monotonic time at which the latest returned datagram reached this host.
+  // The raw monotonic time at which the latest returned datagram reached this host.
   [[nodiscard]] Nanoseconds get_arrival_time() const { return arrival_time_; }
 
  private:
@@ -81,6 +81,7 @@ class ReceiveBatch {
   std::span<std::byte> unread_bytes_;  // Of the current message.
   std::size_t datagram_bytes_ = 0;
   Nanoseconds refill_time_ = 0;
+  Nanoseconds refill_real_time_ = 0;
   Nanoseconds clock_offset_ns_ = 0;  // CLOCK_REALTIME, which the kernel's timestamps use, less CLOCK_MONOTONIC.
   bool has_clock_stepped_ = false;   // The socket may hold timestamps from before the offset changed.
   Nanoseconds arrival_time_ = 0;

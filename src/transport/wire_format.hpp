@@ -34,7 +34,7 @@ struct EpochHeader {
   std::uint32_t sender_id = 0;  // sender_id and counter are the nonce.
   std::uint64_t counter = 0;
   std::uint64_t epoch_id = 0;
-  Nanoseconds timestamp = 0;  // The monotonic time of sending or, with an emulated delay, of delivery.
+  Nanoseconds timestamp = 0;  // get_raw_monotonic_time at sending or, with an emulated delay, the delivery time.
 };
 
 using Cookie = std::array<std::uint8_t, 8>;

@@ -12,7 +12,7 @@ constexpr Nanoseconds kMaxNoiseNs = 3'000'000;
 constexpr Nanoseconds kMaxStandingDelayNs = 100'000'000;
 // A long delay that outlasts this is a new route, or an execution of a clock.
 constexpr Nanoseconds kRouteChangeNs = 5'000'000'000;
-// NTP slews a clock by at most 500 ppm.
+// Transit times come from clocks that no time daemon slews. Their oscillators differ by less than 500 ppm.
 constexpr Nanoseconds kClockDriftDivisor = 2000;
 // A full queue or a policer drops consecutive datagrams; random loss rarely does.
 constexpr std::uint32_t kMinOverflowDatagrams = 3;
