@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "base/field_codec.hpp"
@@ -41,13 +42,22 @@ void RankServer::stop_listening() {
   ::shutdown(listener_.get(), SHUT_RDWR);
 }
 
+// Both limits keep a process that connects in a loop from using up the agent's time or its descriptors.
 void RankServer::accept_connections() {
-  while (true) {
+  constexpr int kMaxAcceptCount = 256;
+  constexpr int kMaxUnidentifiedCountPerProcess = 16;
+  for (int accept_count = 0; accept_count < kMaxAcceptCount; ++accept_count) {
     FileDescriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket.is_open() && (errno == EAGAIN || errno == ECONNABORTED)) return;
     const int descriptor = check_system_call(socket.get(), "accept the connection of a rank");
     const std::optional<pid_t> process = get_trusted_peer(descriptor);
     if (!process) continue;
+    const auto is_unidentified = [&](const auto& entry) {
+      return entry.second.process == *process && !entry.second.job_rank;
+    };
+    // The process is 0 for all peers in another PID namespace.
+    if (*process != 0 && std::ranges::count_if(connections_, is_unidentified) >= kMaxUnidentifiedCountPerProcess)
+      continue;
     watch_descriptor(poller_.get(), descriptor);
     Connection& connection = connections_.emplace(descriptor, Connection{std::move(socket), *process}).first->second;
     if (!handlers_.is_rank_process) watch_exit(connection);
