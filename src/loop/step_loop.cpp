@@ -19,6 +19,7 @@
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
 #include "rankscan/step_program.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan {
 namespace loop {
@@ -139,6 +140,9 @@ bool LoopRunner::run_epoch() {
     throw;
   } catch (const std::exception& error) {
     if (!report_disk_failure()) throw;
+    // The agent logs no failed epoch once the job is stopping.
+    if (context_.communicator.poll_job_request() == JobRequest::kStop)
+      print_diagnostic(fmt::format("warning: {}", error.what()));
     throw RecoveryRequest(error.what());
   }
 }

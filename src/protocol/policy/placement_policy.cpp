@@ -63,7 +63,12 @@ PolicyDecision PlacementPolicy::make_decision(Nanoseconds now, const HostSurvey&
   bool is_epoch_deferred = has_quorum && (decide_drain(survey, decision) || decide_move(survey, decision));
   const Nanoseconds probe_time = std::exchange(probe_time_, kNever);
   if (stop_time_ != kNever) {
-    is_epoch_deferred = decide_stop(survey, decision);
+    const bool is_evicting =
+        is_epoch_deferred && !has_reached(add_duration(stop_time_, options_.stop_recovery_timeout_ns));
+    if (!is_evicting) {
+      decision = {.directive = {.draining_host_ids = std::move(decision.directive.draining_host_ids)}};
+      is_epoch_deferred = decide_stop(survey, decision);
+    }
   } else if (has_quorum && !survey.is_terminated && !decision.placement && is_any_host_waiting(survey)) {
     if (!survey.silent_hosts.empty()) {
       decision.placement = build_takeover(survey, membership_.settings.takeover_after_ns);
@@ -136,10 +141,12 @@ bool PlacementPolicy::decide_drain(const HostSurvey& survey, PolicyDecision& dec
 }
 
 bool PlacementPolicy::decide_move(const HostSurvey& survey, PolicyDecision& decision) {
-  if (stop_time_ != kNever || survey.is_terminated) return false;
+  if (survey.is_terminated) return false;
+  // A stop makes no optional move, but cannot save its checkpoint while a host with a failed disk has ranks.
+  const bool is_stopping = stop_time_ != kNever;
   std::optional<Membership> placement = evict_failed_disks(membership_, state_, survey);
-  if (!placement) placement = evict_slow_hosts(membership_, state_, survey);
-  if (!placement) placement = rebalance_ranks(membership_, state_, survey);
+  if (!placement && !is_stopping) placement = evict_slow_hosts(membership_, state_, survey);
+  if (!placement && !is_stopping) placement = rebalance_ranks(membership_, state_, survey);
   if (!placement) return false;
   for (const Eviction& eviction : placement->policy.evictions) {
     decision.directive.evicted_host_ids.push_back(eviction.host_id);

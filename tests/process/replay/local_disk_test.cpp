@@ -127,6 +127,27 @@ TEST_F(LocalDisks, AHostWhoseFinalFsyncFailsIsEvicted) {
   expect_eviction();
 }
 
+TEST_F(LocalDisks, AHostWhoseFsyncFailsInAStopIsEvictedAndTheOthersSaveACheckpoint) {
+  const Command wrapper = make_fsync_wrapper(kFaultyHost, EIO);
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
+  workload = "--generate 100000 --steps 16000000";
+  start_hosts("--window 1 --checkpoint-interval 1000s", wrapper);
+  ASSERT_TRUE(wait_until([&] {
+    const ProcessResult status =
+        run_rankscan("status --json --rendezvous " + make_rendezvous(), {"--key-file", key_file});
+    return nlohmann::json::parse(status.standard_output).at("completed_step_count") > 0;
+  }));
+  ASSERT_EQ(run_rankscan("stop --rendezvous " + make_rendezvous(), {"--key-file", key_file}).exit_status, 0);
+  for (const auto& [host, process] : hosts) {
+    const ProcessResult result = process->wait();
+    EXPECT_EQ(result.exit_status, 143) << result;
+    errors += result.standard_error;
+  }
+  EXPECT_THAT(errors, HasSubstr("Input/output error"));
+  EXPECT_THAT(errors,
+              testing::ContainsRegex("stopped the replay after [1-9][0-9]* of 16000000 steps, which are saved"));
+}
+
 TEST_F(LocalDisks, AHostWhoseFsyncBlocksIsEvictedBeforeTheIoTimeout) {
   const Command wrapper = make_fsync_wrapper(kFaultyHost, 0);
   if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
