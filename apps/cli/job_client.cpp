@@ -30,7 +30,7 @@ void add_job_client_options(CLI::App& command, JobClientOptions& options) {
   add_duration_option(command, "--timeout", options.timeout_ns, "Time to wait for the answer (default: 15s)");
 }
 
-protocol::JobReport request_report(const JobClientOptions& options) {
+protocol::StatusResponse request_report(const JobClientOptions& options) {
   std::vector<AgentRequest> requests;
   for (const protocol::Address& address : agent::list_contacts(agent::resolve_rendezvous(options.rendezvous, 0))) {
     requests.push_back({address,
@@ -43,20 +43,32 @@ protocol::JobReport request_report(const JobClientOptions& options) {
   client.network.socket =
       transport::bind_udp_socket(requests.size() == 1 ? transport::find_route(first_address).local
                                                       : transport::get_wildcard_address(first_address));
-  std::optional<protocol::JobReport> report;
+  std::optional<protocol::StatusResponse> result;
+  Nanoseconds deadline = add_duration(get_monotonic_time(), options.timeout_ns);
+  int agent_count = 0;  // That have responded. A restarted agent has a new token.
   const auto on_message = [&](const protocol::Address& /*source*/, const agent::ControlMessage& message) {
     const auto* const response = std::get_if<protocol::StatusResponse>(&message);
     for (auto& [address, request, send_time] : requests) {
       if (response == nullptr || response->request_id != request.request_id) continue;
-      if (std::exchange(request.token, response->token) != response->token) send_time = 0;
-      if (response->report) report = response->report;
+      if (std::exchange(request.token, response->token) != response->token) {
+        send_time = 0;
+        ++agent_count;
+      }
+      if (options.should_stop) deadline = add_duration(get_monotonic_time(), options.timeout_ns);
+      // An agent that is in no job cannot confirm the request that another one has left open.
+      if (response->report && (!options.should_stop || response->has_job_ended || agent_count == 1)) result = *response;
     }
   };
   agent::AgentSocket socket(client, {[](std::uint64_t /*epoch_id*/) { return nullptr; }, on_message});
-  const Nanoseconds deadline = add_duration(get_monotonic_time(), options.timeout_ns);
-  while (!report) {
+  while (!result) {
     const Nanoseconds now = get_monotonic_time();
     if (socket.is_rejected()) throw Error(StatusCode::kUnavailable, socket.describe_mismatch().value());
+    if (now >= deadline && options.should_stop && agent_count > 0) {
+      throw Error(StatusCode::kUnavailable,
+                  fmt::format("{} answered, but has been silent for {} without confirming the job's end; the job may "
+                              "still run, so repeat the command with another of its hosts",
+                              options.rendezvous, format_duration(options.timeout_ns)));
+    }
     if (now >= deadline) {
       throw Error(StatusCode::kUnavailable, fmt::format("no {} from {} within {}: no job runs there, or UDP is blocked",
                                                         options.should_stop ? "answer" : "status", options.rendezvous,
@@ -71,7 +83,7 @@ protocol::JobReport request_report(const JobClientOptions& options) {
                         std::ranges::min(requests, {}, &AgentRequest::send_time).send_time);
     socket.receive();
   }
-  return *report;
+  return *result;
 }
 
 }  // namespace rankscan::cli

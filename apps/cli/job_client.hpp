@@ -16,7 +16,8 @@ struct JobClientOptions {
 
 void add_job_client_options(CLI::App& command, JobClientOptions& options);
 
-// Throws Error(kUnavailable) if the key is wrong, or if no report arrives within the timeout.
-protocol::JobReport request_report(const JobClientOptions& options);
+// Returns a response that has a report. Throws Error(kUnavailable) if the key is wrong, or if none arrives within the
+// timeout. For a stop, the timeout starts again with each response that has no report yet.
+protocol::StatusResponse request_report(const JobClientOptions& options);
 
 }  // namespace rankscan::cli

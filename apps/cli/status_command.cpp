@@ -70,7 +70,7 @@ void add_status_command(CLI::App& app) {
   add_job_client_options(*command, options->client);
   command->add_flag("--json", options->is_json, "Print one JSON object");
   command->callback([options] {
-    const Json job = launcher::convert_to_json(request_report(options->client));
+    const Json job = launcher::convert_to_json(request_report(options->client).report.value());
     if (options->is_json) {
       fmt::print("{}\n", job.dump(2));
     } else {

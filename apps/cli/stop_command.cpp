@@ -11,8 +11,13 @@ void add_stop_command(CLI::App& app) {
   const auto options = std::make_shared<JobClientOptions>(JobClientOptions{.should_stop = true});
   add_job_client_options(*command, *options);
   command->callback([options] {
-    const protocol::JobReport report = request_report(*options);
-    fmt::print("host {} has accepted the request to stop the job\n", report.activities.at(0).host_id);
+    const protocol::StatusResponse response = request_report(*options);
+    const int host_id = response.report.value().activities.at(0).host_id;
+    if (response.has_job_ended) {
+      fmt::print("host {} confirms that the job has ended\n", host_id);
+    } else {
+      fmt::print("host {} is stopping; it had not joined a job yet\n", host_id);
+    }
   });
 }
 

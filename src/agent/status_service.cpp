@@ -59,7 +59,7 @@ void StatusService::on_request(Nanoseconds now, const protocol::Address& source,
   // The token key is this agent's own, so a recorded request cannot stop a later job.
   if (request.token == response.token && request.should_stop) {
     core_.request_stop(now);
-    response.report = node_.make_local_report(now);
+    stop_responses_[request.request_id] = {source, response};
   } else if (request.token == response.token) {
     response.report = node_.collect_report(now);
   }
@@ -67,8 +67,22 @@ void StatusService::on_request(Nanoseconds now, const protocol::Address& source,
   socket_.send(source, response);
 }
 
+// Until the hosts have agreed on the job's end, a fault can lose the request. A host that is in no job stops at once.
+void StatusService::confirm_stop_requests(Nanoseconds now) {
+  constexpr int kCopyCount = 4;  // The agent may exit before the client could ask again.
+  const protocol::Formation& formation = job_.get_formation();
+  if (formation.get_membership() && !formation.has_job_ended()) return;
+  for (auto& [request_id, entry] : std::exchange(stop_responses_, {})) {
+    auto& [client, response] = entry;
+    response.report = protocol::JobReport{.activities = node_.make_local_report(now).activities};
+    response.has_job_ended = formation.has_job_ended();
+    for (int copy = 0; copy < kCopyCount; ++copy) socket_.send(client, response);
+  }
+}
+
 void StatusService::on_tick(Nanoseconds now) {
   observe_host(now);
+  confirm_stop_requests(now);
   for (const auto& [destination, message] : node_.on_tick(now)) socket_.send(destination, message);
   if (const auto* const detector = node_.get_detector()) {
     performance_.slow_hosts = detector->list_known_slow_hosts(now);
@@ -88,6 +102,10 @@ void StatusService::complete_report(protocol::JobReport& report) const {
   const protocol::Formation& formation = job_.get_formation();
   report.rank_count = options_.job.rank_count;
   report.is_voter = formation.is_voter();
+  // A spare does not learn of an epoch's failure.
+  const bool has_running_epoch =
+      formation.is_spare() ? report.membership.epoch_count > 0 : core_.get_condition().is_epoch_running;
+  report.is_running = has_running_epoch && report.activities.at(0).phase != HostPhase::kEnding;
   if (formation.get_membership()) report.membership.idle_hosts = formation.get_membership()->idle_hosts;
 }
 

@@ -2,6 +2,8 @@
 // and `rankscan stop`.
 #pragma once
 
+#include <map>
+
 #include "agent/agent_socket.hpp"
 #include "protocol/membership/agent_core.hpp"
 #include "protocol/status/status_node.hpp"
@@ -23,6 +25,7 @@ class StatusService {
 
  private:
   void observe_host(Nanoseconds now);
+  void confirm_stop_requests(Nanoseconds now);
   void complete_report(protocol::JobReport& report) const;
 
   const AgentOptions& options_;
@@ -32,6 +35,8 @@ class StatusService {
   protocol::Key token_key_ = transport::generate_key();
   protocol::StatusNode node_;
   protocol::JobPerformance performance_;
+  // The stop requests that await the job's end, by request_id.
+  std::map<std::uint64_t, std::pair<protocol::Address, protocol::StatusResponse>> stop_responses_;
 };
 
 }  // namespace rankscan::agent

@@ -141,15 +141,19 @@ std::string format_metrics(const JobReport& report) {
   };
   const protocol::JobProgress& progress = report.progress;
   const HostActivity& activity = report.activities.at(0);
-  add_metric("running", static_cast<int>(activity.phase == protocol::HostPhase::kRunning),
-             "1 unless the job is starting, recovering or ending.");
+  add_metric("running", static_cast<int>(report.is_running), "1 unless the job is starting, recovering or ending.");
   add_metric("ranks", report.rank_count, "Ranks of the job.");
   add_metric("hosts", report.membership.hosts.size(), "Hosts that run ranks.");
   add_metric("lost_hosts", report.membership.former_hosts.size(), "Hosts whose ranks were taken over.");
   add_metric("quarantined_hosts", describe_quarantined_hosts(report).size(), "Hosts that may get no ranks yet.");
-  add_metric("calls_total", progress.call_count, "Committed calls of the job's communicator.");
-  add_metric("recoveries_total", count_recoveries(report), "Completed recoveries.");
-  add_metric("evictions_total", report.membership.policy.count_evictions(), "Evictions of slow or faulty hosts.");
+  // Prometheus takes a decrease for a reset, and would count the whole history again once the value is known.
+  if (report.is_call_count_known) {
+    add_metric("calls_total", progress.call_count, "Committed calls of the job's communicator.");
+  }
+  if (!report.membership.hosts.empty()) {
+    add_metric("recoveries_total", count_recoveries(report), "Completed recoveries.");
+    add_metric("evictions_total", report.membership.policy.count_evictions(), "Evictions of slow or faulty hosts.");
+  }
   add_metric("steps", progress.step_count, "Steps of the run, or 0 if the program reports none.");
   add_metric("completed_steps", progress.completed_step_count, "Completed steps of the run.");
   if (const auto seconds = estimate_remaining_seconds(progress))

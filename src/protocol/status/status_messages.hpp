@@ -91,7 +91,7 @@ struct StatusMessage {
 struct StatusRequest {
   std::uint64_t request_id = 0;
   std::uint64_t token = 0;
-  bool should_stop = false;  // `rankscan stop`. A response with a report acknowledges it.
+  bool should_stop = false;  // `rankscan stop`. A response with a report ends the command.
 
   static auto get_fields(auto& self) { return std::tie(self.request_id, self.token, self.should_stop); }
 };
@@ -104,9 +104,12 @@ struct JobReport {
   JobProgress progress;
   std::vector<HostActivity> activities;  // The answering host's is the first.
   std::vector<SlowHost> slow_hosts;
+  bool is_running = false;           // The job's latest epoch has not failed, as far as the answering host knows.
+  bool is_call_count_known = false;  // progress.call_count includes the epochs before this agent's start.
 
   static auto get_fields(auto& self) {
-    return std::tuple_cat(std::tie(self.rank_count, self.membership, self.is_voter, self.progress, self.slow_hosts),
+    return std::tuple_cat(std::tie(self.rank_count, self.membership, self.is_voter, self.progress, self.slow_hosts,
+                                   self.is_running, self.is_call_count_known),
                           std::tuple(Packed(self.activities)));
   }
 };
@@ -115,8 +118,9 @@ struct StatusResponse {
   std::uint64_t request_id = 0;
   std::uint64_t token = 0;
   std::optional<JobReport> report;
+  bool has_job_ended = false;  // With the report for a stop request. False if the host had joined no job.
 
-  static auto get_fields(auto& self) { return std::tie(self.request_id, self.token, self.report); }
+  static auto get_fields(auto& self) { return std::tie(self.request_id, self.token, self.report, self.has_job_ended); }
 };
 
 struct OutgoingStatus {

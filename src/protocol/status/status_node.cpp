@@ -6,6 +6,7 @@ namespace rankscan::protocol {
 namespace {
 
 constexpr Nanoseconds kSecondNs = 1'000'000'000;
+constexpr Nanoseconds kCallCountTimeoutNs = 10 * kSecondNs;
 constexpr std::size_t kRateSampleCount = 10;  // One a second.
 
 }  // namespace
@@ -19,6 +20,7 @@ void StatusNode::observe_host(Nanoseconds now, const std::shared_ptr<const Membe
     membership_ = membership;
     adoption_time_ = now;
     earlier_call_count_ = progress_.call_count;
+    has_neighbor_call_count_ = false;
     messages_.clear();
     member_.reset();
     if (const std::optional<int> host = membership ? membership->find_host(activity.host_id) : std::nullopt) {
@@ -29,6 +31,10 @@ void StatusNode::observe_host(Nanoseconds now, const std::shared_ptr<const Membe
   activity_ = activity;
   if (member_) activity_.round_trip_us = member_->detector.get_round_trip_us();
   update_progress(now, progress);
+  // A restarted agent learns the calls of earlier epochs from a neighbor, unless none has seen any.
+  is_call_count_known_ |= member_ && activity.phase == HostPhase::kRunning &&
+                          (membership->epoch_count <= 1 || membership->hosts.size() == 1 || has_neighbor_call_count_ ||
+                           now - adoption_time_ >= kCallCountTimeoutNs);
 }
 
 void StatusNode::update_progress(Nanoseconds now, const JobProgress& progress) {
@@ -49,6 +55,7 @@ void StatusNode::on_message(Nanoseconds now, const StatusMessage& message) {
   if (const auto* const probe = std::get_if<ActivityProbe>(&message.body)) {
     member_->detector.on_probe(now, *probe);
     earlier_call_count_ = std::max(earlier_call_count_, probe->earlier_call_count);
+    has_neighbor_call_count_ |= probe->earlier_call_count > 0;
     if (!probe->is_answer) send_probe(now, message.sender, {true, probe->send_time});
   } else if (const auto* const query = std::get_if<RangeQuery>(&message.body)) {
     member_->collector.on_query(now, message.sender, *query, activity_);
@@ -80,7 +87,7 @@ std::optional<JobReport> StatusNode::collect_report(Nanoseconds now) {
 }
 
 JobReport StatusNode::make_local_report(Nanoseconds now) const {
-  JobReport report{.progress = progress_, .activities = {activity_}};
+  JobReport report{.progress = progress_, .activities = {activity_}, .is_call_count_known = is_call_count_known_};
   if (membership_) report.membership = *membership_;
   report.membership.key_salt = {};
   report.membership.policy = report.membership.policy.make_successor(now - adoption_time_);

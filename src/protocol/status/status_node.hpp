@@ -51,6 +51,8 @@ class StatusNode {
   HostActivity activity_;
   JobProgress progress_;
   std::uint64_t earlier_call_count_ = 0;
+  bool has_neighbor_call_count_ = false;  // In the current membership.
+  bool is_call_count_known_ = false;
   std::deque<std::pair<Nanoseconds, JobProgress>> progress_history_;
   std::uint64_t query_id_ = 0;
   Nanoseconds query_expiry_time_ = 0;

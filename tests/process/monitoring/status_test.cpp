@@ -83,6 +83,18 @@ TEST_F(RunningJob, ReportsProgressAcrossATakeover) {
   }
 }
 
+TEST_F(RunningJob, ASpareReportsThatTheJobRuns) {
+  const std::string replay = "replay --generate 16000000 --steps 16000000 --window 1";
+  start_job(replay);
+  const Subprocess spare(make_rankscan_command(
+      fmt::format("{} -n 6 --nodes 3 --spare --timeout 8s --rendezvous {} --key-file {} --metrics {}", replay,
+                  make_rendezvous(), key_file, make_rendezvous(9003))));
+  ASSERT_TRUE(wait_until([&] { return fetch_metrics(3).find("\nrankscan_hosts 3\n") != std::string::npos; }));
+  EXPECT_TRUE(wait_until([&] { return fetch_metrics(3).find("\nrankscan_running 1\n") != std::string::npos; }));
+  EXPECT_THAT(fetch_metrics(0),
+              testing::AllOf(HasSubstr("\nrankscan_running 1\n"), HasSubstr("\nrankscan_calls_total ")));
+}
+
 TEST_F(RunningJob, RefusesAnotherKey) {
   start_job("run", {"--", get_program_path("late_rank"), "0", "100", "100000"});
   key_file = create_key_file(directory, "other.key");

@@ -23,5 +23,15 @@ TEST(JobReport, ListsDrainingHostsAndOnlyCurrentQuarantines) {
   EXPECT_THAT(format_metrics(report), testing::HasSubstr("\nrankscan_quarantined_hosts 1\n"));
 }
 
+TEST(JobReport, HasNoCounterUntilItsValueIsKnown) {
+  protocol::JobReport report{.activities = {{0, HostPhase::kStarting}}};
+  EXPECT_THAT(format_metrics(report), testing::Not(testing::HasSubstr("_total")));
+  report.membership.hosts.resize(1);
+  report.is_call_count_known = true;
+  for (const std::string name : {"calls", "recoveries", "evictions"}) {
+    EXPECT_THAT(format_metrics(report), testing::HasSubstr("\nrankscan_" + name + "_total 0\n"));
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::launcher

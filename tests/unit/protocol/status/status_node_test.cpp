@@ -127,6 +127,21 @@ TEST(JobStatus, NoHostIsFloodedByACollectionOrByManySlowHosts) {
   EXPECT_LE(job.take_max_message_count(), 10 * 25);
 }
 
+TEST(JobStatus, ARestartedAgentKnowsTheCallCountOnlyAfterANeighborHasSentIt) {
+  SimulatedJob job(2);
+  for (auto& host : job.hosts) host.node.observe_host(job.now, job.membership, host.activity, {.call_count = 500});
+  job.membership = std::make_shared<Membership>(*job.membership);
+  job.membership->epoch_count = 2;
+  StatusNode& node = job.hosts[1].node = StatusNode();
+  job.hosts[0].is_down = true;
+  job.run_for(2 * kSecondNs);
+  EXPECT_FALSE(node.make_local_report(job.now).is_call_count_known);
+  job.hosts[0].is_down = false;
+  job.run_for(2 * kSecondNs);
+  EXPECT_TRUE(node.make_local_report(job.now).is_call_count_known);
+  EXPECT_EQ(node.make_local_report(job.now).progress.call_count, 500U);
+}
+
 TEST(JobStatus, CollectionOmitsExactlyTheSilentHosts) {
   SimulatedJob job(100);
   job.loss_percent = 2;

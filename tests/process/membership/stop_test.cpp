@@ -1,0 +1,41 @@
+// The exit status of `rankscan stop` under faults.
+#include <future>
+
+#include "harness/process_tracer.hpp"
+#include "membership/cluster_fixture.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+class ClusterStop : public ClusterTest {};
+
+TEST_F(ClusterStop, TheCommandFailsIfItsHostIsCutOffAndTheJobContinues) {
+  define_replay(3, "--grace-period 2s --checkpoint-interval 50ms");
+  start_job(3);
+  block_links({0, 1}, {2});
+  const ProcessResult result = run_client("stop --timeout 2s", 2);
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("the job may still run"));
+  wait_for_next_checkpoint(get_output_directory());
+  EXPECT_EQ(run_client("stop", 0).exit_status, 0);
+  expect_exit_status({0, 1, 2}, kSigtermStatus);
+}
+
+TEST_F(ClusterStop, TheCommandReturnsOnceTheCheckpointIsSaved) {
+  define_replay(3, "--checkpoint-interval 1h");
+  start_job(3);
+  ProcessTracer tracer(find_rank_process(get_launcher(0), 0));
+  if (!tracer.is_attached()) GTEST_SKIP() << "cannot trace a process";
+  tracer.suspend_process();
+  auto command = std::async(std::launch::async, [this] { return run_client("stop", 2); });
+  EXPECT_EQ(command.wait_for(std::chrono::milliseconds(300)), std::future_status::timeout);
+  tracer.release_process();
+  EXPECT_THAT(command.get().standard_output, HasSubstr("the job has ended"));
+  EXPECT_GT(read_saved_step(get_output_directory()), 0U);
+  expect_exit_status({0, 1, 2}, kSigtermStatus);
+}
+
+}  // namespace
+}  // namespace rankscan::test
