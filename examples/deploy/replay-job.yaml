@@ -1,4 +1,5 @@
-# It needs the Secret `rankscan-key`, the ReadWriteMany volume claim `night`, and an image that has the rankscan command.
+# It needs Kubernetes 1.31 or later.
+# It also needs the Secret `rankscan-key`, the ReadWriteMany volume claim `night`, and an image that has the rankscan command.
 apiVersion: v1
 kind: Service
 metadata:
@@ -17,7 +18,23 @@ spec:
   completionMode: Indexed
   completions: 64
   parallelism: 64
-  backoffLimit: 32
+  # Status 0 of any pod means that the replay is complete. An index whose ranks were taken over may never reach it.
+  successPolicy:
+    rules:
+      - succeededCount: 1
+  # Each pod counts, so this allows five failures of the whole replay.
+  backoffLimit: 320
+  podFailurePolicy:
+    rules:
+      # An eviction, a drain or a stop is no failure. One eviction can stop all pods.
+      - action: Ignore
+        onPodConditions:
+          - type: DisruptionTarget
+      - action: Ignore
+        onExitCodes: {operator: In, values: [143]}
+      # A usage error.
+      - action: FailJob
+        onExitCodes: {operator: In, values: [2]}
   template:
     spec:
       subdomain: replay
