@@ -13,12 +13,20 @@ add_test(NAME history.checker
          COMMAND ${RANKSCAN_TEST_PYTHON} -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR})
 set_tests_properties(history.checker PROPERTIES LABELS history PROCESSORS 2
                      ENVIRONMENT RANKSCAN_BINARY_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-set(scenarios one-host lossy-hosts replay-hosts loop-hosts hung-ranks takeover takeover-loop shutdown shutdown-loop
-              restarts moves-chained late-hosts)
-set(fault_counts 8 8 8 8 2 4 3 4 3 5 3 1)
-foreach(scenario fault_count IN ZIP_LISTS scenarios fault_counts)
+
+# Each entry is NAME:FAULT_COUNT, or NAME:FAULT_COUNT:FIRST_FAULT. Together they inject every kind of fault.
+set(scenarios one-host:8 two-hosts:8 hosts:8 lossy-hosts:8 flat:8 shared-lanes:8 rank-faults:8 kills:8 one-host-kills:8
+              pauses:8 survivors:8 replay-one-host:8 replay-hosts:8 replay-shared-lanes:8 replay-kills:8 short-replays:8
+              short-one-host-replays:8 loop-one-host:8 loop-hosts:8 loop-shared-lanes:8 loop-in-place:8 loop-touched:8
+              hung-ranks:2 hung-loop:2 takeover:4 takeover-loop:3 takeover-rounding-loop:3:4 shutdown:4 shutdown-loop:3
+              restarts:5 mixed-loop:4:17 moves-chained:3 moves-in-place:2:3 moves-touched:2:5 moves-vectors:3:9
+              moves-rounding:2:7 late-hosts:1)
+foreach(entry IN LISTS scenarios)
+  string(REPLACE ":" ";" fields "${entry}:0")
+  list(POP_FRONT fields scenario fault_count first_fault)
   add_test(NAME history.${scenario}
            COMMAND ${RANKSCAN_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/inject_faults.py ${scenario}
-                   --faults ${fault_count} --binary-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+                   --faults ${fault_count} --first-fault ${first_fault}
+                   --binary-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
   set_tests_properties(history.${scenario} PROPERTIES LABELS history PROCESSORS 2 SKIP_RETURN_CODE 77)
 endforeach()

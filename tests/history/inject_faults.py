@@ -5,6 +5,7 @@ The logs of a scenario with a violation are kept.
 """
 
 import argparse
+import dataclasses
 import os
 import shutil
 import sys
@@ -22,8 +23,9 @@ from takeover_run import run_cluster_loops, run_cluster_recorders
 SKIP_EXIT_STATUS = 77
 
 
-def run_scenario(name: str, seed: int, fault_count: int, binary_directory: Path) -> bool:
-    scenario = SCENARIOS[name]
+def run_scenario(name: str, seed: int, fault_count: int, first_fault: int, binary_directory: Path) -> bool:
+    faults = SCENARIOS[name].cluster_faults
+    scenario = dataclasses.replace(SCENARIOS[name], cluster_faults=faults[first_fault:] + faults[:first_fault])
     directory = Path(tempfile.mkdtemp(prefix=f"rankscan-history-{name}-{seed}-"))
     with (directory / "faults").open("w") as log:
         injector = FaultInjector(scenario.faults, scenario.max_pause_s, seed, log)
@@ -47,6 +49,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=f"default: all of {', '.join(SCENARIOS)}")
     parser.add_argument("--faults", type=int, default=100, help="the least number of faults in each scenario")
+    parser.add_argument("--first-fault", type=int, default=0, help="the index in cluster_faults of the first fault")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--binary-directory", type=Path, default=Path(__file__).parents[2] / "build/release/bin")
     arguments = parser.parse_args()
@@ -55,7 +58,8 @@ def main() -> int:
     results = []
     try:
         for name in arguments.scenarios or SCENARIOS:
-            results.append(run_scenario(name, arguments.seed, arguments.faults, arguments.binary_directory.resolve()))
+            results.append(run_scenario(name, arguments.seed, arguments.faults, arguments.first_fault,
+                                        arguments.binary_directory.resolve()))
     except NamespacesUnavailable as error:
         print(f"skipped {name} and the later scenarios: {error}")
         return SKIP_EXIT_STATUS if all(results) and os.environ.get("CI") != "true" else 1
