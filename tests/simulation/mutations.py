@@ -129,6 +129,12 @@ CHAIN_MUTATIONS = [
              "if (!signals.needs_verdict) carry_.release", "carry_.release"),
 ]
 
+# For loop_simulator --endings.
+ENDING_MUTATIONS = [
+    Mutation("live-rank-stays-in-recover", "engine/lane_executor.cpp", "(expected & LaneControl::kFrozen) != 0",
+             "false"),
+]
+
 # No seed of a simulator finds these. Each entry has a test program, the test that must fail, and the defect.
 TEST_MUTATIONS = [
     ("protocol_tests", "MailboxTest.ALateDuplicateKeepsTheMessagesOfALaterExecution",
