@@ -37,6 +37,7 @@ struct HostReport {
   // made another call. Absent if there is no such execution, or if its entry has been reused, which proves that all
   // calls were equal.
   std::optional<LaneCall> prepared_call;
+  std::vector<int> nonwaiting_ranks;  // The leader_ranks that are not waiting for their pipelined call.
 };
 
 // Stores `call` in `first_call` if that is empty. Otherwise merges a mismatch at `execution` into `cause` if the two

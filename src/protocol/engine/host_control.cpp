@@ -60,6 +60,12 @@ std::map<ExecutionIndex, ExecutionDescriptor> list_retained_executions(const Lan
   return executions;
 }
 
+// Only a rank that waits advances a pipelined call, so the other lanes stall behind this one.
+bool has_nonwaiting_leader(const LaneView& lane) {
+  const std::map<ExecutionIndex, ExecutionDescriptor> executions = list_retained_executions(lane, kNoExecution);
+  return !lane.control->is_awaiting_call.load() && !executions.empty() && executions.rbegin()->second.plan.is_pipelined;
+}
+
 // True if the lane has all inputs of `execution`, its leader's latest, and the call cannot return yet. Its ranks then
 // wait for other lanes or for a lost message, and are not late even if other lanes have entered further executions.
 bool is_waiting_in_execution(const LaneView& lane, ExecutionIndex execution) {
@@ -86,6 +92,9 @@ HostReport HostControl::freeze() {
     const ExecutionIndex prepared = lane.control->state.fetch_or(LaneControl::kFrozen) & LaneControl::kExecutionMask;
     report.prepared = std::min(report.prepared, prepared);
     add_rank_progress(lane, report);
+    if (std::ranges::count(report.leader_ranks, lane.first_rank) > 0 && has_nonwaiting_leader(lane)) {
+      report.nonwaiting_ranks.push_back(lane.first_rank);
+    }
   }
   report.cause = region_.read_cause();
   for (const LaneView& lane : local_lanes_) {

@@ -95,6 +95,9 @@ class ProposalComposer {
       describe_suspects(reports_.least_entered_ranks, "did not enter the call");
     }
     if (clauses_.empty()) {
+      describe_suspects(reports_.nonwaiting_ranks, "did not finish the call: the wait is late or the operator is slow");
+    }
+    if (clauses_.empty()) {
       describe_suspects(reports_.leader_ranks, "did not finish the call: the operator is slow or messages are lost");
     }
     if (clauses_.empty()) clauses_.emplace_back("all hosts answered and no rank was late, so messages were lost");

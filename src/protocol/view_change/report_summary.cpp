@@ -18,11 +18,12 @@ void merge_prepared_executions(ReportSummary& summary, const ReportSummary& othe
   if (std::exchange(summary.least_prepared, other.least_prepared) != other.least_prepared) {
     summary.first_call.reset();
     summary.deviating_call.reset();
-    summary.leader_ranks = {};
+    summary.leader_ranks = summary.nonwaiting_ranks = {};
   }
   add_call(summary, other.first_call);
   add_call(summary, other.deviating_call);
   summary.leader_ranks.merge(other.leader_ranks);
+  summary.nonwaiting_ranks.merge(other.nonwaiting_ranks);
 }
 
 void merge_causes(ReportSummary& summary, const ReportSummary& other) {
@@ -48,7 +49,8 @@ void limit_size(ReportSummary& summary) {
   summary.cause_ranks.truncate(kMaxRankBlockCount);
   // These explain only a timeout.
   const std::size_t block_count = precedes(summary.code, StatusCode::kTimeout) ? 0 : kMaxRankBlockCount;
-  for (IndexSet* ranks : {&summary.leader_ranks, &summary.least_entered_ranks, &summary.stopped_ranks}) {
+  for (IndexSet* ranks :
+       {&summary.leader_ranks, &summary.nonwaiting_ranks, &summary.least_entered_ranks, &summary.stopped_ranks}) {
     ranks->truncate(block_count);
   }
 }
@@ -61,6 +63,7 @@ ReportSummary summarize_report(int host, const HostReport& report) {
                         .least_prepared = report.prepared,
                         .first_call = report.prepared_call,
                         .leader_ranks = IndexSet(report.leader_ranks),
+                        .nonwaiting_ranks = IndexSet(report.nonwaiting_ranks),
                         .greatest_committed = report.committed,
                         .repair_host = host,
                         .invalid_execution = report.cause.invalid_execution,

@@ -22,6 +22,7 @@ struct ReportSummary {
   std::optional<LaneCall> first_call;
   std::optional<LaneCall> deviating_call;
   IndexSet leader_ranks;
+  IndexSet nonwaiting_ranks;
 
   ExecutionIndex greatest_committed = 0;
   int repair_host = 0;  // The lowest host that has committed greatest_committed.
@@ -44,7 +45,7 @@ struct ReportSummary {
     return std::tie(self.hosts, self.least_prepared, self.first_call, self.deviating_call, self.leader_ranks,
                     self.greatest_committed, self.repair_host, self.invalid_execution, self.code, self.message_host,
                     self.message, self.cause_ranks, self.cause_hosts, self.least_entered, self.greatest_entered,
-                    self.least_entered_ranks, self.stopped_ranks);
+                    self.least_entered_ranks, self.stopped_ranks, self.nonwaiting_ranks);
   }
 };
 

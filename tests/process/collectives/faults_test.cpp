@@ -86,6 +86,21 @@ TEST(LeaderFaults, ATimeoutNamesALeaderThatStoppedBeforeItsLaneHadAllInputs) {
 
 // The other hosts need no value from the silent one: it has the last rank, or neither the root nor an ancestor of
 // theirs.
+TEST(LeaderFaults, ATimeoutNamesOnlyTheRankThatDoesNotWaitForALongCall) {
+  run_on_ranks("-n 3 --virtual-nodes 3 --timeout 3s", [](Communicator& world) {
+    const auto sum = make_sum_operator<std::int64_t>();
+    const std::vector<std::int64_t> input(1U << 20U);
+    std::vector<std::int64_t> prefix(input.size());
+    Communicator other = world.split(0).value();
+    Request request = world.start_exclusive_scan(input, prefix, sum);
+    if (world.rank() != 2) static_cast<void>(request.wait());
+    // Rank 2 stays here until the scan has failed on the others.
+    while (!other.barrier().ok()) other.recover().throw_if_failed();
+    EXPECT_EQ(request.wait().code(), StatusCode::kTimeout);
+    EXPECT_THAT(request.wait().failed_ranks(), ElementsAre(2)) << request.wait().message();
+  });
+}
+
 TEST(SilentHost, FailsACallThatItHasNotEntered) {
   for (const Collective collective : {Collective::kExclusiveScan, Collective::kInclusiveScan, Collective::kBroadcast}) {
     const std::string launch =

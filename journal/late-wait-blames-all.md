@@ -1,0 +1,10 @@
+# A rank that slept between start and wait got all ranks blamed
+
+**Found by** the history check; an independent model tester reproduced it. `failed_ranks()` had all six ranks for one that slept.
+
+**Cause.** A long call advances only on ranks that wait for it. All lanes stalled in the same segment, so none had entered less than another.
+
+**Fix.** A leader already publishes whether it waits. A report lists the unfinished leaders of a pipelined call that do not, and a timeout names
+only those if there are any. A rank that polls with `test` counts as not waiting.
+
+**Test.** `LeaderFaults.ATimeoutNamesOnlyTheRankThatDoesNotWaitForALongCall`.
