@@ -48,7 +48,15 @@ protocol::EpochConfig EpochResources::make_config(const protocol::Membership& me
   return config;
 }
 
-std::set<int> EpochResources::begin_epoch(Nanoseconds now, const protocol::Membership& membership,
+void EpochResources::begin_overlay(Nanoseconds now, const protocol::Membership& membership, int voter) {
+  const AgentOptions& options = host_.options;
+  host_.overlays.add_overlay(
+      std::make_shared<JobOverlay>(now, make_epoch_settings(membership, voter, options.key, options.job.link),
+                                   membership.list_voters(), options.network.socket.get()),
+      membership.overlay_count);
+}
+
+std::set<int> EpochResources::begin_epoch(Nanoseconds /*now*/, const protocol::Membership& membership,
                                           std::map<int, int> job_ranks) {
   const AgentOptions& options = host_.options;
   end_epoch();
@@ -73,9 +81,7 @@ std::set<int> EpochResources::begin_epoch(Nanoseconds now, const protocol::Membe
   };
   protocol::EpochConfig config = make_config(membership, host);
   const int socket = options.network.socket.get();
-  std::shared_ptr<JobOverlay> overlay = is_job_communicator_
-                                            ? host_.overlays.add_overlay(now, config, socket)
-                                            : host_.overlays.get_overlay(membership.get_job_epoch_id());
+  std::shared_ptr<JobOverlay> overlay = host_.overlays.get_overlay(membership.get_job_epoch_id());
   epoch_ = std::make_unique<HostEpoch>(std::move(config), std::move(overlay), socket,
                                        std::exchange(offered_sockets_, {}), std::move(host_names), is_rank_stopped,
                                        protocol::describe_remaining_links(membership));

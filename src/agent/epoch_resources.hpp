@@ -24,6 +24,7 @@ class EpochResources final : public protocol::EpochDriver {
       : host_(host), is_job_communicator_(is_job_communicator), rank_count_(rank_count) {}
 
   protocol::HostOffer make_offer(const std::vector<int>& ranks) override;
+  void begin_overlay(Nanoseconds now, const protocol::Membership& membership, int voter) override;
   std::set<int> begin_epoch(Nanoseconds now, const protocol::Membership& membership,
                             std::map<int, int> job_ranks) override;
   [[nodiscard]] std::set<int> predict_peers(const protocol::Membership& placement, int host) const override;

@@ -48,11 +48,9 @@ protocol::HostOffer describe_host(const std::vector<int>& ranks, const AgentOpti
   return offer;
 }
 
-protocol::EpochConfig make_epoch_config(const protocol::Membership& membership, int host, const protocol::Key& job_key,
-                                        const protocol::LinkEmulation& link) {
-  protocol::EpochConfig config{.endpoints = membership.endpoints};
-  if (!membership.settings.is_flat) plan::assign_gateways(config.endpoints);
-  protocol::EpochSettings& settings = config.settings;
+protocol::EpochSettings make_epoch_settings(const protocol::Membership& membership, int host,
+                                            const protocol::Key& job_key, const protocol::LinkEmulation& link) {
+  protocol::EpochSettings settings;
   settings.epoch_id = membership.version.id;
   settings.recovery_count = membership.epoch_count - 1;
   settings.eviction_count = membership.policy.count_evictions();
@@ -71,6 +69,13 @@ protocol::EpochConfig make_epoch_config(const protocol::Membership& membership, 
   settings.costs = membership.costs;
   settings.has_mapping_limit = membership.has_mapping_limit;
   settings.link = link;
+  return settings;
+}
+
+protocol::EpochConfig make_epoch_config(const protocol::Membership& membership, int host, const protocol::Key& job_key,
+                                        const protocol::LinkEmulation& link) {
+  protocol::EpochConfig config{make_epoch_settings(membership, host, job_key, link), membership.endpoints};
+  if (!membership.settings.is_flat) plan::assign_gateways(config.endpoints);
   config.has_node_ranks = membership.settings.host_count > 0;
   for (const protocol::Peer& peer : membership.hosts) {
     config.agent_addresses.push_back(peer.address);

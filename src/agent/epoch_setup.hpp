@@ -19,4 +19,8 @@ protocol::EpochConfig make_epoch_config(const protocol::Membership& membership, 
 // The hosts with which this host exchanges messages in small calls and in a view change.
 std::set<int> list_peer_hosts(const protocol::EpochConfig& config);
 
+// The settings of make_epoch_config. `membership` need not begin an epoch.
+protocol::EpochSettings make_epoch_settings(const protocol::Membership& membership, int host,
+                                            const protocol::Key& job_key, const protocol::LinkEmulation& link);
+
 }  // namespace rankscan::agent

@@ -1,5 +1,7 @@
 #include "agent/host_epoch.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "system/clock.hpp"
@@ -18,6 +20,15 @@ FileDescriptor create_region_memory(const protocol::EpochConfig& config) {
   return memory;
 }
 
+std::vector<int> require_job_hosts(const JobOverlay& overlay, const protocol::EpochConfig& config) {
+  std::vector<int> job_hosts = overlay.find_job_hosts(config);
+  if (const auto absent = std::ranges::find(job_hosts, protocol::kAbsentHost); absent != job_hosts.end()) {
+    throw Error(StatusCode::kUnavailable, fmt::format("host {} is not in the job; recover the job's communicator first",
+                                                      config.host_ids[absent - job_hosts.begin()]));
+  }
+  return job_hosts;
+}
+
 }  // namespace
 
 HostEpoch::HostEpoch(protocol::EpochConfig config, std::shared_ptr<JobOverlay> overlay, int agent_socket,
@@ -25,7 +36,7 @@ HostEpoch::HostEpoch(protocol::EpochConfig config, std::shared_ptr<JobOverlay> o
                      std::function<bool(int)> is_rank_stopped, std::string known_fault)
     : config_(std::move(config)),
       overlay_(std::move(overlay)),
-      job_hosts_(overlay_->find_job_hosts(config_)),
+      job_hosts_(require_job_hosts(*overlay_, config_)),
       host_names_(std::move(host_names)),
       known_fault_(std::move(known_fault)),
       endpoint_sockets_(std::move(endpoint_sockets)),
@@ -78,6 +89,11 @@ std::vector<protocol::LinkProbe> HostEpoch::receive_probes() {
 }
 
 std::optional<protocol::Decision> HostEpoch::on_tick(Nanoseconds now) {
+  while (const std::shared_ptr<JobOverlay> successor = overlay_->get_successor()) {
+    if (get_decision()) break;
+    if (!view_change_.try_change_overlay(now, successor->get_node(), successor->find_job_hosts(config_))) break;
+    overlay_ = successor;
+  }
   if (now >= view_change_.get_next_deadline()) view_change_.on_tick(now);
   control_.on_tick(now);
   const std::optional<protocol::Decision>& decision = view_change_.get_decision();

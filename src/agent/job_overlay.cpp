@@ -1,14 +1,15 @@
 #include "agent/job_overlay.hpp"
 
-#include <fmt/format.h>
+#include <map>
 
+#include "protocol/view_change/epoch_hosts.hpp"
 #include "transport/keys.hpp"
 
 namespace rankscan::agent {
 namespace {
 
-// A host cannot know which subgroups other hosts still use. A subgroup that has outlived more recoveries of the job
-// than this needs all its own hosts for a decision, unless they are a majority of the job's.
+// A host cannot know which overlays other hosts still use. A view change that is further behind than this needs all the
+// hosts of its epoch.
 constexpr std::ptrdiff_t kRetainedOverlayCount = 128;
 
 std::uint64_t get_datagram_epoch_id(std::uint64_t job_epoch_id) { return ~job_epoch_id; }
@@ -23,43 +24,44 @@ protocol::EpochSettings make_link_settings(protocol::EpochSettings settings) {
 
 }  // namespace
 
-JobOverlay::JobOverlay(Nanoseconds now, const protocol::EpochConfig& job_config, int agent_socket)
-    : addresses_(job_config.agent_addresses),
-      host_ids_(job_config.host_ids),
-      link_(agent_socket, make_link_settings(job_config.settings),
-            transport::get_agent_sender_id(job_config.settings.host)),
-      node_(now, job_config.settings) {}
+JobOverlay::JobOverlay(Nanoseconds now, const protocol::EpochSettings& settings, std::vector<protocol::Peer> voters,
+                       int agent_socket)
+    : voters_(std::move(voters)),
+      link_(agent_socket, make_link_settings(settings), transport::get_agent_sender_id(settings.host)),
+      node_(now, settings, static_cast<int>(voters_.size()) - settings.host_count) {}
 
 void JobOverlay::on_tick(Nanoseconds now) {
   if (now < node_.get_next_deadline()) return;
   for (const protocol::OutgoingDatagram& datagram : node_.on_tick(now)) {
-    link_.send(addresses_[datagram.host], std::array{Bytes(datagram.bytes)});
+    link_.send(voters_[datagram.host].address, std::array{Bytes(datagram.bytes)});
   }
   link_.flush();
 }
 
 std::vector<int> JobOverlay::find_job_hosts(const protocol::EpochConfig& config) const {
+  std::map<int, int> indexes;
+  for (int index = 0; index < std::ssize(voters_); ++index) indexes[voters_[index].host_id] = index;
   std::vector<int> job_hosts;
-  if (config.settings.epoch_id == node_.get_settings().epoch_id) return job_hosts;
   for (const int host_id : config.host_ids) {
-    const auto entry = std::ranges::lower_bound(host_ids_, host_id);
-    if (entry == host_ids_.end() || *entry != host_id) {
-      throw Error(StatusCode::kUnavailable,
-                  fmt::format("host {} is not in the job; recover the job's communicator first", host_id));
-    }
-    job_hosts.push_back(static_cast<int>(entry - host_ids_.begin()));
+    job_hosts.push_back(indexes.contains(host_id) ? indexes.at(host_id) : protocol::kAbsentHost);
   }
   return job_hosts;
 }
 
-std::shared_ptr<JobOverlay> JobOverlays::add_overlay(Nanoseconds now, const protocol::EpochConfig& job_config,
-                                                     int agent_socket) {
-  if (!overlays_.empty()) overlays_.front()->get_node().stop_heartbeats();
+void JobOverlays::add_overlay(std::shared_ptr<JobOverlay> overlay, std::uint32_t overlay_count) {
+  if (!overlays_.empty()) {
+    overlays_.front()->get_node().stop_heartbeats();
+    if (overlay_count == overlay_count_ + 1) overlays_.front()->set_successor(overlay);
+  }
+  overlay_count_ = overlay_count;
+  // A new subgroup begins on the first overlay of the job's epoch.
+  const auto is_unused = [&](const std::shared_ptr<JobOverlay>& earlier) {
+    return earlier.use_count() == 1 &&
+           earlier->get_node().get_settings().recovery_count != overlay->get_node().get_settings().recovery_count;
+  };
   const auto first_expired = overlays_.begin() + std::min(std::ssize(overlays_), kRetainedOverlayCount);
-  overlays_.erase(
-      std::remove_if(first_expired, overlays_.end(), [](const auto& overlay) { return overlay.use_count() == 1; }),
-      overlays_.end());
-  return overlays_.emplace_front(std::make_shared<JobOverlay>(now, job_config, agent_socket));
+  overlays_.erase(std::remove_if(first_expired, overlays_.end(), is_unused), overlays_.end());
+  overlays_.push_front(std::move(overlay));
 }
 
 std::shared_ptr<JobOverlay> JobOverlays::get_overlay(std::uint64_t job_epoch_id) const {

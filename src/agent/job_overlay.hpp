@@ -1,9 +1,10 @@
-// The overlay nodes of the job's epochs on this host, connected to the agent's socket.
+// The overlay nodes of the job's successive sets of voters on this host, connected to the agent's socket.
 #pragma once
 
 #include <deque>
 #include <memory>
 
+#include "protocol/membership/membership.hpp"
 #include "protocol/view_change/overlay_node.hpp"
 #include "transport/epoch_link.hpp"
 
@@ -20,7 +21,9 @@ class EpochReceiver {
 // It has an identifier and a key of its own, because it outlives the epoch's HostEpoch.
 class JobOverlay final : public EpochReceiver {
  public:
-  JobOverlay(Nanoseconds now, const protocol::EpochConfig& job_config, int agent_socket);
+  // `voters` are the settings.host_count hosts with ranks, and then the idle voters.
+  JobOverlay(Nanoseconds now, const protocol::EpochSettings& settings, std::vector<protocol::Peer> voters,
+             int agent_socket);
 
   std::optional<protocol::Datagram> open(Bytes sealed) override { return link_.open(sealed); }
   void on_datagram(Nanoseconds now, Bytes plaintext) override { node_.on_datagram(now, plaintext); }
@@ -28,22 +31,24 @@ class JobOverlay final : public EpochReceiver {
   void on_tick(Nanoseconds now);
 
   [[nodiscard]] protocol::OverlayNode& get_node() { return node_; }
-  // EpochHosts::job_hosts for the communicator of `config`. Throws Error(kUnavailable) if the job lacks one of its
-  // hosts.
+  // EpochHosts::job_hosts for the communicator of `config`.
   [[nodiscard]] std::vector<int> find_job_hosts(const protocol::EpochConfig& config) const;
+  // Null if this is the newest overlay, or if this host has missed the next one.
+  [[nodiscard]] std::shared_ptr<JobOverlay> get_successor() const { return successor_.lock(); }
+  void set_successor(const std::shared_ptr<JobOverlay>& successor) { successor_ = successor; }
 
  private:
-  std::vector<protocol::Address> addresses_;
-  std::vector<int> host_ids_;  // Ascending.
+  std::vector<protocol::Peer> voters_;
+  std::weak_ptr<JobOverlay> successor_;
   transport::EpochLink link_;
   protocol::OverlayNode node_;
 };
 
-// A subgroup's voters are the hosts of the job's epoch that formed it, so the overlays of earlier epochs remain.
+// Earlier overlays remain, because a view change needs a quorum on one to move to the next.
 class JobOverlays {
  public:
-  // For a new epoch of the job.
-  std::shared_ptr<JobOverlay> add_overlay(Nanoseconds now, const protocol::EpochConfig& job_config, int agent_socket);
+  // `overlay_count` is that of its membership.
+  void add_overlay(std::shared_ptr<JobOverlay> overlay, std::uint32_t overlay_count);
   // Throws Error(kUnavailable) if this agent did not take part in that epoch.
   [[nodiscard]] std::shared_ptr<JobOverlay> get_overlay(std::uint64_t job_epoch_id) const;
   // By the identifier in a sealed datagram. May return null.
@@ -54,6 +59,7 @@ class JobOverlays {
 
  private:
   std::deque<std::shared_ptr<JobOverlay>> overlays_;  // The newest first.
+  std::uint32_t overlay_count_ = 0;                   // Of the newest.
 };
 
 }  // namespace rankscan::agent

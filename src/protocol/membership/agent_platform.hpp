@@ -18,6 +18,8 @@ class EpochDriver {
 
   // Binds ports, which stay bound until begin_epoch uses them. `ranks` ascend. Throws Error.
   virtual HostOffer make_offer(const std::vector<int>& ranks) = 0;
+  // For the job's communicator, before any begin_epoch for `membership`. `voter` indexes Membership::list_voters.
+  virtual void begin_overlay(Nanoseconds /*now*/, const Membership& /*membership*/, int /*voter*/) {}
   // Replaces the current epoch. `job_ranks` maps this host's ranks in the communicator to their ranks in the job.
   // Returns the indexes of the hosts to which paths should be warm. Throws Error, and then has no epoch.
   virtual std::set<int> begin_epoch(Nanoseconds now, const Membership& membership, std::map<int, int> job_ranks) = 0;

@@ -250,6 +250,12 @@ void HostedCommunicator::adopt_membership(Nanoseconds now) {
   // To the previous epoch, if it had not started. A rank that has moved away must not get it.
   attach_assigned_members();
   has_changed_ = true;
+  if (is_job_communicator() && membership.has_overlay()) {
+    const std::vector<Peer> voters = membership.list_voters();
+    // An earlier agent of this host may have voted there, so the incarnation must match.
+    const auto self = std::ranges::find(voters, formation_.get_self().incarnation, &Peer::incarnation);
+    if (self != voters.end()) driver_->begin_overlay(now, membership, static_cast<int>(self - voters.begin()));
+  }
   const bool was_idle_voter = std::exchange(is_idle_voter_, formation_.is_spare() && formation_.is_voter());
   if (formation_.is_spare()) {
     epoch_membership_.reset();

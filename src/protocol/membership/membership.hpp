@@ -65,6 +65,7 @@ struct Membership {
   std::optional<MembershipVersion> placement_version;
   std::optional<std::uint64_t> job_epoch_id;  // Absent if this membership begins an epoch of the job.
   std::uint32_t epoch_count = 0;              // Including this membership's.
+  std::uint32_t overlay_count = 0;            // Likewise; see has_overlay.
   KeySalt key_salt{};                         // Random.
   JobSettings settings;                       // Provisional while epoch_count is 0.
   plan::CostParameters costs;
@@ -87,7 +88,9 @@ struct Membership {
   PolicyState policy;
 
   [[nodiscard]] bool has_epoch() const { return !ports.empty(); }
-  // The job's latest epoch. Its hosts vote in the view change of this membership's epoch.
+  // In a job: its voters begin an overlay, to which the view changes of all communicators move.
+  [[nodiscard]] bool has_overlay() const { return get_placement_version().id == get_job_epoch_id(); }
+  // The job's latest epoch. The view change of this membership's epoch begins on its overlay.
   [[nodiscard]] std::uint64_t get_job_epoch_id() const { return job_epoch_id.value_or(version.id); }
   // Returns the index into `hosts`, or nullopt.
   [[nodiscard]] std::optional<int> find_host(int host_id) const;
@@ -121,7 +124,8 @@ struct Membership {
         std::tuple(RemovedField<2, std::uint8_t>(), mark_added_in<2>(self.has_mapping_limit), Packed(self.hosts),
                    Packed(self.endpoints), Packed(self.ports), Packed(self.initial_rank_counts),
                    Packed(self.former_hosts), Packed(self.idle_hosts), OmittedIfDefault(self.superseded_job_ids),
-                   mark_added_in<3>(OmittedIfDefault(self.witness_ids)), OmittedIfDefault(self.policy)));
+                   mark_added_in<3>(OmittedIfDefault(self.witness_ids)),
+                   mark_added_in<3>(OmittedIfDefault(self.overlay_count)), OmittedIfDefault(self.policy)));
   }
 };
 

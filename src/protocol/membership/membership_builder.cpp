@@ -62,6 +62,7 @@ void advance_version(const FormationOptions& options, Membership& membership) {
   if (!membership.has_epoch()) membership.job_epoch_id = membership.get_job_epoch_id();
   membership.witness_ids.clear();
   membership.version = {membership.version.generation + 1, options.generate_random_id()};
+  if (membership.has_overlay()) ++membership.overlay_count;
   std::ranges::generate(membership.key_salt, std::cref(options.generate_random_id));
   membership.proposer = membership.find_host(options.self.host_id).value_or(0);
 }

@@ -9,13 +9,15 @@
 
 namespace rankscan::protocol {
 
+inline constexpr int kAbsentHost = -1;  // A host of the epoch that has left the job.
+
 struct EpochHosts {
   EpochSettings settings;
   std::span<const plan::EndpointLayout> endpoints;
   // Each of these is empty, or has one entry for each host.
   std::span<const int> host_ids;            // The number by which messages name the host; by default its index.
   std::span<const std::string> host_names;  // Shown in messages.
-  std::span<const int> job_hosts;           // For a subgroup: the host's index in the job's epoch.
+  std::span<const int> job_hosts;           // The host's index in the overlay, or kAbsentHost; by default its own.
   std::string_view known_fault;  // If not empty, a clause for the message of a timeout. It is equal on all hosts.
 
   [[nodiscard]] int get_rank_count() const { return plan::Topology{endpoints}.get_rank_count(); }

@@ -42,7 +42,7 @@ Nanoseconds FailureDetector::get_next_deadline() const {
 }
 
 bool FailureDetector::is_silent(Nanoseconds now, const Neighbor& neighbor) const {
-  return neighbor.missed_heartbeat_count == kMissedHeartbeatCount &&
+  return !is_stopped_ && neighbor.missed_heartbeat_count == kMissedHeartbeatCount &&
          now - neighbor.receive_time > kMissedHeartbeatCount * period_ns_ + period_ns_ / 4;
 }
 
@@ -54,7 +54,7 @@ bool FailureDetector::is_silent(Nanoseconds now, int host) const {
 IndexSet FailureDetector::find_suspected_hosts(Nanoseconds now) const {
   IndexSet hosts;
   for (const Neighbor& neighbor : neighbors_.get_entries()) {
-    if (neighbor.is_one_way || is_silent(now, neighbor)) hosts.insert(neighbor.host);
+    if ((neighbor.is_one_way && !is_stopped_) || is_silent(now, neighbor)) hosts.insert(neighbor.host);
   }
   return hosts;
 }

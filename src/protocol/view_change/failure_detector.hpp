@@ -21,8 +21,9 @@ class FailureDetector {
   std::vector<int> take_due_neighbors(Nanoseconds now);
   // Every message counts as a heartbeat. `is_one_way`: `sender` has stopped receiving from this host.
   void record_message(Nanoseconds now, int sender, bool is_one_way);
-  // No heartbeat is due afterwards, and no neighbor is silent or suspected.
-  void stop() { neighbors_ = {}; }
+  // No neighbor is silent or suspected afterwards.
+  void stop() { is_stopped_ = true; }
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
 
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   // True if `host` is a neighbor that has missed two heartbeats while this host was running.
@@ -45,6 +46,7 @@ class FailureDetector {
 
   PeerTable<Neighbor> neighbors_;
   Nanoseconds period_ns_ = 0;
+  bool is_stopped_ = false;
 };
 
 }  // namespace rankscan::protocol

@@ -9,10 +9,11 @@
 
 namespace rankscan::protocol {
 
-// Symmetric, without duplicates and without `host`, in ascending order of k.
+// Symmetric, without duplicates and without `host`, in ascending order of k. Empty if `host` is not below
+// `host_count`.
 inline std::vector<int> list_neighbors(int host, int host_count) {
   std::vector<int> neighbors;
-  for (int offset = 1; offset < host_count; offset *= 2) {
+  for (int offset = 1; host < host_count && offset < host_count; offset *= 2) {
     for (const int neighbor : {(host + offset) % host_count, (host + host_count - offset) % host_count}) {
       if (std::find(neighbors.begin(), neighbors.end(), neighbor) == neighbors.end()) neighbors.push_back(neighbor);
     }

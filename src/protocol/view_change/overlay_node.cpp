@@ -14,12 +14,13 @@ constexpr Nanoseconds kKeepalivePeriodNs = 10'000'000'000;
 
 }  // namespace
 
-OverlayNode::OverlayNode(Nanoseconds now, const EpochSettings& settings)
+OverlayNode::OverlayNode(Nanoseconds now, const EpochSettings& settings, int idle_voter_count)
     : settings_(settings),
+      voter_count_(settings.host_count + idle_voter_count),
       neighbors_(list_neighbors(settings.host, settings.host_count)),
       send_spacing_ns_(compute_send_spacing(settings, static_cast<int>(neighbors_.size()))),
       detector_(now, settings) {
-  RANKSCAN_ASSERT(settings.host >= 0 && settings.host < settings.host_count);
+  RANKSCAN_ASSERT(settings.host >= 0 && settings.host < voter_count_);
   RANKSCAN_ASSERT(settings.tie_breaker >= 0 && settings.tie_breaker < settings.host_count);
 }
 
@@ -49,12 +50,17 @@ bool OverlayNode::is_decided(std::uint64_t epoch_id) const {
   return entry != voters_.end() && entry->second.get_state().is_decided;
 }
 
+bool OverlayNode::needs_heartbeats() const {
+  return !detector_.is_stopped() ||
+         !std::ranges::all_of(attached_epoch_ids_, [this](std::uint64_t epoch_id) { return is_decided(epoch_id); });
+}
+
 bool OverlayNode::on_datagram(Nanoseconds now, Bytes datagram) {
   const std::optional<std::vector<std::byte>> bytes = reassembler_.add_fragment(datagram);
   const std::optional<OverlayMessage> message = bytes ? decode_overlay_message(*bytes) : std::nullopt;
   if (!message) return false;
   const OverlayHeader& header = message->header;
-  if (header.sender < 0 || header.sender >= settings_.host_count || header.sender == settings_.host) return false;
+  if (header.sender < 0 || header.sender >= voter_count_ || header.sender == settings_.host) return false;
   detector_.record_message(now, header.sender, header.is_receiver_silent);
   for (const auto& [epoch_id, state] : message->states) {
     find_or_add_voter(epoch_id, neighbors_).on_state(now, header.sender, state);
@@ -75,12 +81,12 @@ std::vector<OutgoingDatagram> OverlayNode::on_tick(Nanoseconds now) {
 }
 
 std::vector<int> OverlayNode::take_heartbeat_receivers(Nanoseconds now) {
-  std::vector<int> hosts = detector_.take_due_neighbors(now);
+  std::vector<int> hosts = needs_heartbeats() ? detector_.take_due_neighbors(now) : std::vector<int>();
   if (extra_peers_.empty() || now < keepalive_time_) return hosts;
   keepalive_time_ = now + kKeepalivePeriodNs;
   IndexSet receivers(hosts);
   for (const auto& [epoch_id, peers] : extra_peers_) receivers.merge(IndexSet(peers));
-  return receivers.list_below(settings_.host_count);
+  return receivers.list_below(voter_count_);
 }
 
 // First in, first out: a state that changes continuously reaches all peers in turn.
@@ -98,7 +104,7 @@ void OverlayNode::send_queued_states(Nanoseconds now, std::vector<OutgoingDatagr
 
 // Several states share a datagram if they fit, so the loss of a datagram loses no state that it does not hold.
 void OverlayNode::send_message(Nanoseconds now, int host, bool is_heartbeat, std::vector<OutgoingDatagram>& datagrams) {
-  RANKSCAN_ASSERT(host >= 0 && host < settings_.host_count && host != settings_.host);
+  RANKSCAN_ASSERT(host >= 0 && host < voter_count_ && host != settings_.host);
   const bool is_silent = detector_.is_silent(now, host);
   OverlayHeader fields{settings_.host, is_silent};
   if (is_heartbeat) {
@@ -126,7 +132,8 @@ void OverlayNode::send_message(Nanoseconds now, int host, bool is_heartbeat, std
 }
 
 Nanoseconds OverlayNode::get_next_deadline() const {
-  Nanoseconds deadline = std::min(detector_.get_next_deadline(), extra_peers_.empty() ? kNever : keepalive_time_);
+  Nanoseconds deadline = std::min(needs_heartbeats() ? detector_.get_next_deadline() : kNever,
+                                  extra_peers_.empty() ? kNever : keepalive_time_);
   for (const auto& [epoch_id, voter] : voters_) {
     deadline = std::min({deadline, voter.get_next_deadline(), voter.has_receivers() ? send_time_ : kNever});
   }

@@ -1,5 +1,5 @@
-// One host's part in the overlay of one epoch of the job. It sends the heartbeats, and carries the view changes of the
-// job's communicator and of all subgroups that were formed in that epoch. A state machine without I/O or clocks.
+// One host's part in the overlay of one set of the job's voters. It sends the heartbeats, and carries the view changes
+// of the job's communicator and of all subgroups. A state machine without I/O or clocks.
 //
 // After datagrams have arrived, and no later than get_next_deadline(), the caller ticks the host's ViewChange objects,
 // then calls on_tick, and sends the result.
@@ -22,8 +22,9 @@ struct OutgoingDatagram {
 
 class OverlayNode {
  public:
-  // `settings` are those of the job's epoch.
-  OverlayNode(Nanoseconds now, const EpochSettings& settings);
+  // `settings` are those of the job's epoch. The idle voters have the indexes from settings.host_count on. They have no
+  // neighbors, and only answer.
+  OverlayNode(Nanoseconds now, const EpochSettings& settings, int idle_voter_count = 0);
   OverlayNode(const OverlayNode&) = delete;
   OverlayNode& operator=(const OverlayNode&) = delete;
 
@@ -31,7 +32,8 @@ class OverlayNode {
   Voter& attach_voter(std::uint64_t epoch_id, const std::vector<int>& peers);
   // A voter that has voted remains, because it must not forget its promises.
   void detach_voter(std::uint64_t epoch_id);
-  // For when the job has a newer epoch. The node still votes.
+  // For when the job has a newer overlay. The node still votes, and sends heartbeats only while an attached voter is
+  // undecided.
   void stop_heartbeats() { detector_.stop(); }
 
   // `datagram` is authenticated. Returns false if it completes no well-formed message.
@@ -40,17 +42,20 @@ class OverlayNode {
 
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   [[nodiscard]] const EpochSettings& get_settings() const { return settings_; }
+  [[nodiscard]] int get_voter_count() const { return voter_count_; }
   [[nodiscard]] const std::vector<int>& get_neighbors() const { return neighbors_; }
   [[nodiscard]] const FailureDetector& get_detector() const { return detector_; }
 
  private:
   Voter& find_or_add_voter(std::uint64_t epoch_id, const std::vector<int>& peers);
   [[nodiscard]] bool is_decided(std::uint64_t epoch_id) const;
+  [[nodiscard]] bool needs_heartbeats() const;
   std::vector<int> take_heartbeat_receivers(Nanoseconds now);
   void send_queued_states(Nanoseconds now, std::vector<OutgoingDatagram>& datagrams);
   void send_message(Nanoseconds now, int host, bool is_heartbeat, std::vector<OutgoingDatagram>& datagrams);
 
   EpochSettings settings_;
+  int voter_count_;
   std::vector<int> neighbors_;
   Nanoseconds send_spacing_ns_;
   FailureDetector detector_;

@@ -6,6 +6,9 @@
 //
 // A host may begin a ballot, or the next round, only after it has seen that a quorum is in its round. So hosts that
 // send but do not receive can disturb the majority at most once.
+//
+// When the job's voters change, the agreement moves to their overlay as in Vertical Paxos: the promises of
+// kSealingBallot show which proposal may have been decided on the earlier one.
 #include "protocol/view_change/view_change.hpp"
 
 #include <algorithm>
@@ -33,6 +36,7 @@ constexpr int kDirectQueryCount = 2;
 std::vector<int> list_peers(const EpochHosts& epoch) {
   std::vector<int> peers = list_neighbors(epoch.settings.host, epoch.settings.host_count);
   for (int& host : peers) host = epoch.get_job_host(host);
+  std::erase(peers, kAbsentHost);
   return peers;
 }
 
@@ -40,13 +44,45 @@ std::vector<int> list_peers(const EpochHosts& epoch) {
 
 ViewChange::ViewChange(const EpochHosts& epoch, OverlayNode& overlay, HostCallbacks host)
     : epoch_(epoch),
-      overlay_(overlay),
-      voter_(overlay.attach_voter(epoch.settings.epoch_id, list_peers(epoch))),
+      overlay_(&overlay),
       host_(std::move(host)),
-      subgroup_hosts_(epoch.job_hosts),
       interval_ns_(compute_timer_interval(epoch.settings)),
       random_(static_cast<std::uint32_t>(epoch.settings.epoch_id + epoch.settings.host + 1)) {
-  RANKSCAN_ASSERT(epoch.get_job_host(epoch.settings.host) == overlay.get_settings().host);
+  attach_to_overlay();
+}
+
+void ViewChange::attach_to_overlay() {
+  RANKSCAN_ASSERT(epoch_.get_job_host(epoch_.settings.host) == overlay_->get_settings().host);
+  voter_ = &overlay_->attach_voter(epoch_.settings.epoch_id, list_peers(epoch_));
+  observed_version_ = 0;
+  member_hosts_ = {};
+  for (int host = 0; host < epoch_.settings.host_count; ++host) {
+    if (epoch_.get_job_host(host) != kAbsentHost) member_hosts_.insert(epoch_.get_job_host(host));
+  }
+}
+
+bool ViewChange::try_change_overlay(Nanoseconds now, OverlayNode& successor, std::vector<int> job_hosts) {
+  if (decision_) return false;
+  advance_clock(now);
+  if (has_begun()) freeze();
+  if (!get_state().is_sealed()) update_state({.ballot = kSealingBallot});
+  const ConsensusState sealed = get_state();
+  if (!sealed.is_sealed() || !is_quorum(sealed.voters)) return false;
+  if (sealed.proposal) inherited_proposal_ = sealed.proposal;
+  overlay_->detach_voter(epoch_.settings.epoch_id);
+  overlay_ = &successor;
+  job_hosts_ = std::move(job_hosts);
+  epoch_.job_hosts = job_hosts_;
+  attach_to_overlay();
+  if (is_frozen()) update_state({.reports = sealed.reports, .confirmed_execution = sealed.confirmed_execution});
+  if (submitted_report_) update_state({.reports = submitted_report_});
+  return true;
+}
+
+// Whether this host knows that a host has frozen. Sealing alone fails no call.
+bool ViewChange::has_begun() const {
+  const ConsensusState& state = get_state();
+  return is_frozen() || (state.is_sealed() ? state.reports || state.proposal : voter_->get_version() != 0);
 }
 
 void ViewChange::start(Nanoseconds now, const Cause& cause) {
@@ -55,12 +91,13 @@ void ViewChange::start(Nanoseconds now, const Cause& cause) {
 }
 
 void ViewChange::on_tick(Nanoseconds now) {
-  if (decision_ || (!is_frozen() && voter_.get_version() == 0)) return;
+  if (decision_ || !has_begun()) return;
   advance_clock(now);
   const HostReport& report = freeze();
   if (!host_.has_call_timed_out()) timeout_start_time_ = clock_;
-  if (!std::exchange(is_report_submitted_, true)) {
-    update_state({.reports = summarize_report(epoch_.settings.host, report)});
+  if (!submitted_report_) {
+    submitted_report_ = summarize_report(epoch_.settings.host, report);
+    update_state({.reports = submitted_report_});
   }
   observe_state();
   if (clock_ >= periodic_time_) run_periodic_tasks();
@@ -69,15 +106,14 @@ void ViewChange::on_tick(Nanoseconds now) {
   if (state.is_decided) {
     decision_ = expand_proposal(epoch_, state.proposal.value());
   } else if (clock_ >= get_expiry_time()) {
-    decision_ = compose_no_quorum(epoch_, overlay_.get_settings().host_count, report.cause,
+    decision_ = compose_no_quorum(epoch_, overlay_->get_voter_count(), report.cause,
                                   std::max(state.confirmed_execution, host_.find_confirmed_execution()));
   }
 }
 
 Nanoseconds ViewChange::get_next_deadline() const {
-  if (decision_) return kNever;
-  if (voter_.get_version() != observed_version_) return 0;
-  if (!is_frozen()) return kNever;
+  if (decision_ || !has_begun()) return kNever;
+  if (!is_frozen() || voter_->get_version() != observed_version_) return 0;
   const Nanoseconds next_time = std::min({periodic_time_, get_ballot_time(), get_expiry_time()});
   return last_now_ + std::max<Nanoseconds>(next_time - clock_, 0);
 }
@@ -90,12 +126,12 @@ void ViewChange::advance_clock(Nanoseconds now) {
 HostReport& ViewChange::freeze() { return report_ ? *report_ : report_.emplace(host_.freeze()); }
 
 void ViewChange::update_state(const ConsensusState& change) {
-  voter_.update_state(last_now_, change);
+  voter_->update_state(last_now_, change);
   observe_state();
 }
 
 void ViewChange::observe_state() {
-  if (std::exchange(observed_version_, voter_.get_version()) == voter_.get_version()) return;
+  if (std::exchange(observed_version_, voter_->get_version()) == voter_->get_version()) return;
   change_time_ = clock_;
   const std::optional<ReportSummary>& reports = get_state().reports;
   const int report_count = reports ? reports->hosts.count_below(epoch_.settings.host_count) : 0;
@@ -105,28 +141,31 @@ void ViewChange::observe_state() {
 void ViewChange::run_periodic_tasks() {
   periodic_time_ = clock_ + interval_ns_;
   const bool is_stalled = clock_ >= change_time_ + kStallIntervalCount * interval_ns_;
-  update_state({.suspected_hosts = overlay_.get_detector().find_suspected_hosts(last_now_),
+  update_state({.suspected_hosts = overlay_->get_detector().find_suspected_hosts(last_now_),
                 .confirmed_execution = host_.find_confirmed_execution()});
   if (!is_stalled) return;
   // A subgroup involves the job's other hosts only if its own do not all answer.
-  voter_.add_peers(overlay_.get_neighbors());
+  voter_->add_peers(overlay_->get_neighbors());
+  for (int host = overlay_->get_settings().host_count; host < overlay_->get_voter_count(); ++host) {
+    if (host != overlay_->get_settings().host) voter_->add_peers(std::span(&host, 1));
+  }
   // The overlay may be disconnected although a majority is reachable.
   for (int count = 0; count < kDirectQueryCount && !has_round_quorum(); ++count) {
-    voter_.query_host(static_cast<int>(random_() % overlay_.get_settings().host_count));
+    voter_->query_host(static_cast<int>(random_() % overlay_->get_settings().host_count));
   }
 }
 
 // Returns true if it has changed the state.
 bool ViewChange::advance_consensus() {
-  RANKSCAN_ASSERT(is_frozen() && is_report_submitted_ && !decision_);
+  RANKSCAN_ASSERT(is_frozen() && submitted_report_ && !decision_);
   const ConsensusState& state = get_state();
   const Ballot ballot = state.ballot;
-  const int own_host = overlay_.get_settings().host;
+  const int own_host = overlay_->get_settings().host;
   if (state.is_accepting() && is_quorum(state.voters)) {
     update_state({.proposal = state.proposal, .is_decided = true});
   } else if (!state.is_accepting() && ballot.coordinator == own_host && is_quorum(state.voters)) {
     propose(ballot);
-  } else if (ballot == Ballot{} && report_count_ == epoch_.settings.host_count) {
+  } else if (!inherited_proposal_ && ballot == Ballot{} && report_count_ == epoch_.settings.host_count) {
     propose({0, Ballot::kAnyCoordinator});
   } else if (clock_ < get_ballot_time()) {
     return false;
@@ -144,17 +183,18 @@ void ViewChange::propose(Ballot ballot) {
   RANKSCAN_ASSERT(ballot.coordinator == Ballot::kAnyCoordinator
                       ? state.ballot < ballot && report_count_ == epoch_.settings.host_count
                       : state.ballot == ballot && !state.is_accepting() && is_quorum(state.voters));
+  const std::optional<Proposal> earlier = state.proposal ? *state.proposal : inherited_proposal_;
   update_state({.ballot = ballot,
                 .proposal_ballot = ballot,
-                .proposal = state.proposal ? *state.proposal : compose_proposal(epoch_, state.reports.value())});
+                .proposal = earlier ? *earlier : compose_proposal(epoch_, state.reports.value())});
 }
 
-// All hosts of a subgroup are a quorum too: they intersect every majority, because `voters` always contains the host
-// that counts them, which is in the subgroup.
+// All hosts of the epoch are a quorum too: they intersect every majority, because `voters` always contains the host
+// that counts them, which is in the epoch.
 bool ViewChange::is_quorum(const IndexSet& voters) const {
-  const EpochSettings& job = overlay_.get_settings();
-  return is_majority(voters.count_below(job.host_count), job.host_count, voters.contains(job.tie_breaker)) ||
-         (!epoch_.job_hosts.empty() && voters.includes(subgroup_hosts_));
+  const int voter_count = overlay_->get_voter_count();
+  const bool has_tie_breaker = voters.contains(overlay_->get_settings().tie_breaker);
+  return is_majority(voters.count_below(voter_count), voter_count, has_tie_breaker) || voters.includes(member_hosts_);
 }
 
 // A coordinator has seen a quorum in its round, and this host has received its ballot.
@@ -165,7 +205,8 @@ bool ViewChange::has_round_quorum() const {
 bool ViewChange::are_missing_hosts_suspected() const {
   const ConsensusState& state = get_state();
   for (int host = 0; state.reports && host < epoch_.settings.host_count; ++host) {
-    if (!state.reports->hosts.contains(host) && !state.suspected_hosts.contains(epoch_.get_job_host(host)))
+    const int job_host = epoch_.get_job_host(host);
+    if (!state.reports->hosts.contains(host) && job_host != kAbsentHost && !state.suspected_hosts.contains(job_host))
       return false;
   }
   return true;
@@ -174,13 +215,13 @@ bool ViewChange::are_missing_hosts_suspected() const {
 // When this host raises the ballot: to its own if the round has no coordinator, and otherwise to the next round.
 Nanoseconds ViewChange::get_ballot_time() const {
   const ConsensusState& state = get_state();
-  if (!has_round_quorum() || state.ballot.round == UINT32_MAX) return kNever;
+  if (!has_round_quorum() || state.ballot.round == kSealingBallot.round) return kNever;
   if (state.ballot.coordinator != Ballot::kNoCoordinator) {
     const Nanoseconds timeout_ns =
         std::max((kStallIntervalCount + 1 + state.ballot.round) * interval_ns_, report_time_);
     return change_time_ + std::min(timeout_ns, kMaxRoundIntervalCount * interval_ns_);
   }
-  if (state.proposal || report_count_ == epoch_.settings.host_count) return 0;
+  if (state.proposal || inherited_proposal_ || report_count_ == epoch_.settings.host_count) return 0;
   // When a partition heals, further reports are only just behind the first quorum.
   if (are_missing_hosts_suspected()) return report_time_ + interval_ns_;
   return std::max(report_time_ + kStallIntervalCount * interval_ns_,

@@ -25,16 +25,20 @@ struct HostCallbacks {
 
 class ViewChange {
  public:
-  // `overlay` outlives this object. It is that of this epoch or, for a subgroup, of the job's epoch that formed it.
+  // `overlay` is that of this epoch or, for a subgroup, of the job's epoch that formed it. It outlives its use here.
   ViewChange(const EpochHosts& epoch, OverlayNode& overlay, HostCallbacks host);
   ViewChange(const ViewChange&) = delete;
   ViewChange& operator=(const ViewChange&) = delete;
-  ~ViewChange() { overlay_.detach_voter(epoch_.settings.epoch_id); }
+  ~ViewChange() { overlay_->detach_voter(epoch_.settings.epoch_id); }
 
   // Freezes the host and asks for a decision. `cause` is merged with the cause in the host's report, so an empty one
   // suffices after a rank has written its own. The next on_tick submits the report, and other hosts see no later cause.
   void start(Nanoseconds now, const Cause& cause);
   void on_tick(Nanoseconds now);
+  // Seals the current overlay, and continues on `successor` once a quorum has promised to accept nothing further on the
+  // current one. Returns true then; until then the caller repeats the call before each on_tick. An overlay has the same
+  // successor on all hosts. `job_hosts` replaces EpochHosts::job_hosts.
+  bool try_change_overlay(Nanoseconds now, OverlayNode& successor, std::vector<int> job_hosts);
 
   // kNever if no timer is pending.
   [[nodiscard]] Nanoseconds get_next_deadline() const;
@@ -42,9 +46,11 @@ class ViewChange {
   // The agreed decision, or kNoQuorum if the view change timed out first. It never changes once it has a value.
   // The host still votes afterwards.
   [[nodiscard]] const std::optional<Decision>& get_decision() const { return decision_; }
-  [[nodiscard]] const ConsensusState& get_state() const { return voter_.get_state(); }
+  [[nodiscard]] const ConsensusState& get_state() const { return voter_->get_state(); }
 
  private:
+  void attach_to_overlay();
+  [[nodiscard]] bool has_begun() const;
   void advance_clock(Nanoseconds now);
   HostReport& freeze();
   void update_state(const ConsensusState& change);
@@ -59,10 +65,11 @@ class ViewChange {
   [[nodiscard]] Nanoseconds get_expiry_time() const;
 
   EpochHosts epoch_;
-  OverlayNode& overlay_;
-  Voter& voter_;
+  std::vector<int> job_hosts_;  // Holds epoch_.job_hosts after a change of the overlay.
+  OverlayNode* overlay_;
+  Voter* voter_ = nullptr;
   HostCallbacks host_;
-  IndexSet subgroup_hosts_;  // As hosts of the job.
+  IndexSet member_hosts_;  // The hosts of the epoch that the overlay has, by their indexes there.
   Nanoseconds interval_ns_;
   std::minstd_rand random_;
 
@@ -77,7 +84,8 @@ class ViewChange {
   int report_count_ = 0;
 
   std::optional<HostReport> report_;
-  bool is_report_submitted_ = false;
+  std::optional<ReportSummary> submitted_report_;
+  std::optional<Proposal> inherited_proposal_;  // It may have been decided on an earlier overlay.
   std::optional<Decision> decision_;
 };
 

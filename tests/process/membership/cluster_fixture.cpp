@@ -33,6 +33,11 @@ void ClusterTest::define_loop(int host_count, const std::string& options, const 
   if (!ending.empty()) arguments_.push_back(ending);
 }
 
+void ClusterTest::define_program(int host_count, const std::string& options, const std::string& program) {
+  define_loop(host_count, options);
+  arguments_.at(1) = get_program_path(program);
+}
+
 void ClusterTest::define_replay(int host_count, const std::string& options) {
   host_count_ = host_count;
   words_ = "replay --generate 20000000 --steps 10000000 --window 1 --resume " + options;

@@ -17,7 +17,8 @@ TEST(HostEpoch, ViewChangeAllocatesNoSharedPage) {
   constexpr int kRankCount = 4096;
   const protocol::EpochConfig config{
       .endpoints = {{0, kRankCount, 8, 0}}, .endpoint_addresses = {{}}, .agent_addresses = {{}}};
-  HostEpoch epoch(config, std::make_shared<JobOverlay>(0, config, -1), -1, {}, {}, [](int) { return false; });
+  const auto overlay = std::make_shared<JobOverlay>(0, config.settings, std::vector<protocol::Peer>(1), -1);
+  HostEpoch epoch(config, overlay, -1, {}, {}, [](int) { return false; });
   const int memory = epoch.get_descriptors(0).front();
   const blkcnt_t block_count = count_allocated_blocks(memory);
   epoch.start_view_change(0, {StatusCode::kRankFailed, "rank 7 was killed", {7}});

@@ -41,14 +41,20 @@ class ViewChangeCluster {
     HostReport report{.prepared = 7};
     ExecutionIndex confirmed_execution = 0;
     std::unique_ptr<OverlayNode> overlay;
+    std::vector<std::unique_ptr<OverlayNode>> later_overlays;
+    std::map<int, std::size_t> overlay_indexes;               // By communicator: how many overlays it has left.
     std::map<int, std::unique_ptr<ViewChange>> view_changes;  // By communicator.
     std::map<int, Nanoseconds> decision_times;
-    std::deque<std::vector<std::byte>> socket;
-    Nanoseconds paused_until = 0;  // kNever if the host is down.
+    std::deque<std::pair<std::size_t, std::vector<std::byte>>> socket;  // With the index of the overlay.
+    Nanoseconds paused_until = 0;                                       // kNever if the host is down.
     Nanoseconds busy_until = 0;
     Nanoseconds wake_time = kNever;
     int sent_count = 0;  // Datagrams.
     int received_count = 0;
+
+    [[nodiscard]] OverlayNode& get_overlay(std::size_t index) const {
+      return index == 0 ? *overlay : *later_overlays.at(index - 1);
+    }
   };
 
   explicit ViewChangeCluster(int host_count, std::uint64_t seed = 0, int tie_breaker = 0)
@@ -76,6 +82,14 @@ class ViewChangeCluster {
       add_view_change(members[epoch.settings.host], epoch);
     }
     return static_cast<int>(subgroups_.size());
+  }
+
+  // The host adopts the next overlay, which has the same voters.
+  void add_overlay(int index) {
+    Host& host = hosts[index];
+    host.get_overlay(host.later_overlays.size()).stop_heartbeats();
+    host.later_overlays.push_back(std::make_unique<OverlayNode>(now, host.overlay->get_settings()));
+    wake_host(index, now);
   }
 
   void start_host(int index, const Cause& cause = {.code = StatusCode::kTimeout}, int communicator = kJob) {
@@ -152,28 +166,39 @@ class ViewChangeCluster {
     const Nanoseconds slowdown = paths_.is_setting_up(now, index) ? 2 : 1;
     host.busy_until = now + slowdown * kReceiveCostNs * std::ssize(host.socket);
     host.received_count += static_cast<int>(host.socket.size());
-    for (const auto& datagram : std::exchange(host.socket, {})) host.overlay->on_datagram(now, datagram);
+    for (const auto& [overlay, datagram] : std::exchange(host.socket, {})) {
+      if (overlay <= host.later_overlays.size()) host.get_overlay(overlay).on_datagram(now, datagram);
+    }
     Nanoseconds deadline = kNever;
     for (const auto& [communicator, view_change] : host.view_changes) {
+      const std::vector<int> job_hosts = communicator == kJob ? std::vector<int>() : subgroups_[communicator - 1];
+      std::size_t& overlay = host.overlay_indexes[communicator];
+      while (overlay < host.later_overlays.size() &&
+             view_change->try_change_overlay(now, host.get_overlay(overlay + 1), job_hosts)) {
+        ++overlay;
+      }
       view_change->on_tick(now);
       if (view_change->get_decision()) host.decision_times.try_emplace(communicator, now);
       deadline = std::min(deadline, view_change->get_next_deadline());
     }
-    for (OutgoingDatagram& datagram : host.overlay->on_tick(now)) {
-      ++host.sent_count;
-      host.busy_until += slowdown * kSendCostNs;
-      send_datagram(index, std::move(datagram));
+    for (std::size_t overlay = 0; overlay <= host.later_overlays.size(); ++overlay) {
+      for (OutgoingDatagram& datagram : host.get_overlay(overlay).on_tick(now)) {
+        ++host.sent_count;
+        host.busy_until += slowdown * kSendCostNs;
+        send_datagram(index, overlay, std::move(datagram));
+      }
+      deadline = std::min(deadline, host.get_overlay(overlay).get_next_deadline());
     }
-    wake_host(index, std::min(deadline, host.overlay->get_next_deadline()));
+    wake_host(index, deadline);
   }
 
-  void send_datagram(int source, OutgoingDatagram datagram) {
+  void send_datagram(int source, std::size_t overlay, OutgoingDatagram datagram) {
     const Nanoseconds departure_time = paths_.use_path(hosts[source].busy_until, source, datagram.host);
     if (!is_link_up(source, datagram.host) || std::bernoulli_distribution(loss_probability)(random_)) return;
     const Nanoseconds delay_ns = hop_ns + std::uniform_int_distribution<Nanoseconds>(0, jitter_ns)(random_);
-    events_.emplace(departure_time + delay_ns, [this, delivered = std::move(datagram)]() mutable {
+    events_.emplace(departure_time + delay_ns, [this, overlay, delivered = std::move(datagram)]() mutable {
       auto& socket = hosts[delivered.host].socket;
-      if (socket.size() < kSocketCapacity) socket.push_back(std::move(delivered.bytes));
+      if (socket.size() < kSocketCapacity) socket.emplace_back(overlay, std::move(delivered.bytes));
       wake_host(delivered.host, now);
     });
   }

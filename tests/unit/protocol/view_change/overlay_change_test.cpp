@@ -1,0 +1,81 @@
+// A view change moves to the job's next overlay, and still has one decision.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "view_change_cluster.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr int kHostCount = 5;
+
+TEST(OverlayChange, FreezesNoHostDespiteLossAndLateHosts) {
+  ViewChangeCluster cluster(kHostCount);
+  const int subgroup = cluster.add_subgroup({1, 3});
+  cluster.loss_probability = 0.5;
+  for (int index = 0; index < kHostCount; ++index) {
+    cluster.add_overlay(index);
+    cluster.run_for(3000 * kMillisecond);
+  }
+  for (const int index : {1, 3}) {
+    for (const int communicator : {ViewChangeCluster::kJob, subgroup}) {
+      EXPECT_FALSE(cluster.hosts[index].view_changes.at(communicator)->is_frozen());
+      EXPECT_EQ(cluster.hosts[index].overlay_indexes.at(communicator), 1U);
+    }
+  }
+}
+
+TEST(OverlayChange, HostThatMissedADecisionOnTheEarlierOverlayLearnsIt) {
+  ViewChangeCluster cluster(kHostCount);
+  const int subgroup = cluster.add_subgroup({1, 3});
+  cluster.is_link_up = [](int source, int destination) { return source != 3 && destination != 3; };
+  cluster.start_host(1, {StatusCode::kRankFailed}, subgroup);
+  cluster.run_for(cluster.get_view_change_timeout());
+  for (int index = 0; index < kHostCount; ++index) cluster.add_overlay(index);
+  cluster.run_for(4 * cluster.get_view_change_timeout());
+  cluster.is_link_up = [](int, int) { return true; };
+  cluster.run_for(2 * cluster.get_view_change_timeout());
+  EXPECT_EQ(cluster.get_decision(3, subgroup).code, StatusCode::kRankFailed);
+}
+
+// Each host that starts the view change has its own cause, so independent decisions would differ.
+TEST(OverlayChange, RacingViewChangesHaveOneDecision) {
+  constexpr int kSeedCount = 3000;
+  const std::vector<int> members = {0, 2, 4};
+  int moved_decision_count = 0;
+  for (int seed = 0; seed < kSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    ViewChangeCluster cluster(kHostCount, seed);
+    const int subgroup = cluster.add_subgroup(members);
+    std::uint64_t link_mask = 0;
+    cluster.is_link_up = [&](int source, int destination) {
+      return ((link_mask >> static_cast<unsigned>(source * kHostCount + destination)) & 1U) != 0;
+    };
+    cluster.jitter_ns = 20 * kMillisecond;
+    for (int event = 0; event < 24; ++event) {
+      link_mask = random() % 2 == 0 ? random() : random() & random();
+      const int index = static_cast<int>(random() % kHostCount);
+      if (random() % 2 == 0) {
+        cluster.add_overlay(index);
+      } else if (std::ranges::count(members, index) > 0) {
+        cluster.start_host(index, {StatusCode::kRankFailed, std::to_string(event), {index}}, subgroup);
+      }
+      cluster.run_for(static_cast<Nanoseconds>(random() % 50) * kMillisecond);
+    }
+    link_mask = UINT32_MAX;
+    cluster.run_for(cluster.get_view_change_timeout());
+    std::set<std::string> messages;
+    for (const int index : members) {
+      const Decision decision = cluster.get_decision(index, subgroup);
+      if (decision.code != StatusCode::kRankFailed) continue;
+      messages.insert(decision.message);
+      moved_decision_count += cluster.hosts[index].overlay_indexes.at(subgroup) > 0 ? 1 : 0;
+    }
+    ASSERT_LE(messages.size(), 1U) << "seed " << seed;
+  }
+  EXPECT_GT(moved_decision_count, kSeedCount / 10);
+}
+
+}  // namespace
+}  // namespace rankscan::protocol
