@@ -21,15 +21,6 @@ def require_condition(condition: Callable[[], bool], message: str) -> None:
         raise Stalled(message)
 
 
-def keeps_call_majority(members: set[int], voters: set[int], victims: list[int]) -> bool:
-    """Tells whether the machines that continue without `victims` must also have agreed on the failed call.
-
-    Only the members, which have ranks, vote on that. Exactly half of the voters continue only with the tie-breaker.
-    """
-    has_tie_breaker = 2 * len(voters.difference(victims)) == len(voters)
-    return 2 * len(members.difference(victims)) + has_tie_breaker > len(members)
-
-
 class ClusterDriver:
     def __init__(self, cluster: Cluster, scenario: Scenario, generator: random.Random) -> None:
         self.isolations: list[Isolation] = []
@@ -144,7 +135,6 @@ class ClusterDriver:
 
     def _isolate_machines(self, fault: str) -> None:
         victims = self._choose_victims(fault)
-        members, voters = set(self._list_members()), set(self._voters)
         start_ns = time.time_ns()
         try:
             self._begin_fault(fault, victims)
@@ -152,7 +142,6 @@ class ClusterDriver:
                 time.sleep(self._random.uniform(0, self._scenario.max_pause_s))
             else:
                 self._wait_for_progress()
-            takeover_ns = time.time_ns()
             if fault == "growing partition":
                 self._grow_partition(victims)
             if fault in ("restarted partition", "growing partition"):
@@ -164,12 +153,6 @@ class ClusterDriver:
                 victims = self._machines
             elif fault == "halves" and self._list_members()[0] in victims:
                 victims = self._list_others(victims)
-            if fault not in ("growing partition", "broken link") and not keeps_call_majority(members, voters, victims):
-                if fault in SHORT_FAULTS:
-                    victims = self._machines
-                else:  # After the takeover, the other machines have all ranks, and therefore a majority.
-                    survivors = [str(machine) for machine in self._list_others(victims)]
-                    self.isolations.append(Isolation(fault, start_ns, takeover_ns, survivors))
         finally:
             self._record_isolation(fault, start_ns, victims)
 
