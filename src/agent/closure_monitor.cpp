@@ -4,12 +4,13 @@
 
 #include <algorithm>
 
+#include "base/failure_text.hpp"
+
 namespace rankscan::agent {
 namespace {
 
 constexpr Nanoseconds kSampleIntervalNs = 10'000'000;
 constexpr Nanoseconds kFailureDelayNs = 1'000'000'000;  // Well below the least time for which an agent lingers.
-constexpr std::string_view kDescription = "closed its communicator before this call";
 
 }  // namespace
 
@@ -26,14 +27,13 @@ std::optional<protocol::Cause> ClosureMonitor::find_cause(Nanoseconds now, const
       !std::ranges::binary_search(sample.turn_holders, closed_rank_)) {
     return std::nullopt;
   }
-  return protocol::Cause{
-      StatusCode::kRankFailed, fmt::format("rank {} {}", closed_rank_, kDescription), {closed_rank_}};
+  return protocol::Cause{StatusCode::kRankFailed, fmt::format("rank {} {}", closed_rank_, kClosedText), {closed_rank_}};
 }
 
 bool is_caused_by_closure(const protocol::Decision& decision) {
   // A host that waits for a lost acknowledgement of the outcome finds no quorum, because the others have exited.
   return (decision.code == StatusCode::kRankFailed || decision.code == StatusCode::kNoQuorum) &&
-         decision.message.find(kDescription) != std::string::npos;
+         decision.message.find(kClosedText) != std::string::npos;
 }
 
 }  // namespace rankscan::agent

@@ -8,6 +8,10 @@ namespace rankscan {
 
 // In kRankFailed: a live rank has left the epoch.
 inline constexpr std::string_view kCalledRecoverText = "called recover()";
+// In kRankFailed and kNoQuorum: a rank has closed the communicator, which is an error only if others call it again.
+inline constexpr std::string_view kClosedText = "closed its communicator before this call";
+// In kMismatch: the name of the barrier that commits a deferred call.
+inline constexpr std::string_view kDeferredWaitText = "a wait on a deferred call";
 // In kUnavailable, from recover() on a subgroup: the process of a member has ended.
 inline constexpr std::string_view kLostMemberText = "the subgroup has lost a process: ";
 // In kTimeout: the broken links follow.

@@ -5,8 +5,40 @@
 #include "base/failure_text.hpp"
 #include "base/index_ranges.hpp"
 #include "protocol/policy/policy_events.hpp"
+#include "protocol/view_change/overlay.hpp"
 
 namespace rankscan::protocol {
+namespace {
+
+constexpr int kSplitChecksPerTimeout = 32;
+constexpr int kQuietCheckCount = 4;  // After a host's message, so many checks send it no ping.
+
+// Members wait for the first epoch of a sub-communicator.
+bool is_forming(const HostedCommunicator& communicator) {
+  return communicator.is_waiting() && !communicator.get_formation().has_had_epoch();
+}
+
+std::vector<Peer> list_neighbor_peers(const Formation& formation) {
+  std::vector<Peer> peers;
+  if (!formation.is_member()) return peers;
+  const Membership& membership = *formation.get_membership();
+  const int own_host = membership.find_member(formation.get_self()).value();
+  for (const int host : list_neighbors(own_host, static_cast<int>(membership.hosts.size()))) {
+    peers.push_back(membership.hosts[host]);
+  }
+  return peers;
+}
+
+// The ranks outside a sub-communicator may close the job's communicator and exit.
+bool ends_formation(const Decision& job_decision, const HostedCommunicator& communicator) {
+  if (!Status(job_decision.code, "").is_transient()) return false;
+  return job_decision.message.find(kClosedText) == std::string::npos ||
+         std::ranges::any_of(communicator.get_job_ranks(), [&](int job_rank) {
+           return std::ranges::binary_search(job_decision.failed_ranks, job_rank);
+         });
+}
+
+}  // namespace
 
 AgentCore::AgentCore(AgentCoreOptions options, AgentPlatform& platform)
     : job_options_(std::move(options.formation)), context_{platform, options.recover_timeout_ns} {
@@ -109,7 +141,20 @@ bool AgentCore::is_blocking_subgroup(int job_rank) const {
 
 void AgentCore::on_message(Nanoseconds now, const Address& source, const FormationMessage& message) {
   HostedCommunicator* const receiver = find_communicator(message.communicator_id);
-  if (receiver == nullptr) return;
+  const Peer sender{message.sender_host_id, message.sender_incarnation, source};
+  const bool is_addressed = message.receiver_incarnation == job_options_.self.incarnation;
+  if (is_addressed) silent_check_counts_.erase(sender.incarnation);
+  if (receiver == nullptr) {
+    // The sender has missed the release of the sub-communicator, and would wait for this host forever.
+    if (is_addressed && message.view && message.view->phase != JobPhase::kRunning) {
+      context_.platform.send_message(make_message(message.communicator_id, sender, Refusal{}));
+    }
+    return;
+  }
+  if (message.communicator_id != 0 && std::holds_alternative<Refusal>(message.body)) {
+    if (is_addressed) receiver->stop_awaiting_release(now);
+    return;
+  }
   Formation& formation = receiver->get_formation();
   const MembershipVersion previous_version = formation.get_version();
   formation.on_message(now, source, message);
@@ -134,13 +179,13 @@ void AgentCore::on_tick(Nanoseconds now) {
   for (const auto& [id, communicator] : communicators_) {
     if (id != 0) update_sub_communicator(now, *communicator);
     communicator->on_tick(now);
-    is_split_pending |= id != 0 && communicator->is_waiting();
+    is_split_pending |= id != 0 && is_forming(*communicator);
   }
   if (!is_split_pending || context_.settings.value().timeout_ns == kNever) {
     split_check_time_ = kNever;
-    suspected_hosts_.clear();
+    silent_check_counts_.clear();
   } else if (split_check_time_ == kNever) {
-    split_check_time_ = now + context_.settings->timeout_ns / 2;
+    split_check_time_ = now + context_.settings->timeout_ns / kSplitChecksPerTimeout;
   }
   dispose_sub_communicators(now);
   apply_policy(now);
@@ -171,10 +216,12 @@ void AgentCore::update_sub_communicator(Nanoseconds now, HostedCommunicator& com
   // A restarted member knows nothing of a split in progress; it waits in connect() for the others to recover the job.
   if (const EpochDriver* const epoch = job.get_epoch()) {
     const std::optional<Decision>& decision = epoch->get_decision();
-    if (decision && Status(decision->code, "").is_transient()) {
+    if (decision && ends_formation(*decision, communicator)) {
       communicator.abort_first_formation(now, decision->code, decision->message);
-    } else if (!epoch->is_frozen() && job.get_formation().is_any_host_waiting()) {
-      // This host missed the view change, and its ranks may all be in split(), where no call times out.
+    } else if ((!epoch->is_frozen() || (decision && Status(decision->code, "").is_transient())) &&
+               job.get_formation().is_any_host_waiting()) {
+      // This host missed the view change, or a closure preceded the failure. Its ranks may all be in split(), where no
+      // call times out.
       communicator.abort_first_formation(now, StatusCode::kRankFailed,
                                          fmt::format("a rank of the job {}", kCalledRecoverText));
     }
@@ -194,18 +241,35 @@ void AgentCore::dispose_sub_communicators(Nanoseconds now) {
   });
 }
 
-// No call times out while all ranks wait in split(), so a lost host would not be taken over.
+// No call times out while all ranks wait in split(), so a lost host would not be taken over. The job's agent answers a
+// ping even if the host's ranks are late. Checks are counted instead of time, so a pause of this agent loses no host.
 void AgentCore::detect_loss_during_split(Nanoseconds now) {
   split_check_time_ = kNever;
-  HostedCommunicator& job = get_job();
-  if (job.get_epoch() == nullptr) return;
-  const std::vector<int> earlier_hosts = std::exchange(suspected_hosts_, job.get_epoch()->list_suspected_hosts());
-  job.on_hosts_lost(now, [&](const Peer& peer) {
-    const int host = job.get_epoch_membership()->find_host(peer.host_id).value();
-    const bool is_lost = std::ranges::count(earlier_hosts, host) > 0 && std::ranges::count(suspected_hosts_, host) > 0;
-    if (is_lost) tracker_.record_timeout();
-    return is_lost;
-  });
+  const std::map<std::uint64_t, int> earlier_counts = std::exchange(silent_check_counts_, {});
+  for (const auto& [id, communicator] : communicators_) {
+    if (id == 0 || !is_forming(*communicator)) continue;
+    for (const Peer& peer : list_neighbor_peers(communicator->get_formation())) {
+      const int count = 1 + (earlier_counts.contains(peer.incarnation) ? earlier_counts.at(peer.incarnation) : 0);
+      if (silent_check_counts_.emplace(peer.incarnation, count).second && count > kQuietCheckCount) {
+        context_.platform.send_message(make_message(0, peer, Ping{}));
+      }
+      if (count <= kQuietCheckCount + kSplitChecksPerTimeout) continue;
+      tracker_.record_timeout();
+      // The failure of the job's epoch ends the split, unless a closure has ended that epoch already.
+      get_job().on_hosts_lost(now, [&peer](const Peer& host) { return host.incarnation == peer.incarnation; });
+      if (const EpochDriver* const epoch = get_job().get_epoch(); epoch != nullptr && epoch->get_decision()) {
+        communicator->abort_first_formation(now, StatusCode::kRankFailed,
+                                            fmt::format("host {} was lost", peer.host_id));
+      }
+    }
+  }
+}
+
+AddressedMessage AgentCore::make_message(std::uint64_t communicator_id, const Peer& receiver,
+                                         FormationBody body) const {
+  const Peer& self = get_job().get_formation().get_self();
+  return {receiver.address,
+          {communicator_id, self.host_id, self.incarnation, receiver.incarnation, std::nullopt, std::move(body)}};
 }
 
 void AgentCore::observe_job_membership() {

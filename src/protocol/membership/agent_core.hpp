@@ -70,6 +70,8 @@ class AgentCore {
   void update_sub_communicator(Nanoseconds now, HostedCommunicator& communicator) const;
   void dispose_sub_communicators(Nanoseconds now);
   void detect_loss_during_split(Nanoseconds now);
+  [[nodiscard]] AddressedMessage make_message(std::uint64_t communicator_id, const Peer& receiver,
+                                              FormationBody body) const;
   void apply_policy(Nanoseconds now);
   void observe_job_membership();
   [[nodiscard]] HostedCommunicator* find_communicator(std::uint64_t communicator_id) const;
@@ -85,7 +87,8 @@ class AgentCore {
   std::vector<int> local_ranks_;
   bool has_rank_change_ = false;
   Nanoseconds split_check_time_ = kNever;
-  std::vector<int> suspected_hosts_;  // At the previous check.
+  // By the incarnation of a host for which a split waits: the checks since its latest message.
+  std::map<std::uint64_t, int> silent_check_counts_;
 };
 
 }  // namespace rankscan::protocol

@@ -29,9 +29,15 @@ HostedCommunicator::HostedCommunicator(HostContext& context, FormationOptions op
 
 void HostedCommunicator::follow_job(Nanoseconds now, const Membership& job) {
   if (std::exchange(followed_job_version_, job.version) == job.version) return;
-  on_hosts_lost(now, [&job](const Peer& peer) { return !job.find_member(peer); });
+  const auto is_lost = [&job](const Peer& peer) { return !job.find_member(peer); };
+  on_hosts_lost(now, is_lost);
+  if (epoch_membership_ && std::ranges::any_of(epoch_membership_->hosts, is_lost)) stop_awaiting_release(now);
   formation_.follow_job(now, job, job_ranks_);
   adopt_membership(now);
+}
+
+void HostedCommunicator::stop_awaiting_release(Nanoseconds now) {
+  if (std::exchange(awaits_release_, false) && linger_start_time_ != kNever) linger_start_time_ = now;
 }
 
 void HostedCommunicator::add_member(int job_rank, int rank) {
@@ -157,7 +163,6 @@ void HostedCommunicator::on_tick(Nanoseconds now) {
   }
   for (const AddressedMessage& message : formation_.take_messages()) context_.platform.send_message(message);
   if (formation_.is_started()) attach_assigned_members();
-  // Whoever left first had completed or failed the last call, so the other hosts need answers for a bounded time only.
   if (formation_.get_termination()) linger_start_time_ = std::min(linger_start_time_, now);
   check_wait(now);
 }
@@ -318,6 +323,7 @@ void HostedCommunicator::begin_epoch(Nanoseconds now) {
                               {member.rank}});
     }
   }
+  awaits_release_ = !is_job_communicator();
   has_assigned_members_ = true;
   is_takeover_prepared_ = false;
   wait_error_.clear();
@@ -428,7 +434,7 @@ Nanoseconds HostedCommunicator::get_result_deadline() const {
 }
 
 Nanoseconds HostedCommunicator::get_linger_deadline() const {
-  if (!is_finished_ || formation_.has_job_ended()) return kNever;
+  if (!is_finished_ || formation_.has_job_ended() || awaits_release_) return kNever;
   if (is_rejected_) return linger_start_time_;
   const Membership* const membership = formation_.get_membership().get();
   const Nanoseconds linger_ns =

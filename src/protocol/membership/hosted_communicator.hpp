@@ -32,6 +32,9 @@ class HostedCommunicator {
   void on_hosts_lost(Nanoseconds now, const std::function<bool(const Peer&)>& is_lost);
   // For a sub-communicator, whose hosts follow from those of the job.
   void follow_job(Nanoseconds now, const Membership& job);
+  // A finished sub-communicator keeps its epoch until all its hosts have finished, because a late or paused one may
+  // need its messages. After this call it does so only for the linger time, because one of them will never answer.
+  void stop_awaiting_release(Nanoseconds now);
   // Fails the members that wait for the first epoch. It has no effect once there has been one.
   void abort_first_formation(Nanoseconds now, StatusCode code, const std::string& message);
   void fail_waiting_members(const std::string& message, StatusCode code = StatusCode::kUnavailable);
@@ -50,6 +53,8 @@ class HostedCommunicator {
 
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   [[nodiscard]] std::vector<int> list_job_ranks() const;
+  // Of all ranks of a sub-communicator.
+  [[nodiscard]] const std::vector<int>& get_job_ranks() const { return job_ranks_; }
   [[nodiscard]] bool has_member(int job_rank) const { return members_.contains(job_rank); }
   [[nodiscard]] bool is_open(int job_rank) const;
   [[nodiscard]] bool has_closed(int job_rank) const { return has_state(job_rank, MemberState::kClosed); }
@@ -125,6 +130,7 @@ class HostedCommunicator {
   bool has_assigned_members_ = false;
   bool is_takeover_prepared_ = false;  // For the current epoch.
   bool is_finished_ = false;
+  bool awaits_release_ = false;
   bool is_idle_voter_ = false;
   bool was_cut_off_at_timeout_ = false;  // When a wait last reached the recover timeout, since the latest epoch.
   std::optional<TerminationReason> termination_;

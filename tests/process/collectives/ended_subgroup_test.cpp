@@ -23,5 +23,15 @@ TEST(EndedSubgroup, EveryRecoveryFailsWithoutWaitingForTheRecoverTimeout) {
   });
 }
 
+TEST(EndedSubgroup, ASubgroupSplitsAfterTheOtherRanksHaveClosedTheJob) {
+  run_processes("-n 4 --virtual-nodes 2 --timeout 20s", [] {
+    std::optional<Communicator> world = Communicator::connect();
+    std::optional<Communicator> subgroup = world->split(world->rank() == 3 ? -1 : 0);
+    if (!subgroup) return;
+    ASSERT_THAT(world->barrier().message(), testing::HasSubstr("rank 3 closed"));
+    EXPECT_TRUE(subgroup->split(0).value().barrier().ok());
+  });
+}
+
 }  // namespace
 }  // namespace rankscan::test

@@ -1,0 +1,90 @@
+// When a subgroup's wait fails the job's epoch, and when an agent disposes of a closed subgroup.
+#include <gtest/gtest.h>
+
+#include "recording_host.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr int kNoHost = -1;
+
+class SubgroupLifetime : public testing::Test {
+ protected:
+  void SetUp() override { run_for_seconds(1); }
+
+  // `isolated_host` runs, but all its messages are lost.
+  void run_for_seconds(int second_count, int isolated_host = kNoHost) {
+    for (const Nanoseconds end_time = now + 1000 * kTickNs * second_count; now < end_time; now += kTickNs) {
+      for (int sender = 0; sender < std::ssize(hosts); ++sender) {
+        hosts[sender].core.on_tick(now);
+        for (const auto& [destination, message] : std::exchange(hosts[sender].outbox, {})) {
+          const int receiver = destination.port - 1;
+          if (sender == isolated_host || receiver == isolated_host) continue;
+          hosts[receiver].core.on_message(now, get_address(sender), message);
+        }
+      }
+    }
+  }
+
+  // On hosts 0 and 1.
+  void form_subgroup() {
+    for (const int rank : {0, 1}) hosts[rank].core.on_attach(now, rank, 2, kSubgroupId, {0, 1});
+    run_for_seconds(1);
+    ASSERT_EQ(hosts[0].epoch_ids.size(), 2U);
+  }
+
+  [[nodiscard]] bool has_subgroup_epoch(int host) const {
+    return hosts[host].core.find_epoch(hosts[host].epoch_ids.at(1)) != nullptr;
+  }
+
+  std::array<RecordingHost, 3> hosts = {RecordingHost(0, 3), RecordingHost(1, 3), RecordingHost(2, 3)};
+  Nanoseconds now = 0;
+};
+
+TEST_F(SubgroupLifetime, OnlyASilentMemberFailsTheJobDuringASplit) {
+  hosts[0].core.on_attach(now, 0, 2, kSubgroupId, {0, 1});
+  run_for_seconds(10, 2);
+  EXPECT_EQ(hosts[0].view_change_count, 0);
+  run_for_seconds(3, 1);
+  EXPECT_GT(hosts[0].view_change_count, 0);
+}
+
+TEST_F(SubgroupLifetime, ARecoveryThatWaitsForASilentMemberDoesNotFailTheJob) {
+  form_subgroup();
+  hosts[0].core.on_attach(now, 0, 3, kSubgroupId, {});
+  const int subgroup_view_change_count = hosts[0].view_change_count;
+  run_for_seconds(10, 1);
+  EXPECT_EQ(hosts[0].view_change_count, subgroup_view_change_count);
+}
+
+TEST_F(SubgroupLifetime, AClosedSubgroupRemainsUntilAllItsHostsHaveFinished) {
+  form_subgroup();
+  hosts[0].core.on_close(now, 0, kSubgroupId);
+  run_for_seconds(70, 1);
+  run_for_seconds(70);
+  EXPECT_TRUE(has_subgroup_epoch(0));
+  hosts[1].core.on_close(now, 1, kSubgroupId);
+  run_for_seconds(1);
+  EXPECT_FALSE(has_subgroup_epoch(0));
+  EXPECT_FALSE(has_subgroup_epoch(1));
+}
+
+TEST_F(SubgroupLifetime, AHostThatMissedTheReleaseDisposesOfTheSubgroupToo) {
+  form_subgroup();
+  for (const int rank : {0, 1}) hosts[rank].core.on_close(now, rank, kSubgroupId);
+  for (int tick = 0; tick < 1000 && has_subgroup_epoch(0); ++tick, now += kTickNs) {
+    for (const int sender : {1, 0}) {
+      hosts[sender].core.on_tick(now);
+      for (const auto& [destination, message] : std::exchange(hosts[sender].outbox, {})) {
+        if (has_subgroup_epoch(0)) hosts[destination.port - 1].core.on_message(now, get_address(sender), message);
+      }
+    }
+  }
+  ASSERT_FALSE(has_subgroup_epoch(0));
+  ASSERT_TRUE(has_subgroup_epoch(1));
+  run_for_seconds(10);
+  EXPECT_FALSE(has_subgroup_epoch(1));
+}
+
+}  // namespace
+}  // namespace rankscan::protocol
