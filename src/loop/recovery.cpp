@@ -1,5 +1,8 @@
 #include "rankscan/recovery.hpp"
 
+#include <stdexcept>
+
+#include "base/failure_text.hpp"
 #include "loop/attempts.hpp"
 #include "loop/exception_status.hpp"
 #include "loop/loop_entry.hpp"
@@ -16,6 +19,26 @@ bool is_outcome_of_loop(Communicator& communicator, const Status& failure) {
   return false;
 }
 
+// An exception causes one if it destroys a deferred request on some ranks only.
+bool is_commit_mismatch(const Status& status) {
+  return status.code() == StatusCode::kMismatch && status.message().find(kDeferredWaitText) != std::string::npos;
+}
+
+Status recover_repeatedly(Communicator& communicator) {
+  Status status;
+  do {
+    status = communicator.recover();
+  } while (status.is_transient());
+  return status;
+}
+
+// Returns the agreed `local_error` of any rank, or `mismatch` if no rank has one.
+Status find_cause_of_mismatch(Communicator& communicator, const Status& mismatch, const Status& local_error) {
+  if (!recover_repeatedly(communicator).ok()) return mismatch;
+  const Status status = local_error.ok() ? communicator.barrier() : communicator.fail_call(local_error);
+  return status.ok() ? mismatch : status;
+}
+
 }  // namespace
 
 Status run_with_recovery(Communicator& communicator, const std::function<void()>& attempt,
@@ -29,6 +52,7 @@ Status run_with_recovery(Communicator& communicator, const std::function<void()>
       // It can come from another communicator or from a local check, so the other ranks may not have it.
       const Status agreed = communicator.fail_call(failure);
       if (agreed.code() == failure.code() && agreed.message().starts_with(failure.message())) throw;
+      if (is_commit_mismatch(agreed)) throw std::runtime_error(failure.message());
       throw Error(agreed);
     }
   };
@@ -51,11 +75,10 @@ Status loop::run_attempts(Communicator& communicator, const std::function<void()
   };
   while (true) {
     Status status = local_error.ok() ? run_guarded(attempt) : Status();
-    if (!local_error.ok()) {
-      // If another fault is agreed first, the error is raised again after the recovery.
-      status = communicator.fail_call(local_error);
-      if (loop::resolve_recovery_request(local_error).is_transient()) local_error = {};
-    }
+    // If another fault is agreed first, the error is raised again after the recovery.
+    if (!local_error.ok()) status = communicator.fail_call(local_error);
+    if (is_commit_mismatch(status)) status = find_cause_of_mismatch(communicator, status, local_error);
+    if (loop::resolve_recovery_request(local_error).is_transient()) local_error = {};
     status = loop::resolve_recovery_request(status);
     bool must_recover = status.is_transient();
     if (must_recover && on_failure) {
@@ -66,9 +89,7 @@ Status loop::run_attempts(Communicator& communicator, const std::function<void()
     if (!must_recover) {
       return status;
     }
-    do {
-      status = communicator.recover();
-    } while (status.is_transient());
+    status = recover_repeatedly(communicator);
     if (!status.ok()) {
       return status;
     }

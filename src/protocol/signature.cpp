@@ -9,6 +9,8 @@
 #include <type_traits>
 #include <utility>
 
+#include "base/failure_text.hpp"
+
 namespace rankscan::protocol {
 namespace {
 
@@ -58,7 +60,7 @@ auto list_parameters(const Signature& signature) {
 std::string_view get_call_name(const Signature& signature) {
   static constexpr std::array<std::string_view, 7> kNames = {
       "exclusive-scan", "exclusive-scan-with-total", "inclusive-scan", "reduce", "all-reduce", "broadcast", "barrier"};
-  if (signature.is_inserted != 0) return "a wait on a deferred call";
+  if (signature.is_inserted != 0) return kDeferredWaitText;
   if (signature.batch_concurrency != 0) return "batch";
   const auto index = static_cast<std::size_t>(signature.collective);
   return index < kNames.size() ? kNames[index] : "unknown";

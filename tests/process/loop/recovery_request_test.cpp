@@ -41,6 +41,44 @@ void run_with_request(Communicator& communicator, Thrower thrower, bool is_in_pl
   EXPECT_EQ(communicator.get_recovery_count(), recovery_count + 1);
 }
 
+using LeaveAttempt = std::function<void(Request& uncommitted_call)>;
+
+// In the first attempt, rank 1 calls `leave_attempt` while it has an uncommitted call.
+Status run_deferred_calls(Communicator& communicator, const LeaveAttempt& leave_attempt) {
+  const std::uint64_t recovery_count = communicator.get_recovery_count();
+  const auto sum = make_sum_operator<int>();
+  const std::array input = {1};
+  std::array<std::array<int, 1>, 2> prefixes{};
+  return run_with_recovery(communicator, [&] {
+    Request first = communicator.start_exclusive_scan(input, prefixes[0], sum, Commit::kDeferred);
+    first.wait_provisional().status.throw_if_failed();
+    if (communicator.rank() == 1 && communicator.get_recovery_count() == recovery_count) return leave_attempt(first);
+    communicator.exclusive_scan(input, prefixes[1], sum).throw_if_failed();
+    first.wait().throw_if_failed();
+    EXPECT_EQ(prefixes[0][0], communicator.rank());
+  });
+}
+
+TEST(RecoveryRequest, AnExceptionThatDestroysADeferredRequestIsNoMismatch) {
+  run_on_ranks("-n 4 --virtual-nodes 2 --timeout 20s", [](Communicator& communicator) {
+    const auto expect_failure = [&](const LeaveAttempt& leave_attempt, StatusCode code, const char* text) {
+      const Status status = run_deferred_calls(communicator, leave_attempt);
+      EXPECT_EQ(status.code(), code);
+      EXPECT_NE(status.message().find(text), std::string::npos) << status.message();
+      communicator.recover().throw_if_failed();
+    };
+    expect_failure([](Request&) { throw RecoveryRequest("the input is unreachable"); }, StatusCode::kOk, "");
+    expect_failure([](Request&) { throw std::runtime_error("bad input"); }, StatusCode::kInvalidArgument, "bad input");
+    expect_failure([](Request&) { throw Error(StatusCode::kOperatorFailed, "overflow"); }, StatusCode::kInvalidArgument,
+                   "overflow");
+    const auto commit_early = [&](Request& first) {
+      first.wait().throw_if_failed();
+      communicator.barrier().throw_if_failed();
+    };
+    expect_failure(commit_early, StatusCode::kMismatch, "a wait on a deferred call");
+  });
+}
+
 TEST(RecoveryRequest, AnyFunctionOfALoopCanCauseOneRecovery) {
   run_on_ranks("-n 5 --virtual-nodes 2 --cores 1", [](Communicator& communicator) {
     for (const Thrower thrower : {Thrower::kFold, Thrower::kApply, Thrower::kOnStart, Thrower::kOnProgress}) {
