@@ -36,13 +36,19 @@ std::optional<LinkProbe> decode_link_probe(Bytes datagram) {
   return is_valid ? std::optional(probe) : std::nullopt;
 }
 
+// The margin keeps a lossy link from passing by chance in its first probes.
+bool LinkProber::Target::is_reachable() const {
+  constexpr int kReplyMargin = 2;
+  return reply_count >= probe_count || 4 * (reply_count - kReplyMargin) >= probe_count;
+}
+
 LinkProber::LinkProber(int own_host, int host_count, const std::set<int>& peers, Nanoseconds interval_ns)
     : own_host_(own_host), host_count_(host_count), interval_ns_(interval_ns) {
   for (const int host : peers) add_target(host);
 }
 
 void LinkProber::add_target(int host) {
-  if (host != own_host_ && !reachable_hosts_.contains(host)) unanswered_counts_.try_emplace(host, 0);
+  if (host != own_host_ && !reachable_hosts_.contains(host)) targets_.try_emplace(host);
 }
 
 void LinkProber::add_sampled_targets() {
@@ -53,11 +59,15 @@ void LinkProber::add_sampled_targets() {
 void LinkProber::on_probe(const LinkProbe& probe) {
   if (probe.receiver != own_host_ || probe.sender < 0 || probe.sender >= host_count_) return;
   if (probe.is_reply) {
-    unanswered_counts_.erase(probe.sender);
+    const auto target = targets_.find(probe.sender);
+    if (target == targets_.end()) return;
+    ++target->second.reply_count;
+    if (!target->second.is_reachable()) return;
+    targets_.erase(target);
     reachable_hosts_.insert(probe.sender);
   } else {
     received_hosts_.insert(probe.sender);
-    reply_hosts_.insert(probe.sender);
+    reply_hosts_.push_back(probe.sender);
     add_target(probe.sender);  // The results of both ends give the direction of a fault.
   }
 }
@@ -69,9 +79,9 @@ std::vector<LinkProbe> LinkProber::on_tick(Nanoseconds now) {
   if (now < send_time_) return probes;
   send_time_ = now + interval_ns_;
   bool has_suspected_link = false;
-  for (auto& [host, count] : unanswered_counts_) {
-    count = std::min(count + 1, kLinkProbeCount + 1);
-    has_suspected_link |= count > kSamplingThreshold;
+  for (auto& [host, target] : targets_) {
+    target.probe_count = std::min(target.probe_count, target.get_probe_limit()) + 1;
+    has_suspected_link |= target.probe_count > kSamplingThreshold;
     probes.push_back({own_host_, host, false});
   }
   if (has_suspected_link && !std::exchange(has_sampled_, true)) add_sampled_targets();
@@ -80,8 +90,8 @@ std::vector<LinkProbe> LinkProber::on_tick(Nanoseconds now) {
 
 std::optional<std::vector<LinkProber::Failure>> LinkProber::list_failures() const {
   std::vector<Failure> failures;
-  for (const auto& [host, count] : unanswered_counts_) {
-    if (count <= kLinkProbeCount) return std::nullopt;
+  for (const auto& [host, target] : targets_) {
+    if (target.probe_count <= target.get_probe_limit()) return std::nullopt;
     failures.push_back({host, received_hosts_.contains(host)});
   }
   return failures;

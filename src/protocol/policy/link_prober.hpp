@@ -17,6 +17,8 @@ namespace rankscan::protocol {
 
 // A link is broken after this many unanswered probes. With 30% loss in each direction, that has a probability of 2e-15.
 inline constexpr int kLinkProbeCount = 50;
+// It is also broken if its replies have not reached a quarter of its probes after this many, which is as improbable.
+inline constexpr int kLossyLinkProbeCount = 300;
 
 struct LinkProbe {
   int sender = 0;
@@ -44,10 +46,18 @@ class LinkProber {
   std::vector<LinkProbe> on_tick(Nanoseconds now);
 
   [[nodiscard]] Nanoseconds get_next_deadline() const { return send_time_; }
-  // Absent until each probed host has replied, or has had all its probes. A late reply still removes a host.
+  // Absent until each probed host has replied often enough, or has had all its probes. Late replies still count.
   [[nodiscard]] std::optional<std::vector<Failure>> list_failures() const;
 
  private:
+  struct Target {
+    int probe_count = 0;
+    int reply_count = 0;
+
+    [[nodiscard]] int get_probe_limit() const { return reply_count == 0 ? kLinkProbeCount : kLossyLinkProbeCount; }
+    [[nodiscard]] bool is_reachable() const;
+  };
+
   void add_target(int host);
   void add_sampled_targets();
 
@@ -55,10 +65,10 @@ class LinkProber {
   int host_count_;
   Nanoseconds interval_ns_;
   Nanoseconds send_time_ = 0;
-  std::map<int, int> unanswered_counts_;  // By host, until it replies.
+  std::map<int, Target> targets_;  // By host, until it is reachable.
   std::set<int> reachable_hosts_;
   std::set<int> received_hosts_;
-  std::set<int> reply_hosts_;  // Whose probes have arrived since the last tick.
+  std::vector<int> reply_hosts_;  // The sender of each probe that has arrived since the last tick.
   bool has_sampled_ = false;
 };
 
