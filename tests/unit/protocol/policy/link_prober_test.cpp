@@ -64,6 +64,20 @@ TEST(LinkProber, ThirtyPercentLossBreaksNoLink) {
   EXPECT_THAT(ring.find_links([&](const LinkProbe&) { return random() % 10 < 3; }), ElementsAre());
 }
 
+TEST(LinkProber, ALinkThatPassesOneProbeInTenIsBroken) {
+  int probe_count = 0;
+  const std::vector<BrokenLink> links = ProbingRing(8).find_links([&](const LinkProbe& probe) {
+    return probe.sender == 3 && probe.receiver == 4 && !probe.is_reply && ++probe_count % 10 != 0;
+  });
+  EXPECT_THAT(links, ElementsAre(BrokenLink{3, 4, true}));
+}
+
+TEST(LinkProber, AnswersEachOfTheProbesThatArrivedDuringAPause) {
+  LinkProber prober(0, 2, {}, 1);
+  for (int count = 0; count < kLinkProbeCount; ++count) prober.on_probe({1, 0, false});
+  EXPECT_EQ(std::ranges::count_if(prober.on_tick(0), &LinkProbe::is_reply), kLinkProbeCount);
+}
+
 TEST(LinkProber, FindsEitherDirectionOfAOneWayFault) {
   for (const BrokenLink expected : {BrokenLink{3, 4, true}, BrokenLink{4, 3, true}}) {
     const auto is_lost = [&](const LinkProbe& probe) {
@@ -81,7 +95,7 @@ TEST(LinkProber, HostWithABrokenLinkProbesFurtherHosts) {
   EXPECT_THAT(find_link_cover(links, [](int host_id) { return -host_id; }), ElementsAre(3));
 }
 
-TEST(LinkProber, PauseCountsAsOneProbeAndALateReplyClearsTheFailure) {
+TEST(LinkProber, PauseCountsAsOneProbeAndLateRepliesClearTheFailure) {
   LinkProber prober(0, 2, {1}, 1);
   prober.on_tick(0);
   for (int count = 0; count < kLinkProbeCount; ++count) {
@@ -90,6 +104,8 @@ TEST(LinkProber, PauseCountsAsOneProbeAndALateReplyClearsTheFailure) {
   }
   EXPECT_EQ(prober.list_failures().value().size(), 1);
   prober.on_probe({1, 0, true});
+  EXPECT_FALSE(prober.list_failures());
+  for (int count = 0; count < kLinkProbeCount / 2; ++count) prober.on_probe({1, 0, true});
   EXPECT_TRUE(prober.list_failures().value().empty());
 }
 
