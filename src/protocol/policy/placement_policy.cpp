@@ -15,8 +15,8 @@ constexpr Nanoseconds kCoalescingIntervalNs = 500'000'000;
 constexpr Nanoseconds kMaxCoalescingNs = 3'000'000'000;
 // A rank that is still in the epoch may need a draining host's shared memory to finish its committed steps.
 constexpr Nanoseconds kEpochExitTimeoutNs = 2'000'000'000;
-// In units of the time that the probes of one broken link take.
-constexpr int kProbeTimeoutFactor = 5;
+// In units of the time that the probes of one broken link take. Those of a lossy link take longer.
+constexpr int kProbeTimeoutFactor = kLossyLinkProbeCount / kLinkProbeCount + 4;
 // Above the median of the hosts, so that a job whose ranks crash everywhere quarantines nobody.
 constexpr int kQuarantineCrashCount = 3;
 
