@@ -140,7 +140,7 @@ Provisional KillableEngine::read_value(protocol::PendingCall& pending) {
 
 Status KillableEngine::complete(protocol::PendingCall& pending) {
   if (current_rank->is_killed()) return make_killed_status();
-  const Status status = RankEngine::complete(pending);
+  Status status = RankEngine::complete(pending);
   current_rank->record_status(status);
   return status;
 }
