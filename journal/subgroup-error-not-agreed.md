@@ -14,4 +14,7 @@ My first version did that for every permanent error. But a step loop agrees on i
 `kInvalidArgument`. I considered letting `fail_call` keep that code, which would change three other callers. Instead, an error that is in the communicator's log of
 loops is known to be agreed. The step loop itself uses the inner function, since its errors are agreed by construction.
 
-**Tests.** `LoopFailure.APermanentErrorOfOneSubgroupFailsTheJobOnAllRanks` fails without the fix. `AnAgreedErrorIsReturnedUnchangedByRunWithRecovery` guards the rest.
+That fix had a regression, which a second independent tester found. If the other ranks had already timed out, `fail_call` returned their transient failure, and I discarded the
+permanent error. The subgroup then repeated its loop forever. The error is now kept across the recovery, by the code that already did so for other exceptions.
+
+**Tests.** `LoopFailure.APermanentErrorOfOneRankOutlastsTheTimeoutOfTheOthers` fails with the first fix. `LoopFailure.APermanentErrorOfOneSubgroupFailsTheJobOnAllRanks` fails without the fix. `AnAgreedErrorIsReturnedUnchangedByRunWithRecovery` guards the rest.

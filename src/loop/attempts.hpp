@@ -1,4 +1,4 @@
-// The loop of run_with_recovery, for a caller whose Errors are known to be equal on all ranks.
+// The loop of run_with_recovery.
 #pragma once
 
 #include <functional>
@@ -7,8 +7,10 @@
 
 namespace rankscan::loop {
 
-// Like run_with_recovery, but returns a permanent Error of `attempt` without informing the other ranks.
+// Like run_with_recovery, but returns a permanent Error for which `is_agreed` is true without informing the other
+// ranks.
 Status run_attempts(Communicator& communicator, const std::function<void()>& attempt,
-                    const std::function<bool(const Status&)>& on_failure);
+                    const std::function<bool(const Status&)>& on_failure,
+                    const std::function<bool(const Status&)>& is_agreed);
 
 }  // namespace rankscan::loop

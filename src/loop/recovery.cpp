@@ -2,7 +2,9 @@
 
 #include <stdexcept>
 
+#include <utility>
 #include "base/failure_text.hpp"
+
 #include "loop/attempts.hpp"
 #include "loop/exception_status.hpp"
 #include "loop/loop_entry.hpp"
@@ -43,31 +45,25 @@ Status find_cause_of_mismatch(Communicator& communicator, const Status& mismatch
 
 Status run_with_recovery(Communicator& communicator, const std::function<void()>& attempt,
                          const std::function<bool(const Status&)>& on_failure) {
-  const auto run_attempt = [&] {
-    try {
-      attempt();
-    } catch (const Error& error) {
-      const Status& failure = error.status();
-      if (failure.ok() || failure.is_transient() || is_outcome_of_loop(communicator, failure)) throw;
-      // It can come from another communicator or from a local check, so the other ranks may not have it.
-      const Status agreed = communicator.fail_call(failure);
-      if (agreed.code() == failure.code() && agreed.message().starts_with(failure.message())) throw;
-      if (is_commit_mismatch(agreed)) throw std::runtime_error(failure.message());
-      throw Error(agreed);
-    }
-  };
-  return loop::run_attempts(communicator, run_attempt, on_failure);
+  // Any other Error can come from another communicator or from a local check, so the other ranks may not have it.
+  return loop::run_attempts(communicator, attempt, on_failure,
+                            std::bind_front(&is_outcome_of_loop, std::ref(communicator)));
 }
 
 Status loop::run_attempts(Communicator& communicator, const std::function<void()>& attempt,
-                          const std::function<bool(const Status&)>& on_failure) {
+                          const std::function<bool(const Status&)>& on_failure,
+                          const std::function<bool(const Status&)>& is_agreed) {
   Status local_error;
   const auto run_guarded = [&](const auto& function) -> Status {
     try {
       function();
     } catch (const Error& error) {
-      if (!error.status().ok()) return error.status();
-      local_error = {StatusCode::kInvalidArgument, "an Error was thrown with the status code kOk"};
+      local_error = error.status();
+      if (local_error.ok()) {
+        local_error = {StatusCode::kInvalidArgument, "an Error was thrown with the status code kOk"};
+      } else if (loop::resolve_recovery_request(local_error).is_transient() || is_agreed(local_error)) {
+        return std::exchange(local_error, {});
+      }
     } catch (...) {
       local_error = loop::convert_current_exception(StatusCode::kInvalidArgument);
     }
@@ -76,7 +72,12 @@ Status loop::run_attempts(Communicator& communicator, const std::function<void()
   while (true) {
     Status status = local_error.ok() ? run_guarded(attempt) : Status();
     // If another fault is agreed first, the error is raised again after the recovery.
-    if (!local_error.ok()) status = communicator.fail_call(local_error);
+    if (!local_error.ok()) {
+      status = communicator.fail_call(local_error);
+      // The communicator had failed with that very error, and has only appended a hint.
+      if (status.code() == local_error.code() && status.message().starts_with(local_error.message()))
+        status = std::exchange(local_error, {});
+    }
     if (is_commit_mismatch(status)) status = find_cause_of_mismatch(communicator, status, local_error);
     if (loop::resolve_recovery_request(local_error).is_transient()) local_error = {};
     status = loop::resolve_recovery_request(status);

@@ -312,7 +312,8 @@ StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& op
     runner->run_attempt();
   };
   const Status status = loop::run_attempts(
-      communicator, run_attempt, [&](const Status& failure) { return !runner || runner->handle_failure(failure); });
+      communicator, run_attempt, [&](const Status& failure) { return !runner || runner->handle_failure(failure); },
+      [](const Status& /*failure*/) { return true; });
   if (!runner) {
     throw Error(status);
   }

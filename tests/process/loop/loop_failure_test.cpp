@@ -1,4 +1,6 @@
 // Failures that meet a subgroup, a stop request or a callback.
+#include <thread>
+
 #include "loop/deposit_loop.hpp"
 #include "rankscan/recovery.hpp"
 
@@ -56,6 +58,20 @@ TEST_F(LoopFailure, APermanentErrorOfOneSubgroupFailsTheJobOnAllRanks) {
     EXPECT_FALSE(job.barrier().ok());
   });
   expect_equal_records(records, 4);
+}
+
+TEST_F(LoopFailure, APermanentErrorOfOneRankOutlastsTheTimeoutOfTheOthers) {
+  run_on_ranks("-n 2 --timeout 1s", [&](Communicator& job) {
+    int attempt_count = 0;
+    const auto run_attempt = [&] {
+      if (job.rank() == 0) job.barrier().throw_if_failed();
+      if (job.rank() == 0) return;
+      EXPECT_EQ(++attempt_count, 1);
+      std::this_thread::sleep_for(std::chrono::milliseconds(attempt_count == 1 ? 1500 : 0));
+      throw Error(StatusCode::kOperatorFailed, "injected");
+    };
+    EXPECT_THAT(run_with_recovery(job, run_attempt).message(), HasSubstr("injected"));
+  });
 }
 
 TEST_F(LoopFailure, AnAgreedErrorIsReturnedUnchangedByRunWithRecovery) {
