@@ -165,6 +165,12 @@ bool DurableRecord::is_own_agent(const Peer& peer) const {
   return std::ranges::count(state_.incarnations, peer.incarnation, &StoredIncarnation::incarnation) > 0;
 }
 
+bool DurableRecord::can_vote_as(const Peer& peer, std::uint64_t job_id) const {
+  return std::ranges::any_of(state_.incarnations, [&](const StoredIncarnation& entry) {
+    return entry.incarnation == peer.incarnation && (entry.job_id == 0 || entry.job_id == job_id);
+  });
+}
+
 // A host that was never listed is not displaced: the membership may list a predecessor that died after reporting.
 bool DurableRecord::is_displaced(const Membership& membership) const {
   const Peer* const listed = membership.find_listed_peer(options_.self.host_id);

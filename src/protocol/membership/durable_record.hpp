@@ -48,6 +48,8 @@ class DurableRecord {
   [[nodiscard]] bool is_voter() const { return has_vote_ && is_stored_; }
   // Whether `peer` is this agent, or an earlier one of which the state has every vote.
   [[nodiscard]] bool is_own_agent(const Peer& peer) const;
+  // Whether it is, and has joined no job other than `job_id`.
+  [[nodiscard]] bool can_vote_as(const Peer& peer, std::uint64_t job_id) const;
   // Whether `membership` gives this host's identifier to another host, after one of its job has listed this host.
   [[nodiscard]] bool is_displaced(const Membership& membership) const;
   // Whether `membership` is a first one that lists an agent of this host which went on to run the stored job instead.

@@ -69,7 +69,7 @@ bool Formation::may_join(const Peer& sender, JobPhase phase, const Membership& m
   const bool is_listed = listed != nullptr && record_.is_own_agent(*listed);
   const bool has_been_listed = !is_stored_job && is_listed;
   // Such a job may never get a majority, and a host without a vote cannot help it to.
-  if (membership.has_missing_hosts() && !is_listed) return false;
+  if (membership.has_missing_hosts() && !(is_listed && record_.can_vote_as(*listed, membership.job_id))) return false;
   // Joining would overwrite this host's votes in the job that runs.
   if (record_.is_obsolete_first_membership(membership)) return false;
   // A launcher that starts while a job ends waits for the next job, unless its vote can help to complete this one.

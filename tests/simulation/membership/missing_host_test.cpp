@@ -300,6 +300,35 @@ TEST(MissingHosts, ManyHostsStartPromptlyWithoutTheInnerNodesOfTheStartTree) {
   EXPECT_EQ(job.get_timeout_count(), 0);
 }
 
+// Two first memberships list one agent of host 2, which joins only one of them.
+TEST(MissingHosts, ARestartedHostKeepsItsVotesInsteadOfJoiningAnotherFirstMembershipWithoutOne) {
+  PartialJob job(3);
+  const auto isolate_proposers = [&](const std::set<int>& host_ids) {
+    job.set_partition([&job, host_ids](std::uint16_t source, std::uint16_t /*destination*/) {
+      return host_ids.contains(source - 1) && job.get_hosts().contains(source) &&
+             job.get_membership(source - 1) != nullptr;
+    });
+  };
+  isolate_proposers({0, 1});
+  job.start_launchers({1, 2});
+  ASSERT_TRUE(job.run_until([&] { return job.get_membership(1) != nullptr; }));
+  job.pause_agent(SimulatedJob::get_port(1), 2 * kStartTimeoutNs);
+  job.start_launchers({0});
+  ASSERT_TRUE(job.run_until([&] { return job.get_membership(0) != nullptr; }));
+  const std::uint64_t job_id = job.get_membership(1)->job_id;
+  ASSERT_NE(job.get_membership(0)->job_id, job_id);
+  isolate_proposers({0});
+  const std::shared_ptr<DurableState> disk = job.get_hosts().at(SimulatedJob::get_port(2))->get_command().disk;
+  ASSERT_TRUE(job.run_until([&] { return disk->job_id == job_id; }));
+  job.kill_hosts({1, 2});
+  job.set_partition(nullptr);
+  job.start_launchers({2});
+  job.run_for(kStartTimeoutNs);
+  EXPECT_EQ(disk->job_id, job_id);
+  job.start_launchers({0, 1, 2});
+  EXPECT_TRUE(job.run_until_step());
+}
+
 // journal/duplicate-node-ranks.md has the reasons why these three remain.
 TEST(KnownIssueMissingHosts, AReplayStartsOnOneSideOnlyAlthoughANodeRankHasTwoMachines) {
   PartialJob job(3);
