@@ -24,7 +24,7 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   return result;
 }
 
-int main() {
+int main() try {
   using namespace rankscan::transport;
   const LoopbackSocket socket;
   const rankscan::protocol::EpochSettings settings{.epoch_id = 1, .key = generate_key()};
@@ -36,4 +36,7 @@ int main() {
   clock_offset_seconds = 0;
   socket.wait_for_datagram();
   std::cout << receiver.receive().value().transit_ns << '\n';
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
 }
