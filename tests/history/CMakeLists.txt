@@ -20,7 +20,7 @@ set(scenarios one-host:8 two-hosts:8 hosts:8 lossy-hosts:8 flat:8 shared-lanes:8
               short-one-host-replays:8 loop-one-host:8 loop-hosts:8 loop-shared-lanes:8 loop-in-place:8 loop-touched:8
               hung-ranks:2 hung-loop:2 takeover:4 takeover-loop:3 takeover-rounding-loop:3:4 shutdown:4 shutdown-loop:3
               restarts:5 mixed-loop:4:17 moves-chained:3 moves-in-place:2:3 moves-touched:2:5 moves-vectors:3:9
-              moves-rounding:2:7 late-hosts:1)
+              moves-rounding:2:7 late-hosts:1 late-hosts-partitions:3)
 foreach(entry IN LISTS scenarios)
   string(REPLACE ":" ";" fields "${entry}:0")
   list(POP_FRONT fields scenario fault_count first_fault)

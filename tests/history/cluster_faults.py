@@ -31,16 +31,27 @@ class ClusterDriver:
         self._voters: set[int] = set()  # The machines that remember having had ranks in this job.
         self._has_had_slow_host = False
 
-    def start_job(self, late_machines: Sequence[int] = ()) -> None:
-        """`late_machines` start once the others have run steps without them."""
+    def start_job(self, late_machines: Sequence[int] = (), is_partitioned: bool = False) -> None:
+        """`late_machines` start once the others have run steps without them.
+
+        With `is_partitioned` they start at once, but are cut off until then.
+        """
         self._voters = set()
         self._has_had_slow_host = False
-        for machine in self._list_others(late_machines):
+        start_ns = time.time_ns()
+        if is_partitioned:
+            self._begin_fault("partition", list(late_machines))
+        for machine in self._machines if is_partitioned else self._list_others(late_machines):
             self._cluster.start_machine(machine)
         if late_machines:
             self._wait_for_progress()
-            for machine in late_machines:
-                self._cluster.start_machine(machine)
+            if is_partitioned:
+                time.sleep(self._scenario.max_pause_s)  # The start timeout expires on the other side too.
+                self._cluster.network.heal_links()
+                self._record_isolation("partitioned start", start_ns, list(late_machines))
+            else:
+                for machine in late_machines:
+                    self._cluster.start_machine(machine)
             require_condition(self._is_balanced, f"none of the late machines {late_machines} got ranks")
         self._wait_until_joined()
         for machine in self._machines:
@@ -52,10 +63,11 @@ class ClusterDriver:
             self._end_job(fault)
             self.start_job()
             return
-        if fault == "missing hosts":
+        if fault in ("missing hosts", "partitioned start"):
             self._end_job("stop")
             # One more than the spares, so that the other hosts get ranks too.
-            self.start_job(self._random.sample(range(self._scenario.host_count), self._scenario.spare_count + 1))
+            self.start_job(self._random.sample(range(self._scenario.host_count), self._scenario.spare_count + 1),
+                           is_partitioned=fault == "partitioned start")
             return
         if fault in ("slow host", "failed disk"):
             self._degrade_machine(fault)
@@ -158,11 +170,16 @@ class ClusterDriver:
 
     def _choose_victims(self, fault: str) -> list[int]:
         """At least one machine with ranks is a victim, and at least one is none."""
+        if self._scenario.has_start_timeout:
+            require_condition(self._is_balanced, "the returned machines got no ranks")
+            self._wait_until_joined()
         members = self._list_members()
         if fault == "broken link":
             return self._random.sample(members, 2)
         victim, survivor = self._random.sample(members, 2)
         minority_count = (len(self._voters) - 1) // 2
+        if self._scenario.has_start_timeout:
+            minority_count = min(minority_count, self._count_removable_hosts(members))
         counts = {"halves": len(self._voters) // 2, "three sides": minority_count,
                   "majority restart": len(self._voters) // 2 + 1}
         count = counts.get(fault, self._random.randint(1, minority_count))

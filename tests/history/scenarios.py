@@ -25,6 +25,8 @@ MOVE_FAULTS = ("failed disk", "slow host", "drain", "none", "empty disk", "old d
                "replacement", "drain", "stop", "power loss")
 # With --start-timeout a job continues only while a majority of the node ranks have ranks, which these faults ensure.
 START_FAULTS = ("missing hosts", "drain", "failed disk", "slow host")
+START_PARTITION_FAULTS = ("partitioned start", "restarted partition", "short partition", "partition", "no receiving",
+                          "no sending", "missing hosts")
 
 CHAINED = "--algorithm chained-tree"
 
@@ -111,4 +113,5 @@ SCENARIOS = {
     "moves-vectors": make_cluster_scenario(33, 5, "exact", MOVE_FAULTS, "vectors", f"--cores 2 {CHAINED}"),
     "moves-rounding": make_cluster_scenario(33, 5, "rounding", MOVE_FAULTS, "vectors", "--cores 2"),
     "late-hosts": make_cluster_scenario(13, 5, "exact", START_FAULTS, "touched"),
+    "late-hosts-partitions": make_cluster_scenario(13, 5, "exact", START_PARTITION_FAULTS),
 }
