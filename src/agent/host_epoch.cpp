@@ -64,9 +64,22 @@ void HostEpoch::start_view_change(Nanoseconds now, const protocol::Cause& cause)
 void HostEpoch::on_datagram(Nanoseconds now, Bytes plaintext) {
   if (const std::optional<protocol::LinkProbe> reply = protocol::decode_link_probe(plaintext)) {
     probe_replies_.push_back(*reply);
+  } else if (const auto request = decode_fields<protocol::DecisionRequest>(plaintext);
+             request && request->kind == protocol::DecisionRequest::kKind) {
+    send_decision(*request);
   } else if (const std::optional<protocol::Cause> cause = control_.on_datagram(plaintext)) {
     view_change_.start(now, *cause);
   }
+}
+
+void HostEpoch::send_decision(const protocol::DecisionRequest& request) {
+  const protocol::ConsensusState& state = view_change_.get_state();
+  if (!state.is_decided || !state.proposal || request.endpoint >= config_.endpoint_addresses.size()) return;
+  const protocol::Address destination{config_.endpoint_addresses[request.endpoint].ip, request.reply_port};
+  for (const auto& fragment : split_into_fragments(encode_fields(*state.proposal), protocol::kBaseDatagramBytes)) {
+    link_.send(destination, std::array{Bytes(fragment)});
+  }
+  link_.flush();
 }
 
 // Each host uses the socket of its first endpoint, as for retransmissions.

@@ -8,6 +8,7 @@
 #include "agent/job_overlay.hpp"
 #include "protocol/engine/host_control.hpp"
 #include "protocol/policy/link_prober.hpp"
+#include "protocol/view_change/decision_request.hpp"
 #include "protocol/view_change/view_change.hpp"
 #include "system/clock.hpp"
 #include "system/futex.hpp"
@@ -57,6 +58,7 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   void wake_all(std::atomic<std::uint32_t>& word) override { wake_futex(word); }
   void notify_agent() override {}
   protocol::HostReport freeze_host();
+  void send_decision(const protocol::DecisionRequest& request);
 
   protocol::EpochConfig config_;
   std::shared_ptr<JobOverlay> overlay_;

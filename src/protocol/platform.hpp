@@ -54,6 +54,8 @@ class Platform {
   virtual void wake_chain(std::atomic<std::uint32_t>& word, std::uint32_t /*chain_mask*/) { wake_all(word); }
   // Ranks only: asks the agent to freeze the host, after the rank has written a cause to shared memory.
   virtual void notify_agent() = 0;
+  // Ranks only: the decision, if the agent of another host has answered an earlier call with it. Does not block.
+  virtual std::optional<Decision> fetch_decision() { return std::nullopt; }
   // Null unless the job is traced.
   virtual Observer* get_observer() { return nullptr; }
 };

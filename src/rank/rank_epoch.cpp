@@ -58,6 +58,16 @@ void RankEpoch::wake_chain(std::atomic<std::uint32_t>& word, std::uint32_t chain
 
 void RankEpoch::notify_agent() { session_.notify_failure(communicator_id_, region_.get_settings().epoch_id); }
 
+std::optional<protocol::Decision> RankEpoch::fetch_decision() {
+  if (region_.get_settings().host_count == 1) return std::nullopt;
+  try {
+    if (!fetcher_) fetcher_.emplace(region_, attachment_.rank, link_);
+    return fetcher_->poll_decision(get_time());
+  } catch (const Error&) {
+    return std::nullopt;  // The call must not end before its outcome, which is then kNoQuorum.
+  }
+}
+
 bool RankEpoch::test(protocol::PendingCall& pending, protocol::Goal goal) {
   if (engine_.poll(pending, goal)) return true;
   engine_.run_timers(pending, get_time());

@@ -7,6 +7,7 @@
 
 #include "protocol/engine/rank_engine.hpp"
 #include "rank/contention_policy.hpp"
+#include "rank/decision_fetcher.hpp"
 #include "rank/session.hpp"
 #include "rank/wait_policy.hpp"
 #include "rankscan/options.hpp"
@@ -41,6 +42,7 @@ class RankEpoch final : public protocol::Platform {
   void wake_all(std::atomic<std::uint32_t>& word) override;
   void wake_chain(std::atomic<std::uint32_t>& word, std::uint32_t chain_mask) override;
   void notify_agent() override;
+  std::optional<protocol::Decision> fetch_decision() override;
   protocol::Observer* get_observer() override { return observer_; }
 
  private:
@@ -69,6 +71,7 @@ class RankEpoch final : public protocol::Platform {
   WaitPolicy policy_;
   std::optional<ContentionPolicy> contention_;  // Unless the lane is bound to a core of its own.
   protocol::RankEngine engine_;
+  std::optional<DecisionFetcher> fetcher_;
 };
 
 }  // namespace rankscan::runtime

@@ -84,6 +84,14 @@ Nanoseconds FailureTracker::run_view_change_timer(Nanoseconds now) {
   return now;
 }
 
+bool FailureTracker::adopt_remote_decision(ExecutionIndex next_execution) {
+  std::optional<Decision> decision = platform_.fetch_decision();
+  if (!decision || decision->code == StatusCode::kOk || decision->commit_index >= next_execution) return false;
+  decision_ = std::move(*decision);
+  phase_ = Phase::kFailed;
+  return true;
+}
+
 void FailureTracker::fail_as_decided() {
   RANKSCAN_ASSERT(is_catching_up());
   phase_ = Phase::kFailed;

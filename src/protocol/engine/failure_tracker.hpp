@@ -40,6 +40,15 @@ class FailureTracker {
   // Starts or enforces the timeout of `pending`, which can fail the epoch. Returns when it is next due.
   Nanoseconds run_timer(PendingCall& pending, Nanoseconds now);
 
+  // A deadline has passed a while ago, and the agent has published nothing.
+  [[nodiscard]] bool is_decision_overdue() const {
+    return has_timed_out_ && phase_ == Phase::kUndecided &&
+           view_change_elapsed_ns_ >= region_.get_settings().view_change_timeout_ns / 4;
+  }
+  // Fails the epoch with the decision of other hosts, if they have one whose commit index is below `next_execution`.
+  // Without its agent, the rank cannot catch up.
+  bool adopt_remote_decision(ExecutionIndex next_execution);
+
   // Each ends the catching up: after the execution at the commit index, or because the rank cannot reach that
   // execution.
   void fail_as_decided();

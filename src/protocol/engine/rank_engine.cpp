@@ -71,6 +71,10 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
 }
 
 [[gnu::hot]] Nanoseconds RankEngine::run_timers(PendingCall& pending, Nanoseconds now) {
+  if (failure_.is_decision_overdue() && failure_.adopt_remote_decision(get_next_outcome_execution())) {
+    committed_execution_ = std::max(committed_execution_, failure_.get_commit_index());
+    return now;
+  }
   Nanoseconds next_time = run_execution_timers(now);
   if (turns_.get_wait() == TurnWait::kFollowers) next_time = std::min(next_time, turns_.run_timer(now));
   return std::min(next_time, failure_.run_timer(pending, now));
@@ -357,12 +361,16 @@ bool RankEngine::deviates_at_commit_index() const {
   return run.execution == decision.commit_index && run.cached->hash != decision.commit_hash;
 }
 
+// No call that this rank has not finished can succeed by an earlier execution.
+ExecutionIndex RankEngine::get_next_outcome_execution() const {
+  const PendingCall* oldest = calls_.get_oldest();
+  return oldest != nullptr && oldest->outcome_execution != kNoExecution ? oldest->outcome_execution
+                                                                        : finished_execution_ + 1;
+}
+
 // Every execution that could finish has. The epoch is over unless the next one is within the commit index.
 void RankEngine::end_catching_up() {
-  const PendingCall* oldest = calls_.get_oldest();
-  const ExecutionIndex next_execution = oldest != nullptr && oldest->outcome_execution != kNoExecution
-                                            ? oldest->outcome_execution
-                                            : finished_execution_ + 1;
+  const ExecutionIndex next_execution = get_next_outcome_execution();
   if (deviates_at_commit_index()) {
     failure_.fail_as_evicted(fmt::format("; mismatched calls: rank {} made another call than those hosts", rank_));
   } else if (next_execution > failure_.get_commit_index()) {

@@ -85,6 +85,7 @@ class RankEngine {
   void finish_execution(const ExecutionState& run, Completion completion);
   Completion recompute_committed_execution();
   [[nodiscard]] bool deviates_at_commit_index() const;
+  [[nodiscard]] ExecutionIndex get_next_outcome_execution() const;
   void end_catching_up();
 
   // After a failure, both queues may point to completed calls, and nothing follows those pointers.

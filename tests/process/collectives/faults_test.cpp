@@ -101,6 +101,22 @@ TEST(LeaderFaults, ATimeoutNamesOnlyTheRankThatDoesNotWaitForALongCall) {
   });
 }
 
+TEST(StoppedAgent, ItsRanksLearnTheFailureFromOtherHosts) {
+  const Records records = run_on_ranks("-n 6 --virtual-nodes 3 --cores 1 --timeout 4s", [](Communicator& world) {
+    // The failure must not overtake the barriers, so they have a communicator of their own.
+    Communicator other = world.split(0).value();
+    other.barrier().throw_if_failed();
+    if (world.rank() == 2) ::kill(::getppid(), SIGSTOP);
+    other.barrier().throw_if_failed();
+    const Status status =
+        world.rank() == 0 ? world.fail_call({StatusCode::kInvalidArgument, "bad input"}) : world.barrier();
+    if (world.rank() == 2) ::kill(::getppid(), SIGCONT);
+    EXPECT_EQ(status.code(), StatusCode::kInvalidArgument) << status.message();
+    print_record(describe_status(status));
+  });
+  expect_equal_records(records, 6);
+}
+
 TEST(SilentHost, FailsACallThatItHasNotEntered) {
   for (const Collective collective : {Collective::kExclusiveScan, Collective::kInclusiveScan, Collective::kBroadcast}) {
     const std::string launch =
