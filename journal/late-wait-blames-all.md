@@ -8,3 +8,6 @@
 only those if there are any. A rank that polls with `test` counts as not waiting.
 
 **Test.** `LeaderFaults.ATimeoutNamesOnlyTheRankThatDoesNotWaitForALongCall`.
+
+The manual also said that mismatched overlapping batches can give `kTimeout`. Commit 33f67e1 had fixed that, with `BatchMismatch.*` and
+`Simulation.AMismatchAmongBatchesIsNoTimeout`, and the tester could not reproduce it. Only the sentence had remained.
