@@ -17,6 +17,10 @@ the ranks differ in both, the job fails before the epoch forms.
 | The command line alone | Fails ranks with their own arguments, and scripts that add one after a restart |
 | Both | Kept |
 
+That version failed healthy jobs, as an independent model tester of storage found in random kills. A rank that was killed just after `connect()` had its
+request read after its exit, and counted as the first program of its successor. A process that has exited no longer counts;
+`AProcessThatDiesBeforeTheAgentReadsItsRequestIsNoProgram` fails without that.
+
 ## What remains
 Two runs of one command line in a script, or two `connect()` calls of one process, look like a retry, which is valid. Only the
 program can tell them apart, as with any two calls after a restart. A job whose ranks have their own arguments now fails if its

@@ -200,12 +200,13 @@ void Agent::on_message(int job_rank, const job::Hello& hello) {
   core_.on_rank_connected(job_rank, resolve_settings(options_, hello), identify_program(job_rank));
 }
 
-protocol::RankPrograms Agent::identify_program(int job_rank) {
+std::optional<protocol::RankPrograms> Agent::identify_program(int job_rank) {
   const pid_t process = server_.get_process(job_rank).value_or(0);
+  const std::string command = read_command_line(process);
+  if (command.empty()) return std::nullopt;
   ConnectedProcess& latest = connected_processes_.try_emplace(job_rank, ConnectedProcess{process}).first->second;
   if (std::exchange(latest.process, process) != process) ++latest.index;
-  const std::string command = read_command_line(process);
-  return {latest.index, XXH3_64bits(command.data(), command.size())};
+  return protocol::RankPrograms{latest.index, XXH3_64bits(command.data(), command.size())};
 }
 
 // The host's cores are those of its ranks together. Ranks that their launcher has bound keep their binding.

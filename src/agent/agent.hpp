@@ -94,7 +94,8 @@ class Agent final : private protocol::AgentPlatform {
     std::uint64_t index = 0;
   };
 
-  protocol::RankPrograms identify_program(int job_rank);
+  // Returns nullopt for a process that has exited: its Hello can be read after on_rank_exit.
+  std::optional<protocol::RankPrograms> identify_program(int job_rank);
   void on_message(int job_rank, const job::Hello& hello);
   void on_message(int job_rank, const job::AttachRequest& request);
   void on_message(int job_rank, const job::CancelRequest& request);

@@ -1,10 +1,9 @@
 #include "rankscan/recovery.hpp"
 
 #include <stdexcept>
-
 #include <utility>
-#include "base/failure_text.hpp"
 
+#include "base/failure_text.hpp"
 #include "loop/attempts.hpp"
 #include "loop/exception_status.hpp"
 #include "loop/loop_entry.hpp"

@@ -52,8 +52,9 @@ void AgentCore::add_rank(int job_rank) {
   local_ranks_.insert(std::ranges::upper_bound(local_ranks_, job_rank), job_rank);
 }
 
-void AgentCore::on_rank_connected(int job_rank, const JobSettings& settings, const RankPrograms& program) {
-  context_.programs[job_rank] = program;
+void AgentCore::on_rank_connected(int job_rank, const JobSettings& settings,
+                                  const std::optional<RankPrograms>& program) {
+  if (program) context_.programs[job_rank] = *program;
   if (!context_.settings) context_.settings = settings;
   if (const auto difference =
           describe_difference(*context_.settings, "an earlier rank", settings, fmt::format("rank {}", job_rank))) {

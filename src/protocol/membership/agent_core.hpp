@@ -25,7 +25,7 @@ class AgentCore {
 
   // Names one of the host's initial ranks.
   void add_rank(int job_rank);
-  void on_rank_connected(int job_rank, const JobSettings& settings, const RankPrograms& program = {});
+  void on_rank_connected(int job_rank, const JobSettings& settings, const std::optional<RankPrograms>& program = {});
   // `job_ranks` are the members of a sub-communicator, in order. They are empty in a recovery.
   void on_attach(Nanoseconds now, int job_rank, std::uint64_t request_id, std::uint64_t communicator_id,
                  const std::vector<int>& job_ranks);

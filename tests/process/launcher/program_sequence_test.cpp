@@ -39,6 +39,17 @@ TEST_P(ProgramSequence, RanksWithTheirOwnArgumentsMayBeRestarted) {
                   3, 1);
 }
 
+// The agent is stopped from before the rank connects until after it has been killed.
+TEST_P(ProgramSequence, AProcessThatDiesBeforeTheAgentReadsItsRequestIsNoProgram) {
+  const ProcessResult result = run_script(GetParam() + " --max-restarts 1", R"(
+      if [ "$RANKSCAN_RANK $RANKSCAN_RESTART_COUNT" = "1 0" ]; then
+        sleep 0.3; kill -STOP $PPID; (sleep 0.5; kill -KILL $$; sleep 0.1; kill -CONT $PPID) &
+      fi
+      exec "$0" unused=$RANKSCAN_RANK)");
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(find_matches(result.standard_output, "finished recoveries").size(), 3U) << result;
+}
+
 INSTANTIATE_TEST_SUITE_P(Hosts, ProgramSequence, testing::Values("", "--virtual-nodes 3"),
                          [](const auto& test) { return test.param.empty() ? "One" : "Three"; });
 
