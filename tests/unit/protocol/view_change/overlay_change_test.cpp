@@ -54,7 +54,8 @@ TEST(OverlayChange, RacingViewChangesHaveOneDecision) {
     };
     cluster.jitter_ns = 20 * kMillisecond;
     for (int event = 0; event < 24; ++event) {
-      link_mask = random() % 2 == 0 ? random() : random() & random();
+      link_mask = random();
+      if (random() % 2 == 0) link_mask &= random();
       const int index = static_cast<int>(random() % kHostCount);
       if (random() % 2 == 0) {
         cluster.add_overlay(index);
