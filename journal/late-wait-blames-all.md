@@ -5,7 +5,10 @@
 **Cause.** A long call advances only on ranks that wait for it. All lanes stalled in the same segment, so none had entered less than another.
 
 **Fix.** A leader already publishes whether it waits. A report lists the unfinished leaders of a pipelined call that do not, and a timeout names
-only those if there are any. A rank that polls with `test` counts as not waiting.
+only those if others do wait. A rank that polls with `test` counts as not waiting.
+
+**Wrong at first.** The new clause also applied if no leader waited, and then hid "messages are lost" from a program that only polls.
+`Simulation.TimeoutFromLossNamesNoRankAsLate` found that.
 
 **Test.** `LeaderFaults.ATimeoutNamesOnlyTheRankThatDoesNotWaitForALongCall`.
 

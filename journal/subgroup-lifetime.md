@@ -13,6 +13,9 @@
 waiting one. The subgroup's own polls cannot tell a dead host from one whose ranks are late. Waiting for the release without a limit
 leaks the subgroup on a host that misses it, because the others have disposed of it; hence the answer.
 
+The tester's script for the suspended host no longer reaches that case, because a scan now needs every host to enter it. The MPI script does,
+with `RANKSCAN_AGREEMENT=none`, and passes.
+
 **Cost.** A subgroup that one member keeps open keeps its memory, and its polls, on all its hosts. If the job's epoch has already ended by
 a closure, and a member then exits without joining a split, the others wait for `--recover-timeout`.
 

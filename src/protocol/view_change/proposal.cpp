@@ -94,7 +94,8 @@ class ProposalComposer {
     if (clauses_.empty() && reports_.least_entered != reports_.greatest_entered) {
       describe_suspects(reports_.least_entered_ranks, "did not enter the call");
     }
-    if (clauses_.empty()) {
+    // If no leader waits, they may all poll, which explains nothing.
+    if (clauses_.empty() && reports_.nonwaiting_ranks != reports_.leader_ranks) {
       describe_suspects(reports_.nonwaiting_ranks, "did not finish the call: the wait is late or the operator is slow");
     }
     if (clauses_.empty()) {
