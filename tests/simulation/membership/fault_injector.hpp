@@ -43,7 +43,7 @@ class FaultInjector {
   void inject_fault();
 
   [[nodiscard]] bool has_lost_state() const { return has_added_duplicate_ || has_damaged_state(); }
-  [[nodiscard]] bool has_damaged_state() const { return has_damaged_state_ || supervisor_.has_lost_writes(); }
+  [[nodiscard]] bool has_damaged_state() const { return has_damaged_state_; }
   [[nodiscard]] bool has_added_duplicate() const { return has_added_duplicate_; }
   [[nodiscard]] bool has_sent_request() const { return has_sent_request_; }
 

@@ -65,11 +65,7 @@ void MachineSupervisor::force_new_job() {
 
 bool MachineSupervisor::try_store(std::uint16_t port) {
   ++store_count_;
-  const std::uint64_t incarnation = job_.get_hosts().at(port)->get_peer().incarnation;
-  if (const auto failure = failed_incarnations_.extract(port)) has_lost_writes_ |= failure.mapped() != incarnation;
-  if (repair_times_[port] <= job_.get_time()) return true;
-  failed_incarnations_[port] = incarnation;
-  return false;
+  return repair_times_[port] <= job_.get_time();
 }
 
 }  // namespace rankscan::protocol

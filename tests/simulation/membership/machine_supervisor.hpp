@@ -29,8 +29,6 @@ class MachineSupervisor {
   [[nodiscard]] const std::map<std::uint16_t, HostCommand>& get_machines() const { return machines_; }
   // Of all attempts to write a state.
   [[nodiscard]] std::uint64_t get_store_count() const { return store_count_; }
-  // An agent has ended before it could store its state.
-  [[nodiscard]] bool has_lost_writes() const { return has_lost_writes_; }
   void fail_stores(std::uint16_t port, Nanoseconds duration_ns) { repair_times_[port] = job_.get_time() + duration_ns; }
 
  private:
@@ -40,9 +38,7 @@ class MachineSupervisor {
 
   SimulatedJob& job_;
   std::map<std::uint16_t, HostCommand> machines_;
-  std::map<std::uint16_t, Nanoseconds> repair_times_;           // Of disks.
-  std::map<std::uint16_t, std::uint64_t> failed_incarnations_;  // Where the latest store has failed.
-  bool has_lost_writes_ = false;
+  std::map<std::uint16_t, Nanoseconds> repair_times_;  // Of disks.
   std::uint16_t next_extra_port_;
   std::uint64_t store_count_ = 0;
   bool should_restart_ = true;
