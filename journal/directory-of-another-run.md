@@ -30,7 +30,21 @@ each other's run without `resume`. I noticed that before I ran it.
 them. Only refusing all its unfinished loops would exclude a resume with other values; they are still accepted. If a loop with
 an empty identity resumes in a directory whose manifest was deleted, nothing tells which job wrote it.
 
+A resume could detect them by computing the stored steps again and comparing the carry with the checkpoint. That costs as much as not resuming, at
+every resume, because a manifest never changes. Comparing only step 0 proves nothing about the operator, and nothing at all if that step has no output.
+Test, expected to fail: `KnownIssueDirectoryIdentity.ARunThatStoredNoOperatorOrInitialCarryRefusesOtherValues`.
+
 **Cost.** A few more small collective calls when a loop opens its output.
 With an empty identity, a spare whose directory stems from another start now stops a resumed job, even if the input was equal.
 
 **Tests.** `DirectoryIdentity.*` and `LoopIdentity.WithoutTheManifestAnotherInitialCarryOrOperatorIsStillRefused`.
+
+## Runs that an earlier version started
+An independent tester of the fix repeated the first case with directories of manifest version 2, and got the earlier run's carry again. All of them have
+the origin 0, which the check took for one origin. Without an identity, a directory that joins a running job of such a run must now have the first launch id of a
+directory that the job has accepted, or stem from this job. The cost is a refusal of a spare whose directory an earlier resume of the same run created.
+Test: `DirectoryIdentity.ARunWithoutAnOriginRefusesASpareWithTheDirectoryOfAnotherJob`.
+
+The rule cannot apply when a resume starts, or when all ranks have restarted. A run that an earlier version resumed with one empty disk has directories without a common
+launch id, and must still resume. Their manifests differ from those of two starts in nothing. Test, expected to fail:
+`KnownIssueDirectoryIdentity.AResumeRefusesTheDirectoriesOfTwoStartsWithoutAnOrigin`.

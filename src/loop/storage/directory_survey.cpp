@@ -46,6 +46,7 @@ struct DirectorySurvey::LeaderReport {
   std::uint64_t launch_id = 0;
   std::uint64_t directory_key = 0;  // Equal for leaders that share the directory. 0 if it has no manifest.
   RunStart run_start;               // Of the manifest.
+  std::uint64_t creator_id = 0;     // The first of the manifest's launch ids.
   std::uint64_t checkpoint_step = 0;
   Version1Parts version_1_parts;
   std::uint32_t part_rank_count = 0;
@@ -87,6 +88,9 @@ SurveyResult DirectorySurvey::open_directories() {
   const bool is_new_run = run_start_.run_id == 0 && std::ranges::none_of(findings.reports, &LeaderReport::has_run);
   std::vector<LeaderReport>& reports = findings.reports;
   if (std::ranges::count(reports, 0U, &LeaderReport::directory_key) > 0) {
+    was_directory_missing_ |= !is_new_run && std::ranges::any_of(reports, [&](const LeaderReport& report) {
+      return report.rank == io_.group.get_rank() && report.directory_key == 0;
+    });
     create_directories(findings);
     // A concurrent job may have created a manifest first.
     findings = inspect_directories(is_leader);
@@ -96,11 +100,13 @@ SurveyResult DirectorySurvey::open_directories() {
   }
   run_start_ = findings.run_start.value_or(RunStart());
   has_opened_directory_ = true;
+  for (const LeaderReport& report : reports) known_creator_ids_.insert(report.creator_id);
   separate_copied_directories(reports);
 
   SurveyResult result = summarize_reports(reports);
   result.run_start = run_start_;
   result.is_new_run = is_new_run;
+  result.was_directory_missing = was_directory_missing_;
   const std::vector<std::uint64_t> generations = io_.group.all_gather<std::uint64_t>(findings.own_generations);
   const std::set<std::uint64_t> distinct_generations(generations.begin(), generations.end());
   result.generations = {{distinct_generations.begin(), distinct_generations.end()},
@@ -137,6 +143,7 @@ DirectorySurvey::Inspection DirectorySurvey::inspect_directory(const Directory& 
     report.directory_key =
         (manifest->directory_id ^ directory.read_status(kManifestName).value_or(FileStatus()).change_time_ns) | 1U;
     report.run_start = manifest->get_start();
+    report.creator_id = manifest->launch_ids.empty() ? 0 : manifest->launch_ids.front();
     report.version_1_parts = manifest->version_1_parts.value_or(Version1Parts());
   } catch (const std::system_error&) {
     throw;
@@ -168,6 +175,7 @@ DirectorySurvey::Findings DirectorySurvey::inspect_directories(bool is_leader) {
   findings.run_start = select_run_start(findings.reports);
 
   check_directory(inspection, findings.run_start);
+  check_creators(findings.reports);
   // A rank that has thrown fails this call, so the others create nothing.
   io_.group.reduce_max(0);
   return findings;
@@ -200,6 +208,23 @@ void DirectorySurvey::check_directory(const Inspection& inspection, std::optiona
   }
   if (!inspection.refusal.empty()) throw std::runtime_error(inspection.refusal);
   if (has_manifest && start) check_same_start(report.run_start, *start, *manifest_, directory_->get_path());
+}
+
+// A run of manifest version 2 has no origin_id. Without an identity, only the launch ids then show that a directory
+// which joins the running job belongs to its run.
+void DirectorySurvey::check_creators(const std::vector<LeaderReport>& reports) const {
+  if (!has_opened_directory_ || run_start_.origin_id != 0 || manifest_->has_program_identity()) return;
+  for (const LeaderReport& report : reports) {
+    const bool is_known =
+        known_creator_ids_.contains(report.creator_id) || std::ranges::any_of(reports, [&](const LeaderReport& other) {
+          return other.is_from_this_job != 0 && other.directory_key == report.directory_key;
+        });
+    if (report.directory_key == 0 || is_known) continue;
+    throw std::runtime_error(fmt::format(
+        "the output directory of rank {} may belong to another run: another job of an earlier version created it, and "
+        "no identity names the input; remove that directory",
+        report.rank));
+  }
 }
 
 void DirectorySurvey::create_directories(const Findings& findings) {

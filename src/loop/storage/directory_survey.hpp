@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "loop/storage/collective_io.hpp"
@@ -20,7 +21,8 @@ struct Launch {
 struct SurveyResult {
   RunStart run_start;
   PartGenerations generations;
-  bool is_new_run = false;  // No directory held a run, and this process knows of none.
+  bool is_new_run = false;             // No directory held a run, and this process knows of none.
+  bool was_directory_missing = false;  // This rank has had to create its directory for a run that had begun.
 
   // Maxima over all directories of the job.
   std::uint64_t checkpoint_step = 0;  // Including snapshots.
@@ -59,6 +61,7 @@ class DirectorySurvey {
   Findings inspect_directories(bool is_leader);
   [[nodiscard]] std::optional<RunStart> select_run_start(const std::vector<LeaderReport>& reports) const;
   void check_directory(const Inspection& inspection, std::optional<RunStart> start) const;
+  void check_creators(const std::vector<LeaderReport>& reports) const;
   void create_directories(const Findings& findings);
   void separate_copied_directories(std::vector<LeaderReport>& reports) const;
   [[nodiscard]] std::uint32_t get_end_rank(const std::vector<LeaderReport>& reports, std::size_t index) const;
@@ -72,7 +75,9 @@ class DirectorySurvey {
   bool is_resumed_;
   bool may_have_created_directory_;
   bool has_opened_directory_ = false;
-  RunStart run_start_;  // Zero until the job is committed to a run.
+  bool was_directory_missing_ = false;
+  std::set<std::uint64_t> known_creator_ids_;  // Of the directories that this process has seen the job accept.
+  RunStart run_start_;                         // Zero until the job is committed to a run.
 };
 
 }  // namespace rankscan::storage

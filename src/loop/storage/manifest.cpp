@@ -82,6 +82,11 @@ struct IntegerRangeCheck : nlohmann::detail::json_sax_acceptor<Json> {
 
 }  // namespace
 
+// The program's parameters precede the step count.
+bool Manifest::has_program_identity() const noexcept {
+  return !identity.empty() && identity.front().first != kStepCountName;
+}
+
 Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int rank_count) {
   if (!options.metadata.empty() && parse_json(options.metadata, kMaxJsonDepth).is_discarded()) {
     throw std::invalid_argument(
@@ -129,9 +134,7 @@ void check_same_start(RunStart found, RunStart expected, const Manifest& run, st
     throw std::runtime_error(fmt::format("{} belongs to another run: its run_id is {}, not {}", origin,
                                          format_id(found.run_id), format_id(expected.run_id)));
   }
-  // The program's parameters precede the step count.
-  const bool has_program_identity = !run.identity.empty() && run.identity.front().first != kStepCountName;
-  if (found.origin_id != expected.origin_id && !has_program_identity) {
+  if (found.origin_id != expected.origin_id && !run.has_program_identity()) {
     throw std::runtime_error(fmt::format(
         "{} belongs to another run: another job started it, and no identity names the input of either", origin));
   }

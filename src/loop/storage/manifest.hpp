@@ -44,6 +44,8 @@ struct Manifest {
   RunIdentity added_identity;  // Of the options that made this manifest. It is stored as a part of `identity`.
 
   [[nodiscard]] RunStart get_start() const noexcept { return {run_id, origin_id}; }
+  // True if the program has named a parameter.
+  [[nodiscard]] bool has_program_identity() const noexcept;
 };
 
 // Adds the step count to the identity, and the rank count unless the options allow another.

@@ -1,5 +1,6 @@
 // Which directories a job takes for those of its run, and for one and the same.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/loop/storage/model_job.hpp"
 
@@ -17,13 +18,15 @@ void run_until_step(const ModelJobConfig& config, std::uint64_t step) {
   ASSERT_TRUE(status.ok()) << status.message();
 }
 
-// Host 1 is lost after its first checkpoint, and its successor has `spare_disk`.
+// Host 1 is lost after its first checkpoint of this job, and its successor has `spare_disk`.
 Status run_with_spare(const ModelJobConfig& config, const std::shared_ptr<ModelDisk>& spare_disk) {
   ModelJob job(config);
   bool is_lost = false;
+  const auto list_checkpoints = [&] { return config.disks[1]->list_paths("/data/output/checkpoint-"); };
+  const std::vector<std::string> stored_checkpoints = list_checkpoints();
   for (std::uint64_t index = 0; index < 1000; ++index) {
     job.inject_fault(1, index, [&] {
-      if (!config.disks[1]->list_paths("/data/output/checkpoint-").empty() && !std::exchange(is_lost, true))
+      if (list_checkpoints() != stored_checkpoints && !std::exchange(is_lost, true))
         job.kill_host(1, [&] { job.config.disks[1] = spare_disk; });
       return 0;
     });
@@ -50,6 +53,50 @@ TEST(DirectoryIdentity, ASpareWithTheDirectoryOfAnEarlierRunIsRefused) {
         },
         testing::ThrowsMessage<std::runtime_error>(HasSubstr("another job started it")));
   }
+}
+
+// Returns a run without an identity, whose manifests have no origin_id, like those of version 2.
+ModelJobConfig store_run_without_origin(std::uint64_t seed, std::uint64_t step) {
+  ModelJobConfig config{.disks = make_local_config().disks, .resume = true, .seed = seed, .has_identity = false};
+  run_until_step(config, step);
+  for (const auto& disk : config.disks) {
+    disk->edit_file("/data/output/manifest.json", [](std::vector<std::byte>& content) {
+      storage::Manifest manifest = storage::decode_manifest(content, "manifest.json");
+      manifest.origin_id = 0;
+      content = storage::encode_manifest(manifest);
+    });
+  }
+  return config;
+}
+
+TEST(DirectoryIdentity, ARunWithoutAnOriginRefusesASpareWithTheDirectoryOfAnotherJob) {
+  const ModelJobConfig earlier = store_run_without_origin(1, kModelStepCount);
+  EXPECT_THAT(run_with_spare(store_run_without_origin(2, 4), earlier.disks[1]).message(),
+              HasSubstr("may belong to another run"));
+  EXPECT_EQ(run_with_spare(store_run_without_origin(2, 4), std::make_shared<ModelDisk>()).message(), "");
+  const ModelJobConfig config = store_run_without_origin(2, 4);
+  EXPECT_EQ(run_with_spare(config, config.disks[1]->copy_after_power_loss(nullptr)).message(), "");
+}
+
+// journal/directory-of-another-run.md has the reasons why these two remain.
+TEST(KnownIssueDirectoryIdentity, AResumeRefusesTheDirectoriesOfTwoStartsWithoutAnOrigin) {
+  ModelJobConfig config = store_run_without_origin(2, 4);
+  config.disks[1] = store_run_without_origin(2, 4).disks[1];
+  const Status status = ModelJob(config).run();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+}
+
+// The loop passes both as added_identity. Version 0.2.0 had no such parameters.
+TEST(KnownIssueDirectoryIdentity, ARunThatStoredNoOperatorOrInitialCarryRefusesOtherValues) {
+  ModelJobConfig config = make_local_config();
+  config.has_identity = false;
+  ASSERT_NO_FATAL_FAILURE(run_until_step(config, 4));
+  config.resume = true;
+  config.added_identity = {{"operator's name", "sum"}, {"initial carry's checksum", "1"}};
+  ASSERT_NO_FATAL_FAILURE(run_until_step(config, 8));
+  config.added_identity = {{"operator's name", "maximum"}, {"initial carry's checksum", "2"}};
+  const Status status = ModelJob(config).run();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
 }
 
 TEST(DirectoryIdentity, ARunWithoutAnIdentityContinuesOnAnEmptySpareAndResumesOnAllItsDisks) {
