@@ -25,6 +25,14 @@ directories lists each once more, and ends with a few more calls.
 
 **Limit.** The record lives in the ranks' memory. If all of them die and the program then omits the earlier loop, nothing knows of its directory.
 
+## A host that outlives its disk
+An independent tester of the fix unmounted one host's disk in the second loop, and killed its ranks. The launcher restarted them and still counted as
+a holder, so the job succeeded. Now a host that has to create the running loop's directory again is removed from the records of all loops that ended
+before that recovery. The simpler rule, to fail whenever a restarted rank finds no directory of an earlier loop, would fail programs that archive their
+output, and miss those that omit the loop. For the same reason a disk that is replaced between two loops is still not noticed. The cost is one more
+collective call in each epoch after a recovery, and a needless resume if only the running loop's directory was removed.
+Tests: `OnADiskThatItsHostOutlivesFailsTheJob` and `ThatTheProgramHasArchivedSurvivesARestart`.
+
 ## Ranks that all restart and omit a loop
 This was a lead from reading the code, and its new test reproduced it. A restarted rank continues a directory without `resume` if its launch created it, and
 the launch's id included the loop's index in the log. After all ranks had died and omitted day 1, day 2 had index 0, and failed with "already holds a run".

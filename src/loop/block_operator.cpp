@@ -181,12 +181,14 @@ OperatorView BlockOperator::get_view() const noexcept {
   while (first_reader.get_index() == second_reader.get_index()) {
     const std::size_t index = first_reader.get_index();
     if (index == ElementReader::kEnd) return std::nullopt;
-    const std::byte* const first_element = first_reader.read_element();
-    const std::byte* const second_element = second_reader.read_element();
-    if (operators::have_equal_bits(operation_, first_element, second_element)) continue;
-    if (operation_.is_equal == nullptr || !operation_.is_equal(first_element, second_element)) return index;
+    if (!are_elements_equal(first_reader.read_element(), second_reader.read_element())) return index;
   }
   return std::min(first_reader.get_index(), second_reader.get_index());
+}
+
+[[gnu::hot]] bool BlockOperator::are_elements_equal(const std::byte* first, const std::byte* second) const {
+  return operators::have_equal_bits(operation_, first, second) ||
+         (operation_.is_equal != nullptr && operation_.is_equal(first, second));
 }
 
 std::byte* BlockOperator::get_scratch_vector() const {

@@ -153,6 +153,9 @@ class BlockOperator {
   // The index of the first element that only one block has, or whose values differ. Padding does not count, nor do
   // bits that the element's operator== ignores, if the operator has is_equal.
   [[nodiscard]] std::optional<std::size_t> find_difference(const std::byte* first, const std::byte* second) const;
+  // For a sparse loop, which omits x·identity for untouched elements. Returns the position of the first of `count`
+  // elements that this product changes.
+  [[nodiscard]] std::optional<std::size_t> find_identity_change(const std::byte* elements, std::size_t count) const;
 
   // Call it in a catch block, for the operator's exception in the scan of `step`. Throws Error for a lack of resources.
   void record_current_exception(std::uint64_t step) const;
@@ -163,6 +166,8 @@ class BlockOperator {
   }
 
  private:
+  [[nodiscard]] bool are_elements_equal(const std::byte* first, const std::byte* second) const;
+
   // sparse_blocks.cpp defines these.
   [[nodiscard]] SparseVector::Storage get_storage(std::byte* block) const noexcept;
   void fold_sparse_block(StepProgram& program, std::uint64_t step, const void* parameters, std::byte* block) const;

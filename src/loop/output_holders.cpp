@@ -66,7 +66,19 @@ std::vector<OutputHolder> gather_output_holders(Communicator& communicator, cons
 void inspect_replayed_output(ResultLog& log, const LoopRecord& record, const std::filesystem::path& directory) {
   if (record.output_holders.empty()) return;
   const std::uint64_t token = read_directory_token(directory);
-  if (std::ranges::count(record.output_holders, token, &OutputHolder::token) > 0) log.add_directory_token(token);
+  if (token != 0 && std::ranges::count(record.output_holders, token, &OutputHolder::token) > 0)
+    log.add_directory_token(token);
+}
+
+void revoke_lost_disks(Communicator& communicator, ResultLog& log, const storage::SurveyResult& survey) {
+  if (communicator.get_recovery_count() == 0 || log.get_end_index() == 0) return;
+  const std::uint64_t own_token = get_host_token();
+  for (const std::uint64_t token :
+       storage::make_rank_group(communicator)
+           ->all_gather<std::uint64_t>({&own_token, survey.was_directory_missing ? 1U : 0U})) {
+    log.revoke_holder(token, communicator.get_recovery_count());
+    if (token == own_token) log.clear_directory_tokens();
+  }
 }
 
 void check_earlier_output(Communicator& communicator, const ResultLog& log) {
@@ -87,7 +99,8 @@ void check_earlier_output(Communicator& communicator, const ResultLog& log) {
       throw Error(
           StatusCode::kUnavailable,
           fmt::format("the output of step loop {} is incomplete on the remaining hosts, because the host with the "
-                      "output directory of rank {} has left the job; run the job again with output.resume, and "
+                      "output directory of rank {} has left the job or lost its disk; run the job again with "
+                      "output.resume, and "
                       "without omitting that loop, to recompute it",
                       index + 1, first_rank));
     }

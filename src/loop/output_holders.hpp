@@ -19,6 +19,10 @@ namespace rankscan::loop {
 // For a restarted process that has got `record` from the log. Notes whether `directory` is one of that loop's.
 void inspect_replayed_output(ResultLog& log, const LoopRecord& record, const std::filesystem::path& directory);
 
+// Collective, after the running loop has opened its directories. A host on which that loop's directory has disappeared
+// no longer counts for the directories of earlier loops.
+void revoke_lost_disks(Communicator& communicator, ResultLog& log, const storage::SurveyResult& survey);
+
 // Collective. Throws Error on all ranks if no rank has access to some directory of an earlier loop.
 void check_earlier_output(Communicator& communicator, const ResultLog& log);
 

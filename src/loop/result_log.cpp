@@ -64,6 +64,14 @@ void ResultLog::add_received_records(std::vector<LoopRecord> records, LoopKey ru
   for (LoopRecord& record : records) append_record(std::move(record));
 }
 
+void ResultLog::revoke_holder(std::uint64_t token, std::uint64_t recovery_count) {
+  for (LoopRecord& record : records_) {
+    for (OutputHolder& holder : record.output_holders) {
+      if (holder.token == token && record.recovery_count < recovery_count) holder.token = 0;
+    }
+  }
+}
+
 std::uint64_t ResultLog::allocate_directory_key(const std::filesystem::path& directory) {
   const std::uint64_t path_hash = storage::compute_checksum(std::as_bytes(std::span(directory.native())));
   return path_hash + directory_use_counts_[path_hash]++;

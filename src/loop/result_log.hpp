@@ -21,7 +21,7 @@ namespace rankscan::loop {
 // Evidence of access to one of a loop's output directories.
 struct OutputHolder {
   std::uint64_t first_rank = 0;  // The lowest rank that used the directory.
-  std::uint64_t token = 0;       // Identifies a host that used the directory, or the directory's files.
+  std::uint64_t token = 0;       // Identifies a host that used the directory, or the directory's files. 0 if revoked.
 
   static auto get_fields(auto& self) { return std::tie(self.first_rank, self.token); }
 };
@@ -82,6 +82,9 @@ class ResultLog {
   // The tokens of earlier loops' directories that this restarted process has found.
   void add_directory_token(std::uint64_t token) { directory_tokens_.push_back(token); }
   [[nodiscard]] const std::vector<std::uint64_t>& get_directory_tokens() const noexcept { return directory_tokens_; }
+  void clear_directory_tokens() noexcept { directory_tokens_.clear(); }
+  // Invalidates `token` in the records of loops that ended before the recovery with `recovery_count`.
+  void revoke_holder(std::uint64_t token, std::uint64_t recovery_count);
   // Returns a number that is different for each path, and for each of this process's calls with that path.
   [[nodiscard]] std::uint64_t allocate_directory_key(const std::filesystem::path& directory);
 

@@ -170,4 +170,27 @@ void BlockOperator::advance_sparse_carry(std::byte* carry, const std::byte* tota
   pairs_.combine_pairs(operation_);
 }
 
+std::optional<std::size_t> BlockOperator::find_identity_change(const std::byte* elements, std::size_t count) const {
+  if (!is_sparse() || operation_.has_exact_identity || operation_.is_builtin) return std::nullopt;
+  const OperatorView& operation = rounding_guard_.get_unguarded_view();
+  const std::size_t element_bytes = operation.element_bytes;
+  // Most initial carries repeat one value.
+  const auto is_repeated = [&](std::size_t offset) {
+    return offset > 0 && operators::have_equal_bits(operation, elements + offset, elements + offset - element_bytes);
+  };
+  std::byte* const products = get_scratch_vector();
+  pairs_.clear_pairs();
+  for (std::size_t offset = 0; offset < count * element_bytes; offset += element_bytes) {
+    if (is_repeated(offset)) continue;
+    pairs_.add_pair(elements + offset, static_cast<const std::byte*>(operation.identity), products + offset);
+    pairs_.combine_pairs_if_full(operation);
+  }
+  pairs_.combine_pairs(operation);
+  for (std::size_t offset = 0; offset < count * element_bytes; offset += element_bytes) {
+    if (!is_repeated(offset) && !are_elements_equal(elements + offset, products + offset))
+      return offset / element_bytes;
+  }
+  return std::nullopt;
+}
+
 }  // namespace rankscan::loop

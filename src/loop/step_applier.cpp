@@ -1,6 +1,7 @@
 #include "loop/step_applier.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -47,7 +48,7 @@ void StepApplier::enable_checks(std::uint64_t first_step, std::uint64_t interval
   if (failure_ != nullptr && !follows_apply(*failure_, next_step_, state_.rank)) return BacklogCause::kFailure;
   if (!state_.budget.try_reserve_apply(output_bytes_, check_interval_ == 1)) return BacklogCause::kBudget;
   if (!state_.has_uniform_parameters && !restore_true_parameters(accepted)) return BacklogCause::kFailure;
-  if (next_step_ == next_checked_step_) compute_successor(state);
+  if (next_step_ == next_checked_step_ && !check_input(state)) return BacklogCause::kFailure;
   const bool has_fold_failed = check_interval_ == 1 && sequential_state_ == nullptr && !check_fold(state);
   if (store_ != nullptr && store_->has_state_log()) log_state(accepted, state);
   is_stored_ = store_ != nullptr && store_->needs_output(next_step_);
@@ -92,20 +93,29 @@ void StepApplier::log_state(const AcceptedStep& accepted, const std::byte* state
 }
 
 // Computes state·input from this rank's own vector. Either may overflow although the state does not, and the step is
-// then left to check_fold, or to the lane's check.
-[[gnu::noinline]] void StepApplier::compute_successor(const std::byte* state) {
+// then left to check_fold, or to the lane's check. Returns false after recording a failure.
+[[gnu::noinline]] bool StepApplier::check_input(const std::byte* state) {
   next_checked_step_ += check_interval_;
-  if (successor_ != nullptr) return;
   const BlockOperator& operation = state_.operation;
+  if (successor_ != nullptr && !operation.is_sparse()) return true;
   const AlignedBuffer input = operation.allocate_blocks(1);
   operation.initialize_input(next_step_, input.get());
-  successor_ = operation.allocate_blocks(1);
-  const Status error = catch_exception([&] {
+  std::optional<std::size_t> position;
+  std::ignore = catch_exception([&] {
     operation.fold_block(state_.program, next_step_, get_parameters(), input.get());
     operation.seal_block(input.get());
-    operation.combine_block(state, input.get(), successor_.get());
+    position =
+        operation.find_identity_change(operation.get_vector(input.get()), operation.get_stored_count(input.get()));
+    if (successor_ != nullptr) return;
+    AlignedBuffer successor = operation.allocate_blocks(1);
+    operation.combine_block(state, input.get(), successor.get());
+    if (get_header(successor.get()).has_vector()) successor_ = std::move(successor);
   });
-  if (!error.ok() || !get_header(successor_.get()).has_vector()) successor_.reset();
+  if (position) {
+    record_failure(next_step_, StepPhase::kPromise,
+                   make_identity_error(operation.get_indices(input.get())[*position], "the input"));
+  }
+  return !position;
 }
 
 // Compares what `fold` makes of the state with the successor. Without a successor, that result takes its role, as in a

@@ -58,7 +58,7 @@ class StepApplier final : private StepOutput {
   void log_state(const AcceptedStep& accepted, const std::byte* state);
   bool restore_true_parameters(const AcceptedStep& accepted);
   [[nodiscard]] const void* get_parameters() const noexcept;
-  void compute_successor(const std::byte* state);
+  bool check_input(const std::byte* state);
   bool check_fold(const std::byte* state);
   bool check_successor(const std::byte* state);
 

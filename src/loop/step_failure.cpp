@@ -66,6 +66,13 @@ StepFailure make_exactness_failure(std::uint64_t step, std::string_view operator
                    operator_name, element_index)});
 }
 
+Status make_identity_error(std::size_t element_index, std::string_view vector_name) {
+  return {StatusCode::kInvalidArgument,
+          fmt::format("element {} of {} changes when it is combined with the identity of the operator; a SparseView "
+                      "requires a neutral identity",
+                      element_index, vector_name)};
+}
+
 const StepFailure& select_earlier_failure(const StepFailure& first, const StepFailure& second) noexcept {
   return make_sort_key(second) < make_sort_key(first) ? second : first;
 }

@@ -40,6 +40,8 @@ static_assert(std::has_unique_object_representations_v<StepFailure>, "it is sent
                                                std::size_t element_index);
 [[nodiscard]] StepFailure make_exactness_failure(std::uint64_t step, std::string_view operator_name,
                                                  std::size_t element_index);
+// The identity of a sparse loop's operator is not neutral for an element of the vector `vector_name`.
+[[nodiscard]] Status make_identity_error(std::size_t element_index, std::string_view vector_name);
 // Orders by step, then by phase, then by rank. The phases kPrefix to kPromise are ordered by rank first, so a rank
 // whose `apply` overflows precedes the higher ranks, which inherit that overflow.
 [[nodiscard]] const StepFailure& select_earlier_failure(const StepFailure& first, const StepFailure& second) noexcept;

@@ -16,6 +16,7 @@
 #include "loop/recovery_policy.hpp"
 #include "loop/repair/background_repair.hpp"
 #include "loop/repair/group_repair.hpp"
+#include "loop/step_failure.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
 #include "rankscan/step_program.hpp"
@@ -151,6 +152,10 @@ bool LoopRunner::run_epoch() {
 bool LoopRunner::run_and_save_steps() {
   const StepLoopOptions& options = context_.options;
   background_repair_.cancel_round();
+  if (const auto index =
+          context_.operation.find_identity_change(key_.initial.data(), context_.operation.get_element_count())) {
+    throw Error(make_identity_error(*index, "the initial carry"));
+  }
   if (!options.output.directory.empty() && !context_.store) {
     const OperatorView& operation = context_.operation.get_vector_operator();
     context_.store = std::make_unique<storage::OutputStore>(
@@ -158,6 +163,10 @@ bool LoopRunner::run_and_save_steps() {
         options.step_count, operation.is_exact && !context_.operation.is_sparse(), directory_key_);
   }
   Snapshot start = restore_state(context_.store ? context_.store->open().begin : options.step_count);
+  if (context_.store) {
+    revoke_lost_disks(context_.communicator, get_result_log(context_.communicator),
+                      context_.store->get_auditor().get_survey());
+  }
   context_.progress.step_count = start.step;
   recovery_policy_.record_start(start.step);
   if (options.on_start) {

@@ -117,12 +117,14 @@ class GroupRepair final : private StepOutput {
                        });
     budget_.start_backlog_period();
     fold_steps(logged);
+    OperatorView operation = operation_.get_view();
+    operation.apply = &combine_rows;
     communicator_
         .run({.collective = Collective::kExclusiveScan,
               .count = logged.get_row_count(),
               .input = blocks_.get(),
               .prefix = blocks_.get(),
-              .operation = operation_.get_view()})
+              .operation = operation})
         .throw_if_failed();
     // The next batch repeats the steps for which any member's budget had no room.
     const std::uint64_t remaining_count =
@@ -141,11 +143,32 @@ class GroupRepair final : private StepOutput {
     return remaining_count == 0;
   }
 
+  // The members before a wrap have no input in the row of step 0. The operator's identity need not be neutral, so their
+  // blocks have only a header, and are left out. They precede all other members.
+  static void combine_rows(const void* context, const void* lower, const void* upper, void* result,
+                           std::size_t row_count) {
+    const auto& operation = *static_cast<const BlockOperator*>(context);
+    const std::size_t block_bytes = operation.get_block_bytes();
+    for (std::size_t offset = 0; offset < row_count * block_bytes; offset += block_bytes) {
+      const std::byte* const lower_block = static_cast<const std::byte*>(lower) + offset;
+      const std::byte* const upper_block = static_cast<const std::byte*>(upper) + offset;
+      std::byte* const result_block = static_cast<std::byte*>(result) + offset;
+      if (has_no_input(lower_block)) {
+        operation.copy_block(upper_block, result_block);
+      } else {
+        operation.combine_block(lower_block, upper_block, result_block);
+      }
+    }
+  }
+
+  static bool has_no_input(const std::byte* block) { return get_header(block).form == BlockForm::kHeaderOnly; }
+
   void fold_steps(LoggedSteps& logged) {
     for (std::size_t row = 0; row < logged.get_row_count(); ++row)
       operation_.initialize_block(steps_.begin + row, get_block(row));
     if (!group_.has_member(rank_)) return;
     const storage::StepRange steps = logged.get_steps(rank_);
+    if (logged.get_row(rank_, steps.begin) > 0) get_header(get_block(0)).form = BlockForm::kHeaderOnly;
     for (std::uint64_t step = steps.begin; step < steps.end; ++step) {
       std::byte* const block = get_block(logged.get_row(rank_, step));
       // The budget guarantees one fold, which must be that of the batch's first step.
@@ -168,7 +191,8 @@ class GroupRepair final : private StepOutput {
 
   bool try_apply(LoggedSteps& logged, std::uint64_t step) {
     const std::size_t row = logged.get_row(rank_, step);
-    const std::byte* const prefix = communicator_.rank() == 0 ? nullptr : get_block(row);
+    const std::byte* const prefix =
+        communicator_.rank() == 0 || has_no_input(get_block(row)) ? nullptr : get_block(row);
     if ((prefix != nullptr && get_header(prefix).is_fold_skipped) || !budget_.try_reserve_apply(output_bytes_)) {
       return false;
     }
@@ -215,11 +239,7 @@ RepairOutcome run_repair_groups(LoopContext& context, const VectorDescription& v
   Communicator& communicator = context.communicator;
   const storage::MissingOutput& missing = context.store->get_missing_output();
   const OperatorView& operation = context.operation.get_vector_operator();
-  // In step 0 the members before a wrap contribute the identity.
-  const bool lacks_identity =
-      operation.identity == nullptr && std::ranges::any_of(missing.groups, &storage::RepairGroup::is_wrapped);
-  if (missing.groups.empty() || lacks_identity ||
-      BlockOperator(operation, vectors.initial.size()).get_block_bytes() > kMaxSegmentBytes) {
+  if (missing.groups.empty() || BlockOperator(operation, vectors.initial.size()).get_block_bytes() > kMaxSegmentBytes) {
     return RepairOutcome::kFailed;
   }
   const std::unique_ptr<storage::RankGroup> all_ranks = storage::make_rank_group(communicator);

@@ -11,25 +11,30 @@ constexpr int kRankCount = 3;
 
 class EarlierOutput : public DepositLoopTest {
  protected:
+  [[nodiscard]] DepositLoop make_loop(std::uint64_t day, const std::string& disk) const {
+    DepositLoop loop{.deposit = day};
+    loop.options.output = {.directory = directory / disk / std::to_string(day), .resume = true};
+    loop.options.output.identity = {{"day", std::to_string(day)}};
+    return loop;
+  }
+
+  static void print_status(const DepositLoop& loop, Communicator& communicator) {
+    const Status status = catch_error([&] { loop.run_and_check(communicator); });
+    print_record(fmt::format("{}: {}", get_code_name(status.code()), status.message()));
+  }
+
   // `get_disk` names the calling process's disk. Returns each rank's status of the second loop.
   Records run_two_days(const std::function<std::string(const Communicator&)>& get_disk, int host_count = 3) {
     const std::string launch = fmt::format("-n {} --virtual-nodes {} --takeover-after 0 --max-restarts 3 --timeout 3s",
                                            kRankCount, host_count);
     return run_on_ranks(launch, [&](Communicator& communicator) {
-      const auto make_loop = [&](std::uint64_t day) {
-        DepositLoop loop{.deposit = day};
-        loop.options.output = {.directory = directory / get_disk(communicator) / std::to_string(day), .resume = true};
-        loop.options.output.identity = {{"day", std::to_string(day)}};
-        return loop;
-      };
-      make_loop(1).run_and_check(communicator);
-      DepositLoop second = make_loop(2);
+      make_loop(1, get_disk(communicator)).run_and_check(communicator);
+      DepositLoop second = make_loop(2, get_disk(communicator));
       second.on_apply = [&](std::uint64_t step) {
         // The launcher gives each virtual node its own process group.
         if (step == 50 && communicator.rank() == 2 && claim_event("stop")) ::kill(-::getpgrp(), SIGSTOP);
       };
-      const Status status = catch_error([&] { second.run_and_check(communicator); });
-      print_record(fmt::format("{}: {}", get_code_name(status.code()), status.message()));
+      print_status(second, communicator);
     });
   }
 
@@ -62,6 +67,35 @@ TEST_F(EarlierOutput, InASharedDirectorySurvivesTheHost) {
 TEST_F(EarlierOutput, InADirectoryThatMovesWithItsRankSurvivesTheHost) {
   expect_status(run_two_days([](const Communicator& communicator) { return std::to_string(communicator.rank()); }),
                 "ok");
+}
+
+TEST_F(EarlierOutput, OnADiskThatItsHostOutlivesFailsTheJob) {
+  const Records records =
+      run_on_ranks("-n 3 --virtual-nodes 3 --max-restarts 3 --timeout 30s", [&](Communicator& communicator) {
+        make_loop(1, get_local_disk(communicator)).run_and_check(communicator);
+        DepositLoop second = make_loop(2, get_local_disk(communicator));
+        second.on_apply = [&](std::uint64_t step) {
+          if (step != 50 || communicator.rank() != 2 || !claim_event("unmount")) return;
+          std::filesystem::rename(directory / get_local_disk(communicator), directory / "unmounted");
+          std::raise(SIGKILL);
+        };
+        print_status(second, communicator);
+      });
+  expect_status(records, "unavailable: the output of step loop 1 is incomplete");
+}
+
+TEST_F(EarlierOutput, ThatTheProgramHasArchivedSurvivesARestart) {
+  const Records records =
+      run_on_ranks("-n 3 --virtual-nodes 3 --max-restarts 3 --timeout 30s", [&](Communicator& communicator) {
+        const std::string disk = get_local_disk(communicator);
+        make_loop(1, disk).run_and_check(communicator);
+        if (claim_event("archive" + disk))
+          std::filesystem::rename(directory / disk / "1", directory / disk / "archive");
+        DepositLoop second = make_loop(2, disk);
+        second.on_apply = make_killer(communicator, 2);
+        print_status(second, communicator);
+      });
+  expect_status(records, "ok");
 }
 
 }  // namespace

@@ -148,5 +148,39 @@ TEST_F(LostDisk, ARepairSurvivesKilledMembersAndAKilledReader) {
   });
 }
 
+// Rank 11 has the state log for the first disk, and runs nothing before step 0.
+TEST_F(LostDisk, TheRepairOfTheFirstStepDoesNotCombineAPlaceholderIdentity) {
+  constexpr std::int64_t kInitial = -1000;
+  constexpr std::uint64_t kStepCount = 5;
+  const auto maximum =
+      make_operator("maximum", std::int64_t{0},
+                    [](std::int64_t lower, std::int64_t upper) { return std::max(lower, upper); }, {.is_exact = true});
+  run_on_ranks(fmt::format("-n {} --virtual-nodes 4 --timeout 30s", kRankCount), [&](Communicator& communicator) {
+    StepLoopOptions options = make_options(communicator);
+    options.step_count = kStepCount;
+    const auto get_state = [&](std::uint64_t step) {
+      return kInitial + static_cast<std::int64_t>(step) * kRankCount + communicator.rank();
+    };
+    for (const bool is_repair : {false, true}) {
+      bool has_applied = false;
+      std::ignore =
+          StepLoop(communicator, maximum, options)
+              .run(
+                  {kInitial}, [](auto&&...) { return 0; },
+                  [&](std::uint64_t step, int /*parameters*/, std::span<std::int64_t> input) {
+                    input[0] = get_state(step) + 1;
+                  },
+                  [&](std::uint64_t step, int /*parameters*/, std::span<std::int64_t> state, StepOutput& output) {
+                    has_applied = true;
+                    EXPECT_EQ(state[0], get_state(step));
+                    output.append_record(state[0]);
+                  });
+      EXPECT_EQ(has_applied, !is_repair || communicator.rank() < kRanksPerDisk);
+      if (!is_repair && communicator.rank() == 0) std::filesystem::remove_all(root / "0");
+      communicator.barrier().throw_if_failed();
+    }
+  });
+}
+
 }  // namespace
 }  // namespace rankscan::test
