@@ -33,6 +33,14 @@ output, and miss those that omit the loop. For the same reason a disk that is re
 collective call in each epoch after a recovery, and a needless resume if only the running loop's directory was removed.
 Tests: `OnADiskThatItsHostOutlivesFailsTheJob` and `ThatTheProgramHasArchivedSurvivesARestart`.
 
+## No later loop (open)
+Another independent tester of the fix let plain calls, or a loop on a subgroup, follow the last loop of the job's communicator. A host was killed during them, and the job exited
+with 0 without that host's output. Only a later loop on the same communicator runs the check.
+
+Running it in `run_with_recovery` does not work as it stands: a moved rank that omits the loop has an empty log, so it would skip the collective calls that the others make. It would
+also miss programs that call `recover()` themselves. The fix left to try is to tell the agent which hosts hold output, so that the job's agreed outcome depends on them. There was no time for it.
+`KnownIssueLastLoop.TheLossOfItsLocalOutputDuringLaterCallsFailsTheJob` shows the bug.
+
 ## Ranks that all restart and omit a loop
 This was a lead from reading the code, and its new test reproduced it. A restarted rank continues a directory without `resume` if its launch created it, and
 the launch's id included the loop's index in the log. After all ranks had died and omitted day 1, day 2 had index 0, and failed with "already holds a run".

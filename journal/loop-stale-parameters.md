@@ -46,3 +46,8 @@ The loop simulator and the generated process tests run each program with the def
 ## Cost
 Each rank calls `get_parameters` up to twice more for each step, and each leader copies the carry. [loop-false-in-place-promise.md](loop-false-in-place-promise.md)
 has the times. The state log is larger, so it reaches its limit sooner, and a lost disk is then repaired by a second pass of all ranks.
+
+## Parameters that do not equal themselves
+An independent tester of the fix returned a `shared_ptr` to a cached table from `get_parameters`. Two calls with equal arguments could give unequal pointers, which used to cost only a second
+scan, and now fails with `kMismatch`. The loop cannot tell that from a rank whose parameters really differ, so the failure stays. Such a program should compare the contents, or set
+`has_uniform_parameters`; the changelog says so.

@@ -1,8 +1,10 @@
 // A host leaves during the second loop of a program, and another host takes over its rank.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include "loop/deposit_loop.hpp"
+#include "rankscan/recovery.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -96,6 +98,25 @@ TEST_F(EarlierOutput, ThatTheProgramHasArchivedSurvivesARestart) {
         print_status(second, communicator);
       });
   expect_status(records, "ok");
+}
+
+using KnownIssueLastLoop = EarlierOutput;
+
+// The moved rank omits the finished loop, and no later loop checks its output.
+TEST_F(KnownIssueLastLoop, TheLossOfItsLocalOutputDuringLaterCallsFailsTheJob) {
+  const Records records =
+      run_on_ranks("-n 3 --virtual-nodes 3 --takeover-after 0 --max-restarts 3 --timeout 3s", [&](Communicator& job) {
+        if (!exists(directory / "stop")) make_loop(1, get_local_disk(job)).run_and_check(job);
+        const Status status = run_with_recovery(job, [&] {
+          job.barrier().throw_if_failed();
+          if (job.rank() == 2 && claim_event("stop")) ::kill(-::getpgrp(), SIGSTOP);
+          job.barrier().throw_if_failed();
+        });
+        EXPECT_GT(job.get_recovery_count(), 0U);
+        print_record(std::string(get_code_name(status.code())));
+      });
+  ASSERT_NO_FATAL_FAILURE(expect_equal_records(records, kRankCount));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(records.at(0).at(0), "ok"), "ok");
 }
 
 }  // namespace
