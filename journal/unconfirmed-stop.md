@@ -17,4 +17,8 @@ The costs: the command lasts as long as the stop, up to `--grace-period`. The ag
 the command fails although the job has ended. A host that has not joined any job cannot know whether one runs. It stops, and the command says
 exactly that, with status 0.
 
+My first version waited forever for a job under another launcher, where nothing ends a rank that ignores the request. Such an agent replies at once again.
+Its request cannot be lost while the job runs on, because nobody restarts it or takes over its ranks
+(`ForeignLauncher.TheStopCommandDoesNotWaitForRanksThatIgnoreIt`).
+
 Tests: `ClusterStop.*`. The second first paused a rank with SIGSTOP to delay the stop, which did not work, because a stop sends SIGCONT.

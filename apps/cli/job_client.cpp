@@ -56,7 +56,9 @@ protocol::StatusResponse request_report(const JobClientOptions& options) {
       }
       if (options.should_stop) deadline = add_duration(get_monotonic_time(), options.timeout_ns);
       // An agent that is in no job cannot confirm the request that another one has left open.
-      if (response->report && (!options.should_stop || response->has_job_ended || agent_count == 1)) result = *response;
+      if (response->report &&
+          (!options.should_stop || response->stop_result != protocol::StopResult::kNoJob || agent_count == 1))
+        result = *response;
     }
   };
   agent::AgentSocket socket(client, {[](std::uint64_t /*epoch_id*/) { return nullptr; }, on_message});

@@ -13,8 +13,11 @@ void add_stop_command(CLI::App& app) {
   command->callback([options] {
     const protocol::StatusResponse response = request_report(*options);
     const int host_id = response.report.value().activities.at(0).host_id;
-    if (response.has_job_ended) {
+    if (response.stop_result == protocol::StopResult::kJobEnded) {
       fmt::print("host {} confirms that the job has ended\n", host_id);
+    } else if (response.stop_result == protocol::StopResult::kPublished) {
+      fmt::print("host {} has accepted the request; under another launcher, only ranks that poll for it stop\n",
+                 host_id);
     } else {
       fmt::print("host {} is stopping; it had not joined a job yet\n", host_id);
     }

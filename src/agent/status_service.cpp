@@ -71,11 +71,15 @@ void StatusService::on_request(Nanoseconds now, const protocol::Address& source,
 void StatusService::confirm_stop_requests(Nanoseconds now) {
   constexpr int kCopyCount = 4;  // The agent may exit before the client could ask again.
   const protocol::Formation& formation = job_.get_formation();
-  if (formation.get_membership() && !formation.has_job_ended()) return;
+  protocol::StopResult result = protocol::StopResult::kJobEnded;
+  if (!formation.has_job_ended()) {
+    if (formation.get_membership() && options_.host_count != 0) return;
+    result = formation.get_membership() ? protocol::StopResult::kPublished : protocol::StopResult::kNoJob;
+  }
   for (auto& [request_id, entry] : std::exchange(stop_responses_, {})) {
     auto& [client, response] = entry;
     response.report = protocol::JobReport{.activities = node_.make_local_report(now).activities};
-    response.has_job_ended = formation.has_job_ended();
+    response.stop_result = result;
     for (int copy = 0; copy < kCopyCount; ++copy) socket_.send(client, response);
   }
 }

@@ -114,13 +114,19 @@ struct JobReport {
   }
 };
 
+enum class StopResult : std::uint8_t {
+  kNoJob,      // The host had joined no job, and stops.
+  kPublished,  // Under another launcher. Only the ranks can end the job, and it cannot continue without this agent.
+  kJobEnded,
+};
+
 struct StatusResponse {
   std::uint64_t request_id = 0;
   std::uint64_t token = 0;
   std::optional<JobReport> report;
-  bool has_job_ended = false;  // With the report for a stop request. False if the host had joined no job.
+  StopResult stop_result = StopResult::kNoJob;  // With the report for a stop request.
 
-  static auto get_fields(auto& self) { return std::tie(self.request_id, self.token, self.report, self.has_job_ended); }
+  static auto get_fields(auto& self) { return std::tie(self.request_id, self.token, self.report, self.stop_result); }
 };
 
 struct OutgoingStatus {

@@ -14,6 +14,24 @@ TEST(ForeignLauncher, ProgramAloneIsAJobOfOneRank) {
   EXPECT_THAT(result.standard_output, HasSubstr("rank=0 size=1"));
 }
 
+TEST(ForeignLauncher, TheStopCommandDoesNotWaitForRanksThatIgnoreIt) {
+  const TemporaryDirectory directory;
+  const std::string key_file = create_key_file(directory);
+  std::vector<std::unique_ptr<Subprocess>> ranks;
+  for (const std::string rank : {"0", "1"}) {
+    ranks.push_back(std::make_unique<Subprocess>(
+        std::vector<std::string>{get_program_path("recovering_rank"), "steps=1000000000"},
+        std::vector<std::string>{"RANK=" + rank, "GROUP_RANK=" + rank, "WORLD_SIZE=2", "LOCAL_RANK=0",
+                                 "LOCAL_WORLD_SIZE=1", "MASTER_ADDR=" + make_rendezvous(),
+                                 "RANKSCAN_RENDEZVOUS=" + make_rendezvous(), "RANKSCAN_TIMEOUT=30s",
+                                 "RANKSCAN_KEY_FILE=" + key_file}));
+  }
+  for (const auto& rank : ranks) ASSERT_TRUE(wait_for_matches(*rank, "connected", 1));
+  const ProcessResult result = run_rankscan("stop --rendezvous " + make_rendezvous(), {"--key-file", key_file});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.standard_output, HasSubstr("another launcher"));
+}
+
 TEST(ForeignLauncher, GlobalLocaleDoesNotAffectConnect) {
   expect_finished(Subprocess({get_program_path("recovering_rank"), "locale=1"}).wait(), 1);
 }
