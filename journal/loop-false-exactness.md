@@ -19,6 +19,13 @@ groupings of them round to the same sum. Now one input absorbs the carry.
 rounds internally runs each step rank after rank, in about ten calls, or with a call for each rank above 1 MiB. Its program should clear `is_exact`.
 The affine map has no padding and no floating-point field, so the replay is not affected.
 
+## A mistake in the fix
+An independent tester of the fix ran an integer sum whose overflow check rounds, with `has_exact_identity`. Without any fault the loop failed with
+`kMismatch`, or aborted at an assertion. All leaders must get the same exception from one product, but each decides by its own timings whether it copies
+x or computes x·identity, and only the latter rounded. After a rounding, the check now repeats the applications without an identity operand, and only
+those count. Ignoring `has_exact_identity` for such types would also have worked, but would slow down those that never round. The cost is one more
+application in a step that rounds. Test: `LoopExactness.RoundingBesideAnExactIdentityIsIgnored`.
+
 ## Rejected, unbuilt
 | Option | Why |
 |---|---|

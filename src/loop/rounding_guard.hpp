@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "base/rounding_detector.hpp"
+#include "operators/selective_combiner.hpp"
 #include "rankscan/operator.hpp"
 
 namespace rankscan::loop {
@@ -54,7 +55,29 @@ class RoundingGuard {
     RoundingDetector detector;
     detector.clear_flag();
     self.operation_.apply(self.operation_.context, lower, upper, result, count);
-    if (!self.is_suspended_ && RoundingDetector::has_rounded()) throw RoundingError();
+    if (!self.is_suspended_ && RoundingDetector::has_rounded() &&
+        self.rounds_without_identities(detector, lower, upper, result, count))
+      throw RoundingError();
+  }
+
+  // Each process decides by its own timings whether it omits an application to an exact identity, and all must get the
+  // same exception. So this repeats the other applications alone.
+  bool rounds_without_identities(RoundingDetector& detector, const void* lower, const void* upper, void* result,
+                                 std::size_t count) const {
+    if (!operation_.has_exact_identity || !operation_.is_element_wise || operation_.identity == nullptr) return true;
+    operators::PairCombiner pairs;
+    for (std::size_t offset = 0; offset < count * operation_.element_bytes; offset += operation_.element_bytes) {
+      const std::byte* const lower_element = static_cast<const std::byte*>(lower) + offset;
+      const std::byte* const upper_element = static_cast<const std::byte*>(upper) + offset;
+      if (!operators::have_equal_bits(operation_, lower_element, operation_.identity) &&
+          !operators::have_equal_bits(operation_, upper_element, operation_.identity)) {
+        pairs.add_pair(lower_element, upper_element, static_cast<std::byte*>(result) + offset);
+      }
+    }
+    if (pairs.get_pair_count() == count) return true;
+    detector.clear_flag();
+    pairs.combine_pairs(operation_);
+    return RoundingDetector::has_rounded();
   }
 
   OperatorView operation_;

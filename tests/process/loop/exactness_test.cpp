@@ -95,6 +95,27 @@ TEST_P(LoopExactness, AnAssociativeOperatorThatRoundsSucceeds) {
   });
 }
 
+// Each leader decides by its own timings whether it applies the operator to an identity, so that must not count.
+TEST_P(LoopExactness, RoundingBesideAnExactIdentityIsIgnored) {
+  run_on_ranks("-n 5 --timeout 30s " + GetParam(), [](Communicator& communicator) {
+    const auto add_with_check = [](double lower, double upper) {
+      const volatile double quotient = (lower + upper) / 3;
+      if (quotient > 1e300) throw std::overflow_error("the sum overflows");
+      return lower + upper;
+    };
+    // Only the division of the last element rounds, and no rank changes that.
+    const auto fold = [](Step /*step*/, int /*parameters*/, std::span<double> input) { input[0] = 3; };
+    const auto operation =
+        make_operator<double>("add", 0, add_with_check, {.is_exact = true, .has_exact_identity = true});
+    const auto result =
+        StepLoop(communicator, operation, {.step_count = kStepCount})
+            .run(
+                {0, 0, 1}, [](auto&&... /*arguments*/) { return 0; }, fold, [](auto&&... /*arguments*/) {});
+    EXPECT_THAT(result.carry, testing::ElementsAre(3 * kRankCount * kStepCount, 0, 1));
+    EXPECT_EQ(result.statistics.sequential_step_count, 0);
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Layouts, LoopExactness, testing::ValuesIn(list_layouts()), make_layout_name);
 
 // Its vector is too long for a batch, and the rounding element lies beyond the sample of plain calls.
