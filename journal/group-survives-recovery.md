@@ -11,3 +11,6 @@ failed with the permanent `kMismatch`.
 destructor after the recovery would then have thrown. Each group that `recover()` has ended may therefore still be ended once. No cost.
 
 **Test.** `Requests.RecoverEndsTheGroupsThatAFailureLeftOpen` fails in all five layouts without the fix.
+
+**A mistake in the fix.** An independent tester of it opened the group around `run_with_recovery`. There the restarted rank has the group and the
+survivors had lost it, with the same `kMismatch`. A retry now restores the groups that were open at its entry. Test: `RequestGroups.ARetryKeepsTheGroupThatEnclosesIt`.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/failure_text.hpp"
+#include "base/loop_state.hpp"
 #include "loop/attempts.hpp"
 #include "loop/exception_status.hpp"
 #include "loop/loop_entry.hpp"
@@ -53,6 +54,7 @@ Status loop::run_attempts(Communicator& communicator, const std::function<void()
                           const std::function<bool(const Status&)>& on_failure,
                           const std::function<bool(const Status&)>& is_agreed) {
   Status local_error;
+  const int group_depth = detail::get_loop_state(communicator).group_depth;
   const auto run_guarded = [&](const auto& function) -> Status {
     try {
       function();
@@ -93,6 +95,8 @@ Status loop::run_attempts(Communicator& communicator, const std::function<void()
     if (!status.ok()) {
       return status;
     }
+    // A restarted rank has opened the enclosing groups again.
+    detail::get_loop_state(communicator).group_depth = group_depth;
   }
 }
 

@@ -116,7 +116,9 @@ void LoopRunner::run_attempt() {
       deliver_result(!is_complete);
       return;
     }
+    const int group_depth = detail::get_loop_state(communicator).group_depth;
     communicator.recover().throw_if_failed();
+    detail::get_loop_state(communicator).group_depth = group_depth;
   }
 }
 

@@ -67,8 +67,9 @@ void CommunicatorState::attach() {
 
 [[gnu::hot]] protocol::PendingCall& CommunicatorState::start(const Call& call, protocol::BatchInput batch,
                                                              StatusCode argument_error_code) {
-  const bool is_fused = group_depth_ != 0 && batch.write_input == nullptr && protocol::CallGroup::is_short_enough(call);
-  if (group_depth_ != 0 && !is_fused) flush_group();
+  const bool is_fused =
+      loop_state_.group_depth != 0 && batch.write_input == nullptr && protocol::CallGroup::is_short_enough(call);
+  if (loop_state_.group_depth != 0 && !is_fused) flush_group();
   protocol::PendingCall& pending = allocate_call(argument_error_code);
   if (is_fused) {
     add_to_group(pending, call);
@@ -86,8 +87,8 @@ void CommunicatorState::add_to_group(protocol::PendingCall& pending, const Call&
 }
 
 void CommunicatorState::end_group() {
-  if (group_depth_ != 0) {
-    if (--group_depth_ == 0) flush_group();
+  if (loop_state_.group_depth != 0) {
+    if (--loop_state_.group_depth == 0) flush_group();
   } else if (recovered_group_count_ != 0) {
     --recovered_group_count_;
   } else {
@@ -138,7 +139,7 @@ bool CommunicatorState::test(protocol::PendingCall& pending) {
 
 Status CommunicatorState::recover() {
   flush_group();
-  recovered_group_count_ += std::exchange(group_depth_, 0);  // A restarted rank has no open group either.
+  recovered_group_count_ += std::exchange(loop_state_.group_depth, 0);  // A restarted rank has no open group either.
   std::ranges::sort(calls_, {}, [](const auto& pending) { return pending->sequence; });
   for (const auto& pending : calls_) static_cast<void>(wait(*pending));
   epoch_->rethrow_idle_exception();

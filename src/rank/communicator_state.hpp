@@ -40,7 +40,7 @@ class CommunicatorState {
 
   void report_progress(std::uint64_t completed_step_count, std::uint64_t step_count) noexcept;
 
-  void begin_group() noexcept { ++group_depth_; }
+  void begin_group() noexcept { ++loop_state_.group_depth; }
   void end_group();
 
   Status recover();
@@ -63,7 +63,6 @@ class CommunicatorState {
   std::unique_ptr<RankEpoch> epoch_;
   protocol::PublishedProgress* progress_ = nullptr;  // Null unless this is the host's first rank.
   std::vector<protocol::PendingCall*> free_calls_;   // Its capacity covers calls_, so release() cannot throw.
-  int group_depth_ = 0;
   int recovered_group_count_ = 0;  // The groups that recover() has ended. The program may still end each of them.
   Statistics statistics_;
   std::shared_ptr<protocol::CallGroup> open_group_;  // Null if it would be empty.

@@ -1,4 +1,5 @@
 // Calls in flight, deferred commit, the typed methods, and split.
+#include <csignal>
 #include <deque>
 #include <thread>
 
@@ -130,6 +131,21 @@ TEST_P(Requests, RecoverEndsTheGroupsThatAFailureLeftOpen) {
     expect_success(communicator, {});
     for (int index = 0; index < open_group_count; ++index) communicator.end_group();
     EXPECT_EQ(catch_error([&] { communicator.end_group(); }).code(), StatusCode::kInvalidArgument);
+  });
+}
+
+TEST(RequestGroups, ARetryKeepsTheGroupThatEnclosesIt) {
+  run_on_ranks("-n 3 --max-restarts 1 --timeout 30s", [](Communicator& communicator) {
+    communicator.begin_group();
+    const Status status = run_with_recovery(communicator, [&] {
+      if (communicator.rank() == 1 && communicator.get_recovery_count() == 0) std::raise(SIGKILL);
+      StartedCall first(communicator, {});
+      StartedCall second(communicator, {});
+      first.request.wait().throw_if_failed();
+      second.request.wait().throw_if_failed();
+    });
+    communicator.end_group();
+    EXPECT_EQ(status.message(), "");
   });
 }
 
