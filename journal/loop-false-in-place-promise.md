@@ -23,6 +23,10 @@ any `apply`, and the simulator runs every program with that interval too.
 **A mistake on the way.** The check made an `apply` three calls long, but the work budget still read the clock only for every fourth. Three of
 about 1,000 further simulator seeds had a timeout without a fault, after `fold` had become costly. Each checked step now reads the clock.
 
+That was not enough. An independent tester of the fix had one `fold` of 0.9 s with a timeout of 2 s, which earlier versions passed. The two checks and the next
+`fold` ran between two calls, and the loop ended after ten timeouts. A step now yields to the next period after each check that ends beyond the
+deadline, for two more reads of the clock. Test: `DefaultChecks.TheChecksOfASlowFoldDoNotAddUpToATimeout`.
+
 **What cannot be fixed.** With an interval above 1, the next rank's state is by definition what `apply` has left. Only state·input can
 show that it is wrong, and computing that for each rank is exactly the work that the option exists to save. Errors that cancel leave
 the lane's input and final state correct, so no check of the lane can see them. A program must therefore ask for a sample explicitly.

@@ -23,6 +23,9 @@ ranks have passed that check, as it did for `is_in_place`, and the state log get
 Leaders that disagree about a prediction put different steps into their next batch. That batch's signals still released output and
 a snapshot, although one leader had not accepted those steps. It now releases neither.
 
+A test of this fix also showed the sequence numbers 34 and 36 for one mismatch, because leaders and followers wait for different batches in flight. Such a
+failure now has the number 0, like a step's exception. `ParametersThatDifferForOneCarryFailAllRanksAndStoreNothingWrong` compares the whole status.
+
 The old behaviour remains for a program that promises `has_uniform_parameters`, as the replay does, and for a C or Python loop without
 `get_parameters`. That promise cannot be checked for less than it saves: a rank's function may differ for exactly one pair of a step
 and a carry, so each rank must evaluate it for each such pair.

@@ -31,7 +31,9 @@ void BatchPipeline::throw_failure(const Status& failure) {
   if (is_overrun(failure)) {
     throw Error(StatusCode::kTimeout, remove_overrun_tags(failure.message()));
   }
-  throw Error(failure);
+  // The ranks wait for different batches in flight, so the sequence numbers of their failed calls differ.
+  throw Error(
+      Status(failure.code(), failure.message(), 0, {failure.failed_ranks().begin(), failure.failed_ranks().end()}));
 }
 
 }  // namespace rankscan::loop

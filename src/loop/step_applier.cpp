@@ -48,8 +48,17 @@ void StepApplier::enable_checks(std::uint64_t first_step, std::uint64_t interval
   if (failure_ != nullptr && !follows_apply(*failure_, next_step_, state_.rank)) return BacklogCause::kFailure;
   if (!state_.budget.try_reserve_apply(output_bytes_, check_interval_ == 1)) return BacklogCause::kBudget;
   if (!state_.has_uniform_parameters && !restore_true_parameters(accepted)) return BacklogCause::kFailure;
-  if (next_step_ == next_checked_step_ && !check_input(state)) return BacklogCause::kFailure;
-  const bool has_fold_failed = check_interval_ == 1 && sequential_state_ == nullptr && !check_fold(state);
+  // Each check calls `fold`, so a slow step continues after it in the next period.
+  if (next_step_ == next_checked_step_) {
+    if (!check_input(state)) return BacklogCause::kFailure;
+    if (check_interval_ == 1 && !state_.budget.try_continue_apply()) return BacklogCause::kBudget;
+  }
+  bool has_fold_failed = false;
+  if (check_interval_ == 1 && sequential_state_ == nullptr && fold_checked_step_ != next_step_) {
+    fold_checked_step_ = next_step_;
+    has_fold_failed = !check_fold(state);
+    if (!has_fold_failed && !state_.budget.try_continue_apply()) return BacklogCause::kBudget;
+  }
   if (store_ != nullptr && store_->has_state_log()) log_state(accepted, state);
   is_stored_ = store_ != nullptr && store_->needs_output(next_step_);
   try {

@@ -70,6 +70,7 @@ class StepApplier final : private StepOutput {
   bool is_stored_ = false;
   std::uint64_t next_step_;
   std::uint64_t next_checked_step_ = UINT64_MAX;
+  std::uint64_t fold_checked_step_ = UINT64_MAX;  // The latest for which check_fold has run.
   std::uint64_t check_interval_ = 0;
   std::uint64_t digest_ = 0;
   std::uint64_t output_bytes_ = 0;

@@ -64,6 +64,12 @@ class WorkBudget {
     may_apply_ = may_apply_ && try_reserve(apply_count_, output_bytes <= end_output_bytes_, is_checked);
     return may_apply_;
   }
+  // For the next part of a checked step that has been reserved. A refusal lasts as long.
+  [[nodiscard]] bool try_continue_apply() {
+    may_apply_ = deadline_ == kNever || get_coarse_time() < deadline_;
+    if (!may_apply_) window_limit_ = std::min(window_limit_, is_shared_ ? 1 : apply_count_);
+    return may_apply_;
+  }
   // Counts calls of the operator or of get_parameters. The other ranks rely on their results, so they cannot be
   // refused. Throws OverrunError instead once the period is far longer than the timeout.
   void count_operations(std::uint32_t operation_count = 1) {

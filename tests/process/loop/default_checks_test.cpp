@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <cmath>
+#include <thread>
 
 #include "loop/deposit_loop.hpp"
 
@@ -121,7 +122,7 @@ TEST_F(DefaultChecks, ParametersThatDifferForOneCarryFailAllRanksAndStoreNothing
           };
           const Status status = catch_error([&] { run_loop(64); });
           EXPECT_EQ(status.code(), StatusCode::kMismatch) << status.message();
-          print_record(status.message());
+          print_record(describe_status(status));
           communicator.recover().throw_if_failed();
           // In lockstep every rank folds with its true parameters.
           EXPECT_EQ(run_loop(1).carry[0], kStepCount * kRankCount + 1);
@@ -194,6 +195,19 @@ TEST_F(DefaultChecks, FunctionsThatBothOverwriteAnElementFailTheLoop) {
     StepLoop loop(communicator, kSum, {.step_count = 10, .is_in_place = true});
     EXPECT_THAT(catch_error([&] { loop.run({0}, get_no_parameters, overwrite, overwrite); }).message(),
                 HasSubstr("step 5: the check of is_in_place failed on rank 1"));
+  });
+}
+
+// The checks call `fold` twice more. All three calls together exceed the timeout.
+TEST_F(DefaultChecks, TheChecksOfASlowFoldDoNotAddUpToATimeout) {
+  run_on_ranks("-n 4 --cores 2 --timeout 3s", [](Communicator& communicator) {
+    const auto fold = [&](Step step, int /*parameters*/, Vector input) {
+      if (step == 5 && communicator.rank() == 1) std::this_thread::sleep_for(std::chrono::milliseconds(1600));
+      ++input[0];
+    };
+    const auto apply = [](Step /*step*/, int /*parameters*/, Vector state, StepOutput& /*output*/) { ++state[0]; };
+    StepLoop loop(communicator, kSum, {.step_count = 10, .is_in_place = true});
+    EXPECT_EQ(loop.run({0}, get_no_parameters, fold, apply).carry[0], 40U);
   });
 }
 
