@@ -19,7 +19,10 @@ ended with `MismatchError`.
 
 **Fix.** `MemoryError` becomes a `std::bad_alloc`, which fails the loop at once, as in C++. **Test:** `check_lack_of_memory_on_one_rank`.
 
-**Left.** A `KeyboardInterrupt` inside an `Operator`, and a C callback that fails on one rank only, still count as repeatable. The loop then fails on
+A `KeyboardInterrupt` inside an `Operator` had the same effect. The loop now repeats that application, as it did for `get_parameters`, and the interrupt
+takes effect at the next `fold` or `apply`. **Test:** `check_interrupt_in_the_operator`.
+
+**Left.** A C callback that fails on one rank only is not pure, and counts as repeatable. The loop then fails on
 all ranks, but can name a mismatch as the cause. It [stores nothing](loop-stale-parameters.md) from the steps on which the leaders disagree.
 
 Neither fix has a cost.

@@ -77,6 +77,15 @@ OperatorView ArrayOperator::get_view(const py::array& input) const {
   return view_;
 }
 
+OperatorView ArrayOperator::get_loop_view(const py::array& input) const {
+  OperatorView view = get_view(input);
+  if (view.apply != &apply) return view;
+  view.apply = [](const void* context, const void* lower, const void* upper, void* result, std::size_t count) {
+    defer_interrupt([&] { apply(context, lower, upper, result, count); });
+  };
+  return view;
+}
+
 void ArrayOperator::apply(const void* context, const void* lower, const void* upper, void* result, std::size_t count) {
   const GilLock lock;
   try {

@@ -28,6 +28,8 @@ class ArrayOperator {
 
   // Throws std::invalid_argument if the operator is not defined on `input`.
   [[nodiscard]] OperatorView get_view(const py::array& input) const;
+  // The same for a step loop, in which an interrupt does not fail an application.
+  [[nodiscard]] OperatorView get_loop_view(const py::array& input) const;
 
  private:
   static void apply(const void* context, const void* lower, const void* upper, void* result, std::size_t count);

@@ -79,14 +79,7 @@ StepProgram::Parameters ArrayProgram::get_parameters(std::uint64_t step, std::sp
                                                      const Parameters& candidate) {
   // None outlives the loop, so the pointer needs no owner.
   if (get_parameters_.is_none()) return {Parameters(), Py_None};
-  const bool was_interrupted = static_cast<bool>(pending_interrupt);
-  try {
-    return compute_parameters(step, carry, candidate);
-  } catch (const std::runtime_error&) {
-    if (was_interrupted || !pending_interrupt) throw;
-  }
-  // All ranks must get the same parameters, so an interrupt takes effect at the next fold or apply.
-  return compute_parameters(step, carry, candidate);
+  return defer_interrupt([&] { return compute_parameters(step, carry, candidate); });
 }
 
 StepProgram::Parameters ArrayProgram::compute_parameters(std::uint64_t step, std::span<const std::byte> carry,

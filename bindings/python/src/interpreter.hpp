@@ -7,6 +7,7 @@
 #include <chrono>
 #include <exception>
 #include <functional>
+#include <stdexcept>
 #include <string>
 
 #include "rankscan/status.hpp"
@@ -54,6 +55,19 @@ std::string record_python_error(const py::error_already_set& error);
 // Throws the C++ exception for `error`, with the message `text`. A MemoryError becomes a std::bad_alloc, which the
 // library does not expect other ranks to have too.
 [[noreturn]] void throw_callback_error(const py::error_already_set& error, const std::string& text);
+
+// For a pure function whose result all ranks of a loop must share. Calls it again if it has raised the first interrupt,
+// which then takes effect at the next fold or apply.
+template <typename Function>
+auto defer_interrupt(const Function& function) {
+  const bool was_interrupted = static_cast<bool>(pending_interrupt);
+  try {
+    return function();
+  } catch (const std::runtime_error&) {
+    if (was_interrupted || !pending_interrupt) throw;
+  }
+  return function();
+}
 
 // Raises the subclass of rankscan.Error that corresponds to `status`, with `cause` as its __cause__ if that is not
 // null.

@@ -74,7 +74,7 @@ class LoopRun {
         on_start_(loop.attr("on_start")),
         on_progress_(loop.attr("on_progress")),
         on_finish_(loop.attr("on_finish")),
-        view_(require_operator(operation_).get_view(initial)),
+        view_(require_operator(operation_).get_loop_view(initial)),
         carry_(make_array(initial.dtype(), get_shape(initial), initial.data())) {
     options_.step_count = convert_count(loop.attr("step_count"), 0, "step_count");
     if (!loop.attr("window").is_none()) options_.window = convert_count(loop.attr("window"), 1, "window");

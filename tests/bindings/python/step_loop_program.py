@@ -2,6 +2,7 @@
 
 import dataclasses
 import datetime
+import itertools
 import os
 import signal
 import sys
@@ -233,6 +234,22 @@ def check_interrupt_in_a_speculated_step():
     with pytest.raises(expected):
         run_loop([0], lambda step, carry: int(carry[0]), interrupt_if_mispredicted, lambda *arguments: None,
                  operator=rankscan.SUM, window=8, step_count=10**9)
+
+
+def check_interrupt_in_the_operator():
+    for interrupted_index in range(20, 200, 17):
+        call_counter = itertools.count()
+
+        def add_vectors(lower, upper):
+            if world.rank == 0 and next(call_counter) == interrupted_index:
+                raise KeyboardInterrupt
+            return lower + upper
+
+        expected = (rankscan.OperatorFailedError, rankscan.CallInterruptedError)
+        with pytest.raises(KeyboardInterrupt if world.rank == 0 else expected):
+            run_loop([0], lambda step, carry: int(carry[0]) // 30, lambda *arguments: [1], lambda *arguments: None,
+                     operator=rankscan.Operator("add", add_vectors, 0, exact=True), window=8, step_count=10**9)
+        world.recover()
 
 
 def check_exit_during_a_daemon_loop():
