@@ -6,8 +6,11 @@
 #include <cstdlib>
 #include <stdexcept>
 
+#include "loop/storage/directory_survey.hpp"
 #include "loop/storage/io_thread.hpp"
+#include "loop/storage/part_reader.hpp"
 #include "replay/input/decimal.hpp"
+#include "replay/output/input_book_count.hpp"
 #include "replay/output/metadata.hpp"
 #include "replay/output/step_division.hpp"
 #include "replay/output/version_1.hpp"
@@ -16,7 +19,6 @@ namespace rankscan::replay {
 namespace {
 
 constexpr const char* kEventCountName = "event count";
-constexpr const char* kInputBookCountName = "input's book count (--books)";
 
 // These names and formats are stored, and determine the run's id.
 RunIdentity make_identity(const RunParameters& parameters) {
@@ -31,16 +33,6 @@ RunIdentity make_identity(const RunParameters& parameters) {
 bool has_generated_books(const EventSource& source) {
   const std::vector<std::string>& names = source.get_input_book_names();
   return !names.empty() && names.back() == fmt::format("BOOK-{}", names.size() - 1);
-}
-
-// True if generated events of one more or one less book would give the same count together with the opening books.
-bool is_input_book_count_hidden(const EventSource& source) {
-  const std::size_t count = source.get_input_book_names().size();
-  for (std::size_t book = 0; book < source.get_opening_book_count(); ++book) {
-    const std::string symbol = source.get_symbol(book);
-    if (symbol == fmt::format("BOOK-{}", count - 1) || symbol == fmt::format("BOOK-{}", count)) return true;
-  }
-  return false;
 }
 
 // Passes on what the task throws, and throws if one of its file operations blocks for longer than --io-timeout. Returns
@@ -60,22 +52,40 @@ bool inspect_output_directory(const ReplayConfig& config, std::optional<std::chr
   return true;
 }
 
-std::optional<RunIdentity> read_stored_identity(const storage::Directory& directory) {
-  if (std::optional<storage::Manifest> manifest = storage::read_manifest(directory)) {
-    return std::move(manifest->identity);
-  }
-  const std::optional<storage::Version1Run> run = storage::read_version_1_run(directory);
-  return run ? std::optional(make_identity(decode_version_1_identity(run->identity))) : std::nullopt;
+// True if a block carries the id that releases before manifest version 3 gave to the run of `manifest`.
+bool has_blocks_with_identity_id(const storage::Directory& directory, const storage::Manifest& manifest) {
+  return std::ranges::any_of(directory.list_files(), [&](const std::string& name) {
+    if (!storage::parse_part_name(name)) return false;
+    const std::optional<storage::StoredBlock> block = storage::PartReader(directory, name).read_next_block();
+    return block && block->header.run_id == manifest.identity_id;
+  });
 }
 
-void migrate_directory(const storage::Directory& directory, const OutputOptions& options, std::uint64_t step_count) {
-  if (storage::read_manifest(directory)) return;
-  std::optional<storage::Version1Run> run = storage::read_version_1_run(directory);
-  if (!run) return;
-  const RunParameters stored = decode_version_1_identity(run->identity);
+// Returns the manifest for a directory of such a release that has lost its own. The replay's identity determines its
+// operator and its initial carry, which the step loop could not compare.
+std::optional<storage::Manifest> restore_manifest(const storage::Directory& directory, const OutputOptions& options,
+                                                  std::uint64_t step_count) {
+  storage::Manifest manifest = storage::make_manifest(options, step_count, 0);
+  if (!has_blocks_with_identity_id(directory, manifest)) return std::nullopt;
+  manifest.run_id = manifest.identity_id;
+  storage::check_files_belong_to_run(directory, directory.list_files(), manifest);
+  return manifest;
+}
+
+// Returns the latest checkpoint or snapshot.
+std::optional<Snapshot> read_latest_state(const storage::Directory& directory, const storage::Manifest& manifest) {
+  const std::optional<storage::Checkpoint> checkpoint =
+      storage::find_checkpoint(directory, manifest.run_id, manifest.step_count, storage::CheckpointKind::kSnapshot)
+          .checkpoint;
+  return checkpoint ? std::optional(decode_checkpoint_state(checkpoint->step, checkpoint->state)) : std::nullopt;
+}
+
+void migrate_directory(const storage::Directory& directory, storage::Version1Run run, const OutputOptions& options,
+                       std::uint64_t step_count) {
+  const RunParameters stored = decode_version_1_identity(run.identity);
   storage::check_same_identity(make_identity(stored), options.identity, directory.get_path());
-  if (run->checkpoint) run->checkpoint->state = encode_checkpoint_state(decode_version_1_checkpoint(*run->checkpoint));
-  storage::migrate_version_1_run(directory, *run,
+  if (run.checkpoint) run.checkpoint->state = encode_checkpoint_state(decode_version_1_checkpoint(*run.checkpoint));
+  storage::migrate_version_1_run(directory, run,
                                  storage::make_manifest(options, step_count, static_cast<int>(stored.rank_count)));
 }
 
@@ -143,26 +153,34 @@ void create_directory_for_closing_file(const ReplayConfig& config) {
 void prepare_resumed_output(const ReplayConfig& config, const EventSource& source) {
   if (!config.is_resumed) return;
   const Partition partition{source.get_event_count(), config.step_count, 1, source.is_generated()};
-  const auto prepare_directory =
-      [partition, options = make_output_options(config, source), is_generated = has_generated_books(source),
-       is_count_hidden = is_input_book_count_hidden(source)](const storage::Directory& directory) {
-        const RunIdentity stored = read_stored_identity(directory).value_or(RunIdentity());
-        const auto is_stored = [&](const auto& parameter) { return std::ranges::count(stored, parameter) != 0; };
-        const auto has_name = [&](const std::string& name) {
-          return std::ranges::count(stored, name, &RunIdentity::value_type::first) != 0;
-        };
-        // The ranks name any other parameter that differs.
-        if (is_generated && std::ranges::all_of(options.identity, is_stored)) {
-          if (is_count_hidden && !has_name(kInputBookCountName)) {
-            throw std::runtime_error(fmt::format(
-                "{} may belong to another run: its {} is not stored, and --opening hides it. Remove the directory to "
-                "recompute it",
-                directory.get_path(), kInputBookCountName));
-          }
-          if (!has_name(describe_step_division(false).first)) check_stored_step_division(directory, partition);
-        }
-        migrate_directory(directory, options, partition.step_count);
-      };
+  const auto prepare_directory = [config, partition, options = make_output_options(config, source),
+                                  is_generated = has_generated_books(source),
+                                  is_count_hidden =
+                                      is_input_book_count_hidden(source)](const storage::Directory& directory) {
+    const std::optional<storage::Manifest> manifest = storage::read_manifest(directory);
+    const auto old_run = manifest ? std::nullopt : storage::read_version_1_run(directory);
+    const auto restored = manifest || old_run ? std::nullopt : restore_manifest(directory, options, config.step_count);
+    RunIdentity stored = restored ? options.identity : manifest.value_or(storage::Manifest()).identity;
+    if (old_run) stored = make_identity(decode_version_1_identity(old_run->identity));
+    const auto is_stored = [&](const auto& parameter) { return std::ranges::count(stored, parameter) != 0; };
+    const auto has_name = [&](const std::string& name) {
+      return std::ranges::count(stored, name, &RunIdentity::value_type::first) != 0;
+    };
+    // The ranks name any other parameter that differs.
+    if (is_generated && std::ranges::all_of(options.identity, is_stored)) {
+      if (is_count_hidden && !has_name(kInputBookCountName)) {
+        std::optional<Snapshot> state;
+        if (!old_run)
+          state = read_latest_state(directory, manifest ? *manifest : restored.value_or(storage::Manifest()));
+        if (old_run && old_run->checkpoint) state = decode_version_1_checkpoint(*old_run->checkpoint);
+        check_stored_input_book_count(directory, state, config);
+      }
+      if (!has_name(describe_step_division(false).first))
+        check_stored_step_division(directory, partition, &config.input);
+    }
+    if (old_run) migrate_directory(directory, *old_run, options, config.step_count);
+    if (restored) storage::publish_manifest(directory, *restored);
+  };
   inspect_output_directory(config, std::nullopt, prepare_directory);
 }
 

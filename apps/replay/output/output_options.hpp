@@ -20,7 +20,7 @@ namespace rankscan::replay {
 
 // The ranks compare the identity of the run that `config` resumes. If an earlier release has stored it without the
 // division of its steps or the input's book count, this function refuses it unless they are evident. It then migrates a
-// directory of format version 1, which the step loop would refuse. Throws std::runtime_error.
+// directory of format version 1, or restores such a run's missing manifest. Throws std::runtime_error.
 void prepare_resumed_output(const ReplayConfig& config, const EventSource& source);
 
 // Creates the output directory ahead of the ranks if that also creates the directory of the closing file.

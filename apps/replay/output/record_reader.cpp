@@ -36,6 +36,22 @@ std::optional<storage::SavedRun> read_version_1_directories(std::span<const stor
   return run;
 }
 
+// True if the directories have exactly the records that the digest of the checkpoint of `run` covers.
+bool has_saved_records(const std::vector<storage::Directory>& directories, const storage::SavedRun& run) try {
+  storage::MergedOutput output(directories, run);
+  const Snapshot snapshot = decode_checkpoint_state(output.get_checkpoint().step, output.get_checkpoint().state);
+  std::vector<Record> records(kBufferRecordCount);
+  std::uint64_t digest = 0;
+  std::uint64_t offset = 0;
+  while (const std::size_t count = output.read(std::as_writable_bytes(std::span(records))) / sizeof(Record)) {
+    digest += hash_records(std::span(records).first(count), offset);
+    offset += count;
+  }
+  return offset == snapshot.record_count && digest == snapshot.digest;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 }  // namespace
 
 void flush_output_directories(std::span<const std::filesystem::path> paths) {
@@ -50,8 +66,9 @@ RecordReader::RecordReader(std::span<const std::filesystem::path> paths) : buffe
     labels_ = decode_metadata(run->manifest.metadata);
     // Only generated events have two divisions.
     if (std::ranges::count(labels_.symbols, "BOOK-0") != 0) {
-      remove_directories_of_other_division(directories,
-                                           {get_event_count(run->manifest.identity), run->manifest.step_count});
+      std::vector<storage::Directory> proven = directories;
+      remove_directories_of_other_division(proven, {get_event_count(run->manifest.identity), run->manifest.step_count});
+      if (proven.size() < directories.size() && !has_saved_records(directories, *run)) directories = std::move(proven);
     }
   } else {
     run = read_version_1_directories(directories);

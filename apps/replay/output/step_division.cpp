@@ -6,8 +6,8 @@
 #include <functional>
 #include <stdexcept>
 
-#include "loop/storage/part_reader.hpp"
-#include "replay/record.hpp"
+#include "replay/event_source.hpp"
+#include "replay/input/input_error.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -15,10 +15,7 @@ namespace {
 // The smallest range with the events of all records of the intact `extent`.
 EventRange read_event_range(storage::PartReader& reader, const storage::Extent& extent) {
   const auto read_event_index = [&](std::uint64_t offset) {
-    storage::Extent record_extent{extent.file_offset + offset, sizeof(Record)};
-    Record record{};
-    std::ranges::copy(reader.read_chunk(record_extent), std::as_writable_bytes(std::span(&record, 1)).begin());
-    return record.event_index;
+    return read_stored_record(reader, extent.file_offset + offset).event_index;
   };
   if (extent.byte_count < sizeof(Record)) return {};
   return {read_event_index(0), read_event_index(extent.byte_count - sizeof(Record)) + 1};
@@ -36,8 +33,18 @@ enum class Evidence : std::uint8_t {
   kOtherDivision
 };
 
+// For an extent whose records are of events in `range`. A source that lacks these events gives no evidence.
+Evidence compare_record_count(EventSource& source, EventRange range, const storage::Extent& extent) try {
+  std::uint64_t record_count = 0;
+  source.visit_events(
+      range, [&](std::uint64_t /*index*/, const Event& event) { record_count += get_record_count(event.kind); });
+  return record_count * sizeof(Record) == extent.byte_count ? Evidence::kEqualRecords : Evidence::kOtherDivision;
+} catch (const InputError&) {
+  return Evidence::kAmbiguous;
+}
+
 // Reads up to the first extent that only one division can have written.
-Evidence examine_part_file(storage::PartReader reader, Partition partition) {
+Evidence examine_part_file(storage::PartReader reader, Partition partition, EventSource* source) {
   Evidence evidence = Evidence::kEqualRecords;
   while (const std::optional<storage::StoredBlock> block = reader.read_next_block()) {
     const storage::BlockHeader& header = block->header;
@@ -55,18 +62,21 @@ Evidence examine_part_file(storage::PartReader reader, Partition partition) {
       const EventRange stored_range = read_event_range(reader, extent);
       if (!contains_range(range, stored_range)) return Evidence::kOtherDivision;
       if (!contains_range(other_range, stored_range)) return Evidence::kSameDivision;
-      if (!contains_range(other_range, range)) evidence = Evidence::kAmbiguous;
+      if (contains_range(other_range, range)) continue;
+      evidence =
+          std::max(evidence, source != nullptr ? compare_record_count(*source, range, extent) : Evidence::kAmbiguous);
+      if (evidence == Evidence::kOtherDivision) return evidence;
     }
   }
   return evidence;
 }
 
-Evidence examine_directory(const storage::Directory& directory, Partition partition) {
+Evidence examine_directory(const storage::Directory& directory, Partition partition, EventSource* source = nullptr) {
   Evidence evidence = Evidence::kEqualRecords;
   for (const std::string& name : directory.list_files()) {
     const std::optional<storage::PartName> part = storage::parse_part_name(name);
     if (part && part->kind != storage::PartKind::kStateLog && evidence < Evidence::kSameDivision) {
-      evidence = std::max(evidence, examine_part_file({directory, name}, partition));
+      evidence = std::max(evidence, examine_part_file({directory, name}, partition, source));
     }
   }
   return evidence;
@@ -79,12 +89,23 @@ bool stores_step_division(const storage::Directory& directory) {
 
 }  // namespace
 
+Record read_stored_record(storage::PartReader& reader, std::uint64_t file_offset) {
+  storage::Extent extent{file_offset, sizeof(Record)};
+  Record record{};
+  std::ranges::copy(reader.read_chunk(extent), std::as_writable_bytes(std::span(&record, 1)).begin());
+  return record;
+}
+
 RunIdentity::value_type describe_step_division(bool is_uneven) {
   return {"division of a step among the ranks", is_uneven ? "uneven (--generate)" : "even (--trades)"};
 }
 
-void check_stored_step_division(const storage::Directory& directory, Partition partition) {
-  const Evidence evidence = examine_directory(directory, partition);
+void check_stored_step_division(const storage::Directory& directory, Partition partition, const InputConfig* input) {
+  Evidence evidence = examine_directory(directory, partition);
+  if (evidence == Evidence::kAmbiguous && input != nullptr) {
+    EventSource source(*input);
+    evidence = examine_directory(directory, partition, &source);
+  }
   const RunIdentity::value_type expected = describe_step_division(partition.is_uneven);
   if (evidence == Evidence::kOtherDivision) {
     storage::check_same_identity({describe_step_division(!partition.is_uneven)}, {expected}, directory.get_path());

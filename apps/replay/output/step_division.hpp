@@ -2,18 +2,24 @@
 // fingerprint, but a rank's stored records fit only the division that wrote them.
 #pragma once
 
-#include "loop/storage/directory.hpp"
+#include "loop/storage/part_reader.hpp"
 #include "rankscan/output.hpp"
+#include "replay/config.hpp"
 #include "replay/input/partition.hpp"
+#include "replay/record.hpp"
 
 namespace rankscan::replay {
+
+// `file_offset` is inside an intact extent.
+[[nodiscard]] Record read_stored_record(storage::PartReader& reader, std::uint64_t file_offset);
 
 // The parameter of a run's identity.
 [[nodiscard]] RunIdentity::value_type describe_step_division(bool is_uneven);
 
 // For a directory whose manifest lacks that parameter. Throws std::runtime_error unless its records show that they fit
-// `partition`. The stored rank counts replace its own.
-void check_stored_step_division(const storage::Directory& directory, Partition partition);
+// `partition`. The stored rank counts replace its own. With `input`, the events decide where the records alone do not.
+void check_stored_step_division(const storage::Directory& directory, Partition partition,
+                                const InputConfig* input = nullptr);
 
 // For a reader. A job may have completed such a run with the other division, without a host that refused it. If one
 // directory proves a division, this removes those that may lack its records, and throws if one contradicts it.

@@ -1,4 +1,5 @@
 // A replay never combines two inputs, or two divisions of one input among the ranks.
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <csignal>
@@ -123,6 +124,61 @@ TEST_F(ChangedInput, OpeningBooksDoNotHideAnotherCountOfGeneratedBooks) {
   run_replay(job + " --books 8 --resume", {"--output", get_path("output")});
   remove_stored_parameter("input's book count");
   expect_refusal(job + " --books 16", "(--books) is not stored");
+}
+
+// The records decide in the long run, and the checkpoint in the short one.
+TEST_F(ChangedInput, AnEarlierRunWithOpeningBooksResumesOnlyWithItsOwnCountOfGeneratedBooks) {
+  run_replay("-n 1 --generate 1000 --books 16", {"--closing", get_path("opening.csv")});
+  const std::string opening = " --opening " + get_path("opening.csv");
+  for (const std::string count : {"2000", "30"}) {
+    for (const bool is_generated : {true, false}) {
+      const auto make_job = [&](const std::string& book_count) {
+        const std::string generated = "-n 2 --steps 10 --generate " + count + " --books " + book_count;
+        return (is_generated ? generated : "-n 2 --trades " + convert_events(count + book_count, generated)) + opening;
+      };
+      const std::string job = make_job("8");
+      std::filesystem::remove_all(get_path("output"));
+      run_replay(job, {"--output", get_path("output")});
+      remove_stored_parameter("input's book count");
+      expect_refusal(make_job("9"), "its content shows that it is not 9");
+      EXPECT_EQ(run_replay(job + " --resume", {"--output", get_path("output")})["first_step"], 10);
+    }
+  }
+}
+
+TEST_F(ChangedInput, AnEarlierRunWithoutItsManifestKeepsItsOutput) {
+  const std::string generated = "-n 2 --steps 70 --generate 280 --seed 7 --books 3";
+  run_replay(generated, {"--output", get_path("expected")});
+  std::filesystem::copy(get_stored_path("0.2.0/generated-run"), get_path("output"));
+  const std::uint64_t saved_step = read_saved_step(get_path("output"));
+  std::filesystem::remove(get_path("output/manifest.json"));
+  expect_refusal(generated + " --fee-bps 1", "belongs to another run");
+  expect_refusal("-n 2 --fee-bps 2.5 --trades " + get_stored_path("0.2.0/shards"));
+  EXPECT_EQ(run_replay(generated + " --resume", {"--output", get_path("output")})["first_step"], saved_step);
+  EXPECT_EQ(describe_records(get_path("output")), describe_records(get_path("expected")));
+}
+
+// Each rank's output is on a disk of its own. With so few events, some of them fit both divisions.
+TEST_F(ChangedInput, EachDirectoryOfAShortEarlierRunIsReadAndResumes) {
+  constexpr int kRankCount = 12;
+  const std::string job = fmt::format("-n {} --steps 3 --generate 20", kRankCount);
+  run_replay(job, {"--output", get_path("output")});
+  const std::string expected = run_rankscan("records", {get_path("output")}).standard_output;
+  remove_stored_parameter("division");
+  std::vector<std::string> paths;
+  for (int rank = 0; rank < kRankCount; ++rank) {
+    std::filesystem::copy(get_path("output"), paths.emplace_back(get_path(std::to_string(rank))));
+    for (int other_rank = 0; other_rank < kRankCount; ++other_rank) {
+      if (other_rank != rank) std::filesystem::remove(fmt::format("{}/part-{:05}", paths.back(), other_rank));
+    }
+  }
+  const ProcessResult records = run_rankscan("records", paths);
+  EXPECT_EQ(records.exit_status, 0) << records.standard_error;
+  EXPECT_EQ(records.standard_output, expected);
+  for (const std::string& path : paths) {
+    run_replay("-n 1 --steps 3 --generate 20 --resume", {"--output", path});
+    EXPECT_EQ(run_rankscan("records", {path}).standard_output, expected);
+  }
 }
 
 TEST_F(ChangedInput, AFileThatIsOverwrittenInPlaceStopsTheJob) {

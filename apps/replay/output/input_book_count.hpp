@@ -1,0 +1,23 @@
+// The fingerprint of --generate and its shards does not cover --books, and earlier releases stored only the book count
+// after the merge with the opening books.
+#pragma once
+
+#include <optional>
+
+#include "loop/storage/directory.hpp"
+#include "replay/event_source.hpp"
+#include "replay/snapshot.hpp"
+
+namespace rankscan::replay {
+
+inline constexpr const char* kInputBookCountName = "input's book count (--books)";
+
+// True if generated events of one more or one less book would give the same count together with the opening books.
+[[nodiscard]] bool is_input_book_count_hidden(const EventSource& source);
+
+// For a directory whose manifest lacks that parameter, and whose latest checkpoint is `checkpoint`. Throws
+// std::runtime_error unless it stores nothing, or its content shows that it stems from the events of `config`.
+void check_stored_input_book_count(const storage::Directory& directory, const std::optional<Snapshot>& checkpoint,
+                                   const ReplayConfig& config);
+
+}  // namespace rankscan::replay
