@@ -39,3 +39,8 @@ the remaining steps. Without a state log, that lasts until the end of the run.
 ## An assertion after a removed file
 The storage tester removed a part file and then killed a host. A healthy rank aborted: dropping the file kept the count of its
 unsynchronised bytes. Test: `SavedOutput.AFileThatIsRemovedBeforeItsSynchronisationIsForgotten`.
+
+## The replay's progress line
+A second tester of storage saw `saved 387` beside `320 to recompute`, while step 0 was unreadable. The replay's monitor only raised the
+count, because a restarted rank counts from 0. It now also takes a lower count while output is missing.
+Test: `ReplayProgressLine.TheSavedCountFallsOnlyIfOutputIsMissing`.

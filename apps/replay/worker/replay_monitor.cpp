@@ -86,7 +86,8 @@ void ReplayMonitor::on_start(std::uint64_t step) {
 }
 
 void ReplayMonitor::on_progress(const StepLoopProgress& loop_progress) {
-  if (loop_progress.saved_step_count > progress_.saved_step_count) {
+  // A restarted rank counts from 0, so only missing output lowers the count.
+  if (loop_progress.saved_step_count > progress_.saved_step_count || loop_progress.missing_output_count > 0) {
     progress_.saved_step_count = loop_progress.saved_step_count;
   }
   const std::uint64_t step_count = loop_progress.step_count;

@@ -31,5 +31,14 @@ TEST(ReplayProgressLine, AfterTheLastStepTheEtaFollowsTheSpeedOfTheRepair) {
   EXPECT_EQ(format_progress(progress, elapsed_seconds, 1000, 8), "step 1000/1000  375 to recompute  ETA 0:30");
 }
 
+TEST(ReplayProgressLine, TheSavedCountFallsOnlyIfOutputIsMissing) {
+  ReplayMonitor monitor;
+  monitor.on_progress({.step_count = 500, .saved_step_count = 400});
+  monitor.on_progress({.step_count = 510});
+  EXPECT_EQ(monitor.get_progress().saved_step_count, 400);
+  monitor.on_progress({.step_count = 520, .saved_step_count = 30, .missing_output_count = 100});
+  EXPECT_EQ(monitor.get_progress().saved_step_count, 30);
+}
+
 }  // namespace
 }  // namespace rankscan::replay
