@@ -83,6 +83,7 @@ void ModelDisk::edit_file(const std::string& path, const std::function<void(std:
   const std::scoped_lock lock(mutex_);
   if (!names_.contains(path)) return;
   Inode& inode = *names_.at(path);
+  is_damaged = true;
   edit(inode.cached_bytes);
   inode.durable_bytes = inode.cached_bytes;
   inode.dirty_pages.clear();
@@ -100,11 +101,13 @@ void ModelDisk::fail_reads(const std::string& path, int error) {
 
 void ModelDisk::fail_lookups(const std::string& path, int error) {
   const std::scoped_lock lock(mutex_);
+  is_damaged = true;
   names_.at(path)->lookup_error = error;
 }
 
 void ModelDisk::remove_file(const std::string& path) {
   const std::scoped_lock lock(mutex_);
+  is_damaged = true;
   names_.erase(path);
   durable_names_.erase(path);
 }

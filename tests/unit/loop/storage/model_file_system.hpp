@@ -34,6 +34,7 @@ class ModelDisk {
   void fail_lookups(const std::string& path, int error);
   void remove_file(const std::string& path);
 
+  std::atomic<bool> is_damaged = false;  // Set by edit_file(), fail_lookups() and remove_file().
   bool has_directory_sync = true;  // Otherwise an fsync of a directory gives EINVAL, and names are durable at once.
 
  private:

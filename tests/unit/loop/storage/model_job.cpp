@@ -149,6 +149,7 @@ void ModelJob::start_process(std::uint32_t rank) {
 }
 
 Status ModelJob::run() {
+  for (const auto& disk : config.disks) disk->is_damaged = false;
   while (true) {
     std::unique_lock lock(mutex_);
     for (const auto& action : std::exchange(restart_actions_, {})) action();
@@ -184,9 +185,10 @@ void ModelJob::run_attempt(Process& process) {
     steps.begin = std::max(snapshot_step, checkpoint ? checkpoint->step : 0);
     if (!is_repair) first_step = steps.begin;
     if (!is_repair && config.recomputes_on_all_ranks) recompute_output(process, steps.begin);
-    if (!is_repair) store.get_auditor().find_gaps(steps.begin);
+    if (!is_repair) process.has_gap = store.get_auditor().find_gaps(steps.begin).extent_count > 0;
     if (const std::uint64_t end_step = run_steps(process, steps); end_step < steps.end) {
-      if (store.save(make_checkpoint(config, end_step)).extent_count == 0) saved_step = end_step;
+      if (store.save(make_checkpoint(config, end_step)).extent_count > 0) return expect_missing_output(process);
+      saved_step = end_step;
       return;
     }
     steps = store.finish(make_checkpoint(config, steps.end));
@@ -244,11 +246,18 @@ std::uint64_t ModelJob::run_steps(Process& process, storage::StepRange steps) {
       std::this_thread::sleep_for(std::chrono::microseconds(20));
       actions = exchange_signals(process, delayed_signals);
     }
+    if (is_checkpointing && !actions.saved_step) expect_missing_output(process);
     if (actions.saved_step) saved_step = std::max<std::uint64_t>(saved_step, *actions.saved_step);
     is_checkpointing = actions.must_checkpoint;
     if (is_checkpointing) store.start_checkpoint(make_checkpoint(config, committed_step));
   }
   return steps.end;
+}
+
+void ModelJob::expect_missing_output(const Process& process) const {
+  EXPECT_TRUE(process.has_gap ||
+              std::ranges::any_of(config.disks, [](const auto& disk) { return disk->is_damaged.load(); }))
+      << "the job wrote a snapshot, although the audit found no gap and no file was damaged";
 }
 
 // Each term enters a sum one exchange late, as with batches in flight.
