@@ -38,3 +38,18 @@ The read follows the last step, so a job that its disks limit takes up to twice 
 A model tester of the operator's tools made a checkpoint's sector unreadable, and corrupted a part file's inode. Every resume failed,
 because only EIO on a read of a part file counted as corruption. EIO, EUCLEAN and EBADMSG now do, on a lookup too, and for checkpoints.
 Test: `SavedOutput.AResumeRecomputesWhatUnreadableFilesHeld`.
+
+## A failed write-back of an earlier job
+A second tester of storage killed a job whose write-back then failed on a full thin-provisioned pool. After space was freed, the first
+resume failed, and the second succeeded. Linux reports such an error once, to the next `fsync` on any descriptor, and the flush of an
+inherited file took it for a failure of this job's disk. `records --check` and the eviction of a host depend on the same call.
+
+A flush now repeats a failed `fsync` once, and fails only if that fails too. Ignoring the first error is not enough: a copied file can
+have a sync marker after the lost page. So a rank verifies such a file's extents on the device before it counts them.
+Test: `SavedOutput.AResumeSucceedsAfterAFailedWritebackAndDoesNotCountItsOutput`.
+
+## The manifest and the final checkpoint
+That tester also corrupted the manifest's sector during a job, which gave status 0 and a run that no reader could open. The final audit
+read only part files from the device. The last checkpoint of a loop, or of a stop, now flushes the manifest before it checks it, and fails
+if it is corrupt. The checkpoint itself is read back, and written up to three times. That costs two `fsync` calls of clean files and
+a read of the state. Tests: `SavedOutput.AManifestThatTheDevice*` and `SavedOutput.AFinalCheckpointThatTheDevice*`.

@@ -20,6 +20,7 @@ constexpr std::string_view kRetiredSuffix = ".corrupt";
 constexpr std::ptrdiff_t kIdDigitCount = 16;
 constexpr std::size_t kRecentFileCount = 2;
 constexpr std::uint64_t kRetainedFileCount = 16;
+constexpr int kMaxWriteCount = 3;
 
 // The state follows it, and then the checksum of both.
 struct Header {
@@ -148,10 +149,19 @@ void CheckpointWriter::write_checkpoint(const Checkpoint& checkpoint) {
 }
 
 void CheckpointWriter::ensure_checkpoint(const Checkpoint& checkpoint) {
-  const CheckpointSearch search = find_checkpoint(directory_, run_id_, checkpoint.step, kind_);
-  if (search.checkpoint && search.checkpoint->step == checkpoint.step) {
-    directory_.sync();
-  } else {
+  for (int write_count = 0;; ++write_count) {
+    for (const auto& [step, name] : list_checkpoints(directory_, checkpoint.step, kind_)) {
+      if (step == checkpoint.step) directory_.flush_file(name);
+    }
+    const CheckpointSearch search = find_checkpoint(directory_, run_id_, checkpoint.step, kind_);
+    if (search.checkpoint && search.checkpoint->step == checkpoint.step) {
+      if (write_count == 0) directory_.sync();
+      return;
+    }
+    if (write_count == kMaxWriteCount) {
+      throw std::runtime_error(fmt::format("the checkpoint of step {} in {} is missing or corrupt after {} writes",
+                                           checkpoint.step, directory_.get_path(), write_count));
+    }
     write_checkpoint(checkpoint);
   }
 }

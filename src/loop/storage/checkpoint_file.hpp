@@ -84,7 +84,7 @@ class CheckpointWriter {
       : directory_(directory), run_id_(run_id), step_count_(step_count), kind_(kind) {}
 
   void write_checkpoint(const Checkpoint& checkpoint);
-  // Writes nothing if the directory already has the checkpoint.
+  // Returns once it has read the checkpoint from the device. Writes nothing if the directory already has it.
   void ensure_checkpoint(const Checkpoint& checkpoint);
 
  private:

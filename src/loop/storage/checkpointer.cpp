@@ -73,6 +73,8 @@ void Checkpointer::start_checkpoint(Checkpoint checkpoint) {
 std::function<void()> Checkpointer::make_write_task(Checkpoint checkpoint, CheckpointKind kind, bool may_exist) const {
   if (!is_writer_) return [] {};
   return [files = files_, checkpoint = std::move(checkpoint), kind, may_exist] {
+    // The job may end after this checkpoint, so it checks what the device holds.
+    if (may_exist) files->directory.flush_file(kManifestName);
     files->check_manifest();
     std::optional<CheckpointWriter>& writer =
         kind == CheckpointKind::kSaved ? files->checkpoint_writer : files->snapshot_writer;

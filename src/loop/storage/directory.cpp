@@ -196,17 +196,26 @@ void Directory::sync_with_ancestors() const {
   if (path_.has_relative_path()) Directory(*file_system_, path_.parent_path(), watchdog_).sync_with_ancestors();
 }
 
-void Directory::flush_file(std::string_view name) const {
+bool Directory::flush_file(std::string_view name) const {
   std::optional<File> file;
   try {
     file = open_file(name);
   } catch (const std::system_error& error) {
     if (!is_file_damaged(error)) throw;
   }
-  if (!file) return;
-  sync_existing_file(*file);
+  if (!file) return true;
+  bool is_intact = true;
+  try {
+    sync_existing_file(*file);
+  } catch (const std::system_error&) {
+    // Linux reports an earlier process's failed write-back once, to the next fsync. A disk that still fails, fails
+    // again.
+    is_intact = false;
+    sync_existing_file(*file);
+  }
   run_operation("drop the cached pages of", file->path_, ENOSYS,
                 [&](FileSystem& file_system) { return file_system.drop_cached_pages(file->descriptor_); });
+  return is_intact;
 }
 
 bool is_file_damaged(const std::system_error& error) noexcept {

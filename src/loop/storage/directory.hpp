@@ -69,8 +69,8 @@ class Directory {
   // Makes the entries of the directory and of all its ancestors durable.
   void sync_with_ancestors() const;
   // Makes a file durable, whoever wrote it, and lets the next read come from the device. Ignores a file that is missing
-  // or cannot be opened because it is damaged.
-  void flush_file(std::string_view name) const;
+  // or cannot be opened because it is damaged. Returns false if a write-back has failed, so that data may be lost.
+  bool flush_file(std::string_view name) const;
 
  private:
   friend class File;

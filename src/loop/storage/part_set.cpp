@@ -50,8 +50,8 @@ std::vector<StoredBlock> PartSet::inherit_file(const std::string& name, std::uin
   PartReader reader(directory_, name);
   if (!reader.get_status()) return {};
   // A sync marker proves an fsync of the file that its writer created, and this may be a copy.
-  directory_.flush_file(name);
-  return scan_file(reader, parts_[name] = {.rank = rank}, false);
+  const bool is_intact = directory_.flush_file(name);
+  return scan_file(reader, parts_[name] = {.rank = rank}, !is_intact);
 }
 
 std::vector<StoredBlock> PartSet::scan_file(PartReader& reader, Part& part, bool verifies_extents) const {

@@ -94,6 +94,13 @@ void ModelDisk::corrupt_device(const std::string& path, std::size_t offset) {
   names_.at(path)->durable_bytes.at(offset) ^= std::byte{0xff};
 }
 
+void ModelDisk::fail_writeback(const std::string& path, std::size_t offset) {
+  const std::scoped_lock lock(mutex_);
+  Inode& inode = *names_.at(path);
+  inode.dirty_pages.erase(offset / kPageBytes);
+  inode.writeback_error = EIO;
+}
+
 void ModelDisk::fail_reads(const std::string& path, int error) {
   const std::scoped_lock lock(mutex_);
   names_.at(path)->read_error = error;
@@ -183,7 +190,7 @@ Result ModelFileSystem::sync_file(int descriptor) {
     const std::shared_ptr<ModelDisk::Inode>& inode = descriptors_.at(descriptor);
     if (inode->is_directory && !disk_->has_directory_sync) return -EINVAL;
     for (const std::size_t page : std::exchange(inode->dirty_pages, {})) inode->write_back_page(page);
-    if (!inode->is_directory) return 0;
+    if (!inode->is_directory) return -std::exchange(inode->writeback_error, 0);
     const auto is_child = [&](const auto& entry) { return disk_->names_.at(get_parent_path(entry.first)) == inode; };
     std::erase_if(disk_->durable_names_, is_child);
     std::ranges::copy_if(disk_->names_, std::inserter(disk_->durable_names_, disk_->durable_names_.end()), is_child);

@@ -33,6 +33,8 @@ class ModelDisk {
   void fail_reads(const std::string& path, int error);
   void fail_lookups(const std::string& path, int error);
   void remove_file(const std::string& path);
+  // The kernel's write-back of the file's dirty page at `offset` fails, and the next fsync reports that.
+  void fail_writeback(const std::string& path, std::size_t offset);
 
   std::atomic<bool> is_damaged = false;  // Set by edit_file(), fail_lookups() and remove_file().
   bool has_directory_sync = true;  // Otherwise an fsync of a directory gives EINVAL, and names are durable at once.
@@ -49,6 +51,7 @@ class ModelDisk {
     std::set<std::size_t> dirty_pages;
     int read_error = 0;
     int lookup_error = 0;
+    int writeback_error = 0;
 
     void write_back_page(std::size_t page);
   };

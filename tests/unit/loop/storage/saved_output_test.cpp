@@ -125,6 +125,43 @@ TEST_F(SavedOutput, AResumeMakesACopiedDirectoryDurable) {
   }
 }
 
+// The header of the block is intact, and a sync marker follows it.
+TEST_F(SavedOutput, AResumeSucceedsAfterAFailedWritebackAndDoesNotCountItsOutput) {
+  config.max_step_bytes = 60000;
+  run_until_step(8);
+  const auto copy = disk->copy_without_sync();
+  copy->fail_writeback(kPartPath, 4096);
+  config.disks = {copy, copy};
+  ModelJob job(config);
+  job.stop_step = 12;
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_EQ(job.saved_step, 0);
+  expect_complete_output();
+}
+
+TEST_F(SavedOutput, AManifestThatTheDeviceCorruptsDuringTheJobFailsIt) {
+  ModelJob job(config);
+  inject_after_checkpoint(job, [&] { disk->corrupt_device("/data/output/manifest.json", 100); });
+  EXPECT_THAT(job.run().message(), testing::HasSubstr("manifest.json is truncated or corrupt"));
+  disk->remove_file("/data/output/manifest.json");
+  expect_complete_output();
+}
+
+TEST_F(SavedOutput, AFinalCheckpointThatTheDeviceCorruptsIsWrittenAgain) {
+  ModelJob job(config);
+  for (std::uint64_t index = 0; index < 1000; ++index) {
+    job.inject_fault(0, index, [&] {
+      for (const std::string& path : disk->list_paths("/data/output/checkpoint-00000014")) {
+        if (!path.ends_with(".tmp") && !has_fault.exchange(true)) disk->corrupt_device(path, 100);
+      }
+      return 0;
+    });
+  }
+  ASSERT_EQ(job.run().message(), "");
+  ASSERT_TRUE(has_fault);
+  EXPECT_EQ(check_saved_output(lose_power(config)), kModelStepCount);
+}
+
 TEST_F(SavedOutput, AResumeRecomputesWhatUnreadableFilesHeld) {
   run_until_step(kModelStepCount);
   disk->fail_reads(find_latest_checkpoint(), EIO);
