@@ -48,3 +48,15 @@ Test: `DirectoryIdentity.ARunWithoutAnOriginRefusesASpareWithTheDirectoryOfAnoth
 The rule cannot apply when a resume starts, or when all ranks have restarted. A run that an earlier version resumed with one empty disk has directories without a common
 launch id, and must still resume. Their manifests differ from those of two starts in nothing. Test, expected to fail:
 `KnownIssueDirectoryIdentity.AResumeRefusesTheDirectoriesOfTwoStartsWithoutAnOrigin`.
+
+## Two equal jobs that start together
+A second tester of storage started two jobs with `resume` and no identity on the same empty local disks. Each won some manifests and gave them its own
+`origin_id`, so both failed, and so did every later resume. A job that resumes and finds no run now creates the first directory alone, and copies the
+start that it then finds there. That costs one more round of inspection and `fsync` at such a start. Jobs whose rank 0 is on different disks can still
+divide the directories; they are refused before they store a step. Test: `DirectoryIdentity.AJobWithoutAnIdentityThatLosesTheRace*`.
+
+## An earlier release's run without any manifest
+The message for a corrupt manifest advises its deletion, after which such a run was refused, with the advice to copy a file that did not exist. Its blocks do
+not prove the operator or the initial carry. If no directory has a manifest of the run, the job now starts it under its full id, ignores the old files, and recomputes
+the output. The old files stay and take space. The [replay](resumed-generated-input.md) keeps its output.
+Test: `DirectoryIdentity.ARunThatLacksAnAddedParameterIsRecomputedIfNoManifestRemains`.

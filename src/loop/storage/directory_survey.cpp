@@ -17,8 +17,9 @@
 
 namespace rankscan::storage {
 
-void check_files_belong_to_run(const Directory& directory, const std::vector<std::string>& names,
+bool check_files_belong_to_run(const Directory& directory, const std::vector<std::string>& names,
                                const Manifest& manifest) {
+  bool is_proven = true;
   for (const std::string& name : names) {
     std::optional<std::uint64_t> foreign_id;
     if (name == kVersion1CheckpointName && !manifest.version_1_parts) {
@@ -31,13 +32,12 @@ void check_files_belong_to_run(const Directory& directory, const std::vector<std
       if (file && file->run_id != manifest.run_id) foreign_id = file->run_id;
     }
     if (foreign_id == manifest.identity_id) {
-      throw std::runtime_error(fmt::format(
-          "{} may belong to another run: an earlier version started it, and stored a part of its identity only in {}, "
-          "which is missing. Copy that file from another directory of the run, or remove the directory to recompute it",
-          directory.get_path(name), kManifestName));
+      is_proven = false;
+    } else if (foreign_id) {
+      throw std::runtime_error(fmt::format("{} belongs to another run", directory.get_path(name)));
     }
-    if (foreign_id) throw std::runtime_error(fmt::format("{} belongs to another run", directory.get_path(name)));
   }
+  return is_proven;
 }
 
 struct DirectorySurvey::LeaderReport {
@@ -61,6 +61,7 @@ struct DirectorySurvey::Inspection {
   LeaderReport report;
   std::vector<std::uint64_t> generations;
   bool is_from_this_launch = false;
+  bool has_unproven_files = false;  // See check_files_belong_to_run().
   std::string refusal;
 };
 
@@ -91,8 +92,13 @@ SurveyResult DirectorySurvey::open_directories() {
     was_directory_missing_ |= !is_new_run && std::ranges::any_of(reports, [&](const LeaderReport& report) {
       return report.rank == io_.group.get_rank() && report.directory_key == 0;
     });
-    create_directories(findings);
-    // A concurrent job may have created a manifest first.
+    // A concurrent job may create a manifest first. Both jobs take the run's start from the first directory, so that
+    // they do not give different ones to the others.
+    if (is_resumed_ && !findings.run_start && reports.size() > 1) {
+      create_directories(findings, true);
+      findings = inspect_directories(is_leader);
+    }
+    create_directories(findings, false);
     findings = inspect_directories(is_leader);
   }
   if (const auto report = std::ranges::find(reports, 0U, &LeaderReport::directory_key); report != reports.end()) {
@@ -133,11 +139,15 @@ DirectorySurvey::Inspection DirectorySurvey::inspect_directory(const Directory& 
   try {
     const std::optional<Manifest> manifest = read_manifest(directory);
     if (!manifest) {
-      check_files_belong_to_run(directory, names, expected);
+      inspection.has_unproven_files = !check_files_belong_to_run(directory, names, expected);
       return inspection;
     }
     report.has_run = 1;
-    inspection.is_from_this_launch = std::ranges::count(manifest->launch_ids, launch_id) > 0;
+    // A launch id grows with each of a process's loops on one path, and a restarted process may have omitted some.
+    // Only the program's identity then shows which loop has created the directory.
+    const std::uint64_t max_omitted_count = expected.has_program_identity() ? UINT32_MAX : 0;
+    inspection.is_from_this_launch = std::ranges::any_of(
+        manifest->launch_ids, [&](std::uint64_t id) { return id - launch_id <= max_omitted_count; });
     check_same_run(*manifest, expected, directory.get_path());
     // The change time tells most copies of the directory from the original.
     report.directory_key =
@@ -207,6 +217,13 @@ void DirectorySurvey::check_directory(const Inspection& inspection, std::optiona
         directory_->get_path()));
   }
   if (!inspection.refusal.empty()) throw std::runtime_error(inspection.refusal);
+  // A run with another id ignores these files, and recomputes their output.
+  if (inspection.has_unproven_files && start && start->run_id == manifest_->identity_id) {
+    throw std::runtime_error(fmt::format(
+        "{} may belong to another run: an earlier version started it, and stored a part of its identity only in {}, "
+        "which is missing. Copy that file from another directory of the run",
+        directory_->get_path(), kManifestName));
+  }
   if (has_manifest && start) check_same_start(report.run_start, *start, *manifest_, directory_->get_path());
 }
 
@@ -227,14 +244,15 @@ void DirectorySurvey::check_creators(const std::vector<LeaderReport>& reports) c
   }
 }
 
-void DirectorySurvey::create_directories(const Findings& findings) {
+void DirectorySurvey::create_directories(const Findings& findings, bool is_first_only) {
   may_have_created_directory_ = true;
   const RunStart start = findings.run_start.value_or(RunStart{manifest_->run_id, findings.reports.front().launch_id});
   // A job that resumes joins the run of a concurrent job that creates the manifest first.
   if (!is_resumed_) run_start_ = start;
   std::optional<Manifest> manifest;
   const auto own_report = std::ranges::find(findings.reports, io_.group.get_rank(), &LeaderReport::rank);
-  if (own_report != findings.reports.end() && own_report->directory_key == 0) {
+  if (own_report != findings.reports.end() && own_report->directory_key == 0 &&
+      (!is_first_only || own_report == findings.reports.begin())) {
     std::set<std::uint64_t> launch_ids;
     for (const LeaderReport& report : findings.reports) launch_ids.insert(report.launch_id);
     manifest.emplace(*manifest_).launch_ids.assign(launch_ids.begin(), launch_ids.end());

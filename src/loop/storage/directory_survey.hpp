@@ -39,7 +39,9 @@ struct SurveyResult {
 };
 
 // Without a manifest, only the files themselves tell whose directory it is. Throws if one of `names` is another run's.
-void check_files_belong_to_run(const Directory& directory, const std::vector<std::string>& names,
+// Returns false if one has only the identity_id of `manifest`, as before manifest version 3, and so may be another
+// run's.
+bool check_files_belong_to_run(const Directory& directory, const std::vector<std::string>& names,
                                const Manifest& manifest);
 
 // Only the first of consecutive ranks on a host, their leader, reads the directory. No rank creates anything before all
@@ -62,7 +64,7 @@ class DirectorySurvey {
   [[nodiscard]] std::optional<RunStart> select_run_start(const std::vector<LeaderReport>& reports) const;
   void check_directory(const Inspection& inspection, std::optional<RunStart> start) const;
   void check_creators(const std::vector<LeaderReport>& reports) const;
-  void create_directories(const Findings& findings);
+  void create_directories(const Findings& findings, bool is_first_only);
   void separate_copied_directories(std::vector<LeaderReport>& reports) const;
   [[nodiscard]] std::uint32_t get_end_rank(const std::vector<LeaderReport>& reports, std::size_t index) const;
   [[nodiscard]] std::vector<std::uint32_t> select_worker_ranks(const std::vector<LeaderReport>& reports) const;

@@ -111,6 +111,20 @@ TEST_F(LoopSequence, RanksThatAllRestartAndOmitALoopContinueTheNextOnesDirectory
   EXPECT_EQ(read_output(loops[1].options.output.directory), loops[1].get_expected_output(1));
 }
 
+TEST_F(LoopSequence, RanksThatAllRestartAndOmitALoopWithTheSamePathContinueTheNextOnesDirectory) {
+  run_on_ranks("-n 1 --max-restarts 1 --timeout 30s", [&](Communicator& communicator) {
+    for (const std::uint64_t day : {1, 2}) {
+      if (std::filesystem::exists(directory / std::to_string(day))) continue;
+      DepositLoop loop{.deposit = day};
+      loop.options.output = {.directory = directory / "current", .identity = {{"day", std::to_string(day)}}};
+      if (day == 2) loop.on_apply = make_killer(communicator, 0);
+      loop.run_and_check(communicator);
+      std::filesystem::rename(directory / "current", directory / std::to_string(day));
+    }
+  });
+  EXPECT_EQ(read_output(directory / "2"), DepositLoop{.deposit = 2}.get_expected_output(1));
+}
+
 TEST_F(LoopSequence, ARestartedRankMayOmitLoopsWithOtherInputs) {
   run_on_ranks(kLaunch, [&](Communicator& communicator) {
     for (int day = 0; day < 3; ++day) {

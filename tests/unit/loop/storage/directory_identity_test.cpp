@@ -134,6 +134,33 @@ TEST(DirectoryIdentity, ARunThatLacksAnAddedParameterResumesBesideAnEmptyDiskBut
   EXPECT_THAT(ModelJob(config).run().message(), HasSubstr("may belong to another run"));
 }
 
+TEST(DirectoryIdentity, ARunThatLacksAnAddedParameterIsRecomputedIfNoManifestRemains) {
+  const auto disk = std::make_shared<ModelDisk>();
+  run_until_step({.disks = {disk, disk}}, 8);
+  disk->remove_file("/data/output/manifest.json");
+  ModelJob job({.disks = {disk, disk}, .resume = true, .added_identity = {{"rules", "2"}}});
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_THAT(job.written_step_counts, testing::Each(kModelStepCount));
+  EXPECT_EQ(check_saved_output(job.config), kModelStepCount);
+}
+
+// The other job publishes the manifest of disk 0 while this job writes its own, and never reaches disk 1.
+TEST(DirectoryIdentity, AJobWithoutAnIdentityThatLosesTheRaceForTheFirstDiskJoinsTheWinnersRun) {
+  const ModelJobConfig config{.disks = make_local_config().disks, .resume = true, .has_identity = false};
+  ModelJob job(config);
+  bool has_other_job = false;
+  for (std::uint64_t index = 0; index < 1000; ++index) {
+    job.inject_fault(0, index, [&] {
+      if (!config.disks[0]->list_paths("/data/output/manifest.json.").empty() && !std::exchange(has_other_job, true))
+        run_until_step({.disks = {config.disks[0]}, .hosts = {0}, .resume = true, .has_identity = false}, 0);
+      return 0;
+    });
+  }
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_TRUE(has_other_job);
+  EXPECT_EQ(check_saved_output(config), kModelStepCount);
+}
+
 TEST(DirectoryIdentity, EachCopyOfADiskImageGetsTheCheckpoints) {
   const auto disk = std::make_shared<ModelDisk>();
   run_until_step({.disks = {disk, disk}}, 4);
