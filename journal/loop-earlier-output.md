@@ -48,3 +48,14 @@ the launch's id included the loop's index in the log. After all ranks had died a
 The id now includes a hash of the directory's path, and the number of this process's earlier calls with that path. A second loop with the same directory is still
 refused, however it spells the path. Comparing the runs that a process has opened was the first idea, but two loops with equal settings have equal run ids.
 The test is `RanksThatAllRestartAndOmitALoopContinueTheNextOnesDirectory`.
+
+A second tester of storage let each day write to one path and rename it, so the count of calls differed again. A restarted process now also accepts the
+id of a later call with that path, if the program has an identity, which the manifest must match. Without one, the directory of day 2 looks like that of
+day 1 to a process that repeats day 1, so it is still refused. The test is `RanksThatAllRestartAndOmitALoopWithTheSamePath*`.
+
+## A stop, and a directory that blocks
+Both were leads of that tester, from reading the code. A loop that stopped did not check the earlier loops, and the resumed job, which may omit them, has
+no record of them. A stop now runs the check too, after it has saved its steps. Test: `OnALostLocalDiskFailsAJobThatStopsInTheNextLoop`.
+
+The hash of a directory was read without a timeout. After `io_timeout` the directory now counts as unreadable. A shorter limit would turn a slow
+disk into a failed job. Test: `OutputHolders.AnEarlierLoopsDirectoryThatBlocks*`.

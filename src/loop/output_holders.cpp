@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "loop/storage/checksum.hpp"
+#include "loop/storage/directory_task.hpp"
 #include "loop/storage/output_store.hpp"
 #include "loop/storage/part_format.hpp"
 
@@ -31,9 +32,8 @@ std::uint64_t get_host_token() {
   return token;
 }
 
-// Covers the run, and the names and sizes of the part files. Returns 0 if the directory is unreadable.
-std::uint64_t read_directory_token(const std::filesystem::path& path) try {
-  const storage::Directory directory(storage::get_kernel_file_system(), path);
+// Covers the run, and the names and sizes of the part files.
+std::uint64_t hash_directory(const storage::Directory& directory) {
   const std::optional<storage::Manifest> manifest = storage::read_manifest(directory);
   if (!manifest) return 0;
   std::uint64_t sum = 0;
@@ -43,6 +43,14 @@ std::uint64_t read_directory_token(const std::filesystem::path& path) try {
         hash_text(fmt::format("{} {}", name, directory.read_status(name).value_or(storage::FileStatus()).byte_count));
   }
   return hash_text(fmt::format("{} {}", manifest->directory_id, sum));
+}
+
+// Returns 0 if the directory is unreadable, or blocks for longer than io_timeout.
+std::uint64_t read_directory_token(const OutputOptions& output) try {
+  const auto token = std::make_shared<std::uint64_t>();
+  storage::run_directory_task(output.directory, output.io_timeout,
+                              [token](const storage::Directory& directory) { *token = hash_directory(directory); });
+  return *token;
 } catch (const std::runtime_error&) {
   return 0;
 }
@@ -50,22 +58,22 @@ std::uint64_t read_directory_token(const std::filesystem::path& path) try {
 }  // namespace
 
 std::vector<OutputHolder> gather_output_holders(Communicator& communicator, const storage::SurveyResult& survey,
-                                                const std::filesystem::path& directory) {
+                                                const OutputOptions& output) {
   const std::unique_ptr<storage::RankGroup> group = storage::make_rank_group(communicator);
   const auto [first_rank, end_rank] = survey.rank_ranges.front();
   if (end_rank - first_rank == group->get_rank_count()) return {};
   std::vector<OutputHolder> holders;
   const std::uint64_t holder_hash = hash_text(fmt::format("{} {}", first_rank, get_host_token()));
   if (group->scan_last(holder_hash) != holder_hash) holders.push_back({first_rank, get_host_token()});
-  if (const std::uint64_t token = group->get_rank() == first_rank ? read_directory_token(directory) : 0; token != 0) {
+  if (const std::uint64_t token = group->get_rank() == first_rank ? read_directory_token(output) : 0; token != 0) {
     holders.push_back({first_rank, token});
   }
   return group->all_gather<OutputHolder>(holders);
 }
 
-void inspect_replayed_output(ResultLog& log, const LoopRecord& record, const std::filesystem::path& directory) {
+void inspect_replayed_output(ResultLog& log, const LoopRecord& record, const OutputOptions& output) {
   if (record.output_holders.empty()) return;
-  const std::uint64_t token = read_directory_token(directory);
+  const std::uint64_t token = read_directory_token(output);
   if (token != 0 && std::ranges::count(record.output_holders, token, &OutputHolder::token) > 0)
     log.add_directory_token(token);
 }

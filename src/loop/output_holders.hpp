@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <vector>
 
 #include "loop/result_log.hpp"
@@ -11,13 +10,13 @@
 
 namespace rankscan::loop {
 
-// Collective, once the output in each rank's `directory` is complete. The result is empty if all ranks share one.
+// Collective, once the output in each rank's directory is complete. The result is empty if all ranks share one.
 [[nodiscard]] std::vector<OutputHolder> gather_output_holders(Communicator& communicator,
                                                               const storage::SurveyResult& survey,
-                                                              const std::filesystem::path& directory);
+                                                              const OutputOptions& output);
 
-// For a restarted process that has got `record` from the log. Notes whether `directory` is one of that loop's.
-void inspect_replayed_output(ResultLog& log, const LoopRecord& record, const std::filesystem::path& directory);
+// For a restarted process that has got `record` from the log. Notes whether its directory is one of that loop's.
+void inspect_replayed_output(ResultLog& log, const LoopRecord& record, const OutputOptions& output);
 
 // Collective, after the running loop has opened its directories. A host on which that loop's directory has disappeared
 // no longer counts for the directories of earlier loops.

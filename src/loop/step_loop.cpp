@@ -99,7 +99,7 @@ void LoopRunner::run_attempt() {
     }
     replayed_record_ = enter_loop(communicator, configuration_, call_, key_, entry_recovery_count_);
     if (replayed_record_ != nullptr) {
-      inspect_replayed_output(get_result_log(communicator), *replayed_record_, context_.options.output.directory);
+      inspect_replayed_output(get_result_log(communicator), *replayed_record_, context_.options.output);
       return;
     }
     const bool is_complete = run_epoch();
@@ -108,8 +108,8 @@ void LoopRunner::run_attempt() {
       // This loop has saved its own output first, so a resume repeats none of its steps.
       check_earlier_output(communicator, get_result_log(communicator));
       if (context_.store) {
-        output_holders_ = gather_output_holders(communicator, context_.store->get_auditor().get_survey(),
-                                                context_.options.output.directory);
+        output_holders_ =
+            gather_output_holders(communicator, context_.store->get_auditor().get_survey(), context_.options.output);
       }
     }
     if (is_complete || agree_on_halt_request() == JobRequest::kStop) {
@@ -197,6 +197,8 @@ JobRequest LoopRunner::agree_on_halt_request() {
   context_.communicator.all_reduce(values, values, make_max_operator<std::uint64_t>()).throw_if_failed();
   const auto request = static_cast<JobRequest>(values[0]);
   RANKSCAN_ASSERT(request != JobRequest::kNone);
+  // The job that resumes may omit the earlier loops, and then knows nothing of their output.
+  if (request == JobRequest::kStop) check_earlier_output(context_.communicator, get_result_log(context_.communicator));
   // A program that never requests a stop has no reason to read is_stopped, and would take the carry for the final one.
   if (request == JobRequest::kStop && values[1] == 0) {
     throw Error(StatusCode::kInterrupted,

@@ -7,7 +7,7 @@
 #include <stdexcept>
 
 #include "loop/storage/directory_survey.hpp"
-#include "loop/storage/io_thread.hpp"
+#include "loop/storage/directory_task.hpp"
 #include "loop/storage/part_reader.hpp"
 #include "replay/input/decimal.hpp"
 #include "replay/output/input_book_count.hpp"
@@ -35,21 +35,10 @@ bool has_generated_books(const EventSource& source) {
   return !names.empty() && names.back() == fmt::format("BOOK-{}", names.size() - 1);
 }
 
-// Passes on what the task throws, and throws if one of its file operations blocks for longer than --io-timeout. Returns
-// false if the task has not finished after `timeout`. In these cases it may outlive the call.
 bool inspect_output_directory(const ReplayConfig& config, std::optional<std::chrono::nanoseconds> timeout,
                               std::function<void(const storage::Directory&)> task) {
-  const std::chrono::nanoseconds io_timeout(config.io_timeout_ns);
-  const auto watchdog = std::make_shared<storage::IoWatchdog>(io_timeout);
-  storage::IoThread io_thread(watchdog);
-  const storage::IoThread::Ticket ticket =
-      io_thread.submit_task([watchdog, task = std::move(task), path = config.output_directory] {
-        task(storage::Directory(storage::get_kernel_file_system(), path, watchdog));
-      });
-  while (!io_thread.wait_for_task(ticket, timeout.value_or(io_timeout / 10))) {
-    if (timeout) return false;
-  }
-  return true;
+  return storage::run_directory_task(config.output_directory, std::chrono::nanoseconds(config.io_timeout_ns),
+                                     std::move(task), timeout);
 }
 
 // True if a block carries the id that releases before manifest version 3 gave to the run of `manifest`.

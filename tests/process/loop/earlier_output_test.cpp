@@ -62,6 +62,24 @@ TEST_F(EarlierOutput, OnALostLocalDiskFailsTheJobAndAResumeRecomputesIt) {
   }
 }
 
+TEST_F(EarlierOutput, OnALostLocalDiskFailsAJobThatStopsInTheNextLoop) {
+  const Records records = run_on_ranks(
+      "-n 3 --virtual-nodes 3 --takeover-after 0 --max-restarts 3 --timeout 3s", [&](Communicator& communicator) {
+        make_loop(1, get_local_disk(communicator)).run_and_check(communicator);
+        DepositLoop second = make_loop(2, get_local_disk(communicator));
+        second.options.step_count = 1'000'000;
+        second.options.is_stop_requested = [&] { return std::filesystem::exists(directory / "moved"); };
+        second.on_apply = [&](std::uint64_t step) {
+          if (communicator.rank() != 2) return;
+          if (get_local_disk(communicator) != "2") std::ignore = claim_event("moved");
+          if (step == 50 && claim_event("stop")) ::kill(-::getpgrp(), SIGSTOP);
+        };
+        const Status status = catch_error([&] { second.run_steps(communicator); });
+        print_record(fmt::format("{}: {}", get_code_name(status.code()), status.message()));
+      });
+  expect_status(records, "unavailable: the output of step loop 1 is incomplete");
+}
+
 TEST_F(EarlierOutput, InASharedDirectorySurvivesTheHost) {
   expect_status(run_two_days([](const Communicator& /*communicator*/) { return "shared"; }), "ok");
 }
