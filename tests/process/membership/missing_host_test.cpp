@@ -73,6 +73,7 @@ TEST_F(MissingHost, AStartTimeoutThatCannotExpireIsRefused) {
 }
 
 TEST_F(MissingHost, AReplayResumesWithoutNodeZero) {
+  set_rendezvous_count(3);
   save_a_stopped_replay();
   define_replay(3, "--start-timeout 1s");
   for (const int machine : {1, 2}) start_machine(machine);

@@ -23,6 +23,9 @@ class PartialJob : public SimulatedJob {
   }
   explicit PartialJob(int host_count) : PartialJob(make_replay_settings(host_count)) {}
 
+  void set_rendezvous_count(int count) {
+    set_program({.start_timeout_ns = kStartTimeoutNs, .rendezvous_count = count});
+  }
   void start_launchers(const std::vector<int>& host_ids) {
     for (const int host_id : host_ids) {
       const auto disk = disks_.try_emplace(host_id, std::make_shared<DurableState>()).first->second;
@@ -76,6 +79,7 @@ JobSettings make_run_settings(int host_count, Nanoseconds takeover_after_ns) {
 TEST(MissingHosts, AnyMajorityStartsAtTheTimeoutAndNotBefore) {
   for (const std::vector<int>& host_ids : {std::vector{0, 1, 2, 3}, {1, 2, 3, 4}, {0, 3, 4}, {2, 3, 4}}) {
     PartialJob job(5);
+    job.set_rendezvous_count(5);
     job.start_launchers(host_ids);
     EXPECT_FALSE(job.run_until_step(kStartTimeoutNs));
     ASSERT_TRUE(job.run_until_step(kSecondNs));
@@ -85,13 +89,16 @@ TEST(MissingHosts, AnyMajorityStartsAtTheTimeoutAndNotBefore) {
   }
 }
 
-TEST(MissingHosts, AllHostsStartAtOnceWithOneMembership) {
-  PartialJob job(5);
-  job.start_launchers({4, 3, 2, 1});
-  job.run_for(kSecondNs);
-  job.start_launchers({0});
-  ASSERT_TRUE(job.run_until_step(kSecondNs));
-  EXPECT_EQ(job.get_latest_membership()->version.generation, 1);
+TEST(MissingHosts, AllHostsStartAtOnceWithOneMembershipAndAnotherForWitnesses) {
+  for (const int rendezvous_count : {1, 2, 3}) {
+    PartialJob job(5);
+    job.set_rendezvous_count(rendezvous_count);
+    job.start_launchers({4, 3, 2, 1});
+    job.run_for(kSecondNs);
+    job.start_launchers({0});
+    ASSERT_TRUE(job.run_until_step(kSecondNs));
+    EXPECT_EQ(job.get_latest_membership()->version.generation, rendezvous_count < 3 ? 1 : 2);
+  }
 }
 
 TEST(MissingHosts, TheTimeoutCountsFromTheArrivalOfAMajority) {
@@ -109,7 +116,12 @@ TEST(MissingHosts, OfTwoHalvesOnlyTheOneWithNodeZeroStarts) {
   partition_ports(job, {2, 3});
   job.start_launchers({0, 1, 2, 3});
   job.run_for(3 * kStartTimeoutNs);
-  EXPECT_THAT(job.list_running_hosts(), ElementsAre(0, 3));
+  // One half lacks node 0, and the other a majority of the witnesses.
+  EXPECT_EQ(job.get_checker().get_jobs().size(), 0);
+  partition_ports(job, {3, 4});
+  job.run_for(3 * kStartTimeoutNs);
+  ASSERT_TRUE(job.run_until_step());
+  EXPECT_THAT(job.list_running_hosts(), ElementsAre(0, 1));
   EXPECT_EQ(job.get_checker().get_jobs().size(), 1);
 }
 
@@ -292,6 +304,7 @@ TEST(MissingHosts, AHostThatLeftARunningJobForADeadOneCompletesNoMajority) {
 TEST(MissingHosts, ManyHostsStartPromptlyWithoutTheInnerNodesOfTheStartTree) {
   constexpr int kHostCount = 200;
   PartialJob job(make_replay_settings(kHostCount), kCloudNetwork);
+  job.set_rendezvous_count(9);
   for (int host_id = 0; host_id < kHostCount; ++host_id) {
     if (host_id == 1 || host_id > 4) job.start_launchers({host_id});
   }
@@ -329,14 +342,13 @@ TEST(MissingHosts, ARestartedHostKeepsItsVotesInsteadOfJoiningAnotherFirstMember
   EXPECT_TRUE(job.run_until_step());
 }
 
-// journal/duplicate-node-ranks.md has the reasons why these three remain.
-TEST(KnownIssueMissingHosts, AReplayStartsOnOneSideOnlyAlthoughANodeRankHasTwoMachines) {
+TEST(MissingHosts, AReplayStartsOnOneSideOnlyAlthoughANodeRankHasTwoMachines) {
   PartialJob job(3);
   partition_ports(job, {1, 2});
   job.start_launchers({0, 1, 2});
   job.start_host({1, kSparePort});
   ASSERT_TRUE(job.run_until([&] { return !job.get_checker().get_jobs().empty(); }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(job.starts_second_job()), "starts_second_job");
+  EXPECT_FALSE(job.starts_second_job());
 }
 
 // The job shrinks to host 0, behind a partition.
@@ -347,6 +359,7 @@ void isolate_job_on_host_zero(PartialJob& job) {
   }
 }
 
+// journal/duplicate-node-ranks.md has the reasons why these two remain.
 TEST(KnownIssueMissingHosts, HostsWithoutStateStartNoSecondJob) {
   PartialJob job(3);
   job.start_launchers({0, 1, 2});
