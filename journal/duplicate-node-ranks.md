@@ -14,7 +14,7 @@ The manual listed three cases as limits, and an independent model tester of hist
 **The wrong guess** was that no rule can help, "since each side sees a valid start". One thing is fixed before the start and
 cannot be claimed twice: an address in `--rendezvous`.
 
-**Fix.** Under `run` with a start timeout, the hosts at those addresses are witnesses. A first membership must list a majority
+**Fix.** With a start timeout, the hosts at those addresses are witnesses. A first membership must list a majority
 of them, and its successor needs their stored votes. Two such majorities share an agent, which votes in one job only.
 
 | Option | Verdict |
@@ -23,7 +23,7 @@ of them, and its successor needs their stored votes. Two such majorities share a
 | Only for starts with missing hosts | Not enough. Node 0 and duplicates of all other hosts are a complete start |
 | Let a complete first membership begin an epoch | Rejected. The first takeover would then need the witnesses, so losing two particular hosts of 64 would end the job |
 | Break ties with node 0 | Rejected. Node 0 can have a duplicate too. Only an odd number of addresses counts |
-| Witnesses for the replay too | Not done. Its second copy writes the same bytes, so no answer is wrong, whereas it would no longer start with one listed host of three |
+| No witnesses for the replay, whose second copy writes the same bytes | My first version, so that it would start with one listed host of three. But the copies can meet different faults, and report different outcomes for one command. No start with a minority of the witnesses is safe, because the majority may have started with a duplicate |
 
 **Cost.** Such a job starts without node 0 only if it lists three addresses, and needs two of them; before, any one sufficed.
 With three or more addresses, every start takes one more membership. `--force-new-job` waives the rule.
@@ -31,7 +31,7 @@ With three or more addresses, every start takes one more membership. `--force-ne
 **Tests.** The checker's exception is removed. Without the fix, seed 6934 fails, and so do seeds 506 and 7487 under a further
 new check: beside a job with witnesses, a second one needs both a duplicate and a damaged state. The two `MissingHosts` tests and
 `MissingHost.OnlyOneSideOfAPartitionStartsAlthoughBothHaveNodeRankOne` fail without it too. The checker would now also report a
-replay whose two first memberships share an agent. The Spin model of the start has no duplicates.
+replay whose two first memberships share an agent. `AReplayStartsOnOneSideOnlyAlthoughANodeRankHasTwoMachines` fails without witnesses for the replay. The Spin model of the start has no duplicates.
 
 ## Lost state: no fix is possible
 Take hosts with every node rank and empty state directories, cut off from all others. In one execution this is the first start of
@@ -50,6 +50,6 @@ with newer knowledge. Those hosts see what they would see after a power failure 
 operator. Telling the two apart needs a counter outside the disk, such as a TPM's.
 
 ## What remains
-The three `KnownIssueMissingHosts` tests show a second job beside a replay: with a duplicate, with lost state and after a rollback.
+The two `KnownIssueMissingHosts` tests show a second job beside a replay: with lost state and after a rollback.
 My first rollback test restored one disk of the two cut-off hosts, and no second job started: the other had learned the newer
 membership, and reported it at the rendezvous.

@@ -157,8 +157,12 @@ bool Rendezvous::select_witnesses(const std::vector<std::uint64_t>& witnesses) {
   const auto is_forced = [](const auto& entry) {
     return entry.second.join.history && entry.second.join.history->force_new_job;
   };
+  // If all other hosts have found this one at the only address, it need not be able to reach itself there.
+  const bool is_only_witness = options_.rendezvous_addresses.size() == 1 && summary_.have_all_responded &&
+                               !options_.apply_local_settings({}).needs_node_majority;
+  if (is_only_witness) return true;
   // This host stores its first membership before any other learns it, which is as good as its vote.
-  if (!options_.apply_local_settings({}).needs_node_majority || std::ranges::any_of(hosts_, is_forced) ||
+  if (options_.missing_host_timeout_ns == kNever || std::ranges::any_of(hosts_, is_forced) ||
       2 * std::ranges::count(witnesses, options_.self.incarnation) > std::ssize(witnesses)) {
     return true;
   }

@@ -6,7 +6,7 @@
 // membership then needs the stored votes of a majority of the node ranks, and each agent votes in one job only.
 //
 // Two such majorities share no machine if a node rank has two. An address has only one, so the hosts at the rendezvous
-// addresses are witnesses: with JobSettings::needs_node_majority, those votes must include a majority of them.
+// addresses are witnesses: with a start timeout, those votes must include a majority of them.
 #pragma once
 
 #include "protocol/membership/calibrator.hpp"
