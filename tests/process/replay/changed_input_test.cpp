@@ -133,8 +133,9 @@ TEST_F(ChangedInput, AnEarlierRunWithOpeningBooksResumesOnlyWithItsOwnCountOfGen
   for (const std::string count : {"2000", "30"}) {
     for (const bool is_generated : {true, false}) {
       const auto make_job = [&](const std::string& book_count) {
-        const std::string generated = "-n 2 --steps 10 --generate " + count + " --books " + book_count;
-        return (is_generated ? generated : "-n 2 --trades " + convert_events(count + book_count, generated)) + opening;
+        const std::string generated = fmt::format("-n 2 --steps 10 --generate {} --books {}", count, book_count);
+        if (is_generated) return generated + opening;
+        return fmt::format("-n 2 --trades {}{}", convert_events(count + book_count, generated), opening);
       };
       const std::string job = make_job("8");
       std::filesystem::remove_all(get_path("output"));
