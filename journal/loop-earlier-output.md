@@ -23,7 +23,15 @@ before `on_finish`. A resume then recomputes the missing output.
 **Cost.** A job of several loops on local disks no longer finishes by itself after a host has left in a later loop; it needs a resume. A loop with several
 directories lists each once more, and ends with a few more calls.
 
-**Limit.** The record lives in the ranks' memory. If all of them die and the program then omits the earlier loop, nothing knows of its directory.
+## A record that outlives the ranks
+At first the record lived only in the ranks' memory. If all of them died, a host left, and the program omitted the earlier loop, the job still succeeded.
+Each launcher now keeps a copy in an anonymous file, and each host checks it. A loop that runs again replaces its entry. My first draft checked the copy at the end
+of every loop, and would have failed a program that was about to repeat the loop with the lost output. So only a loop with output that ends for the first time checks it. The running loop's manifest was the
+other candidate, but it does not exist between two loops or without output, and a resume does not write it. The cost is one small collective call at the end of
+each loop with output, and up to three more after a recovery. Tests: `OmittedOutput.*`.
+
+**Limit.** The copy is lost with the last launcher that has seen the loop end, and does not record a disk that its host outlives. Nor does a later loop without output check it. A program that omits a loop
+then relies on its own record. Tests, expected to fail: `KnownIssueOmittedOutput.*` and `KnownIssueEarlierOutput.*`.
 
 ## A host that outlives its disk
 An independent tester of the fix unmounted one host's disk in the second loop, and killed its ranks. The launcher restarted them and still counted as

@@ -1,6 +1,7 @@
 #include "launcher/launcher.hpp"
 
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -65,9 +66,10 @@ std::size_t count_required_descriptors(const job::LaunchOptions& options) {
 
 // The launcher's environment without the variables that describe a rank of an enclosing job.
 std::vector<std::string> copy_environment() {
-  constexpr std::array<std::string_view, 8> kReplacedPrefixes = {
-      "RANKSCAN_RANK=",  "RANKSCAN_SIZE=",          "RANKSCAN_LOCAL_",           "RANKSCAN_HOST=",
-      "RANKSCAN_AGENT=", "RANKSCAN_RESTART_COUNT=", "RANKSCAN_RECOVER_TIMEOUT=", "RANKSCAN_LAUNCH_ID="};
+  constexpr std::array<std::string_view, 9> kReplacedPrefixes = {
+      "RANKSCAN_RANK=",       "RANKSCAN_SIZE=",          "RANKSCAN_LOCAL_",           "RANKSCAN_HOST=",
+      "RANKSCAN_AGENT=",      "RANKSCAN_RESTART_COUNT=", "RANKSCAN_RECOVER_TIMEOUT=", "RANKSCAN_LAUNCH_ID=",
+      "RANKSCAN_HOLDER_FILE="};
   std::vector<std::string> variables;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const auto is_prefix = [entry](std::string_view prefix) { return std::string_view(*entry).starts_with(prefix); };
@@ -142,6 +144,9 @@ class Launcher {
       options_.node_count > 0 ? agent::resolve_rendezvous(options_.rendezvous, job::get_recover_timeout(options_, true))
                               : agent::RendezvousAddresses{};
   std::uint64_t launcher_id_ = transport::generate_random_id() | 1U;
+  // The ranks record in it which hosts have the output of their finished loops.
+  FileDescriptor holder_file_{
+      check_system_call(::memfd_create("rankscan-holders", MFD_CLOEXEC), "create the holder file")};
   std::optional<StateFile> state_file_;  // Only with --nodes.
   std::vector<HostMemory> memories_ = HostMemory::create(options_, std::max(options_.virtual_node_count, 1));
   std::shared_ptr<JobStatus> job_status_ = JobStatus::create();
@@ -172,6 +177,7 @@ Launcher::Launcher(job::LaunchOptions options, RankCommand command, JobExtension
   bind_networks();
   if (!options_.metrics_address.empty()) metrics_listener_ = listen_for_metrics(options_.metrics_address);
   command_.environment.push_back(fmt::format("RANKSCAN_LAUNCH_ID={:016x}", launcher_id_));
+  command_.environment.push_back(fmt::format("RANKSCAN_HOLDER_FILE=/proc/{}/fd/{}", ::getpid(), holder_file_.get()));
   if (!options_.trace_file.empty()) {
     // Machines have their own clocks and may share a file system, so each writes its own file.
     const std::string suffix = options_.node_rank == 0 ? "" : fmt::format(".{}", options_.node_rank);

@@ -11,7 +11,8 @@
 namespace rankscan::loop {
 
 // Collective, once the output in each rank's directory is complete. The result is empty if all ranks share one.
-[[nodiscard]] std::vector<OutputHolder> gather_output_holders(Communicator& communicator,
+// Each launcher gets a copy.
+[[nodiscard]] std::vector<OutputHolder> record_output_holders(Communicator& communicator,
                                                               const storage::SurveyResult& survey,
                                                               const OutputOptions& output);
 
@@ -22,7 +23,8 @@ void inspect_replayed_output(ResultLog& log, const LoopRecord& record, const Out
 // no longer counts for the directories of earlier loops.
 void revoke_lost_disks(Communicator& communicator, ResultLog& log, const storage::SurveyResult& survey);
 
-// Collective. Throws Error on all ranks if no rank has access to some directory of an earlier loop.
-void check_earlier_output(Communicator& communicator, const ResultLog& log);
+// Collective. Throws Error on all ranks if no rank has access to some directory of an earlier loop. `survey` is
+// that of the running loop, or null if it has no output.
+void check_earlier_output(Communicator& communicator, const ResultLog& log, const storage::SurveyResult* survey);
 
 }  // namespace rankscan::loop

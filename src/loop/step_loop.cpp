@@ -66,6 +66,10 @@ class LoopRunner {
   Snapshot restore_state(std::uint64_t max_step);
   Snapshot run_steps(Snapshot start, std::uint64_t end_step);
   [[nodiscard]] VectorDescription describe_vectors() const;
+  // Null without an output directory.
+  [[nodiscard]] const storage::SurveyResult* find_survey() const {
+    return context_.store ? &context_.store->get_auditor().get_survey() : nullptr;
+  }
   bool complete_output();
   bool repeat_steps(storage::StepRange steps);
   JobRequest agree_on_halt_request();
@@ -106,10 +110,10 @@ void LoopRunner::run_attempt() {
     output_holders_.clear();
     if (is_complete) {
       // This loop has saved its own output first, so a resume repeats none of its steps.
-      check_earlier_output(communicator, get_result_log(communicator));
-      if (context_.store) {
-        output_holders_ =
-            gather_output_holders(communicator, context_.store->get_auditor().get_survey(), context_.options.output);
+      const storage::SurveyResult* const survey = find_survey();
+      check_earlier_output(communicator, get_result_log(communicator), survey);
+      if (survey != nullptr) {
+        output_holders_ = record_output_holders(communicator, *survey, context_.options.output);
       }
     }
     if (is_complete || agree_on_halt_request() == JobRequest::kStop) {
@@ -198,7 +202,9 @@ JobRequest LoopRunner::agree_on_halt_request() {
   const auto request = static_cast<JobRequest>(values[0]);
   RANKSCAN_ASSERT(request != JobRequest::kNone);
   // The job that resumes may omit the earlier loops, and then knows nothing of their output.
-  if (request == JobRequest::kStop) check_earlier_output(context_.communicator, get_result_log(context_.communicator));
+  if (request == JobRequest::kStop) {
+    check_earlier_output(context_.communicator, get_result_log(context_.communicator), find_survey());
+  }
   // A program that never requests a stop has no reason to read is_stopped, and would take the carry for the final one.
   if (request == JobRequest::kStop && values[1] == 0) {
     throw Error(StatusCode::kInterrupted,

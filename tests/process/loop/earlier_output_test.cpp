@@ -118,6 +118,67 @@ TEST_F(EarlierOutput, ThatTheProgramHasArchivedSurvivesARestart) {
   expect_status(records, "ok");
 }
 
+class OmittedOutput : public EarlierOutput {
+ protected:
+  // In the last loop all ranks die, so none has the records of the two before it. Rank 2 dies with `signal`.
+  Records restart_all_ranks(int signal, bool omits_earlier_loops, bool has_output = true) {
+    return run_on_ranks("-n 3 --virtual-nodes 3 --takeover-after 3s --max-restarts 9 --timeout 3s",
+                        [&](Communicator& job) {
+                          const bool is_first_process = claim_event(fmt::format("start{}", job.rank()));
+                          if (is_first_process || !omits_earlier_loops) {
+                            for (const std::uint64_t day : {3, 1})
+                              make_loop(day, get_local_disk(job)).run_and_check(job);
+                          }
+                          DepositLoop second = make_loop(2, get_local_disk(job));
+                          if (!has_output) second.options.output.directory.clear();
+                          second.options.on_start = [&](std::uint64_t /*first_step*/) {
+                            if (!is_first_process) return;
+                            std::ignore = claim_event(fmt::format("second{}", job.rank()));
+                            for (const char* name : {"second0", "second1", "second2"}) {
+                              EXPECT_TRUE(wait_until([&] { return exists(directory / name); }));
+                            }
+                            // The launcher gives each virtual node its own process group.
+                            if (job.rank() == 2 && signal == SIGSTOP) ::kill(-::getpgrp(), SIGSTOP);
+                            std::raise(SIGKILL);
+                          };
+                          print_status(second, job);
+                        });
+  }
+};
+
+TEST_F(OmittedOutput, OnALostHostFailsTheJobAlthoughAllRanksHaveRestarted) {
+  expect_status(restart_all_ranks(SIGSTOP, true), "unavailable: the output of an earlier step loop is incomplete");
+}
+
+TEST_F(OmittedOutput, OnTheRemainingHostsSurvivesARestartOfAllRanks) {
+  expect_status(restart_all_ranks(SIGKILL, true), "ok");
+}
+
+TEST_F(OmittedOutput, IsRecomputedIfTheRestartedRanksCallItsLoops) {
+  expect_status(restart_all_ranks(SIGSTOP, false), "ok");
+}
+
+using KnownIssueOmittedOutput = OmittedOutput;
+
+TEST_F(KnownIssueOmittedOutput, OnALostHostFailsALaterLoopWithoutOutput) {
+  const Records records = restart_all_ranks(SIGSTOP, true, false);
+  ASSERT_NO_FATAL_FAILURE(expect_equal_records(records, kRankCount));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(records.at(0).at(0), "ok: "), "ok");
+}
+
+using KnownIssueEarlierOutput = EarlierOutput;
+
+// The loop cannot tell this from a program that has archived its output.
+TEST_F(KnownIssueEarlierOutput, OnADiskThatIsReplacedBetweenTwoLoopsFailsTheJob) {
+  const Records records = run_on_ranks("-n 3 --virtual-nodes 3 --timeout 30s", [&](Communicator& job) {
+    make_loop(1, get_local_disk(job)).run_and_check(job);
+    if (job.rank() == 2) std::filesystem::rename(directory / get_local_disk(job), directory / "unmounted");
+    print_status(make_loop(2, get_local_disk(job)), job);
+  });
+  ASSERT_NO_FATAL_FAILURE(expect_equal_records(records, kRankCount));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(records.at(0).at(0), "ok: "), "ok");
+}
+
 using KnownIssueLastLoop = EarlierOutput;
 
 // The moved rank omits the finished loop, and no later loop checks its output.
