@@ -31,8 +31,8 @@ inline constexpr std::uint64_t kMaxCallBytes = std::uint64_t{1} << 36U;
 inline constexpr std::uint64_t kMaxSegmentBytes = std::uint64_t{1} << 20U;
 inline constexpr std::size_t kMaxElementAlignment = 4096;
 
-// An output may be the input buffer itself; any other overlap is refused. Outputs are written only on success.
-// With Commit::kDeferred an output may be null, if the caller reads only the provisional view.
+// An output may be the input buffer itself; any other overlap is refused. Unless the agreement is `none`, outputs
+// are written only on success. With Commit::kDeferred one may be null, if the caller reads only the provisional view.
 struct Call {
   Collective collective = Collective::kBarrier;
   Commit commit = Commit::kBlocking;

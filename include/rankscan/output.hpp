@@ -34,7 +34,7 @@ struct OutputOptions {
   std::string metadata;
   // The time from one saved checkpoint to the start of the next.
   std::chrono::nanoseconds checkpoint_interval = std::chrono::seconds(5);
-  // A file operation that takes longer stops the job. After a sixth of this time it is reported on standard error.
+  // A longer file operation fails, which evicts the host or stops the job. It is reported after a sixth of this time.
   std::chrono::nanoseconds io_timeout = std::chrono::seconds(60);
   // Parameters that an earlier version of the program omitted from `identity`. They are stored and compared in the same
   // way, except that a directory that lacks one is accepted.

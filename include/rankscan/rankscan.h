@@ -161,7 +161,7 @@ RANKSCAN_EXPORT int rankscan_poll_job_request(rankscan_communicator* communicato
  * fault. One rank's call suffices. Call it after the last collective call: no recovery can follow. */
 RANKSCAN_EXPORT rankscan_code rankscan_declare_job_complete(rankscan_communicator* communicator);
 
-/* Blocking collectives. An output may be the input buffer itself, and is written only on success. */
+/* Blocking collectives. An output may be the input buffer. With agreement, it is written only on success. */
 
 RANKSCAN_EXPORT rankscan_code rankscan_exclusive_scan(rankscan_communicator* communicator, const void* input,
                                                       void* prefix, size_t count, const rankscan_operator* operation);
