@@ -29,7 +29,8 @@ def main() -> None:
         sys.exit(export.returncode)
     for record in latest:
         position = int(record["position_high"]) << 64 | int(record["position_low"])
-        print(metadata["symbols"][record["book"]], f"{position / 10**metadata['decimals']['position']:.15g}")
+        book_name = [metadata[key][record["book"]] for key in ("accounts", "symbols") if metadata.get(key)]
+        print(*book_name, f"{position / 10**metadata['decimals']['position']:.15g}")
 
 
 if __name__ == "__main__":

@@ -14,19 +14,29 @@
 #include "replay/output/metadata.hpp"
 #include "replay/output/step_division.hpp"
 #include "replay/output/version_1.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::replay {
 namespace {
 
 constexpr const char* kEventCountName = "event count";
+constexpr const char* kFingerprintName = "input fingerprint (of --trades or --seed)";
 
 // These names and formats are stored, and determine the run's id.
 RunIdentity make_identity(const RunParameters& parameters) {
   return {{kEventCountName, std::to_string(parameters.event_count)},
           {"book count", std::to_string(parameters.book_count)},
-          {"input fingerprint (of --trades or --seed)", std::to_string(parameters.input_fingerprint)},
+          {kFingerprintName, std::to_string(parameters.input_fingerprint)},
           {"--fee-bps", format_decimal(parameters.fee_rate, kFeeBpsDecimals)},
           {"--steps", std::to_string(parameters.step_count)}};
+}
+
+// The ranks refuse another fingerprint by its stored name, which omits --opening.
+void report_changed_fingerprint(const RunIdentity& stored, const RunIdentity& expected, const ReplayConfig& config) {
+  const auto found = std::ranges::find(stored, kFingerprintName, &RunIdentity::value_type::first);
+  if (found == stored.end() || std::ranges::count(expected, *found) != 0) return;
+  print_diagnostic(
+      fmt::format("the events or the --opening books differ from those of the run in {}", config.output_directory));
 }
 
 // True for --generate and its shards, whose fingerprint covers neither the book count nor the division of the steps.
@@ -155,6 +165,7 @@ void prepare_resumed_output(const ReplayConfig& config, const EventSource& sourc
     const auto has_name = [&](const std::string& name) {
       return std::ranges::count(stored, name, &RunIdentity::value_type::first) != 0;
     };
+    report_changed_fingerprint(stored, options.identity, config);
     // The ranks name any other parameter that differs.
     if (is_generated && std::ranges::all_of(options.identity, is_stored)) {
       if (is_count_hidden && !has_name(kInputBookCountName)) {

@@ -39,6 +39,12 @@ class ReplayOutput : public testing::Test {
     return resumed["first_step"];
   }
 
+  [[nodiscard]] ProcessResult run_example() const {
+    return Subprocess({"/usr/bin/python3", RANKSCAN_SOURCE_DIRECTORY "/examples/map_records.py", output_directory},
+                      {"PATH=" + std::filesystem::path(get_program_path("rankscan")).parent_path().string()})
+        .wait();
+  }
+
   TemporaryDirectory directory;
   std::filesystem::path output_directory = directory.get_path() / "nested/output";
   nlohmann::json result;
@@ -61,11 +67,6 @@ TEST_F(ReplayOutput, RanksThatOutnumberTheCoresWriteTheSameRecordsWithDirectIo) 
 }
 
 TEST_F(ReplayOutput, TheNumPyExampleReadsOnlyIntactRecords) {
-  const auto run_example = [&] {
-    return Subprocess({"/usr/bin/python3", RANKSCAN_SOURCE_DIRECTORY "/examples/map_records.py", output_directory},
-                      {"PATH=" + std::filesystem::path(get_program_path("rankscan")).parent_path().string()})
-        .wait();
-  };
   std::string expected;
   for (const nlohmann::json& book : result["books"])
     expected += fmt::format("{} {}\n", book.value("symbol", ""), book.value("position", ""));
@@ -78,6 +79,14 @@ TEST_F(ReplayOutput, TheNumPyExampleReadsOnlyIntactRecords) {
   EXPECT_EQ(refusal.standard_output, "");
   expect_resume_to_restore_records();
   EXPECT_EQ(run_example().standard_output, expected);
+}
+
+TEST_F(ReplayOutput, TheNumPyExampleNamesTheAccountOfEachBook) {
+  const std::filesystem::path trades_path = directory.get_path() / "trades.csv";
+  std::ofstream(trades_path) << "client,symbol,side,quantity,price\nx,ACME,buy,7,18\ny,ACME,sell,4,19\n";
+  output_directory = directory.get_path() / "accounts";
+  run_replay("-n 2 --account-column client", {"--trades", trades_path, "--output", output_directory});
+  EXPECT_EQ(run_example().standard_output, "x ACME 7\ny ACME -4\n");
 }
 
 // On a file system without a device, both counts are 0.
@@ -103,6 +112,13 @@ TEST_F(ReplayOutput, PrintsARangeOfRecords) {
 
 TEST_F(ReplayOutput, RefusesADirectoryThatHoldsARun) {
   expect_refusal(fmt::format("replay {} --output", kJob), "already holds a run");
+}
+
+TEST_F(ReplayOutput, AResumeWithOtherOpeningBooksNamesThem) {
+  const std::filesystem::path opening_path = directory.get_path() / "opening.csv";
+  std::ofstream(opening_path) << "symbol,position\nBOOK-0,5\n";
+  expect_refusal(fmt::format("replay {} --opening {} --resume --output", kJob, opening_path.string()),
+                 "the --opening books differ");
 }
 
 TEST_F(ReplayOutput, RefusesToResumeAnotherRun) {
