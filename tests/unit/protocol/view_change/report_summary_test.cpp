@@ -1,8 +1,10 @@
 #include "protocol/view_change/report_summary.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 
 namespace rankscan::protocol {
@@ -44,6 +46,19 @@ TEST(ReportSummary, DoesNotDependOnTheOrderOrRepetitionOfMerges) {
     }
     ASSERT_TRUE(*summary == expected) << "seed " << seed;
   }
+}
+
+TEST(KnownIssueReportSummary, ListsEveryFailedRankOfMoreThan4096) {
+  const auto count_listed_ranks = [](int rank_count) {
+    HostReport report{};
+    report.cause.code = StatusCode::kRankFailed;
+    report.cause.ranks.resize(rank_count);
+    std::iota(report.cause.ranks.begin(), report.cause.ranks.end(), 0);
+    return summarize_report(0, report).cause_ranks.count_below(rank_count);
+  };
+  ASSERT_EQ(count_listed_ranks(4096), 4096);
+  const int listed_count = count_listed_ranks(4097);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed_count, 4097), "Which is: 4096");
 }
 
 TEST(IndexSet, IgnoresIndicesFromTheEndOnwards) {
