@@ -1,15 +1,17 @@
-# A resume with another rank count and an empty disk (open)
+# A resume with another rank count and an empty disk
 
-An independent model tester of the operator's tools resumed a replay with another `-n` after one host had lost its disk. The job fails
-with "the ranks belong to different runs", and loses nothing. Each launcher chooses the default of `--steps` by itself: the stored
-count if its directory has one, and otherwise one that depends on `-n`. Passing `--steps` avoids it.
+An independent model tester of the operator's tools resumed a replay with another `-n` after one host had lost its disk. The job failed
+with "the ranks belong to different runs", and lost nothing. Each launcher chose the default of `--steps` by itself: the stored
+count if its directory had one, and otherwise one that depends on `-n`.
 
-I considered these fixes, and built none:
+**Fix.** In the first epoch the ranks agree on the stored count with one all-reduce, which is the only cost. A rank that starts later reads it from the
+directory that the job has created meanwhile. Test: `ResumedStepCount.AHostWithAnEmptyDirectoryTakesTheStoredStepCount`.
 
 | Option | Why not |
 |---|---|
 | A default that does not depend on `-n` | Released runs that resume today with an equal `-n` and an empty disk would fail |
-| An all-reduce before the loop | A restarted rank or a spare would make that call while the others are inside the loop |
-| A one-step loop before the replay's, whose result later ranks get from the log | It should work. But every job on several hosts would run it, with its own handling of stops and progress, and the launcher's messages and `--verify` would need the result too. That seemed a greater risk than this refusal |
+| An all-reduce in every epoch | A restarted rank or a spare would make that call while the others are inside the loop. I first took that for a reason against any such call |
+| A one-step loop before the replay's, whose result later ranks get from the log | It should work. But every job on several hosts would run it, with its own handling of stops and progress. That seemed a greater risk than a refusal |
 
-Test, expected to fail: `KnownIssueResumedStepCount.AHostWithAnEmptyDirectoryTakesTheStoredStepCount`.
+**What remains.** A host that joins later with an empty directory has neither source, and still fails the job. Only the last option would help it. Passing `--steps`
+avoids that. Test, expected to fail: `KnownIssueResumedStepCount.AReplacementWithAnEmptyDirectoryTakesTheStoredStepCount`.

@@ -98,6 +98,9 @@ int run_replay(ReplayOptions options) {
   if (job_status == EXIT_SUCCESS) {
     report_success(options, monitor);
   } else {
+    if (config.may_adopt_step_count) {
+      config.step_count = replay::read_resumed_step_count(config).value_or(config.step_count);
+    }
     report_failure(options, monitor, job_status);
   }
   return job_status;

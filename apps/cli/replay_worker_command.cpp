@@ -29,6 +29,7 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--manifest", config.input.manifest_file);
   visit("--input-timeout-ns", config.input_timeout_ns);
   visit("--steps", config.step_count);
+  visit("--adopt-steps", config.may_adopt_step_count);
   visit("--blocking", config.is_blocking);
   visit("--window", config.window);
   visit("--position-limit", config.surcharge.position_limit);

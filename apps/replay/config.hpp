@@ -25,6 +25,7 @@ struct InputConfig {
 struct ReplayConfig {
   InputConfig input;
   std::uint64_t step_count = 1;
+  bool may_adopt_step_count = false;  // step_count is a default, and another host may have a stored one.
   Surcharge surcharge;
   std::uint64_t window = 0;      // As StepLoopOptions::window.
   bool is_blocking = false;      // Commit::kBlocking instead of Commit::kDeferred.

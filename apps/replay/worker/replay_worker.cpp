@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "common/loop_report.hpp"
+#include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
 #include "replay/output/output_options.hpp"
 #include "replay/replay_rules.hpp"
@@ -41,13 +42,15 @@ void on_sigterm(int signal, siginfo_t* information, void* /*context*/) {
 
 class ReplayWorker {
  public:
-  explicit ReplayWorker(const ReplayWorkerOptions& options) : options_(options), timer_(options.config.step_count) {}
+  explicit ReplayWorker(ReplayWorkerOptions options)
+      : options_(std::move(options)), timer_(options_.config.step_count) {}
 
   // The launcher prints a failure, once. The communicator is closed before the exit, so the rank is not restarted.
   int run() {
     try {
       StepLoopOptions loop_options;
       run_with_recovery(communicator_, [&] {
+        adopt_step_count();
         rules_.emplace(options_.config, communicator_.rank(), communicator_.size());
         loop_options = make_loop_options();
       }).throw_if_failed();
@@ -63,6 +66,22 @@ class ReplayWorker {
   }
 
  private:
+  // A host with an empty output directory takes the step count that another host has stored. Only in the first epoch
+  // are all ranks known to be here. Later ones find the count in the directory that the job has created.
+  void adopt_step_count() {
+    ReplayConfig& config = options_.config;
+    if (!options_.reports_on_each_host) return;
+    std::array<std::uint64_t, 1> count{config.may_adopt_step_count ? 0 : config.step_count};
+    if (communicator_.get_recovery_count() == 0) {
+      communicator_.all_reduce(count, count, make_max_operator<std::uint64_t>()).throw_if_failed();
+    } else if (config.may_adopt_step_count) {
+      count[0] = read_resumed_step_count(config).value_or(0);
+    }
+    if (!config.may_adopt_step_count || count[0] == 0) return;
+    config.step_count = count[0];
+    timer_ = apps::StepTimer(config.step_count);
+  }
+
   StepLoopOptions make_loop_options() {
     const ReplayConfig& config = options_.config;
     OutputOptions output = make_output_options(config, rules_->get_source());
@@ -175,7 +194,7 @@ class ReplayWorker {
     return object;
   }
 
-  const ReplayWorkerOptions& options_;
+  ReplayWorkerOptions options_;
   Communicator communicator_ = Communicator::connect();
   FinalTasks final_tasks_{communicator_, options_.config, options_.monitor_path,
                           [] { return is_stop_requested.load(); }};
