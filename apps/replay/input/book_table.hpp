@@ -16,11 +16,20 @@ enum DateOrder : std::size_t { kDayFirst, kMonthFirst, kYearFirst, kDateOrderCou
 struct RowTime {
   // The values are stored.
   enum class Scale : std::uint8_t { kNone, kNumber, kTimeOfDay, kCalendar };
+  enum class Zone : std::uint8_t {
+    kAbsent,
+    kOffset,
+    kName,        // Or any value of a zone column.
+    kUnrecorded,  // From a file of version 3, whose converter applied a kOffset and ignored a kName.
+  };
 
   std::array<double, kDateOrderCount> values{};  // Seconds, except for kNumber. NaN for a reading that is no date.
   Scale scale = Scale::kNone;
-  bool is_whole_day = false;    // A date without a time of day.
-  std::uint16_t word_hash = 0;  // Of the unknown words beside a time of day, such as a zone. It is not stored.
+  bool is_whole_day = false;      // A date without a time of day.
+  std::uint16_t word_hash = 0;    // Of the unknown words beside a time of day, such as a zone. It is not stored.
+  std::int16_t zone_minutes = 0;  // East of Greenwich. They have been subtracted from `values`.
+  Zone zone = Zone::kAbsent;
+  bool has_seconds = false;  // The time of day was written with seconds.
 };
 
 // Of those events of a book that have a time.

@@ -58,7 +58,12 @@ void RepeatedFileChecker::finish_file(const std::string& name, std::uint64_t tot
     const FileSignature& earlier = entry->second;
     const bool has_other_id =
         file.least_id_hash != 0 && earlier.least_id_hash != 0 && file.least_id_hash != earlier.least_id_hash;
-    if (skipped_count < file.row_count && !has_other_id &&
+    // One equal event is too little evidence that a copy has replaced the seconds by zeros.
+    const bool has_other_second = file.row_count == 1 && file.earliest_time.has_seconds &&
+                                  earlier.earliest_time.has_seconds &&
+                                  file.earliest_time.scale == earlier.earliest_time.scale &&
+                                  get_least_distance(file.earliest_time, earlier.earliest_time) >= 1;
+    if (skipped_count < file.row_count && !has_other_id && !has_other_second &&
         may_be_same_time(file.earliest_time, earlier.earliest_time)) {
       throw InputError(
           fmt::format("{} has the same events as {}, so they would be applied twice; give only one of these files",

@@ -15,8 +15,11 @@ namespace {
 
 struct StoredTime {
   std::array<double, 2> values{};  // With the day first, and with the month first.
-  std::uint32_t scale = 0;
-  std::uint32_t is_whole_day = 0;
+  std::uint16_t scale = 0;
+  std::uint16_t has_seconds = 0;  // This and the zone are 0 before kPropertiesVersion.
+  std::uint8_t is_whole_day = 0;
+  RowTime::Zone zone = RowTime::Zone::kAbsent;
+  std::int16_t zone_minutes = 0;
 };
 
 // The table has one of these for each book, and then their hash. Before kPropertiesVersion it has only the times.
@@ -29,18 +32,24 @@ static_assert(sizeof(StoredBook) == 80);
 
 StoredTime encode_time(const RowTime& time) {
   return {{time.values[kDayFirst], time.values[kMonthFirst]},
-          static_cast<std::uint32_t>(time.scale),
-          time.is_whole_day ? 1U : 0U};
+          static_cast<std::uint16_t>(time.scale),
+          static_cast<std::uint16_t>(time.has_seconds),
+          static_cast<std::uint8_t>(time.is_whole_day),
+          time.zone,
+          time.zone_minutes};
 }
 
 RowTime decode_time(const StoredBook& book, std::size_t index, std::uint32_t version) {
   const StoredTime& time = book.times[index];
   const double unambiguous_value =
       time.values[0] == time.values[1] ? time.values[0] : std::numeric_limits<double>::quiet_NaN();
-  return {{time.values[0], time.values[1],
-           version >= kPropertiesVersion ? book.year_first_values[index] : unambiguous_value},
-          static_cast<RowTime::Scale>(time.scale),
-          time.is_whole_day != 0};
+  return {.values = {time.values[0], time.values[1],
+                     version >= kPropertiesVersion ? book.year_first_values[index] : unambiguous_value},
+          .scale = static_cast<RowTime::Scale>(time.scale),
+          .is_whole_day = time.is_whole_day != 0,
+          .zone_minutes = time.zone_minutes,
+          .zone = version >= kPropertiesVersion ? time.zone : RowTime::Zone::kUnrecorded,
+          .has_seconds = time.has_seconds != 0};
 }
 
 }  // namespace

@@ -15,6 +15,7 @@ constexpr double kRoundingTolerance = 0.5;  // An amount may be rounded to whole
 constexpr double kMaxUnlistedCharge = 50;   // A minimum commission.
 constexpr double kMaxChargedRatio = 1.9;    // No charge, tax or ordinary exchange rate doubles an amount.
 constexpr double kMaxChargeRatio = 0.1;     // A smaller amount may itself be a charge.
+constexpr double kChargeTolerance = 0.005;
 constexpr double kLeastFraction = 0.0005;
 constexpr std::size_t kMaxFeeColumnCount = 10;
 
@@ -24,7 +25,6 @@ bool is_power_of_ten(double ratio, double tolerance) {
 
 // An exchange rate is seldom this round. A ratio below 1 may be a charge, such as 0.1%.
 bool is_certain_multiplier(double ratio) {
-  constexpr double kChargeTolerance = 0.005;
   return ratio > 1 && (is_power_of_ten(ratio, kChargeTolerance) || std::abs(ratio - std::round(ratio)) < 1e-6);
 }
 
@@ -42,24 +42,31 @@ class AmountComparison {
   // Returns the field of an amount that contradicts the event, or kNoField.
   [[nodiscard]] std::size_t find_contradiction() const {
     std::size_t contradicting_field = kNoField;
+    std::size_t multiplied_field = kNoField;  // No other amount outweighs it.
+    bool has_fitting_amount = false;
     for (const std::size_t field : columns_.amount_fields) {
       const double amount = read_amount(field);
       if (amount == 0 || price_ == 0 || (notional_ == 0 && event_.kind == EventKind::kTrade)) {
         continue;
       }
       if (notional_ == 0 ? !is_price_of_whole_position(amount) : is_explained(amount)) {
-        return kNoField;
+        has_fitting_amount = true;
+        continue;
+      }
+      if (event_.kind == EventKind::kTrade && !columns_.has_other_currency && !has_other_currency_sign() &&
+          fits_multiplier(amount, {10, 100, 1000})) {
+        multiplied_field = field;
       }
       // A column such as "Cost" may hold a charge.
       const double ratio = amount / notional_;
       const bool may_be_charge =
-          notional_ != 0 && ratio < kMaxChargeRatio &&
+          notional_ != 0 && ratio < kMaxChargeRatio && !fits_multiplier(amount, {0.01, 0.001}) &&
           (ratio < kLeastFraction || !(is_power_of_ten(ratio, kRatioTolerance) || may_be_multiplier(ratio)));
       if (!may_be_charge && contradicting_field == kNoField) {
         contradicting_field = field;
       }
     }
-    return contradicting_field;
+    return has_fitting_amount ? multiplied_field : contradicting_field;
   }
 
   [[nodiscard]] std::string describe_contradiction(std::size_t field) const {
@@ -73,6 +80,15 @@ class AmountComparison {
                              : "write the price of one unit, and leave the amount empty");
     }
     const double ratio = read_amount(field) / notional_;
+    if (std::ranges::any_of(columns_.amount_fields, [&](std::size_t other) {
+          return read_amount(other) != 0 && is_explained(read_amount(other));
+        })) {
+      return fmt::format(
+          "{}, which is {:.4g} times quantity times price, although another amount equals that product; multiply the "
+          "prices by the contract multiplier if there is one, or pass --ignore-column {} if that column has another "
+          "unit",
+          subject, ratio, name);
+    }
     return fmt::format(
         "{}, which is {:.4g} times quantity times price, but a trade costs quantity times price; multiply the prices "
         "by "
@@ -92,7 +108,10 @@ class AmountComparison {
 
   // The position is unknown here, so only a placeholder and a total can be recognised.
   [[nodiscard]] bool is_price_of_whole_position(double amount) const {
-    return (price_ == 1 && event_.kind != EventKind::kCloseOut) ||
+    // The placeholder 1 comes with the quantity 0. A real price of 1 pays a whole number for whole units.
+    const bool is_real_price =
+        get_field(row_, columns_.fields[kQuantityColumn]).empty() && amount == std::floor(amount);
+    return (price_ == 1 && !is_real_price && event_.kind != EventKind::kCloseOut) ||
            (amount < price_ * kMaxChargedRatio && amount > price_ / kMaxChargedRatio);
   }
 
@@ -107,9 +126,20 @@ class AmountComparison {
            is_sum_of_fees(difference, tolerance, fee_fields.subspan(1));
   }
 
+  [[nodiscard]] std::span<const std::size_t> get_fee_fields() const {
+    return std::span(columns_.fee_fields).first(std::min(columns_.fee_fields.size(), kMaxFeeColumnCount));
+  }
+
+  // Whether `amount`, after the fees, is the notional times one of `multipliers`.
+  [[nodiscard]] bool fits_multiplier(double amount, std::initializer_list<double> multipliers) const {
+    return std::ranges::any_of(multipliers, [&](double multiplier) {
+      const double expected = notional_ * multiplier;
+      return is_sum_of_fees(std::abs(amount - expected), expected * kChargeTolerance, get_fee_fields());
+    });
+  }
+
   [[nodiscard]] bool is_near(double amount, double expected) const {
-    const auto fee_fields =
-        std::span(columns_.fee_fields).first(std::min(columns_.fee_fields.size(), kMaxFeeColumnCount));
+    const auto fee_fields = get_fee_fields();
     const double tolerance = expected * kRatioTolerance + kRoundingTolerance;
     // The fees of a small sale may exceed its proceeds.
     return is_sum_of_fees(std::abs(amount - expected), tolerance, fee_fields) ||

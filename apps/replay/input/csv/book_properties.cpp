@@ -53,6 +53,12 @@ std::array<char, 8> encode_currency(std::string_view text) {
   return currency;
 }
 
+std::array<char, 8> encode_price_currency(std::string_view sign, std::string_view code) {
+  const std::array<char, 8> currency = encode_currency(code);
+  return sign.empty() || (!code.empty() && is_sign_of(sign, decode_currency(currency))) ? currency
+                                                                                        : encode_currency(sign);
+}
+
 std::uint64_t hash_owner(std::string_view text) {
   if (text.empty()) {
     return 0;

@@ -11,6 +11,9 @@ namespace rankscan::replay {
 
 // `text` is a code, a sign or empty.
 [[nodiscard]] std::array<char, 8> encode_currency(std::string_view text);
+// A column may have the currency of the account, so its `code` counts only if it fits the `sign` of the price. Either
+// may be empty.
+[[nodiscard]] std::array<char, 8> encode_price_currency(std::string_view sign, std::string_view code);
 // Ignores letter case and the Unicode form. 0 for empty text.
 [[nodiscard]] std::uint64_t hash_owner(std::string_view text);
 

@@ -9,13 +9,6 @@
 namespace rankscan::replay {
 namespace {
 
-// What a share has in the columns of an option. Its "expiration" may be the time in force of its order.
-bool is_placeholder(std::string_view column_name, std::string_view value) {
-  return value.find_first_not_of("0.,") == std::string_view::npos || equals_ignoring_case(value, "N/A") ||
-         (value.size() == 3 && NamePattern{"DAY GTC IOC FOK"}.matches_name(value) &&
-          kContractNames.matches_name(column_name));
-}
-
 // Separates the values by spaces.
 void append_values(const CsvRow& row, const CsvFields& names, std::span<const std::size_t> fields, std::string& text) {
   for (const std::size_t field : fields) {
@@ -31,6 +24,12 @@ std::string describe_contract(std::string_view contract) {
 }
 
 }  // namespace
+
+bool is_placeholder(std::string_view column_name, std::string_view value) {
+  return value.find_first_not_of("0.,") == std::string_view::npos || equals_ignoring_case(value, "N/A") ||
+         (value.size() == 3 && NamePattern{"DAY GTC IOC FOK"}.matches_name(value) &&
+          kContractNames.matches_name(column_name));
+}
 
 std::uint32_t BookReader::read_book(const CsvRow& row, bool is_trade, SymbolTable& symbols) {
   const BookName name{get_field(row, columns_.account_field), read_symbol(row)};
@@ -90,10 +89,11 @@ void BookReader::check_properties(const CsvRow& row, const BookName& name, std::
                                    quote_value(value), quote_value(*first_value), describe_book(name), advice));
     }
   }
-  // A column may have the currency of the account, but a sign is that of the price.
+  const bool has_unnamed_currency = columns_.currency_field == kNoField && columns_.currency_fields.size() == 1;
+  const std::string_view code =
+      get_field(row, has_unnamed_currency ? columns_.currency_fields[0] : columns_.currency_field);
   const std::string_view sign = find_currency_sign(get_field(row, columns_.fields[kPriceColumn]));
-  symbols.merge_properties(book, {encode_currency(sign.empty() ? get_field(row, columns_.currency_field) : sign),
-                                  hash_owner(get_field(row, columns_.owner_field))});
+  symbols.merge_properties(book, {encode_price_currency(sign, code), hash_owner(get_field(row, columns_.owner_field))});
 }
 
 void BookReader::check_contract(const CsvRow& row, const BookName& name, std::uint32_t book, SymbolTable& symbols) {

@@ -11,6 +11,9 @@
 
 namespace rankscan::replay {
 
+// What a share has in the columns of an option. Its "expiration" may be the time in force of its order.
+[[nodiscard]] bool is_placeholder(std::string_view column_name, std::string_view value);
+
 class BookReader {
  public:
   // `columns` outlives the reader.

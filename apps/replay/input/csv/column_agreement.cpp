@@ -5,6 +5,7 @@
 
 #include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/number_reader.hpp"
+#include "replay/input/csv/row_mark.hpp"
 #include "replay/input/csv/side.hpp"
 
 namespace rankscan::replay {
@@ -16,6 +17,14 @@ bool agrees_with_value(std::string_view text, double magnitude, bool may_be_zero
   }
   return std::ranges::any_of(estimate_magnitudes(text),
                              [&](double value) { return std::abs(value - magnitude) <= 1e-12 * magnitude; });
+}
+
+// Whether a purchase and a sale may both have `value` in a column such as "Liquidity side" or "Short sell".
+bool is_independent_of_side(std::string_view column_name, std::string_view value) {
+  return NamePattern{"MAKER TAKER"}.matches_name(value) ||
+         (NamePattern{"", "LIQUIDITY"}.matches_name(column_name) && find_side(value, {}) == nullptr) ||
+         (NamePattern{"", "POS"}.matches_name(column_name) && NamePattern{"LONG BOTH NET"}.matches_name(value)) ||
+         (NamePattern{"", "SHORT", "LONG BUY"}.matches_name(column_name) && !is_flag_set(value));
 }
 
 }  // namespace
@@ -32,6 +41,9 @@ ColumnAgreement::ColumnAgreement(const CsvColumns& columns) : columns_(columns) 
 bool ColumnAgreement::agrees_with_sign(SideColumn& column, std::string_view value, bool is_sale) {
   if (const Side* const side = find_side(value, columns_.side_values)) {
     return side->kind == EventKind::kTrade && side->is_sale == is_sale;
+  }
+  if (column.values[is_sale ? 1 : 0] != value && is_independent_of_side(columns_.names[column.field], value)) {
+    return true;
   }
   std::optional<std::string>& expected = column.values[is_sale ? 1 : 0];
   if (!expected) {

@@ -126,7 +126,8 @@ inline constexpr NamePattern kRowTypeNames{
     "TRANSACTIONCODE "
     "ACTIVITYCODE",
     "TYPE",
-    "ORDER ORDTYPE LIQUIDITY ACCOUNT CLIENT CUSTOMER PRICE FEE COMM TAX SETTL POSITION MARGIN VENUE MARKET CAPACITY"};
+    "ORDER ORDTYPE LIQUIDITY ACCOUNT CLIENT CUSTOMER PRICE FEE COMM TAX SETTL POSITION MARGIN VENUE MARKET CAPACITY "
+    "PARTY BROKER"};
 // Columns of free text, and types and statuses of something other than the row.
 inline constexpr NamePattern kDescriptiveNames{"", "NOTE COMMENT REMARK MEMO DESC TYPE STATUS STATE SETTL SOURCE SIDE"};
 // Columns whose values are codes of the FIX protocol: any but 0 cancels or replaces a trade.

@@ -44,6 +44,12 @@ void CsvReader::add_row(const CsvRow& row) {
 
 // A duplicate or a cancellation may have the time of the earlier row.
 void CsvReader::add_event(const Event& event, const RowDetails& details) {
+  if (details.value_hash != 0) {
+    context_.omitted_orders.check_row(details);
+  }
+  if (details.role == RowRole::kOmittedOrder) {
+    return;
+  }
   const RowEffect effect = context_.recent_events.add_row(event, details);
   context_.repeated_files.add_events({&effect.event, 1}, effect.count);
   context_.repeated_files.add_details(details.time, details.id_hash);
@@ -124,7 +130,7 @@ void CsvReader::retire_oldest_chunk() {
     retired_rows_ = std::move(result->rows);
     auto& [events, details] = retired_rows_;
     for (Event& event : events) {
-      event.book = (*books)[event.book];
+      event.book = books->empty() ? 0 : (*books)[event.book];  // An omitted order has no book.
     }
     if (details.empty()) {
       context_.recent_events.add_events(events);

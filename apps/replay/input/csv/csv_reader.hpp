@@ -15,6 +15,7 @@
 
 #include "replay/input/csv/csv_header.hpp"
 #include "replay/input/csv/csv_tokenizer.hpp"
+#include "replay/input/csv/omitted_orders.hpp"
 #include "replay/input/csv/row_parser.hpp"
 #include "replay/input/csv/time_order.hpp"
 #include "replay/input/event_stream.hpp"
@@ -28,11 +29,13 @@ struct InputContext {
   InputContext(const CsvOptions& options, EventSink sink, std::size_t file_count = 1)
       : symbols(options.symbol_case),
         time_order(options.row_order),
+        omitted_orders(options.row_order),
         recent_events(options.duplicate_policy, std::move(sink)),
         repeated_files(file_count > 1 && options.duplicate_policy != DuplicatePolicy::kKeep) {}
 
   SymbolTable symbols;
   TimeOrderChecker time_order;
+  OmittedOrderChecker omitted_orders;
   RecentEvents recent_events;
   RepeatedFileChecker repeated_files;
   std::string_view currency_sign;

@@ -6,7 +6,7 @@
 #include <array>
 #include <bit>
 #include <cstdlib>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "base/assert.hpp"
 #include "replay/hash.hpp"
@@ -90,8 +90,11 @@ RowEffect RecentEvents::add_row(const Event& event, const RowDetails& details) {
     identifiers_.resize(events_.size());
   }
   if (details.role != RowRole::kEvent) {
+    if (details.id_hash == 0 && details.reference_hash == 0) {
+      check_is_not_in_overlap(event, details);
+    }
     const RowEffect effect = cancel_trade(event, details);
-    append_row(event, details, State::kCancelled);
+    append_row(event, details, State::kCancellation);
     return effect;
   }
   if (details.id_hash == 0) {
@@ -105,23 +108,42 @@ RowEffect RecentEvents::add_row(const Event& event, const RowDetails& details) {
       return {false, event, *row < files_.back().first_row ? 1 : 0};
     }
   }
-  may_be_in_overlap_ = may_be_in_overlap_ && details.id_hash == 0;
   append_row(event, details, State::kLive);
   return {true, event, 1};
 }
 
-void RecentEvents::check_is_not_in_overlap(const Event& event, const RowDetails& details) const {
-  for (std::uint64_t row = row_count_ - get_max_distance(); may_be_in_overlap_ && row < files_.back().first_row;
+// Finds a row with the same role, event and identifier, and possibly the same time.
+std::optional<std::uint64_t> RecentEvents::find_in_earlier_files(const Event& event, const RowDetails& details) const {
+  const State state = details.role == RowRole::kEvent ? State::kLive : State::kCancellation;
+  for (std::uint64_t row = row_count_ - get_max_distance(); !identifiers_.empty() && row < files_.back().first_row;
        ++row) {
     const std::size_t index = row % kCapacity;
-    if (events_[index] == event && states_[index] == State::kLive && !identifiers_.empty() &&
-        identifiers_[index].key == 0 && may_be_same_time(identifiers_[index].time, details.time)) {
-      throw InputError(
-          fmt::format("line {}: the row equals one of {}, but --duplicates skip skips only rows with an identifier; "
-                      "remove it if it "
-                      "repeats that row, and otherwise give it an identifier",
-                      details.line, files_[find_file(row)].name));
+    if (events_[index] == event && states_[index] == state && identifiers_[index].id_hash == details.id_hash &&
+        may_be_same_time(identifiers_[index].time, details.time)) {
+      return row;
     }
+  }
+  return std::nullopt;
+}
+
+void RecentEvents::check_is_not_in_overlap(const Event& event, const RowDetails& details) const {
+  if (const std::optional<std::uint64_t> row =
+          may_be_in_overlap_ ? find_in_earlier_files(event, details) : std::nullopt) {
+    throw InputError(
+        fmt::format("line {}: the row equals one of {}, but --duplicates skip skips only rows with an identifier; "
+                    "remove it if it repeats that row, and otherwise give it an identifier",
+                    details.line, files_[find_file(*row)].name));
+  }
+}
+
+// For a cancellation whose trade is in an earlier file, and may have been booked again after that cancellation.
+void RecentEvents::check_is_no_repeated_cancellation(const Event& event, const RowDetails& details) const {
+  if (const std::optional<std::uint64_t> row =
+          policy_ != DuplicatePolicy::kKeep ? find_in_earlier_files(event, details) : std::nullopt) {
+    throw InputError(fmt::format(
+        "line {}: the row may repeat the cancellation in line {} ({}), or cancel the trade that was booked "
+        "again; remove all rows that repeat that file or, if it is a second cancellation, remove it and its trade",
+        details.line, identifiers_[*row % kCapacity].line, files_[find_file(*row)].name));
   }
 }
 
@@ -334,19 +356,20 @@ void RecentEvents::skip_duplicate(std::uint64_t earlier_row, const RowDetails& d
 }
 
 // Exports that overlap repeat a cancelled trade along with its cancellation. That trade was not found to be a
-// duplicate, because a rebooking may reuse its identifier.
+// duplicate, because a rebooking may reuse its identifier. It is in the file of the repeated cancellation.
 void RecentEvents::remove_repeated_trade(std::uint64_t cancellation_row) {
   const Event& cancellation = events_[cancellation_row % kCapacity];
-  std::unordered_set<std::uint64_t> cancelled_keys;
+  std::unordered_map<std::uint64_t, RowTime> cancelled_times;  // By key.
   for (std::uint64_t row = row_count_ - get_max_distance(); row < row_count_; ++row) {
     const std::size_t index = row % kCapacity;
     if (!has_same_magnitudes(events_[index], cancellation) || identifiers_[index].key == 0) {
       continue;
     }
     if (row < cancellation_row && states_[index] == State::kCancelled) {
-      cancelled_keys.insert(identifiers_[index].key);
-    } else if (row > cancellation_row && states_[index] == State::kLive &&
-               cancelled_keys.contains(identifiers_[index].key)) {
+      cancelled_times[identifiers_[index].key] = identifiers_[index].time;
+    } else if (const auto entry = cancelled_times.find(identifiers_[index].key);
+               row > cancellation_row && row >= files_.back().first_row && states_[index] == State::kLive &&
+               entry != cancelled_times.end() && may_be_same_time(entry->second, identifiers_[index].time)) {
       states_[index] = State::kDuplicate;
       expected_cancellations_.erase(row);
       ++duplicate_count_;
@@ -363,6 +386,7 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
   Candidates others;                           // the other trades,
   std::optional<std::uint64_t> cancelled_row;  // and the earlier instance of this row.
   bool is_side_ambiguous = false;
+  bool is_linked = false;  // To a cancelled trade. A repetition of that trade would be among `identified`.
   for (std::uint64_t row = row_count_, first_row = row_count_ - get_max_distance(); row-- > first_row;) {
     const std::size_t index = row % kCapacity;
     const Event& other = events_[index];
@@ -377,6 +401,7 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
     const std::uint64_t id_hash = identifiers_.empty() ? 0 : identifiers_[index].id_hash;
     if (states_[index] != State::kLive) {
       const bool has_same_id = id_hash != 0 && (id_hash == details.id_hash || id_hash == trade_id_hash);
+      is_linked = is_linked || (has_same_id && states_[index] == State::kCancelled);
       cancelled_row = has_same_id && !cancelled_row ? row : cancelled_row;
       continue;
     }
@@ -394,7 +419,9 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
   }
   if (!identified.row && cancelled_row) {
     skip_duplicate(*cancelled_row, details, true);
-    remove_repeated_trade(*cancelled_row);
+    if (!is_linked) {
+      remove_repeated_trade(*cancelled_row);
+    }
     return {false, event, *cancelled_row < files_.back().first_row ? -1 : 0};
   }
   if (!identified.row) {
@@ -409,6 +436,9 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
         details.line));
   }
   const std::uint64_t trade_row = candidates.row.value_or(0);
+  if (identified.row && trade_row < files_.back().first_row) {
+    check_is_no_repeated_cancellation(event, details);
+  }
   const std::size_t index = trade_row % kCapacity;
   states_[index] = State::kCancelled;
   expected_cancellations_.erase(trade_row);

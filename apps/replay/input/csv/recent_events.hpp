@@ -25,6 +25,7 @@ enum class RowRole : std::uint8_t {
   kCancellation,          // Of a trade with the same book, price and quantity, which may have the opposite sign.
   kSidedCancellation,     // The same, but a trade with the opposite sign must have the same identifier.
   kSameSideCancellation,  // Of a trade with the same book, price and signed quantity.
+  kOmittedOrder,          // For OmittedOrderChecker only. It has no event.
 };
 
 // What a row says about its event.
@@ -37,6 +38,7 @@ struct RowDetails {
   bool is_id_unique = true;          // If false, only a row with the same values and time is a repetition.
   RowRole role = RowRole::kEvent;
   bool requires_same_id = false;  // A cancellation may only remove a trade with its identifier.
+  std::uint64_t value_hash = 0;   // Of the symbol, quantity and price, in a file with a status and a filter.
 };
 
 // What a row has done.
@@ -82,7 +84,7 @@ class RecentEvents {
   static constexpr std::size_t kCapacity = kMaxDistance + 2 * kBatchRowCount;
   static constexpr std::size_t kBlockRowCount = 4096;  // That are initialised at once.
 
-  enum class State : std::uint8_t { kLive, kDuplicate, kCancelled };  // A cancelling row is kCancelled too.
+  enum class State : std::uint8_t { kLive, kDuplicate, kCancelled, kCancellation };
   struct Identifier {
     std::uint64_t key = 0;  // 0 for none.
     std::uint64_t id_hash = 0;
@@ -114,6 +116,8 @@ class RecentEvents {
   void skip_duplicate(std::uint64_t earlier_row, const RowDetails& details, bool has_same_values);
   void remove_repeated_trade(std::uint64_t cancellation_row);
   [[nodiscard]] RowEffect cancel_trade(const Event& event, const RowDetails& details);
+  [[nodiscard]] std::optional<std::uint64_t> find_in_earlier_files(const Event& event, const RowDetails& details) const;
+  void check_is_no_repeated_cancellation(const Event& event, const RowDetails& details) const;
   void check_is_not_in_overlap(const Event& event, const RowDetails& details) const;
   void log_identifiers(EventRange rows);
   [[nodiscard]] std::size_t find_file(std::uint64_t row) const;
@@ -121,7 +125,8 @@ class RecentEvents {
   DuplicatePolicy policy_;
   EventSink sink_;
   std::vector<FileStart> files_;
-  bool may_be_in_overlap_ = false;  // With earlier files: this one has had no new identifier yet.
+  bool may_be_in_overlap_ =
+      false;  // With earlier files. A new identifier does not end it, since exports order their rows differently.
   std::map<std::uint64_t, std::uint64_t> expected_cancellations_;  // The line of each such row.
   IdentifierLog log_;
   bool has_ascending_ids_ = true;

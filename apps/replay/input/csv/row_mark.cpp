@@ -57,10 +57,13 @@ constexpr NamePattern kTermPhrases{
     "IMMEDIATEORCANCEL TILCANCEL TILLCANCEL CANCELSOTHER CANCELSTHEOTHER CANCELONDISCONNECT "
     "REVERSESPLIT REVERSESTOCKSPLIT REVERSEREPO RISKREVERSAL"};
 constexpr WordList kFlagWords{
-    "CANCEL* CXL REVERSAL REVERSED VOID VOIDED BUST BUSTED DELETED STORN* CORRECTION REJECTED"};
+    "CANCEL CANCELS CANCELLED CANCELED CANCELLATION* CANCELFLAG CANCELIND* CXL REVERSAL REVERSED VOID VOIDED BUST "
+    "BUSTED DELETED STORN* CORRECTION REJECTED"};
 constexpr WordList kPurchaseWords{"BUY BOUGHT BOT PURCHASE PURCHASED"};
 constexpr WordList kSaleWords{"SELL SOLD SLD SALE"};
 constexpr WordList kExecutionWords{"TRADE TRADES TRADED FILL FILLED EXEC EXECUTED EXECUTION NEW NEWT"};
+constexpr WordList kFillWords{"TRADE TRADES TRADED FILL FILLED EXEC EXECUTED EXECUTION"};
+constexpr WordList kOrderStageWords{"NEW ORDER EXPIR*"};
 constexpr WordList kOtherEventWords{"DIVIDEND* DIV SPLIT FINANCING INTEREST FEE FEES TAX DEPOSIT WITHDRAWAL TRANSFER"};
 constexpr WordList kTypeWords{
     "PARTIAL PARTIALLY FULL REGULAR NORMAL STANDARD WAY BLOCK CROSS AUCTION EXCH EXCHANGE BOOK FRAC FRACTIONAL OTC "
@@ -72,7 +75,7 @@ constexpr WordList kTypeWords{
     "SPOT "
     "STOCK STOCKS STK SHARE SHARES EQUITY EQUITIES COMMON ETF FUND BOND OPTION OPTIONS OPT CALL PUT FUTURE FUTURES FUT "
     "FX "
-    "FOREX CRYPTO CFD SWAP REVERSE TO OR AND ON AT IN OUT"};
+    "FOREX CRYPTO CFD SWAP REVERSE ROUND ODD MIXED LOT TO OR AND ON AT IN OUT"};
 
 }  // namespace
 
@@ -95,6 +98,11 @@ RowMark parse_row_mark(std::string_view text) {
   mark.is_partial = WordList{"PART PARTLY PARTIAL*"}.contains_any(words);
   mark.names_execution = mark.direction != 0 || kExecutionWords.contains_any(words);
   mark.names_other_event = !mark.names_execution && kOtherEventWords.contains_any(words);
+  if (kFillWords.contains_any(words)) {
+    mark.stage = OrderStage::kExecution;
+  } else if (kOrderStageWords.contains_any(words) || equals_ignoring_case(text, "open")) {
+    mark.stage = OrderStage::kOrder;
+  }
   const auto has_only_words_of = [&](const auto&... lists) {
     return std::ranges::all_of(words, [&](const std::string& word) {
       return kExecutionWords.contains_word(word) || kPurchaseWords.contains_word(word) ||
@@ -110,12 +118,23 @@ RowMark parse_row_mark(std::string_view text) {
 }
 
 std::string_view find_leading_mark(std::string_view text) {
-  constexpr std::array<std::string_view, 10> kMarks{"CANCEL",     "CANCELLED", "CANCELED", "CANCELLATION", "CORRECTED",
-                                                    "CORRECTION", "REVERSAL",  "REVERSED", "VOIDED",       "STORNO"};
-  const std::string_view word(text.begin(), std::ranges::find_if_not(text, is_letter));
-  const bool is_mark =
-      std::ranges::any_of(kMarks, [&](std::string_view mark) { return equals_ignoring_case(word, mark); });
-  return is_mark && !kTermPhrases.matches_name(text) ? word : "";
+  constexpr auto kMarks =
+      std::to_array<std::string_view>({"CANCEL", "CANCELLED", "CANCELED", "CANCELLATION", "CORRECTED", "CORRECTION",
+                                       "REVERSAL", "REVERSED", "VOIDED", "STORNO", "REJECTED", "BUSTED"});
+  constexpr auto kSubjectWords = std::to_array<std::string_view>(
+      {"THE", "THIS", "TRADE", "ORDER", "FILL", "EXECUTION", "TRANSACTION", "IS", "WAS", "HAS", "BEEN"});
+  for (std::string_view rest = text; !rest.empty();) {
+    const std::string_view word(rest.begin(), std::ranges::find_if_not(rest, is_letter));
+    const auto is_word = [&](std::string_view entry) { return equals_ignoring_case(word, entry); };
+    if (std::ranges::any_of(kMarks, is_word)) {
+      return kTermPhrases.matches_name(text) ? "" : word;
+    }
+    if (std::ranges::none_of(kSubjectWords, is_word)) {
+      break;
+    }
+    rest = {std::ranges::find_if(rest.substr(word.size()), is_letter), rest.end()};
+  }
+  return "";
 }
 
 RowChange find_flag_change(std::string_view column_name) {

@@ -21,6 +21,9 @@ enum class RowStatus : std::uint8_t {
 // What a row with a word such as "cancel" or "reversal" withdraws or replaces.
 enum class RowChange : std::uint8_t { kNone, kOrderOrTrade, kTrade };
 
+// Whether a type reports a step of an order, such as "New" or "Expired", or its execution.
+enum class OrderStage : std::uint8_t { kUnspecified, kOrder, kExecution };
+
 struct RowMark {
   RowStatus status = RowStatus::kUnknown;
   DetailLevel level = DetailLevel::kExecution;
@@ -31,11 +34,12 @@ struct RowMark {
   bool names_other_event = false;
   bool is_partial = false;  // The order has executions, whatever else it says.
   int direction = 0;        // 1 for a purchase, -1 for a sale.
+  OrderStage stage = OrderStage::kUnspecified;
 };
 
 [[nodiscard]] RowMark parse_row_mark(std::string_view text);
 
-// The first word of a remark such as "Cancel: bought 5 ACME", if it is a mark. Otherwise empty.
+// The mark that begins a remark such as "Cancel: bought 5 ACME" or "The order was rejected". Otherwise empty.
 [[nodiscard]] std::string_view find_leading_mark(std::string_view text);
 
 // For a column such as "Cancelled" or "Is reversal", the change that a value in it means. Otherwise kNone.

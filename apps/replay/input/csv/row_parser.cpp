@@ -34,6 +34,15 @@ std::uint64_t hash_identifier(std::string_view text) {
   return std::max<std::uint64_t>(hash_bytes(std::as_bytes(std::span(text))), 1);
 }
 
+// An omitted row must not add a book or settle a convention, so this takes the text of the fields.
+std::uint64_t hash_values(const CsvRow& row, const CsvColumns& columns) {
+  const auto get_text = [&](Column column) { return get_field(row, columns.fields[column]); };
+  return hash_object(
+             std::array{estimate_magnitude(get_text(kQuantityColumn)), estimate_magnitude(get_text(kPriceColumn))},
+             hash_bytes(std::as_bytes(std::span(get_text(kSymbolColumn))))) |
+         1U;
+}
+
 // A spreadsheet labels its subtotals as in "ACME Total".
 bool is_subtotal_label(std::string_view symbol) {
   const std::string_view last_word = symbol.substr(symbol.rfind(' ') + 1);
@@ -69,8 +78,12 @@ std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& sy
     return std::nullopt;
   }
   shape_.check_field_count(row);
-  if (selector_.is_filtered(row)) {
+  if (const FilterResult result = selector_.apply_filters(row); result != FilterResult::kKept) {
     ++filtered_row_count_;
+    if (result == FilterResult::kCancelledOrder) {
+      return ParsedRow{{},
+                       {.line = row.line, .role = RowRole::kOmittedOrder, .value_hash = hash_values(row, columns_)}};
+    }
     return std::nullopt;
   }
   const RowMeaning meaning = selector_.classify_row(row);
@@ -94,6 +107,9 @@ std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& sy
   parsed.details.is_id_unique = columns_.is_id_unique;
   parsed.details.requires_same_id = meaning == RowMeaning::kCancelledStatus;
   parsed.details.line = row.line;
+  if (is_trade && !columns_.filters.empty() && !columns_.status_fields.empty()) {
+    parsed.details.value_hash = hash_values(row, columns_);
+  }
   return parsed;
 }
 
@@ -167,7 +183,7 @@ bool RowParser::skip_footer(const CsvRow& row) {
     return false;
   }
   // A filter can remove a section and its title, if their rows have as many fields as the header.
-  if (row.fields.size() >= columns_.names.size() && selector_.is_filtered(row)) {
+  if (row.fields.size() >= columns_.names.size() && selector_.apply_filters(row) != FilterResult::kKept) {
     return shape_.get_footer_line() != 0;
   }
   return shape_.skip_footer(row, shape_.is_text_row(row) && read_side(row) == nullptr &&
@@ -336,12 +352,17 @@ RowTime RowParser::read_time(const CsvRow& row) const {
   std::string_view time_text = get_field(row, columns_.time_field);
   std::string zoned_text;
   std::string_view& clock_text = time_text.empty() ? date_text : time_text;
+  std::optional<RowTime> time = parse_row_time(date_text, time_text);
+  // A zone in the time itself takes precedence, since the column may have that of the exchange.
   if (const std::string_view zone = get_field(row, columns_.zone_field);
-      !zone.empty() && clock_text.find(':') != std::string_view::npos) {
+      !zone.empty() && clock_text.find(':') != std::string_view::npos && time && time->zone == RowTime::Zone::kAbsent) {
     zoned_text = fmt::format("{} {}{}", clock_text, is_digit(zone.front()) ? "+" : "", zone);
     clock_text = zoned_text;
+    time = parse_row_time(date_text, time_text);
+    if (time && time->zone == RowTime::Zone::kOffset) {
+      time->zone = RowTime::Zone::kName;
+    }
   }
-  const std::optional<RowTime> time = parse_row_time(date_text, time_text);
   if (!time && row_order_ == RowOrder::kFile) {
     // It still tells a repeated row from another trade.
     const std::string text = fmt::format("{} {}", date_text, time_text);

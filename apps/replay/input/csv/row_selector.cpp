@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "replay/input/csv/book_reader.hpp"
 #include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/side.hpp"
 
@@ -54,6 +55,8 @@ RowSelector::RowSelector(const CsvColumns& columns) : columns_(columns) {
     const bool is_selected = filter != columns.filters.end() && !filter->included_values.empty();
     mark_columns_.push_back({field, kind, is_selected, std::ranges::count(columns.row_type_fields, field) > 0,
                              kind == ColumnKind::kRemark ? find_flag_change(columns.names[field]) : RowChange::kNone});
+    mark_columns_.back().is_description =
+        kind == ColumnKind::kRemark && NamePattern{"", "DESC"}.matches_name(columns.names[field]);
     has_selected_message_types_ = has_selected_message_types_ || (is_selected && kind == ColumnKind::kMessageType);
   };
   for (const std::size_t field : columns.type_fields) {
@@ -78,6 +81,11 @@ RowMark RowSelector::parse_mark(std::string_view text, const MarkColumn& column)
   }
   if (column.kind == ColumnKind::kType && looks_like_number(text) && kTransactionCodeNames.matches_name(name)) {
     return parse_row_mark(has_nonzero_digit(text) ? "Trade Correct" : "New");
+  }
+  // A trade stands although its settlement has failed.
+  if (column.kind == ColumnKind::kRemark && equals_ignoring_case(text, "failed") &&
+      NamePattern{"", "SETTL"}.matches_name(name)) {
+    return {};
   }
   RowMark mark = parse_row_mark(text);
   if (column.kind == ColumnKind::kRemark && !column.is_row_type && !mark.is_only_change) {
@@ -110,35 +118,54 @@ RowMark RowSelector::read_mark(const CsvRow& row, MarkColumn& column) const {
 // A row that is omitted for its value in such a field cannot cancel a row that is kept.
 bool RowSelector::identifies_book(const CsvRow& row, std::size_t field) const {
   const auto is_among = [&](const std::vector<std::size_t>& fields) { return std::ranges::count(fields, field) > 0; };
-  return !get_field(row, field).empty() &&
-         (field == columns_.fields[kSymbolColumn] || field == columns_.account_field ||
-          is_among(columns_.extra_symbol_fields) || is_among(columns_.owner_fields) ||
-          is_among(columns_.currency_fields) || is_among(columns_.contract_fields));
+  const std::string_view value = get_field(row, field);
+  if (is_among(columns_.extra_symbol_fields) || is_among(columns_.contract_fields)) {
+    return !is_placeholder(columns_.names[field], value);
+  }
+  return !value.empty() && (field == columns_.fields[kSymbolColumn] || field == columns_.account_field ||
+                            is_among(columns_.owner_fields) || is_among(columns_.currency_fields));
 }
 
-bool RowSelector::is_filtered(const CsvRow& row) {
+FilterResult RowSelector::apply_filters(const CsvRow& row) {
   std::size_t omitting_field = kNoField;
+  bool has_omitted_value = false;
   for (const FieldFilter& filter : columns_.filters) {
     const auto is_equal = [text = get_field(row, filter.field)](std::string_view value) {
       return text.empty() ? is_empty_field(value) : equals_ignoring_case(text, value);
     };
     if (std::ranges::any_of(filter.excluded_values, is_equal)) {
-      return true;
+      return FilterResult::kOmitted;
     }
     if (!filter.included_values.empty() && std::ranges::none_of(filter.included_values, is_equal)) {
       if (identifies_book(row, filter.field)) {
-        return true;
+        return FilterResult::kOmitted;
       }
+      has_omitted_value = has_omitted_value || !get_field(row, filter.field).empty();
       // Another filter that omits the row shows that its execution is not meant to count.
       if (omitting_field == kNoField || std::ranges::count(columns_.status_fields, filter.field) == 0) {
         omitting_field = filter.field;
       }
     }
   }
-  if (omitting_field != kNoField) {
-    check_may_be_omitted(row, omitting_field);
+  if (omitting_field == kNoField) {
+    return FilterResult::kKept;
   }
-  return omitting_field != kNoField;
+  const std::string_view side_text = get_field(row, columns_.fields[kSideColumn]);
+  if (const Side* const side = has_omitted_value ? nullptr : find_side(side_text, columns_.side_values);
+      side != nullptr && side->kind != EventKind::kTrade) {
+    throw_row_error(
+        row,
+        "column {0} is empty, so --where omits this {1}; add --where {2} to keep such rows, or --where-not {2} "
+        "if they belong to none of the selected books",
+        quote_value(columns_.names[omitting_field]), quote_value(side_text),
+        quote_filter(columns_.names[omitting_field], ""));
+  }
+  check_may_be_omitted(row, omitting_field);
+  const bool is_cancelled = columns_.quantity_kind == QuantityKind::kUnspecified && has_quantity(row, columns_) &&
+                            std::ranges::any_of(mark_columns_, [&](MarkColumn& column) {
+                              return column.is_status() && read_mark(row, column).change == RowChange::kOrderOrTrade;
+                            });
+  return is_cancelled ? FilterResult::kCancelledOrder : FilterResult::kOmitted;
 }
 
 void RowSelector::check_may_be_omitted(const CsvRow& row, std::size_t filter_field) {
@@ -166,7 +193,7 @@ void RowSelector::check_may_be_omitted(const CsvRow& row, std::size_t filter_fie
           "status of a fill, or remove it if a later row of its order includes them",
           describe_field(row, columns_, column.field));
     }
-    // The state of a row without an identifier is taken to be that of an order.
+    // The state of a row without an identifier is that of an order, unless OmittedOrderChecker finds an equal trade.
     const bool may_change_trade =
         mark.change == RowChange::kOrderOrTrade && has_quantity(row, columns_) &&
         (is_final ? may_be_void_trade(row, columns_, column.field, mark.status)
@@ -258,14 +285,50 @@ void RowSelector::throw_unknown_execution(const CsvRow& row, std::size_t field, 
 
 void RowSelector::check_event(const CsvRow& row, const Event& event, SymbolTable& symbols) {
   for (MarkColumn& column : mark_columns_) {
-    if (event.kind == EventKind::kTrade) {
+    if (event.kind == EventKind::kTrade && !(column.is_description && is_company_name(row, event, column, symbols))) {
       check_detail_level(row, column);
     }
     if (column.kind == ColumnKind::kType || column.is_row_type) {
       const RowMark mark = read_mark(row, column);
       check_side_of_type(row, event, column, mark);
       check_unknown_type(row, event, column, mark, symbols);
+      check_order_stage(row, event, column, mark);
     }
+  }
+}
+
+// "Total" names a company if it describes every trade of its book, and a subtotal otherwise.
+bool RowSelector::is_company_name(const CsvRow& row, const Event& event, const MarkColumn& column,
+                                  SymbolTable& symbols) const {
+  const bool is_total = equals_ignoring_case(get_field(row, column.field), "total");
+  const std::string& name = columns_.names[column.field];
+  if (symbols.record_property(event.book, BookProperty::kType, name, is_total ? "total" : "-")) {
+    throw_row_error(
+        row,
+        "column {0} is \"Total\" in only some trades of the book, so the file may list its trades at two levels of "
+        "detail; remove the rows of subtotals, or pass --ignore-column {0} if it is the name of a company",
+        quote_value(name));
+  }
+  return is_total && !is_total_label(get_field(row, columns_.fields[kSymbolColumn]));
+}
+
+// A log of orders has a row for the order, and further rows for its executions. An option expires at price 0.
+void RowSelector::check_order_stage(const CsvRow& row, const Event& event, MarkColumn& column,
+                                    const RowMark& mark) const {
+  if (column.is_selected || event.kind != EventKind::kTrade || event.price == 0) {
+    return;
+  }
+  column.has_execution_stage = column.has_execution_stage || mark.stage == OrderStage::kExecution;
+  if (mark.stage == OrderStage::kOrder && column.order_stage_value.empty()) {
+    column.order_stage_value = get_field(row, column.field);
+  }
+  if (column.has_execution_stage && !column.order_stage_value.empty()) {
+    const std::string& name = columns_.names[column.field];
+    throw_row_error(
+        row,
+        "column {} is {} in some rows and names an execution in others, so the file may list orders beside "
+        "their executions; select every value that means an execution of the row's quantity with --where {}",
+        quote_value(name), quote_value(column.order_stage_value), quote_filter(name, "VALUE"));
   }
 }
 
@@ -331,8 +394,12 @@ void RowSelector::check_detail_level(const CsvRow& row, MarkColumn& column) cons
 }
 
 std::size_t RowSelector::get_revision() const noexcept {
-  return std::ranges::count_if(mark_columns_,
-                               [](const MarkColumn& column) { return column.first_level_value.has_value(); });
+  std::size_t revision = 0;
+  for (const MarkColumn& column : mark_columns_) {
+    revision += (column.first_level_value ? 1 : 0) + (column.has_execution_stage ? 1 : 0) +
+                (column.order_stage_value.empty() ? 0 : 1);
+  }
+  return revision;
 }
 
 }  // namespace rankscan::replay

@@ -24,13 +24,19 @@ enum class RowMeaning : std::uint8_t {
   kUnexecutedOrder,  // Its executed quantity is 0.
 };
 
+enum class FilterResult : std::uint8_t {
+  kKept,
+  kOmitted,
+  kCancelledOrder,  // Omitted, but it may as well cancel an equal trade.
+};
+
 class RowSelector {
  public:
   // `columns` outlives the selector.
   explicit RowSelector(const CsvColumns& columns);
 
   // Fails if --where omits a row that may change a book of the other rows.
-  [[nodiscard]] bool is_filtered(const CsvRow& row);
+  [[nodiscard]] FilterResult apply_filters(const CsvRow& row);
   // Fails if the columns leave open what the row has executed.
   [[nodiscard]] RowMeaning classify_row(const CsvRow& row);
   // Fails unless the types and the level of detail of `row` show that it is an event of its own.
@@ -54,6 +60,9 @@ class RowSelector {
     RowChange flag_change = RowChange::kNone;
     std::optional<std::string> first_level_value;  // Of the first trade. Empty for an execution.
     std::vector<std::pair<std::string, RowMark>> cached_marks;
+    bool is_description = false;
+    bool has_execution_stage = false;
+    std::string order_stage_value;  // Of the first row with OrderStage::kOrder.
 
     [[nodiscard]] bool is_status() const noexcept { return kind <= ColumnKind::kMessageType; }
   };
@@ -65,6 +74,9 @@ class RowSelector {
   void check_side_of_type(const CsvRow& row, const Event& event, const MarkColumn& column, const RowMark& mark) const;
   void check_unknown_type(const CsvRow& row, const Event& event, const MarkColumn& column, const RowMark& mark,
                           SymbolTable& symbols) const;
+  [[nodiscard]] bool is_company_name(const CsvRow& row, const Event& event, const MarkColumn& column,
+                                     SymbolTable& symbols) const;
+  void check_order_stage(const CsvRow& row, const Event& event, MarkColumn& column, const RowMark& mark) const;
   void check_detail_level(const CsvRow& row, MarkColumn& column) const;
   [[noreturn]] void throw_unknown_execution(const CsvRow& row, std::size_t field, RowStatus status) const;
 

@@ -15,6 +15,7 @@ namespace rankscan::replay {
 namespace {
 
 using Scale = RowTime::Scale;
+using Zone = RowTime::Zone;
 
 constexpr std::array<std::string_view, 12> kMonthNames{"JAN", "FEB", "MAR", "APR", "MAY", "JUN",
                                                        "JUL", "AUG", "SEP", "OCT", "NOV", "DEC"};
@@ -137,7 +138,8 @@ class TimeScanner {
 
   void scan_minutes_and_seconds(char separator) {
     seconds_ = static_cast<double>(take_number().value) * 60;
-    seconds_ += take_separator(separator) ? static_cast<double>(take_number().value) : 0;
+    has_seconds_ = take_separator(separator);
+    seconds_ += has_seconds_ ? static_cast<double>(take_number().value) : 0;
     if (take_separator('.') || take_separator(',') || take_separator(':')) {
       for (double unit = 0.1; !text_.empty() && is_digit(text_.front()); text_.remove_prefix(1)) {
         seconds_ += unit * (text_.front() - '0');
@@ -167,6 +169,7 @@ class TimeScanner {
 
   void set_compact_clock(std::uint64_t value) {  // HHMMSS
     has_clock_ = true;
+    has_seconds_ = true;
     hour_ = value / 10'000;
     const std::uint64_t seconds = value / 100 % 100 * 60 + value % 100;
     seconds_ = static_cast<double>(seconds);
@@ -184,6 +187,7 @@ class TimeScanner {
     } else if (part_count_ == 0 && digit_count >= 6) {
       return split_compact_date(value, digit_count);
     } else if (part_count_ < parts_.size()) {
+      word_hash_ = part_count_ == 0 && !has_clock_ ? 0 : word_hash_;  // A word before the date is a weekday.
       parts_[part_count_++] = value;
       has_dots_ = has_dots_ || text_.starts_with('.');
       take_separator('-');  // It is no zone offset, even after a time of day.
@@ -214,9 +218,14 @@ class TimeScanner {
 
   [[nodiscard]] std::optional<RowTime> combine_parts() const {
     const std::uint64_t hour = is_afternoon_ ? hour_ % 12 + (*is_afternoon_ ? 12 : 0) : hour_;
-    const double clock_seconds =
-        has_clock_ ? static_cast<double>(hour) * 3600 + seconds_ - offset_seconds_.value_or(zone_hours_ * 3600) : 0;
+    const double zone_seconds = has_clock_ ? offset_seconds_.value_or(zone_hours_.value_or(0) * 3600) : 0;
+    const double clock_seconds = has_clock_ ? static_cast<double>(hour) * 3600 + seconds_ - zone_seconds : 0;
     RowTime time = make_time(clock_seconds, Scale::kTimeOfDay);
+    time.zone_minutes = static_cast<std::int16_t>(std::clamp(zone_seconds, -kSecondsPerDay, kSecondsPerDay) / 60);
+    if (has_clock_ && (offset_seconds_ || zone_hours_)) {
+      time.zone = offset_seconds_ ? Zone::kOffset : Zone::kName;
+    }
+    time.has_seconds = has_seconds_;
     time.word_hash = has_clock_ && !offset_seconds_ ? word_hash_ : 0;
     if (has_clock_ && (part_count_ == 0 || (!is_date_ && is_base_date()))) {
       return time;
@@ -238,11 +247,12 @@ class TimeScanner {
   std::uint64_t month_ = 0;  // From 1, if it is written as a name.
   bool has_dots_ = false;    // As in 01.02.2024, which has the day first.
   bool has_clock_ = false;
+  bool has_seconds_ = false;
   std::uint64_t hour_ = 0;
   double seconds_ = 0;  // After the hour.
   std::optional<bool> is_afternoon_;
   std::optional<double> offset_seconds_;  // It takes precedence over the name of a zone.
-  int zone_hours_ = 0;
+  std::optional<int> zone_hours_;
   std::uint16_t word_hash_ = 0;
 };
 
@@ -283,11 +293,15 @@ std::optional<RowTime> convert_to_calendar(const RowTime& time) {
   constexpr double kDayNumberOf1970 = 25'569;
   const double number = time.values[0];
   if (const double unit = find_unix_unit(time); unit != 0) {
-    return make_time(number / unit, Scale::kCalendar);
+    RowTime utc_time = make_time(number / unit, Scale::kCalendar);
+    utc_time.zone = Zone::kOffset;
+    return utc_time;
   }
   if (is_day_number(time)) {
     RowTime date = make_time((number - kDayNumberOf1970) * kSecondsPerDay, Scale::kCalendar);
-    date.is_whole_day = number == std::floor(number);
+    date.is_whole_day = number == std::floor(number) && time.zone_minutes == 0;
+    date.zone = time.zone;
+    date.zone_minutes = time.zone_minutes;
     return date;
   }
   return time.scale == Scale::kCalendar ? std::optional(time) : std::nullopt;
@@ -299,7 +313,30 @@ double get_value(const RowTime& time, std::size_t order) {
   return std::isnan(time.values[order]) && valid != time.values.end() ? *valid : time.values[order];
 }
 
+// A date is that of the local day of `other`, and a file of version 3 has the local time of a named zone.
+bool is_local_time_of(const RowTime& time, const RowTime& other) {
+  return time.is_whole_day ||
+         (is_day_number(time) && time.zone_minutes == 0 && time.values[0] == std::floor(time.values[0])) ||
+         (time.zone == Zone::kUnrecorded && time.scale != Scale::kNumber && other.zone == Zone::kName);
+}
+
+double get_aligned_distance(const RowTime& left, const RowTime& right) {
+  double distance = std::numeric_limits<double>::infinity();
+  for (std::size_t order = 0; order < kDateOrderCount; ++order) {
+    distance = std::fmin(distance, std::abs(get_value(left, order) - get_value(right, order)));
+  }
+  return distance;
+}
+
 }  // namespace
+
+RowTime convert_to_local_time(RowTime time) {
+  for (double& value : time.values) {
+    value += time.zone_minutes * 60 / (time.scale == Scale::kNumber ? kSecondsPerDay : 1);
+  }
+  time.zone_minutes = 0;
+  return time;
+}
 
 std::optional<RowTime> parse_row_time(std::string_view date_text, std::string_view time_text) {
   const std::optional<RowTime> time = parse_time_field(time_text, false);
@@ -322,12 +359,20 @@ std::optional<RowTime> parse_row_time(std::string_view date_text, std::string_vi
   }
   date->is_whole_day = false;
   date->word_hash = time->word_hash;
+  date->zone = time->zone;
+  date->zone_minutes = time->zone_minutes;
+  date->has_seconds = time->has_seconds;
   return date;
 }
 
 bool has_own_date(const RowTime& time) { return time.scale == Scale::kCalendar || find_unix_unit(time) != 0; }
 
 bool convert_to_same_scale(RowTime& left, RowTime& right) {
+  if (right.zone_minutes != 0 && is_local_time_of(left, right)) {
+    right = convert_to_local_time(right);
+  } else if (left.zone_minutes != 0 && is_local_time_of(right, left)) {
+    left = convert_to_local_time(left);
+  }
   if (left.scale == right.scale && (left.scale != Scale::kNumber || find_unix_unit(left) == find_unix_unit(right))) {
     return true;
   }
@@ -341,13 +386,13 @@ bool convert_to_same_scale(RowTime& left, RowTime& right) {
 }
 
 double get_least_distance(RowTime left, RowTime right) {
-  double distance = std::numeric_limits<double>::infinity();
-  if (convert_to_same_scale(left, right)) {
-    for (std::size_t order = 0; order < kDateOrderCount; ++order) {
-      distance = std::fmin(distance, std::abs(get_value(left, order) - get_value(right, order)));
-    }
+  if (!convert_to_same_scale(left, right)) {
+    return std::numeric_limits<double>::infinity();
   }
-  return distance;
+  const double distance = get_aligned_distance(left, right);
+  return (left.zone == Zone::kAbsent) == (right.zone == Zone::kAbsent)
+             ? distance
+             : std::fmin(distance, get_aligned_distance(convert_to_local_time(left), convert_to_local_time(right)));
 }
 
 bool is_same_time(const RowTime& left, const RowTime& right) {
@@ -359,7 +404,8 @@ bool may_be_same_time(const RowTime& left, const RowTime& right) {
   const double distance = get_least_distance(left, right);
   const auto is_truncation_of = [&](const RowTime& time, const RowTime& other) {
     if (time.is_whole_day) {
-      return !other.is_whole_day && distance < kSecondsPerDay && std::abs(distance - split_time(other).rest) < 1;
+      return !other.is_whole_day && distance < kSecondsPerDay &&
+             std::abs(distance - split_time(convert_to_local_time(other)).rest) < 1;
     }
     return time.scale != Scale::kNumber && distance < (std::fmod(split_time(time).rest, 60) == 0 ? 60 : 0);
   };
@@ -368,13 +414,14 @@ bool may_be_same_time(const RowTime& left, const RowTime& right) {
 }
 
 SplitTime split_time(const RowTime& time) {
-  const std::optional<RowTime> date = has_own_date(time) ? convert_to_calendar(time) : std::nullopt;
+  const std::optional<RowTime> date = convert_to_calendar(time);
   if (!date) {
     return {0, time.values[0]};
   }
   const double value = get_value(*date, kMonthFirst);
   const double day = std::floor(value / kSecondsPerDay);
-  return {static_cast<std::int64_t>(day), std::round((value - day * kSecondsPerDay) * 1000) / 1000};
+  const double local_day = std::floor(get_value(convert_to_local_time(*date), kMonthFirst) / kSecondsPerDay);
+  return {static_cast<std::int64_t>(local_day), std::round((value - day * kSecondsPerDay) * 1000) / 1000};
 }
 
 }  // namespace rankscan::replay

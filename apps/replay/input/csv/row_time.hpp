@@ -17,17 +17,19 @@ inline constexpr double kSecondsPerDay = 86'400;
 
 // Whether `time` is a date or a Unix timestamp, and so needs no column of dates.
 [[nodiscard]] bool has_own_date(const RowTime& time);
-// Converts Unix timestamps of any unit and a spreadsheet's day numbers to seconds, where the two times need that to be
-// compared. Returns false if they cannot be compared.
+// The time as it was written, without the offset of its zone.
+[[nodiscard]] RowTime convert_to_local_time(RowTime time);
+// Converts Unix timestamps of any unit and a spreadsheet's day numbers to seconds, and a time with a zone to local
+// time, where the two times need that to be compared. Returns false if they cannot be compared.
 [[nodiscard]] bool convert_to_same_scale(RowTime& left, RowTime& right);
-// Under the reading of their dates that brings them closest. Infinite if they cannot be compared.
+// Under the reading of their dates and of an absent zone that brings them closest. Infinite if they cannot be compared.
 [[nodiscard]] double get_least_distance(RowTime left, RowTime right);
 // Whether both are absent, or one time in any two notations.
 [[nodiscard]] bool is_same_time(const RowTime& left, const RowTime& right);
 // Whether one may be a copy of the other that has lost its seconds, its time of day or everything.
 [[nodiscard]] bool may_be_same_time(const RowTime& left, const RowTime& right);
 
-// Equal for two notations of a time, unless their dates are ambiguous. `day` is 0 for a time without a date.
+// `day` is the local day, or 0 for a time without a date. `rest` is equal for two notations of a time.
 struct SplitTime {
   std::int64_t day = 0;
   double rest = 0;

@@ -1,6 +1,7 @@
 #include "replay/input/csv/table_shape.hpp"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 
 #include "replay/input/csv/number_reader.hpp"
@@ -41,12 +42,20 @@ bool has_event_values(const CsvRow& row) {
 
 bool is_event_text(std::string_view line) {
   constexpr int kMaxWordCount = 12;  // A disclaimer has more.
+  // In lower case, since symbols are not. A sentence with one of them states a rule, and not an event.
+  constexpr auto kRuleWords = std::to_array<std::string_view>({"are", "must", "subject", "cannot"});
+  std::array<bool, 2> has_total_label{};  // "bought" and "sold". Two trades have four numbers.
   int word_count = 0;
   int number_count = 0;
   int required_number_count = 0;  // Until a side is found.
   while (!line.empty()) {
     const std::string_view word = line.substr(0, line.find_first_of(",;\t| \""));
     line.remove_prefix(std::min(word.size() + 1, line.size()));
+    if (std::ranges::count(kRuleWords, word) > 0) {
+      return false;
+    }
+    has_total_label[0] = has_total_label[0] || equals_ignoring_case(word, "bought");
+    has_total_label[1] = has_total_label[1] || equals_ignoring_case(word, "sold");
     word_count += std::ranges::any_of(word, is_letter) ? 1 : 0;
     number_count += estimate_magnitude(word) != 0 ? 1 : 0;
     if (const Side* const side = find_side(word, {})) {
@@ -54,6 +63,7 @@ bool is_event_text(std::string_view line) {
       required_number_count = side->kind != EventKind::kTrade && word_count == 2 && number_count == 0 ? 1 : 2;
     }
   }
+  required_number_count = has_total_label[0] && has_total_label[1] ? 4 : required_number_count;
   return required_number_count > 0 && number_count >= required_number_count &&
          word_count <= (required_number_count == 1 ? 2 : kMaxWordCount);
 }

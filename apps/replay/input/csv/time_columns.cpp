@@ -35,9 +35,11 @@ bool has_several_values(std::span<const CsvFields> sample_rows, std::size_t fiel
 std::size_t select_time_field(const CsvFields& names, std::span<const CsvFields> sample_rows,
                               std::span<const std::size_t> candidates) {
   const auto best = std::ranges::max_element(candidates, {}, [&](std::size_t field) {
+    const bool has_value = std::ranges::any_of(sample_rows, [&](const CsvFields& row) { return !row[field].empty(); });
     const TimeRank rank = get_time_rank(names[field]);
-    return std::tuple(rank == TimeRank::kExecution, rank != TimeRank::kReport, has_several_values(sample_rows, field),
-                      rank);
+    // Any one-day file has a constant date, so the values only decide between names of equal rank.
+    return std::tuple(rank == TimeRank::kExecution, rank != TimeRank::kReport, has_value, rank,
+                      has_several_values(sample_rows, field));
   });
   return best == candidates.end() ? kNoField : *best;
 }
@@ -49,9 +51,9 @@ bool hides_date(const CsvFields& names, std::span<const CsvFields> sample_rows, 
   }
   const TimeRank time_rank = get_time_rank(names[time_field]);
   const TimeRank date_rank = get_time_rank(names[date_field]);
-  const bool is_report_time =
-      (time_rank == TimeRank::kReport && date_rank != TimeRank::kReport) ||
-      (!has_several_values(sample_rows, time_field) && has_several_values(sample_rows, date_field));
+  const bool is_report_time = (time_rank == TimeRank::kReport && date_rank != TimeRank::kReport) ||
+                              (date_rank >= time_rank && !has_several_values(sample_rows, time_field) &&
+                               has_several_values(sample_rows, date_field));
   return std::ranges::any_of(sample_rows, [&](const CsvFields& row) {
     const std::optional<RowTime> time = parse_row_time({}, row[time_field]);
     const std::optional<RowTime> date = parse_row_time(row[date_field], {});

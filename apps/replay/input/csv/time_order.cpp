@@ -28,6 +28,16 @@ bool is_earlier(const RowTime& left, const RowTime& right, std::size_t order) {
                            : left.values[order] < right.values[order];
 }
 
+// A time without a zone may be in UTC, or in the named zone of the other.
+bool depends_on_absent_zone(const RowTime& first, const RowTime& second) {
+  using Zone = RowTime::Zone;
+  return std::min(first.zone, second.zone) == Zone::kAbsent && std::max(first.zone, second.zone) == Zone::kName &&
+         std::ranges::any_of(std::array{kDayFirst, kMonthFirst, kYearFirst}, [&](DateOrder order) {
+           return is_earlier(second, first, order) !=
+                  is_earlier(convert_to_local_time(second), convert_to_local_time(first), order);
+         });
+}
+
 }  // namespace
 
 void TimeOrderChecker::begin_file(std::string file_name, std::string column_names) {
@@ -74,15 +84,15 @@ void TimeOrderChecker::compare_times(const LatestRow& previous, RowTime time, st
   RowTime previous_time = previous.time;
   const bool has_other_words = time.word_hash != previous_time.word_hash && line != 0 && previous.location.line != 0 &&
                                !time.is_whole_day && !previous_time.is_whole_day;
-  if (!convert_to_same_scale(previous_time, time) ||
+  const RowTime& applied_first = is_reversed() ? time : previous_time;
+  const RowTime& applied_second = is_reversed() ? previous_time : time;
+  if (!convert_to_same_scale(previous_time, time) || depends_on_absent_zone(applied_first, applied_second) ||
       (has_other_words && get_least_distance(previous_time, time) < kMaxZoneSeconds)) {
     throw InputError(fmt::format(
         "{} has another form or zone than {} of the same book, so their order cannot be checked; write both as in "
         "2024-05-31T16:00:00Z, or pass --row-order file if the rows are in order and no file overlaps another",
         describe_subject(line), describe_location(previous.location)));
   }
-  const RowTime& applied_first = is_reversed() ? time : previous_time;
-  const RowTime& applied_second = is_reversed() ? previous_time : time;
   for (std::size_t order = 0; order < kDateOrderCount; ++order) {
     Reading& reading = readings_[order];
     const bool is_same_file = previous.location.file_index + 1 == file_names_.size();

@@ -88,7 +88,10 @@ void classify_mark_column(CsvColumns& columns, const UnusedColumn& column) {
     return parse_row_mark(value).status == RowStatus::kExecuted && !NamePattern{"TRADE FILL"}.matches_name(value) &&
            std::ranges::any_of(value, is_letter);
   };
-  const bool is_proper_name = kProperNames.matches_name(column.name);
+  // "Cancelled by broker" is a flag, and "Reversal signal" is not.
+  const bool is_proper_name =
+      kProperNames.matches_name(column.name) && (find_flag_change(column.name) == RowChange::kNone ||
+                                                 NamePattern{"", "STRATEGY SIGNAL"}.matches_name(column.name));
   const bool has_unknown_role = !is_proper_name && !kDescriptiveNames.matches_name(column.name) &&
                                 find_flag_change(column.name) == RowChange::kNone;
   if (kStatusNames.matches_name(column.name) ||

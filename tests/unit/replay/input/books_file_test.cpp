@@ -62,6 +62,7 @@ TEST(BooksFileTest, AColumnThatMarksAPositionAsShortIsRefused) {
                 throws_input_error("so the position may be short"));
   }
   EXPECT_EQ(parse_books("symbol,position,cash,fees,Side\nA,7,0,0,Long\nB,-7,0,0,Short\n").size(), 2U);
+  EXPECT_EQ(parse_books("symbol,position,cash,fees,Short name\nA,7,0,0,Acme\n").size(), 1U);
 }
 
 TEST(BooksFileTest, OnlyAClosingFileIsExemptFromTheDecimalComma) {

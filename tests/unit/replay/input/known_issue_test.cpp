@@ -29,5 +29,12 @@ TEST(KnownIssueInputTest, ADividendWithoutAQuantityMayHaveItsPriceInCents) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events[0].price, 4'800'000), "480000000");
 }
 
+// The second row reverses the first, but the column could as well name a venue.
+TEST(KnownIssueInputTest, AColumnWithAnUnknownNameAndUnknownValuesIsNotChecked) {
+  const std::vector<Event> events =
+      convert_text("Laji,symbol,side,quantity,price\nKauppa,A,buy,8,3\nPeruutus,A,buy,8,3\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(events.empty()), "events.empty()");
+}
+
 }  // namespace
 }  // namespace rankscan::replay

@@ -104,5 +104,46 @@ TEST(CancellationTest, ASignedRowRemovesNoOppositeTradeWithAnotherIdentifier) {
                "may cancel a purchase or a sale");
 }
 
+std::string make_export(const std::string& rows) { return "date,trade id,type," + kHeader + rows; }
+
+TEST(RepetitionTest, ANewIdentifierDoesNotEndAnOverlap) {
+  const std::string trades = "2031-03-03,T1,Trade,A,buy,100,10\n2031-03-03,T2,Trade,A,buy,100,10\n";
+  for (const std::string row : {"2031-03-03,,,A,dividend,,2\n", "2031-03-03,,Trade Cancel,A,buy,100,10\n"}) {
+    expect_sequence_error({make_export(trades + row), make_export("2031-03-03,T3,Trade,A,buy,1,10\n" + row)},
+                          "line 3: the row equals one of", kSkip);
+  }
+}
+
+TEST(RepetitionTest, ARepeatedCancellationDoesNotRemoveARebookedTrade) {
+  const std::string trades = "2031-03-03 10:00,T1,Trade,A,buy,100,10\n2031-03-03 10:01,T2,Trade,A,buy,100,10\n";
+  const std::string cancellation = "2031-03-03 10:02,T1,Trade Cancel,A,buy,100,10\n";
+  const std::string later_rows =
+      "2031-03-03 10:03,T1,Trade,A,buy,100,10\n2031-03-03 10:04,T2,Trade Cancel,A,buy,100,10\n";
+  const std::string first_file = make_export(trades + cancellation + later_rows);
+  expect_sequence_error({first_file, make_export(cancellation + later_rows)}, "may repeat the cancellation in line 4",
+                        kSkip);
+  EXPECT_THAT(convert_texts({first_file, make_export(later_rows)}, kSkip).events, ElementsAre(make_trade(100, 10)));
+}
+
+TEST(RepetitionTest, IdentifiersMayRestartOnEachLocalDay) {
+  for (const auto& [first_day, second_day] : std::vector<std::array<const char*, 2>>{
+           {"47910", "47911"}, {"2031-03-03T14:00+11:00", "2031-03-04T10:30+11:00"}}) {
+    std::string text = "time,trade id," + kHeader;
+    for (int row = 0; row < 140'000; ++row) {
+      text += fmt::format("{},{},A,buy,1,1\n", row < 70'000 ? first_day : second_day, row % 70'000 + 1);
+    }
+    EXPECT_EQ(convert_text(text).size(), 140'000U) << first_day;
+  }
+}
+
+TEST(RepetitionTest, EqualTradesInOneMinuteAreCopiesOnlyIfOneLacksSeconds) {
+  const auto make_file = [](const char* time) {
+    return fmt::format("time,{}2031-03-03 {},A,buy,1,1\n", kHeader, time);
+  };
+  EXPECT_THAT(convert_texts({make_file("10:00:00"), make_file("10:00:30")}).events, SizeIs(2));
+  EXPECT_THAT(convert_texts({convert_to_binary(make_file("10:00:00")), make_file("10:00:30")}).events, SizeIs(2));
+  expect_sequence_error({make_file("10:00"), make_file("10:00:30")}, "has the same events");
+}
+
 }  // namespace
 }  // namespace rankscan::replay

@@ -1,6 +1,9 @@
 // Times are compared whatever their notation, column or file, and those that cannot be compared are refused.
 #include <fmt/format.h>
 
+#include "replay/hash.hpp"
+#include "replay/input/binary/time_table.hpp"
+#include "replay/input/csv/time_order.hpp"
 #include "unit/replay/input/csv_conversion.hpp"
 
 namespace rankscan::replay {
@@ -90,6 +93,62 @@ TEST(TimeOrderTest, TheColumnsThatTellTheTimeOfTheTradeAreChecked) {
     EXPECT_THAT(convert_text(make_file({earlier, later}, columns)), SizeIs(2)) << columns;
     expect_error(make_file({later, earlier}, columns), "is earlier than in line 2");
   }
+}
+
+TEST(TimeOrderTest, AConstantDateIsNotReplacedByAnotherColumn) {
+  for (const char* columns : {"Date,Pay date", "Date,Posting date", "Timestamp,Due date"}) {
+    const std::string monday = make_file({"2031-03-03,2031-03-20", "2031-03-03,2031-03-05"}, columns);
+    const std::string tuesday = make_file({"2031-03-04,2031-03-04", "2031-03-04,"}, columns);
+    EXPECT_THAT(convert_texts({monday, tuesday}).events, SizeIs(4)) << columns;
+    expect_sequence_error({tuesday, monday}, "from the oldest to the newest");
+  }
+}
+
+TEST(TimeOrderTest, AZoneAppliesOnlyWhereBothTimesHaveOne) {
+  for (const auto& [earlier, later] :
+       std::vector<std::array<std::string, 2>>{{"2031-03-03T15:00:00Z,EST", "2031-03-03T16:00:00Z,CET"},
+                                               {"2031-03-03 19:30 EST,", "2031-03-04,"},
+                                               {"2031-03-03T19:30-05:00,", "2031-03-04,"},
+                                               {"Mo 03.03.2031 16:00,", "Di 04.03.2031 09:00,"}}) {
+    EXPECT_THAT(convert_text(make_file({earlier, later}, "time,timezone")), SizeIs(2)) << earlier;
+    expect_error(make_file({later, earlier}, "time,timezone"), "is earlier than in line 2");
+    expect_sequence_error(
+        {make_file({later}, "time,timezone"), convert_to_binary(make_file({earlier}, "time,timezone"))},
+        "from the oldest to the newest");
+  }
+  EXPECT_THAT(convert_text(make_file({"2031-03-04,,AEDT", "2031-03-04,10:05,AEDT"}, "date,time,timezone")), SizeIs(2));
+  expect_error(make_file({"2031-03-03 11:00", "2031-03-03 09:30 EST"}), "their order cannot be checked");
+  expect_sequence_error({"time,symbol,quantity,price\n2031-03-03 09:30,A,-1,2\n",
+                         "time,symbol,quantity,price\n2031-03-03 09:30 EST,A,-1,2\n"},
+                        "has the same events");
+}
+
+// Checks `later_text` after a version 3 file whose only book has the time 2031-03-03 11:00, without its zone name.
+void check_after_version_3(const char* later_text) {
+  EventSummary summary;
+  summary.book_names = {"A"};
+  const RowTime stored_time = parse_row_time({}, "2031-03-03 11:00").value_or(RowTime());
+  summary.time_ranges = {{stored_time, stored_time}};
+  const std::vector<std::byte> table = encode_time_table(summary);
+  const std::span<const std::byte> times = std::span(table).first(48);
+  const std::uint64_t checksum = hash_bytes(times);
+  File file = make_temporary_file("");
+  file.write_at(0, times);
+  file.write_at(times.size(), std::as_bytes(std::span(&checksum, 1)));
+  ASSERT_EQ(read_time_table(file, 0, 3, summary), 56U);
+  TimeOrderChecker checker(RowOrder::kAscending);
+  checker.begin_file("old.bin", "");
+  checker.check_range(0, summary.time_ranges[0]);
+  checker.finish_file();
+  checker.begin_file("new.csv", "time");
+  checker.check_row(0, parse_row_time({}, later_text).value_or(RowTime()), 2);
+  checker.finish_file();
+}
+
+TEST(TimeOrderTest, AVersion3FileHasTheLocalTimeOfANamedZone) {
+  EXPECT_THAT([] { check_after_version_3("2031-03-03 09:30 EST"); }, throws_input_error("oldest to the newest"));
+  EXPECT_NO_THROW(check_after_version_3("2031-03-03 11:30 CET"));
+  EXPECT_NO_THROW(check_after_version_3("2031-03-03 09:30-05:00"));
 }
 
 }  // namespace

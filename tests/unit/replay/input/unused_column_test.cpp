@@ -225,5 +225,92 @@ TEST(AmountTest, ADividendIsComparedWithItsAmount) {
   }
 }
 
+TEST(AmountTest, NeitherAFeeNorAnotherAmountHidesAMultiplier) {
+  expect_error("Commission,Total," + kHeader + "11.95,161.95,A,buy,100,150\n", "contract multiplier");
+  expect_error("Accrued interest,Net amount," + kHeader + "400,6650,A,buy,10000,62.5\n", "contract multiplier");
+  expect_error("Premium value,Net amount," + kHeader + "7,700,A,buy,2,3.5\n", "although another amount");
+}
+
+TEST(AmountTest, ADividendMayPayOneForEachUnit) {
+  EXPECT_THAT(convert_text("amount," + kHeader + "500.00,A,dividend,,1.00\n"), SizeIs(1));
+  expect_error("amount," + kHeader + "24.37,A,dividend,,1.00\n", "as the price, with quantity 1");
+}
+
+std::string make_two_trades(std::string_view column, std::string_view first_value, std::string_view second_value) {
+  return fmt::format("{},{}{},A,buy,5,10\n{},A,sell,2,11\n", column, kHeader, first_value, second_value);
+}
+
+TEST(UnusedColumnTest, AnOrderIsNotCountedBesideItsExecution) {
+  for (const auto& [column, order, execution] : std::vector<std::array<const char*, 3>>{
+           {"Execution type", "NEW", "TRADE"}, {"Event type", "Expired", "Trade"}, {"Order event", "New", "Fill"}}) {
+    const std::string text = make_two_trades(column, order, execution);
+    expect_error(text, "may list orders beside their executions");
+    EXPECT_THAT(convert_text(text, {.filters = {{column, execution}}}), SizeIs(1));
+  }
+  EXPECT_THAT(convert_text("Event type," + kHeader + "Trade,A,buy,5,10\nExpired,A,sell,5,0\n"), SizeIs(2));
+}
+
+TEST(UnusedColumnTest, ACancellationIsFoundInAPhraseOrAFlagOfTheBroker) {
+  expect_error(make_two_trades("Cancelled by broker", "N", "Y"), "may cancel or replace");
+  for (const char* remark : {"Trade cancelled by exchange", "The order was cancelled", "REJECTED: no funds"}) {
+    expect_error(make_two_trades("Notes", "", remark), "may cancel or replace");
+  }
+}
+
+TEST(UnusedColumnTest, OrdinaryColumnsAndFootersAreAccepted) {
+  for (const auto& [column, first_value, second_value] :
+       std::vector<std::array<const char*, 3>>{{"Settlement status", "Settled", "Failed"},
+                                               {"Counterparty type", "Sell side", "Sell side"},
+                                               {"Cancellable", "Y", "Y"},
+                                               {"Lot type", "Round lot", "Odd lot"}}) {
+    EXPECT_THAT(convert_text(make_two_trades(column, first_value, second_value)), SizeIs(2)) << column;
+  }
+  for (const auto& [column, value] : std::vector<std::array<const char*, 2>>{
+           {"Short sell", "N"}, {"Liquidity side", "MAKER"}, {"Position side", "LONG"}}) {
+    EXPECT_THAT(convert_text(fmt::format("{0},symbol,quantity,price\n{1},A,5,10\n{1},A,-2,11\n", column, value)),
+                SizeIs(2));
+  }
+  for (const char* footer :
+       {"\"Total trades: 2, bought 5, sold 2\"", "Securities sold short are subject to rules 200 and 203"}) {
+    EXPECT_THAT(convert_text(fmt::format("{}A,buy,5,10\n\n{}\n", kHeader, footer)), SizeIs(1));
+  }
+  EXPECT_THAT(convert_text("Description," + kHeader + "ACME,A,buy,5,10\nTOTAL,FP,buy,2,11\n"), SizeIs(2));
+  expect_error(make_two_trades("Description", "ACME", "Total"), "two levels of detail");
+}
+
+TEST(UnusedColumnTest, AFilterDoesNotOmitASplitForItsEmptyField) {
+  const std::string text = "Currency," + kHeader + "USD,A,buy,5,10\nEUR,A,buy,2,11\n,A,split,2,\n";
+  expect_error(text, R"(add --where "Currency=")", {.filters = {{"Currency", "USD"}}});
+  EXPECT_THAT(convert_text(text, {.filters = {{"Currency", "USD"}, {"Currency", ""}}}), SizeIs(2));
+  EXPECT_THAT(convert_text(text, {.filters = {{"Currency", "USD"}, {"Currency", "", true}}}), SizeIs(1));
+}
+
+TEST(UnusedColumnTest, AFilterDoesNotOmitACancelledRowThatEqualsAnEarlierTrade) {
+  const std::string trade = "Filled,A,buy,5,10\n";
+  const std::string cancellation = "Cancelled,A,buy,5,10\n";
+  const std::string header = "status," + kHeader;
+  const RowFilter filter{"status", "Filled"};
+  expect_error(header + trade + cancellation, "of an earlier trade", {.filters = {filter}});
+  CsvOptions reversed_options{.filters = {filter}};
+  reversed_options.row_order = RowOrder::kReverse;
+  expect_error(header + cancellation + trade, "of an earlier trade", reversed_options);
+  EXPECT_THAT(convert_text(header + cancellation + trade, {.filters = {filter}}), SizeIs(1));
+  EXPECT_THAT(convert_text(header + trade + cancellation, {.filters = {filter, {"status", "Cancelled", true}}}),
+              SizeIs(1));
+}
+
+TEST(UnusedColumnTest, ATimeInForceDoesNotIdentifyABook) {
+  expect_error("Expiry,exec type," + kHeader + "DAY,Trade,A,buy,5,10\nGTC,Trade Cancel,A,buy,5,10\n",
+               "--where omits it", {.filters = {{"Expiry", "DAY"}}});
+}
+
+TEST(UnusedColumnTest, ACurrencyCodeIsComparedAcrossConvertedFiles) {
+  const std::string later_file = convert_to_binary("Currency," + kHeader + "CAD,A,buy,2,$14\n");
+  for (const std::string& text :
+       {"Currency," + kHeader + "USD,A,buy,1,$10\n", "Denomination," + kHeader + "USD,A,buy,1,10\n"}) {
+    expect_sequence_error({convert_to_binary(text), later_file}, "a book has one currency");
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
