@@ -21,6 +21,27 @@ That version failed healthy jobs, as an independent model tester of storage foun
 request read after its exit, and counted as the first program of its successor. A process that has exited no longer counts;
 `AProcessThatDiesBeforeTheAgentReadsItsRequestIsNoProgram` fails without that.
 
+## Under another launcher
+An independent model tester of these fixes killed one rank's first program together with its agent, under torchrun's variables. The
+script's second program started a new agent, which had counted no process, and the job admitted it as a replacement. All ranks got
+1,002 instead of 3. An agent that finds such a job already running now uses the membership's generation as its ranks' index, so the job fails unless all
+command lines are equal. I first meant to store a hash of all commands in the membership. That would also let a rank with its own
+arguments be replaced, which these launchers never promised, and it needed a new stored field.
+`ForeignProgramSequence.TheNextProgramJoinsNoRecoveryOfTheFirstAfterItsAgentWasKilled` fails without the fix.
+
+## Open: a program that fails before connect()
+The same tester ran `first; second`, where one rank's `first` exits at once for a missing file. Its `second` joins the others'
+`first`, and the all-reduce succeeds with 1,002. `KnownIssueProgramSequence.AProgramThatFailsBeforeConnectIsNotReplacedByTheNextOne`
+shows it. The agent sees exactly the connections of a valid job in which a script gives that rank its own arguments. I considered these, and built none:
+
+| Option | Why not |
+|---|---|
+| Require equal command lines of scripts | Fails `sh -c 'program input-$RANKSCAN_RANK'` |
+| Count each process that loads the library | Misses a program that is absent or fails before its `import`, and counts helper programs that never connect |
+| Compare the number of children that each script has reaped | Any command that runs on one rank only would fail a job whose ranks have their own arguments |
+
+A complete fix needs the program to name itself in `connect()`. Until then a script must stop at a failure, with `set -e` or `&&`.
+
 ## What remains
 Two runs of one command line in a script, or two `connect()` calls of one process, look like a retry, which is valid. Only the
 program can tell them apart, as with any two calls after a restart. A job whose ranks have their own arguments now fails if its

@@ -236,6 +236,7 @@ HostOffer HostedCommunicator::make_offer() {
   if (!is_job_communicator()) return offer;
   offer.programs = context_.programs[ranks.front()];
   for (const int rank : ranks) offer.programs.merge(context_.programs[rank]);
+  if (replacement_generation_ != 0) offer.programs.index = replacement_generation_;
   return offer;
 }
 
@@ -250,6 +251,9 @@ void HostedCommunicator::adopt_membership(Nanoseconds now) {
   // The time that a host needed to find the job must not shorten the recovery that it joins.
   if (previous_version == MembershipVersion{} && wait_start_time_ != kNever) wait_start_time_ = now;
   const Membership& membership = *formation_.get_membership();
+  if (previous_version == MembershipVersion{} && membership.settings.host_count == 0 && !formation_.is_member()) {
+    replacement_generation_ = membership.version.generation;
+  }
   if (membership.has_missing_hosts()) report_missing_hosts(membership);
   update_members(membership);
   // To the previous epoch, if it had not started. A rank that has moved away must not get it.

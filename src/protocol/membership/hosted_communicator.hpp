@@ -123,6 +123,9 @@ class HostedCommunicator {
   std::unique_ptr<EpochDriver> driver_;
   Formation formation_;
   MembershipVersion adopted_version_;
+  // Under a foreign launcher each program starts its own agent. If this one has found the job running, the generation
+  // at that time is the RankPrograms::index of its ranks.
+  std::uint64_t replacement_generation_ = 0;
   MembershipVersion followed_job_version_;
   std::shared_ptr<const Membership> epoch_membership_;
   std::map<int, Member> members_;  // By job rank.

@@ -1,4 +1,11 @@
 // Each rank runs a script that starts several programs in turn. A recovery never pairs two different ones.
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <memory>
+
 #include "job_output.hpp"
 
 namespace rankscan::test {
@@ -52,6 +59,44 @@ TEST_P(ProgramSequence, AProcessThatDiesBeforeTheAgentReadsItsRequestIsNoProgram
 
 INSTANTIATE_TEST_SUITE_P(Hosts, ProgramSequence, testing::Values("", "--virtual-nodes 3"),
                          [](const auto& test) { return test.param.empty() ? "One" : "Three"; });
+
+// Each rank is a host of its own. The next program of rank 2 starts a new agent, which has counted no earlier one.
+TEST(ForeignProgramSequence, TheNextProgramJoinsNoRecoveryOfTheFirstAfterItsAgentWasKilled) {
+  const TemporaryDirectory directory;
+  const std::string key_file = create_key_file(directory);
+  const auto start_rank = [&](const std::string& rank, const std::string& argument) {
+    return std::make_unique<Subprocess>(
+        std::vector<std::string>{get_program_path("recovering_rank"), argument},
+        std::vector<std::string>{"RANK=" + rank, "GROUP_RANK=" + rank, "WORLD_SIZE=3", "LOCAL_RANK=0",
+                                 "LOCAL_WORLD_SIZE=1", "MASTER_ADDR=" + make_rendezvous(),
+                                 "RANKSCAN_RENDEZVOUS=" + make_rendezvous(), "RANKSCAN_TIMEOUT=30s",
+                                 "RANKSCAN_KEY_FILE=" + key_file});
+  };
+  const std::array ranks = {start_rank("0", "recoveries=1"), start_rank("1", "recoveries=1"),
+                            start_rank("2", "recoveries=1")};
+  for (const auto& rank : ranks) ASSERT_TRUE(wait_for_matches(*rank, "connected", 1));
+  const ProcessResult sockets =
+      Subprocess({"ss", "-uanp", "src", make_rendezvous().substr(0, make_rendezvous().find(':'))}).wait();
+  const std::vector<std::string> agents = find_matches(sockets.standard_output, R"(agent",pid=(\d+))");
+  const auto agent = std::ranges::find_if(agents, [](const std::string& process) {
+    return read_file("/proc/" + process + "/environ").find("GROUP_RANK=2") != std::string::npos;
+  });
+  ASSERT_NE(agent, agents.end()) << sockets;
+  ::kill(std::stoi(*agent), SIGKILL);
+  ::kill(ranks[2]->get_pid(), SIGKILL);
+  ranks[2]->wait();
+  expect_refusal(start_rank("2", "steps=10")->wait());
+  expect_refusal(ranks[0]->wait());
+}
+
+// Nothing distinguishes this from a script that gives rank 1 its own arguments.
+TEST(KnownIssueProgramSequence, AProgramThatFailsBeforeConnectIsNotReplacedByTheNextOne) {
+  const ProcessResult result = run_script("", R"(
+      if [ "$RANKSCAN_RANK" = 1 ]; then false; else "$0" unused=first; fi || "$0" unused=second)");
+  ASSERT_TRUE(result.exit_status == 0 || result.exit_status == 1) << result;
+  const std::size_t success_count = find_matches(result.standard_output, "finished recoveries").size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, 0U), "success_count");
+}
 
 }  // namespace
 }  // namespace rankscan::test
