@@ -36,6 +36,7 @@ class EpochResources final : public protocol::EpochDriver {
   void start_view_change(Nanoseconds now, const protocol::Cause& cause) override {
     epoch_->start_view_change(now, cause);
   }
+  void enable_view_change_timeout() override { epoch_->enable_view_change_timeout(); }
   void on_tick(Nanoseconds now) override;
   [[nodiscard]] Nanoseconds get_next_deadline() const override;
   [[nodiscard]] bool is_frozen() const override { return epoch_->is_frozen(); }

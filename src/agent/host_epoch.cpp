@@ -51,7 +51,7 @@ HostEpoch::HostEpoch(protocol::EpochConfig config, std::shared_ptr<JobOverlay> o
            host_names_, job_hosts_, known_fault_},
           overlay_->get_node(),
           {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_execution(); },
-           [this] { return control_.has_call_timed_out(); }}) {}
+           [this] { return is_view_change_timeout_enabled_ || control_.has_call_timed_out(); }}) {}
 
 protocol::HostReport HostEpoch::freeze_host() {
   protocol::HostReport report = control_.freeze();

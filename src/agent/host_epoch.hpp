@@ -32,6 +32,7 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   std::optional<protocol::Decision> on_tick(Nanoseconds now);
 
   // See EpochDriver.
+  void enable_view_change_timeout() { is_view_change_timeout_enabled_ = true; }
   void send_probe(const protocol::LinkProbe& probe);
   std::vector<protocol::LinkProbe> receive_probes();
 
@@ -72,6 +73,7 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   // Call data leaves through an endpoint's socket and never blocks, so that votes and heartbeats do not wait for it.
   transport::EpochLink link_;
   protocol::HostControl control_;
+  bool is_view_change_timeout_enabled_ = false;
   protocol::ViewChange view_change_;
   std::vector<protocol::LinkProbe> probe_replies_;  // They arrive at the agent's socket.
   bool is_published_ = false;

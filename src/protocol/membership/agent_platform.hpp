@@ -34,6 +34,8 @@ class EpochDriver {
   virtual void attach_rank(int rank, std::uint64_t request_id) = 0;
   virtual void on_rank_closed(Nanoseconds now, int rank) = 0;
   virtual void start_view_change(Nanoseconds now, const Cause& cause) = 0;
+  // Lets a view change time out although no call of this host has reached its deadline.
+  virtual void enable_view_change_timeout() {}
   virtual void on_tick(Nanoseconds now) = 0;
   [[nodiscard]] virtual Nanoseconds get_next_deadline() const = 0;
   [[nodiscard]] virtual bool is_frozen() const = 0;

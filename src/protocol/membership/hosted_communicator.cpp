@@ -94,7 +94,7 @@ void HostedCommunicator::start_view_change(Nanoseconds now, const Cause& cause) 
 }
 
 void HostedCommunicator::on_hosts_lost(Nanoseconds now, const std::function<bool(const Peer&)>& is_lost) {
-  if (!epoch_membership_ || driver_->is_frozen()) return;
+  if (!epoch_membership_) return;
   Cause cause{.code = StatusCode::kRankFailed};
   std::set<int> host_ids;
   for (const plan::EndpointLayout& endpoint : epoch_membership_->endpoints) {
@@ -104,6 +104,9 @@ void HostedCommunicator::on_hosts_lost(Nanoseconds now, const std::function<bool
     append_range(cause.ranks, {endpoint.first_rank, endpoint.rank_count});
   }
   if (host_ids.empty()) return;
+  // A restarted agent has no vote in this epoch, so a quorum may never form.
+  driver_->enable_view_change_timeout();
+  if (driver_->is_frozen()) return;
   cause.message = fmt::format("{} {} lost, with {}", format_index_list("host", {host_ids.begin(), host_ids.end()}),
                               host_ids.size() == 1 ? "was" : "were", format_index_list("rank", cause.ranks));
   start_view_change(now, cause);
@@ -157,6 +160,11 @@ void HostedCommunicator::on_tick(Nanoseconds now) {
   formation_.on_tick(now);
   adopt_membership(now);
   if (epoch_membership_) {
+    // Other hosts have left the epoch, and this one is not cut off. It may not have heard from a restarted agent.
+    if (!is_waiting() && formation_.is_any_host_waiting() && driver_->is_frozen() &&
+        formation_.has_had_quorum(now, 0)) {
+      driver_->enable_view_change_timeout();
+    }
     driver_->on_tick(now);
     if (driver_->is_frozen()) formation_.start_epoch(now);
     if (const std::optional<Decision>& decision = driver_->get_decision()) prepare_takeover(*decision);

@@ -19,7 +19,8 @@ struct HostCallbacks {
   // The greatest execution that a lane of the host knows every lane of the epoch to have prepared. It can grow after
   // freeze.
   std::function<ExecutionIndex()> find_confirmed_execution;
-  // Whether a call of the host has reached its deadline. The view change timeout begins only then.
+  // Whether a call of the host has reached its deadline, or the job has lost a host. The view change timeout begins
+  // only then.
   std::function<bool()> has_call_timed_out = [] { return true; };
 };
 
