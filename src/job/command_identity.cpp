@@ -16,9 +16,13 @@ protocol::JobIdentity make_command_identity(const std::string& job_name, const s
   if (!job_name.empty()) return {.parameters = {{"--job-name", protocol::abbreviate_value(job_name)}}};
   protocol::JobIdentity identity;
   std::vector<std::string> words;
+  std::vector<std::size_t> path_positions;  // From 1, and without --resume.
+  std::size_t word_count = 0;
   for (std::size_t index = 1; index < arguments.size(); ++index) {
     std::istringstream argument(arguments[index]);
     for (std::string word; argument >> word;) {
+      if (word == "--resume") continue;
+      ++word_count;
       if (const std::size_t slash = word.find('/'); slash != std::string::npos) {
         const std::size_t start = word.find('=') < slash ? word.find('=') + 1 : 0;
         if (identity.paths.size() < kMaxPathCount) {
@@ -26,15 +30,18 @@ protocol::JobIdentity make_command_identity(const std::string& job_name, const s
         } else {
           identity.paths.back().append(" ").append(word, start);
         }
+        path_positions.push_back(word_count);
         word.resize(start);
       }
-      if (!word.empty() && word != "--resume") words.push_back(std::move(word));
+      if (!word.empty()) words.push_back(std::move(word));
     }
   }
   for (std::string& path : identity.paths) path = protocol::abbreviate_value(path);
   identity.parameters = {{"the program", std::filesystem::path(arguments.at(0)).filename()},
                          {"the argument list (without paths; see --job-name)",
-                          protocol::abbreviate_value(fmt::format("{}", fmt::join(words, " ")))}};
+                          protocol::abbreviate_value(fmt::format("{}", fmt::join(words, " ")))},
+                         {"the list of the arguments that are paths (see --job-name)",
+                          protocol::abbreviate_value(fmt::format("{}", fmt::join(path_positions, ", ")))}};
   return identity;
 }
 

@@ -41,9 +41,12 @@ bool Formation::refuse_other_job(const Peer& sender, const Join& join) {
   JobIdentity identity = membership_ ? membership_->identity : options_.identity;
   if (!membership_) {
     identity.paths.clear();  // The rendezvous compares them, once it knows which ones the hosts share.
-    // The sender's first address has reached node 0, so it is another spelling of this host's.
-    if (options_.is_rendezvous_host && join.is_first_contact)
+    // The first address of one of the two hosts has reached the other, which is node 0. So both spell its address.
+    const std::vector<std::uint64_t> witnesses = join_client_.list_witnesses();
+    if ((options_.is_rendezvous_host && join.is_first_contact) ||
+        (sender.host_id == 0 && !witnesses.empty() && witnesses.front() == sender.incarnation)) {
       identity.rendezvous_names = join.identity.rendezvous_names;
+    }
   }
   const std::string owner = membership_ ? "the running job" : fmt::format("host {}", options_.self.host_id);
   const std::optional<std::string> conflict = describe_conflict(identity, owner, join.identity, sender.host_id);

@@ -33,7 +33,7 @@ JobIdentity merge_identities(const std::vector<const JobIdentity*>& hosts, int h
   for (const JobIdentity* host : hosts) {
     rendezvous_names.insert(host->rendezvous_names.begin(), host->rendezvous_names.end());
     for (std::size_t index = 0; index < host->paths.size(); ++index) {
-      if (++path_counts[{index, host->paths[index]}] != std::max(2, host_count / 2 + 1)) continue;
+      if (!is_shared_path_count(++path_counts[{index, host->paths[index]}], host_count)) continue;
       job.paths.resize(std::max(job.paths.size(), index + 1));
       job.paths[index] = host->paths[index];
     }

@@ -30,8 +30,10 @@ struct JobIdentity {
 // Returns `text`, or if that is long, its beginning and a hash. An identity travels in each Join.
 std::string abbreviate_value(const std::string& text);
 
-// The identity of a job of `host_count` node ranks, of which `hosts` have arrived. Their parameters are equal. A path
-// belongs to the job if more than half of the node ranks, and at least two, have it.
+// A path belongs to the job if more than half of its `host_count` node ranks, and at least two, have it.
+inline bool is_shared_path_count(int count, int host_count) { return count >= 2 && count > host_count / 2; }
+
+// The identity of a job of `host_count` node ranks, of which `hosts` have arrived. Their parameters are equal.
 JobIdentity merge_identities(const std::vector<const JobIdentity*>& hosts, int host_count);
 
 // Returns nullopt if the host `host_id` may join `job`. Otherwise names the first difference and both values.

@@ -33,10 +33,16 @@ void Rendezvous::on_join(Nanoseconds now, const Join& join) {
     send_progress(join);
     return;
   }
+  // A host of another job must neither displace one of this job nor count as its duplicate.
+  if (sender.incarnation != options_.self.incarnation && refuse_other_path(join)) return;
+  if (sender.host_id == options_.self.host_id && may_belong_to_other_job(join)) return;
   JoinedHost& host = hosts_[sender.host_id];
   const HostResponse& known = host.join.response;
   if (known.peer.incarnation == sender.incarnation && join.response.sequence < known.sequence) return;
-  if (known.peer.incarnation != sender.incarnation && known.peer.incarnation != 0) detect_duplicate(now, host, sender);
+  if (known.peer.incarnation != sender.incarnation && known.peer.incarnation != 0 && !may_belong_to_other_job(join) &&
+      !may_belong_to_other_job(host.join)) {
+    detect_duplicate(now, host, sender);
+  }
   has_new_response_ = true;
   const bool is_self = sender.incarnation == options_.self.incarnation;
   if (known.peer.incarnation == options_.self.incarnation && !is_self) return;
@@ -116,18 +122,42 @@ void Rendezvous::refuse_other_paths() {
       if (std::ranges::count(identity_.rendezvous_names, name) == 0) identity_.rendezvous_names.push_back(name);
     }
   }
-  std::erase_if(hosts_, [this](const auto& entry) {
-    const Join& join = entry.second.join;
-    if (join.identity.paths == identity_.paths || identity_.paths.empty()) return false;
-    const std::optional<std::string> conflict = describe_conflict(identity_, "most hosts", join.identity, entry.first);
-    if (!conflict) return false;
-    if (entry.first == options_.self.host_id) {
-      own_conflict_ = conflict;
-    } else {
-      outbox_.emplace_back(join.response.peer, Refusal{*conflict, true});
+  std::erase_if(hosts_, [this](const auto& entry) { return refuse_other_path(entry.second.join); });
+  const std::vector<std::string>& own_paths = options_.identity.paths;
+  for (std::size_t index = 0; index < own_paths.size(); ++index) {
+    const auto has_other_path = [&](const auto& entry) {
+      const std::vector<std::string>& paths = entry.second.join.identity.paths;
+      return entry.first < options_.host_count && (index >= paths.size() || paths[index] != own_paths[index]);
+    };
+    max_sharing_counts_[index] = options_.host_count - static_cast<int>(std::ranges::count_if(hosts_, has_other_path));
+  }
+}
+
+// Returns true if the sender lacks a path that most hosts share.
+bool Rendezvous::refuse_other_path(const Join& join) {
+  if (join.identity.paths == identity_.paths || identity_.paths.empty()) return false;
+  const Peer& sender = join.response.peer;
+  JobIdentity identity = join.identity;
+  identity.paths = identity_.paths;
+  const std::optional<std::string> conflict = describe_conflict(identity, "most hosts", join.identity, sender.host_id);
+  if (!conflict) return false;
+  if (sender.incarnation == options_.self.incarnation) {
+    own_conflict_ = conflict;
+  } else {
+    outbox_.emplace_back(sender, Refusal{*conflict, true});
+  }
+  return true;
+}
+
+// Whether the sender lacks a path of this host that most hosts may share once the missing ones have arrived.
+bool Rendezvous::may_belong_to_other_job(const Join& join) const {
+  for (std::size_t index = 0; index < std::min(join.identity.paths.size(), max_sharing_counts_.size()); ++index) {
+    if (join.identity.paths[index] != options_.identity.paths[index] &&
+        is_shared_path_count(max_sharing_counts_[index], options_.host_count)) {
+      return true;
     }
-    return true;
-  });
+  }
+  return false;
 }
 
 void Rendezvous::send_progress(const Join& join) {
@@ -143,7 +173,12 @@ void Rendezvous::update_progress(Nanoseconds now, const ResponseList& responses)
     if (host == hosts_.end() || now - host->second.arrival_time > timeout_ns) silent_host_ids.push_back(host_id);
   }
   const ResponseSummary previous = summary_;
-  update_summary(summary_, responses, silent_host_ids);
+  // A termination is never undone, so a host that may yet be refused must not cause one.
+  ResponseList admitted = responses;
+  std::erase_if(admitted, [this](const HostResponse* response) {
+    return may_belong_to_other_job(hosts_.at(response->peer.host_id).join);
+  });
+  update_summary(summary_, admitted, silent_host_ids);
   // A job that fails before its first membership has no voters.
   summary_.is_released |= summary_.has_failed() && summary_.have_all_responded && have_all_results(responses);
   // Under a foreign launcher on several machines, further hosts may still arrive and need the reason.
@@ -223,6 +258,9 @@ bool Rendezvous::is_placement_first(const ResponseList& responses) const {
 bool Rendezvous::is_complete(const ResponseList& responses) const {
   if (!hosts_.contains(options_.self.host_id) || summary_.has_failed()) return false;
   if (is_started_by_vote_ || !options_.is_rendezvous_host) return is_started_by_vote_;
+  if (std::ranges::any_of(hosts_, [this](const auto& entry) { return may_belong_to_other_job(entry.second.join); })) {
+    return false;
+  }
   if (is_placement_first(responses)) return std::ssize(responses) >= options_.host_count;
   if (summary_.termination) return false;
   std::int64_t rank_count = 0;

@@ -45,6 +45,8 @@ class Rendezvous {
 
   void detect_duplicate(Nanoseconds now, JoinedHost& host, const Peer& sender);
   void refuse_other_paths();
+  bool refuse_other_path(const Join& join);
+  [[nodiscard]] bool may_belong_to_other_job(const Join& join) const;
   void update_progress(Nanoseconds now, const ResponseList& responses);
   [[nodiscard]] bool select_witnesses(const std::vector<std::uint64_t>& witnesses);
   void check_earlier_jobs();
@@ -62,6 +64,8 @@ class Rendezvous {
   std::map<int, JoinedHost> hosts_;
   std::map<int, Join> spares_;
   JobIdentity identity_;
+  // For each path of this host: the number of node ranks that have it too, or have not arrived.
+  std::vector<int> max_sharing_counts_ = std::vector<int>(options_.identity.paths.size(), options_.host_count);
   std::optional<std::string> own_conflict_;
   std::vector<int> witness_ids_;  // For the first membership.
   EarlierJobs earlier_jobs_;

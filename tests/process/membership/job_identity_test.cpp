@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <thread>
 
 #include "membership/cluster_fixture.hpp"
 
@@ -88,6 +89,18 @@ TEST_F(JobIdentity, AReplayOfOtherInputIsRefusedAsAReturnedHostAndAsASpare) {
   expect_exit_status({0, 1, 2}, kSigtermStatus);
 }
 
+// Node 0 needs the answers of the hosts at the other two addresses before it starts the job.
+TEST_F(JobIdentity, NodeZeroMaySpellItsAddressDifferentlyWithAStartTimeout) {
+  define_loop(3, "--start-timeout 1min");
+  open_gate();
+  set_rendezvous("0.0.0.0:7000,10.9.0.2:7000,10.9.0.3:7000");
+  start_machine(0);
+  set_rendezvous("10.9.0.1:7000,10.9.0.2:7000,10.9.0.3:7000");
+  for (const int machine : {1, 2}) start_machine(machine);
+  ASSERT_TRUE(wait_for_log(0, "started step"));
+  expect_exit_status({0, 1, 2}, 0);
+}
+
 // The hosts are launchers on this machine.
 class CommandIdentity : public testing::Test {
  protected:
@@ -115,6 +128,26 @@ TEST_F(CommandIdentity, APathThatMostHostsShareBelongsToTheJob) {
   EXPECT_THAT(refused.standard_output, HasSubstr("path 2 of the program's arguments is"));
   EXPECT_EQ(start_loop(2, "night-2")->wait().exit_status, 0);
   for (const auto& host : hosts) EXPECT_EQ(host->wait().exit_status, 0);
+}
+
+// Only node 0 has arrived, so it cannot know yet that the path belongs to the job.
+TEST_F(CommandIdentity, AHostWithAnotherPathDoesNotFailAJobThatIsStarting) {
+  const auto start_reader = [&](int node_rank, const std::string& name) {
+    return start_host(fmt::format("run --node-rank {}", node_rank),
+                      {"--", "sh", "-c", R"(ls "$0" 2>&1)", get_path(name)});
+  };
+  std::filesystem::create_directory(get_path("night-2"));
+  std::vector<std::unique_ptr<Subprocess>> hosts;
+  hosts.push_back(start_reader(0, "night-2"));
+  const std::unique_ptr<Subprocess> other_host = start_reader(2, "night-1");
+  ASSERT_TRUE(wait_for_matches(*other_host, "night-1", 1));
+  std::this_thread::sleep_for(std::chrono::seconds(1));  // Its failure reaches node 0, which shows no sign of that.
+  signal_process_tree(*other_host, SIGKILL);
+  for (const int node_rank : {1, 2}) hosts.push_back(start_reader(node_rank, "night-2"));
+  for (const auto& host : hosts) {
+    const ProcessResult result = host->wait();
+    EXPECT_EQ(result.exit_status, 0) << result;
+  }
 }
 
 TEST_F(CommandIdentity, AReplacementMayDifferInItsPathsAndInResume) {

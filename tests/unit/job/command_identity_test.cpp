@@ -42,6 +42,13 @@ TEST(CommandIdentity, HasOnlyThePathsThatMostHostsShare) {
   EXPECT_THAT(find_refusal(job, {"sh", "-c", "scan /night/1 --input=/disk/2"}), HasSubstr("'-c scan --input='"));
 }
 
+TEST(CommandIdentity, HasTheNumberAndThePositionsOfThePaths) {
+  const std::vector<Command> job(3, {"scan", "/night/1", "--fast"});
+  EXPECT_EQ(find_refusal(job, {"scan", "--resume", "/night/1", "--fast"}), "");
+  EXPECT_THAT(find_refusal(job, {"scan", "/night/1", "/night/2", "--fast"}), HasSubstr("'1' on the job and '1, 2'"));
+  EXPECT_THAT(find_refusal(job, {"scan", "--fast", "/night/1"}), HasSubstr("'1' on the job and '2'"));
+}
+
 TEST(CommandIdentity, OfALongCommandIsShortAndDependsOnItsEnd) {
   for (const std::string word : {"argument", "/path"}) {
     Command command(10'000, word);
