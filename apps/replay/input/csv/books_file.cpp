@@ -118,8 +118,9 @@ class BookRowParser {
     for (std::size_t field = 0; field < names_.size() && books_.back().state[kPosition] > 0; ++field) {
       const std::string_view value = get_field(row, field);
       const bool is_side_column =
-          NamePattern{"LS BS DIRECTION", "LONG SHORT SIDE SELL", "NAME DESC TITLE TEXT TERM"}.matches_name(
-              names_[field]);
+          NamePattern{"LS BS DIRECTION", "LONG SHORT SIDE SELL", "NAME DESC TITLE TEXT TERM SELLABLE"}.matches_name(
+              names_[field]) &&
+          !NamePattern{"LONGQTY LONGQUANTITY LONGSHARES LONGVALUE LONGMARKETVALUE"}.matches_name(names_[field]);
       const bool may_be_short =
           is_side_column ? !value.empty() && value != "0" && !NamePattern{"L LONG B BUY N NO FALSE"}.matches_name(value)
                          : NamePattern{"SHORT SELL SOLD"}.matches_name(value);

@@ -365,6 +365,11 @@ class ColumnResolver {
     } else {
       columns_.date_field = find_date_by_value();
     }
+    // Beside "Time (UTC)", a zone column is that of the exchange.
+    const std::size_t clock_field = columns_.time_field != kNoField ? columns_.time_field : columns_.date_field;
+    if (clock_field != kNoField && WordList{"UTC GMT"}.contains_any(split_words(columns_.names[clock_field]))) {
+      columns_.zone_field = kNoField;
+    }
   }
 
   void infer_checked_columns() {

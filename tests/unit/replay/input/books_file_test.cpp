@@ -62,7 +62,9 @@ TEST(BooksFileTest, AColumnThatMarksAPositionAsShortIsRefused) {
                 throws_input_error("so the position may be short"));
   }
   EXPECT_EQ(parse_books("symbol,position,cash,fees,Side\nA,7,0,0,Long\nB,-7,0,0,Short\n").size(), 2U);
-  EXPECT_EQ(parse_books("symbol,position,cash,fees,Short name\nA,7,0,0,Acme\n").size(), 1U);
+  for (const char* column : {"Short name\nA,7,0,0,Acme", "Sellable quantity\nA,7,0,0,7", "Long quantity\nA,7,0,0,7"}) {
+    EXPECT_EQ(parse_books(std::string("symbol,position,cash,fees,") + column).size(), 1U);
+  }
 }
 
 TEST(BooksFileTest, OnlyAClosingFileIsExemptFromTheDecimalComma) {

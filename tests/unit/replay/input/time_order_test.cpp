@@ -117,6 +117,8 @@ TEST(TimeOrderTest, AZoneAppliesOnlyWhereBothTimesHaveOne) {
         "from the oldest to the newest");
   }
   EXPECT_THAT(convert_text(make_file({"2031-03-04,,AEDT", "2031-03-04,10:05,AEDT"}, "date,time,timezone")), SizeIs(2));
+  expect_error(make_file({"2031-03-03 16:00,CET", "2031-03-03 15:00,EST"}, "Time (UTC),Exchange timezone"),
+               "is earlier than in line 2");
   expect_error(make_file({"2031-03-03 11:00", "2031-03-03 09:30 EST"}), "their order cannot be checked");
   expect_sequence_error({"time,symbol,quantity,price\n2031-03-03 09:30,A,-1,2\n",
                          "time,symbol,quantity,price\n2031-03-03 09:30 EST,A,-1,2\n"},
