@@ -1,4 +1,4 @@
-/* One of 2 ranks on 2 hosts. Rank 1 kills its agent, so attaching a new communicator must abort the job. */
+/* One of 2 ranks on 2 hosts. Rank 1 kills its agent, so both must forward the calls of a new communicator. */
 #define _GNU_SOURCE
 #include <signal.h>
 #include <sys/prctl.h>
@@ -26,5 +26,7 @@ int main(int argc, char** argv) {
   MPI_Comm_split(MPI_COMM_WORLD, 0, -rank, &reversed);
   if (rank == 1) kill_only_child();
   MPI_Allreduce(MPI_IN_PLACE, &rank, 1, MPI_INT, MPI_SUM, reversed);
+  CHECK(rank == 1);
+  check_call_counts(0, 1);
   return MPI_Finalize();
 }
