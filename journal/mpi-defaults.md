@@ -31,7 +31,8 @@ of `benchmarks/interfaces/compare-mpi`.
 | `MPI_Comm_dup`, `MPI_Allreduce`, `MPI_Comm_free` | 41.6, 43.6, 37.3 | 58.5, 50.8, 47.4 |
 
 A loop of independent short scans is 14 times slower, because MPI let its low ranks run ahead. That is the price of one outcome. Dependent scans, as in the replay,
-take 1.2 times as long.
+take 1.2 times as long. A communicator with new members also pays for its attachment in its first call: a tester measured 9.5 ms against 0.11 ms for a split, one all-reduce and a free, on three
+simulated hosts with busy cores.
 
 ## Tests
 `mpi.*.routes` checks the exact minimum, the canonical bits and an agreed mismatch under the defaults. `mpi.*.without_agreement` keeps the earlier settings tested. The

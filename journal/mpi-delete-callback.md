@@ -11,6 +11,8 @@ cached routes stayed valid for the next communicator with the same handle.
 **Fix.** I expected [the removal of the cache](mpi-route-divergence.md) to be enough, but the new test still failed with both MPIs. The library now overrides `MPI_Comm_free` and
 `MPI_Comm_disconnect`, and holds the state until they return. Calls in between use it without touching an attribute. Forwarding such calls would have been shorter, but without agreement.
 
-**Limit.** An MPI that postpones the callbacks beyond `MPI_Comm_free`, because requests are pending, is not covered, and was not tested.
+**Open.** MPICH postpones the callbacks until the communicator's last request is freed. A second independent tester showed that a reduction in such a callback crashes, because MPICH 4.0 cannot
+look up an attribute while it destroys the list. Keeping the states in a table of handles would avoid the lookup, but nothing tells the library when that later destruction has ended and the handle
+may name another communicator, and a stale state would give wrong results. `mpi.mpich.known_issue_postponed_callback` shows the crash.
 
 **Test.** `mpi.*.routes`, in `test_reduction_in_the_delete_callback_of_an_attribute`.

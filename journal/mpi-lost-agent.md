@@ -8,9 +8,12 @@ the rest of its life, without agreement.
 **Cause.** The ranks agree on the outcome of an attachment after `create_subgroup` has returned on all of them. A rank without an agent cannot cancel the others'
 wait, which has no timeout by default.
 
-**Fix.** A rank whose attachment fails with `kUnavailable` aborts the job, as MPI does for any other lost process. Calling the error handler would not do:
-with `MPI_ERRORS_RETURN` the other ranks would still wait.
+**First fix, withdrawn.** A rank whose attachment failed with `kUnavailable` aborted the job. A second independent tester showed that this was wrong twice over. A live agent
+reports a lack of address space with the same code, so under `ulimit -v` correct programs were aborted in `MPI_Init`. And an agent that is unreachable, but not dead, still hung the job.
 
-**Cost.** Such a job ends, although MPI alone could have continued it.
+**Fix.** An attachment has the timeout of `MPI_Init`: its ranks have just left an all-reduce together, so none can be late. After any failure all ranks forward that communicator's calls,
+and print the cause.
 
-**Test.** `mpi.*.lost_agent`. With the earlier library its program hangs.
+**Cost.** Such a communicator has MPI's semantics for the rest of its life, also if the outage was brief.
+
+**Tests.** `mpi.*.lost_agent`, whose program hangs with the earlier library, and `mpi.*.address_space_limit`, which fails with the first fix.

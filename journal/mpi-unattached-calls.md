@@ -18,5 +18,9 @@ A communicator is attached in its first blocking call, with all-reduces of MPI t
 - **Attach without blocking,** by `MPI_Iallreduce` and the progress thread. That removes symptom 2. For symptom 1, a rank that gives up cannot cancel the
   all-reduce, so the late rank would have to learn of the failure through the creation of the subgroup. This is the option to try next.
 
+## More than 64 communicators
+The calls of further communicators are forwarded. A second independent tester showed that threads race for the last attachments, so floating-point sums had five results in five runs. Failing such a call would break
+programs that MPI runs. Left to try: evict the least recently used attachment, which all of its members must agree on. `mpi.*.known_issue_capacity` shows the forwarding.
+
 ## Test
 `mpi.*.known_issue_first_blocking_call` and `known_issue_first_nonblocking_call` pass only while the call ignores its timeout.

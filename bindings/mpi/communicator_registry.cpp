@@ -143,11 +143,8 @@ CommunicatorRegistry::Subgroup* CommunicatorRegistry::create_subgroup(MPI_Comm h
                                                                       std::int64_t tag) {
   std::optional<Communicator> communicator;
   try {
-    communicator = world_->create_subgroup(world_ranks, tag);
+    communicator = connect_subgroup(*world_, world_ranks, tag);
   } catch (const std::exception& error) {
-    // Without this host's agent, the other hosts are not told, and wait in create_subgroup without a timeout.
-    const auto* const failure = dynamic_cast<const Error*>(&error);
-    if (failure != nullptr && failure->status().code() == StatusCode::kUnavailable) abort_job(error);
     std::fprintf(stderr, "rankscan_mpi: rank %d forwards the calls of a communicator of %zu ranks to MPI: %s\n",
                  world_->rank(), world_ranks.size(), error.what());
   }

@@ -24,12 +24,21 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 MPI_Comm private_world = MPI_COMM_NULL;
-// Set only during connect(). Later waits have no timeout, because the program may reach a call arbitrarily late.
-std::optional<Clock::time_point> connect_deadline;
+// Set only while this thread connects or attaches. Other waits have no timeout, because the program may reach a call
+// arbitrarily late.
+thread_local std::optional<Clock::time_point> connect_deadline;
 
 std::string_view get_variable(const char* name) {
   const char* value = std::getenv(name);
   return value == nullptr ? "" : value;
+}
+
+// For ranks that have just left an exchange together, so that only the network can delay them.
+int get_connect_timeout_seconds(int rank_count) { return 5 + rank_count / 256; }
+
+void start_connect_timeout(int rank_count) {
+  if (!get_variable("RANKSCAN_RECOVER_TIMEOUT").empty()) return;
+  connect_deadline = Clock::now() + std::chrono::seconds(get_connect_timeout_seconds(rank_count));
 }
 
 // An all-gather in which a rank whose connect() has failed takes part once more, so that no other waits for it forever.
@@ -146,14 +155,10 @@ std::optional<Communicator> connect_job() {
   Bootstrap bootstrap{.may_bind_threads = get_variable("RANKSCAN_NO_PIN") == "0"};
   RANKSCAN_CALL_MPI(MPI_Comm_rank, private_world, &bootstrap.rank);
   RANKSCAN_CALL_MPI(MPI_Comm_size, private_world, &bootstrap.size);
-  // All ranks leave an exchange together, so from then on only the network can delay them.
-  const int timeout_seconds = 5 + bootstrap.size / 256;
   BootstrapExchange exchange(private_world);
   bootstrap.all_gather = [&](const std::string& contribution) {
     std::vector<std::string> contributions = exchange.gather_contributions(contribution);
-    if (get_variable("RANKSCAN_RECOVER_TIMEOUT").empty()) {
-      connect_deadline = Clock::now() + std::chrono::seconds(timeout_seconds);
-    }
+    start_connect_timeout(bootstrap.size);
     return contributions;
   };
   const std::chrono::nanoseconds progress_interval = choose_progress_interval();
@@ -180,11 +185,20 @@ std::optional<Communicator> connect_job() {
   connect_deadline.reset();
   if (exchange.agree_on_outcome(communicator.has_value())) return communicator;
   if (has_timed_out && exchange.get_first_failed_rank() == bootstrap.rank) {
-    print_failure("not all hosts reached the host of rank 0 over UDP within " + std::to_string(timeout_seconds) +
+    print_failure("not all hosts reached the host of rank 0 over UDP within " +
+                  std::to_string(get_connect_timeout_seconds(bootstrap.size)) +
                   " s; open all of rankscan's ports in the firewall, or set RANKSCAN_RENDEZVOUS to a reachable "
                   "HOST:PORT of that host");
   }
   return std::nullopt;
+}
+
+Communicator connect_subgroup(const Communicator& world, std::span<const int> world_ranks, std::uint64_t tag) {
+  struct DeadlineReset {
+    ~DeadlineReset() { connect_deadline.reset(); }
+  } const reset;
+  start_connect_timeout(static_cast<int>(world_ranks.size()));
+  return world.create_subgroup(world_ranks, tag);
 }
 
 // No point-to-point message is ever sent on the private communicator, so the probe matches nothing.

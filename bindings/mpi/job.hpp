@@ -4,7 +4,9 @@
 #include <mpi.h>
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
+#include <span>
 
 #include "rankscan/communicator.hpp"
 
@@ -28,6 +30,10 @@ Settings agree_on_settings();
 
 // Collective. If any rank cannot connect, the cause is printed, and all ranks get nullopt.
 std::optional<Communicator> connect_job();
+
+// Collective over `world_ranks`, which have just left an MPI collective together. It has the timeout of connect_job,
+// because a host whose agent is lost or unreachable cannot cancel the wait. Throws Error.
+Communicator connect_subgroup(const Communicator& world, std::span<const int> world_ranks, std::uint64_t tag);
 
 // Runs MPI's progress engine once, because another rank may need this one to advance a transfer before it can enter a
 // collective. Returns an MPI error code.

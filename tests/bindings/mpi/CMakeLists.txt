@@ -48,8 +48,17 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
     add_binding_test(${prefix}.known_issue_first_${form}_call EXPECT "expected failure: the call did not time out"
                      COMMAND ${launcher} ${preload} RANKSCAN_TIMEOUT=1s ${known_issue_test} ${form})
   endforeach()
-  add_binding_test(${prefix}.lost_agent EXPECT "rankscan_mpi: the agent of this host has exited"
-                   COMMAND sh -c [[! "$@"]] sh ${launcher} ${use_two_hosts} ${preload} ${lost_agent_test})
+  add_binding_test(${prefix}.lost_agent EXPECT "forwards the calls .* the agent of this host has exited"
+                   COMMAND ${launcher} ${use_two_hosts} ${preload} ${lost_agent_test})
+  add_binding_test(${prefix}.address_space_limit EXPECT "forwards the calls .* cannot map"
+                   COMMAND ${launcher} sh -c [[ulimit -v 4194304 && exec "$@"]] sh ${preload}
+                   $<TARGET_FILE:time_mpi_${implementation}> dup:sum:1:1)
+  add_binding_test(${prefix}.known_issue_capacity EXPECT "expected failure: a call was forwarded"
+                   COMMAND ${launcher} ${preload} ${known_issue_test} capacity)
+  if(implementation STREQUAL mpich AND mpich_VERSION VERSION_LESS 4.1)
+    add_binding_test(${prefix}.known_issue_postponed_callback EXPECT "expected failure: SIGSEGV in the callback"
+                     COMMAND ${launcher} ${preload} ${known_issue_test} postponed)
+  endif()
   add_binding_test(${prefix}.blocked_udp EXPECT "over UDP within.*executed 0 calls.*forwarded: library turned off"
                    COMMAND ${block_udp} ${launcher} ${use_two_hosts} ${preload} RANKSCAN_MPI_REPORT=1
                    $<TARGET_FILE:time_mpi_${implementation}> exscan:sum:1:1)
