@@ -35,6 +35,7 @@ class CommunicatorState {
   // Requires an outcome.
   void release(protocol::PendingCall& pending) noexcept {
     pending.group.reset();
+    pending.staging.release_if_large();
     free_calls_.push_back(&pending);
   }
 

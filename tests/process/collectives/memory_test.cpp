@@ -2,6 +2,7 @@
 // processes, so no test uses much of the machine's memory. The long timeouts make a failure by timeout a failed test.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <malloc.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -51,6 +52,18 @@ TEST(Memory, VectorsLargerThanDevShmLeaveItEmpty) {
     print_record("finished");
   };
   expect_equal_records(run_processes("-n 2 --timeout 50s", run_rank, make_isolated_command(setup)), 2);
+}
+
+TEST(Memory, ACommunicatorKeepsNoCopyOfALongVector) {
+#ifdef RANKSCAN_HAS_SANITIZERS
+  GTEST_SKIP() << "not applicable: the sanitizer has an allocator of its own";
+#endif
+  run_on_ranks("-n 2 --timeout 50s", [](Communicator& communicator) {
+    const auto count_allocated_bytes = [] { return ::mallinfo2().uordblks + ::mallinfo2().hblkhd; };
+    const std::size_t initial_bytes = count_allocated_bytes();
+    expect_success(communicator, {.count = 32 * kMebibyte / sizeof(LinearMap)});
+    EXPECT_LT(count_allocated_bytes(), initial_bytes + 16 * kMebibyte);
+  });
 }
 
 class MemoryLimit : public ::testing::Test {
