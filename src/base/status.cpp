@@ -30,7 +30,9 @@ Status::Status(StatusCode code, std::string message, std::uint64_t sequence, std
 StatusCode Status::code() const noexcept { return ok() ? StatusCode::kOk : details_->code; }
 
 const std::string& Status::message() const noexcept {
-  static const auto& empty_message = *new std::string;  // An exit handler may still read it.
+  // It is never destroyed, because an exit handler may still read it.
+  alignas(std::string) static std::array<std::byte, sizeof(std::string)> storage;
+  static const auto& empty_message = *new (storage.data()) std::string;
   return ok() ? empty_message : details_->message;
 }
 
