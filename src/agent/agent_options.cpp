@@ -1,6 +1,7 @@
 #include "agent/agent_options.hpp"
 
 #include <algorithm>
+#include "job/foreign_job.hpp"
 
 namespace rankscan::agent {
 namespace {
@@ -58,7 +59,7 @@ HostNetwork bind_cluster_network(const std::string& rendezvous, const Rendezvous
   const bool is_port_taken = is_first_host && transport::get_bound_address(socket.get()).port != contact.port;
   return {.socket = std::move(socket),
           .contacts = list_contacts(addresses),
-          .endpoint_ports = other_ports,
+          .endpoint_ports = {other_ports.first, other_ports.last, job::kRendezvousPortInterval},
           .spans_machines = true,
           .is_rendezvous_host = is_first_host && !is_port_taken,
           .is_rendezvous_port_taken = is_port_taken,

@@ -201,15 +201,14 @@ std::string shift_rendezvous(const std::string& rendezvous, std::uint64_t succes
   // The blocks are the upper half of the job's 4,096 ports. An agent's endpoints take the first free ones above its
   // own.
   constexpr std::uint64_t kBlockCount = 32;
-  constexpr std::uint64_t kBlockSize = 64;
   if (success_count == 0) return rendezvous;
-  const std::uint64_t offset = (kBlockCount + (success_count - 1) % kBlockCount) * kBlockSize;
+  const std::uint64_t offset = (kBlockCount + (success_count - 1) % kBlockCount) * kRendezvousPortInterval;
   std::vector<std::string> names = split_rendezvous(rendezvous);
   for (std::string& name : names) {
     std::smatch match;
     if (!std::regex_match(name, match, std::regex(R"((.*):(\d{1,5}))"))) continue;
     const std::uint64_t port = std::stoul(match[2]) + offset;
-    if (port + kBlockSize <= UINT16_MAX) name = fmt::format("{}:{}", match[1].str(), port);
+    if (port + kRendezvousPortInterval <= UINT16_MAX) name = fmt::format("{}:{}", match[1].str(), port);
   }
   return fmt::format("{}", fmt::join(names, ","));
 }

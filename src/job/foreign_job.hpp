@@ -9,6 +9,9 @@
 
 namespace rankscan::job {
 
+// The distance between the ports of shift_rendezvous. No endpoint takes one of them.
+inline constexpr std::uint16_t kRendezvousPortInterval = 64;
+
 struct ForeignJob {
   LaunchOptions options;
   int rank = 0;

@@ -88,6 +88,7 @@ FileDescriptor bind_udp_socket(const protocol::Address& local, PortRange ports) 
 
   int error_number = EADDRINUSE;
   for (int port = ports.first; port <= ports.last && error_number == EADDRINUSE; ++port) {
+    if (ports.reserved_interval != 0 && (port - ports.first + 1) % ports.reserved_interval == 0) continue;
     SocketAddress address({local.ip, static_cast<std::uint16_t>(port)});
     if (::bind(socket.get(), address.get_pointer(), address.get_length()) == 0) return socket;
     error_number = errno;

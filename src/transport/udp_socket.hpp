@@ -23,6 +23,7 @@ inline constexpr Nanoseconds kSendTimeoutNs = 20'000'000;
 struct PortRange {
   std::uint16_t first = 0;
   std::uint16_t last = 0;
+  std::uint16_t reserved_interval = 0;  // If not 0, every port at such an interval from first - 1 is left free.
 };
 
 // Returns a non-blocking, close-on-exec socket, whose buffers are as near kDefaultSocketBufferBytes as the kernel

@@ -33,6 +33,8 @@ void expect_success(int host_count, const std::string& script, std::size_t progr
 
 TEST(RepeatedConnect, SeveralCommunicatorsAreOpenAtOnce) { expect_success(2, R"("$0" 3 keep)"); }
 
+TEST(RepeatedConnect, SubgroupsLeaveTheLaterRendezvousPortsFree) { expect_success(2, R"("$0" 3 split)"); }
+
 TEST(RepeatedConnect, TheNextOneBeginsWhileARankStillHasThePreviousOne) { expect_success(2, R"("$0" 3 late)"); }
 
 TEST(RepeatedConnect, MoreCommunicatorsFollowEachOtherThanThereAreRendezvousPorts) {

@@ -3,6 +3,7 @@
 // Usage: reconnecting_rank COUNT MODE
 //   close   Closes each communicator before the next connect().
 //   keep    Keeps all of them open, and uses each again after the last connect().
+//   split   Like keep, and each communicator has 70 subgroups of all ranks.
 //   late    Like close, but the last rank closes its communicator 300 ms after the others.
 #include <fmt/core.h>
 
@@ -32,7 +33,9 @@ int main(int /*argc*/, char** argv) {
       if (mode == "late" && communicator.rank() == communicator.size() - 1) {
         std::this_thread::sleep_for(std::chrono::milliseconds(300));
       }
-      if (mode != "keep") communicators.clear();
+      for (int count = 0; mode == "split" && count < 70; ++count)
+        communicators.push_back(communicator.split(0).value());
+      if (mode != "keep" && mode != "split") communicators.clear();
     }
     for (rankscan::Communicator& communicator : communicators) check_total(communicator, 7);
     std::puts("finished");
