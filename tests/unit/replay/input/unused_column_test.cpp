@@ -231,8 +231,8 @@ TEST(AmountTest, NeitherAFeeNorAnotherAmountHidesAMultiplier) {
   expect_error("Premium value,Net amount," + kHeader + "7,700,A,buy,2,3.5\n", "although another amount");
 }
 
-TEST(AmountTest, ADividendMayPayOneForEachUnit) {
-  EXPECT_THAT(convert_text("amount," + kHeader + "500.00,A,dividend,,1.00\n"), SizeIs(1));
+TEST(AmountTest, ADividendPriceOfOneBesideAnotherAmountIsAmbiguous) {
+  expect_error("amount," + kHeader + "500.00,A,dividend,,1.00\n", "as the price, with quantity 1");
   expect_error("amount," + kHeader + "24.37,A,dividend,,1.00\n", "as the price, with quantity 1");
 }
 
