@@ -19,7 +19,7 @@ files that had become errors. The tests are in `time_order_test.cpp`, `repetitio
 | Two currencies shared a book | `$` was stored in place of the code | The code is stored if it fits the sign |
 | `Cancelled by broker` and `Order cancelled` were not read | `broker` made the column a name, and a mark had to be the first word | A flag outranks a name; a subject may precede a mark |
 | Daily identifiers were refused | Their day was the UTC day, or 0 for a day number | It is the local day |
-| Ordinary columns, footers and weekdays were refused, as were a dividend of 1 and two equal trades in one minute | Words were matched without their context | See `OrdinaryColumnsAndFootersAreAccepted` and the tests beside it |
+| Ordinary columns, footers and weekdays were refused, as were two equal trades in one minute | Words were matched without their context | See `OrdinaryColumnsAndFootersAreAccepted` and the tests beside it |
 
 ## Wrong guesses
 
@@ -36,8 +36,8 @@ With `--duplicates skip`, files without times are refused if a row without an id
 A list of orders that is filtered by status needs `--where-not` if a cancelled order equals an earlier fill. That check
 compares the symbol as text, and does not see converted files.
 
-A dividend with an empty quantity, the price 1 and a whole amount is accepted. If that 1 is a placeholder, the books are
-wrong, as for any other wrong price of such a dividend: only the position could tell, and the reader does not know it.
+A dividend with an empty quantity, the price 1 and a whole amount was accepted for a while, as an ordinary row. But if that 1 is a
+placeholder, the books are wrong, and only the position could tell. A refusal is the lesser fault, so it is refused again.
 
 A column whose name and values are both unknown cannot be told from a venue or a comment
 (`KnownIssueInputTest.AColumnWithAnUnknownNameAndUnknownValuesIsNotChecked`).

@@ -108,10 +108,7 @@ class AmountComparison {
 
   // The position is unknown here, so only a placeholder and a total can be recognised.
   [[nodiscard]] bool is_price_of_whole_position(double amount) const {
-    // The placeholder 1 comes with the quantity 0. A real price of 1 pays a whole number for whole units.
-    const bool is_real_price =
-        get_field(row_, columns_.fields[kQuantityColumn]).empty() && amount == std::floor(amount);
-    return (price_ == 1 && !is_real_price && event_.kind != EventKind::kCloseOut) ||
+    return (price_ == 1 && event_.kind != EventKind::kCloseOut) ||
            (amount < price_ * kMaxChargedRatio && amount > price_ / kMaxChargedRatio);
   }
 
