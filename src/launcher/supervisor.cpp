@@ -194,8 +194,10 @@ void Supervisor::terminate_ranks(Phase phase, int signal) {
   RANKSCAN_ASSERT(phase >= Phase::kStopping && phase >= phase_);
   phase_ = phase;
   context_.memory.get_signal_flag() = true;
-  // A program that polls learns of the stop after a restart too, and needs all its ranks to save its state.
-  if (phase != Phase::kStopping || !agent_.is_job_request_polled() || !agent_.is_job_running())
+  // A program that polls learns of the stop after a restart too, and needs all its ranks to save its state. A spare
+  // cannot know whether it polls, but gets ranks only if those of the other hosts wait in a recovery.
+  const bool is_spare = ranks_.get_assigned_ranks().empty() && agent_.get_membership() != nullptr;
+  if (phase != Phase::kStopping || agent_.get_termination() || !(is_spare || agent_.is_job_request_polled()))
     ranks_.disable_rank_starts();
   kill_time_ = std::min(kill_time_, get_kill_time(job_, signal));
   if (phase == Phase::kStopping && agent_.is_job_running() && ranks_.would_sigterm_kill_a_rank()) {

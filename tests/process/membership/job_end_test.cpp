@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest-spi.h>
 
+#include <future>
 #include <thread>
 
 #include "harness/process_tracer.hpp"
@@ -125,6 +126,23 @@ TEST_F(ClusterEnd, AHostThatGaveUpBehindAPartitionDoesNotFailTheJobWhenItHeals) 
   open_gate();
   expect_exit_status({0, 1}, 0);
   expect_exit_status({2}, 1);
+}
+
+// The spare learns of the stop before it gets the lost host's ranks.
+TEST_F(ClusterEnd, AStopSavesACheckpointWithASpareInPlaceOfALostHost) {
+  define_replay(3, "--kill-after 1min --checkpoint-interval 10min --grace-period 1min");
+  start_job(4);
+  // A stop continues a rank that SIGSTOP has paused.
+  std::optional<ProcessTracer> tracer(std::in_place, find_rank_process(get_launcher(2), 4));
+  if (!tracer->is_attached()) GTEST_SKIP() << "ptrace is not permitted";
+  tracer->suspend_process();
+  std::future<ProcessResult> stop = std::async(std::launch::async, [this] { return run_client("stop", 0); });
+  std::this_thread::sleep_for(std::chrono::seconds(1));  // The stop reaches all hosts first.
+  signal_process_tree(get_launcher(2), SIGKILL);
+  tracer.reset();
+  expect_exit_status({0, 1, 3}, kSigtermStatus);
+  EXPECT_EQ(stop.get().exit_status, 0);
+  EXPECT_GT(read_saved_step(get_output_directory()), 0U);
 }
 
 // A replay that saves no checkpoint of its own gets SIGTERM while one rank is blocked.
