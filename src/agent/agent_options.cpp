@@ -1,6 +1,7 @@
 #include "agent/agent_options.hpp"
 
 #include <algorithm>
+
 #include "job/foreign_job.hpp"
 
 namespace rankscan::agent {
