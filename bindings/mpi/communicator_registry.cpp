@@ -26,6 +26,12 @@ struct FreedCommunicator {
 };
 thread_local const FreedCommunicator* innermost_freed = nullptr;
 
+const FreedCommunicator* find_freed_communicator(MPI_Comm handle) {
+  const FreedCommunicator* freed = innermost_freed;
+  while (freed != nullptr && freed->handle != handle) freed = freed->outer;
+  return freed;
+}
+
 // Empty if rankscan cannot serve the communicator. Every member gets the same answer: if the members come from several
 // MPI_COMM_WORLDs, each finds one outside its own.
 std::vector<int> get_world_ranks(MPI_Comm handle) {
@@ -57,7 +63,7 @@ CommunicatorRegistry::CommunicatorRegistry(Communicator world)
     : world_(std::make_shared<Communicator>(std::move(world))) {
   world_state_->has_tried_attachment = true;
   world_state_->communicator = world_;
-  RANKSCAN_CALL_MPI(MPI_Comm_create_keyval, MPI_COMM_NULL_COPY_FN, &on_attribute_deleted, &key_, nullptr);
+  RANKSCAN_CALL_MPI(MPI_Comm_create_keyval, MPI_COMM_NULL_COPY_FN, &on_attribute_deleted, &key_, this);
   // Most programs and libraries compute on copies of MPI_COMM_WORLD, which then find an attachment to reuse.
   std::vector<Subgroup*> spares(world_->size() > 1 ? kInitialSubgroupCount : 0);
   for (Subgroup*& spare : spares) spare = bind_subgroup(get_private_world());
@@ -67,9 +73,8 @@ CommunicatorRegistry::CommunicatorRegistry(Communicator world)
 CommunicatorState& CommunicatorRegistry::get_state(MPI_Comm handle) {
   if (handle == MPI_COMM_WORLD) return *world_state_;
   if (handle == MPI_COMM_SELF) return self_state_;
-  for (const FreedCommunicator* freed = innermost_freed; freed != nullptr; freed = freed->outer) {
-    if (freed->handle == handle) return *freed->state;
-  }
+  if (const FreedCommunicator* freed = find_freed_communicator(handle)) return *freed->state;
+  if (CommunicatorState* state = postponed_states_.find_state(handle)) return *state;
   std::shared_ptr<CommunicatorState>* state = nullptr;
   int has_state = 0;
   RANKSCAN_CALL_MPI(MPI_Comm_get_attr, handle, key_, &state, &has_state);
@@ -85,9 +90,11 @@ CommunicatorState& CommunicatorRegistry::get_state(MPI_Comm handle) {
 int CommunicatorRegistry::free_communicator(int (*mpi_function)(MPI_Comm*), MPI_Comm* handle) {
   if (handle == nullptr || *handle == MPI_COMM_NULL || *handle == MPI_COMM_SELF) return mpi_function(handle);
   const FreedCommunicator freed{*handle, get_state(*handle).shared_from_this(), innermost_freed};
+  postponed_states_.insert_state(freed.handle, freed.state);
   innermost_freed = &freed;
   const int code = mpi_function(handle);
   innermost_freed = freed.outer;
+  if (code != MPI_SUCCESS) postponed_states_.erase_state(freed.handle, freed.state.get());
   return code;
 }
 
@@ -102,14 +109,26 @@ void CommunicatorRegistry::attach_communicator(MPI_Comm handle, CommunicatorStat
 }
 
 void CommunicatorRegistry::close() {
+  postponed_states_.clear();
   const std::lock_guard lock(mutex_);
   subgroups_.clear();
   world_state_->communicator.reset();
   world_.reset();
 }
 
-int CommunicatorRegistry::on_attribute_deleted(MPI_Comm, int, void* state, void*) {
-  delete static_cast<std::shared_ptr<CommunicatorState>*>(state);
+int CommunicatorRegistry::on_attribute_deleted(MPI_Comm handle, int, void* state, void* registry) {
+  const std::unique_ptr<std::shared_ptr<CommunicatorState>> owner(
+      static_cast<std::shared_ptr<CommunicatorState>*>(state));
+  PostponedStates& postponed_states = static_cast<CommunicatorRegistry*>(registry)->postponed_states_;
+  try {
+    if (find_freed_communicator(handle) != nullptr) {
+      postponed_states.erase_state(handle, owner->get());
+    } else {
+      postponed_states.mark_destruction(handle);
+    }
+  } catch (const MpiError& error) {
+    return error.get_code();
+  }
   return MPI_SUCCESS;
 }
 

@@ -11,6 +11,7 @@
 #include <optional>
 #include <vector>
 
+#include "postponed_states.hpp"
 #include "rankscan/communicator.hpp"
 
 namespace rankscan::mpi {
@@ -40,7 +41,8 @@ class CommunicatorRegistry {
   CommunicatorState& get_state(MPI_Comm handle);
 
   // Calls MPI_Comm_free or MPI_Comm_disconnect. The delete callbacks of the program's attributes may still reduce on
-  // the communicator, after MPI has deleted the attribute that holds its state. Throws MpiError.
+  // the communicator, after MPI has deleted the attribute that holds its state, and after this call has returned.
+  // Throws MpiError.
   int free_communicator(int (*mpi_function)(MPI_Comm*), MPI_Comm* handle);
 
   // Collective. Sets state.has_tried_attachment, and on success state.communicator. Throws MpiError.
@@ -66,7 +68,7 @@ class CommunicatorRegistry {
     bool has_capacity = false;
   };
 
-  static int on_attribute_deleted(MPI_Comm handle, int key, void* state, void*);
+  static int on_attribute_deleted(MPI_Comm handle, int key, void* state, void* registry);
 
   Subgroup* bind_subgroup(MPI_Comm handle);
   Offer make_offer(const std::vector<int>& world_ranks);
@@ -81,6 +83,7 @@ class CommunicatorRegistry {
   std::mutex mutex_;               // Guards the following; never held during a collective.
   std::list<Subgroup> subgroups_;  // Unused ones are in the order of their release.
   std::int64_t tag_count_ = 0;
+  PostponedStates postponed_states_;  // Has its own mutex.
 };
 
 }  // namespace rankscan::mpi

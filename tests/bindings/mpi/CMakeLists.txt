@@ -53,12 +53,10 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   add_binding_test(${prefix}.address_space_limit EXPECT "forwards the calls .* cannot map"
                    COMMAND ${launcher} sh -c [[ulimit -v 4194304 && exec "$@"]] sh ${preload}
                    $<TARGET_FILE:time_mpi_${implementation}> dup:sum:1:1)
-  add_binding_test(${prefix}.known_issue_capacity EXPECT "expected failure: a call was forwarded"
-                   COMMAND ${launcher} ${preload} ${known_issue_test} capacity)
-  if(implementation STREQUAL mpich AND mpich_VERSION VERSION_LESS 4.1)
-    add_binding_test(${prefix}.known_issue_postponed_callback EXPECT "expected failure: SIGSEGV in the callback"
-                     COMMAND ${launcher} ${preload} ${known_issue_test} postponed)
-  endif()
+  foreach(cause IN ITEMS capacity unsupported)
+    add_binding_test(${prefix}.known_issue_${cause} EXPECT "expected failure: a call was forwarded"
+                     COMMAND ${launcher} ${preload} ${known_issue_test} ${cause})
+  endforeach()
   add_binding_test(${prefix}.blocked_udp EXPECT "over UDP within.*executed 0 calls.*forwarded: library turned off"
                    COMMAND ${block_udp} ${launcher} ${use_two_hosts} ${preload} RANKSCAN_MPI_REPORT=1
                    $<TARGET_FILE:time_mpi_${implementation}> exscan:sum:1:1)

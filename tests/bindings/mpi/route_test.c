@@ -103,6 +103,29 @@ static void test_reduction_in_the_delete_callback_of_an_attribute(void) {
   check_call_counts(3 * kCommunicatorCount - 1, 0);
 }
 
+/* MPICH runs the callbacks when the communicator's last request is freed, and gives its handle to the next one, which
+   has other members. In every third round, only rank 0 has such a request. */
+static void test_reduction_in_a_postponed_delete_callback(void) {
+  enum { kCommunicatorCount = 72, kKeyCount = 3 };
+  int keys[kKeyCount];
+  for (int index = 0; index < kKeyCount; ++index)
+    MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, sum_ranks, &keys[index], NULL);
+  for (int index = 0; index < kCommunicatorCount; ++index) {
+    MPI_Comm communicator;
+    MPI_Request request = MPI_REQUEST_NULL;
+    int unused = 0;
+    MPI_Comm_split(MPI_COMM_WORLD, index % 2 == 0 || rank < 2, rank, &communicator);
+    for (int key_index = 0; key_index < kKeyCount; ++key_index) {
+      if (key_index == index % 4) sum_ranks(communicator, MPI_KEYVAL_INVALID, NULL, NULL);
+      MPI_Comm_set_attr(communicator, keys[key_index], NULL);
+    }
+    if (index % 3 != 0 || rank == 0) MPI_Recv_init(&unused, 1, MPI_INT, 0, 0, communicator, &request);
+    MPI_Comm_free(&communicator);
+    if (request != MPI_REQUEST_NULL) MPI_Request_free(&request);
+    check_call_counts(kKeyCount + (index % 4 < kKeyCount), 0);
+  }
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -112,6 +135,7 @@ int main(int argc, char** argv) {
   if (!forwards_short_vectors) {
     test_unsigned_minimum_is_exact_from_the_first_call_of_a_communicator();
     test_reduction_in_the_delete_callback_of_an_attribute();
+    test_reduction_in_a_postponed_delete_callback();
     test_rounding_follows_the_canonical_tree();
     test_mismatch_on_the_last_rank_fails_on_all();
   }
