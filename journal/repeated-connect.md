@@ -26,6 +26,6 @@ turned the second form's timeout into a refusal.
 ## Test and cost
 All four tests of `tests/process/launcher/repeated_connect_test.cpp` fail without the fix, and the testers' three cases pass.
 
-The ports repeat after 32 calls, so a communicator other than the first must be closed by then. With torchrun's default port, the last 12 of
+The ports repeat after 32 calls; see [open-communicator-port.md](open-communicator-port.md). With torchrun's default port, the last 12 of
 them are in Linux's ephemeral range, where another program may hold one. A second job with the same launcher variables on one host now
 waits for the first, up to the recover timeout, instead of failing at once.

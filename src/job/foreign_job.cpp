@@ -197,12 +197,11 @@ void read_placement(const Environment& environment, const LauncherVariables& lau
 
 }  // namespace
 
-std::string shift_rendezvous(const std::string& rendezvous, std::uint64_t success_count) {
-  // The blocks are the upper half of the job's 4,096 ports. An agent's endpoints take the first free ones above its
-  // own.
-  constexpr std::uint64_t kBlockCount = 32;
-  if (success_count == 0) return rendezvous;
-  const std::uint64_t offset = (kBlockCount + (success_count - 1) % kBlockCount) * kRendezvousPortInterval;
+std::string shift_rendezvous(const std::string& rendezvous, std::uint64_t index) {
+  if (index == 0) return rendezvous;
+  // An agent's endpoints take the first free ports above its own.
+  const std::uint64_t offset =
+      (kShiftedRendezvousCount + (index - 1) % kShiftedRendezvousCount) * kRendezvousPortInterval;
   std::vector<std::string> names = split_rendezvous(rendezvous);
   for (std::string& name : names) {
     std::smatch match;

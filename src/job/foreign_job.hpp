@@ -11,6 +11,8 @@ namespace rankscan::job {
 
 // The distance between the ports of shift_rendezvous. No endpoint takes one of them.
 inline constexpr std::uint16_t kRendezvousPortInterval = 64;
+// The number of those ports. They are in the upper half of the job's 4,096 ports.
+inline constexpr std::uint64_t kShiftedRendezvousCount = 32;
 
 struct ForeignJob {
   LaunchOptions options;
@@ -28,9 +30,10 @@ struct ForeignJob {
 // Without a known launcher, the job has one rank. Throws Error(kInvalidArgument).
 ForeignJob detect_foreign_job(const Environment& environment);
 
-// The rendezvous of the connect() that follows `success_count` successful ones, whose agents may still have their
-// ports. Returns an address unchanged if it is malformed, or if its port is too high.
-std::string shift_rendezvous(const std::string& rendezvous, std::uint64_t success_count);
+// The rendezvous of a later connect(), since the agents of earlier ones may still have their ports. Index 0 is
+// `rendezvous` itself, and the others repeat after kShiftedRendezvousCount. Returns an address unchanged if it is
+// malformed, or if its port is too high.
+std::string shift_rendezvous(const std::string& rendezvous, std::uint64_t index);
 
 // Collective over the bootstrap's ranks. Throws Error.
 ForeignJob exchange_job_description(const Bootstrap& bootstrap, const Environment& environment);

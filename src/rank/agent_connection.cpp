@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <array>
 #include <atomic>
+#include <memory>
+#include <mutex>
 #include <thread>
 
 #include "base/backoff_timer.hpp"
@@ -16,10 +19,29 @@
 namespace rankscan::runtime {
 namespace {
 
-// Without a bootstrap, under a foreign launcher: the connect() calls of this process that have succeeded.
-std::atomic<std::uint64_t>& get_success_count() {
-  static std::atomic<std::uint64_t> count = 0;
-  return count;
+// Gives `job` the next rendezvous that no open communicator of this process has. The returned function records the
+// success of the connect(), and the rendezvous stays reserved until that function is destroyed. Throws Error.
+std::function<void()> reserve_rendezvous(job::ForeignJob& job) {
+  static std::mutex mutex;
+  static std::atomic<std::uint64_t> next_index = 0;
+  static std::array<std::weak_ptr<const std::uint64_t>, job::kShiftedRendezvousCount> reservations;
+  const std::lock_guard lock(mutex);
+  std::uint64_t index = next_index;
+  const auto get_reservation = [&]() -> auto& { return reservations[index % reservations.size()]; };
+  for (std::size_t skipped_count = 0; !get_reservation().expired(); ++index) {
+    if (++skipped_count == reservations.size()) {
+      throw Error(StatusCode::kResourceExhausted,
+                  fmt::format("{} communicators of connect() are open besides the first, and have all rendezvous "
+                              "ports; close one, or use split()",
+                              reservations.size()));
+    }
+  }
+  const auto reservation = std::make_shared<const std::uint64_t>(index);
+  if (index != 0) get_reservation() = reservation;
+  job.options.rendezvous = job::shift_rendezvous(job.options.rendezvous, index);
+  // An earlier communicator that only another rank has kept open may still have that port.
+  job.options.identity.parameters.push_back({"the index of the connect() call", std::to_string(index)});
+  return [reservation] { next_index = *reservation + 1; };
 }
 
 // Retries until `open_socket` returns an open descriptor. `event` completes "waited 1min for ".
@@ -45,7 +67,6 @@ AgentConnection join_foreign_job(const ConnectOptions& options) {
                                           : job::detect_foreign_job(job::get_process_variable);
   // Every rank reads the file, so that every rank reports a bad one.
   if (job.spans_machines() && !job.key) job.key = transport::read_key_file(job.options.key_file);
-  if (!options.bootstrap) job.options.rendezvous = job::shift_rendezvous(job.options.rendezvous, get_success_count());
   const std::uint64_t seed = options.bootstrap ? 0 : connect_count++;
   const std::string socket_name = fmt::format("rankscan-{}-{:016x}", ::geteuid(),
                                               XXH3_64bits_withSeed(job.identity.data(), job.identity.size(), seed));
@@ -56,7 +77,7 @@ AgentConnection join_foreign_job(const ConnectOptions& options) {
   AgentConnection connection{.job_rank = job.rank,
                              .recover_timeout_ns = job::get_recover_timeout(job.options, job.spans_machines()),
                              .is_agent_unsupervised = true};
-  if (!options.bootstrap) connection.on_success = [] { ++get_success_count(); };
+  if (!options.bootstrap && job.spans_machines()) connection.on_success = reserve_rendezvous(job);
   if (job.is_first_local_rank) {
     const FileDescriptor listener =
         wait_for_socket([&] { return try_listen_on_unix_socket(socket_name); },

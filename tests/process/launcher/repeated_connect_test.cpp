@@ -1,5 +1,7 @@
 // Under another launcher, each connect() has agents of its own, which may overlap with those of the previous one.
 #include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <memory>
 
@@ -9,9 +11,9 @@ namespace rankscan::test {
 namespace {
 
 // Four ranks, placed round-robin on `host_count` hosts, run `script`, which calls the program as "$0".
-void expect_success(int host_count, const std::string& script, std::size_t program_count = 1) {
+std::vector<std::unique_ptr<Subprocess>> start_ranks(const TemporaryDirectory& directory, int host_count,
+                                                     const std::string& script) {
   constexpr int kRankCount = 4;
-  const TemporaryDirectory directory;
   const std::string key_file = create_key_file(directory);
   std::vector<std::unique_ptr<Subprocess>> ranks(kRankCount);
   for (int rank = 0; rank < kRankCount; ++rank) {
@@ -24,7 +26,12 @@ void expect_success(int host_count, const std::string& script, std::size_t progr
                                  "RANKSCAN_RENDEZVOUS=" + make_rendezvous(), "RANKSCAN_TIMEOUT=30s",
                                  "RANKSCAN_RECOVER_TIMEOUT=20s", "RANKSCAN_KEY_FILE=" + key_file});
   }
-  for (const auto& rank : ranks) {
+  return ranks;
+}
+
+void expect_success(int host_count, const std::string& script, std::size_t program_count = 1) {
+  const TemporaryDirectory directory;
+  for (const auto& rank : start_ranks(directory, host_count, script)) {
     const ProcessResult result = rank->wait();
     EXPECT_EQ(result.exit_status, 0) << result;
     EXPECT_EQ(find_matches(result.standard_output, "finished").size(), program_count) << result;
@@ -43,6 +50,25 @@ TEST(RepeatedConnect, MoreCommunicatorsFollowEachOtherThanThereAreRendezvousPort
 
 TEST(RepeatedConnect, TheNextProgramBeginsWhileARankIsStillInThePreviousOne) {
   for (const int host_count : {1, 2}) expect_success(host_count, R"("$0" 1 late && "$0" 1 close)", 2);
+}
+
+TEST(RepeatedConnect, TheSecondCommunicatorStaysOpenDuringMoreCallsThanThereAreRendezvousPorts) {
+  expect_success(2, R"("$0" 36 second)");
+}
+
+TEST(RepeatedConnect, MoreOpenCommunicatorsThanRendezvousPortsAreRefused) {
+  const TemporaryDirectory directory;
+  for (const auto& rank : start_ranks(directory, 2, R"("$0" 34 keep)")) {
+    EXPECT_THAT(rank->wait().standard_output, testing::HasSubstr("32 communicators of connect() are open"));
+  }
+}
+
+// See journal/repeated-connect.md. Ranks 2 and 3 keep the agents of call 2 running, whose port call 34 has on rank 0.
+TEST(KnownIssueRepeatedConnect, OnlySomeRanksKeepTheSecondCommunicatorOpenDuring32FurtherCalls) {
+  const TemporaryDirectory directory;
+  const auto ranks = start_ranks(directory, 2, R"("$0" 34 uneven)");
+  const ProcessResult result = ranks[0]->wait();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "is in use");
 }
 
 }  // namespace

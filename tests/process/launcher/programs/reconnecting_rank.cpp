@@ -4,6 +4,8 @@
 //   close   Closes each communicator before the next connect().
 //   keep    Keeps all of them open, and uses each again after the last connect().
 //   split   Like keep, and each communicator has 70 subgroups of all ranks.
+//   second  Like close, but keeps the second communicator open.
+//   uneven  Like second from rank 2 on, and like close on the lower ranks.
 //   late    Like close, but the last rank closes its communicator 300 ms after the others.
 #include <fmt/core.h>
 
@@ -35,8 +37,10 @@ int main(int /*argc*/, char** argv) {
       }
       for (int count = 0; mode == "split" && count < 70; ++count)
         communicators.push_back(communicator.split(0).value());
-      if (mode != "keep" && mode != "split") communicators.clear();
+      const bool keeps_second = mode == "second" || (mode == "uneven" && communicator.rank() >= 2);
+      if (mode != "keep" && mode != "split" && (!keeps_second || index != 1)) communicators.pop_back();
     }
+    if (mode == "uneven") communicators.clear();
     for (rankscan::Communicator& communicator : communicators) check_total(communicator, 7);
     std::puts("finished");
     return EXIT_SUCCESS;
