@@ -11,6 +11,8 @@ server's own greeting has no tag, because anyone could send that back.
 
 Whoever can record a greeting can still replay it, and occupy a thread for a second. Excluding that needs a round trip or equal clocks, and such
 a sender can reset the connections anyway. A flood that saturates the link or the accepting thread is not prevented either.
+Remembering the greetings that a server has seen would not end it, because all servers of a key accept the same greetings.
+`KnownIssueRequestServer.ARecordedGreetingReplacesNoClient` is expected to fail.
 
 Test: `RequestServerTest.ConnectionsWithoutTheKeyNeitherDelayNorReplaceAClient`.
 

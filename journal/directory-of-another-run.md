@@ -53,7 +53,8 @@ launch id, and must still resume. Their manifests differ from those of two start
 A second tester of storage started two jobs with `resume` and no identity on the same empty local disks. Each won some manifests and gave them its own
 `origin_id`, so both failed, and so did every later resume. A job that resumes and finds no run now creates the first directory alone, and copies the
 start that it then finds there. That costs one more round of inspection and `fsync` at such a start. Jobs whose rank 0 is on different disks can still
-divide the directories; they are refused before they store a step. Test: `DirectoryIdentity.AJobWithoutAnIdentityThatLosesTheRace*`.
+divide the directories; they are refused before they store a step. Test: `DirectoryIdentity.AJobWithoutAnIdentityThatLosesTheRace*`. The remaining case is
+`KnownIssueDirectoryIdentity.JobsWithoutAnIdentityThatStartOnDifferentDisksShareOneRun`, which is expected to fail.
 
 ## An earlier release's run without any manifest
 The message for a corrupt manifest advises its deletion, after which such a run was refused, with the advice to copy a file that did not exist. Its blocks do

@@ -41,7 +41,9 @@ longer compares that option. The survey of the directories already combined it o
 | | Always wait | Rejected. A mistyped spare would take five minutes to fail |
 
 No launcher can tell two `run` jobs apart that have one key and one rendezvous, and differ only in their environment, in the
-contents of files, or in paths that differ between their own hosts too. Those need `--job-name`.
+contents of files, or in paths that differ between their own hosts too. Those need `--job-name`. Comparing environments
+would refuse most hosts, since schedulers and shells set variables that differ on each. Test, expected to fail:
+`KnownIssueCommandIdentity.AHostWithAnotherEnvironmentIsRefused`.
 
 ## Wrong guesses
 - My first test of the lost host's address passed without the fix. It let the survivors take over first, and the old code

@@ -13,4 +13,5 @@ To the library that equals a stopped process, whose time the promise already exc
 | Count the time without a core towards the view change timeout | The rank still returns late, and a paused host would give up before its agent has heard the decision, which is a mixed outcome |
 | Real-time priority while waiting | It needs a privilege, overrides the user's choice, and starves the ranks that are waited for |
 
-Nothing was changed. There is no test, because it could only assert the speed of the scheduler.
+Nothing was changed. `KnownIssueLateOutcome.ARankThatWaitsLongForACoreReturnsWithinTheTimeout` is expected to fail. It runs a rank on a model clock
+four times in each timeout, and so shows the second option's effect without depending on the scheduler.

@@ -59,7 +59,8 @@ The test is `RanksThatAllRestartAndOmitALoopContinueTheNextOnesDirectory`.
 
 A second tester of storage let each day write to one path and rename it, so the count of calls differed again. A restarted process now also accepts the
 id of a later call with that path, if the program has an identity, which the manifest must match. Without one, the directory of day 2 looks like that of
-day 1 to a process that repeats day 1, so it is still refused. The test is `RanksThatAllRestartAndOmitALoopWithTheSamePath*`.
+day 1 to a process that repeats day 1, so it is still refused. The test is `RanksThatAllRestartAndOmitALoopWithTheSamePath*`;
+that of `KnownIssueLoopSequence` has no identity, and is expected to fail.
 
 ## A stop, and a directory that blocks
 Both were leads of that tester, from reading the code. A loop that stopped did not check the earlier loops, and the resumed job, which may omit them, has

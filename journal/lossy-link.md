@@ -14,4 +14,5 @@ all links would lengthen every recovery.
 **Cost.** The verdict on a lossy link takes 6 s. A link with 90% loss passes if its first probe gets through, and is then found after the next timeout.
 A link that answers over a quarter of its probes still counts as working.
 
-**Test.** `LinkProber.ALinkThatPassesOneProbeInTenIsBroken`.
+**Test.** `LinkProber.ALinkThatPassesOneProbeInTenIsBroken`. `KnownIssueLinkProber.ALinkThatPassesOneProbeInThreeIsBroken` is expected to fail. A threshold that
+it would pass is too close to the 49% of a link with 30% loss each way, which must count as working.

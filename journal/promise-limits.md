@@ -41,8 +41,8 @@ None of these was attempted. Only a forwarded MPI call can give a wrong value, i
 |---|---|---|
 | With one port, a blocking call whose operator can fail takes 24 rounds on 4,096 endpoints, even under `survivors`. A deferred one takes 12 | The brief needs agreement only among live ranks, so the lower bound above does not apply. With an all-gather, every endpoint could evaluate all prefixes, and so find the same failure. That costs 4,094 applications instead of 21 | `KnownIssueRoundBound.AOnePortedBlockingScanUnderSurvivorsWithAnOperatorThatCanFail` |
 | A long vector that is not pipelined can exceed the round bound: 900 KiB of a rounding operator take 18 rounds on 1,000 hosts, where the bound is 11 | Size an endpoint's memory by the call, instead of limiting it to 32 MiB | `KnownIssueRoundBound.ALongUnpipelinedVectorOfARoundingOperator` |
-| A repair under `survivors` ignores the timeout | Check the deadline between applications, and return `kEvicted` | None; it needs a fault at the instant when only some hosts have finished |
-| MPI calls that are always forwarded have no promise | Execute more kinds of call; see [mpi-unattached-calls.md](mpi-unattached-calls.md) | `mpi.*.known_issue_*`, for calls before an attachment |
+| A repair under `survivors` ignores the timeout | Check the deadline between applications, and return `kEvicted`. That would turn a late success into an unknown outcome | `KnownIssueLateOutcome.ARepairUnderSurvivorsEndsWithinTheTimeout` |
+| MPI calls that are always forwarded have no promise | Execute more kinds of call; see [mpi-unattached-calls.md](mpi-unattached-calls.md) | `mpi.*.known_issue_*`, for calls without an attachment and for a reduce-scatter |
 | `failed_ranks()` can be partial above 4,096 ranks. It is still the same on all ranks | A decision of several datagrams | `KnownIssueReportSummary.ListsEveryFailedRankOfMoreThan4096` |
 
 ## Limits that break no promise of the brief

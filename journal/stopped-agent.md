@@ -22,4 +22,5 @@ catch up: a leader that finished an execution by a decision would hand its follo
 **Cost.** A socket, and four datagrams for each eighth of the view change timeout, on each rank that is about to get `kNoQuorum`. The simulator
 does not model the request.
 
-**Test.** `StoppedAgent.ItsRanksLearnTheFailureFromOtherHosts`.
+**Test.** `StoppedAgent.ItsRanksLearnTheFailureFromOtherHosts`. `KnownIssueStoppedAgent.*` and `KnownIssueLateOutcome.ARankWithoutAnAgent*`
+are expected to fail, and show the three cases that remain.

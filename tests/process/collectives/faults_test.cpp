@@ -1,6 +1,7 @@
 // Paused and killed ranks: one outcome everywhere, unchanged buffers after a failure, and an exact rerun.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -9,7 +10,9 @@
 
 #include "collectives/checked_call.hpp"
 #include "collectives/rank_job.hpp"
+#include "harness/subprocess.hpp"
 #include "rankscan/builtin_operators.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -115,6 +118,25 @@ TEST(StoppedAgent, ItsRanksLearnTheFailureFromOtherHosts) {
     print_record(describe_status(status));
   });
   expect_equal_records(records, 6);
+}
+
+// See journal/stopped-agent.md. Host 1 is half of the hosts, and lacks the tie-breaker.
+TEST(KnownIssueStoppedAgent, ItsRanksLearnTheFailureIfTheOtherHostsAreNoMajority) {
+  const Records records = run_on_ranks("-n 2 --virtual-nodes 2 --cores 1 --timeout 4s", [](Communicator& world) {
+    Communicator other = world.split(0).value();
+    other.barrier().throw_if_failed();
+    if (world.rank() == 0) {
+      ::kill(::getppid(), SIGSTOP);
+      ASSERT_TRUE(wait_until([] { return is_process_stopped(::getppid()); }));
+    }
+    const Status status =
+        world.rank() == 0 ? world.fail_call({StatusCode::kInvalidArgument, "bad input"}) : world.barrier();
+    if (world.rank() == 0) ::kill(::getppid(), SIGCONT);
+    print_record(std::string(get_code_name(status.code())));
+  });
+  ASSERT_EQ(records.size(), 2U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), get_code_name(StatusCode::kInvalidArgument)),
+                          std::string(get_code_name(StatusCode::kNoQuorum)));
 }
 
 TEST(SilentHost, FailsACallThatItHasNotEntered) {

@@ -57,5 +57,23 @@ TEST(KnownIssueFalsePromise, AnIntegerOperatorIsTakenForAssociative) {
   });
 }
 
+// See the same file. The result depends on the layout.
+TEST(KnownIssueFalsePromise, APlainCallTakesAnExactOperatorForAssociative) {
+  const auto reduce_on_layout = [](const std::string& layout) {
+    return run_on_ranks("-n 6 --timeout 30s " + layout, [](Communicator& communicator) {
+      std::array<std::int64_t, 1> value{1 << communicator.rank()};
+      communicator
+          .all_reduce(value, value, make_operator<std::int64_t>("subtract", 0, std::minus<>(), {.is_exact = true}))
+          .throw_if_failed();
+      print_record(std::to_string(value[0]));
+    });
+  };
+  const Records one_host = reduce_on_layout("--cores 1");
+  const Records two_hosts = reduce_on_layout("--cores 1 --virtual-nodes 2");
+  ASSERT_NO_FATAL_FAILURE(expect_equal_records(one_host, 6));
+  ASSERT_NO_FATAL_FAILURE(expect_equal_records(two_hosts, 6));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(one_host.at(0), two_hosts.at(0)), "two_hosts");
+}
+
 }  // namespace
 }  // namespace rankscan::test

@@ -1,5 +1,6 @@
 // A program of several loops has the results of a run without faults, or fails on all ranks.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <thread>
 
@@ -123,6 +124,26 @@ TEST_F(LoopSequence, RanksThatAllRestartAndOmitALoopWithTheSamePathContinueTheNe
     }
   });
   EXPECT_EQ(read_output(directory / "2"), DepositLoop{.deposit = 2}.get_expected_output(1));
+}
+
+using KnownIssueLoopSequence = LoopSequence;
+
+// See journal/loop-earlier-output.md.
+TEST_F(KnownIssueLoopSequence, RanksThatAllRestartAndOmitALoopWithTheSamePathNeedNoIdentity) {
+  const Records records = run_on_ranks("-n 1 --max-restarts 1 --timeout 30s", [&](Communicator& communicator) {
+    DepositLoop loop;
+    loop.options.output.directory = directory / "current";
+    if (!std::filesystem::exists(directory / "1")) {
+      loop.run_and_check(communicator);
+      std::filesystem::rename(directory / "current", directory / "1");
+    }
+    loop.deposit = 2;
+    loop.on_apply = make_killer(communicator, 0);
+    print_record(std::string(catch_error([&] { loop.run_and_check(communicator); }).message()));
+  });
+  ASSERT_NO_FATAL_FAILURE(expect_equal_records(records, 1));
+  ASSERT_TRUE(std::filesystem::exists(directory / "kill0"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), ""), "already holds a run");
 }
 
 TEST_F(LoopSequence, ARestartedRankMayOmitLoopsWithOtherInputs) {

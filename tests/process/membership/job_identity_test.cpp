@@ -1,5 +1,6 @@
 // A host joins only the job that its own command describes, although the jobs share a key.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -104,10 +105,13 @@ TEST_F(JobIdentity, NodeZeroMaySpellItsAddressDifferentlyWithAStartTimeout) {
 // The hosts are launchers on this machine.
 class CommandIdentity : public testing::Test {
  protected:
-  std::unique_ptr<Subprocess> start_host(const std::string& options, const std::vector<std::string>& arguments) {
-    return std::make_unique<Subprocess>(make_rankscan_command(
-        fmt::format("{} -n 3 --nodes 3 --rendezvous {} --key-file {}", options, make_rendezvous(), key_file_),
-        arguments));
+  std::unique_ptr<Subprocess> start_host(const std::string& options, const std::vector<std::string>& arguments,
+                                         const std::vector<std::string>& environment = {}) {
+    return std::make_unique<Subprocess>(
+        make_rankscan_command(
+            fmt::format("{} -n 3 --nodes 3 --rendezvous {} --key-file {}", options, make_rendezvous(), key_file_),
+            arguments),
+        environment);
   }
   std::unique_ptr<Subprocess> start_loop(int node_rank, const std::string& output_name) {
     return start_host(fmt::format("run --node-rank {}", node_rank),
@@ -169,6 +173,22 @@ TEST_F(CommandIdentity, AReplacementMayDifferInItsPathsAndInResume) {
     std::error_code error;
     return std::ranges::any_of(std::filesystem::directory_iterator(get_path("b"), error), is_state_file);
   }));
+}
+
+using KnownIssueCommandIdentity = CommandIdentity;
+
+// See journal/job-identity.md. The program succeeds only if an all-reduce has combined the ranks of all three hosts.
+TEST_F(KnownIssueCommandIdentity, AHostWithAnotherEnvironmentIsRefused) {
+  const auto start_night = [&](int node_rank, const std::string& night) {
+    return start_host(
+        fmt::format("run --node-rank {}", node_rank),
+        {"--", "sh", "-c", R"("$0" 1 close && echo "night $NIGHT")", get_program_path("reconnecting_rank")},
+        {"NIGHT=" + night});
+  };
+  const std::array hosts = {start_night(0, "2"), start_night(1, "2")};
+  const ProcessResult other_host = start_night(2, "1")->wait();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(other_host.standard_output, HasSubstr(kOtherJob)), "night 1");
+  for (const auto& host : hosts) EXPECT_THAT(host->wait().standard_output, HasSubstr("night 2"));
 }
 
 }  // namespace

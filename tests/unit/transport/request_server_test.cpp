@@ -1,6 +1,7 @@
 #include "transport/request_server.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <poll.h>
 
@@ -180,6 +181,21 @@ TEST_F(RequestServerTest, ConnectionsWithoutTheKeyNeitherDelayNorReplaceAClient)
   expect_echo(idle_stream, "second");
   SecureStream stream = connect_client();
   expect_echo(stream, "third");
+}
+
+using KnownIssueRequestServer = RequestServerTest;
+
+// See journal/connections-without-the-key.md.
+TEST_F(KnownIssueRequestServer, ARecordedGreetingReplacesNoClient) {
+  start_server(1);
+  const std::string recording = echo_through_relay("recorded")[0];
+  SecureStream idle_stream = connect_client();
+  expect_echo(idle_stream, "first");
+  const FileDescriptor socket = connect_plain_socket(address_);
+  ASSERT_EQ(::send(socket.get(), recording.data(), recording.size(), 0), std::ssize(recording));
+  wait_until_closed(socket);
+  ASSERT_EQ(request_count_, 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(expect_echo(idle_stream, "second")), "StreamError");
 }
 
 TEST_F(RequestServerTest, ClientsBeyondTheLimitWaitForTheirTurn) {

@@ -161,6 +161,23 @@ TEST(DirectoryIdentity, AJobWithoutAnIdentityThatLosesTheRaceForTheFirstDiskJoin
   EXPECT_EQ(check_saved_output(config), kModelStepCount);
 }
 
+// Rank 0 of the other job is on disk 1. It publishes that manifest after this job has published that of disk 0.
+TEST(KnownIssueDirectoryIdentity, JobsWithoutAnIdentityThatStartOnDifferentDisksShareOneRun) {
+  const ModelJobConfig config{.disks = make_local_config().disks, .resume = true, .has_identity = false};
+  ModelJob job(config);
+  bool has_other_job = false;
+  for (std::uint64_t index = 0; index < 1000; ++index) {
+    job.inject_fault(1, index, [&] {
+      if (!config.disks[1]->list_paths("/data/output/manifest.json.").empty() && !std::exchange(has_other_job, true))
+        run_until_step({.disks = {config.disks[1]}, .hosts = {0}, .resume = true, .has_identity = false}, 0);
+      return 0;
+    });
+  }
+  const Status status = job.run();
+  ASSERT_TRUE(has_other_job);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.message(), ""), "another job started it");
+}
+
 TEST(DirectoryIdentity, EachCopyOfADiskImageGetsTheCheckpoints) {
   const auto disk = std::make_shared<ModelDisk>();
   run_until_step({.disks = {disk, disk}}, 4);

@@ -1,7 +1,12 @@
 // Inputs that give wrong books, and that are equal to valid inputs with another meaning. See
 // journal/truncated-and-dropped-input.md, journal/repeated-and-cancelled-rows.md and journal/amount-check.md.
 #include <gtest/gtest-spi.h>
+#include <unistd.h>
 
+#include <array>
+#include <tuple>
+
+#include "system/file_descriptor.hpp"
 #include "unit/replay/input/csv_conversion.hpp"
 
 namespace rankscan::replay {
@@ -14,6 +19,19 @@ TEST(KnownIssueInputTest, PlainCsvThatIsTruncatedWithoutAnExpectedEventCountIsAc
     const std::vector<Event> events = convert_text(text.substr(0, size));
     EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(events == expected), "events == expected");
   }
+}
+
+// The writer closes the pipe after the first of its two rows, as it does when it is killed.
+TEST(KnownIssueInputTest, APipeWhoseWriterFailsAfterACompleteRowIsAccepted) {
+  const std::string text = "symbol,side,quantity,price\nA,buy,100,10\n";
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::pipe(ends.data()), 0);
+  const FileDescriptor read_end(ends[0]);
+  ASSERT_EQ(::write(FileDescriptor(ends[1]).get(), text.data(), text.size()), std::ssize(text));
+  std::size_t event_count = 0;
+  std::ignore = read_trade_input({.paths = {"/dev/fd/" + std::to_string(read_end.get())}},
+                                 [&](std::span<const Event> events) { event_count += events.size(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(event_count, 1U), "event_count");
 }
 
 // The row cancels a purchase of an earlier night, but may as well negate the quantity of the sale.
