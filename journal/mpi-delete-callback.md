@@ -28,4 +28,4 @@ handle may denote another communicator. Now the library's own callback, if it is
 
 **Cost.** A postponed callback can see the name "freed (rankscan_mpi)". Such a communicator keeps its attachment until a later one with its handle reduces or is freed.
 
-**Test.** `mpi.*.routes`, in `test_reduction_in_a_postponed_delete_callback`.
+**Test.** `mpi.*.routes`, in `test_reduction_in_a_postponed_delete_callback`. Without the fix it hangs under MPICH, where a rank that has lost its state attaches again.

@@ -90,6 +90,8 @@ CommunicatorState& CommunicatorRegistry::get_state(MPI_Comm handle) {
 int CommunicatorRegistry::free_communicator(int (*mpi_function)(MPI_Comm*), MPI_Comm* handle) {
   if (handle == nullptr || *handle == MPI_COMM_NULL || *handle == MPI_COMM_SELF) return mpi_function(handle);
   const FreedCommunicator freed{*handle, get_state(*handle).shared_from_this(), innermost_freed};
+  freed.state->is_freed = true;
+  arrival_checks_.complete_checks(freed.handle);
   postponed_states_.insert_state(freed.handle, freed.state);
   innermost_freed = &freed;
   const int code = mpi_function(handle);
@@ -100,6 +102,13 @@ int CommunicatorRegistry::free_communicator(int (*mpi_function)(MPI_Comm*), MPI_
 
 void CommunicatorRegistry::attach_communicator(MPI_Comm handle, CommunicatorState& state) {
   state.has_tried_attachment = true;
+  // The members of several MPI_COMM_WORLDs may have different timeouts.
+  if (const auto timeout = world_->get_timeout(); timeout != kNoTimeout && !get_world_ranks(handle).empty()) {
+    // As in an executed call, a quarter of the timeout remains for the agreement.
+    state.has_attachment_timed_out = !arrival_checks_.wait_for_ranks(handle, timeout - timeout / 4);
+    if (state.is_freed) arrival_checks_.complete_checks(handle);
+    if (state.has_attachment_timed_out) return;
+  }
   Subgroup* subgroup = bind_subgroup(handle);
   if (subgroup != nullptr) {
     state.communicator.reset(&subgroup->communicator, [this, subgroup, &state](Communicator*) {
@@ -109,6 +118,7 @@ void CommunicatorRegistry::attach_communicator(MPI_Comm handle, CommunicatorStat
 }
 
 void CommunicatorRegistry::close() {
+  arrival_checks_.complete_checks(std::nullopt);
   postponed_states_.clear();
   const std::lock_guard lock(mutex_);
   subgroups_.clear();

@@ -11,6 +11,7 @@
 #include <optional>
 #include <vector>
 
+#include "arrival_checks.hpp"
 #include "postponed_states.hpp"
 #include "rankscan/communicator.hpp"
 
@@ -22,6 +23,8 @@ struct CommunicatorState : std::enable_shared_from_this<CommunicatorState> {
 
   int rank_count;
   bool has_tried_attachment = false;
+  bool has_attachment_timed_out = false;    // Equal on all ranks. Every later call fails.
+  bool is_freed = false;                    // Only a delete callback can still make a call.
   bool has_failed = false;                  // Prevents the reuse of `communicator` for a later MPI communicator.
   std::atomic<int> running_call_count = 0;  // Of nonblocking calls.
   // Null on all ranks or on none. It is the last member because its deleter reads `has_failed`.
@@ -45,7 +48,8 @@ class CommunicatorRegistry {
   // Throws MpiError.
   int free_communicator(int (*mpi_function)(MPI_Comm*), MPI_Comm* handle);
 
-  // Collective. Sets state.has_tried_attachment, and on success state.communicator. Throws MpiError.
+  // Collective. Sets state.has_tried_attachment, on success state.communicator, and if a rank is late
+  // state.has_attachment_timed_out. Throws MpiError.
   void attach_communicator(MPI_Comm handle, CommunicatorState& state);
 
   [[nodiscard]] bool has_several_hosts() const { return has_several_hosts_; }
@@ -83,7 +87,9 @@ class CommunicatorRegistry {
   std::mutex mutex_;               // Guards the following; never held during a collective.
   std::list<Subgroup> subgroups_;  // Unused ones are in the order of their release.
   std::int64_t tag_count_ = 0;
-  PostponedStates postponed_states_;  // Has its own mutex.
+  // These have their own mutexes.
+  PostponedStates postponed_states_;
+  ArrivalChecks arrival_checks_;
 };
 
 }  // namespace rankscan::mpi

@@ -29,8 +29,8 @@ function(add_fortran_tests implementation)
 endfunction()
 
 foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
-  foreach(name IN ITEMS arguments_test defaults_test interposition_test known_issue_test lost_agent_test
-                            nonblocking_test progress_test route_test)
+  foreach(name IN ITEMS arguments_test defaults_test interposition_test known_issue_test late_rank_test
+                            lost_agent_test nonblocking_test progress_test route_test)
     set(program ${name}_${implementation})
     add_executable(${program} ${name}.c)
     set_target_properties(${program} PROPERTIES ENABLE_EXPORTS ON)
@@ -44,9 +44,9 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
 
   get_mpi_launcher(${implementation} 2 launcher)
   add_binding_test(${prefix}.progress COMMAND ${launcher} ${execute_all} ${progress_test})
-  foreach(form IN ITEMS blocking nonblocking)
+  foreach(form IN ITEMS paused nonblocking)
     add_binding_test(${prefix}.known_issue_first_${form}_call EXPECT "expected failure: the call did not time out"
-                     COMMAND ${launcher} ${preload} RANKSCAN_TIMEOUT=1s ${known_issue_test} ${form})
+                     COMMAND ${launcher} ${preload} RANKSCAN_TIMEOUT=2s ${known_issue_test} ${form})
   endforeach()
   add_binding_test(${prefix}.lost_agent EXPECT "forwards the calls .* the agent of this host has exited"
                    COMMAND ${launcher} ${use_two_hosts} ${preload} ${lost_agent_test})
@@ -83,6 +83,7 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   add_binding_test(${prefix}.arguments COMMAND ${launcher} ${execute_all} ${arguments_test})
   add_binding_test(${prefix}.defaults EXPECT "all ranks: 66 forwarded: short vector.*12 forwarded: unsupported function"
                    COMMAND ${launcher} ${preload} RANKSCAN_MPI_EXECUTE=auto RANKSCAN_MPI_REPORT=1 ${defaults_test})
+  add_binding_test(${prefix}.late_rank COMMAND ${launcher} ${preload} RANKSCAN_TIMEOUT=2s ${late_rank_test})
   add_binding_test(${prefix}.routes_auto COMMAND ${launcher} ${preload} RANKSCAN_MPI_EXECUTE=auto ${route_test} auto)
   add_binding_test(${prefix}.nonblocking COMMAND ${launcher} ${execute_all} ${nonblocking_test})
   add_binding_test(${prefix}.nonblocking_two_hosts COMMAND ${launcher} ${use_two_hosts} ${preload} RANKSCAN_TIMEOUT=60s
@@ -93,6 +94,7 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   add_binding_test(${prefix}.one_host COMMAND ${launcher} ${execute_all} ${interposition_test})
   add_binding_test(${prefix}.round_robin_hosts COMMAND ${launcher} ${use_two_hosts} ${execute_all} ${interposition_test})
   add_binding_test(${prefix}.routes COMMAND ${launcher} ${preload} ${route_test})
+  add_binding_test(${prefix}.routes_with_timeout COMMAND ${launcher} ${preload} RANKSCAN_TIMEOUT=60s ${route_test})
   add_binding_test(${prefix}.routes_two_hosts COMMAND ${launcher} ${use_two_hosts} ${preload} ${route_test})
   add_binding_test(${prefix}.without_agreement COMMAND ${launcher} ${use_two_hosts} ${preload} RANKSCAN_AGREEMENT=none
                    RANKSCAN_PARENTHESISATION=layout ${interposition_test})

@@ -1,6 +1,7 @@
 /* One rank of the tests that are expected to fail. It runs with 2 ranks. The argument is one of:
-   blocking, nonblocking  With RANKSCAN_TIMEOUT=1s, the first call on a derived communicator has no timeout. See
-                          journal/mpi-unattached-calls.md.
+   nonblocking            With RANKSCAN_TIMEOUT=2s, the first call on a derived communicator has no timeout if it is
+                          nonblocking. See journal/mpi-unattached-calls.md.
+   paused                 Nor has a blocking one while a rank is paused in the attachment. See the same file.
    capacity               The calls of the 65th communicator are forwarded. See the same file.
    unsupported            A reduce-scatter is forwarded. See journal/promise-limits.md. */
 #define _GNU_SOURCE
@@ -8,6 +9,18 @@
 #include <unistd.h>
 
 #include "mpi_checks.h"
+
+enum { kDelaySeconds = 3 };
+
+static int must_pause = 0;
+
+/* The library's first blocking all-reduce on a communicator follows the arrival of all ranks. */
+int PMPI_Allreduce(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm) {
+  __typeof__(&PMPI_Allreduce) mpi_function = dlsym(RTLD_NEXT, "PMPI_Allreduce");
+  if (must_pause) sleep(kDelaySeconds);
+  must_pause = 0;
+  return mpi_function(sendbuf, recvbuf, count, datatype, op, comm);
+}
 
 static void reduce_on_many_communicators(void) {
   enum { kCommunicatorCount = 65 };
@@ -45,12 +58,14 @@ int main(int argc, char** argv) {
   MPI_Comm_dup(MPI_COMM_WORLD, &duplicate);
   MPI_Comm_rank(duplicate, &rank);
   MPI_Comm_set_errhandler(duplicate, MPI_ERRORS_RETURN);
-  if (rank == 0) sleep(2);
   int sum = 1;
   int code = MPI_SUCCESS;
-  if (strcmp(argv[1], "blocking") == 0) {
+  if (strcmp(argv[1], "paused") == 0) {
+    must_pause = rank == 0;
     code = MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, duplicate);
+    CHECK(!must_pause);
   } else {
+    if (rank == 0) sleep(kDelaySeconds);
     MPI_Request request;
     MPI_Iallreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, duplicate, &request);
     code = MPI_Wait(&request, MPI_STATUS_IGNORE);
