@@ -3,6 +3,7 @@
 import copy
 import dataclasses
 import decimal
+import functools
 import itertools
 import math
 import os
@@ -90,6 +91,50 @@ def test_parameters_equal_only_their_own_copies():
               np.array([0.0], np.longdouble), np.array([-0.0], np.longdouble), np.array([math.nan], np.clongdouble)]
     for first, second in itertools.product(values, repeat=2):
         assert are_equal(first, copy.deepcopy(second)) == (first is second), (first, second)
+
+
+@dataclasses.dataclass
+class DerivedRate:
+    initial_rate: dataclasses.InitVar[int]
+
+    def __post_init__(self, initial_rate):
+        self.rate = initial_rate
+
+    @functools.cached_property
+    def percentage(self):
+        return self.rate * 100
+
+
+@dataclasses.dataclass(slots=True, frozen=True)
+class SlottedRate:
+    rate: int
+
+
+class SlottedTerms(Terms):
+    __slots__ = ("rate",)
+
+
+def add_rate(base, *arguments):
+    def make_value(rate):
+        value = subclass(*arguments)
+        value.rate = rate
+        return value
+    subclass = type("Subclass", (base,), {})
+    return make_value
+
+
+@pytest.mark.parametrize("make_value", [DerivedRate, SlottedRate, add_rate(Terms, np.ones(2)),
+                                        add_rate(SlottedTerms, np.ones(2)), add_rate(float, 1), add_rate(int, 1),
+                                        add_rate(str, "a"), add_rate(tuple, [1]), add_rate(list, [1]),
+                                        add_rate(dict, {"a": 1})])
+def test_attributes_of_parameters_are_compared(make_value):
+    assert are_equal(make_value(1), copy.deepcopy(make_value(1)))
+    assert not are_equal(make_value(1), make_value(50))
+
+
+def test_cached_properties_of_parameters_are_ignored():
+    parameters = DerivedRate(1)
+    assert parameters.percentage == 100 and are_equal(parameters, DerivedRate(1))
 
 
 @pytest.mark.parametrize("value_dtype", [np.int64, np.longdouble, np.clongdouble])
