@@ -9,3 +9,6 @@
 **Fix.** Endpoints leave every 64th port free. Limiting them to their block would have limited a communicator to 63 endpoints and subgroups on a host.
 
 **Test.** `RepeatedConnect.SubgroupsLeaveTheLaterRendezvousPortsFree` fails without the fix.
+
+**The first fix was incomplete.** A tester of the clients went on to a fourth `connect()`: the agent of a second host on rank 0's machine took the next rendezvous port for its own
+socket. It now skips the same ports. Test: `RepeatedConnect.TheAgentOfASecondHostOnRankZerosMachineLeavesThemFreeToo`.

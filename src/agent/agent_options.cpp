@@ -51,16 +51,17 @@ HostNetwork bind_cluster_network(const std::string& rendezvous, const Rendezvous
       names_loopback(job::split_rendezvous(rendezvous)[index]) ? contact : transport::get_wildcard_address(contact);
   const std::uint16_t last_listed_port = std::max(contact.port, last_local_port);
   const transport::PortRange other_ports{add_to_port(last_listed_port, 1),
-                                         add_to_port(last_listed_port, kPortRangeSize - 1)};
+                                         add_to_port(last_listed_port, kPortRangeSize - 1),
+                                         job::kRendezvousPortInterval};
   // Another host on the first host's machine leaves the rendezvous ports to the listed hosts.
   const bool is_first_host = node_rank == 0;
   const bool is_port_reserved = !is_listed && !local_indexes.empty() && index == 0;
-  FileDescriptor socket =
-      transport::bind_udp_socket(local, {is_port_reserved ? other_ports.first : contact.port, other_ports.last});
+  FileDescriptor socket = transport::bind_udp_socket(
+      local, is_port_reserved ? other_ports : transport::PortRange{contact.port, other_ports.last});
   const bool is_port_taken = is_first_host && transport::get_bound_address(socket.get()).port != contact.port;
   return {.socket = std::move(socket),
           .contacts = list_contacts(addresses),
-          .endpoint_ports = {other_ports.first, other_ports.last, job::kRendezvousPortInterval},
+          .endpoint_ports = other_ports,
           .spans_machines = true,
           .is_rendezvous_host = is_first_host && !is_port_taken,
           .is_rendezvous_port_taken = is_port_taken,

@@ -42,6 +42,10 @@ TEST(RepeatedConnect, SeveralCommunicatorsAreOpenAtOnce) { expect_success(2, R"(
 
 TEST(RepeatedConnect, SubgroupsLeaveTheLaterRendezvousPortsFree) { expect_success(2, R"("$0" 3 split)"); }
 
+TEST(RepeatedConnect, TheAgentOfASecondHostOnRankZerosMachineLeavesThemFreeToo) {
+  expect_success(2, R"("$0" 5 split)");
+}
+
 TEST(RepeatedConnect, TheNextOneBeginsWhileARankStillHasThePreviousOne) { expect_success(2, R"("$0" 3 late)"); }
 
 TEST(RepeatedConnect, MoreCommunicatorsFollowEachOtherThanThereAreRendezvousPorts) {
