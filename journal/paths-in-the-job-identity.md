@@ -1,4 +1,4 @@
-# Two gaps in the comparison of path arguments
+# Gaps in the comparison of path arguments
 
 **Found by** an independent model tester of the change in `job-identity.md`.
 
@@ -16,3 +16,11 @@ then completed the rank count, and building the membership failed; so it does no
 
 **Cost:** in a job with local paths, an early failure or a duplicate node rank is reported only after about half of the hosts have arrived, or all of three.
 **Test:** `CommandIdentity.AHostWithAnotherPathDoesNotFailAJobThatIsStarting`.
+
+## A job that started by vote had no paths in its identity
+An independent model tester of the operator's tools started two of four node ranks with `--start-timeout` and `data/monday`. A host with `data/tuesday` was then
+admitted, calls returned 2,002 instead of 4, and all hosts exited with 0. A path needed more than half of `--nodes`, but a start needs only half with node 0.
+Once the hosts have voted to start, a path now needs more than half of those that have arrived.
+
+**Cost:** if most of those hosts happen to share a local path, the others are refused until all have a `--job-name`.
+**Test:** `JobIdentity.APathOfAllHostsThatStartByVoteBelongsToTheJob`.

@@ -116,7 +116,11 @@ void Rendezvous::refuse_other_paths() {
   std::vector<const JobIdentity*> identities;
   identities.reserve(hosts_.size());
   for (const auto& [host_id, host] : hosts_) identities.push_back(&host.join.identity);
-  identity_ = merge_identities(identities, options_.host_count);
+  // The hosts that start a job by vote may be only half of the node ranks, and the others arrive after it is fixed.
+  const auto has_node_rank = [this](const auto& entry) { return entry.first < options_.host_count; };
+  const int host_count =
+      has_start_votes() ? static_cast<int>(std::ranges::count_if(hosts_, has_node_rank)) : options_.host_count;
+  identity_ = merge_identities(identities, host_count);
   for (const auto& [host_id, spare] : spares_) {
     for (const std::string& name : spare.identity.rendezvous_names) {
       if (std::ranges::count(identity_.rendezvous_names, name) == 0) identity_.rendezvous_names.push_back(name);
@@ -238,7 +242,10 @@ void Rendezvous::describe_earlier_jobs() {
 
 // A finished rank prevents any epoch, so the ranks of missing hosts could not run.
 bool Rendezvous::should_start_by_vote() const {
-  if (summary_.termination || (options_.is_rendezvous_host && summary_.have_all_responded)) return false;
+  return !summary_.termination && !(options_.is_rendezvous_host && summary_.have_all_responded) && has_start_votes();
+}
+
+bool Rendezvous::has_start_votes() const {
   const auto has_voted = [this](const auto& entry) {
     return entry.first < options_.host_count && entry.second.join.is_start_vote &&
            is_history_complete(entry.second.join);

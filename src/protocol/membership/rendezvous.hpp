@@ -53,6 +53,7 @@ class Rendezvous {
   void describe_earlier_jobs();
   void send_progress(const Join& join);
   [[nodiscard]] bool should_start_by_vote() const;
+  [[nodiscard]] bool has_start_votes() const;
   [[nodiscard]] bool is_placement_first(const ResponseList& responses) const;
   [[nodiscard]] bool is_complete(const ResponseList& responses) const;
   [[nodiscard]] std::vector<Peer> list_peers() const;

@@ -102,6 +102,22 @@ TEST_F(JobIdentity, NodeZeroMaySpellItsAddressDifferentlyWithAStartTimeout) {
   expect_exit_status({0, 1, 2}, 0);
 }
 
+// Two of four node ranks suffice for the start, although they are not more than half.
+TEST_F(JobIdentity, APathOfAllHostsThatStartByVoteBelongsToTheJob) {
+  const auto define_night = [this](const std::string& night) {
+    define_loop(4, "--start-timeout 1s --takeover-after 1s", night);
+  };
+  define_night("data/monday");
+  for (const int machine : {0, 1}) start_machine(machine);
+  ASSERT_TRUE(wait_for_log(0, "started step"));
+  define_night("data/tuesday");
+  start_machine(2);
+  expect_refusal(2, "'data/monday' on the running job and 'data/tuesday' on host 2");
+  define_night("data/monday");
+  start_machine(2);
+  EXPECT_TRUE(wait_for_log(2, "waits as a spare"));
+}
+
 // The hosts are launchers on this machine.
 class CommandIdentity : public testing::Test {
  protected:
