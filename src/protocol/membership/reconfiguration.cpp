@@ -72,7 +72,7 @@ void Reconfiguration::on_message(Nanoseconds now, const Peer& sender, const Ball
   }
   if (const auto* const poll = std::get_if<Poll>(&body); poll != nullptr && !coordinator_) on_poll(now, sender, *poll);
   if (const auto* const batch = std::get_if<ResponseBatch>(&body)) on_response_batch(now, sender, *batch);
-  if (const auto* const ack = std::get_if<ResponseAck>(&body)) relay_.on_ack(ack->batch_id);
+  if (const auto* const ack = std::get_if<ResponseAck>(&body)) relay_.on_ack(sender, ack->batch_id);
 }
 
 // A new launcher may have another address than its predecessor. This message proves that it has the same one.
@@ -87,7 +87,7 @@ void Reconfiguration::on_own_message(std::uint64_t receiver_incarnation) {
 void Reconfiguration::on_query(Nanoseconds now, const Peer& sender, const Query& query) {
   outbox_.emplace_back(sender, QueryAck{make_routable(sender.address, own_address_.value_or(sender.address))});
   if (query.needs_coordinator) demand_time_ = std::min(demand_time_, now);
-  if (poll_) outbox_.emplace_back(sender, *poll_);
+  if (poll_ && !is_poll_withheld()) outbox_.emplace_back(sender, *poll_);
 }
 
 void Reconfiguration::on_query_ack(Nanoseconds now, const Peer& sender, const QueryAck& ack) {
@@ -100,7 +100,13 @@ void Reconfiguration::on_query_ack(Nanoseconds now, const Peer& sender, const Qu
 }
 
 void Reconfiguration::on_poll(Nanoseconds now, const Peer& sender, const Poll& poll) {
-  if (poll_ && poll.number == poll_->number) poll_senders_.insert(sender.incarnation);
+  if (poll_ && poll.number == poll_->number) {
+    poll_senders_.insert(sender.incarnation);
+    if (is_poll_withheld()) {
+      relay_.replace_silent_parent(now, sender);
+      should_report_ = true;
+    }
+  }
   if (poll_ && poll.number <= poll_->number) return;
   // A coordinator that sends but does not receive must not keep the others from electing another.
   const bool has_responded = host_index_ && poll.has_responded(*host_index_);
@@ -211,9 +217,15 @@ std::optional<MembershipUpdate> Reconfiguration::on_tick(Nanoseconds now, const 
     on_poll(now, options_.self, *poll);
     report_response(now);
   }
-  if (poll_ && std::exchange(should_forward_poll_, false)) forward_poll(now);
+  if (poll_ && !is_poll_withheld() && std::exchange(should_forward_poll_, false)) forward_poll(now);
   relay_.on_tick(now, earlier_proposal_);
   return std::nullopt;
+}
+
+// A host passes a poll on only once it has a route to the coordinator. So no host routes through one without a route,
+// and the sender of a further copy is no descendant of this host. The poll that releases the hosts needs no response.
+bool Reconfiguration::is_poll_withheld() const {
+  return poll_ && should_forward_poll_ && relay_.is_parent_silent() && !poll_->summary.is_released;
 }
 
 void Reconfiguration::forward_poll(Nanoseconds now) {

@@ -55,6 +55,7 @@ class Reconfiguration {
   [[nodiscard]] const Ballot& get_promise() const { return record_.get_state().promise; }
   [[nodiscard]] bool is_electing() const { return demand_time_ != kNever && host_index_ && !coordinator_; }
   [[nodiscard]] bool is_first_running_member() const;
+  [[nodiscard]] bool is_poll_withheld() const;
   [[nodiscard]] Nanoseconds get_election_timeout() const;
 
   const FormationOptions& options_;

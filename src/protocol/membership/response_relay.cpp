@@ -13,6 +13,20 @@ void ResponseRelay::reset() {
   route_.reset();
   pending_responses_.clear();
   unacknowledged_batches_.clear();
+  silent_incarnations_.clear();
+}
+
+void ResponseRelay::replace_silent_parent(Nanoseconds now, const Peer& peer) {
+  if (!route_ || !is_parent_silent() || silent_incarnations_.contains(peer.incarnation)) return;
+  route_->parent = peer;
+  for (const auto& [batch_id, batch] : unacknowledged_batches_) outbox_.emplace_back(peer, batch);
+  transmission_count_ = 1;
+  timer_.restart_after_interval(now);
+}
+
+void ResponseRelay::on_ack(const Peer& sender, std::uint32_t batch_id) {
+  unacknowledged_batches_.erase(batch_id);
+  silent_incarnations_.erase(sender.incarnation);
 }
 
 void ResponseRelay::add_response(const HostResponse& response) {
@@ -29,6 +43,7 @@ void ResponseRelay::on_tick(Nanoseconds now, const std::optional<AcceptedMembers
       outbox_.emplace_back(is_last ? route_->coordinator : route_->parent, batch);
     }
     if (!is_last) return;
+    silent_incarnations_.insert(route_->parent.incarnation);
     unacknowledged_batches_.clear();
   }
   while (!pending_responses_.empty()) {
