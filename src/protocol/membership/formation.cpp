@@ -190,8 +190,13 @@ void Formation::run_reconfiguration(Nanoseconds now) {
   const Nanoseconds outcome_time = add_duration(conclusion_time_, get_linger_time(membership_->settings) / 4 * 3);
   Reconfiguration& reconfiguration = reconfiguration_.value();
   const std::optional<MembershipUpdate> update = reconfiguration.on_tick(now, {outcome_time, is_started()});
-  if (const std::optional<Poll>& poll = reconfiguration.get_poll()) merge_summary(poll->summary);
+  const std::optional<Poll>& poll = reconfiguration.get_poll();
+  if (poll) merge_summary(poll->summary);
   response_time_ = std::max(response_time_, reconfiguration.get_response_time());
+  // The failure of ranks that ran a second time does not end the job, which may still need this host's vote.
+  if (reconfiguration.has_complete_predecessor() && poll && !poll->summary.has_failed()) {
+    conclusion_time_ = std::max(conclusion_time_, response_time_);
+  }
   if (const std::optional<Nanoseconds>& quorum_time = reconfiguration.get_quorum_time()) {
     if (quorum_start_time_ == kNever || *quorum_time > quorum_end_time_) quorum_start_time_ = *quorum_time;
     quorum_end_time_ = *quorum_time + kMaxPollGapFactor * options_.get_silence_timeout();

@@ -81,7 +81,8 @@ bool FormationCoordinator::is_recent(Nanoseconds now, const Entry& entry) const 
 }
 
 // A replacement takes precedence, because starting it declares its predecessor dead. One that has failed must not end
-// a job that still has the member. A member's result is final.
+// a job that still has the member. A member's result is final: the new launcher of a complete host runs its ranks
+// again, and they can only fail. Of such a host, only a request to stop the job counts.
 FormationCoordinator::RecentResponses FormationCoordinator::list_recent_responses(Nanoseconds now) const {
   RecentResponses responses;
   for (std::size_t index = 0; index < hosts_.size(); ++index) {
@@ -90,6 +91,7 @@ FormationCoordinator::RecentResponses FormationCoordinator::list_recent_response
     const bool may_member_run =
         is_member_recent || !has_epoch_ended_ || now - election_time_ < options_.get_silence_timeout();
     if (host.replacement && is_recent(now, *host.replacement) &&
+        (!host.is_complete() || host.replacement->response.state.condition.is_stop_requested) &&
         !(may_member_run && is_failure(host.replacement->response.state.termination))) {
       responses.hosts.push_back(&host.replacement->response);
     } else if (host.member && (is_member_recent || host.member->response.state.result)) {
@@ -312,10 +314,7 @@ Poll FormationCoordinator::make_poll(Nanoseconds now) {
     if (has_responded(hosts_[host].member) || has_responded(hosts_[host].replacement)) {
       set_host_bit(poll.responded_hosts, host);
     }
-    const std::optional<Entry>& member = hosts_[host].member;
-    if (member && member->response.state.result && member->response.state.result->is_complete()) {
-      set_host_bit(poll.completed_hosts, host);
-    }
+    if (hosts_[host].is_complete()) set_host_bit(poll.completed_hosts, host);
   }
   return poll;
 }

@@ -44,6 +44,10 @@ class FormationCoordinator {
   struct HostEntries {
     std::optional<Entry> member;       // The one that the membership lists.
     std::optional<Entry> replacement;  // The other one that reported last.
+
+    [[nodiscard]] bool is_complete() const {
+      return member && member->response.state.result && member->response.state.result->is_complete();
+    }
   };
   struct Vote {
     Nanoseconds arrival_time = 0;

@@ -37,6 +37,10 @@ class Reconfiguration {
   [[nodiscard]] Nanoseconds get_response_time() const { return response_time_; }
   // When a poll last showed that a quorum responds, and this host too if it has ranks.
   [[nodiscard]] const std::optional<Nanoseconds>& get_quorum_time() const { return quorum_time_; }
+  // A poll has shown that the ranks of the agent which this one replaces have all exited with status 0.
+  [[nodiscard]] bool has_complete_predecessor() const {
+    return !is_member_ && host_index_ && has_host_bit(completed_hosts_, *host_index_);
+  }
   [[nodiscard]] const NeighborTable& get_neighbors() const { return neighbors_; }
 
  private:

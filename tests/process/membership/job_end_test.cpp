@@ -17,15 +17,22 @@ class JobEnd : public testing::Test {
  protected:
   void start_job(const std::string& options, const std::vector<std::string>& program) {
     for (int host = 0; host < 3; ++host) {
-      launchers_.push_back(std::make_unique<Subprocess>(make_rankscan_command(
+      commands_.push_back(make_rankscan_command(
           fmt::format("run -n 3 --nodes 3 --node-rank {} --rendezvous {} --key-file {} --state-directory {} {} --",
                       host, rendezvous_, key_file_, (directory_.get_path() / "state").string(), options),
-          program)));
+          program));
+      launchers_.push_back(std::make_unique<Subprocess>(commands_.back()));
     }
     for (const auto& launcher : launchers_) ASSERT_TRUE(wait_for_matches(*launcher, "ready", 1));
   }
   void start_program(const std::string& options, const std::string& ending) {
     start_job(options, {get_program_path("ending_rank"), ending, get_gate()});
+  }
+  void reboot_host(int host) {
+    signal_process_tree(get_launcher(host), SIGKILL);
+    get_launcher(host).wait();
+    std::this_thread::sleep_for(std::chrono::seconds(1));  // The coordinator counts the host as silent.
+    launchers_.at(host) = std::make_unique<Subprocess>(commands_.at(host));
   }
   [[nodiscard]] std::string get_gate() const { return directory_.get_path() / "gate"; }
   void open_gate() const { std::filesystem::create_directory(get_gate()); }
@@ -49,6 +56,7 @@ class JobEnd : public testing::Test {
   TemporaryDirectory directory_;
   std::string key_file_ = create_key_file(directory_);
   std::string rendezvous_ = make_rendezvous();
+  std::vector<std::vector<std::string>> commands_;
   std::vector<std::unique_ptr<Subprocess>> launchers_;
 };
 
@@ -59,6 +67,16 @@ TEST_F(JobEnd, SigtermToAHostWhoseRanksHaveSucceededDoesNotStopTheJob) {
   expect_exit_status({1}, kSigtermStatus);
   open_gate();
   expect_exit_status({0, 2}, 0);
+}
+
+TEST_F(JobEnd, TheRebootOfAHostWhoseRanksHaveSucceededDoesNotFailTheJob) {
+  start_program("", "late");
+  wait_for_complete_host(1);
+  reboot_host(1);
+  ASSERT_TRUE(wait_for_matches(get_launcher(1), "cannot assemble all ranks", 1));
+  wait_for_complete_host(1);
+  open_gate();
+  expect_exit_status({0, 1, 2}, 0);
 }
 
 TEST_F(JobEnd, TheStatusIsThatOfTheRootCauseEvenIfItIsReportedLast) {

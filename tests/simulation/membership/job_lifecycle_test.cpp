@@ -437,6 +437,33 @@ TEST(Outcome, KeepsTheCompleteResultsOfLostCoordinators) {
   }
 }
 
+// The new launcher runs the ranks again, and their connect() fails. With two hosts the outcome needs the vote of host
+// 0.
+TEST(Outcome, KeepsTheCompleteResultOfARebootedHost) {
+  for (const auto& [host_count, rebooted_port] : std::map<int, std::uint16_t>{{2, 1}, {3, 3}, {5, 1}}) {
+    for (const JobOutcome& last_result : {make_complete(), make_failed()}) {
+      SCOPED_TRACE(host_count);
+      RunningJob job(host_count);
+      for (const auto& [port, host] : job.get_hosts()) {
+        if (port == 2) {
+          host->pause_ranks();
+        } else {
+          host->end_ranks(make_complete());
+        }
+      }
+      job.run_for(2 * kSecondNs);
+      job.kill_host(rebooted_port);
+      job.run_for(2 * kSecondNs);
+      job.restart_launchers({rebooted_port});
+      ASSERT_FALSE(job.run_until([&] { return !job.get_exits().empty(); }));
+      ASSERT_EQ(job.get_host(rebooted_port).get_rank_count(), 0);
+      job.get_host(2).end_ranks(last_result);
+      ASSERT_TRUE(job.run_to_end());
+      job.expect_exit_status({1, 2, rebooted_port}, last_result.exit_status);
+    }
+  }
+}
+
 TEST(Outcome, WaitsForAnAgentThatIsPausedOrRestartedAtTheEnd) {
   for (const bool should_restart : {false, true}) {
     RunningJob job(3);

@@ -242,7 +242,7 @@ void SimulatedHost::assign_ranks(const std::vector<int>& ranks) {
 void SimulatedHost::set_phase(int rank, RankPhase phase) {
   Nanoseconds delay_ns = job_.draw_below(phase == RankPhase::kStarting ? kMaxStartDelayNs : kMaxSchedulingDelayNs);
   if (phase == RankPhase::kStepping) delay_ns = kCallDeadlineNs;
-  if (phase == RankPhase::kAttaching) delay_ns = kNever;
+  if (phase == RankPhase::kAttaching || phase == RankPhase::kComputing) delay_ns = kNever;
   ranks_.at(rank).phase = phase;
   ranks_.at(rank).wake_time = add_duration(job_.get_time(), delay_ns);
 }
@@ -399,6 +399,10 @@ void SimulatedHost::try_exit() {
     if (core_.is_drained()) outcome.message = "the host has drained";
   }
   job_.on_host_exit(command_.port, {outcome.message, outcome.exit_status});
+}
+
+void SimulatedHost::pause_ranks() {
+  for (const auto& [rank, state] : ranks_) set_phase(rank, RankPhase::kComputing);
 }
 
 void SimulatedHost::end_ranks(const JobOutcome& result) {

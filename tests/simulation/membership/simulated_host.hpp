@@ -38,6 +38,8 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   // A rank raises LoopSignal::kDiskFailure, and calls recover().
   void fail_disk();
   [[nodiscard]] AgentCore& get_core() { return core_; }
+  // The ranks compute without a call until end_ranks.
+  void pause_ranks();
   // All ranks of this host exit.
   void end_ranks(const JobOutcome& result);
   void declare_outcome(const JobOutcome& outcome);
@@ -62,7 +64,15 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
  private:
   class Driver;
   // Each rank connects, forms a subgroup if the job has one, and makes calls. After any failure it recovers.
-  enum class RankPhase : std::uint8_t { kStarting, kAttaching, kSplitting, kStepping, kRecovering, kExiting };
+  enum class RankPhase : std::uint8_t {
+    kStarting,
+    kAttaching,
+    kSplitting,
+    kStepping,
+    kRecovering,
+    kComputing,
+    kExiting
+  };
   struct Rank {
     RankPhase phase = RankPhase::kStarting;
     Nanoseconds wake_time = kNever;
