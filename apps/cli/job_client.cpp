@@ -44,6 +44,9 @@ protocol::StatusResponse request_report(const JobClientOptions& options) {
       transport::bind_udp_socket(requests.size() == 1 ? transport::find_route(first_address).local
                                                       : transport::get_wildcard_address(first_address));
   std::optional<protocol::StatusResponse> result;
+  std::vector<protocol::StatusResponse> no_job_responses;
+  // By then each address has had the failover delay to answer.
+  const Nanoseconds failover_end_time = requests.back().send_time + (requests.size() > 1 ? kFailoverDelayNs : 0);
   Nanoseconds deadline = add_duration(get_monotonic_time(), options.timeout_ns);
   int agent_count = 0;  // That have responded. A restarted agent has a new token.
   const auto on_message = [&](const protocol::Address& /*source*/, const agent::ControlMessage& message) {
@@ -55,16 +58,23 @@ protocol::StatusResponse request_report(const JobClientOptions& options) {
         ++agent_count;
       }
       if (options.should_stop) deadline = add_duration(get_monotonic_time(), options.timeout_ns);
-      // An agent that is in no job cannot confirm the request that another one has left open.
-      if (response->report &&
-          (!options.should_stop || response->stop_result != protocol::StopResult::kNoJob || agent_count == 1))
+      if (!response->report) continue;
+      if (!options.should_stop || response->stop_result != protocol::StopResult::kNoJob) {
         result = *response;
+      } else if (std::exchange(send_time, kNever) != kNever) {
+        no_job_responses.push_back(*response);
+      }
     }
   };
   agent::AgentSocket socket(client, {[](std::uint64_t /*epoch_id*/) { return nullptr; }, on_message});
   while (!result) {
     const Nanoseconds now = get_monotonic_time();
     if (socket.is_rejected()) throw Error(StatusCode::kUnavailable, socket.describe_mismatch().value());
+    // An agent that is in no job cannot confirm the request for another one, which may be in a job.
+    if (agent_count > 0 && std::ssize(no_job_responses) == agent_count &&
+        now >= std::min(failover_end_time, deadline)) {
+      return no_job_responses.front();
+    }
     if (now >= deadline && options.should_stop && agent_count > 0) {
       throw Error(StatusCode::kUnavailable,
                   fmt::format("{} answered, but has been silent for {} without confirming the job's end; the job may "
@@ -81,8 +91,9 @@ protocol::StatusResponse request_report(const JobClientOptions& options) {
       socket.send(address, request);
       send_time = now + kRequestIntervalNs;
     }
-    wait_until_readable(client.network.socket.get(),
-                        std::ranges::min(requests, {}, &AgentRequest::send_time).send_time);
+    wait_until_readable(
+        client.network.socket.get(),
+        std::min(std::ranges::min(requests, {}, &AgentRequest::send_time).send_time, now + kRequestIntervalNs));
     socket.receive();
   }
   return *result;

@@ -23,6 +23,18 @@ TEST_F(ClusterStop, TheCommandFailsIfItsHostIsCutOffAndTheJobContinues) {
   expect_exit_status({0, 1, 2}, kSigtermStatus);
 }
 
+TEST_F(ClusterStop, TheCommandStopsTheJobAlthoughItsFirstAddressIsInNoJob) {
+  define_replay(3, "--checkpoint-interval 50ms");
+  start_job(3);
+  const std::string job_address = get_rendezvous();
+  block_links({3}, {0, 1, 2});
+  start_machine(3);
+  ASSERT_TRUE(wait_until([&] { return run_client("status --timeout 1s", 3).exit_status == 0; }));
+  const ProcessResult result = run_client("stop", "10.9.0.4:7000," + job_address, 4);
+  ASSERT_THAT(result.standard_output, HasSubstr("the job has ended")) << result;
+  expect_exit_status({0, 1, 2}, kSigtermStatus);
+}
+
 TEST_F(ClusterStop, TheCommandReturnsOnceTheCheckpointIsSaved) {
   define_replay(3, "--checkpoint-interval 1h");
   start_job(3);
