@@ -26,7 +26,8 @@ the ballot without a coordinator. An earlier overlay sends heartbeats while one 
 overlays. The empty state that a silent peer gets would have frozen a healthy epoch. A report that is submitted again must be the same
 one, although the host's cause can have grown.
 
-**Remaining.** A host that keeps its ranks although it has skipped a membership with an overlay cannot move its earlier subgroups, and
+**Remaining.** Four bugs of this fix are in `sealed-overlay.md`, `sealed-voter-leak.md`, `voters-of-a-takeover.md` and
+`vote-of-a-drained-host.md`. A host that keeps its ranks although it has skipped a membership with an overlay cannot move its earlier subgroups, and
 can get `kNoQuorum` there. It must have answered the proposal, and then have missed both that membership and the next one's start.
 The Spin model and the two simulators do not model the move.
 

@@ -23,6 +23,7 @@ std::string describe_failure(const protocol::Decision& decision) {
 protocol::HostOffer EpochResources::make_offer(const std::vector<int>& ranks) {
   protocol::HostOffer offer = describe_host(ranks, host_.options, host_.cores);
   offer.has_mapping_limit |= host_.has_rank_mapping_limit;
+  if (!is_job_communicator_) offer.overlay_count = host_.overlays.find_adopted_overlay_count();
   if (offer.endpoints.front().rank_count < rank_count_) bind_endpoint_sockets(offer.endpoints.size());
   for (const auto& socket : offered_sockets_) offer.ports.push_back(transport::get_bound_address(socket.get()).port);
   offer.ports.resize(offer.endpoints.size());
@@ -53,7 +54,7 @@ void EpochResources::begin_overlay(Nanoseconds now, const protocol::Membership& 
   host_.overlays.add_overlay(
       std::make_shared<JobOverlay>(now, make_epoch_settings(membership, voter, options.key, options.job.link),
                                    membership.list_voters(), options.network.socket.get()),
-      membership.overlay_count);
+      membership);
 }
 
 std::set<int> EpochResources::begin_epoch(Nanoseconds /*now*/, const protocol::Membership& membership,
@@ -81,7 +82,7 @@ std::set<int> EpochResources::begin_epoch(Nanoseconds /*now*/, const protocol::M
   };
   protocol::EpochConfig config = make_config(membership, host);
   const int socket = options.network.socket.get();
-  std::shared_ptr<JobOverlay> overlay = host_.overlays.get_overlay(membership.get_job_epoch_id());
+  std::shared_ptr<JobOverlay> overlay = host_.overlays.get_overlay(membership);
   epoch_ = std::make_unique<HostEpoch>(std::move(config), std::move(overlay), socket,
                                        std::exchange(offered_sockets_, {}), std::move(host_names), is_rank_stopped,
                                        protocol::describe_remaining_links(membership));

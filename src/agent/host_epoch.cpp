@@ -101,12 +101,17 @@ std::vector<protocol::LinkProbe> HostEpoch::receive_probes() {
   return probes;
 }
 
-std::optional<protocol::Decision> HostEpoch::on_tick(Nanoseconds now) {
+void HostEpoch::change_overlay(Nanoseconds now) {
   while (const std::shared_ptr<JobOverlay> successor = overlay_->get_successor()) {
-    if (get_decision()) break;
-    if (!view_change_.try_change_overlay(now, successor->get_node(), successor->find_job_hosts(config_))) break;
+    if (successor_job_hosts_.empty()) successor_job_hosts_ = successor->find_job_hosts(config_);
+    if (!view_change_.try_change_overlay(now, overlay_->list_successor_nodes(), successor_job_hosts_)) return;
     overlay_ = successor;
+    successor_job_hosts_.clear();
   }
+}
+
+std::optional<protocol::Decision> HostEpoch::on_tick(Nanoseconds now) {
+  if (!get_decision()) change_overlay(now);
   if (now >= view_change_.get_next_deadline()) view_change_.on_tick(now);
   control_.on_tick(now);
   const std::optional<protocol::Decision>& decision = view_change_.get_decision();

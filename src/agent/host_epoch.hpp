@@ -59,11 +59,13 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   void wake_all(std::atomic<std::uint32_t>& word) override { wake_futex(word); }
   void notify_agent() override {}
   protocol::HostReport freeze_host();
+  void change_overlay(Nanoseconds now);
   void send_decision(const protocol::DecisionRequest& request);
 
   protocol::EpochConfig config_;
   std::shared_ptr<JobOverlay> overlay_;
   std::vector<int> job_hosts_;
+  std::vector<int> successor_job_hosts_;  // On the successor of overlay_. Empty until there is one.
   std::vector<std::string> host_names_;
   std::string known_fault_;
   std::vector<FileDescriptor> endpoint_sockets_;

@@ -10,7 +10,7 @@ namespace {
 
 // A host cannot know which overlays other hosts still use. A view change that is further behind than this needs all the
 // hosts of its epoch.
-constexpr std::ptrdiff_t kRetainedOverlayCount = 128;
+constexpr std::uint32_t kRetainedOverlayCount = 128;
 
 std::uint64_t get_datagram_epoch_id(std::uint64_t job_epoch_id) { return ~job_epoch_id; }
 
@@ -48,43 +48,60 @@ std::vector<int> JobOverlay::find_job_hosts(const protocol::EpochConfig& config)
   return job_hosts;
 }
 
-void JobOverlays::add_overlay(std::shared_ptr<JobOverlay> overlay, std::uint32_t overlay_count) {
-  if (!overlays_.empty()) {
-    overlays_.front()->get_node().stop_heartbeats();
-    if (overlay_count == overlay_count_ + 1) overlays_.front()->set_successor(overlay);
-  }
-  overlay_count_ = overlay_count;
-  // A new subgroup begins on the first overlay of the job's epoch.
-  const auto is_unused = [&](const std::shared_ptr<JobOverlay>& earlier) {
-    return earlier.use_count() == 1 &&
-           earlier->get_node().get_settings().recovery_count != overlay->get_node().get_settings().recovery_count;
-  };
-  const auto first_expired = overlays_.begin() + std::min(std::ssize(overlays_), kRetainedOverlayCount);
-  overlays_.erase(std::remove_if(first_expired, overlays_.end(), is_unused), overlays_.end());
-  overlays_.push_front(std::move(overlay));
+std::vector<protocol::OverlayNode*> JobOverlay::list_successor_nodes() const {
+  std::vector<protocol::OverlayNode*> nodes;
+  for (auto overlay = get_successor(); overlay; overlay = overlay->get_successor()) nodes.push_back(&overlay->node_);
+  return nodes;
 }
 
-std::shared_ptr<JobOverlay> JobOverlays::get_overlay(std::uint64_t job_epoch_id) const {
-  for (const auto& overlay : overlays_) {
-    if (overlay->get_node().get_settings().epoch_id == job_epoch_id) return overlay;
+void JobOverlays::add_overlay(std::shared_ptr<JobOverlay> overlay, const protocol::Membership& membership) {
+  const std::uint32_t overlay_count = membership.overlay_count;
+  if (overlays_.contains(overlay_count - 1)) overlays_.at(overlay_count - 1)->set_successor(overlay);
+  // The wait for a takeover counts from the heartbeats of the failed epoch, so these continue until the next epoch.
+  if (membership.get_placement_version().id == membership.get_job_epoch_id()) {
+    for (const auto& [count, earlier] : overlays_) earlier->get_node().stop_heartbeats();
+  } else {
+    overlay->get_node().stop_heartbeats();
+  }
+  // get_overlay needs the first overlay of the job's epoch.
+  std::erase_if(overlays_, [&](const auto& entry) {
+    const auto& [count, earlier] = entry;
+    return overlay_count - count > kRetainedOverlayCount && earlier.use_count() == 1 &&
+           earlier->get_node().get_settings().epoch_id != membership.get_job_epoch_id();
+  });
+  overlays_.emplace(overlay_count, std::move(overlay));
+}
+
+std::shared_ptr<JobOverlay> JobOverlays::get_overlay(const protocol::Membership& membership) const {
+  for (const auto& [count, overlay] : overlays_) {
+    if (overlay->get_node().get_settings().epoch_id != membership.get_job_epoch_id()) continue;
+    const auto entry = overlays_.find(std::max(count, membership.overlay_count));
+    if (entry != overlays_.end()) return entry->second;
   }
   throw Error(StatusCode::kUnavailable, "the job has a new epoch; recover the job's communicator first");
 }
 
+std::uint32_t JobOverlays::find_adopted_overlay_count() const {
+  for (const auto& [count, overlay] : overlays_) {
+    if (overlay->get_node().is_adopted_by_all()) return count;
+  }
+  return 0;
+}
+
 EpochReceiver* JobOverlays::find_receiver(std::uint64_t datagram_epoch_id) const {
-  for (const auto& overlay : overlays_) {
+  for (const auto& [count, overlay] : overlays_) {
     if (get_datagram_epoch_id(overlay->get_node().get_settings().epoch_id) == datagram_epoch_id) return overlay.get();
   }
   return nullptr;
 }
 
 void JobOverlays::on_tick(Nanoseconds now) {
-  for (const auto& overlay : overlays_) overlay->on_tick(now);
+  for (const auto& [count, overlay] : overlays_) overlay->on_tick(now);
 }
 
 Nanoseconds JobOverlays::get_next_deadline() const {
   Nanoseconds deadline = kNever;
-  for (const auto& overlay : overlays_) deadline = std::min(deadline, overlay->get_node().get_next_deadline());
+  for (const auto& [count, overlay] : overlays_) deadline = std::min(deadline, overlay->get_node().get_next_deadline());
   return deadline;
 }
 

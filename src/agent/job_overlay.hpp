@@ -1,7 +1,7 @@
 // The overlay nodes of the job's successive sets of voters on this host, connected to the agent's socket.
 #pragma once
 
-#include <deque>
+#include <map>
 #include <memory>
 
 #include "protocol/membership/membership.hpp"
@@ -35,6 +35,8 @@ class JobOverlay final : public EpochReceiver {
   [[nodiscard]] std::vector<int> find_job_hosts(const protocol::EpochConfig& config) const;
   // Null if this is the newest overlay, or if this host has missed the next one.
   [[nodiscard]] std::shared_ptr<JobOverlay> get_successor() const { return successor_.lock(); }
+  // The nodes of the successor, of its successor, and so on.
+  [[nodiscard]] std::vector<protocol::OverlayNode*> list_successor_nodes() const;
   void set_successor(const std::shared_ptr<JobOverlay>& successor) { successor_ = successor; }
 
  private:
@@ -47,10 +49,12 @@ class JobOverlay final : public EpochReceiver {
 // Earlier overlays remain, because a view change needs a quorum on one to move to the next.
 class JobOverlays {
  public:
-  // `overlay_count` is that of its membership.
-  void add_overlay(std::shared_ptr<JobOverlay> overlay, std::uint32_t overlay_count);
-  // Throws Error(kUnavailable) if this agent did not take part in that epoch.
-  [[nodiscard]] std::shared_ptr<JobOverlay> get_overlay(std::uint64_t job_epoch_id) const;
+  void add_overlay(std::shared_ptr<JobOverlay> overlay, const protocol::Membership& membership);
+  // The overlay on which the epoch of `membership` begins. Throws Error(kUnavailable) if this agent did not take part
+  // in the job's epoch.
+  [[nodiscard]] std::shared_ptr<JobOverlay> get_overlay(const protocol::Membership& membership) const;
+  // HostOffer::overlay_count.
+  [[nodiscard]] std::uint32_t find_adopted_overlay_count() const;
   // By the identifier in a sealed datagram. May return null.
   [[nodiscard]] EpochReceiver* find_receiver(std::uint64_t datagram_epoch_id) const;
 
@@ -58,8 +62,7 @@ class JobOverlays {
   [[nodiscard]] Nanoseconds get_next_deadline() const;
 
  private:
-  std::deque<std::shared_ptr<JobOverlay>> overlays_;  // The newest first.
-  std::uint32_t overlay_count_ = 0;                   // Of the newest.
+  std::map<std::uint32_t, std::shared_ptr<JobOverlay>, std::greater<>> overlays_;  // By Membership::overlay_count.
 };
 
 }  // namespace rankscan::agent

@@ -21,11 +21,13 @@ struct HostOffer {
   std::uint64_t receive_buffer_bytes = 0;
   bool has_mapping_limit = false;  // See EpochSettings.
   RankPrograms programs;
+  // For a sub-communicator: that of the newest overlay that all its voters are known to have adopted, or 0.
+  std::uint32_t overlay_count = 0;
 
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.endpoints, self.ports, self.lanes_per_core, self.cipher, self.max_payload_bytes,
                                    self.receive_buffer_bytes, self.has_mapping_limit),
-                          std::tuple(OmittedIfDefault(self.programs)));
+                          std::tuple(OmittedIfDefault(self.programs), OmittedIfDefault(self.overlay_count)));
   }
 };
 

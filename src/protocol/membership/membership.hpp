@@ -65,9 +65,11 @@ struct Membership {
   std::optional<MembershipVersion> placement_version;
   std::optional<std::uint64_t> job_epoch_id;  // Absent if this membership begins an epoch of the job.
   std::uint32_t epoch_count = 0;              // Including this membership's.
-  std::uint32_t overlay_count = 0;            // Likewise; see has_overlay.
-  KeySalt key_salt{};                         // Random.
-  JobSettings settings;                       // Provisional while epoch_count is 0.
+  // Likewise; see has_overlay. The epoch of a sub-communicator begins on the job's overlay with this count, unless the
+  // job's epoch is newer.
+  std::uint32_t overlay_count = 0;
+  KeySalt key_salt{};    // Random.
+  JobSettings settings;  // Provisional while epoch_count is 0.
   plan::CostParameters costs;
   Cipher cipher = Cipher::kChaCha20Poly1305;
   std::uint32_t max_payload_bytes = 0;
@@ -89,8 +91,8 @@ struct Membership {
 
   [[nodiscard]] bool has_epoch() const { return !ports.empty(); }
   // In a job: its voters begin an overlay, to which the view changes of all communicators move.
-  [[nodiscard]] bool has_overlay() const { return get_placement_version().id == get_job_epoch_id(); }
-  // The job's latest epoch. The view change of this membership's epoch begins on its overlay.
+  [[nodiscard]] bool has_overlay() const { return epoch_count > 0; }
+  // The job's latest epoch.
   [[nodiscard]] std::uint64_t get_job_epoch_id() const { return job_epoch_id.value_or(version.id); }
   // Returns the index into `hosts`, or nullopt.
   [[nodiscard]] std::optional<int> find_host(int host_id) const;

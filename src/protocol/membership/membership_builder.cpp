@@ -17,6 +17,7 @@ void add_offers(const ResponseList& responses, Membership& membership) {
   for (int host = 0; host < std::ssize(responses); ++host) {
     const HostOffer& offer = responses[host]->state.offer.value();
     membership.epoch_count = std::max(membership.epoch_count, responses[host]->epoch_count);
+    membership.overlay_count = std::max(membership.overlay_count, offer.overlay_count);
     membership.has_mapping_limit |= offer.has_mapping_limit;
     membership.cipher = std::min(membership.cipher, offer.cipher);
     membership.max_payload_bytes = std::min(membership.max_payload_bytes, offer.max_payload_bytes);
@@ -62,7 +63,7 @@ void advance_version(const FormationOptions& options, Membership& membership) {
   if (!membership.has_epoch()) membership.job_epoch_id = membership.get_job_epoch_id();
   membership.witness_ids.clear();
   membership.version = {membership.version.generation + 1, options.generate_random_id()};
-  if (membership.has_overlay()) ++membership.overlay_count;
+  if (options.communicator_id == 0 && membership.has_overlay()) ++membership.overlay_count;
   std::ranges::generate(membership.key_salt, std::cref(options.generate_random_id));
   membership.proposer = membership.find_host(options.self.host_id).value_or(0);
 }

@@ -1,6 +1,7 @@
 #include "protocol/policy/condition_tracker.hpp"
 
 #include "protocol/view_change/overlay.hpp"
+#include "protocol/view_change/timing.hpp"
 
 namespace rankscan::protocol {
 namespace {
@@ -58,6 +59,7 @@ void ConditionTracker::observe_performance(Nanoseconds now, const JobPerformance
 // After a timeout in one communicator, the broken link may be one that only another one needs, even for its formation.
 void ConditionTracker::observe_communicator(std::uint64_t communicator_id, const HostedCommunicator& communicator) {
   const EpochDriver* const epoch = communicator.get_epoch();
+  has_had_subgroup_ |= condition_.is_draining && communicator_id != 0 && epoch != nullptr && !epoch->get_decision();
   const Membership* const membership =
       epoch != nullptr ? communicator.get_epoch_membership() : communicator.get_formation().get_membership().get();
   if (membership == nullptr || membership->get_job_epoch_id() != epoch_id_) return;
@@ -156,15 +158,22 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
   }
 }
 
-// A host that left while a coordinator counted on it would still hold a vote, and could be given ranks.
+// A host that left while a coordinator counted on it would still hold a vote, and could be given ranks. Its
+// departure fails its subgroups, whose view changes may need its vote on the earlier overlay.
 void ConditionTracker::update_departure(const HostedCommunicator& job) {
   const Formation& formation = job.get_formation();
   vacancy_time_ = condition_.is_draining && formation.is_spare() ? std::min(vacancy_time_, now_) : kNever;
   if (vacancy_time_ == kNever || is_drained_) return;
-  const bool is_unlisted = formation.get_membership()->find_listed_peer(formation.get_self().host_id) == nullptr;
-  is_drained_ = (is_unlisted && confirmed_version_ == version_ &&
-                 has_reached(request_time_ + options_.get_max_poll_interval())) ||
-                has_reached(vacancy_time_ + kDepartureTimeoutNs);
+  const Membership& membership = *formation.get_membership();
+  const bool is_unlisted = membership.find_listed_peer(formation.get_self().host_id) == nullptr;
+  const Nanoseconds vote_duration_ns =
+      !has_had_subgroup_ ? 0
+                         : compute_view_change_timeout(membership.settings.timeout_ns,
+                                                       static_cast<Nanoseconds>(membership.costs.latency_ns));
+  is_drained_ =
+      (is_unlisted && confirmed_version_ == version_ && has_reached(request_time_ + options_.get_max_poll_interval()) &&
+       has_reached(vacancy_time_ + vote_duration_ns)) ||
+      has_reached(vacancy_time_ + kDepartureTimeoutNs);
 }
 
 void ConditionTracker::probe_links(const HostedCommunicator& job) {

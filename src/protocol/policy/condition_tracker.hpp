@@ -58,6 +58,7 @@ class ConditionTracker {
   Nanoseconds vacancy_time_ = kNever;    // Since when this host is draining and has no ranks.
   MembershipVersion confirmed_version_;  // The newest that another host with ranks is known to have.
   bool is_drained_ = false;
+  bool has_had_subgroup_ = false;  // An undecided one, since the drain began.
 
   MoveRequester requester_;
 

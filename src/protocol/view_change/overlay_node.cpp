@@ -11,6 +11,19 @@ namespace {
 constexpr std::size_t kSendBatchSize = 3;  // Datagrams for each wake-up of the agent.
 // A subgroup's peers need not be neighbors. Its view change does not wait for them by these heartbeats.
 constexpr Nanoseconds kKeepalivePeriodNs = 10'000'000'000;
+// The poll of the adoption is a sealed state under this epoch identifier: its `voters` are the hosts that have received
+// it. It is decided once those are all voters.
+constexpr std::uint64_t kAdoptionPollId = UINT64_MAX;
+constexpr int kAdoptionQueryCount = 4;  // In each heartbeat period.
+constexpr int kRelayCountPerIdleVoter = 3;
+
+std::vector<int> list_relay_peers(const EpochSettings& settings, int voter_count) {
+  std::vector<int> peers = list_neighbors(settings.host, settings.host_count);
+  for (int voter = settings.host_count; settings.host < settings.host_count && voter < voter_count; ++voter) {
+    if ((voter - settings.host) % settings.host_count < kRelayCountPerIdleVoter) peers.push_back(voter);
+  }
+  return peers;
+}
 
 }  // namespace
 
@@ -18,6 +31,7 @@ OverlayNode::OverlayNode(Nanoseconds now, const EpochSettings& settings, int idl
     : settings_(settings),
       voter_count_(settings.host_count + idle_voter_count),
       neighbors_(list_neighbors(settings.host, settings.host_count)),
+      relay_peers_(list_relay_peers(settings, voter_count_)),
       send_spacing_ns_(compute_send_spacing(settings, static_cast<int>(neighbors_.size()))),
       detector_(now, settings) {
   RANKSCAN_ASSERT(settings.host >= 0 && settings.host < voter_count_);
@@ -45,6 +59,35 @@ void OverlayNode::detach_voter(std::uint64_t epoch_id) {
   if (entry != voters_.end() && entry->second.get_version() == 0) voters_.erase(entry);
 }
 
+void OverlayNode::poll_adoption(Nanoseconds now) {
+  if (is_adopted_by_all() || (adoption_query_time_ != kNever && now < adoption_query_time_)) return;
+  Voter& voter = find_or_add_voter(kAdoptionPollId, relay_peers_);
+  voter.update_state(now, {.ballot = kSealingBallot});
+  // A host may adopt the overlay after the retransmissions of its neighbors have ended, or may have lost them all.
+  int query_count = adoption_query_time_ == kNever ? 0 : kAdoptionQueryCount;
+  for (int count = 0; count < voter_count_ && query_count > 0; ++count) {
+    adoption_query_host_ = (adoption_query_host_ + 1) % voter_count_;
+    if (voter.get_state().voters.contains(adoption_query_host_)) continue;
+    voter.resend_state(adoption_query_host_);
+    --query_count;
+  }
+  adoption_query_time_ = now + compute_heartbeat_period(settings_, static_cast<int>(neighbors_.size()));
+  complete_adoption_poll(now);
+}
+
+void OverlayNode::complete_adoption_poll(Nanoseconds now) {
+  const auto entry = voters_.find(kAdoptionPollId);
+  if (entry == voters_.end() || entry->second.get_state().voters.count_below(voter_count_) < voter_count_) return;
+  entry->second.update_state(now, {.proposal = Proposal{}, .is_decided = true});
+}
+
+bool OverlayNode::is_adopted_by(const IndexSet& hosts) const {
+  const auto entry = voters_.find(kAdoptionPollId);
+  return is_adopted_by_all() || (entry != voters_.end() && entry->second.get_state().voters.includes(hosts));
+}
+
+bool OverlayNode::is_adopted_by_all() const { return is_decided(kAdoptionPollId); }
+
 bool OverlayNode::is_decided(std::uint64_t epoch_id) const {
   const auto entry = voters_.find(epoch_id);
   return entry != voters_.end() && entry->second.get_state().is_decided;
@@ -63,8 +106,9 @@ bool OverlayNode::on_datagram(Nanoseconds now, Bytes datagram) {
   if (header.sender < 0 || header.sender >= voter_count_ || header.sender == settings_.host) return false;
   detector_.record_message(now, header.sender, header.is_receiver_silent);
   for (const auto& [epoch_id, state] : message->states) {
-    find_or_add_voter(epoch_id, neighbors_).on_state(now, header.sender, state);
+    find_or_add_voter(epoch_id, relay_peers_).on_state(now, header.sender, state);
   }
+  complete_adoption_poll(now);
   // A host that was cut off throughout the view change learns the decision before its next call times out.
   for (const std::uint64_t epoch_id : header.undecided_epoch_ids) {
     if (is_decided(epoch_id)) voters_.at(epoch_id).on_state(now, header.sender, {});

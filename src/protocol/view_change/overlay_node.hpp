@@ -32,9 +32,14 @@ class OverlayNode {
   Voter& attach_voter(std::uint64_t epoch_id, const std::vector<int>& peers);
   // A voter that has voted remains, because it must not forget its promises.
   void detach_voter(std::uint64_t epoch_id);
-  // For when the job has a newer overlay. The node still votes, and sends heartbeats only while an attached voter is
-  // undecided.
+  // For an overlay on which no epoch of the job runs. The node still votes, and sends heartbeats only while an attached
+  // voter is undecided.
   void stop_heartbeats() { detector_.stop(); }
+
+  // Finds out which voters have adopted this overlay. The caller repeats the call for as long as it needs the answer.
+  void poll_adoption(Nanoseconds now);
+  [[nodiscard]] bool is_adopted_by(const IndexSet& hosts) const;
+  [[nodiscard]] bool is_adopted_by_all() const;
 
   // `datagram` is authenticated. Returns false if it completes no well-formed message.
   bool on_datagram(Nanoseconds now, Bytes datagram);
@@ -48,6 +53,7 @@ class OverlayNode {
 
  private:
   Voter& find_or_add_voter(std::uint64_t epoch_id, const std::vector<int>& peers);
+  void complete_adoption_poll(Nanoseconds now);
   [[nodiscard]] bool is_decided(std::uint64_t epoch_id) const;
   [[nodiscard]] bool needs_heartbeats() const;
   std::vector<int> take_heartbeat_receivers(Nanoseconds now);
@@ -57,14 +63,17 @@ class OverlayNode {
   EpochSettings settings_;
   int voter_count_;
   std::vector<int> neighbors_;
+  std::vector<int> relay_peers_;  // The neighbors, and this host's share of the idle voters.
   Nanoseconds send_spacing_ns_;
   FailureDetector detector_;
   std::map<std::uint64_t, Voter> voters_;                  // By epoch identifier.
   std::map<std::uint64_t, std::vector<int>> extra_peers_;  // Of attached voters: the peers that are not neighbors.
   std::set<std::uint64_t> attached_epoch_ids_;
   Nanoseconds keepalive_time_ = 0;
-  std::deque<int> send_queue_;  // Hosts, each at most once.
-  Nanoseconds send_time_ = 0;   // The queue is not served earlier.
+  Nanoseconds adoption_query_time_ = kNever;
+  int adoption_query_host_ = 0;  // The last host that was queried.
+  std::deque<int> send_queue_;   // Hosts, each at most once.
+  Nanoseconds send_time_ = 0;    // The queue is not served earlier.
   Reassembler reassembler_;
 };
 

@@ -8,7 +8,8 @@
 // send but do not receive can disturb the majority at most once.
 //
 // When the job's voters change, the agreement moves to their overlay as in Vertical Paxos: the promises of
-// kSealingBallot show which proposal may have been decided on the earlier one.
+// kSealingBallot show which proposal may have been decided on the earlier one. A seal ends the voting for every host
+// that receives it, so no host seals before it knows that the others can follow.
 #include "protocol/view_change/view_change.hpp"
 
 #include <algorithm>
@@ -40,6 +41,15 @@ std::vector<int> list_peers(const EpochHosts& epoch) {
   return peers;
 }
 
+// All `members` must pass through the first overlay. Any voter may be needed on the one where they stay.
+bool poll_successors(Nanoseconds now, std::span<OverlayNode* const> successors, const IndexSet& members) {
+  for (OverlayNode* const overlay : successors) {
+    overlay->poll_adoption(now);
+    if (overlay->is_adopted_by_all()) return successors.front()->is_adopted_by(members);
+  }
+  return false;
+}
+
 }  // namespace
 
 ViewChange::ViewChange(const EpochHosts& epoch, OverlayNode& overlay, HostCallbacks host)
@@ -61,8 +71,10 @@ void ViewChange::attach_to_overlay() {
   }
 }
 
-bool ViewChange::try_change_overlay(Nanoseconds now, OverlayNode& successor, std::vector<int> job_hosts) {
+bool ViewChange::try_change_overlay(Nanoseconds now, std::span<OverlayNode* const> successors,
+                                    std::span<const int> job_hosts) {
   if (decision_) return false;
+  if (!get_state().is_sealed() && !poll_successors(now, successors, IndexSet(job_hosts))) return false;
   advance_clock(now);
   if (has_begun()) freeze();
   if (!get_state().is_sealed()) update_state({.ballot = kSealingBallot});
@@ -70,8 +82,8 @@ bool ViewChange::try_change_overlay(Nanoseconds now, OverlayNode& successor, std
   if (!sealed.is_sealed() || !is_quorum(sealed.voters)) return false;
   if (sealed.proposal) inherited_proposal_ = sealed.proposal;
   overlay_->detach_voter(epoch_.settings.epoch_id);
-  overlay_ = &successor;
-  job_hosts_ = std::move(job_hosts);
+  overlay_ = successors.front();
+  job_hosts_.assign(job_hosts.begin(), job_hosts.end());
   epoch_.job_hosts = job_hosts_;
   attach_to_overlay();
   if (is_frozen()) update_state({.reports = sealed.reports, .confirmed_execution = sealed.confirmed_execution});

@@ -36,10 +36,11 @@ class ViewChange {
   // suffices after a rank has written its own. The next on_tick submits the report, and other hosts see no later cause.
   void start(Nanoseconds now, const Cause& cause);
   void on_tick(Nanoseconds now);
-  // Seals the current overlay, and continues on `successor` once a quorum has promised to accept nothing further on the
-  // current one. Returns true then; until then the caller repeats the call before each on_tick. An overlay has the same
-  // successor on all hosts. `job_hosts` replaces EpochHosts::job_hosts.
-  bool try_change_overlay(Nanoseconds now, OverlayNode& successor, std::vector<int> job_hosts);
+  // Seals the current overlay, and continues on the first of `successors` once a quorum has promised to accept nothing
+  // further on the current one. Returns true then; until then the caller repeats the call before each on_tick.
+  // `successors` are consecutive, and an overlay has the same successor on all hosts. `job_hosts` replaces
+  // EpochHosts::job_hosts.
+  bool try_change_overlay(Nanoseconds now, std::span<OverlayNode* const> successors, std::span<const int> job_hosts);
 
   // kNever if no timer is pending.
   [[nodiscard]] Nanoseconds get_next_deadline() const;

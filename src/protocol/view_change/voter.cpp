@@ -63,7 +63,7 @@ void Voter::on_tick(Nanoseconds now) {
 }
 
 void Voter::on_heartbeat_due(int host) {
-  if (version_ != 0 && !state_.is_decided && get_next_deadline() == kNever) peers_.find_or_add_entry(host).version = 0;
+  if (version_ != 0 && !state_.is_decided && get_next_deadline() == kNever) resend_state(host);
 }
 
 bool Voter::has_receivers() const {

@@ -20,6 +20,8 @@ class Voter {
   void add_peers(std::span<const int> hosts) { peers_.add_hosts(hosts); }
   // Sends `host` an empty state once. If it answers, it becomes a peer.
   void query_host(int host);
+  // Sends `host` the state, and makes it a peer.
+  void resend_state(int host) { peers_.find_or_add_entry(host).version = 0; }
 
   // Merges a change that this host makes.
   void update_state(Nanoseconds now, const ConsensusState& change);

@@ -1,6 +1,6 @@
 // The ranks of all hosts but the first form a subgroup. All ranks call barriers on the job's communicator, which they
-// recover after each failure, until the file GATE exists. The members then call barriers on the subgroup, print its
-// first failure, and wait to be killed.
+// recover after each failure and for each drain, until the file GATE exists. The members then call barriers on the
+// subgroup, print its first failure, and wait to be killed.
 //
 // Usage: subgroup_rank GATE
 #include <fmt/core.h>
@@ -19,9 +19,15 @@ int main(int /*argc*/, char** argv) {
   const auto wait_for_gate = [&] {
     world.barrier().throw_if_failed();
     fmt::print("started recovery_count={}\n", world.get_recovery_count());
-    for (std::array is_open = {0}; is_open[0] == 0; ::usleep(kCallIntervalUs)) {
-      is_open[0] = std::filesystem::exists(argv[1]) ? 1 : 0;
-      world.all_reduce(is_open, is_open, rankscan::make_sum_operator<int>()).throw_if_failed();
+    for (;; ::usleep(kCallIntervalUs)) {
+      std::array flags = {std::filesystem::exists(argv[1]) ? 1 : 0,
+                          world.poll_job_request() == rankscan::JobRequest::kDrain ? 1 : 0};
+      world.all_reduce(flags, flags, rankscan::make_sum_operator<int>()).throw_if_failed();
+      const auto [open_gate_count, drain_request_count] = flags;
+      if (open_gate_count > 0) return;
+      if (drain_request_count == 0) continue;
+      world.recover().throw_if_failed();
+      world.barrier().throw_if_failed();
     }
   };
   rankscan::run_with_recovery(world, wait_for_gate).throw_if_failed();

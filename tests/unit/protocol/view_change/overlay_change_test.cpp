@@ -1,5 +1,6 @@
 // A view change moves to the job's next overlay, and still has one decision.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -76,6 +77,80 @@ TEST(OverlayChange, RacingViewChangesHaveOneDecision) {
     ASSERT_LE(messages.size(), 1U) << "seed " << seed;
   }
   EXPECT_GT(moved_decision_count, kSeedCount / 10);
+}
+
+// Some hosts never adopt a later overlay. Each host that starts the view change has its own cause.
+TEST(OverlayChange, AllHostsOfAConnectedMajorityDecideTheSame) {
+  constexpr int kSeedCount = 1000;
+  const std::vector<int> members = {0, 2, 4};
+  int moved_decision_count = 0;
+  for (int seed = 0; seed < kSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    ViewChangeCluster cluster(kHostCount, seed);
+    const int communicator = seed % 2 == 0 ? ViewChangeCluster::kJob : cluster.add_subgroup(members);
+    const auto start_host = [&](int index) {
+      if (!cluster.hosts[index].view_changes.contains(communicator)) return;
+      cluster.start_host(index, {StatusCode::kRankFailed, std::to_string(index), {index}}, communicator);
+    };
+    std::uint64_t link_mask = 0;
+    cluster.is_link_up = [&](int source, int destination) {
+      return ((link_mask >> static_cast<unsigned>(source * kHostCount + destination)) & 1U) != 0;
+    };
+    cluster.jitter_ns = 5 * kMillisecond;
+    cluster.has_call_timed_out = false;
+    for (auto event_count = random() % 40; event_count > 0; --event_count) {
+      link_mask = random();
+      const int index = static_cast<int>(random() % kHostCount);
+      if (random() % 16 == 0) {
+        start_host(index);
+      } else {
+        cluster.add_overlay(index);
+      }
+      cluster.run_for(static_cast<Nanoseconds>(random() % 50) * kMillisecond);
+    }
+
+    std::set<int> live_hosts = {0, 1, 2, 3, 4};
+    for (int count = 0; count < kHostCount / 2; ++count) live_hosts.erase(static_cast<int>(random() % kHostCount));
+    cluster.is_link_up = [&](int source, int destination) {
+      return live_hosts.contains(source) && live_hosts.contains(destination);
+    };
+    cluster.run_for(ViewChangeCluster::kCallDeadlineNs);
+    cluster.has_call_timed_out = true;
+    for (const int index : live_hosts) start_host(index);
+    cluster.run_for(cluster.get_view_change_timeout());
+
+    std::set<std::string> messages;
+    for (int index = 0; index < kHostCount; ++index) {
+      if (!cluster.hosts[index].view_changes.contains(communicator)) continue;
+      const Decision decision = cluster.get_decision(index, communicator);
+      if (!live_hosts.contains(index) && decision.code != StatusCode::kRankFailed) continue;
+      ASSERT_EQ(decision.code, StatusCode::kRankFailed) << "seed " << seed << ", host " << index;
+      messages.insert(decision.message);
+      moved_decision_count += cluster.hosts[index].overlay_indexes.at(communicator) > 0 ? 1 : 0;
+    }
+    ASSERT_EQ(messages.size(), 1U) << "seed " << seed;
+  }
+  EXPECT_GT(moved_decision_count, kSeedCount / 10);
+}
+
+// The next overlay lacks host 4, and `adopting_hosts` adopt it. Then only hosts 0 and 1 remain, which are a majority of
+// its voters. Returns the code that host 1 decides for its subgroup with host 2.
+StatusCode decide_after_removal(const std::vector<int>& adopting_hosts) {
+  ViewChangeCluster cluster(kHostCount);
+  const int subgroup = cluster.add_subgroup({1, 2});
+  for (const int index : adopting_hosts) cluster.add_overlay(index, 1);
+  cluster.run_for(4 * cluster.get_view_change_timeout());
+  cluster.is_link_up = [](int source, int destination) { return source < 2 && destination < 2; };
+  cluster.start_host(1, {StatusCode::kTimeout}, subgroup);
+  cluster.run_for(2 * cluster.get_view_change_timeout());
+  return cluster.get_decision(1, subgroup).code;
+}
+
+TEST(OverlayChange, ARemovedHostNoLongerCounts) { EXPECT_EQ(decide_after_removal({0, 1, 2, 3}), StatusCode::kTimeout); }
+
+// See journal/sealed-overlay.md.
+TEST(KnownIssueOverlayChange, ARemovedHostNoLongerCountsAlthoughAVoterHasMissedTheRemoval) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(decide_after_removal({0, 1, 2}), StatusCode::kNoQuorum), "kNoQuorum");
 }
 
 }  // namespace

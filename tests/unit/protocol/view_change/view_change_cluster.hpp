@@ -84,11 +84,13 @@ class ViewChangeCluster {
     return static_cast<int>(subgroups_.size());
   }
 
-  // The host adopts the next overlay, which has the same voters.
-  void add_overlay(int index) {
+  // The host adopts the next overlay, whose voters are all but the last `removed_host_count` hosts.
+  void add_overlay(int index, int removed_host_count = 0) {
     Host& host = hosts[index];
+    EpochSettings settings = host.overlay->get_settings();
+    settings.host_count -= removed_host_count;
     host.get_overlay(host.later_overlays.size()).stop_heartbeats();
-    host.later_overlays.push_back(std::make_unique<OverlayNode>(now, host.overlay->get_settings()));
+    host.later_overlays.push_back(std::make_unique<OverlayNode>(now, settings));
     wake_host(index, now);
   }
 
@@ -135,6 +137,7 @@ class ViewChangeCluster {
 
   std::vector<Host> hosts;
   std::function<bool(int source, int destination)> is_link_up = [](int, int) { return true; };
+  bool has_call_timed_out = true;
   double loss_probability = 0;
   Nanoseconds hop_ns = kHopNs;
   Nanoseconds jitter_ns = 0;
@@ -145,8 +148,23 @@ class ViewChangeCluster {
     Host& host = hosts[index];
     host.view_changes[static_cast<int>(epoch.settings.epoch_id)] = std::make_unique<ViewChange>(
         epoch, *host.overlay,
-        HostCallbacks{[&host] { return host.report; }, [&host] { return host.confirmed_execution; }});
+        HostCallbacks{[&host] { return host.report; }, [&host] { return host.confirmed_execution; },
+                      [this] { return has_call_timed_out; }});
     wake_host(index, host.overlay->get_next_deadline());
+  }
+
+  void change_overlay(Host& host, int communicator) {
+    std::size_t& overlay = host.overlay_indexes[communicator];
+    if (overlay == host.later_overlays.size()) return;
+    std::vector<int> job_hosts(hosts.size(), kAbsentHost);
+    std::iota(job_hosts.begin(), job_hosts.begin() + host.later_overlays.back()->get_voter_count(), 0);
+    if (communicator != kJob) job_hosts = subgroups_[communicator - 1];
+    std::vector<OverlayNode*> nodes;
+    for (const auto& node : host.later_overlays) nodes.push_back(node.get());
+    while (overlay < nodes.size() &&
+           host.view_changes.at(communicator)->try_change_overlay(now, std::span(nodes).subspan(overlay), job_hosts)) {
+      ++overlay;
+    }
   }
 
   void wake_host(int index, Nanoseconds time) {
@@ -171,12 +189,7 @@ class ViewChangeCluster {
     }
     Nanoseconds deadline = kNever;
     for (const auto& [communicator, view_change] : host.view_changes) {
-      const std::vector<int> job_hosts = communicator == kJob ? std::vector<int>() : subgroups_[communicator - 1];
-      std::size_t& overlay = host.overlay_indexes[communicator];
-      while (overlay < host.later_overlays.size() &&
-             view_change->try_change_overlay(now, host.get_overlay(overlay + 1), job_hosts)) {
-        ++overlay;
-      }
+      change_overlay(host, communicator);
       view_change->on_tick(now);
       if (view_change->get_decision()) host.decision_times.try_emplace(communicator, now);
       deadline = std::min(deadline, view_change->get_next_deadline());
