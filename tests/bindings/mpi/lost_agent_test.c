@@ -1,4 +1,5 @@
-/* One of 2 ranks on 2 hosts. Rank 1 kills its agent, so both must forward the calls of a new communicator. */
+/* One of 2 ranks on 2 hosts. Rank 1 kills its agent, so the calls of a new communicator must fail on both. With the
+   argument `pause`, it stops the agent for longer than MPI_Init would wait, and the call must be executed. */
 #define _GNU_SOURCE
 #include <signal.h>
 #include <sys/prctl.h>
@@ -7,14 +8,22 @@
 
 #include "mpi_checks.h"
 
-static void kill_only_child(void) {
+static pid_t find_only_child(void) {
   char path[64];
   snprintf(path, sizeof(path), "/proc/self/task/%d/children", getpid());
   FILE* children = fopen(path, "r");
   char process[16] = "";
   CHECK(children != NULL && fgets(process, sizeof(process), children) != NULL && fclose(children) == 0);
   const pid_t child = (pid_t)strtol(process, NULL, 10);
-  CHECK(child > 1 && kill(child, SIGKILL) == 0 && waitpid(child, NULL, 0) == child);
+  CHECK(child > 1);
+  return child;
+}
+
+static pid_t agent;
+
+static void resume_agent(int signal_number) {
+  (void)signal_number;
+  kill(agent, SIGCONT);
 }
 
 int main(int argc, char** argv) {
@@ -24,9 +33,20 @@ int main(int argc, char** argv) {
   MPI_Comm reversed;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_split(MPI_COMM_WORLD, 0, -rank, &reversed);
-  if (rank == 1) kill_only_child();
-  MPI_Allreduce(MPI_IN_PLACE, &rank, 1, MPI_INT, MPI_SUM, reversed);
-  CHECK(rank == 1);
-  check_call_counts(0, 1);
+  MPI_Comm_set_errhandler(reversed, MPI_ERRORS_RETURN);
+  const int is_pause = argc > 1;
+  if (rank == 1) agent = find_only_child();
+  if (rank == 1 && is_pause) {
+    CHECK(signal(SIGALRM, resume_agent) != SIG_ERR && kill(agent, SIGSTOP) == 0);
+    alarm(7);
+  } else if (rank == 1) {
+    CHECK(kill(agent, SIGKILL) == 0 && waitpid(agent, NULL, 0) == agent);
+  }
+  for (int call = 0; call < 2; ++call) {
+    int sum = rank + 1;
+    const int code = MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, reversed);
+    CHECK(is_pause ? code == MPI_SUCCESS && sum == 3 : code != MPI_SUCCESS && sum == rank + 1);
+  }
+  check_call_counts(2, 0);
   return MPI_Finalize();
 }
