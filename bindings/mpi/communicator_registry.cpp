@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdio>
 #include <numeric>
+#include <string>
 #include <utility>
 
 #include "job.hpp"
@@ -66,7 +67,11 @@ CommunicatorRegistry::CommunicatorRegistry(Communicator world)
   RANKSCAN_CALL_MPI(MPI_Comm_create_keyval, MPI_COMM_NULL_COPY_FN, &on_attribute_deleted, &key_, this);
   // Most programs and libraries compute on copies of MPI_COMM_WORLD, which then find an attachment to reuse.
   std::vector<Subgroup*> spares(world_->size() > 1 ? kInitialSubgroupCount : 0);
-  for (Subgroup*& spare : spares) spare = bind_subgroup(get_private_world());
+  try {
+    for (Subgroup*& spare : spares) spare = bind_subgroup(get_private_world());
+  } catch (const Error& error) {
+    if (world_->rank() == 0) std::fprintf(stderr, "rankscan_mpi: warning: %s\n", error.what());
+  }
   for (const Subgroup* spare : spares) release_subgroup(spare, true);
 }
 
@@ -105,11 +110,21 @@ void CommunicatorRegistry::attach_communicator(MPI_Comm handle, CommunicatorStat
   // The members of several MPI_COMM_WORLDs may have different timeouts.
   if (const auto timeout = world_->get_timeout(); timeout != kNoTimeout && !get_world_ranks(handle).empty()) {
     // As in an executed call, a quarter of the timeout remains for the agreement.
-    state.has_attachment_timed_out = !arrival_checks_.wait_for_ranks(handle, timeout - timeout / 4);
+    const bool has_all_ranks = arrival_checks_.wait_for_ranks(handle, timeout - timeout / 4);
     if (state.is_freed) arrival_checks_.complete_checks(handle);
-    if (state.has_attachment_timed_out) return;
+    if (!has_all_ranks) {
+      state.attachment_failure = {
+          StatusCode::kTimeout,
+          "timeout: a rank was late for the first blocking call on this communicator (RANKSCAN_TIMEOUT)"};
+      return;
+    }
   }
-  Subgroup* subgroup = bind_subgroup(handle);
+  Subgroup* subgroup = nullptr;
+  try {
+    subgroup = bind_subgroup(handle);
+  } catch (const Error& error) {
+    state.attachment_failure = error.status();
+  }
   if (subgroup != nullptr) {
     state.communicator.reset(&subgroup->communicator, [this, subgroup, &state](Communicator*) {
       release_subgroup(subgroup, !state.has_failed);
@@ -171,13 +186,26 @@ CommunicatorRegistry::Offer CommunicatorRegistry::make_offer(const std::vector<i
 CommunicatorRegistry::Subgroup* CommunicatorRegistry::create_subgroup(MPI_Comm handle, std::vector<int> world_ranks,
                                                                       std::int64_t tag) {
   std::optional<Communicator> communicator;
+  std::string cause;
+  bool has_fault = false;
   try {
     communicator = connect_subgroup(*world_, world_ranks, tag);
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "rankscan_mpi: rank %d forwards the calls of a communicator of %zu ranks to MPI: %s\n",
-                 world_->rank(), world_ranks.size(), error.what());
+    cause = error.what();
+    has_fault = is_host_fault(error);
   }
-  if (reduce_to_minimum<1>(handle, {communicator ? 1 : 0})[0] == 0) return nullptr;
+  const auto [is_attached, has_no_fault] = reduce_to_minimum<2>(handle, {communicator ? 1 : 0, has_fault ? 0 : 1});
+  if (!cause.empty()) {
+    std::fprintf(stderr, "rankscan_mpi: rank %d %s the calls of a communicator of %zu ranks%s: %s\n", world_->rank(),
+                 has_no_fault == 0 ? "fails" : "forwards", world_ranks.size(), has_no_fault == 0 ? "" : " to MPI",
+                 cause.c_str());
+  }
+  // Forwarded calls can have other results, which must not depend on a fault or on timing.
+  if (has_no_fault == 0) {
+    throw Error(StatusCode::kUnavailable,
+                "a communicator cannot be attached, because the agent of a host is lost or does not answer");
+  }
+  if (is_attached == 0) return nullptr;
   const std::lock_guard lock(mutex_);
   return &subgroups_.emplace_back(Subgroup{std::move(world_ranks), tag, std::move(*communicator)});
 }

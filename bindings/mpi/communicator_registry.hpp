@@ -23,7 +23,7 @@ struct CommunicatorState : std::enable_shared_from_this<CommunicatorState> {
 
   int rank_count;
   bool has_tried_attachment = false;
-  bool has_attachment_timed_out = false;    // Equal on all ranks. Every later call fails.
+  Status attachment_failure;                // Equal on all ranks. Every later call returns it.
   bool is_freed = false;                    // Only a delete callback can still make a call.
   bool has_failed = false;                  // Prevents the reuse of `communicator` for a later MPI communicator.
   std::atomic<int> running_call_count = 0;  // Of nonblocking calls.
@@ -48,8 +48,8 @@ class CommunicatorRegistry {
   // Throws MpiError.
   int free_communicator(int (*mpi_function)(MPI_Comm*), MPI_Comm* handle);
 
-  // Collective. Sets state.has_tried_attachment, on success state.communicator, and if a rank is late
-  // state.has_attachment_timed_out. Throws MpiError.
+  // Collective. Sets state.has_tried_attachment, on success state.communicator, and after a fault
+  // state.attachment_failure. Throws MpiError.
   void attach_communicator(MPI_Comm handle, CommunicatorState& state);
 
   [[nodiscard]] bool has_several_hosts() const { return has_several_hosts_; }
@@ -74,9 +74,10 @@ class CommunicatorRegistry {
 
   static int on_attribute_deleted(MPI_Comm handle, int key, void* state, void* registry);
 
+  // Both return null if the calls must be forwarded, and throw Error on all ranks if a host is lost or unreachable.
   Subgroup* bind_subgroup(MPI_Comm handle);
-  Offer make_offer(const std::vector<int>& world_ranks);
   Subgroup* create_subgroup(MPI_Comm handle, std::vector<int> world_ranks, std::int64_t tag);
+  Offer make_offer(const std::vector<int>& world_ranks);
   void release_subgroup(const Subgroup* subgroup, bool is_reusable);
 
   std::shared_ptr<Communicator> world_;

@@ -36,7 +36,7 @@ bool is_short_vector(const Arguments& arguments, const Reduction& reduction, int
   return reduction.byte_count <= (can_overlap || rank_count == 2 ? kMaxInlineBytes : kMaxInlineAllReduceBytes);
 }
 
-// kExecuted means that the communicator is attached, or that its attachment has timed out.
+// kExecuted means that the communicator is attached, or that its attachment has failed.
 Route decide_route(const Arguments& arguments, const Reduction& reduction, CommunicatorState& state) {
   if (state.rank_count == 1) return Route::kSingleRank;
   if (arguments.request && !can_execute_nonblocking_calls()) return Route::kUnsupportedFunction;
@@ -48,7 +48,7 @@ Route decide_route(const Arguments& arguments, const Reduction& reduction, Commu
     if (arguments.request) return Route::kUnattachedCommunicator;
     registry->attach_communicator(arguments.communicator, state);
   }
-  return state.communicator || state.has_attachment_timed_out ? Route::kExecuted : Route::kUnsupportedCommunicator;
+  return state.communicator || !state.attachment_failure.ok() ? Route::kExecuted : Route::kUnsupportedCommunicator;
 }
 
 int count_and_forward_call(const Arguments& arguments, Route route) {
@@ -64,13 +64,8 @@ int report_error(MPI_Comm communicator, int code) {
 
 int execute_call(const Arguments& arguments, const Reduction& reduction, CommunicatorState& state) {
   count_call(Route::kExecuted);
-  if (state.has_attachment_timed_out) {
-    return report_error(
-        arguments.communicator,
-        make_error_code(
-            {StatusCode::kTimeout,
-             "timeout: a rank was late for the first blocking call on this communicator (RANKSCAN_TIMEOUT)"}));
-  }
+  if (!state.attachment_failure.ok())
+    return report_error(arguments.communicator, make_error_code(state.attachment_failure));
   if (arguments.request) {
     **arguments.request = start_nonblocking_call(arguments, reduction, state);
     return MPI_SUCCESS;

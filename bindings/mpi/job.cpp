@@ -36,9 +36,10 @@ std::string_view get_variable(const char* name) {
 // For ranks that have just left an exchange together, so that only the network can delay them.
 int get_connect_timeout_seconds(int rank_count) { return 5 + rank_count / 256; }
 
-void start_connect_timeout(int rank_count) {
+void start_connect_timeout(int rank_count, std::chrono::nanoseconds min_timeout = {}) {
   if (!get_variable("RANKSCAN_RECOVER_TIMEOUT").empty()) return;
-  connect_deadline = Clock::now() + std::chrono::seconds(get_connect_timeout_seconds(rank_count));
+  const std::chrono::nanoseconds timeout = std::chrono::seconds(get_connect_timeout_seconds(rank_count));
+  connect_deadline = Clock::now() + std::max(timeout, min_timeout);
 }
 
 // An all-gather in which a rank whose connect() has failed takes part once more, so that no other waits for it forever.
@@ -197,8 +198,19 @@ Communicator connect_subgroup(const Communicator& world, std::span<const int> wo
   struct DeadlineReset {
     ~DeadlineReset() { connect_deadline.reset(); }
   } const reset;
-  start_connect_timeout(static_cast<int>(world_ranks.size()));
+  constexpr std::chrono::minutes kDefaultTimeout{1};
+  start_connect_timeout(static_cast<int>(world_ranks.size()),
+                        world.get_timeout() == kNoTimeout ? kDefaultTimeout : world.get_timeout());
   return world.create_subgroup(world_ranks, tag);
+}
+
+// An agent also reports its lack of memory or of ports as kUnavailable, so only the message shows the difference.
+bool is_host_fault(const std::exception& exception) {
+  const auto* const error = dynamic_cast<const Error*>(&exception);
+  if (error == nullptr) return false;
+  const std::string& message = error->status().message();
+  return error->status().code() == StatusCode::kInterrupted || message.starts_with("the agent of this host") ||
+         message.find("(--recover-timeout)") != std::string::npos;
 }
 
 // No point-to-point message is ever sent on the private communicator, so the probe matches nothing.

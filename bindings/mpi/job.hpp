@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <exception>
 #include <optional>
 #include <span>
 
@@ -31,9 +32,12 @@ Settings agree_on_settings();
 // Collective. If any rank cannot connect, the cause is printed, and all ranks get nullopt.
 std::optional<Communicator> connect_job();
 
-// Collective over `world_ranks`, which have just left an MPI collective together. It has the timeout of connect_job,
-// because a host whose agent is lost or unreachable cannot cancel the wait. Throws Error.
+// Collective over `world_ranks`, which have just left an MPI collective together. It has a timeout even if calls have
+// none, because a host whose agent is lost or unreachable cannot cancel the wait. Throws Error.
 Communicator connect_subgroup(const Communicator& world, std::span<const int> world_ranks, std::uint64_t tag);
+
+// Whether connect_subgroup has failed because an agent is lost or has not answered in time.
+bool is_host_fault(const std::exception& exception);
 
 // Runs MPI's progress engine once, because another rank may need this one to advance a transfer before it can enter a
 // collective. Returns an MPI error code.
