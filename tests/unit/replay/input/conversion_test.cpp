@@ -33,7 +33,7 @@ TEST(ConversionTest, ReadsEverySpellingOfOneFile) {
            "\"a\nnote\",symbol,side,quantity,price\n\"x,\n\"\"y\",A,buy,\"1,200\",0.5\n,B,sell,0.125,\"1,402.25\"\n",
            "symbol | side | quantity | price |\n A\u00A0| buy | 1200 | 0.5\nB | sell | 0.125 | 1402.25 |\n",
            "symbol,side,quantity,price\nA,buy,1200,0.5\n\uFEFFsymbol,side,quantity,price\nB,sell,0.125,1402.25\n",
-           "symbol,type,side,amount,quantity,price\nA,x,buy,600,1200,\"0,5\"\nB,y,sell,1,\"0,125\",\"1402,25\"\n",
+           "symbol,type,side,amount,quantity,price\nA,x,buy,600,1200,\"0,5\"\nB,y,sell,175,\"0,125\",\"1402,25\"\n",
        }) {
     EXPECT_THAT(convert_text(text),
                 ElementsAre(Event{120'000'000'000, 50'000'000, 0}, Event{-12'500'000, 140'225'000'000, 1}))
