@@ -46,7 +46,13 @@ class AmountComparison {
     bool has_fitting_amount = false;
     for (const std::size_t field : columns_.amount_fields) {
       const double amount = read_amount(field);
-      if (amount == 0 || price_ == 0 || (notional_ == 0 && event_.kind == EventKind::kTrade)) {
+      if (amount == 0 || event_.kind == EventKind::kSplit || event_.kind == EventKind::kFeeSettlement) {
+        continue;
+      }
+      if (has_no_payment()) {
+        if (contradicting_field == kNoField && !is_near(amount, 0) && is_whole_amount(field)) {
+          contradicting_field = field;
+        }
         continue;
       }
       if (notional_ == 0 ? !is_price_of_whole_position(amount) : is_explained(amount)) {
@@ -57,11 +63,12 @@ class AmountComparison {
           fits_multiplier(amount, {10, 100, 1000})) {
         multiplied_field = field;
       }
-      // A column such as "Cost" may hold a charge.
+      // A column such as "Cost" may hold a charge, and any column a currency with a much greater unit.
       const double ratio = amount / notional_;
       const bool may_be_charge =
           notional_ != 0 && ratio < kMaxChargeRatio && !fits_multiplier(amount, {0.01, 0.001}) &&
-          (ratio < kLeastFraction || !(is_power_of_ten(ratio, kRatioTolerance) || may_be_multiplier(ratio)));
+          (ratio < kLeastFraction || !(is_power_of_ten(ratio, kRatioTolerance) || may_be_multiplier(ratio))) &&
+          (columns_.has_other_currency || has_other_currency_sign() || !is_whole_amount(field));
       if (!may_be_charge && contradicting_field == kNoField) {
         contradicting_field = field;
       }
@@ -79,7 +86,21 @@ class AmountComparison {
                              ? "write the total payment in the book's currency as the price, with quantity 1"
                              : "write the price of one unit, and leave the amount empty");
     }
+    if (has_no_payment()) {
+      return fmt::format(
+          "{}, but quantity times price is 0; write the quantity and the price that were paid, or leave the amount "
+          "empty if it is only a charge or a valuation",
+          subject);
+    }
     const double ratio = read_amount(field) / notional_;
+    if (std::abs(read_amount(field) / price_ - 1) < kRatioTolerance && ratio < kMaxChargeRatio) {
+      return fmt::format(
+          "{}, which is {:.4g} times quantity times price, and near the price itself; if the price is a total, write "
+          "the price of one unit, and otherwise multiply the prices by the contract multiplier. Pass --ignore-column "
+          "{} "
+          "only if that column is a charge",
+          subject, ratio, name);
+    }
     if (std::ranges::any_of(columns_.amount_fields, [&](std::size_t other) {
           return read_amount(other) != 0 && is_explained(read_amount(other));
         })) {
@@ -101,7 +122,36 @@ class AmountComparison {
                   name));
   }
 
+  // Whether `field` is the payment of the event, and no charge can have changed its sign.
+  [[nodiscard]] bool shows_direction(std::size_t field) const {
+    const double amount = read_amount(field);
+    if (amount == 0 || has_no_payment()) {
+      return false;
+    }
+    if (notional_ == 0) {  // A smaller amount may be a tax.
+      return std::ranges::none_of(columns_.amount_fields,
+                                  [&](std::size_t other) { return read_amount(other) > amount; });
+    }
+    if (event_.kind == EventKind::kTrade && event_.quantity < 0 &&
+        (is_sum_of_fees(amount + notional_, get_tolerance(notional_), get_fee_fields()) ||
+         (amount + notional_ < kMaxUnlistedCharge && !is_near(amount, notional_)))) {
+      return false;
+    }
+    // A small amount that an unlisted charge explains may as well be that charge.
+    return is_near(amount, notional_) || (is_explained(amount) && is_whole_amount(field));
+  }
+
  private:
+  [[nodiscard]] bool is_whole_amount(std::size_t field) const {
+    return std::ranges::count(columns_.whole_amount_fields, field) > 0;
+  }
+
+  [[nodiscard]] bool has_no_payment() const {
+    return price_ == 0 || (notional_ == 0 && event_.kind == EventKind::kTrade);
+  }
+
+  [[nodiscard]] static double get_tolerance(double expected) { return expected * kRatioTolerance + kRoundingTolerance; }
+
   [[nodiscard]] double read_amount(std::size_t field) const {
     return estimate_magnitude(get_field(row_, field), separator_);
   }
@@ -137,7 +187,7 @@ class AmountComparison {
 
   [[nodiscard]] bool is_near(double amount, double expected) const {
     const auto fee_fields = get_fee_fields();
-    const double tolerance = expected * kRatioTolerance + kRoundingTolerance;
+    const double tolerance = get_tolerance(expected);
     // The fees of a small sale may exceed its proceeds.
     return is_sum_of_fees(std::abs(amount - expected), tolerance, fee_fields) ||
            is_sum_of_fees(amount + expected, tolerance, fee_fields);
@@ -200,6 +250,12 @@ void AmountChecker::check_event(const CsvRow& row, const Event& event) {
     throw InputError(likely.describe_contradiction(likely_field));
   }
   const bool is_likely = likely_field != kNoField;
+  for (std::size_t index = 0; index < columns_.amount_fields.size(); ++index) {
+    if (signs_.has_new_sign(row, event, index) &&
+        (is_likely ? other : likely).shows_direction(columns_.amount_fields[index])) {
+      signs_.add_sign(row, event, index);
+    }
+  }
   const std::size_t field = is_likely ? likely_field : other_field;
   const std::size_t index = is_likely ? likely_index : 1 - likely_index;
   if (field == kNoField) {
@@ -228,7 +284,7 @@ void AmountChecker::finish(std::optional<char> decimal_separator) const {
 }
 
 std::size_t AmountChecker::get_revision() const noexcept {
-  std::size_t revision = 0;
+  std::size_t revision = signs_.get_revision();
   for (const std::optional<DeferredError>& error : deferred_errors_) {
     revision += !error ? 0 : error->has_groups ? 2 : 1;
   }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "replay/input/csv/amount_signs.hpp"
 #include "replay/input/csv/csv_columns.hpp"
 #include "replay/input/csv/csv_row.hpp"
 #include "replay/input/event.hpp"
@@ -19,7 +20,8 @@ namespace rankscan::replay {
 class AmountChecker {
  public:
   // `columns` outlives the checker.
-  AmountChecker(const CsvColumns& columns, char delimiter) : columns_(columns), delimiter_(delimiter) {}
+  AmountChecker(const CsvColumns& columns, char delimiter)
+      : columns_(columns), delimiter_(delimiter), signs_(columns) {}
 
   // Fails unless an amount of `row` is near quantity times price, or its fees, exchange rates or currency explain the
   // difference. An amount such as 150,500 depends on the decimal separator, so it may fail only in finish().
@@ -38,6 +40,7 @@ class AmountChecker {
 
   const CsvColumns& columns_;
   char delimiter_;
+  AmountSigns signs_;
   std::array<std::optional<DeferredError>, 2> deferred_errors_;  // Under a decimal point, and a decimal comma.
 };
 

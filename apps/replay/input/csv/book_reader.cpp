@@ -19,6 +19,15 @@ void append_values(const CsvRow& row, const CsvFields& names, std::span<const st
   }
 }
 
+// "NA" may name a region.
+bool is_absent_account(std::string_view value) { return is_null_value(value) && value != "NA"; }
+
+// Empty for a placeholder, which is no second currency or account of the book.
+std::string_view get_property(const CsvRow& row, std::size_t field, BookProperty property) {
+  const std::string_view value = get_field(row, field);
+  return (property == BookProperty::kOwner ? is_absent_account(value) : is_null_value(value)) ? "" : value;
+}
+
 std::string describe_contract(std::string_view contract) {
   return contract.empty() ? "no contract" : "the contract " + quote_value(contract);
 }
@@ -33,9 +42,10 @@ bool is_placeholder(std::string_view column_name, std::string_view value) {
 
 std::uint32_t BookReader::read_book(const CsvRow& row, bool is_trade, SymbolTable& symbols) {
   const BookName name{get_field(row, columns_.account_field), read_symbol(row)};
-  if (columns_.account_field != kNoField && name.account.empty()) {
-    throw_row_error(row, "column {} is empty; every row needs an account, so repeat a split or dividend for each",
-                    quote_value(columns_.names[columns_.account_field]));
+  if (columns_.account_field != kNoField && (name.account.empty() || (!is_trade && is_absent_account(name.account)))) {
+    throw_row_error(row, "column {} is {}; every row needs an account, so repeat a split or dividend for each",
+                    quote_value(columns_.names[columns_.account_field]),
+                    name.account.empty() ? "empty" : quote_value(name.account));
   }
   try {
     const std::uint32_t book = symbols.find_or_add_book(name);
@@ -66,7 +76,7 @@ void BookReader::check_properties(const CsvRow& row, const BookName& name, std::
     const bool is_owner = property == BookProperty::kOwner;
     for (const std::size_t field : is_owner ? columns_.owner_fields : columns_.currency_fields) {
       const std::string& column = columns_.names[field];
-      const std::string_view value = get_field(row, field);
+      const std::string_view value = get_property(row, field, property);
       const std::optional<std::string> first_value = symbols.record_property(book, property, column, value);
       if (!first_value) {
         continue;
@@ -90,10 +100,11 @@ void BookReader::check_properties(const CsvRow& row, const BookName& name, std::
     }
   }
   const bool has_unnamed_currency = columns_.currency_field == kNoField && columns_.currency_fields.size() == 1;
-  const std::string_view code =
-      get_field(row, has_unnamed_currency ? columns_.currency_fields[0] : columns_.currency_field);
+  const std::string_view code = get_property(
+      row, has_unnamed_currency ? columns_.currency_fields[0] : columns_.currency_field, BookProperty::kCurrency);
   const std::string_view sign = find_currency_sign(get_field(row, columns_.fields[kPriceColumn]));
-  symbols.merge_properties(book, {encode_price_currency(sign, code), hash_owner(get_field(row, columns_.owner_field))});
+  symbols.merge_properties(book, {encode_price_currency(sign, code),
+                                  hash_owner(get_property(row, columns_.owner_field, BookProperty::kOwner))});
 }
 
 void BookReader::check_contract(const CsvRow& row, const BookName& name, std::uint32_t book, SymbolTable& symbols) {
@@ -106,7 +117,7 @@ void BookReader::check_contract(const CsvRow& row, const BookName& name, std::ui
                                  get_contract_advice()));
   }
   // The underlying may be in the opening books or in another converted file.
-  if (has_nonzero_digit(get_field(row, columns_.strike_field)) && std::ranges::none_of(name.symbol, is_digit)) {
+  if (has_nonzero_value(row, columns_.strike_fields) && std::ranges::none_of(name.symbol, is_digit)) {
     throw InputError(fmt::format("{} has {}, but names only its underlying; {}", describe_book(name),
                                  describe_contract(contract_), get_contract_advice()));
   }
@@ -125,7 +136,7 @@ std::string BookReader::get_contract_advice() const {
       advice += " --symbol-column " + quote_value(columns_.names[field]);
     }
   }
-  const bool has_options = columns_.strike_field != kNoField || !columns_.extra_symbol_fields.empty();
+  const bool has_options = !columns_.strike_fields.empty() || !columns_.extra_symbol_fields.empty();
   return has_options ? advice : advice + ", or --ignore-column for a column that describes only the order";
 }
 

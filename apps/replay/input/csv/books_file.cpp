@@ -14,6 +14,7 @@
 #include "replay/input/csv/csv_header.hpp"
 #include "replay/input/csv/csv_tokenizer.hpp"
 #include "replay/input/csv/number_reader.hpp"
+#include "replay/input/csv/row_mark.hpp"
 #include "replay/input/csv/symbol_table.hpp"
 #include "replay/input/csv/table_shape.hpp"
 #include "replay/input/event.hpp"
@@ -36,18 +37,70 @@ std::size_t count_known_columns(const CsvFields& names) {
   return std::ranges::count_if(kNames, [&](const char* name) { return find_field(names, name) != kNoField; });
 }
 
+// What a further column can say about the sign of a position.
+enum class SignColumnKind : std::uint8_t {
+  kOther,
+  kName,       // Of the instrument, so "S" is no side.
+  kSide,       // "Long/Short"
+  kShortFlag,  // "Is short", "Short quantity"
+  kLongFlag,   // "Is long", "Long quantity"
+};
+
+SignColumnKind classify_sign_column(std::string_view name) {
+  const bool has_long = WordList{"LONG BUY"}.occurs_in_name(name);
+  const bool has_short = WordList{"SHORT SELL"}.occurs_in_name(name);
+  if (WordList{"TERM"}.occurs_in_name(name)) {  // The holding period.
+    return SignColumnKind::kName;
+  }
+  if ((has_long && has_short) || WordList{"SIDE DIRECTION"}.occurs_in_name(name) ||
+      NamePattern{"LS BS"}.matches_name(name)) {
+    return SignColumnKind::kSide;
+  }
+  if (has_long || has_short) {
+    constexpr NamePattern kDescriptionNames{
+        "SHORTID LONGID", "NAME DESC TITLE TEXT CODE LABEL SYMBOL TICKER INTEREST RATIO PRICE ALLOWED AVAILABLE"};
+    if (kDescriptionNames.matches_name(name) || (has_long && NamePattern{"", "VALUE"}.matches_name(name))) {
+      return SignColumnKind::kName;
+    }
+    return has_short ? SignColumnKind::kShortFlag : SignColumnKind::kLongFlag;
+  }
+  return kProperNames.matches_name(name) || NamePattern{"", "ASSET PRODUCT CLASS"}.matches_name(name)
+             ? SignColumnKind::kName
+             : SignColumnKind::kOther;
+}
+
+bool may_mark_short_position(SignColumnKind kind, std::string_view value) {
+  const std::vector<std::string> words = split_words(value);
+  const auto is_phrase_of = [&](const WordList& list) {
+    return list.contains_any(words) && std::ranges::all_of(words, [&](const std::string& word) {
+             return list.contains_word(word) || WordList{"POSITION POS NET HELD STOCK SALE"}.contains_word(word);
+           });
+  };
+  if (is_phrase_of({"SHORT SELL SOLD"}) || (kind != SignColumnKind::kName && is_phrase_of({"S SH SHT SHRT"}))) {
+    return true;
+  }
+  if (kind == SignColumnKind::kLongFlag) {
+    return !is_null_value(value) && !is_flag_set(value);
+  }
+  return (kind == SignColumnKind::kSide || kind == SignColumnKind::kShortFlag) && is_flag_set(value) &&
+         !is_phrase_of({"L LONG B BUY BOUGHT"});
+}
+
 class BookRowParser {
  public:
   BookRowParser(const TableStart& start, SymbolCase symbol_case, std::optional<char> decimal_separator)
       : names_(start.fields),
         account_field_(find_field(names_, "account")),
         symbol_field_(find_field(names_, "symbol")),
-        currency_field_(
-            std::ranges::find_if(names_, [](const std::string& name) { return kCurrencyNames.matches_name(name); }) -
-            names_.begin()),
         shape_(names_, start.delimiter, true),
         numbers_(start.delimiter, decimal_separator),
         symbols_(symbol_case) {
+    for (std::size_t field = 0; field < names_.size(); ++field) {
+      sign_kinds_.push_back(classify_sign_column(names_[field]));
+      if (kCurrencyNames.matches_name(names_[field])) {
+        currency_fields_.push_back(field);
+      }
+    }
     // Cash and fees may be left out, unless a column with another name might hold them.
     const bool has_other_columns = names_.size() - std::ranges::count(names_, "") > count_known_columns(names_);
     const auto require_column = [&](std::string_view name, bool is_required) {
@@ -84,9 +137,11 @@ class BookRowParser {
       }
     }
     check_position_sign(row);
-    const std::string_view sign = find_currency_sign(get_field(row, value_fields_[kCash]));
-    symbols_.merge_properties(static_cast<std::uint32_t>(books_.size() - 1),
-                              {encode_currency(sign.empty() ? get_field(row, currency_field_) : sign)});
+    std::string_view currency = find_currency_sign(get_field(row, value_fields_[kCash]));
+    for (const std::size_t field : currency_fields_) {
+      currency = currency.empty() && !is_null_value(get_field(row, field)) ? get_field(row, field) : currency;
+    }
+    symbols_.merge_properties(static_cast<std::uint32_t>(books_.size() - 1), {encode_currency(currency)});
   }
 
   [[nodiscard]] const std::vector<BookProperties>& get_properties() const { return symbols_.get_properties(); }
@@ -117,14 +172,7 @@ class BookRowParser {
   void check_position_sign(const CsvRow& row) const {
     for (std::size_t field = 0; field < names_.size() && books_.back().state[kPosition] > 0; ++field) {
       const std::string_view value = get_field(row, field);
-      const bool is_side_column =
-          NamePattern{"LS BS DIRECTION", "LONG SHORT SIDE SELL", "NAME DESC TITLE TEXT TERM SELLABLE"}.matches_name(
-              names_[field]) &&
-          !NamePattern{"LONGQTY LONGQUANTITY LONGSHARES LONGVALUE LONGMARKETVALUE"}.matches_name(names_[field]);
-      const bool may_be_short =
-          is_side_column ? !value.empty() && value != "0" && !NamePattern{"L LONG B BUY N NO FALSE"}.matches_name(value)
-                         : NamePattern{"SHORT SELL SOLD"}.matches_name(value);
-      if (may_be_short && field != symbol_field_ && field != account_field_) {
+      if (field != symbol_field_ && field != account_field_ && may_mark_short_position(sign_kinds_[field], value)) {
         throw_row_error(row,
                         "column {} is {}, so the position may be short; write short positions as negative numbers, and "
                         "remove that column",
@@ -149,7 +197,8 @@ class BookRowParser {
   const CsvFields& names_;
   std::size_t account_field_;
   std::size_t symbol_field_;
-  std::size_t currency_field_;  // Beyond the names if there is none.
+  std::vector<std::size_t> currency_fields_;
+  std::vector<SignColumnKind> sign_kinds_;  // Of each field.
   std::array<std::size_t, kStateSize> value_fields_{};
   TableShape shape_;
   NumberReader numbers_;

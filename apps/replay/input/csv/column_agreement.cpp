@@ -64,6 +64,17 @@ void ColumnAgreement::check_trade(const CsvRow& row, const Event& trade) {
                       quote_value(columns_.names[column.field]), quote_value(value));
     }
   }
+  for (const SideRivalField& rival : columns_.side_rival_fields) {
+    const std::string_view value = get_field(row, rival.field);
+    const Side* const side = find_side(value, columns_.side_values);
+    const bool differs =
+        side == nullptr ? rival.requires_known_side && !value.empty() : side->is_sale != (trade.quantity < 0);
+    if (differs && trade.quantity != 0) {
+      throw_row_error(row, "both {} and {} could be the side; select one with --side-column NAME",
+                      quote_value(columns_.names[columns_.fields[kSideColumn]]),
+                      quote_value(columns_.names[rival.field]));
+    }
+  }
   for (const RivalField& rival : columns_.rival_fields) {
     const double magnitude = rival.column == kQuantityColumn ? static_cast<double>(trade.quantity) / kQuantityScale
                                                              : static_cast<double>(trade.price) / kPriceScale;

@@ -19,6 +19,29 @@ bool has_word(std::string_view list, const Predicate& predicate) {
   return false;
 }
 
+// Words that column names join to others.
+constexpr std::string_view kJoinedWords =
+    "IS WAS HAS FLAG FLG IND YN BY AT ID NO CODE TYPE STATUS STATE REASON NAME DESC TEXT TRADE TRD EXEC EXECUTION FILL "
+    "ORDER DEAL TRANSACTION TXN ROW RECORD BROKER USER DATE TIME STAMP TS ZEIT DATUM LONG SHORT BUY SELL POS POSITION "
+    "QTY QUANTITY SHARES UNITS AMOUNT VALUE TOTAL NET GROSS MARKET BOOK";
+
+// The shorter a word is, the more often it is a part of another by chance, so the more boundaries it needs.
+bool is_word_of_token(std::string_view word, std::string_view token) {
+  for (std::size_t index = token.find(word); index != std::string_view::npos; index = token.find(word, index + 1)) {
+    const std::string_view prefix = token.substr(0, index);
+    const std::string_view suffix = token.substr(index + word.size());
+    const bool has_start =
+        prefix.empty() || has_word(kJoinedWords, [&](std::string_view other) { return prefix.ends_with(other); });
+    const bool has_end =
+        suffix.empty() || has_word(kJoinedWords, [&](std::string_view other) { return suffix.starts_with(other); });
+    const bool is_adjective = suffix.starts_with("ABLE") || suffix.starts_with("LABLE");
+    if ((has_start || word.size() >= 7) && (has_end || (word.size() >= 5 && !is_adjective))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 bool NamePattern::matches_name(std::string_view column_name) const {
@@ -36,6 +59,29 @@ bool WordList::contains_word(std::string_view word) const {
 
 bool WordList::contains_any(std::span<const std::string> candidates) const {
   return std::ranges::any_of(candidates, [&](const std::string& word) { return contains_word(word); });
+}
+
+bool WordList::occurs_in_name(std::string_view column_name) const {
+  return std::ranges::any_of(split_words(column_name), [&](const std::string& token) {
+    return has_word(words, [&](std::string_view word) { return is_word_of_token(word, token); });
+  });
+}
+
+bool is_whole_amount_name(std::string_view column_name) {
+  const std::string name = normalize_name(column_name);
+  const auto is_first_word = [&](std::string_view word) { return name.starts_with(word); };
+  return name.find("COSTS") == std::string::npos &&
+         (has_word("AMOUNT TOTAL VALUE DEBIT CREDIT BASE LOCAL", is_first_word) ||
+          WordList{"NET GROSS PROCEEDS NOTIONAL PRINCIPAL CONSIDERATION CASH TRADE TRANSACTION DEAL EXEC EXECUTED "
+                   "EXECUTION FILL FILLED SETTL PAYMENT PAID DIVIDEND PURCHASE SALE"}
+              .occurs_in_name(column_name));
+}
+
+bool is_null_value(std::string_view text) {
+  constexpr auto kNullValues = std::to_array<std::string_view>(
+      {"N/A", "NA", "N.A.", "#N/A", "<NA>", "NAN", "NONE", "NIL", "NULL", "(NULL)", "<NULL>", "[NULL]", "\\N"});
+  return is_empty_field(text) ||
+         std::ranges::any_of(kNullValues, [&](std::string_view value) { return equals_ignoring_case(text, value); });
 }
 
 std::vector<std::string> split_words(std::string_view text) {

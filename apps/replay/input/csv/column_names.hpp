@@ -26,10 +26,16 @@ struct WordList {
 
   [[nodiscard]] bool contains_word(std::string_view word) const;
   [[nodiscard]] bool contains_any(std::span<const std::string> candidates) const;
+  // Whether `column_name` has one of the words, also without separators or capitals, as in "isvoid" and "UTCTime". A
+  // part of another word, as in "Avoided" and "Cancellable", does not count. The list has no asterisks.
+  [[nodiscard]] bool occurs_in_name(std::string_view column_name) const;
 };
 
 // In upper case. Words end at ASCII spaces and punctuation, and before the capital of "TradeCancel".
 [[nodiscard]] std::vector<std::string> split_words(std::string_view text);
+
+// Whether `text` is empty, or what a database or a spreadsheet writes for an absent value, such as "NULL" or "N/A".
+[[nodiscard]] bool is_null_value(std::string_view text);
 
 struct EventColumnNames {
   std::string_view role;
@@ -98,6 +104,7 @@ inline constexpr NamePattern kTimeNames{"TS TSEVENT ZEIT UHRZEIT CREATEDAT EXECU
 inline constexpr NamePattern kOtherTimeNames{"SD EXP", kOtherTimeParts};
 inline constexpr NamePattern kExecutionTimeNames{"", "TRADE EXEC FILL TRANSACT"};
 inline constexpr NamePattern kPlainTimeNames{"DATE TIME DATETIME TIMESTAMP DAY TD TS DATUM FECHA ZEIT UHRZEIT"};
+inline constexpr WordList kUtcWords{"UTC GMT"};
 inline constexpr NamePattern kZoneNames{"TZ ZONE UTCOFFSET", "TIMEZONE"};
 // When the file was made.
 inline constexpr NamePattern kReportTimeNames{"RUNDATE RUNTIME",
@@ -127,7 +134,7 @@ inline constexpr NamePattern kRowTypeNames{
     "ACTIVITYCODE",
     "TYPE",
     "ORDER ORDTYPE LIQUIDITY ACCOUNT CLIENT CUSTOMER PRICE FEE COMM TAX SETTL POSITION MARGIN VENUE MARKET CAPACITY "
-    "PARTY BROKER"};
+    "PARTY BROKER SESSION ALGO STRATEGY ROUTE ROUTING"};
 // Columns of free text, and types and statuses of something other than the row.
 inline constexpr NamePattern kDescriptiveNames{"", "NOTE COMMENT REMARK MEMO DESC TYPE STATUS STATE SETTL SOURCE SIDE"};
 // Columns whose values are codes of the FIX protocol: any but 0 cancels or replaces a trade.
@@ -173,6 +180,8 @@ inline constexpr NamePattern kAmountNames{
     "UNITS VOLUME ORDER ACCOUNT PORTFOLIO POSITION "
     "MARKET CUM RUNNING PROFIT GAIN LOSS PNL TOTALPL REALIZED REALISED RETURN "
     "BROKERAGE DUTY LEVY REBATE INTEREST MARGIN"};
+// Whether a column of amounts is named as the worth of the whole trade. Others, such as "Cost", may hold a charge.
+[[nodiscard]] bool is_whole_amount_name(std::string_view column_name);
 inline constexpr NamePattern kFeeNames{"", "FEE COMM TAX CHARGE DUTY LEVY BROKERAGE ACCRUED",
                                        "COMMENT COMMODITY YEAR LOT"};
 inline constexpr NamePattern kExchangeRateNames{"FX RATE", "EXCHANGERATE FXRATE CONVERSIONRATE"};

@@ -237,7 +237,7 @@ class ColumnResolver {
       return;
     }
     if (columns_.fields[kSideColumn] != kNoField) {
-      return check_side_rivals();
+      return infer_side_rivals();
     }
     const FieldList sides = find_fields_by_value([&](const CsvFields& row, std::size_t field) {
       return find_side(row[field], options_.side_values) != nullptr;
@@ -252,27 +252,24 @@ class ColumnResolver {
   }
 
   // In a column named "Type", B and S may stand for bond and stock.
-  void check_side_rivals() const {
+  void infer_side_rivals() {
     const std::size_t side_field = columns_.fields[kSideColumn];
-    if (!is_inferred_from(kSideColumn, kEventColumnNames[kSideColumn].possible) ||
-        std::ranges::any_of(sample_rows_,
-                            [&](const CsvFields& row) { return parse_row_mark(row[side_field]).direction != 0; })) {
+    if (!is_inferred_from(kSideColumn, kEventColumnNames[kSideColumn].possible)) {
       return;
     }
-    FieldList rivals = find_named_fields(kPossibleSideNames);
-    std::ranges::copy(find_fields_by_value([&](const CsvFields& row, std::size_t field) {
-                        return find_side(row[field], options_.side_values) != nullptr;
-                      }),
-                      std::back_inserter(rivals));
+    const bool is_abbreviated = std::ranges::none_of(
+        sample_rows_, [&](const CsvFields& row) { return parse_row_mark(row[side_field]).direction != 0; });
+    // A column such as "Aggressor side" may differ from a side that is spelled out.
+    FieldList rivals = find_named_fields(
+        is_abbreviated ? kPossibleSideNames : NamePattern{"", "BUYSELL BUYORSELL", "PARTY CONTRA AGGRESS TAKER MAKER"});
+    if (is_abbreviated) {
+      std::ranges::copy(find_fields_by_value([&](const CsvFields& row, std::size_t field) {
+                          return find_side(row[field], options_.side_values) != nullptr;
+                        }),
+                        std::back_inserter(rivals));
+    }
     for (const std::size_t field : rivals) {
-      for (const CsvFields& row : sample_rows_) {
-        const Side* const side = find_side(row[side_field], options_.side_values);
-        const Side* const other_side = find_side(row[field], options_.side_values);
-        if (side != nullptr && side->kind == EventKind::kTrade && !is_empty_field(row[field]) &&
-            (other_side == nullptr || other_side->is_sale != side->is_sale)) {
-          throw_ambiguous(side_field, field, kSideColumn);
-        }
-      }
+      columns_.side_rival_fields.push_back({field, is_abbreviated});
     }
   }
 
@@ -311,14 +308,17 @@ class ColumnResolver {
     }
   }
 
+  [[nodiscard]] bool has_sample_value(std::size_t field) const {
+    return std::ranges::any_of(sample_rows_, [&](const CsvFields& row) { return !is_null_value(row[field]); });
+  }
+
+  // A column without values must not hide another one.
   [[nodiscard]] std::size_t find_best_field(const NamePattern& pattern, const NamePattern& preferred = {}) const {
     const FieldList fields = find_named_fields(pattern);
-    for (const std::size_t field : fields) {
-      if (preferred.matches_name(columns_.names[field])) {
-        return field;
-      }
-    }
-    return fields.empty() ? kNoField : fields[0];
+    const auto best = std::ranges::max_element(fields, {}, [&](std::size_t field) {
+      return std::pair(has_sample_value(field), preferred.matches_name(columns_.names[field]));
+    });
+    return best == fields.end() ? kNoField : *best;
   }
 
   // Times of day need their dates, whatever the name of that column is.
@@ -362,12 +362,14 @@ class ColumnResolver {
       if (date_field == kNoField) {
         columns_.date_field = columns_.time_field != kNoField ? find_date_by_value() : find_unnamed_date();
       }
+      columns_.fallback_date_fields = find_fallback_fields(columns_, date_field, find_named_fields(kDateNames));
+      columns_.fallback_time_fields = find_fallback_fields(columns_, columns_.time_field, time_fields);
     } else {
       columns_.date_field = find_date_by_value();
     }
     // Beside "Time (UTC)", a zone column is that of the exchange.
     const std::size_t clock_field = columns_.time_field != kNoField ? columns_.time_field : columns_.date_field;
-    if (clock_field != kNoField && WordList{"UTC GMT"}.contains_any(split_words(columns_.names[clock_field]))) {
+    if (clock_field != kNoField && kUtcWords.occurs_in_name(columns_.names[clock_field])) {
       columns_.zone_field = kNoField;
     }
   }
@@ -379,7 +381,7 @@ class ColumnResolver {
     }
     columns_.currency_fields = find_named_fields(kCurrencyNames);
     columns_.currency_field = find_best_field(kCurrencyNames, kPriceCurrencyNames);
-    columns_.multiplier_field = find_best_field(kMultiplierNames);
+    columns_.multiplier_fields = find_named_fields(kMultiplierNames);
     columns_.total_field = find_best_field(kTotalNames);
     columns_.contract_fields = find_named_fields(kContractNames);
     if (columns_.contract_fields == find_named_fields(kPutCallAbbreviations)) {
@@ -393,7 +395,7 @@ class ColumnResolver {
       std::ranges::copy(find_named_fields(kEventColumnNames[kSymbolColumn].rival),
                         std::back_inserter(columns_.contract_fields));
     }
-    columns_.strike_field = find_best_field(kStrikeNames);
+    columns_.strike_fields = find_named_fields(kStrikeNames);
     const std::string& quantity_name = columns_.names[columns_.fields[kQuantityColumn]];
     if (kExecutionQuantityNames.matches_name(quantity_name)) {
       columns_.quantity_kind = QuantityKind::kExecution;
@@ -415,7 +417,23 @@ class ColumnResolver {
     if (!columns_.is_id_unique) {
       columns_.id_field = find_best_field(kOtherIdNames);
     }
-    columns_.reference_field = find_best_field(kReferenceIdNames);
+    columns_.reference_fields = find_named_fields(kReferenceIdNames);
+
+    FieldList trade_id_fields = find_named_fields(kTradeIdNames);
+    std::stable_partition(trade_id_fields.begin(), trade_id_fields.end(),
+                          [&](std::size_t field) { return kExecutionIdNames.matches_name(columns_.names[field]); });
+    for (const std::size_t field : trade_id_fields) {
+      columns_.id_fields.push_back({field, true});
+    }
+    if (!columns_.has_trade_ids && columns_.id_field != kNoField) {
+      columns_.id_fields.push_back({columns_.id_field, columns_.is_id_unique});
+    }
+    // Beside trade identifiers, a column such as "ID" may only number the rows of this file.
+    if (const std::size_t field = find_best_field(kOtherIdNames);
+        columns_.is_id_unique && !has_sample_value(columns_.id_field) && field != kNoField) {
+      columns_.id_fields.push_back({field, false});
+      columns_.id_field = field;
+    }
   }
 
   const CsvOptions& options_;

@@ -37,6 +37,17 @@ struct RivalField {
   bool may_be_zero = false;
 };
 
+struct IdField {
+  std::size_t field = 0;
+  bool is_unique = true;  // If false, trades with different values may share an identifier.
+};
+
+// A second side column, beside one with a name such as "Type".
+struct SideRivalField {
+  std::size_t field = 0;
+  bool requires_known_side = true;  // The first side is an abbreviation, which only this column can confirm.
+};
+
 // A field is the index of a column in a row, or kNoField.
 struct CsvColumns {
   CsvFields names;                                 // In a file without a header, the column numbers.
@@ -48,6 +59,8 @@ struct CsvColumns {
   std::size_t account_field = kNoField;
   std::size_t date_field = kNoField;
   std::size_t time_field = kNoField;
+  std::vector<std::size_t> fallback_date_fields;  // For a row that has no value in date_field,
+  std::vector<std::size_t> fallback_time_fields;  // or in time_field.
   std::size_t zone_field = kNoField;
   std::vector<FieldFilter> filters;
 
@@ -57,24 +70,27 @@ struct CsvColumns {
   std::size_t owner_field = kNoField;        // The one of each of these that is compared with other files.
   std::size_t currency_field = kNoField;
   std::vector<std::size_t> contract_fields;       // One combination of values for each book.
-  std::size_t strike_field = kNoField;            // A row with a strike needs a symbol that names a contract.
+  std::vector<std::size_t> strike_fields;         // A row with a strike needs a symbol that names a contract.
   std::vector<std::size_t> status_fields;         // Must say that the row was executed.
   std::vector<std::size_t> type_fields;           // May say that the row cancels or corrects a trade.
   std::vector<std::size_t> row_type_fields;       // Types and remarks that tell executions from other rows.
   std::vector<std::size_t> remark_fields;         // Any other column, which may still mark a cancellation or a sum.
   std::vector<std::size_t> possible_side_fields;  // Without a side field, must agree with the sign of the quantity.
+  std::vector<SideRivalField> side_rival_fields;
   std::vector<RivalField> rival_fields;
   std::vector<std::size_t> amount_fields;         // One must be near quantity times price,
   std::vector<std::size_t> fee_fields;            // unless these
   std::vector<std::size_t> exchange_rate_fields;  // or these explain it.
-  std::size_t id_field = kNoField;
-  bool has_trade_ids = false;               // id_field identifies a trade, and not an order.
-  bool is_id_unique = false;                // If false, trades with different values may share an identifier.
-  std::size_t reference_field = kNoField;   // The identifier of the trade that the row cancels.
-  bool is_side_selected = false;            // By an option.
-  bool has_other_currency = false;          // The amounts may be in another currency than the prices.
-  std::size_t multiplier_field = kNoField;  // Must be 1.
-  std::size_t total_field = kNoField;       // May hold the payment of a dividend whose price is 0.
+  std::vector<std::size_t> whole_amount_fields;   // The amounts that cannot be a mere charge.
+  std::vector<IdField> id_fields;                 // The first with a value identifies the row.
+  std::size_t id_field = kNoField;                // The one of them that messages name.
+  bool has_trade_ids = false;                     // id_field identifies a trade, and not an order.
+  bool is_id_unique = false;                      // If false, trades with different values may share an identifier.
+  std::vector<std::size_t> reference_fields;      // The identifier of the trade that the row cancels.
+  bool is_side_selected = false;                  // By an option.
+  bool has_other_currency = false;                // The amounts may be in another currency than the prices.
+  std::vector<std::size_t> multiplier_fields;     // Must be 1.
+  std::size_t total_field = kNoField;             // May hold the payment of a dividend whose price is 0.
 
   [[nodiscard]] bool has_times() const noexcept { return date_field != kNoField || time_field != kNoField; }
 };

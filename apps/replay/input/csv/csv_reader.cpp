@@ -71,8 +71,9 @@ void CsvReader::add_chunk(std::string text) {
     retire_oldest_chunk();
   }
   PendingChunk& chunk = pending_chunks_.emplace_back(PendingChunk{.text = std::move(text)});
-  chunk.result = std::async(std::launch::async, &parse_speculatively, std::string_view(chunk.text), std::cref(header_),
-                            parser_, context_.symbols.get_symbol_case(), std::exchange(retired_rows_, {}));
+  chunk.result =
+      std::async(std::launch::async, &parse_speculatively, std::string_view(chunk.text), std::cref(header_), parser_,
+                 context_.symbols.get_symbol_case(), skips_duplicates_, std::exchange(retired_rows_, {}));
 }
 
 std::uint64_t CsvReader::finish() {
@@ -89,12 +90,13 @@ std::uint64_t CsvReader::finish() {
 
 std::optional<CsvReader::SpeculativeResult> CsvReader::parse_speculatively(std::string_view text,
                                                                            const CsvHeader& header, RowParser parser,
-                                                                           SymbolCase symbol_case, ChunkRows buffers) {
+                                                                           SymbolCase symbol_case,
+                                                                           bool skips_duplicates, ChunkRows buffers) {
   const std::size_t initial_revision = parser.get_revision();
   const std::uint64_t initial_filtered_row_count = parser.get_filtered_row_count();
   const CsvColumns& columns = header.columns;
-  const bool has_details = columns.has_times() || columns.id_field != kNoField || !columns.status_fields.empty() ||
-                           !columns.type_fields.empty();
+  const bool has_details = skips_duplicates || columns.has_times() || columns.id_field != kNoField ||
+                           !columns.status_fields.empty() || !columns.type_fields.empty();
   buffers.events.clear();
   buffers.details.clear();
   SpeculativeResult result{.symbols = SymbolTable(symbol_case), .rows = std::move(buffers)};

@@ -73,7 +73,7 @@ class CsvReader {
 
   static std::optional<SpeculativeResult> parse_speculatively(std::string_view text, const CsvHeader& header,
                                                               RowParser parser, SymbolCase symbol_case,
-                                                              ChunkRows buffers);
+                                                              bool skips_duplicates, ChunkRows buffers);
   void add_row(const CsvRow& row);
   void add_event(const Event& event, const RowDetails& details);
   void retire_oldest_chunk();

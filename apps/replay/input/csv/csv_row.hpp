@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -24,6 +25,10 @@ struct CsvRow {
 // Empty if the row lacks the field, or has a dash in it.
 [[nodiscard]] inline std::string_view get_field(const CsvRow& row, std::size_t field) noexcept {
   return field < row.fields.size() && !is_empty_field(row.fields[field]) ? row.fields[field] : std::string_view();
+}
+
+[[nodiscard]] inline bool has_nonzero_value(const CsvRow& row, std::span<const std::size_t> fields) noexcept {
+  return std::ranges::any_of(fields, [&](std::size_t field) { return has_nonzero_digit(get_field(row, field)); });
 }
 
 // The argument of --where or --where-not, for a message.

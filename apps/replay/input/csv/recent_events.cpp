@@ -34,6 +34,14 @@ std::uint64_t make_key(const Event& event, const RowDetails& details) {
          1U;
 }
 
+constexpr std::uint64_t kAnyIdentifier = UINT64_MAX;
+
+std::uint64_t make_overlap_key(const Event& event, bool is_cancellation, std::uint64_t id_hash) {
+  return hash_object(std::array<std::int64_t, 5>{event.quantity, event.price, event.book,
+                                                 static_cast<std::int64_t>(event.kind), is_cancellation ? 1 : 0},
+                     id_hash);
+}
+
 bool has_same_magnitudes(const Event& left, const Event& right) {
   return left.price == right.price && left.book == right.book && left.kind == right.kind &&
          std::abs(left.quantity) == std::abs(right.quantity);
@@ -71,7 +79,6 @@ void check_unlinked_cancellation(const RowDetails& details, bool has_trade, bool
 RecentEvents::RecentEvents(DuplicatePolicy policy, EventSink sink) : policy_(policy), sink_(std::move(sink)) {}
 
 void RecentEvents::begin_file(std::string file_name, std::string id_column) {
-  may_be_in_overlap_ = policy_ == DuplicatePolicy::kSkip && !id_column.empty();
   files_.push_back({row_count_, std::move(file_name), std::move(id_column)});
 }
 
@@ -85,21 +92,22 @@ bool RecentEvents::update_greatest_id(std::uint32_t book, std::uint64_t id_hash)
 }
 
 RowEffect RecentEvents::add_row(const Event& event, const RowDetails& details) {
-  if (details.id_hash != 0 && bucket_heads_.empty()) {
+  has_identifiers_ = has_identifiers_ || details.id_hash != 0;
+  if ((has_identifiers_ || policy_ == DuplicatePolicy::kSkip) && bucket_heads_.empty()) {
     bucket_heads_.resize(kBucketCount);
     identifiers_.resize(events_.size());
   }
   if (details.role != RowRole::kEvent) {
-    if (details.id_hash == 0 && details.reference_hash == 0) {
+    if (policy_ == DuplicatePolicy::kSkip && details.id_hash == 0 && details.reference_hash == 0) {
       check_is_not_in_overlap(event, details);
     }
     const RowEffect effect = cancel_trade(event, details);
     append_row(event, details, State::kCancellation);
     return effect;
   }
-  if (details.id_hash == 0) {
-    check_is_not_in_overlap(event, details);
-  } else if (policy_ != DuplicatePolicy::kKeep && !update_greatest_id(event.book, details.id_hash)) {
+  const bool may_repeat_identifier =
+      details.id_hash != 0 && policy_ != DuplicatePolicy::kKeep && !update_greatest_id(event.book, details.id_hash);
+  if (may_repeat_identifier) {
     has_ascending_ids_ = false;
     if (const std::optional<std::uint64_t> row = find_same_identifier(event, details)) {
       const std::size_t index = *row % kCapacity;
@@ -108,36 +116,78 @@ RowEffect RecentEvents::add_row(const Event& event, const RowDetails& details) {
       return {false, event, *row < files_.back().first_row ? 1 : 0};
     }
   }
+  if (policy_ == DuplicatePolicy::kSkip || (may_repeat_identifier && !details.is_id_unique)) {
+    check_is_not_in_overlap(event, details);
+  }
   append_row(event, details, State::kLive);
   return {true, event, 1};
 }
 
-// Finds a row with the same role, event and identifier, and possibly the same time.
-std::optional<std::uint64_t> RecentEvents::find_in_earlier_files(const Event& event, const RowDetails& details) const {
-  const State state = details.role == RowRole::kEvent ? State::kLive : State::kCancellation;
-  for (std::uint64_t row = row_count_ - get_max_distance(); !identifiers_.empty() && row < files_.back().first_row;
-       ++row) {
+// Adds the recent rows of the earlier files. A row of a binary file has no line, and has lost its identifier and time.
+void RecentEvents::update_overlap_index() {
+  const std::uint64_t first_row = row_count_ - get_max_distance();
+  if (overlap_rows_.begin + kMaxDistance < first_row) {
+    overlap_index_ = {};
+    overlap_rows_ = {first_row, first_row};
+  }
+  for (std::uint64_t row = std::max(overlap_rows_.end, first_row); row < files_.back().first_row; ++row) {
     const std::size_t index = row % kCapacity;
-    if (events_[index] == event && states_[index] == state && identifiers_[index].id_hash == details.id_hash &&
-        may_be_same_time(identifiers_[index].time, details.time)) {
-      return row;
+    const Identifier& identifier = identifiers_[index];
+    const auto add_key = [&](std::uint64_t id_hash) {
+      overlap_index_.add_row(make_overlap_key(events_[index], states_[index] == State::kCancellation, id_hash), row,
+                             identifier.time);
+    };
+    if (identifier.line != 0) {
+      add_key(identifier.id_hash);
+    }
+    if (policy_ == DuplicatePolicy::kSkip) {
+      add_key(kAnyIdentifier);
     }
   }
-  return std::nullopt;
+  overlap_rows_.end = files_.back().first_row;
 }
 
-void RecentEvents::check_is_not_in_overlap(const Event& event, const RowDetails& details) const {
-  if (const std::optional<std::uint64_t> row =
-          may_be_in_overlap_ ? find_in_earlier_files(event, details) : std::nullopt) {
-    throw InputError(
-        fmt::format("line {}: the row equals one of {}, but --duplicates skip skips only rows with an identifier; "
-                    "remove it if it repeats that row, and otherwise give it an identifier",
-                    details.line, files_[find_file(*row)].name));
+// Finds a row with the same role and event, possibly the same time, and no other identifier. Unless the files are
+// declared to overlap, it must have the same identifier.
+std::optional<std::uint64_t> RecentEvents::find_in_earlier_files(const Event& event, const RowDetails& details) {
+  const std::uint64_t first_row = row_count_ - get_max_distance();
+  if (identifiers_.empty() || first_row >= files_.back().first_row) {
+    return std::nullopt;
   }
+  update_overlap_index();
+  const bool is_cancellation = details.role != RowRole::kEvent;
+  const auto find_row = [&](std::uint64_t id_hash) {
+    return overlap_index_.find_row(
+        make_overlap_key(event, is_cancellation, id_hash), details.time, [&](std::uint64_t row) {
+          return row >= first_row && events_[row % kCapacity] == event &&
+                 states_[row % kCapacity] == (is_cancellation ? State::kCancellation : State::kLive);
+        });
+  };
+  const std::optional<std::uint64_t> row = find_row(details.id_hash);
+  return row || policy_ != DuplicatePolicy::kSkip ? row : find_row(details.id_hash == 0 ? kAnyIdentifier : 0);
 }
 
-// For a cancellation whose trade is in an earlier file, and may have been booked again after that cancellation.
-void RecentEvents::check_is_no_repeated_cancellation(const Event& event, const RowDetails& details) const {
+void RecentEvents::check_is_not_in_overlap(const Event& event, const RowDetails& details) {
+  const std::optional<std::uint64_t> row = find_in_earlier_files(event, details);
+  if (!row) {
+    return;
+  }
+  const std::string& file_name = files_[find_file(*row)].name;
+  const Identifier& earlier = identifiers_[*row % kCapacity];
+  if (details.id_hash != 0 && earlier.id_hash != 0) {
+    throw InputError(fmt::format(
+        "line {}: the row has the identifier and the values of line {} ({}), but another form of its time or column; "
+        "remove it if it repeats that row, and otherwise give it another identifier",
+        details.line, earlier.line, file_name));
+  }
+  throw InputError(
+      fmt::format("line {}: the row equals one of {}, but --duplicates skip skips only rows with an identifier in both "
+                  "files; remove it if it repeats that row, and otherwise give the two rows different identifiers",
+                  details.line, file_name));
+}
+
+// For a cancellation that would remove an equal trade, or one that was booked again, if it repeats an earlier file.
+void RecentEvents::check_is_no_repeated_cancellation(const Event& event, const RowDetails& details) {
   if (const std::optional<std::uint64_t> row =
           policy_ != DuplicatePolicy::kKeep ? find_in_earlier_files(event, details) : std::nullopt) {
     throw InputError(fmt::format(
@@ -425,7 +475,7 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
     return {false, event, *cancelled_row < files_.back().first_row ? -1 : 0};
   }
   if (!identified.row) {
-    check_unlinked_cancellation(details, others.row && (details.reference_hash == 0 || identifiers_.empty()),
+    check_unlinked_cancellation(details, others.row && (details.reference_hash == 0 || !has_identifiers_),
                                 is_side_ambiguous, get_max_distance());
   }
   const Candidates& candidates = identified.row ? identified : others;
@@ -436,7 +486,7 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
         details.line));
   }
   const std::uint64_t trade_row = candidates.row.value_or(0);
-  if (identified.row && trade_row < files_.back().first_row) {
+  if (identified.row ? trade_row < files_.back().first_row : policy_ == DuplicatePolicy::kSkip) {
     check_is_no_repeated_cancellation(event, details);
   }
   const std::size_t index = trade_row % kCapacity;

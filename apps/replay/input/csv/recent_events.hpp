@@ -16,6 +16,7 @@
 
 #include "replay/input/csv/csv_options.hpp"
 #include "replay/input/csv/identifier_log.hpp"
+#include "replay/input/csv/overlap_index.hpp"
 #include "replay/input/event_stream.hpp"
 
 namespace rankscan::replay {
@@ -116,17 +117,19 @@ class RecentEvents {
   void skip_duplicate(std::uint64_t earlier_row, const RowDetails& details, bool has_same_values);
   void remove_repeated_trade(std::uint64_t cancellation_row);
   [[nodiscard]] RowEffect cancel_trade(const Event& event, const RowDetails& details);
-  [[nodiscard]] std::optional<std::uint64_t> find_in_earlier_files(const Event& event, const RowDetails& details) const;
-  void check_is_no_repeated_cancellation(const Event& event, const RowDetails& details) const;
-  void check_is_not_in_overlap(const Event& event, const RowDetails& details) const;
+  void update_overlap_index();
+  [[nodiscard]] std::optional<std::uint64_t> find_in_earlier_files(const Event& event, const RowDetails& details);
+  void check_is_no_repeated_cancellation(const Event& event, const RowDetails& details);
+  void check_is_not_in_overlap(const Event& event, const RowDetails& details);
   void log_identifiers(EventRange rows);
   [[nodiscard]] std::size_t find_file(std::uint64_t row) const;
 
   DuplicatePolicy policy_;
   EventSink sink_;
   std::vector<FileStart> files_;
-  bool may_be_in_overlap_ =
-      false;  // With earlier files. A new identifier does not end it, since exports order their rows differently.
+  OverlapIndex overlap_index_;
+  EventRange overlap_rows_{};  // The rows for which overlap_index_ is up to date.
+  bool has_identifiers_ = false;
   std::map<std::uint64_t, std::uint64_t> expected_cancellations_;  // The line of each such row.
   IdentifierLog log_;
   bool has_ascending_ids_ = true;
@@ -134,7 +137,7 @@ class RecentEvents {
   std::uint64_t emitted_row_count_ = 0;
   std::vector<Event> events_;  // The rings grow until the sink gets its first batch.
   std::vector<State> states_;
-  std::vector<Identifier> identifiers_;            // Empty until a row has had one.
+  std::vector<Identifier> identifiers_;            // Empty until a row has had one, unless duplicates are skipped.
   std::vector<std::uint32_t> bucket_heads_;        // The latest row of each bucket, modulo 2^32. It may be stale.
   std::uint64_t indexed_row_count_ = 0;            // Later rows are in no bucket yet.
   std::vector<std::uint64_t> greatest_id_hashes_;  // Of each book.

@@ -50,15 +50,17 @@ constexpr WordList kOrderChangeWords{
     "CANC CANCEL* CXL CXLD CNCL REJECT* REPLACE* DELETE DELETED DELETION MODIFY MODIFIED FAILED AMENDED"};
 constexpr WordList kTradeChangeWords{
     "REVERSAL REVERSE REVERSED VOID VOIDED BUST BUSTED CORRECT CORRECTED CORRECTION AMEND AMENDMENT STORN* ANNUL* "
-    "REBOOK*"};
+    "REBOOK* REVERSES VOIDS BUSTS CORRECTS AMENDS"};
 // The terms of an order or an instrument, which change no other row.
 constexpr NamePattern kTermPhrases{
     "",
     "IMMEDIATEORCANCEL TILCANCEL TILLCANCEL CANCELSOTHER CANCELSTHEOTHER CANCELONDISCONNECT "
     "REVERSESPLIT REVERSESTOCKSPLIT REVERSEREPO RISKREVERSAL"};
-constexpr WordList kFlagWords{
-    "CANCEL CANCELS CANCELLED CANCELED CANCELLATION* CANCELFLAG CANCELIND* CXL REVERSAL REVERSED VOID VOIDED BUST "
-    "BUSTED DELETED STORN* CORRECTION REJECTED"};
+constexpr WordList kOrderFlagWords{"CANC CANCEL CANCELLED CANCELED CANCELLATION CXL CXLD CNCL DELETE DELETED REJECTED"};
+constexpr WordList kTradeFlagWords{
+    "REVERSAL REVERSED VOID VOIDED BUST BUSTED STORNO STORNIERT STORNIERUNG CORRECTED CORRECTION ANNULLED REBOOKED"};
+// A trade that stands may have the time or the author of its latest amendment.
+constexpr NamePattern kAmendmentFlagNames{"", "AMENDED AMENDMENT REPLACED", "DATE TIME LAST EDBY EDAT EDON"};
 constexpr WordList kPurchaseWords{"BUY BOUGHT BOT PURCHASE PURCHASED"};
 constexpr WordList kSaleWords{"SELL SOLD SLD SALE"};
 constexpr WordList kExecutionWords{"TRADE TRADES TRADED FILL FILLED EXEC EXECUTED EXECUTION NEW NEWT"};
@@ -75,7 +77,7 @@ constexpr WordList kTypeWords{
     "SPOT "
     "STOCK STOCKS STK SHARE SHARES EQUITY EQUITIES COMMON ETF FUND BOND OPTION OPTIONS OPT CALL PUT FUTURE FUTURES FUT "
     "FX "
-    "FOREX CRYPTO CFD SWAP REVERSE ROUND ODD MIXED LOT TO OR AND ON AT IN OUT"};
+    "FOREX CRYPTO CFD SWAP REVERSE ROUND ODD MIXED LOT TO OR AND ON OFF AT IN OUT PRE AFTER HOURS EXTENDED LIT DARK"};
 
 }  // namespace
 
@@ -117,32 +119,48 @@ RowMark parse_row_mark(std::string_view text) {
   return mark;
 }
 
-std::string_view find_leading_mark(std::string_view text) {
-  constexpr auto kMarks =
-      std::to_array<std::string_view>({"CANCEL", "CANCELLED", "CANCELED", "CANCELLATION", "CORRECTED", "CORRECTION",
-                                       "REVERSAL", "REVERSED", "VOIDED", "STORNO", "REJECTED", "BUSTED"});
+std::string_view find_mark_in_remark(std::string_view text) {
+  constexpr auto kMarks = std::to_array<std::string_view>(
+      {"CANCELLED", "CANCELED", "CANCELLATION", "CANCELS", "CORRECTED", "CORRECTS", "REVERSED", "REVERSES", "VOIDED",
+       "VOIDS", "STORNO", "REJECTED", "BUSTED", "AMENDS", "REPLACES", "ANNULLED"});
+  // Later in a remark, these may belong to a name or a term such as "trend reversal".
+  constexpr auto kLeadingMarks =
+      std::to_array<std::string_view>({"CANCEL", "CORRECTION", "REVERSAL", "VOID", "BUST", "CXL", "CXLD", "DELETED"});
   constexpr auto kSubjectWords = std::to_array<std::string_view>(
-      {"THE", "THIS", "TRADE", "ORDER", "FILL", "EXECUTION", "TRANSACTION", "IS", "WAS", "HAS", "BEEN"});
+      {"THE", "THIS", "TRADE", "ORDER", "FILL", "EXECUTION", "TRANSACTION", "IS", "WAS", "HAS", "BEEN", "A"});
+  constexpr std::size_t kMinUnspacedMarkBytes = 6;  // A random identifier may contain a shorter one.
+  const bool has_space = text.find(' ') != std::string_view::npos;
+  bool is_leading = true;
+  bool is_negated = false;
   for (std::string_view rest = text; !rest.empty();) {
+    rest = {std::ranges::find_if(rest, is_letter), rest.end()};
     const std::string_view word(rest.begin(), std::ranges::find_if_not(rest, is_letter));
+    rest.remove_prefix(word.size());
     const auto is_word = [&](std::string_view entry) { return equals_ignoring_case(word, entry); };
-    if (std::ranges::any_of(kMarks, is_word)) {
+    if ((has_space || word.size() >= kMinUnspacedMarkBytes) && !is_negated &&
+        (std::ranges::any_of(kMarks, is_word) || (is_leading && std::ranges::any_of(kLeadingMarks, is_word)))) {
       return kTermPhrases.matches_name(text) ? "" : word;
     }
-    if (std::ranges::none_of(kSubjectWords, is_word)) {
-      break;
-    }
-    rest = {std::ranges::find_if(rest.substr(word.size()), is_letter), rest.end()};
+    is_leading = is_leading && std::ranges::any_of(kSubjectWords, is_word);
+    is_negated = is_word("NOT");
   }
   return "";
 }
 
 RowChange find_flag_change(std::string_view column_name) {
-  return kFlagWords.contains_any(split_words(column_name)) ? parse_row_mark(column_name).change : RowChange::kNone;
+  if (kTermPhrases.matches_name(column_name)) {
+    return RowChange::kNone;
+  }
+  const RowStatus status = find_value(kStatuses, column_name);
+  if (kTradeFlagWords.occurs_in_name(column_name) || kAmendmentFlagNames.matches_name(column_name) ||
+      status == RowStatus::kTradeCancellation || status == RowStatus::kTradeCorrection) {
+    return RowChange::kTrade;
+  }
+  return kOrderFlagWords.occurs_in_name(column_name) ? RowChange::kOrderOrTrade : RowChange::kNone;
 }
 
 bool is_flag_set(std::string_view text) {
-  return text.find_first_not_of("0.,") != std::string_view::npos &&
+  return text.find_first_not_of("0.,") != std::string_view::npos && !is_null_value(text) &&
          !NamePattern{"N NO F FALSE NA NAN NONE NULL"}.matches_name(text);
 }
 

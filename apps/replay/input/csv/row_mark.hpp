@@ -39,8 +39,8 @@ struct RowMark {
 
 [[nodiscard]] RowMark parse_row_mark(std::string_view text);
 
-// The mark that begins a remark such as "Cancel: bought 5 ACME" or "The order was rejected". Otherwise empty.
-[[nodiscard]] std::string_view find_leading_mark(std::string_view text);
+// The mark in a remark such as "Cancel: bought 5 ACME" or "ACME order was rejected". Otherwise empty.
+[[nodiscard]] std::string_view find_mark_in_remark(std::string_view text);
 
 // For a column such as "Cancelled" or "Is reversal", the change that a value in it means. Otherwise kNone.
 [[nodiscard]] RowChange find_flag_change(std::string_view column_name);

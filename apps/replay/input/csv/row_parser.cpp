@@ -17,6 +17,16 @@
 namespace rankscan::replay {
 namespace {
 
+// A data frame writes 102 as "102.0" if another row has no identifier.
+std::string_view get_identifier(const CsvRow& row, std::size_t field) {
+  const std::string_view text = get_field(row, field);
+  const std::size_t index = text.find_last_not_of('0');
+  const bool has_zero_fraction = index != std::string_view::npos && index + 1 < text.size() &&
+                                 (text[index] == '.' || text[index] == ',') && text.find_first_of(".,") == index &&
+                                 looks_like_number(text);
+  return has_zero_fraction && text.size() - index != 4 ? text.substr(0, index) : text;  // "1,000" has a group.
+}
+
 std::uint64_t hash_identifier(std::string_view text) {
   // Rows without an identifier have a placeholder, such as "0", "-1" or "N/A".
   if (text.find_first_not_of('0') == std::string_view::npos || text == "-1" ||
@@ -24,7 +34,8 @@ std::uint64_t hash_identifier(std::string_view text) {
     return 0;
   }
   // A spreadsheet rounds a long number to "1.23457E+11", which many trades then share.
-  if (text.size() > 2 && (text[1] == '.' || text[1] == ',') && text.find("E+") != std::string_view::npos) {
+  if (text.size() > 2 && (text[1] == '.' || text[1] == ',') &&
+      (text.find("E+") != std::string_view::npos || text.find("e+") != std::string_view::npos)) {
     return 0;
   }
   std::uint64_t number = 0;
@@ -32,6 +43,45 @@ std::uint64_t hash_identifier(std::string_view text) {
     return number;
   }
   return std::max<std::uint64_t>(hash_bytes(std::as_bytes(std::span(text))), 1);
+}
+
+void read_identifier(const CsvRow& row, const CsvColumns& columns, RowDetails& details) {
+  details.is_id_unique = columns.is_id_unique;
+  for (const IdField& id : columns.id_fields) {
+    const std::string_view text = get_identifier(row, id.field);
+    details.id_hash = hash_identifier(text);
+    if (details.id_hash != 0) {
+      details.is_id_unique = id.is_unique;
+      if (!std::ranges::all_of(text, is_digit)) {
+        details.second_id_hash = static_cast<std::uint32_t>(hash_bytes(std::as_bytes(std::span(text)), 1));
+      }
+      return;
+    }
+  }
+}
+
+// Returns kNoField if the row refers to no trade. A reference to another trade takes precedence over one to `id_hash`.
+std::size_t find_reference_field(const CsvRow& row, const CsvColumns& columns, std::uint64_t id_hash) {
+  std::size_t reference_field = kNoField;
+  for (const std::size_t field : columns.reference_fields) {
+    if (const std::uint64_t hash = hash_identifier(get_identifier(row, field)); hash != 0) {
+      if (hash != id_hash) {
+        return field;
+      }
+      reference_field = field;
+    }
+  }
+  return reference_field;
+}
+
+// Returns `field`, unless only one of `fallback_fields` has a time in `row`.
+std::size_t find_time_field(const CsvRow& row, std::size_t field, std::span<const std::size_t> fallback_fields) {
+  const auto has_time = [&](std::size_t candidate) { return std::ranges::any_of(get_field(row, candidate), is_digit); };
+  if (fallback_fields.empty() || has_time(field)) {
+    return field;
+  }
+  const auto fallback = std::ranges::find_if(fallback_fields, has_time);
+  return fallback == fallback_fields.end() ? field : *fallback;
 }
 
 // An omitted row must not add a book or settle a convention, so this takes the text of the fields.
@@ -93,18 +143,15 @@ std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& sy
   ParsedRow parsed = meaning == RowMeaning::kEvent ? ParsedRow{read_event(row)} : read_cancellation(row);
   const bool is_trade = parsed.event.kind == EventKind::kTrade;
   parsed.event.book = books_.read_book(row, is_trade, symbols);
-  parsed.details.id_hash = hash_identifier(get_field(row, columns_.id_field));
-  parsed.details.reference_hash = hash_identifier(get_field(row, columns_.reference_field));
+  read_identifier(row, columns_, parsed.details);
+  parsed.details.reference_hash =
+      hash_identifier(get_identifier(row, find_reference_field(row, columns_, parsed.details.id_hash)));
   if (meaning == RowMeaning::kEvent) {
     check_event(row, parsed, symbols);
   }
   if (columns_.has_times()) {
     parsed.details.time = read_time(row);
   }
-  if (const std::string_view text = get_field(row, columns_.id_field); !std::ranges::all_of(text, is_digit)) {
-    parsed.details.second_id_hash = static_cast<std::uint32_t>(hash_bytes(std::as_bytes(std::span(text)), 1));
-  }
-  parsed.details.is_id_unique = columns_.is_id_unique;
   parsed.details.requires_same_id = meaning == RowMeaning::kCancelledStatus;
   parsed.details.line = row.line;
   if (is_trade && !columns_.filters.empty() && !columns_.status_fields.empty()) {
@@ -115,11 +162,12 @@ std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& sy
 
 void RowParser::check_event(const CsvRow& row, const ParsedRow& parsed, SymbolTable& symbols) {
   if (parsed.details.reference_hash != 0 && parsed.details.reference_hash != parsed.details.id_hash) {
+    const std::size_t field = find_reference_field(row, columns_, parsed.details.id_hash);
     throw_row_error(
         row,
         "column {} is {}, so the row may cancel or replace that trade; keep only the trades that stand, with "
         "their final values and without that reference",
-        quote_value(columns_.names[columns_.reference_field]), quote_value(get_field(row, columns_.reference_field)));
+        quote_value(columns_.names[field]), quote_value(get_field(row, field)));
   }
   selector_.check_event(row, parsed.event, symbols);
   if (parsed.event.kind == EventKind::kTrade) {
@@ -199,7 +247,8 @@ void RowParser::throw_unknown_side(const CsvRow& row) const {
   const bool has_price = has_nonzero_digit(get_value(row, kPriceColumn));
   std::string advice = "the row may change a book, so write it as one of these";
   if (symbol.empty() || is_total_label(symbol) ||
-      !(has_quantity || has_price || has_nonzero_digit(get_field(row, columns_.total_field)))) {
+      !(has_quantity || has_price || has_nonzero_value(row, columns_.amount_fields) ||
+        has_nonzero_digit(get_field(row, columns_.total_field)))) {
     advice = fmt::format("correct it, or pass --where-not {} if such rows change no book",
                          quote_filter(columns_.names[columns_.fields[kSideColumn]], side));
   } else if (NamePattern{"", "CANCEL CORRECT BUST"}.matches_name(side)) {
@@ -280,13 +329,15 @@ Event RowParser::read_trade(const CsvRow& row, std::optional<bool> is_sale) {
                     "sign, and a reversal as a sell",
                     quote_value(get_value(row, kQuantityColumn)));
   }
-  const std::string_view multiplier = get_field(row, columns_.multiplier_field);
-  if (!multiplier.empty() &&
-      numbers_.read_number(multiplier, kQuantityDecimals, "multiplier", row.line) != kQuantityScale) {
-    throw_row_error(row,
-                    "column {0} is {1}, but a trade costs quantity times price; pass --ignore-column {0} once the "
-                    "prices or the quantities include the multiplier",
-                    quote_value(columns_.names[columns_.multiplier_field]), quote_value(multiplier));
+  for (const std::size_t field : columns_.multiplier_fields) {
+    const std::string_view multiplier = get_field(row, field);
+    if (!is_null_value(multiplier) &&
+        numbers_.read_number(multiplier, kQuantityDecimals, "multiplier", row.line) != kQuantityScale) {
+      throw_row_error(row,
+                      "column {0} is {1}, but a trade costs quantity times price; pass --ignore-column {0} once the "
+                      "prices or the quantities include the multiplier",
+                      quote_value(columns_.names[field]), quote_value(multiplier));
+    }
   }
   return {.quantity = quantity, .price = read_value(row, kPriceColumn)};
 }
@@ -348,8 +399,10 @@ ParsedRow RowParser::read_cancellation(const CsvRow& row) {
 }
 
 RowTime RowParser::read_time(const CsvRow& row) const {
-  std::string_view date_text = get_field(row, columns_.date_field);
-  std::string_view time_text = get_field(row, columns_.time_field);
+  const std::size_t date_field = find_time_field(row, columns_.date_field, columns_.fallback_date_fields);
+  const std::size_t time_field = find_time_field(row, columns_.time_field, columns_.fallback_time_fields);
+  std::string_view date_text = get_field(row, date_field);
+  std::string_view time_text = get_field(row, time_field);
   std::string zoned_text;
   std::string_view& clock_text = time_text.empty() ? date_text : time_text;
   std::optional<RowTime> time = parse_row_time(date_text, time_text);
@@ -370,7 +423,7 @@ RowTime RowParser::read_time(const CsvRow& row) const {
     return {{number, number, number}, RowTime::Scale::kNumber};
   }
   if (!time) {
-    const std::size_t field = parse_row_time(date_text, {}) ? columns_.time_field : columns_.date_field;
+    const std::size_t field = parse_row_time(date_text, {}) ? time_field : date_field;
     throw_row_error(row,
                     "column {} is {}, which is not a known form of a date or time, so the order of the rows cannot be "
                     "checked; write it as in 2024-05-31 16:00:00, or pass --row-order file if the oldest row is first",

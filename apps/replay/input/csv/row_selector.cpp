@@ -36,6 +36,21 @@ bool is_order(const CsvRow& row, const CsvColumns& columns) {
   return columns.fields[kSideColumn] == kNoField || (side != nullptr && side->kind == EventKind::kTrade);
 }
 
+// Whether the value in `field` can show that a split or a dividend is not meant to count. Such an event has no value
+// where a trade has one, and its own word for the status "Filled".
+bool may_deselect_other_event(const CsvRow& row, const CsvColumns& columns, std::size_t field) {
+  const std::string_view value = get_field(row, field);
+  if (is_null_value(value)) {
+    return false;
+  }
+  return std::ranges::count(columns.status_fields, field) == 0 || is_order(row, columns) ||
+         NamePattern{"EXPIRED", "PENDING"}.matches_name(value) || parse_row_mark(value).change != RowChange::kNone;
+}
+
+bool has_identifier(const CsvRow& row, const CsvColumns& columns) {
+  return std::ranges::any_of(columns.id_fields, [&](const IdField& id) { return !get_field(row, id.field).empty(); });
+}
+
 std::string describe_field(const CsvRow& row, const CsvColumns& columns, std::size_t field) {
   return fmt::format("column {} is {}", quote_value(columns.names[field]), quote_value(get_field(row, field)));
 }
@@ -89,7 +104,8 @@ RowMark RowSelector::parse_mark(std::string_view text, const MarkColumn& column)
   }
   RowMark mark = parse_row_mark(text);
   if (column.kind == ColumnKind::kRemark && !column.is_row_type && !mark.is_only_change) {
-    return {.level = mark.level};
+    const bool names_fund = NamePattern{"", "FUND ETF"}.matches_name(text);
+    return {.level = mark.level, .names_other_event = mark.names_other_event && mark.is_known_type && !names_fund};
   }
   return mark;
 }
@@ -97,8 +113,8 @@ RowMark RowSelector::parse_mark(std::string_view text, const MarkColumn& column)
 RowMark RowSelector::read_mark(const CsvRow& row, MarkColumn& column) const {
   std::string_view text = get_field(row, column.field);
   if (column.kind == ColumnKind::kRemark && !column.is_row_type && column.flag_change == RowChange::kNone) {
-    if (const std::string_view leading_mark = find_leading_mark(text); !leading_mark.empty()) {
-      text = leading_mark;
+    if (const std::string_view mark_word = find_mark_in_remark(text); !mark_word.empty()) {
+      text = mark_word;
     } else if (text.empty() || text.size() > kMaxRemarkBytes || std::ranges::any_of(text, is_digit)) {
       return {};
     }
@@ -119,6 +135,9 @@ RowMark RowSelector::read_mark(const CsvRow& row, MarkColumn& column) const {
 bool RowSelector::identifies_book(const CsvRow& row, std::size_t field) const {
   const auto is_among = [&](const std::vector<std::size_t>& fields) { return std::ranges::count(fields, field) > 0; };
   const std::string_view value = get_field(row, field);
+  if (field != columns_.fields[kSymbolColumn] && is_null_value(value)) {  // "NA" is a ticker.
+    return false;
+  }
   if (is_among(columns_.extra_symbol_fields) || is_among(columns_.contract_fields)) {
     return !is_placeholder(columns_.names[field], value);
   }
@@ -140,7 +159,7 @@ FilterResult RowSelector::apply_filters(const CsvRow& row) {
       if (identifies_book(row, filter.field)) {
         return FilterResult::kOmitted;
       }
-      has_omitted_value = has_omitted_value || !get_field(row, filter.field).empty();
+      has_omitted_value = has_omitted_value || may_deselect_other_event(row, columns_, filter.field);
       // Another filter that omits the row shows that its execution is not meant to count.
       if (omitting_field == kNoField || std::ranges::count(columns_.status_fields, filter.field) == 0) {
         omitting_field = filter.field;
@@ -153,12 +172,12 @@ FilterResult RowSelector::apply_filters(const CsvRow& row) {
   const std::string_view side_text = get_field(row, columns_.fields[kSideColumn]);
   if (const Side* const side = has_omitted_value ? nullptr : find_side(side_text, columns_.side_values);
       side != nullptr && side->kind != EventKind::kTrade) {
-    throw_row_error(
-        row,
-        "column {0} is empty, so --where omits this {1}; add --where {2} to keep such rows, or --where-not {2} "
-        "if they belong to none of the selected books",
-        quote_value(columns_.names[omitting_field]), quote_value(side_text),
-        quote_filter(columns_.names[omitting_field], ""));
+    const std::string_view value = get_field(row, omitting_field);
+    throw_row_error(row,
+                    "column {0} is {3}, so --where omits this {1}; add --where {2} to keep such rows, or --where-not "
+                    "{2} if they change none of the selected books",
+                    quote_value(columns_.names[omitting_field]), quote_value(side_text),
+                    quote_filter(columns_.names[omitting_field], value), value.empty() ? "empty" : quote_value(value));
   }
   check_may_be_omitted(row, omitting_field);
   const bool is_cancelled = columns_.quantity_kind == QuantityKind::kUnspecified && has_quantity(row, columns_) &&
@@ -198,9 +217,9 @@ void RowSelector::check_may_be_omitted(const CsvRow& row, std::size_t filter_fie
         mark.change == RowChange::kOrderOrTrade && has_quantity(row, columns_) &&
         (is_final ? may_be_void_trade(row, columns_, column.field, mark.status)
                   : column.kind == ColumnKind::kType || columns_.quantity_kind == QuantityKind::kExecution ||
-                        !get_field(row, columns_.id_field).empty());
+                        has_identifier(row, columns_));
     const bool may_be_reversal = column.is_row_type && !mark.is_known_type && has_quantity(row, columns_) &&
-                                 is_order(row, columns_) && !get_field(row, columns_.id_field).empty();
+                                 is_order(row, columns_) && has_identifier(row, columns_);
     if (mark.change == RowChange::kTrade || may_change_trade || may_be_reversal) {
       throw_row_error(
           row,
@@ -293,7 +312,28 @@ void RowSelector::check_event(const CsvRow& row, const Event& event, SymbolTable
       check_side_of_type(row, event, column, mark);
       check_unknown_type(row, event, column, mark, symbols);
       check_order_stage(row, event, column, mark);
+    } else if (column.kind == ColumnKind::kRemark && columns_.fields[kSideColumn] == kNoField && !column.is_selected) {
+      check_remark_names_no_other_event(row, event, column, symbols);
     }
+  }
+}
+
+// A longer description with a word such as "dividend" names a fund if every trade of its book has that word.
+void RowSelector::check_remark_names_no_other_event(const CsvRow& row, const Event& event, MarkColumn& column,
+                                                    SymbolTable& symbols) const {
+  const std::string& name = columns_.names[column.field];
+  const auto get_event_word = [&] {
+    return NamePattern{"", "DIVIDEND SPLIT"}.matches_name(get_field(row, column.field)) ? "event" : "-";
+  };
+  if (read_mark(row, column).names_other_event ||
+      (column.is_description &&
+       symbols.record_property(event.book, BookProperty::kType, name + "\nevent", get_event_word()))) {
+    throw_row_error(
+        row,
+        "column {0} names another event than a trade in this row or an earlier one of its book, but without "
+        "a side column every row is a trade; add a column \"side\" with the event of each row, or pass "
+        "--ignore-column {0} if all rows are trades",
+        quote_value(name));
   }
 }
 

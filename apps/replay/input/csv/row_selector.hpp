@@ -76,6 +76,8 @@ class RowSelector {
                           SymbolTable& symbols) const;
   [[nodiscard]] bool is_company_name(const CsvRow& row, const Event& event, const MarkColumn& column,
                                      SymbolTable& symbols) const;
+  void check_remark_names_no_other_event(const CsvRow& row, const Event& event, MarkColumn& column,
+                                         SymbolTable& symbols) const;
   void check_order_stage(const CsvRow& row, const Event& event, MarkColumn& column, const RowMark& mark) const;
   void check_detail_level(const CsvRow& row, MarkColumn& column) const;
   [[noreturn]] void throw_unknown_execution(const CsvRow& row, std::size_t field, RowStatus status) const;

@@ -98,8 +98,17 @@ class TimeScanner {
   void scan_word() {
     std::string word(text_.begin(),
                      is_letter(text_.front()) ? std::ranges::find_if_not(text_, is_letter) : text_.begin() + 1);
+    // No part of a zone such as "Indian/Mayotte", "Australia/West" or "Etc/GMT+5" is a month, a zone or an offset.
+    const std::string_view rest = text_.substr(word.size());
+    const bool is_zone_id = has_clock_ && rest.size() > 1 && rest[0] == '/' && is_letter(rest[1]);
+    if (is_zone_id) {
+      word = text_.substr(0, text_.find(' '));
+    }
     text_.remove_prefix(word.size());
     std::ranges::transform(word, word.begin(), to_upper);
+    if (word == "ETC/UTC" || word == "ETC/GMT") {
+      word = "UTC";
+    }
     if (word == "T") {
       return;
     }
@@ -109,7 +118,7 @@ class TimeScanner {
                zone != kZones.end()) {
       zone_hours_ = zone->second;
     } else if (const auto* const month = std::ranges::find(kMonthNames, word.substr(0, 3));
-               month != kMonthNames.end()) {
+               month != kMonthNames.end() && !is_zone_id) {
       month_ = month - kMonthNames.begin() + 1;
     } else if (!kFillerWords.contains_word(word)) {
       for (const char character : word) {

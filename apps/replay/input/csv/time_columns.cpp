@@ -35,13 +35,23 @@ bool has_several_values(std::span<const CsvFields> sample_rows, std::size_t fiel
 std::size_t select_time_field(const CsvFields& names, std::span<const CsvFields> sample_rows,
                               std::span<const std::size_t> candidates) {
   const auto best = std::ranges::max_element(candidates, {}, [&](std::size_t field) {
-    const bool has_value = std::ranges::any_of(sample_rows, [&](const CsvFields& row) { return !row[field].empty(); });
+    const bool has_value =
+        std::ranges::any_of(sample_rows, [&](const CsvFields& row) { return !is_null_value(row[field]); });
     const TimeRank rank = get_time_rank(names[field]);
     // Any one-day file has a constant date, so the values only decide between names of equal rank.
-    return std::tuple(rank == TimeRank::kExecution, rank != TimeRank::kReport, has_value, rank,
-                      has_several_values(sample_rows, field));
+    return std::tuple(rank != TimeRank::kReport, has_value, rank, has_several_values(sample_rows, field));
   });
   return best == candidates.end() ? kNoField : *best;
+}
+
+std::vector<std::size_t> find_fallback_fields(const CsvColumns& columns, std::size_t selected_field,
+                                              std::vector<std::size_t> candidates) {
+  const auto is_utc = [&](std::size_t field) { return kUtcWords.occurs_in_name(columns.names[field]); };
+  std::erase_if(candidates, [&](std::size_t field) {
+    return field == columns.date_field || field == columns.time_field ||
+           get_time_rank(columns.names[field]) < TimeRank::kPlain || is_utc(field) != is_utc(selected_field);
+  });
+  return candidates;
 }
 
 bool hides_date(const CsvFields& names, std::span<const CsvFields> sample_rows, std::size_t time_field,

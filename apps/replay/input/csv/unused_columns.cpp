@@ -44,6 +44,9 @@ bool holds_units(const CsvColumns& columns, const UnusedColumn& column) {
 void classify_money_column(CsvColumns& columns, const UnusedColumn& column) {
   if (kAmountNames.matches_name(column.name) && !holds_units(columns, column)) {
     columns.amount_fields.push_back(column.field);
+    if (is_whole_amount_name(column.name)) {
+      columns.whole_amount_fields.push_back(column.field);
+    }
     columns.has_other_currency = columns.has_other_currency || names_currency(column.name);
   }
   if (kFeeNames.matches_name(column.name)) {

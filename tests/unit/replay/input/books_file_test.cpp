@@ -67,6 +67,31 @@ TEST(BooksFileTest, AColumnThatMarksAPositionAsShortIsRefused) {
   }
 }
 
+TEST(BooksFileTest, TheWordsOfANameAndAValueShowWhetherAPositionMayBeShort) {
+  const auto parse_column = [](const std::pair<const char*, const char*>& column) {
+    return parse_books(std::string("symbol,position,cash,fees,") + column.first + "\nA,7,0,0," + column.second);
+  };
+  for (const auto& column : std::vector<std::pair<const char*, const char*>>{{"Side description", "Short position"},
+                                                                             {"Long/Short text", "S"},
+                                                                             {"Position type", "S"},
+                                                                             {"longshort", "2"},
+                                                                             {"shortqty", "7"},
+                                                                             {"Is long", "false"},
+                                                                             {"Note", "Sold short"}}) {
+    EXPECT_THAT([&] { parse_column(column); }, throws_input_error("so the position may be short")) << column.first;
+  }
+  for (const auto& column : std::vector<std::pair<const char*, const char*>>{{"Short quantity", "0.00"},
+                                                                             {"Shortable", "Y"},
+                                                                             {"Long position", "7"},
+                                                                             {"Short code", "AC"},
+                                                                             {"Consideration", "70"},
+                                                                             {"Side description", "Long position"},
+                                                                             {"Security type", "S"},
+                                                                             {"Holding period", "Short term"}}) {
+    EXPECT_EQ(parse_column(column).size(), 1U) << column.first;
+  }
+}
+
 TEST(BooksFileTest, OnlyAClosingFileIsExemptFromTheDecimalComma) {
   for (const auto& [text, thousandths] :
        std::vector<std::pair<std::string, std::int64_t>>{{"Symbol,Position\nA,1.500\n", 1'500'000},

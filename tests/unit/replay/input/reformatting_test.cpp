@@ -80,6 +80,11 @@ class InputGenerator {
     return texts;
   }
 
+  std::vector<std::string> format_overlapping_files(std::span<const Row> rows) {
+    const std::size_t end = 1 + draw_index(rows.size());
+    return {format_export(rows.first(end)), format_export(rows.subspan(draw_index(end)))};
+  }
+
  private:
   struct Style {
     bool has_decimal_comma = false;
@@ -159,16 +164,29 @@ class InputGenerator {
     return draw_index(4) == 0 ? fmt::format("{}{}End of report", text, line_end) : text;
   }
 
+  std::string format_export(std::span<const Row> rows) {
+    const char* const id_column = std::array{"Trade ID", "Trade ID", "Transaction ID", "Note"}.at(draw_index(4));
+    const char* const id_suffix = draw_index(3) == 0 ? ".0" : "";
+    const std::size_t time_bytes = std::array{20U, 20U, 10U, 0U}.at(draw_index(4));  // A timestamp, a date or nothing.
+    std::string text = fmt::format("time,{},exec type,symbol,side,quantity,price,amount,currency\n", id_column);
+    for (const Row& row : rows) {
+      std::array<std::string, kFieldCount> fields = format_row(row, {});
+      fields[kTime].resize(time_bytes);
+      fields[kId] = fmt::format("{}{}", row.id, id_suffix);
+      fields[kAmount] = fmt::format("{}{}", row.side == "buy" ? "-" : "", fields[kAmount]);
+      text += fmt::format("{}\n", fmt::join(fields, ","));
+    }
+    return text;
+  }
+
   std::mt19937_64 random_;
 };
 
-// Returns whether the input of `seed` was accepted.
-bool check_seed(std::uint64_t seed, bool renames_column) {
-  InputGenerator generator(seed);
-  std::vector<Event> expected;
-  const std::vector<std::string> texts = generator.format_files(generator.make_rows(expected), renames_column);
+// Returns whether `texts` were accepted.
+bool check_files(std::uint64_t seed, const std::vector<std::string>& texts, std::vector<Event> expected,
+                 const CsvOptions& options = {}) {
   try {
-    ConvertedInput result = convert_texts(texts);
+    ConvertedInput result = convert_texts(texts, options);
     for (Event& event : result.events) {
       event.book = static_cast<unsigned char>(result.book_names[event.book].at(0));
     }
@@ -192,6 +210,13 @@ bool check_seed(std::uint64_t seed, bool renames_column) {
   }
 }
 
+bool check_seed(std::uint64_t seed, bool renames_column) {
+  InputGenerator generator(seed);
+  std::vector<Event> expected;
+  const std::vector<std::string> texts = generator.format_files(generator.make_rows(expected), renames_column);
+  return check_files(seed, texts, expected);
+}
+
 TEST(ReformattingTest, GivesTheSameEventsOrARefusal) {
   constexpr int kSeedCount = 200;
   for (const bool renames_column : {false, true}) {
@@ -202,6 +227,19 @@ TEST(ReformattingTest, GivesTheSameEventsOrARefusal) {
     // A reader that refuses everything must not pass. Some dates and numbers are really ambiguous.
     EXPECT_GT(accepted_count, renames_column ? kSeedCount / 4 : kSeedCount * 3 / 4);
   }
+}
+
+// The files of a valid input also repeat some rows, each with its own form of times and identifiers.
+TEST(ReformattingTest, OverlappingExportsGiveTheSameEventsOrARefusal) {
+  constexpr int kSeedCount = 300;
+  int accepted_count = 0;
+  for (int seed = 0; seed < kSeedCount; ++seed) {
+    InputGenerator generator(seed);
+    std::vector<Event> expected;
+    const std::vector<std::string> texts = generator.format_overlapping_files(generator.make_rows(expected));
+    accepted_count += check_files(seed, texts, expected, {.duplicate_policy = DuplicatePolicy::kSkip}) ? 1 : 0;
+  }
+  EXPECT_GT(accepted_count, kSeedCount / 10);
 }
 
 }  // namespace

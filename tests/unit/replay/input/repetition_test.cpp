@@ -145,5 +145,54 @@ TEST(RepetitionTest, EqualTradesInOneMinuteAreCopiesOnlyIfOneLacksSeconds) {
   expect_sequence_error({make_file("10:00"), make_file("10:00:30")}, "has the same events");
 }
 
+TEST(RepetitionTest, AnIdentifiedRowWithALessPreciseTimeIsNotAppliedAgain) {
+  const std::string first_file = "time,Transaction ID," + kHeader + "2031-03-03 09:31:15,102,A,buy,2,10\n";
+  const auto make_file = [](const char* time) {
+    return fmt::format("time,Transaction ID,{}{},102,A,buy,2,10\n2031-03-05 09:00,103,A,buy,4,10\n", kHeader, time);
+  };
+  for (const CsvOptions& options : {CsvOptions{}, kSkip}) {
+    for (const char* time : {"2031-03-03", ""}) {
+      expect_sequence_error({first_file, make_file(time)}, "has the identifier and the values of line 2", options);
+    }
+    EXPECT_THAT(convert_texts({first_file, make_file("2031-03-04")}, options).events, SizeIs(3));
+  }
+}
+
+TEST(RepetitionTest, AnIdentifierMayBeWrittenAsAFloatingPointNumber) {
+  const std::string header = "Trade ID," + kHeader;
+  EXPECT_THAT(
+      convert_texts({header + "102,A,buy,2,10\n", header + "102.0,A,buy,2,10\n102.1,A,buy,2,10\n"}, kSkip).events,
+      SizeIs(2));
+}
+
+TEST(RepetitionTest, AnOverlapIsRefusedUnlessBothRowsHaveAnIdentifier) {
+  const auto make_file = [](const char* column, const char* identifier, const char* other_row, int day) {
+    return fmt::format("date,{},{}2031-03-0{},{},A,buy,2,10\n{}", column, kHeader, day, identifier, other_row);
+  };
+  const std::vector<std::array<const char*, 2>> identifiers{{"Note", ""}, {"Trade ID", ""}, {"Trade ID", "2"}};
+  for (const auto& [first_column, first_id] : identifiers) {
+    for (const auto& [column, id] : std::span(identifiers).first(*first_id == '\0' ? 3 : 2)) {
+      const std::string first_file = make_file(first_column, first_id, "2031-03-04,,B,buy,1,10\n", 4);
+      expect_sequence_error({first_file, make_file(column, id, "", 4)}, "line 2: the row equals one of", kSkip);
+      EXPECT_THAT(convert_texts({first_file, make_file(column, id, "", 5)}, kSkip).events, SizeIs(3));
+    }
+  }
+}
+
+TEST(RepetitionTest, AnIdentifiedCopyOfACancellationRemovesNoSecondTrade) {
+  const std::string first_file = "type," + kHeader + "Trade,A,buy,2,10\nTrade,A,buy,2,10\nTrade Cancel,A,buy,2,10\n";
+  expect_sequence_error({first_file, make_export("2031-03-03,T1,Trade Cancel,A,buy,2,10\n")},
+                        "may repeat the cancellation in line 4", kSkip);
+}
+
+// The files have neither times nor identifiers, and the common row is in a chunk that is parsed in parallel.
+TEST(RepetitionTest, AnOverlapIsFoundAfterALongFile) {
+  std::string text = kHeader;
+  for (int row = 1; row <= 200'000; ++row) {
+    text += fmt::format("A,buy,{},10\n", row);
+  }
+  expect_sequence_error({text, kHeader + "A,buy,199999,10\n"}, "line 2: the row equals one of", kSkip);
+}
+
 }  // namespace
 }  // namespace rankscan::replay

@@ -1,0 +1,63 @@
+#include "replay/input/csv/amount_signs.hpp"
+
+#include "base/assert.hpp"
+#include "replay/input/csv/column_names.hpp"
+#include "replay/input/csv/number_reader.hpp"
+
+namespace rankscan::replay {
+
+AmountSigns::AmountSigns(const CsvColumns& columns)
+    : columns_(columns), conventions_(columns.amount_fields.size() + 1) {
+  for (const std::size_t field : columns.amount_fields) {
+    const bool is_debit = NamePattern{"", "DEBIT", "CREDIT"}.matches_name(columns.names[field]);
+    const bool is_credit = NamePattern{"", "CREDIT", "DEBIT"}.matches_name(columns.names[field]);
+    amount_columns_.push_back({is_debit, is_debit || is_credit ? 0 : amount_columns_.size() + 1});
+  }
+}
+
+// A negative price signs an otherwise unsigned amount. Financing and close-outs depend on the position.
+std::optional<AmountSigns::Payment> AmountSigns::classify_payment(const Event& event) {
+  if (event.kind == EventKind::kTrade && event.price > 0) {
+    return event.quantity < 0 ? kSale : kPurchase;
+  }
+  if (event.kind == EventKind::kDividend) {
+    return (event.quantity < 0) == (event.price < 0) ? kDividendReceived : kDividendPaid;
+  }
+  return std::nullopt;
+}
+
+bool AmountSigns::is_negative(const CsvRow& row, std::size_t amount_index) const {
+  const std::string_view text = get_field(row, columns_.amount_fields[amount_index]);
+  return amount_columns_[amount_index].is_debit || has_negative_sign(text) || text.ends_with("DR") ||
+         text.ends_with("Dr");
+}
+
+bool AmountSigns::has_new_sign(const CsvRow& row, const Event& event, std::size_t amount_index) const {
+  const std::optional<Payment> payment = classify_payment(event);
+  return payment &&
+         conventions_[amount_columns_[amount_index].convention_index][*payment] != is_negative(row, amount_index);
+}
+
+void AmountSigns::add_sign(const CsvRow& row, const Event& event, std::size_t amount_index) {
+  RANKSCAN_ASSERT(has_new_sign(row, event, amount_index));
+  Convention& convention = conventions_[amount_columns_[amount_index].convention_index];
+  std::optional<bool>& sign = convention[classify_payment(event).value_or(kPurchase)];
+  const bool has_other_sign = sign.has_value();
+  sign = is_negative(row, amount_index);
+  ++revision_;
+  const auto has_negative = [&](Payment payment) { return convention[payment].value_or(false); };
+  const bool has_positive_paid_dividend = !convention[kDividendPaid].value_or(true);
+  // Only a column of costs, in which sales are negative, has a negative amount for a dividend that is received.
+  if (has_other_sign || (has_negative(kPurchase) && (has_negative(kSale) || has_positive_paid_dividend)) ||
+      (has_negative(kDividendReceived) && !has_negative(kSale))) {
+    const std::size_t field = columns_.amount_fields[amount_index];
+    throw_row_error(row,
+                    "column {} is {}, whose sign does not fit the event or the earlier amounts, so this row or an "
+                    "earlier one may be a reversal or a dividend that a short position pays; write a reversed trade as "
+                    "the opposite trade, and a dividend as its total with quantity 1 and a price that is negative if "
+                    "the book pays it, and give all amounts the sign of the change in cash",
+                    quote_value(columns_.names[field]), quote_value(get_field(row, field)));
+  }
+}
+
+}  // namespace rankscan::replay

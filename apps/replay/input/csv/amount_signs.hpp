@@ -1,0 +1,47 @@
+// Learns how a file signs its amounts. An amount with another sign reveals a reversal or a payment by a short position.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "replay/input/csv/csv_columns.hpp"
+#include "replay/input/csv/csv_row.hpp"
+#include "replay/input/event.hpp"
+
+namespace rankscan::replay {
+
+// `amount_index` is an index into CsvColumns::amount_fields.
+class AmountSigns {
+ public:
+  // `columns` outlives this object.
+  explicit AmountSigns(const CsvColumns& columns);
+
+  // Whether the sign is comparable, and no earlier event of the same kind and direction has had it.
+  [[nodiscard]] bool has_new_sign(const CsvRow& row, const Event& event, std::size_t amount_index) const;
+  // Requires has_new_sign. Throws InputError if the sign contradicts the event or the earlier signs.
+  void add_sign(const CsvRow& row, const Event& event, std::size_t amount_index);
+
+  // As RowParser::get_revision.
+  [[nodiscard]] std::size_t get_revision() const noexcept { return revision_; }
+
+ private:
+  enum Payment : std::uint8_t { kPurchase, kSale, kDividendReceived, kDividendPaid, kPaymentCount };
+  struct AmountColumn {
+    bool is_debit = false;             // Its amounts are negative without a sign.
+    std::size_t convention_index = 0;  // The columns "Debit" and "Credit" share one convention.
+  };
+  using Convention = std::array<std::optional<bool>, kPaymentCount>;  // Whether each payment is negative.
+
+  [[nodiscard]] static std::optional<Payment> classify_payment(const Event& event);
+  [[nodiscard]] bool is_negative(const CsvRow& row, std::size_t amount_index) const;
+
+  const CsvColumns& columns_;
+  std::vector<AmountColumn> amount_columns_;
+  std::vector<Convention> conventions_;
+  std::size_t revision_ = 0;
+};
+
+}  // namespace rankscan::replay

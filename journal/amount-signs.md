@@ -1,0 +1,24 @@
+# The sign of an amount was not compared
+
+An independent model tester of clients and connectors found this. The wrong books had status 0.
+
+## Symptom
+A dividend with the amount -24 on a short position was credited, and a `buy` with +1,000 among purchases with -1,000 was a
+second purchase.
+
+## Cause
+The amount check read only magnitudes.
+
+## Fix
+`AmountSigns` learns one sign for each of purchases, sales, received dividends and paid dividends, for each column of a
+file. `Debit` and `Credit` count as one column. A second sign is refused, and so is a combination that no convention has.
+The combination is checked only when a sign is learned, so a chunk that is parsed in parallel gives the sequential result.
+Sales whose charges may exceed their proceeds, and trades at a negative price, are not compared.
+
+Cost: a dividend without a quantity and with a negative amount is refused, although it is right for a short position. The
+reader does not know the position, and the row may as well reverse a dividend of a long one. One sign for each book was
+considered and not built, because it accepts a reversal whose dividend is in an earlier night.
+
+A reversal still passes if its file has no other trade of its side, or has unsigned amounts: such a file equals a valid one.
+
+Tests: `AmountSignTest`.
