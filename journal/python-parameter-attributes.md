@@ -8,10 +8,14 @@
 **Cause.** The loop compares dataclasses field by field, because the generated `__eq__` fails on arrays and equates 0.0 and -0.0. That ignored all other
 attributes. Subclasses of numbers, strings, containers and arrays had the same gap.
 
-**Fix.** For all of these the loop also compares the entries of `__dict__` and `__slots__`. Cached properties are left out, since only the copy that `fold`
-has read would have them. Calling a user-defined `__eq__` was the other option. It would miss a dataclass that sets an attribute in `__post_init__` and keeps
-the generated method, and nothing reliable tells the two kinds of method apart.
+**First fix.** The loop also compared the entries of `__dict__` and `__slots__`, without those named like a cached property, which only the copy that `fold` has read would have.
+I rejected calling a hand-written `__eq__`, since it would miss a dataclass that keeps the generated one. A new tester broke this within ten minutes. A field that overrides a base class's
+cached property was no longer compared, which the released version got right. A derived `functools.partial`, or a reference back to the owner, failed a healthy loop. And two classes, passed
+as values, or the contents of a dataclass that is also a `set`, still compared equal.
 
-**Cost.** An attribute without `__eq__`, or one that refers back to its owner, now matters as it would in a field. No time was measured.
+**Fix.** Every attribute that either value has is read from both, which evaluates a cached property. One that is no field and has no `__eq__` is compared by the state that `copy.deepcopy`
+uses, and cycles end the recursion. A hand-written `__eq__` must agree as well. The fill value of a masked array and the factory of a `defaultdict` count too.
+
+**Cost.** A derived attribute that is a new function in each call, such as a lambda, makes all parameters differ, so such a loop cannot speculate. No time was measured.
 
 **Tests.** `test_attributes_of_parameters_are_compared` and `test_cached_properties_of_parameters_are_ignored`.

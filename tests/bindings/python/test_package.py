@@ -1,5 +1,6 @@
 """Tests of the Python package. RANKSCAN_BUILD_DIRECTORY names the CMake build."""
 
+import collections
 import copy
 import dataclasses
 import decimal
@@ -123,7 +124,42 @@ def add_rate(base, *arguments):
     return make_value
 
 
-@pytest.mark.parametrize("make_value", [DerivedRate, SlottedRate, add_rate(Terms, np.ones(2)),
+@dataclasses.dataclass
+class FieldOverCachedProperty(DerivedRate):
+    percentage: int = 0
+
+
+def assign_cached_property(rate):
+    value = DerivedRate(0)
+    value.percentage = rate
+    return value
+
+
+@dataclasses.dataclass
+class DerivedObjects:
+    initial_rate: dataclasses.InitVar[int]
+
+    def __post_init__(self, initial_rate):
+        self.limit_fee = functools.partial(max, initial_rate)
+        self.seeds = np.random.SeedSequence(7)
+        self.terms = Terms(np.ones(2))
+        self.terms.owner = self
+
+
+class RateSet(Terms, set):
+    def __init__(self, rates=()):
+        Terms.__init__(self, np.ones(2))
+        set.__init__(self, rates)
+
+    def __eq__(self, other):
+        return set.__eq__(self, other)
+
+
+@pytest.mark.parametrize("make_value", [DerivedRate, SlottedRate, add_rate(Terms, np.ones(2)), DerivedObjects,
+                                        lambda rate: FieldOverCachedProperty(0, rate), assign_cached_property,
+                                        lambda rate: RateSet([rate]), lambda rate: Terms if rate == 1 else SlottedTerms,
+                                        lambda rate: np.ma.array([0], mask=True, fill_value=rate),
+                                        lambda rate: collections.defaultdict(functools.partial(int, rate)),
                                         add_rate(SlottedTerms, np.ones(2)), add_rate(float, 1), add_rate(int, 1),
                                         add_rate(str, "a"), add_rate(tuple, [1]), add_rate(list, [1]),
                                         add_rate(dict, {"a": 1})])
