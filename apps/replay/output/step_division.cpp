@@ -75,7 +75,7 @@ Evidence examine_directory(const storage::Directory& directory, Partition partit
   Evidence evidence = Evidence::kEqualRecords;
   for (const std::string& name : directory.list_files()) {
     const std::optional<storage::PartName> part = storage::parse_part_name(name);
-    if (part && part->kind != storage::PartKind::kStateLog && evidence < Evidence::kSameDivision) {
+    if (part && part->kind != storage::PartKind::kStateLog && evidence != Evidence::kOtherDivision) {
       evidence = std::max(evidence, examine_part_file({directory, name}, partition, source));
     }
   }
@@ -116,6 +116,13 @@ void check_stored_step_division(const storage::Directory& directory, Partition p
         "directory to recompute it",
         directory.get_path(), expected.first, expected.second));
   }
+  if (evidence == Evidence::kSameDivision) return;
+  // A repair would start from the logged states, which the other division may have written.
+  for (const std::string& name : directory.list_files()) {
+    const std::optional<storage::PartName> part = storage::parse_part_name(name);
+    if (part && part->kind == storage::PartKind::kStateLog) directory.remove_file(name);
+  }
+  directory.sync();
 }
 
 void remove_directories_of_other_division(std::vector<storage::Directory>& directories, Partition partition) {

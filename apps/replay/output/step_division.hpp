@@ -18,6 +18,7 @@ namespace rankscan::replay {
 
 // For a directory whose manifest lacks that parameter. Throws std::runtime_error unless its records show that they fit
 // `partition`. The stored rank counts replace its own. With `input`, the events decide where the records alone do not.
+// If the records fit both divisions, it removes the state logs.
 void check_stored_step_division(const storage::Directory& directory, Partition partition,
                                 const InputConfig* input = nullptr);
 

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "launcher/job_output.hpp"
 #include "loop/storage/manifest.hpp"
 #include "replay/replay_job.hpp"
 
@@ -37,8 +38,8 @@ class ChangedInput : public testing::Test {
 
   // Replaces the output's manifest with the one that an earlier release, which lacked the parameter, would have
   // written.
-  void remove_stored_parameter(const std::string& name_prefix) const {
-    const storage::Directory output(storage::get_kernel_file_system(), get_path("output"));
+  void remove_stored_parameter(const std::string& name_prefix, const std::string& directory_name = "output") const {
+    const storage::Directory output(storage::get_kernel_file_system(), get_path(directory_name));
     storage::Manifest manifest = storage::read_manifest(output).value();
     ASSERT_EQ(std::erase_if(manifest.identity, [&](const auto& entry) { return entry.first.starts_with(name_prefix); }),
               1);
@@ -114,6 +115,41 @@ TEST_F(ChangedInput, AReaderDoesNotMixTheTwoDivisionsOfAnEarlierRun) {
   const ProcessResult records = run_rankscan("records", {get_path("output"), get_path("other-host")});
   EXPECT_EQ(records.exit_status, 0) << records.standard_error;
   EXPECT_TRUE(records.standard_output == expected);
+}
+
+// Only a job with several directories writes state logs.
+TEST_F(ChangedInput, StateLogsOfTheOtherDivisionAreNotUsedForARepair) {
+  const std::string generated = "-n 4 --steps 200 --generate 4000";
+  const TemporaryDirectory key_directory;
+  const std::string key_file = create_key_file(key_directory);
+  const auto run_hosts = [&](const std::string& job) {
+    const auto start_host = [&](const std::string& host) {
+      return Subprocess(make_rankscan_command(
+          fmt::format("replay {} --resume --nodes 2 --node-rank {} --rendezvous {}", job, host, make_rendezvous()),
+          {"--key-file", key_file, "--state-directory", get_path("state"), "--output", get_path(host)}));
+    };
+    std::array hosts{start_host("0"), start_host("1")};
+    for (Subprocess& host : hosts) {
+      const ProcessResult result = host.wait();
+      EXPECT_EQ(result.exit_status, 0) << result;
+    }
+    return run_rankscan("records", {get_path("0"), get_path("1")}).standard_output;
+  };
+  const std::string expected = run_hosts(generated);
+  ASSERT_TRUE(std::filesystem::exists(get_path("1/states2-00003")));
+  for (const int host : {0, 1}) remove_stored_parameter("division", std::to_string(host));
+  for (int rank = 0; rank < 4; ++rank)
+    ASSERT_TRUE(std::filesystem::remove(get_path(fmt::format("{}/part-{:05}", rank / 2, rank))));
+  EXPECT_TRUE(run_hosts("-n 4 --fee-bps 2.5 --trades " + convert_events("shards", generated)) == expected);
+}
+
+TEST_F(ChangedInput, AnEarlierRunWithPartFilesOfBothDivisionsIsRefused) {
+  const std::string generated = "-n 2 --steps 70 --generate 280 --seed 7 --books 3";
+  std::filesystem::copy(get_stored_path("0.2.0/generated-run"), get_path("output"));
+  std::filesystem::copy(get_stored_path("0.2.0/shards-run/part-00001"), get_path("output/part-00001"),
+                        std::filesystem::copy_options::overwrite_existing);
+  expect_refusal(generated);
+  expect_refusal("-n 2 --fee-bps 2.5 --trades " + get_stored_path("0.2.0/shards"));
 }
 
 TEST_F(ChangedInput, OpeningBooksDoNotHideAnotherCountOfGeneratedBooks) {

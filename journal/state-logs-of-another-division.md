@@ -1,0 +1,22 @@
+# A repair used the state logs of the other step division
+
+**Found by** an independent model tester of upgrades.
+
+**Symptom.** A `--generate` run whose manifest does not store its [step division](resumed-generated-input.md) lost all its part files, and was resumed from the shards of the
+same events. All hosts exited with 0, `--verify` included, and 156,672 of 404,747 records were wrong.
+
+**Cause.** Only records prove a division, so the directory was accepted. Its state logs have the same run id, and the repair started each rank from the other division's state.
+
+**Fix.** If the records do not prove the division, the launcher removes the state logs. Refusing such a directory would also have refused the correct resume.
+
+**Cost.** A repair of such a directory repeats the steps on all ranks.
+
+**Test.** `ChangedInput.StateLogsOfTheOtherDivisionAreNotUsedForARepair`.
+
+## A directory that an earlier release had already mixed
+The same tester let 0.2.0 recompute one part file with the other division. This version stopped at the first file that proved a division, and resumed with status 0. It now
+examines every part file. Test: `ChangedInput.AnEarlierRunWithPartFilesOfBothDivisionsIsRefused`.
+
+**Open.** A directory in which the previous release has mixed two counts of generated books is still accepted if 256 sampled records match, because the checkpoint is then not
+replayed. That replay takes as long as the sequential night. `rankscan records --check` finds the damage. Left to try: compare the records with the digest in the job's final
+read-back, which checks only block checksums. There was no time for it, nor for a test, which needs a directory that the previous release has damaged.
