@@ -18,6 +18,8 @@ namespace {
 // Keeps each call of a transfer far below the timeout.
 constexpr std::size_t kMaxTransferBytes = std::size_t{256} << 10U;
 
+thread_local std::function<void()> recovery_callback;
+
 struct RankPosition {
   std::uint64_t loop_index = 0;  // The end of the rank's log.
   std::uint64_t failure_count = 0;
@@ -96,6 +98,12 @@ void transfer_records(Communicator& communicator, ResultLog& log, const Position
 
 }  // namespace
 
+ScopedRecoveryCallback::ScopedRecoveryCallback(std::function<void()> callback) {
+  recovery_callback = std::move(callback);
+}
+
+ScopedRecoveryCallback::~ScopedRecoveryCallback() { recovery_callback = nullptr; }
+
 ResultLog& get_result_log(Communicator& communicator) {
   detail::LoopState& state = detail::get_loop_state(communicator);
   if (!state.result_log) state.result_log = std::make_shared<ResultLog>(state.first_recovery_count);
@@ -104,6 +112,7 @@ ResultLog& get_result_log(Communicator& communicator) {
 
 const LoopRecord* enter_loop(Communicator& communicator, const LoopConfiguration& configuration, LoopCall& call,
                              LoopKey& key, std::uint64_t recovery_count) {
+  if (recovery_callback && communicator.get_recovery_count() > recovery_count) recovery_callback();
   ResultLog& log = get_result_log(communicator);
   const KeyMatcher matches = key.is_agreed ? KeyMatcher() : std::bind_front(&LoopCall::matches_key, &call);
   while (true) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "loop/configuration_check.hpp"
 #include "loop/result_log.hpp"
@@ -10,6 +11,16 @@
 namespace rankscan::loop {
 
 [[nodiscard]] ResultLog& get_result_log(Communicator& communicator);
+
+// While it exists, the loops of this thread call `callback` before their first call after each recovery. It repeats the
+// collective calls that a restarted rank makes before it reaches the loop.
+class ScopedRecoveryCallback {
+ public:
+  explicit ScopedRecoveryCallback(std::function<void()> callback);
+  ScopedRecoveryCallback(const ScopedRecoveryCallback&) = delete;
+  ScopedRecoveryCallback& operator=(const ScopedRecoveryCallback&) = delete;
+  ~ScopedRecoveryCallback();
+};
 
 // Returns the loop's record if it has already ended on other ranks. Otherwise it passes records to the ranks that are
 // in earlier loops, and returns null once all ranks have reached this loop with the same configuration.

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "common/loop_report.hpp"
+#include "loop/loop_entry.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
 #include "replay/output/output_options.hpp"
@@ -50,10 +51,11 @@ class ReplayWorker {
     try {
       StepLoopOptions loop_options;
       run_with_recovery(communicator_, [&] {
-        adopt_step_count();
+        agree_on_step_count();
         rules_.emplace(options_.config, communicator_.rank(), communicator_.size());
         loop_options = make_loop_options();
       }).throw_if_failed();
+      const loop::ScopedRecoveryCallback callback([this] { agree_on_step_count(); });
       rules_->run_loop(communicator_, std::move(loop_options));
     } catch (const Error& error) {
       get_monitor().write_error(error.status());
@@ -66,18 +68,18 @@ class ReplayWorker {
   }
 
  private:
-  // A host with an empty output directory takes the step count that another host has stored. Only in the first epoch
-  // are all ranks known to be here. Later ones find the count in the directory that the job has created.
-  void adopt_step_count() {
+  // A host with an empty output directory takes the step count that another host has stored, or is running with. This
+  // is the first call of every epoch, both on a rank that is starting and on one that is inside the loop.
+  void agree_on_step_count() {
     ReplayConfig& config = options_.config;
     if (!options_.reports_on_each_host) return;
-    std::array<std::uint64_t, 1> count{config.may_adopt_step_count ? 0 : config.step_count};
-    if (communicator_.get_recovery_count() == 0) {
-      communicator_.all_reduce(count, count, make_max_operator<std::uint64_t>()).throw_if_failed();
-    } else if (config.may_adopt_step_count) {
-      count[0] = read_resumed_step_count(config).value_or(0);
+    std::array<std::uint64_t, 1> count{config.step_count};
+    if (config.may_adopt_step_count) {
+      // The job may have created the directory after this host's launcher had read it.
+      count[0] = communicator_.get_recovery_count() == 0 ? 0 : read_resumed_step_count(config).value_or(0);
     }
-    if (!config.may_adopt_step_count || count[0] == 0) return;
+    communicator_.all_reduce(count, count, make_max_operator<std::uint64_t>()).throw_if_failed();
+    if (!std::exchange(config.may_adopt_step_count, false) || count[0] == 0) return;
     config.step_count = count[0];
     timer_ = apps::StepTimer(config.step_count);
   }

@@ -1,7 +1,6 @@
 // The default of --steps in a resumed job whose hosts have different directories.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -17,8 +16,7 @@ class ResumedStepCount : public testing::Test {
  protected:
   [[nodiscard]] auto make_command(const std::string& options, const std::string& disk) const {
     return make_rankscan_command(
-        fmt::format("replay -n 2 --generate 200000 --resume --json --nodes 2 --rendezvous {} {}", make_rendezvous(),
-                    options),
+        fmt::format("replay -n 2 --generate 200000 --json --nodes 2 --rendezvous {} {}", make_rendezvous(), options),
         {"--key-file", key_file, "--output", directory.get_path() / disk, "--state-directory",
          directory.get_path() / "state"});
   }
@@ -29,8 +27,8 @@ class ResumedStepCount : public testing::Test {
 
 TEST_F(ResumedStepCount, AHostWithAnEmptyDirectoryTakesTheStoredStepCount) {
   run_replay("-n 4 --generate 200000", {"--output", directory.get_path() / "0"});
-  Subprocess first_host(make_command("--node-rank 0", "0"));
-  Subprocess second_host(make_command("--node-rank 1 --verify", "1"));
+  Subprocess first_host(make_command("--node-rank 0 --resume", "0"));
+  Subprocess second_host(make_command("--node-rank 1 --resume --verify", "1"));
   for (Subprocess* host : {&first_host, &second_host}) {
     const ProcessResult result = host->wait();
     ASSERT_EQ(result.exit_status, 0) << result;
@@ -38,23 +36,27 @@ TEST_F(ResumedStepCount, AHostWithAnEmptyDirectoryTakesTheStoredStepCount) {
   }
 }
 
-using KnownIssueResumedStepCount = ResumedStepCount;
+class ReplacementStepCount : public ResumedStepCount, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(HasResumeOption, ReplacementStepCount, testing::Bool());
 
-TEST_F(KnownIssueResumedStepCount, AReplacementWithAnEmptyDirectoryTakesTheStoredStepCount) {
+TEST_P(ReplacementStepCount, AReplacementWithAnEmptyDirectoryTakesTheStoredStepCount) {
   run_replay("-n 4 --generate 200000", {"--output", directory.get_path() / "0"});
-  // Nothing reads the closing file of host 0, so the job waits at its end.
+  // Until the test reads the closing file of host 0, the job waits at its end.
   const std::filesystem::path closing_path = directory.get_path() / "closing";
   ASSERT_EQ(::mkfifo(closing_path.c_str(), 0600), 0);
-  Subprocess first_host(
-      make_command("--node-rank 0 --takeover-after never --io-timeout 20s --closing " + closing_path.string(), "0"));
-  Subprocess second_host(make_command("--node-rank 1 --takeover-after never --io-timeout 20s", "1"));
+  const std::string options = "--takeover-after never --io-timeout 50s ";
+  Subprocess first_host(make_command(options + "--node-rank 0 --resume --closing " + closing_path.string(), "0"));
+  Subprocess second_host(make_command(options + "--node-rank 1 --resume", "1"));
   ASSERT_TRUE(wait_until([&] { return exists(directory.get_path() / "1/manifest.json"); }));
   ::kill(second_host.get_pid(), SIGKILL);
   second_host.wait();
-  Subprocess replacement(make_command("--node-rank 1 --takeover-after never --io-timeout 20s", "2"));
-  const std::string errors = replacement.wait().standard_error;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(errors, testing::Not(testing::HasSubstr("the ranks belong to different runs"))),
-                          "the --steps is 13 on rank 0, but 25 on rank 1");
+  Subprocess replacement(make_command(options + "--node-rank 1 --verify" + (GetParam() ? " --resume" : ""), "2"));
+  const Subprocess reader({"sh", "-c", R"(while cat "$0"; do :; done)", closing_path});
+  for (Subprocess* host : {&replacement, &first_host}) {
+    const ProcessResult result = host->wait();
+    ASSERT_EQ(result.exit_status, 0) << result;
+    EXPECT_THAT(result.standard_output, testing::ContainsRegex("\"step_count\": ?13,"));
+  }
 }
 
 }  // namespace
