@@ -13,7 +13,9 @@ The amount check read only magnitudes.
 `AmountSigns` learns one sign for each of purchases, sales, received dividends and paid dividends, for each column of a
 file. `Debit` and `Credit` count as one column. A second sign is refused, and so is a combination that no convention has.
 The combination is checked only when a sign is learned, so a chunk that is parsed in parallel gives the sequential result.
-Sales whose charges may exceed their proceeds, and trades at a negative price, are not compared.
+Sales whose charges may exceed their proceeds, and trades at a negative price, are not compared. Financing has one sign
+for each book, so a book whose position changes its sign needs those amounts left empty. The first version took the size
+check's tolerance of 0.5 for a charge, and so missed the reversal of a sale of 0.02; the tolerance is now relative.
 
 Cost: a dividend without a quantity and with a negative amount is refused, although it is right for a short position. The
 reader does not know the position, and the row may as well reverse a dividend of a long one. One sign for each book was

@@ -13,7 +13,7 @@ Some checks split a name at separators and capitals, and others searched it for 
 words, and the second finds `SIDE` in `Consideration`. Only the first word of a remark could be a mark.
 
 ## Fix
-`WordList::occurs_in_name` serves flags, UTC and the sides of opening books. A word needs a boundary on both ends if it has
+`WordList::occurs_in_name` serves flags, UTC, currencies and the sides of opening books. A word needs a boundary on both ends if it has
 up to 4 letters, at its start if it has 5 or 6, and none otherwise. A boundary is a separator, a capital or a common word
 of column names. A plain substring search was rejected because it finds `STORNO` in `Investor No`. Opening books classify
 each column once, and then judge the words of its values. A participle or a verb is a mark anywhere in a remark. A zone

@@ -132,9 +132,13 @@ class AmountComparison {
       return std::ranges::none_of(columns_.amount_fields,
                                   [&](std::size_t other) { return read_amount(other) > amount; });
     }
-    if (event_.kind == EventKind::kTrade && event_.quantity < 0 &&
-        (is_sum_of_fees(amount + notional_, get_tolerance(notional_), get_fee_fields()) ||
-         (amount + notional_ < kMaxUnlistedCharge && !is_near(amount, notional_)))) {
+    // The tolerance is relative, since 0.01 is a large amount in some currencies.
+    const auto is_fee = [&](double difference) {
+      return is_sum_of_fees(difference, notional_ * kRatioTolerance + std::min(0.01, amount / 10), get_fee_fields());
+    };
+    const bool may_have_unlisted_charge =
+        event_.quantity < 0 && amount + notional_ < kMaxUnlistedCharge && !is_fee(std::abs(amount - notional_));
+    if (event_.kind == EventKind::kTrade && (is_fee(amount + notional_) || may_have_unlisted_charge)) {
       return false;
     }
     // A small amount that an unlisted charge explains may as well be that charge.
@@ -149,8 +153,6 @@ class AmountComparison {
   [[nodiscard]] bool has_no_payment() const {
     return price_ == 0 || (notional_ == 0 && event_.kind == EventKind::kTrade);
   }
-
-  [[nodiscard]] static double get_tolerance(double expected) { return expected * kRatioTolerance + kRoundingTolerance; }
 
   [[nodiscard]] double read_amount(std::size_t field) const {
     return estimate_magnitude(get_field(row_, field), separator_);
@@ -187,7 +189,7 @@ class AmountComparison {
 
   [[nodiscard]] bool is_near(double amount, double expected) const {
     const auto fee_fields = get_fee_fields();
-    const double tolerance = get_tolerance(expected);
+    const double tolerance = expected * kRatioTolerance + kRoundingTolerance;
     // The fees of a small sale may exceed its proceeds.
     return is_sum_of_fees(std::abs(amount - expected), tolerance, fee_fields) ||
            is_sum_of_fees(amount + expected, tolerance, fee_fields);

@@ -60,4 +60,21 @@ void AmountSigns::add_sign(const CsvRow& row, const Event& event, std::size_t am
   }
 }
 
+void check_financing_signs(const CsvRow& row, const CsvColumns& columns, const Event& event, SymbolTable& symbols) {
+  if (event.kind != EventKind::kFinancing) {
+    return;
+  }
+  for (const std::size_t field : columns.whole_amount_fields) {
+    const std::string_view text = get_field(row, field);
+    const std::string key = fmt::format("{}\nfinancing {}", columns.names[field], event.price < 0);
+    if (has_nonzero_digit(text) &&
+        symbols.record_property(event.book, BookProperty::kType, key, has_negative_sign(text) ? "debit" : "credit")) {
+      throw_row_error(row,
+                      "column {} is {}, whose sign does not fit the earlier financing of the book; write a reversal "
+                      "with the opposite price, or leave the amount empty if the position has changed its sign",
+                      quote_value(columns.names[field]), quote_value(text));
+    }
+  }
+}
+
 }  // namespace rankscan::replay

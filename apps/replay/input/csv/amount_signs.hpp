@@ -9,6 +9,7 @@
 
 #include "replay/input/csv/csv_columns.hpp"
 #include "replay/input/csv/csv_row.hpp"
+#include "replay/input/csv/symbol_table.hpp"
 #include "replay/input/event.hpp"
 
 namespace rankscan::replay {
@@ -43,5 +44,8 @@ class AmountSigns {
   std::vector<Convention> conventions_;
   std::size_t revision_ = 0;
 };
+
+// The sign of a financing amount depends on the position, so it is compared only within a book. Throws InputError.
+void check_financing_signs(const CsvRow& row, const CsvColumns& columns, const Event& event, SymbolTable& symbols);
 
 }  // namespace rankscan::replay

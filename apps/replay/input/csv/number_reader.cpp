@@ -147,10 +147,9 @@ std::string_view find_currency_sign(std::string_view text) {
 bool is_currency_sign(std::string_view text) { return std::ranges::count(kCurrencySigns, text) > 0; }
 
 bool names_currency(std::string_view column_name) {
-  const std::vector<std::string> words = split_words(column_name);
-  return WordList{"BASE LOCAL CURRENCY"}.contains_any(words) ||
+  return WordList{"BASE LOCAL CURRENCY"}.occurs_in_name(column_name) ||
          std::ranges::any_of(kCurrencySigns, [&](std::string_view sign) {
-           return is_letter(sign.back()) ? std::ranges::count(words, sign) > 0
+           return is_letter(sign.back()) ? WordList{sign}.occurs_in_name(column_name)
                                          : column_name.find(sign) != std::string_view::npos;
          });
 }

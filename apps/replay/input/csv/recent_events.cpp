@@ -42,6 +42,11 @@ std::uint64_t make_overlap_key(const Event& event, bool is_cancellation, std::ui
                      id_hash);
 }
 
+// The identifiers of two such columns cannot show that two trades differ.
+bool are_different_columns(std::string_view left, std::string_view right) {
+  return !left.empty() && !right.empty() && normalize_name(left) != normalize_name(right);
+}
+
 bool has_same_magnitudes(const Event& left, const Event& right) {
   return left.price == right.price && left.book == right.book && left.kind == right.kind &&
          std::abs(left.quantity) == std::abs(right.quantity);
@@ -79,6 +84,8 @@ void check_unlinked_cancellation(const RowDetails& details, bool has_trade, bool
 RecentEvents::RecentEvents(DuplicatePolicy policy, EventSink sink) : policy_(policy), sink_(std::move(sink)) {}
 
 void RecentEvents::begin_file(std::string file_name, std::string id_column) {
+  has_other_id_columns_ = std::ranges::any_of(
+      files_, [&](const FileStart& file) { return are_different_columns(file.id_column, id_column); });
   files_.push_back({row_count_, std::move(file_name), std::move(id_column)});
 }
 
@@ -156,15 +163,21 @@ std::optional<std::uint64_t> RecentEvents::find_in_earlier_files(const Event& ev
   }
   update_overlap_index();
   const bool is_cancellation = details.role != RowRole::kEvent;
-  const auto find_row = [&](std::uint64_t id_hash) {
-    return overlap_index_.find_row(
-        make_overlap_key(event, is_cancellation, id_hash), details.time, [&](std::uint64_t row) {
-          return row >= first_row && events_[row % kCapacity] == event &&
-                 states_[row % kCapacity] == (is_cancellation ? State::kCancellation : State::kLive);
-        });
+  const auto find_row = [&](std::uint64_t id_hash, bool requires_other_column) {
+    const auto is_candidate = [&](std::uint64_t row) {
+      return row >= first_row && events_[row % kCapacity] == event &&
+             states_[row % kCapacity] == (is_cancellation ? State::kCancellation : State::kLive) &&
+             (!requires_other_column ||
+              are_different_columns(files_[find_file(row)].id_column, files_.back().id_column));
+    };
+    return overlap_index_.find_row(make_overlap_key(event, is_cancellation, id_hash), details.time, is_candidate);
   };
-  const std::optional<std::uint64_t> row = find_row(details.id_hash);
-  return row || policy_ != DuplicatePolicy::kSkip ? row : find_row(details.id_hash == 0 ? kAnyIdentifier : 0);
+  std::optional<std::uint64_t> row = find_row(details.id_hash, false);
+  if (!row && policy_ == DuplicatePolicy::kSkip) {
+    row = find_row(details.id_hash == 0 ? kAnyIdentifier : 0, false);
+    row = !row && has_other_id_columns_ ? find_row(kAnyIdentifier, true) : row;
+  }
+  return row;
 }
 
 void RecentEvents::check_is_not_in_overlap(const Event& event, const RowDetails& details) {
@@ -174,6 +187,12 @@ void RecentEvents::check_is_not_in_overlap(const Event& event, const RowDetails&
   }
   const std::string& file_name = files_[find_file(*row)].name;
   const Identifier& earlier = identifiers_[*row % kCapacity];
+  if (details.id_hash != 0 && earlier.id_hash != 0 && details.id_hash != earlier.id_hash) {
+    throw InputError(fmt::format(
+        "line {}: the row has the values of line {} ({}), whose identifier is in a column with another name; remove it "
+        "if it repeats that row, and otherwise give the two columns one name",
+        details.line, earlier.line, file_name));
+  }
   if (details.id_hash != 0 && earlier.id_hash != 0) {
     throw InputError(fmt::format(
         "line {}: the row has the identifier and the values of line {} ({}), but another form of its time or column; "

@@ -130,6 +130,7 @@ class RecentEvents {
   OverlapIndex overlap_index_;
   EventRange overlap_rows_{};  // The rows for which overlap_index_ is up to date.
   bool has_identifiers_ = false;
+  bool has_other_id_columns_ = false;  // An earlier file has another identifier column than the current one.
   std::map<std::uint64_t, std::uint64_t> expected_cancellations_;  // The line of each such row.
   IdentifierLog log_;
   bool has_ascending_ids_ = true;

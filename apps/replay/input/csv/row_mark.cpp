@@ -122,10 +122,10 @@ RowMark parse_row_mark(std::string_view text) {
 std::string_view find_mark_in_remark(std::string_view text) {
   constexpr auto kMarks = std::to_array<std::string_view>(
       {"CANCELLED", "CANCELED", "CANCELLATION", "CANCELS", "CORRECTED", "CORRECTS", "REVERSED", "REVERSES", "VOIDED",
-       "VOIDS", "STORNO", "REJECTED", "BUSTED", "AMENDS", "REPLACES", "ANNULLED"});
-  // Later in a remark, these may belong to a name or a term such as "trend reversal".
+       "VOIDS", "STORNO", "REJECTED", "BUSTED", "AMENDS", "REPLACES", "ANNULLED", "VOID"});
+  // Later in a remark, these may belong to a name or a term such as "trend reversal", unless "of" follows.
   constexpr auto kLeadingMarks =
-      std::to_array<std::string_view>({"CANCEL", "CORRECTION", "REVERSAL", "VOID", "BUST", "CXL", "CXLD", "DELETED"});
+      std::to_array<std::string_view>({"CANCEL", "CORRECTION", "REVERSAL", "BUST", "CXL", "CXLD", "DELETED"});
   constexpr auto kSubjectWords = std::to_array<std::string_view>(
       {"THE", "THIS", "TRADE", "ORDER", "FILL", "EXECUTION", "TRANSACTION", "IS", "WAS", "HAS", "BEEN", "A"});
   constexpr std::size_t kMinUnspacedMarkBytes = 6;  // A random identifier may contain a shorter one.
@@ -138,7 +138,8 @@ std::string_view find_mark_in_remark(std::string_view text) {
     rest.remove_prefix(word.size());
     const auto is_word = [&](std::string_view entry) { return equals_ignoring_case(word, entry); };
     if ((has_space || word.size() >= kMinUnspacedMarkBytes) && !is_negated &&
-        (std::ranges::any_of(kMarks, is_word) || (is_leading && std::ranges::any_of(kLeadingMarks, is_word)))) {
+        (std::ranges::any_of(kMarks, is_word) || ((is_leading || equals_ignoring_case(rest.substr(0, 4), " of ")) &&
+                                                  std::ranges::any_of(kLeadingMarks, is_word)))) {
       return kTermPhrases.matches_name(text) ? "" : word;
     }
     is_leading = is_leading && std::ranges::any_of(kSubjectWords, is_word);
@@ -151,7 +152,8 @@ RowChange find_flag_change(std::string_view column_name) {
   if (kTermPhrases.matches_name(column_name)) {
     return RowChange::kNone;
   }
-  const RowStatus status = find_value(kStatuses, column_name);
+  const RowStatus status =
+      NamePattern{"", "TRADE"}.matches_name(column_name) ? find_value(kStatuses, column_name) : RowStatus::kUnknown;
   if (kTradeFlagWords.occurs_in_name(column_name) || kAmendmentFlagNames.matches_name(column_name) ||
       status == RowStatus::kTradeCancellation || status == RowStatus::kTradeCorrection) {
     return RowChange::kTrade;

@@ -17,14 +17,32 @@
 namespace rankscan::replay {
 namespace {
 
-// A data frame writes 102 as "102.0" if another row has no identifier.
-std::string_view get_identifier(const CsvRow& row, std::size_t field) {
-  const std::string_view text = get_field(row, field);
-  const std::size_t index = text.find_last_not_of('0');
-  const bool has_zero_fraction = index != std::string_view::npos && index + 1 < text.size() &&
-                                 (text[index] == '.' || text[index] == ',') && text.find_first_of(".,") == index &&
-                                 looks_like_number(text);
-  return has_zero_fraction && text.size() - index != 4 ? text.substr(0, index) : text;  // "1,000" has a group.
+// A data frame writes 1102 as "1102.0" if another row has no identifier, and a spreadsheet as "'1102" or "1,102".
+// Returns the digits of such a number in `buffer`, and any other identifier as it is.
+std::string_view get_identifier(const CsvRow& row, std::size_t field, std::string& buffer) {
+  std::string_view text = get_field(row, field);
+  if (text.starts_with("=\"") && text.ends_with('"') && text.size() > 2) {
+    text = text.substr(2, text.size() - 3);
+  }
+  text.remove_prefix(text.starts_with('\'') ? 1 : 0);
+  if (std::ranges::all_of(text, is_digit) || !looks_like_number(text)) {
+    return text;
+  }
+  const std::size_t mark_index = text.find_last_of(".,");
+  if (mark_index != std::string_view::npos && text.size() - mark_index != 4 &&
+      text.find_first_not_of('0', mark_index + 1) == std::string_view::npos &&
+      text.find(text[mark_index]) == mark_index) {
+    text = text.substr(0, mark_index);
+  }
+  buffer.clear();
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    const bool is_group_mark = index > 0 && (text.size() - index) % 4 == 0;
+    if (is_group_mark ? std::string_view(".,' ").find(text[index]) == std::string_view::npos : !is_digit(text[index])) {
+      return text;
+    }
+    buffer.append(is_group_mark ? 0 : 1, text[index]);
+  }
+  return buffer;
 }
 
 std::uint64_t hash_identifier(std::string_view text) {
@@ -45,10 +63,16 @@ std::uint64_t hash_identifier(std::string_view text) {
   return std::max<std::uint64_t>(hash_bytes(std::as_bytes(std::span(text))), 1);
 }
 
+std::uint64_t hash_identifier(const CsvRow& row, std::size_t field) {
+  std::string buffer;
+  return hash_identifier(get_identifier(row, field, buffer));
+}
+
 void read_identifier(const CsvRow& row, const CsvColumns& columns, RowDetails& details) {
   details.is_id_unique = columns.is_id_unique;
   for (const IdField& id : columns.id_fields) {
-    const std::string_view text = get_identifier(row, id.field);
+    std::string buffer;
+    const std::string_view text = get_identifier(row, id.field, buffer);
     details.id_hash = hash_identifier(text);
     if (details.id_hash != 0) {
       details.is_id_unique = id.is_unique;
@@ -64,7 +88,7 @@ void read_identifier(const CsvRow& row, const CsvColumns& columns, RowDetails& d
 std::size_t find_reference_field(const CsvRow& row, const CsvColumns& columns, std::uint64_t id_hash) {
   std::size_t reference_field = kNoField;
   for (const std::size_t field : columns.reference_fields) {
-    if (const std::uint64_t hash = hash_identifier(get_identifier(row, field)); hash != 0) {
+    if (const std::uint64_t hash = hash_identifier(row, field); hash != 0) {
       if (hash != id_hash) {
         return field;
       }
@@ -144,8 +168,7 @@ std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& sy
   const bool is_trade = parsed.event.kind == EventKind::kTrade;
   parsed.event.book = books_.read_book(row, is_trade, symbols);
   read_identifier(row, columns_, parsed.details);
-  parsed.details.reference_hash =
-      hash_identifier(get_identifier(row, find_reference_field(row, columns_, parsed.details.id_hash)));
+  parsed.details.reference_hash = hash_identifier(row, find_reference_field(row, columns_, parsed.details.id_hash));
   if (meaning == RowMeaning::kEvent) {
     check_event(row, parsed, symbols);
   }
@@ -175,6 +198,7 @@ void RowParser::check_event(const CsvRow& row, const ParsedRow& parsed, SymbolTa
   }
   if (!columns_.amount_fields.empty()) {
     amounts_.check_event(row, parsed.event);
+    check_financing_signs(row, columns_, parsed.event, symbols);
   }
 }
 

@@ -104,8 +104,11 @@ RowMark RowSelector::parse_mark(std::string_view text, const MarkColumn& column)
   }
   RowMark mark = parse_row_mark(text);
   if (column.kind == ColumnKind::kRemark && !column.is_row_type && !mark.is_only_change) {
-    const bool names_fund = NamePattern{"", "FUND ETF"}.matches_name(text);
-    return {.level = mark.level, .names_other_event = mark.names_other_event && mark.is_known_type && !names_fund};
+    // In a column such as "Funding", a word such as "Transfer" describes the trade.
+    const bool may_name_event =
+        mark.names_other_event && mark.is_known_type && !NamePattern{"", "FUND ETF"}.matches_name(text) &&
+        (kDescriptiveNames.matches_name(name) || NamePattern{"", "DIV SPLIT"}.matches_name(text));
+    return {.level = mark.level, .names_other_event = may_name_event};
   }
   return mark;
 }

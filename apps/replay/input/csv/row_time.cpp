@@ -416,7 +416,10 @@ bool may_be_same_time(const RowTime& left, const RowTime& right) {
       return !other.is_whole_day && distance < kSecondsPerDay &&
              std::abs(distance - split_time(convert_to_local_time(other)).rest) < 1;
     }
-    return time.scale != Scale::kNumber && distance < (std::fmod(split_time(time).rest, 60) == 0 ? 60 : 0);
+    const double seconds = split_time(time).rest;
+    const bool may_lack_seconds = time.scale != Scale::kNumber && std::fmod(seconds, 60) == 0;
+    const double unit = may_lack_seconds ? 60 : seconds == std::floor(seconds) ? 1 : 0.001;
+    return (time.scale != Scale::kNumber || has_own_date(time)) && distance < unit;
   };
   return std::isinf(distance) || is_same_time(left, right) || is_truncation_of(left, right) ||
          is_truncation_of(right, left);

@@ -26,7 +26,7 @@ inline constexpr double kSecondsPerDay = 86'400;
 [[nodiscard]] double get_least_distance(RowTime left, RowTime right);
 // Whether both are absent, or one time in any two notations.
 [[nodiscard]] bool is_same_time(const RowTime& left, const RowTime& right);
-// Whether one may be a copy of the other that has lost its seconds, its time of day or everything.
+// Whether one may be a copy of the other that has lost decimals, its seconds, its time of day or everything.
 [[nodiscard]] bool may_be_same_time(const RowTime& left, const RowTime& right);
 
 // `day` is the local day, or 0 for a time without a date. `rest` is equal for two notations of a time.

@@ -39,6 +39,17 @@ TEST(AmountSignTest, EachConsistentConventionIsRead) {
   EXPECT_THAT(convert_text("symbol,side,quantity,price,Gross,Withheld amount\nA,dividend,,0.24,24,-3.6\n"), SizeIs(1));
 }
 
+TEST(AmountSignTest, TheSignOfATinyAmountCountsUnlessFeesExplainIt) {
+  expect_error(kHeader + "A,sell,1,0.02,0.02\nA,sell,1,0.02,-0.02\n", "whose sign does not fit");
+  EXPECT_THAT(convert_text("Fee," + kHeader + "1,A,buy,100,10,-1001\n-0.3,A,buy,100,0.001,0.2\n"), SizeIs(2));
+}
+
+TEST(AmountSignTest, TheFinancingOfOneBookHasOneSign) {
+  const std::string text = kHeader + "A,financing,,0.1,-10\n";
+  expect_error(text + "A,financing,,0.1,10\n", "does not fit the earlier financing");
+  EXPECT_THAT(convert_text(text + "A,financing,,-0.1,10\nB,financing,,0.1,10\n"), SizeIs(3));
+}
+
 // The rows fill several chunks, which are parsed in parallel.
 TEST(AmountSignTest, AConventionHoldsForTheWholeFile) {
   std::string text = kHeader;

@@ -33,7 +33,8 @@ TEST(ColumnRoleTest, AFlagIsFoundInEverySpellingOfItsName) {
       expect_error(make_two_trades(spelling, "N", "Y"), "line 3: column");
     }
   }
-  for (const char* name : {"Cancellable", "Investor No", "Avoided", "Robust", "Cancel On Disconnect", "Last Amended"}) {
+  for (const char* name :
+       {"Cancellable", "Investor No", "Avoided", "Robust", "Cancel On Disconnect", "Last Amended", "Correct"}) {
     for (const std::string& spelling : list_spellings(name)) {
       EXPECT_THAT(convert_text(make_two_trades(spelling, "Y", "Y")), SizeIs(2)) << spelling;
     }
@@ -42,7 +43,7 @@ TEST(ColumnRoleTest, AFlagIsFoundInEverySpellingOfItsName) {
 
 TEST(ColumnRoleTest, AMarkIsFoundAnywhereInARemark) {
   for (const char* remark : {"Cancels T2", "Reverses T2", "Void - duplicate", "Bust of T2", "ACME CORP CANCELLED TRADE",
-                             "#12: cancel of T2"}) {
+                             "#12: cancel of T2", "ACME VOID", "ACME reversal of T2"}) {
     expect_error(make_two_trades("Description", "", remark), "keep only the trades that stand");
   }
   for (const char* remark : {"Good until cancelled", "trend reversal", "not cancelled", "x9-cxl_4", "Robust Inc"}) {
@@ -61,6 +62,12 @@ TEST(ColumnRoleTest, UtcIsFoundInEverySpellingOfAName) {
     }
   }
   EXPECT_THAT(convert_text(make_file("outcometime")), SizeIs(2));
+}
+
+TEST(ColumnRoleTest, ACurrencyIsFoundInEverySpellingOfAName) {
+  for (const std::string& spelling : list_spellings("Total GBP")) {
+    EXPECT_THAT(convert_text(fmt::format("{},{}5935,A,buy,200,37.5\n", spelling, kHeader)), SizeIs(1)) << spelling;
+  }
 }
 
 TEST(ColumnRoleTest, AZoneIdentifierIsOneWord) {
@@ -122,6 +129,7 @@ TEST(ColumnRoleTest, WithoutASideColumnARemarkNamesNoOtherEvent) {
     expect_error(text + row, "names another event than a trade");
   }
   EXPECT_THAT(convert_text(text + "B,9,50,High dividend ETF\nB,-9,51,High dividend ETF\n"), SizeIs(4));
+  EXPECT_THAT(convert_text("symbol,quantity,price,Funding\nA,-1,10,Transfer\n"), SizeIs(1));
 }
 
 TEST(ColumnRoleTest, AFilterDoesNotOmitAnEventForAPlaceholder) {

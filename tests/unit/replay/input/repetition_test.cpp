@@ -194,5 +194,34 @@ TEST(RepetitionTest, AnOverlapIsFoundAfterALongFile) {
   expect_sequence_error({text, kHeader + "A,buy,199999,10\n"}, "line 2: the row equals one of", kSkip);
 }
 
+TEST(RepetitionTest, ASpreadsheetsNotationOfAnIdentifierIsTheSameIdentifier) {
+  const std::string header = "Trade ID," + kHeader;
+  const auto count_events = [&](const char* identifier) {
+    return convert_texts({header + "1000,A,buy,2,10\n", header + identifier + ",A,buy,2,10\n7,B,buy,1,1\n"}, kSkip)
+        .events.size();
+  };
+  for (const char* identifier : {"'1000", "\"1,000\"", "1.000", "\"1,000.00\"", R"("=""1000""")"}) {
+    EXPECT_EQ(count_events(identifier), 2U) << identifier;
+  }
+  for (const char* identifier : {"1-000", "10.00", "1000.0.0"}) {
+    EXPECT_EQ(count_events(identifier), 3U) << identifier;
+  }
+}
+
+TEST(RepetitionTest, IdentifiersOfDifferentColumnsDoNotShowThatTwoTradesDiffer) {
+  const std::string first_file = "Trade ID," + kHeader + "1,A,buy,2,10\n";
+  expect_sequence_error({first_file, "Exec ID," + kHeader + "E7,A,buy,2,10\n"}, "a column with another name", kSkip);
+  EXPECT_THAT(convert_texts({first_file, "trade_id," + kHeader + "E7,A,buy,2,10\n"}, kSkip).events, SizeIs(2));
+}
+
+TEST(RepetitionTest, ATimeMayHaveLostItsDecimals) {
+  const auto make_file = [](const char* time) { return fmt::format("time,ID,{}{},1,A,buy,2,10\n", kHeader, time); };
+  for (const auto& [time, precise_time] : std::vector<std::array<const char*, 2>>{
+           {"10:00:05", "10:00:05.123"}, {"10:00:05.123", "10:00:05.123456"}, {"1930000005", "1930000005123"}}) {
+    expect_sequence_error({make_file(time), make_file(precise_time)}, "has the identifier and the values", kSkip);
+  }
+  EXPECT_THAT(convert_texts({make_file("10:00:05.123"), make_file("10:00:05.456")}, kSkip).events, SizeIs(2));
+}
+
 }  // namespace
 }  // namespace rankscan::replay
