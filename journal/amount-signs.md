@@ -23,4 +23,4 @@ considered and not built, because it accepts a reversal whose dividend is in an 
 
 A reversal still passes if its file has no other trade of its side, or has unsigned amounts: such a file equals a valid one.
 
-Tests: `AmountSignTest`.
+Tests: `AmountSignTest`; `KnownIssueInputTest.AReversalThatIsTheOnlyTradeOfItsSideIsAccepted` shows what remains.

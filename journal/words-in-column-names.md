@@ -20,6 +20,7 @@ each column once, and then judge the words of its values. A participle or a verb
 identifier is one word, so `Australia/West` and `Etc/GMT+5` are no longer misread either. The types of a session or an
 algorithm are remarks, which are still checked for marks.
 
-Cost: every word of a remark is now read.
+Cost: every word of a remark is now read. With that and the [signs of amounts](amount-signs.md), 1 million rows with two
+amounts and a description of 6 words took 0.58 to 0.61 s against 0.46 to 0.47 s (4 shared cores, 3 alternating runs).
 
 Tests: `ColumnRoleTest`, `BooksFileTest.TheWordsOfANameAndAValueShowWhetherAPositionMayBeShort`.

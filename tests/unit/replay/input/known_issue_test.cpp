@@ -47,6 +47,13 @@ TEST(KnownIssueInputTest, ADividendWithoutAQuantityMayHaveItsPriceInCents) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events[0].price, 4'800'000), "480000000");
 }
 
+// The row reverses a purchase of an earlier night, but may as well be a purchase in a file with unsigned amounts.
+TEST(KnownIssueInputTest, AReversalThatIsTheOnlyTradeOfItsSideIsAccepted) {
+  const std::vector<Event> events = convert_text("net amount,symbol,side,quantity,price\n24,A,buy,8,3\n");
+  ASSERT_EQ(events.size(), 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(events[0].quantity, 0), "800000000");
+}
+
 // The second row reverses the first, but the column could as well name a venue.
 TEST(KnownIssueInputTest, AColumnWithAnUnknownNameAndUnknownValuesIsNotChecked) {
   const std::vector<Event> events =
