@@ -44,7 +44,8 @@ A complete fix needs the program to name itself in `connect()`. Until then a scr
 
 ## What remains
 Two runs of one command line in a script, or two `connect()` calls of one process, look like a retry, which is valid. Only the
-program can tell them apart, as with any two calls after a restart. A job whose ranks have their own arguments now fails if its
+program can tell them apart, as with any two calls after a restart. The step loops of one process
+[now recognise each other](loops-on-several-connections.md). A job whose ranks have their own arguments now fails if its
 script also retries or skips a program.
 
 ## Test

@@ -11,6 +11,7 @@
 #include "base/loop_state.hpp"
 #include "loop/broadcast_fields.hpp"
 #include "loop/recovery_policy.hpp"
+#include "loop/storage/output_store.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -96,6 +97,14 @@ void transfer_records(Communicator& communicator, ResultLog& log, const Position
   if (!missing_records.empty()) log.add_received_records(std::move(missing_records), std::move(running_key));
 }
 
+// Under the launcher, the first connect() of a restarted rank pairs with any connect() of the others. So the job's
+// communicators of a process, of which one is open at a time, continue one log.
+std::shared_ptr<ResultLog> open_result_log(const detail::LoopState& state) {
+  if (state.is_subgroup || !storage::read_launch_id()) return std::make_shared<ResultLog>(state.first_recovery_count);
+  static const auto job_log = std::make_shared<ResultLog>(state.first_recovery_count);
+  return job_log;
+}
+
 }  // namespace
 
 ScopedRecoveryCallback::ScopedRecoveryCallback(std::function<void()> callback) {
@@ -106,7 +115,7 @@ ScopedRecoveryCallback::~ScopedRecoveryCallback() { recovery_callback = nullptr;
 
 ResultLog& get_result_log(Communicator& communicator) {
   detail::LoopState& state = detail::get_loop_state(communicator);
-  if (!state.result_log) state.result_log = std::make_shared<ResultLog>(state.first_recovery_count);
+  if (!state.result_log) state.result_log = open_result_log(state);
   return *static_cast<ResultLog*>(state.result_log.get());
 }
 

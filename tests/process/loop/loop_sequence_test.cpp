@@ -58,6 +58,25 @@ TEST_F(LoopSequence, ARestartedRankGetsTheResultsOfEarlierLoopsWithTheSameConfig
   });
 }
 
+TEST_F(LoopSequence, ARestartedRankGetsTheResultsOfLoopsOnEarlierConnections) {
+  run_processes(kLaunch, [&] {
+    for (int day = 0; day <= kRankCount; ++day) {
+      Communicator communicator = Communicator::connect();
+      DepositLoop{.deposit = 1000U + day, .on_apply = make_killer(communicator, day - 1)}.run_and_check(communicator);
+    }
+  });
+}
+
+TEST_F(LoopSequence, ARestartedRankMayOmitTheConnectionsOfFinishedLoops) {
+  run_processes(kLaunch, [&] {
+    for (int day = exists(directory / "kill1") ? 2 : 0; day < 3; ++day) {
+      Communicator communicator = Communicator::connect();
+      DepositLoop loop{.deposit = 1000U + day, .on_apply = make_killer(communicator, day == 2 ? 1 : -1)};
+      loop.run_and_check(communicator);
+    }
+  });
+}
+
 TEST_F(LoopSequence, RanksMayDieBetweenLoopsInTheFinalBarrierAndWhileTheyCatchUp) {
   run_on_ranks(kLaunch, [&](Communicator& communicator) {
     DepositLoop loop;
