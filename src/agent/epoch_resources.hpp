@@ -36,7 +36,10 @@ class EpochResources final : public protocol::EpochDriver {
   void start_view_change(Nanoseconds now, const protocol::Cause& cause) override {
     epoch_->start_view_change(now, cause);
   }
-  void enable_view_change_timeout() override { epoch_->enable_view_change_timeout(); }
+  void enable_view_change_timeout(Nanoseconds start_time) override { epoch_->enable_view_change_timeout(start_time); }
+  void record_lost_voters(const std::function<bool(const protocol::Peer&)>& is_lost) override {
+    epoch_->record_lost_voters(is_lost);
+  }
   void on_tick(Nanoseconds now) override;
   [[nodiscard]] Nanoseconds get_next_deadline() const override;
   [[nodiscard]] bool is_frozen() const override { return epoch_->is_frozen(); }

@@ -51,7 +51,28 @@ HostEpoch::HostEpoch(protocol::EpochConfig config, std::shared_ptr<JobOverlay> o
            host_names_, job_hosts_, known_fault_},
           overlay_->get_node(),
           {[this] { return freeze_host(); }, [this] { return control_.find_confirmed_execution(); },
-           [this] { return is_view_change_timeout_enabled_ || control_.has_call_timed_out(); }}) {}
+           [this] { return is_timeout_running(); }}) {}
+
+bool HostEpoch::is_timeout_running() const {
+  return control_.has_call_timed_out() || !is_quorum_possible_ || get_monotonic_time() >= timeout_start_time_;
+}
+
+void HostEpoch::record_lost_voters(const std::function<bool(const protocol::Peer&)>& is_lost) {
+  for (const protocol::Peer& voter : overlay_->get_voters()) {
+    if (is_lost(voter)) lost_incarnations_.insert(voter.incarnation);
+  }
+  update_quorum_possibility();
+}
+
+// A move to the next overlay needs a quorum of the current one too.
+void HostEpoch::update_quorum_possibility() {
+  const std::vector<protocol::Peer>& voters = overlay_->get_voters();
+  protocol::IndexSet remaining_voters;
+  for (int index = 0; index < std::ssize(voters); ++index) {
+    if (!lost_incarnations_.contains(voters[index].incarnation)) remaining_voters.insert(index);
+  }
+  is_quorum_possible_ = view_change_.is_quorum(remaining_voters);
+}
 
 protocol::HostReport HostEpoch::freeze_host() {
   protocol::HostReport report = control_.freeze();
@@ -107,6 +128,7 @@ void HostEpoch::change_overlay(Nanoseconds now) {
     if (!view_change_.try_change_overlay(now, overlay_->list_successor_nodes(), successor_job_hosts_)) return;
     overlay_ = successor;
     successor_job_hosts_.clear();
+    update_quorum_possibility();
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "agent/job_overlay.hpp"
@@ -32,7 +33,10 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   std::optional<protocol::Decision> on_tick(Nanoseconds now);
 
   // See EpochDriver.
-  void enable_view_change_timeout() { is_view_change_timeout_enabled_ = true; }
+  void enable_view_change_timeout(Nanoseconds start_time) {
+    timeout_start_time_ = std::min(timeout_start_time_, start_time);
+  }
+  void record_lost_voters(const std::function<bool(const protocol::Peer&)>& is_lost);
   void send_probe(const protocol::LinkProbe& probe);
   std::vector<protocol::LinkProbe> receive_probes();
 
@@ -60,6 +64,8 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   void notify_agent() override {}
   protocol::HostReport freeze_host();
   void change_overlay(Nanoseconds now);
+  void update_quorum_possibility();
+  [[nodiscard]] bool is_timeout_running() const;
   void send_decision(const protocol::DecisionRequest& request);
 
   protocol::EpochConfig config_;
@@ -75,7 +81,9 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   // Call data leaves through an endpoint's socket and never blocks, so that votes and heartbeats do not wait for it.
   transport::EpochLink link_;
   protocol::HostControl control_;
-  bool is_view_change_timeout_enabled_ = false;
+  Nanoseconds timeout_start_time_ = kNever;    // Of the view change, unless a call reaches its deadline earlier.
+  std::set<std::uint64_t> lost_incarnations_;  // Of voters.
+  bool is_quorum_possible_ = true;             // On overlay_, without lost_incarnations_.
   protocol::ViewChange view_change_;
   std::vector<protocol::LinkProbe> probe_replies_;  // They arrive at the agent's socket.
   bool is_published_ = false;

@@ -31,6 +31,7 @@ class JobOverlay final : public EpochReceiver {
   void on_tick(Nanoseconds now);
 
   [[nodiscard]] protocol::OverlayNode& get_node() { return node_; }
+  [[nodiscard]] const std::vector<protocol::Peer>& get_voters() const { return voters_; }
   // EpochHosts::job_hosts for the communicator of `config`.
   [[nodiscard]] std::vector<int> find_job_hosts(const protocol::EpochConfig& config) const;
   // Null if this is the newest overlay, or if this host has missed the next one.

@@ -168,7 +168,9 @@ void AgentCore::on_message(Nanoseconds now, const Address& source, const Formati
   for (const int host_id : formation.take_replaced_hosts()) {
     for (const auto& [id, communicator] : communicators_) {
       if (message.communicator_id != 0 && communicator.get() != receiver) continue;
-      communicator->on_hosts_lost(now, [host_id](const Peer& peer) { return peer.host_id == host_id; });
+      const auto is_replaced = [host_id](const Peer& peer) { return peer.host_id == host_id; };
+      communicator->on_hosts_lost(now, is_replaced);
+      if (EpochDriver* const epoch = communicator->get_epoch()) epoch->record_lost_voters(is_replaced);
     }
   }
 }
@@ -258,7 +260,10 @@ void AgentCore::detect_loss_during_split(Nanoseconds now) {
       tracker_.record_timeout();
       // The failure of the job's epoch ends the split, unless a closure has ended that epoch already.
       get_job().on_hosts_lost(now, [&peer](const Peer& host) { return host.incarnation == peer.incarnation; });
-      if (const EpochDriver* const epoch = get_job().get_epoch(); epoch != nullptr && epoch->get_decision()) {
+      EpochDriver* const epoch = get_job().get_epoch();
+      if (epoch == nullptr) continue;
+      epoch->enable_view_change_timeout(now);  // The split has waited for a whole timeout.
+      if (epoch->get_decision()) {
         communicator->abort_first_formation(now, StatusCode::kRankFailed,
                                             fmt::format("host {} was lost", peer.host_id));
       }

@@ -1,6 +1,7 @@
 // Everything that an agent's membership logic needs from its machine. The runtime and the simulator implement it.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -34,8 +35,11 @@ class EpochDriver {
   virtual void attach_rank(int rank, std::uint64_t request_id) = 0;
   virtual void on_rank_closed(Nanoseconds now, int rank) = 0;
   virtual void start_view_change(Nanoseconds now, const Cause& cause) = 0;
-  // Lets a view change time out although no call of this host has reached its deadline.
-  virtual void enable_view_change_timeout() {}
+  // Lets a view change time out from `start_time` on, although no call of this host has reached its deadline. The
+  // earliest `start_time` counts.
+  virtual void enable_view_change_timeout(Nanoseconds /*start_time*/) {}
+  // The voters for which `is_lost` is true never vote again. If the others are no quorum, a view change may time out.
+  virtual void record_lost_voters(const std::function<bool(const Peer&)>& /*is_lost*/) {}
   virtual void on_tick(Nanoseconds now) = 0;
   [[nodiscard]] virtual Nanoseconds get_next_deadline() const = 0;
   [[nodiscard]] virtual bool is_frozen() const = 0;

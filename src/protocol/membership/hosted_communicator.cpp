@@ -16,6 +16,19 @@ constexpr Nanoseconds kRejectionTimeoutNs = 5'000'000'000;
 // After this much contact with a quorum, a wait does not expire only because of an earlier partition.
 constexpr Nanoseconds kMinQuorumDurationNs = 10'000'000'000;
 
+// A silent voter may be paused, or restarted without this host's knowledge. A call that waits for it blocks the job's
+// recovery, so it may use only a part of `recover_timeout_ns`, even if its own timeout is longer.
+Nanoseconds compute_quorum_deadline(Nanoseconds now, Nanoseconds recover_timeout_ns) {
+  constexpr Nanoseconds kUnlimitedRecoveryWaitNs = 75'000'000'000;  // As with the default of a cluster.
+  return now + (recover_timeout_ns == kNever ? kUnlimitedRecoveryWaitNs : recover_timeout_ns / 4);
+}
+
+void record_removed_voters(EpochDriver& epoch, const Membership& job) {
+  std::set<std::uint64_t> incarnations;
+  for (const Peer& voter : job.list_voters()) incarnations.insert(voter.incarnation);
+  epoch.record_lost_voters([&incarnations](const Peer& peer) { return !incarnations.contains(peer.incarnation); });
+}
+
 }  // namespace
 
 HostedCommunicator::HostedCommunicator(HostContext& context, FormationOptions options, int member_count,
@@ -31,6 +44,7 @@ void HostedCommunicator::follow_job(Nanoseconds now, const Membership& job) {
   if (std::exchange(followed_job_version_, job.version) == job.version) return;
   const auto is_lost = [&job](const Peer& peer) { return !job.find_member(peer); };
   on_hosts_lost(now, is_lost);
+  if (epoch_membership_) record_removed_voters(*driver_, job);
   if (epoch_membership_ && std::ranges::any_of(epoch_membership_->hosts, is_lost)) stop_awaiting_release(now);
   formation_.follow_job(now, job, job_ranks_);
   adopt_membership(now);
@@ -105,7 +119,7 @@ void HostedCommunicator::on_hosts_lost(Nanoseconds now, const std::function<bool
   }
   if (host_ids.empty()) return;
   // A restarted agent has no vote in this epoch, so a quorum may never form.
-  driver_->enable_view_change_timeout();
+  driver_->enable_view_change_timeout(compute_quorum_deadline(now, context_.recover_timeout_ns));
   if (driver_->is_frozen()) return;
   cause.message = fmt::format("{} {} lost, with {}", format_index_list("host", {host_ids.begin(), host_ids.end()}),
                               host_ids.size() == 1 ? "was" : "were", format_index_list("rank", cause.ranks));
@@ -163,7 +177,7 @@ void HostedCommunicator::on_tick(Nanoseconds now) {
     // Other hosts have left the epoch, and this one is not cut off. It may not have heard from a restarted agent.
     if (!is_waiting() && formation_.is_any_host_waiting() && driver_->is_frozen() &&
         formation_.has_had_quorum(now, 0)) {
-      driver_->enable_view_change_timeout();
+      driver_->enable_view_change_timeout(compute_quorum_deadline(now, context_.recover_timeout_ns));
     }
     driver_->on_tick(now);
     if (driver_->is_frozen()) formation_.start_epoch(now);
@@ -287,6 +301,7 @@ void HostedCommunicator::adopt_membership(Nanoseconds now) {
     begin_epoch(now);
   } else {
     on_hosts_lost(now, [&membership](const Peer& peer) { return !membership.find_member(peer); });
+    if (epoch_membership_ && is_job_communicator()) record_removed_voters(*driver_, membership);
   }
 }
 

@@ -19,8 +19,8 @@ struct HostCallbacks {
   // The greatest execution that a lane of the host knows every lane of the epoch to have prepared. It can grow after
   // freeze.
   std::function<ExecutionIndex()> find_confirmed_execution;
-  // Whether a call of the host has reached its deadline, or the job has lost a host. The view change timeout begins
-  // only then.
+  // Whether a call of the host has reached its deadline, or the host has another reason to stop waiting for a quorum.
+  // The view change timeout begins only then.
   std::function<bool()> has_call_timed_out = [] { return true; };
 };
 
@@ -49,6 +49,8 @@ class ViewChange {
   // The host still votes afterwards.
   [[nodiscard]] const std::optional<Decision>& get_decision() const { return decision_; }
   [[nodiscard]] const ConsensusState& get_state() const { return voter_->get_state(); }
+  // `voters` are indexes of the current overlay.
+  [[nodiscard]] bool is_quorum(const IndexSet& voters) const;
 
  private:
   void attach_to_overlay();
@@ -60,7 +62,6 @@ class ViewChange {
   void run_periodic_tasks();
   bool advance_consensus();
   void propose(Ballot ballot);
-  [[nodiscard]] bool is_quorum(const IndexSet& voters) const;
   [[nodiscard]] bool has_round_quorum() const;
   [[nodiscard]] bool are_missing_hosts_suspected() const;
   [[nodiscard]] Nanoseconds get_ballot_time() const;
