@@ -12,6 +12,8 @@ namespace {
 
 // Bounds the catching up after a decision, for calls without a timeout too.
 constexpr Nanoseconds kMaxCatchUpNs = 10'000'000'000;
+// From an interrupt to the deadline of a call that has no timeout, so that a host without a quorum can be interrupted.
+constexpr Nanoseconds kInterruptedCallDeadlineNs = 10'000'000'000;
 // The view change timeout counts only time in which the rank runs: it wakes this often, and credits at most two
 // intervals.
 constexpr Nanoseconds kViewChangeTickCount = 8;
@@ -54,9 +56,11 @@ void FailureTracker::raise_current_exception() {
 }
 
 void FailureTracker::interrupt_wait(PendingCall& pending, Nanoseconds now) {
-  if (has_written_cause_ || is_failed()) return;
+  if (is_failed()) return;
   raise_cause({StatusCode::kInterrupted, fmt::format("rank {} was interrupted", rank_), {rank_}});
-  pending.deadline = now;
+  if (deadline_ns_ == kNever && (pending.deadline == 0 || pending.deadline == kNever)) {
+    pending.deadline = now + kInterruptedCallDeadlineNs;
+  }
 }
 
 [[gnu::hot]] Nanoseconds FailureTracker::run_timer(PendingCall& pending, Nanoseconds now) {

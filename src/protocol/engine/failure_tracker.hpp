@@ -34,7 +34,7 @@ class FailureTracker {
   void raise_cause(const Cause& cause);
   // Call it in a catch block.
   void raise_current_exception();
-  // Raises kInterrupted, and bounds the wait of `pending` for the decision.
+  // Raises kInterrupted. `pending` keeps its deadline, and gets one if the epoch has no timeout.
   void interrupt_wait(PendingCall& pending, Nanoseconds now);
 
   // Starts or enforces the timeout of `pending`, which can fail the epoch. Returns when it is next due.
