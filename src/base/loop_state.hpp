@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/loop_reporter.hpp"
+#include "base/subgroup_loop_history.hpp"
 
 namespace rankscan::detail {
 
@@ -12,7 +13,8 @@ struct LoopState {
   bool is_subgroup = false;
   int group_depth = 0;                     // The open call groups.
   std::uint64_t first_recovery_count = 0;  // Of the epoch in which this process joined the communicator.
-  std::shared_ptr<void> result_log{};      // A loop::ResultLog, or null before the first loop.
+  std::shared_ptr<SubgroupLoopHistory> subgroup_loops = std::make_shared<SubgroupLoopHistory>();  // The job's.
+  std::shared_ptr<void> result_log{};  // A loop::ResultLog, or null before the first loop.
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
 };
 

@@ -46,8 +46,12 @@ Status find_cause_of_mismatch(Communicator& communicator, const Status& mismatch
 Status run_with_recovery(Communicator& communicator, const std::function<void()>& attempt,
                          const std::function<bool(const Status&)>& on_failure) {
   // Any other Error can come from another communicator or from a local check, so the other ranks may not have it.
-  return loop::run_attempts(communicator, attempt, on_failure,
-                            std::bind_front(&is_outcome_of_loop, std::ref(communicator)));
+  Status status = loop::run_attempts(communicator, attempt, on_failure,
+                                     std::bind_front(&is_outcome_of_loop, std::ref(communicator)));
+  if (const detail::LoopState& state = detail::get_loop_state(communicator);
+      !state.is_subgroup && !status.is_transient())
+    ++state.subgroup_loops->block_count;
+  return status;
 }
 
 Status loop::run_attempts(Communicator& communicator, const std::function<void()>& attempt,

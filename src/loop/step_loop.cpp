@@ -17,6 +17,7 @@
 #include "loop/repair/background_repair.hpp"
 #include "loop/repair/group_repair.hpp"
 #include "loop/step_failure.hpp"
+#include "loop/subgroup_sequence.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
 #include "rankscan/step_program.hpp"
@@ -85,6 +86,7 @@ class LoopRunner {
   std::uint64_t entry_recovery_count_;
   RecoveryPolicy recovery_policy_;
   const LoopRecord* replayed_record_ = nullptr;  // Set if the loop had already ended on other ranks.
+  bool has_passed_entry_ = false;
   Snapshot result_;
   StepLoopSummary summary_;
   std::vector<OutputHolder> output_holders_;
@@ -106,6 +108,9 @@ void LoopRunner::run_attempt() {
       inspect_replayed_output(get_result_log(communicator), *replayed_record_, context_.options.output);
       return;
     }
+    if (detail::get_loop_state(communicator).is_subgroup)
+      check_subgroup_sequence(communicator, key_, call_, !context_.options.output.directory.empty());
+    has_passed_entry_ = true;
     const bool is_complete = run_epoch();
     output_holders_.clear();
     if (is_complete) {
@@ -226,6 +231,8 @@ const LoopRecord& LoopRunner::record_outcome(const Status& status) {
   if (replayed_record_ != nullptr) {
     return *replayed_record_;
   }
+  if (has_passed_entry_ && !status.is_transient() && status.code() != StatusCode::kUnavailable)
+    record_subgroup_loop(context_.communicator, key_, call_, !context_.options.output.directory.empty());
   LoopRecord record{.key = std::move(key_), .recovery_count = context_.communicator.get_recovery_count()};
   if (status.ok()) {
     record.summary = summary_;

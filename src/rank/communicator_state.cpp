@@ -21,6 +21,7 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
   rank_count_ = epoch_->get_region().get_topology().get_rank_count();
   loop_state_.is_subgroup = spec_.id != 0;
   loop_state_.first_recovery_count = epoch_->get_region().get_settings().recovery_count;
+  loop_state_.subgroup_loops->is_restarted = loop_state_.first_recovery_count > 0;
 }
 
 CommunicatorState::~CommunicatorState() {
@@ -172,7 +173,9 @@ std::shared_ptr<CommunicatorState> CommunicatorState::create_child(std::span<con
   const std::array<std::uint64_t, 2> origin = {spec_.id, tag};
   CommunicatorSpec spec{.id = XXH3_64bits(origin.data(), sizeof origin) | 1U};  // 0 is the job's communicator.
   for (const int member : members) spec.job_ranks.push_back(spec_.job_ranks.empty() ? member : spec_.job_ranks[member]);
-  return std::make_shared<CommunicatorState>(session_, std::move(spec), options_);
+  auto child = std::make_shared<CommunicatorState>(session_, std::move(spec), options_);
+  child->loop_state_.subgroup_loops = loop_state_.subgroup_loops;
+  return child;
 }
 
 }  // namespace rankscan::runtime

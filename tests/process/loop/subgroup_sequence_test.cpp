@@ -1,0 +1,112 @@
+// One loop for each of two days, each on a new subgroup. A restarted rank begins with day 1 again.
+#include <gtest/gtest-spi.h>
+
+#include "loop/deposit_loop.hpp"
+#include "rankscan/recovery.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr const char* kOptions = "-n 3 --max-restarts 1 --timeout 30s";
+
+class SubgroupSequence : public DepositLoopTest {
+ protected:
+  // The pattern of docs/step-loop.md.
+  static Status run_day(
+      Communicator& job, const DepositLoop& loop, const std::function<void()>& after_loop = [] {}) {
+    return run_with_recovery(job, [&] {
+      std::optional<Communicator> group = job.split(0);
+      if (group) loop.run_and_check(*group);
+      after_loop();
+      job.barrier().throw_if_failed();
+    });
+  }
+
+  // Rank 2 is killed on day 2. `day_2_deposit` is 1 if step 0 is equal on both days.
+  void expect_refusal(std::uint64_t day_2_deposit) {
+    const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
+      Status status = run_day(job, {});
+      if (status.ok()) status = run_day(job, {.deposit = day_2_deposit, .on_apply = make_killer(job, 2)});
+      EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
+      print_record(status.message());
+    });
+    if (is_rank_process()) return;
+    for (int rank = 0; rank < 3; ++rank) {
+      EXPECT_THAT(records.at(rank), testing::ElementsAre(HasSubstr("rank 2 of the subgroup was restarted")));
+    }
+  }
+
+  // The restarted rank omits day 1.
+  void expect_recovery(const std::function<void(DepositLoop&, const std::string& day)>& name_loop) {
+    run_on_ranks(kOptions, [&](Communicator& job) {
+      DepositLoop day_1;
+      DepositLoop day_2{.deposit = 2, .on_apply = make_killer(job, 2)};
+      name_loop(day_1, "1");
+      name_loop(day_2, "2");
+      if (job.get_recovery_count() == 0) run_day(job, day_1).throw_if_failed();
+      run_day(job, day_2).throw_if_failed();
+      EXPECT_EQ(job.get_recovery_count(), 1U);
+    });
+  }
+};
+
+TEST_F(SubgroupSequence, ARestartedRankDoesNotContributeAnEarlierDay) { expect_refusal(2); }
+
+TEST_F(SubgroupSequence, ARestartedRankIsRefusedAlthoughBothDaysBeginAlike) { expect_refusal(1); }
+
+TEST_F(SubgroupSequence, ARestartedRankMayOmitADayWithAnIdentity) {
+  expect_recovery([](DepositLoop& loop, const std::string& day) { loop.options.output.identity = {{"day", day}}; });
+}
+
+TEST_F(SubgroupSequence, ARestartedRankMayOmitADayWithAnotherDirectory) {
+  expect_recovery([&](DepositLoop& loop, const std::string& day) {
+    loop.options.output = {.directory = directory / day, .resume = true};
+  });
+}
+
+TEST_F(SubgroupSequence, TheFirstDayIsRetriedAfterItsLoopHasReturned) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    run_day(job, {}, [&] { kill_once(job, 2); }).throw_if_failed();
+    run_day(job, {.deposit = 2}).throw_if_failed();
+    EXPECT_EQ(job.get_recovery_count(), 1U);
+  });
+}
+
+TEST_F(SubgroupSequence, BothDaysOfOneAttemptAreRetried) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    run_day(job, {}, [&] {
+      std::optional<Communicator> group = job.split(0);
+      if (group) DepositLoop{.deposit = 2}.run_and_check(*group);
+      kill_once(job, 2);
+    }).throw_if_failed();
+    EXPECT_EQ(job.get_recovery_count(), 1U);
+  });
+}
+
+using KnownIssueSubgroupSequence = SubgroupSequence;
+
+// See journal/subgroup-loops-of-two-days.md. With on_start, the loop does not compare the inputs of step 0.
+TEST_F(KnownIssueSubgroupSequence, DaysThatBeginAlikeAreToldApartWithoutRunWithRecovery) {
+  const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
+    const auto run_attempt = [&](std::uint64_t day) {
+      DepositLoop loop{.deposit = day};
+      loop.options.on_start = [](std::uint64_t /*step*/) {};
+      if (day == 2) loop.on_apply = make_killer(job, 2);
+      std::optional<Communicator> group = job.split(0);
+      if (group) print_record(std::to_string(loop.run_steps(*group).carry[0]));
+      job.barrier().throw_if_failed();
+    };
+    const std::uint64_t last_day = job.get_recovery_count() == 0 ? 2 : 1;
+    for (std::uint64_t day = 1; day <= last_day; ++day) {
+      while (catch_error([&] { run_attempt(day); }).is_transient()) job.recover().throw_if_failed();
+    }
+  });
+  if (is_rank_process()) return;
+  ASSERT_FALSE(records.at(0).empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(records.at(0), testing::Not(testing::Contains("500"))), "500");
+}
+
+}  // namespace
+}  // namespace rankscan::test
