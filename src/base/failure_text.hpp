@@ -14,6 +14,8 @@ inline constexpr std::string_view kClosedText = "closed its communicator before 
 inline constexpr std::string_view kDeferredWaitText = "a wait on a deferred call";
 // In kUnavailable, from recover() on a subgroup: the process of a member has ended.
 inline constexpr std::string_view kLostMemberText = "the subgroup has lost a process: ";
+// In kUnavailable, from recover() on a subgroup: a member has closed it.
+inline constexpr std::string_view kClosedMemberText = "has closed the communicator";
 // In kTimeout: the broken links follow.
 inline constexpr std::string_view kRemainingLinksText = "the last recovery found that ";
 

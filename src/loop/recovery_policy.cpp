@@ -52,6 +52,9 @@ bool RecoveryPolicy::should_recover(const Status& failure, std::uint64_t step) {
 
 Status RecoveryPolicy::explain_failure(const Status& failure) const {
   if (!is_subgroup_ || !(is_process_lost(failure) || failure.code() == StatusCode::kUnavailable)) return failure;
+  // This rank was cut off at the end of a loop that has returned on the others. They wait on the job's communicator.
+  if (failure.code() == StatusCode::kUnavailable && has_text(failure, kClosedMemberText))
+    return {StatusCode::kRankFailed, failure.message()};
   // The rank was lost while the others recovered from a timeout. The job's communicator can replace it all the same.
   const bool is_lost_in_recovery = failure.code() == StatusCode::kUnavailable && has_text(failure, kLostMemberText);
   return append_to_message(is_lost_in_recovery ? Status(StatusCode::kRankFailed, failure.message()) : failure,

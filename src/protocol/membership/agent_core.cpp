@@ -69,7 +69,7 @@ void AgentCore::on_attach(Nanoseconds now, int job_rank, std::uint64_t request_i
   if (communicator == nullptr && (job_ranks.empty() || disposed_generations_.contains(communicator_id))) {
     context_.platform.refuse_attachment(
         job_rank, request_id, StatusCode::kUnavailable,
-        job_ranks.empty() ? "cannot assemble all ranks: a member has closed the communicator, or has exited"
+        job_ranks.empty() ? fmt::format("cannot assemble all ranks: a member {}, or has exited", kClosedMemberText)
                           : "cannot assemble all ranks: an earlier subgroup had the same tag");
     return;
   }
@@ -116,7 +116,7 @@ void AgentCore::on_close(Nanoseconds now, int job_rank, std::uint64_t communicat
   if (communicator == nullptr || !communicator->has_member(job_rank)) return;
   communicator->on_close(now, job_rank);
   if (communicator_id == 0) return;
-  communicator->record_termination({fmt::format("rank {} of the job has closed the communicator", job_rank)});
+  communicator->record_termination({fmt::format("rank {} of the job {}", job_rank, kClosedMemberText)});
 }
 
 void AgentCore::on_rank_lost(Nanoseconds now, int job_rank, const std::string& description) {

@@ -61,5 +61,12 @@ TEST(RecoveryPolicy, ASubgroupRecoversUnlessAProcessIsLost) {
   EXPECT_FALSE(policy.should_recover({StatusCode::kRankFailed, "rank 1 was killed"}, 0));
 }
 
+TEST(RecoveryPolicy, TheJobMayRecoverFromASubgroupThatTheOtherMembersHaveClosed) {
+  const Status failure(StatusCode::kUnavailable,
+                       "cannot assemble all ranks: rank 0 of the job has closed the communicator");
+  EXPECT_TRUE(RecoveryPolicy(true).explain_failure(failure).is_transient());
+  EXPECT_FALSE(RecoveryPolicy(false).explain_failure(failure).is_transient());
+}
+
 }  // namespace
 }  // namespace rankscan::loop
