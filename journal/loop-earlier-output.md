@@ -7,7 +7,7 @@ lacked that host's part of the first loop.
 
 **Cause.** Only the running loop audits its output. A moved rank gets the earlier loop's result from the [log](loop-sequences.md), and writes nothing.
 
-**Fix.** A loop that completes its output in several directories records who holds each: the hosts that used it, identified by their launchers, and a hash
+**First fix.** [One check at the end of the job](loop-finished-output.md) has since replaced its records, and those of the next two sections. A loop that completes its output in several directories records who holds each: the hosts that used it, identified by their launchers, and a hash
 of its part files' names and sizes. After any recovery, each later loop ends by checking that every such directory still has one of its hosts, or that
 a restarted rank has found the same files at its own path. Otherwise it throws `kUnavailable` on all ranks, after saving its own steps and
 before `on_finish`. A resume then recomputes the missing output.
@@ -31,7 +31,7 @@ other candidate, but it does not exist between two loops or without output, and 
 each loop with output, and up to three more after a recovery. Tests: `OmittedOutput.*`.
 
 **Limit.** The copy is lost with the last launcher that has seen the loop end, and does not record a disk that its host outlives. Nor does a later loop without output check it. A program that omits a loop
-then relies on its own record. Tests, expected to fail: `KnownIssueOmittedOutput.*` and `KnownIssueEarlierOutput.*`.
+then relied on its own record.
 
 ## A host that outlives its disk
 An independent tester of the fix unmounted one host's disk in the second loop, and killed its ranks. The launcher restarted them and still counted as
@@ -40,14 +40,6 @@ before that recovery. The simpler rule, to fail whenever a restarted rank finds 
 output, and miss those that omit the loop. For the same reason a disk that is replaced between two loops is still not noticed. The cost is one more
 collective call in each epoch after a recovery, and a needless resume if only the running loop's directory was removed.
 Tests: `OnADiskThatItsHostOutlivesFailsTheJob` and `ThatTheProgramHasArchivedSurvivesARestart`.
-
-## No later loop (open)
-Another independent tester of the fix let plain calls, or a loop on a subgroup, follow the last loop of the job's communicator. A host was killed during them, and the job exited
-with 0 without that host's output. Only a later loop on the same communicator runs the check.
-
-Running it in `run_with_recovery` does not work as it stands: a moved rank that omits the loop has an empty log, so it would skip the collective calls that the others make. It would
-also miss programs that call `recover()` themselves. The fix left to try is to tell the agent which hosts hold output, so that the job's agreed outcome depends on them. There was no time for it.
-`KnownIssueLastLoop.TheLossOfItsLocalOutputDuringLaterCallsFailsTheJob` shows the bug.
 
 ## Ranks that all restart and omit a loop
 This was a lead from reading the code, and its new test reproduced it. A restarted rank continues a directory without `resume` if its launch created it, and

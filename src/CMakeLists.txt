@@ -11,6 +11,7 @@ add_layer(rank rankscan_job)
 # These two see only the public headers of the layers that implement them.
 add_layer(loop rankscan_operators rankscan_system nlohmann_json::nlohmann_json)
 target_link_libraries(rankscan_loop INTERFACE $<LINK_ONLY:rankscan_rank>)
+target_link_libraries(rankscan_rank INTERFACE $<LINK_ONLY:rankscan_loop>) # For base/output_tracker.hpp.
 add_layer(c_api)
 add_layer(agent rankscan_job)
 add_layer(launcher rankscan_agent ${RANKSCAN_EVENT_LIBRARY})

@@ -226,6 +226,7 @@ void Agent::add_foreign_rank(int job_rank) {
 }
 
 void Agent::on_message(int job_rank, const job::AttachRequest& request) {
+  if (request.has_output_records) core_.get_job().report_output_records();
   core_.on_attach(get_monotonic_time(), job_rank, request.request_id, request.communicator_id, request.job_ranks);
 }
 
@@ -298,7 +299,14 @@ void Agent::record_termination(const protocol::TerminationReason& termination) {
 }
 
 void Agent::finish(const protocol::JobOutcome& local_result) {
-  core_.get_job().finish(get_monotonic_time(), local_result);
+  // A stop fails too, because the job that resumes may omit the loop.
+  const protocol::Membership* const membership = get_membership();
+  const std::vector<int> ranks = membership != nullptr ? membership->list_ranks(get_host_id()) : std::vector<int>();
+  // A host without ranks has missed the latest epochs, in which the loop may have run again.
+  const bool must_check =
+      local_result.kind != protocol::OutcomeKind::kFailed && !ranks.empty() && options_.find_lost_output;
+  const std::optional<std::string> loss = must_check ? options_.find_lost_output(ranks) : std::nullopt;
+  core_.get_job().finish(get_monotonic_time(), loss ? protocol::JobOutcome{.message = *loss} : local_result);
 }
 
 void Agent::declare_job_complete() {

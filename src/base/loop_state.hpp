@@ -3,8 +3,10 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "base/loop_reporter.hpp"
+#include "base/output_tracker.hpp"
 #include "base/subgroup_loop_history.hpp"
 
 namespace rankscan::detail {
@@ -16,6 +18,8 @@ struct LoopState {
   std::shared_ptr<SubgroupLoopHistory> subgroup_loops = std::make_shared<SubgroupLoopHistory>();  // The job's.
   std::shared_ptr<void> result_log{};  // A loop::ResultLog, or null before the first loop.
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
+  std::shared_ptr<OutputTracker> output_tracker{};  // That of the job's communicator.
+  std::optional<int> first_job_rank{};              // Of a subgroup's rank 0.
 };
 
 }  // namespace rankscan::detail

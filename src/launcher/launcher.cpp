@@ -1,7 +1,6 @@
 #include "launcher/launcher.hpp"
 
 #include <fmt/format.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -17,6 +16,7 @@
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 #include "system/error_stream.hpp"
+#include "system/holder_file.hpp"
 #include "system/polling.hpp"
 #include "system/process_info.hpp"
 #include "system/system_error.hpp"
@@ -60,8 +60,8 @@ std::size_t count_required_descriptors(const job::LaunchOptions& options) {
   // A connection; two pipes; and the sockets of the current and the next epoch.
   const std::size_t count_per_rank = 1 + (options.is_output_labelled ? 2 : 0) + (options.plan.is_flat ? 2 : 0);
   const std::size_t spawn_count = options.is_output_labelled ? std::min(local_rank_count, kMaxSpawnBatchSize) : 0;
-  return kFixedCount +
-         std::max<std::size_t>(local_rank_count * count_per_rank + spawn_count, options.virtual_node_count);
+  return kFixedCount + std::max<std::size_t>(local_rank_count * count_per_rank + spawn_count,
+                                             std::size_t{2} * options.virtual_node_count);
 }
 
 // The launcher's environment without the variables that describe a rank of an enclosing job.
@@ -144,10 +144,8 @@ class Launcher {
       options_.node_count > 0 ? agent::resolve_rendezvous(options_.rendezvous, job::get_recover_timeout(options_, true))
                               : agent::RendezvousAddresses{};
   std::uint64_t launcher_id_ = transport::generate_random_id() | 1U;
-  // The ranks record in it which hosts have the output of their finished loops.
-  FileDescriptor holder_file_{
-      check_system_call(::memfd_create("rankscan-holders", MFD_CLOEXEC), "create the holder file")};
-  std::optional<StateFile> state_file_;  // Only with --nodes.
+  std::vector<FileDescriptor> holder_files_;  // One for each host. See HolderFile.
+  std::optional<StateFile> state_file_;       // Only with --nodes.
   std::vector<HostMemory> memories_ = HostMemory::create(options_, std::max(options_.virtual_node_count, 1));
   std::shared_ptr<JobStatus> job_status_ = JobStatus::create();
   std::optional<job::TraceFile> trace_;
@@ -177,7 +175,7 @@ Launcher::Launcher(job::LaunchOptions options, RankCommand command, JobExtension
   bind_networks();
   if (!options_.metrics_address.empty()) metrics_listener_ = listen_for_metrics(options_.metrics_address);
   command_.environment.push_back(fmt::format("RANKSCAN_LAUNCH_ID={:016x}", launcher_id_));
-  command_.environment.push_back(fmt::format("RANKSCAN_HOLDER_FILE=/proc/{}/fd/{}", ::getpid(), holder_file_.get()));
+  while (holder_files_.size() < hosts_.size()) holder_files_.push_back(HolderFile::create_file());
   if (!options_.trace_file.empty()) {
     // Machines have their own clocks and may share a file system, so each writes its own file.
     const std::string suffix = options_.node_rank == 0 ? "" : fmt::format(".{}", options_.node_rank);
@@ -223,6 +221,12 @@ int Launcher::run() {
     }
   }
   delay_termination_signals();
+  // Another host may have declared the job complete, without knowing of the loss.
+  for (const FileDescriptor& file : holder_files_) {
+    if (job_status_->get_exit_status() != EXIT_SUCCESS) break;
+    const std::optional<DiskLoss> loss = HolderFile(HolderFile::get_path(::getpid(), file)).load_state().disk_loss;
+    if (loss) job_status_->record_output_loss(describe_disk_loss(*loss));
+  }
   const int exit_status = job_status_->get_exit_status();
   if (exit_status == EXIT_SUCCESS && job_status_->has_failure()) {
     print_diagnostic("the hosts have agreed that the job is complete despite that failure");
@@ -266,13 +270,16 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
     host.network.contacts.push_back(transport::get_bound_address(next_network.socket.get()));
   }
   for (Host& other : hosts_) other.network = {};
+  const std::string holder_file_path = HolderFile::get_path(launcher, holder_files_[index]);
+  HolderFile holder_file(holder_file_path);
+  holder_files_.clear();
 
   const std::vector<int> ranks = list_initial_ranks(options_, host.host_id);
   const std::string socket_name = fmt::format("rankscan-{:016x}", transport::generate_random_id());
   command_.environment.insert(
       command_.environment.end(),
       {fmt::format("RANKSCAN_SIZE={}", options_.rank_count), fmt::format("RANKSCAN_HOST={}", host.host_id),
-       "RANKSCAN_AGENT=" + socket_name,
+       "RANKSCAN_AGENT=" + socket_name, "RANKSCAN_HOLDER_FILE=" + holder_file_path,
        "RANKSCAN_RECOVER_TIMEOUT=" + format_duration(job::get_recover_timeout(options_, host.network.spans_machines))});
 
   StateWriter writer(state_file_ ? &*state_file_ : nullptr, memories_[index], hang_policy_.get_store_timeout());
@@ -288,7 +295,14 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
        .durable_state = memories_[index].load_state(),
        .launcher_id = launcher_id_,
        .store_state = std::bind_front(&StateWriter::begin_store, &writer),
-       .finish_store = std::bind_front(&StateWriter::finish_store, &writer)},
+       .finish_store = std::bind_front(&StateWriter::finish_store, &writer),
+       .find_lost_output =
+           [&](std::span<const int> host_ranks) {
+             std::optional<std::string> loss = find_lost_output(holder_file.load_state(), host_ranks);
+             // After a signal the launcher prints no other failure.
+             if (loss && job_status_->get_termination_signal() != 0) job_status_->record_output_loss(*loss);
+             return loss;
+           }},
       std::move(command_),
       {launcher, *job_status_, signals_, memories_[index], host.restart_count, host.completed_ranks, extensions_});
   if (host.termination) supervisor.abandon_host(*host.termination);

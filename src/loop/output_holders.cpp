@@ -4,156 +4,340 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <map>
-#include <set>
+#include <filesystem>
 #include <string>
-#include <system_error>
 
+#include "base/field_codec.hpp"
 #include "base/loop_state.hpp"
-#include "loop/holder_file.hpp"
+#include "loop/directory_probe.hpp"
+#include "loop/loop_entry.hpp"
 #include "loop/storage/checksum.hpp"
-#include "loop/storage/directory_task.hpp"
-#include "loop/storage/output_store.hpp"
-#include "loop/storage/part_format.hpp"
+#include "system/diagnostic.hpp"
 
-namespace rankscan::loop {
+namespace rankscan {
+namespace loop {
 namespace {
 
-// Never 0.
-std::uint64_t hash_text(const std::string& text) {
-  return storage::compute_checksum(std::as_bytes(std::span(text))) | 1U;
+std::string get_absolute_path(const OutputOptions& output) { return std::filesystem::absolute(output.directory); }
+
+// Collective. Returns all ranks' values, in rank order.
+template <typename Value>
+std::vector<Value> gather_values(storage::RankGroup& group, const std::vector<Value>& own_values) {
+  FieldWriter writer;
+  for (const Value& value : own_values) writer.write(value);
+  const std::vector<std::byte> bytes = group.all_gather_bytes(writer.take_bytes());
+  std::vector<Value> values;
+  FieldReader reader(bytes);
+  for (Value value; reader.read(value);) values.push_back(std::move(value));
+  return values;
 }
 
-// Equal for all processes that one launcher starts on one host. Another launcher can have another disk.
-std::uint64_t get_host_token() {
-  static const std::uint64_t token = [] {
-    const char* const host = std::getenv("RANKSCAN_HOST");
-    return hash_text(fmt::format("{} {}", storage::read_launch_id().value_or(storage::generate_unique_id()),
-                                 host != nullptr ? host : ""));
-  }();
-  return token;
+// Collective. Returns the latest entry of each loop that any host has.
+HolderState gather_loops(storage::RankGroup& group, const HolderState& own_state) {
+  std::vector<LoopOutput> loops;
+  for (const auto& [loop_id, loop] : own_state.loops) loops.push_back(loop);
+  // Most hosts have the same list as their predecessor.
+  const std::uint64_t hash = loops.empty() ? 0 : storage::compute_checksum(encode_fields(loops)) | 1U;
+  if (group.scan_last(hash) == hash) loops.clear();
+  HolderState merged;
+  for (LoopOutput& loop : gather_values(group, loops)) merged.apply_entry(std::move(loop));
+  return merged;
 }
 
-// Covers the run, and the names and sizes of the part files.
-std::uint64_t hash_directory(const storage::Directory& directory) {
-  const std::optional<storage::Manifest> manifest = storage::read_manifest(directory);
-  if (!manifest) return 0;
-  std::uint64_t sum = 0;
-  for (const std::string& name : directory.list_files()) {
-    if (!storage::parse_part_name(name)) continue;
-    sum +=
-        hash_text(fmt::format("{} {}", name, directory.read_status(name).value_or(storage::FileStatus()).byte_count));
+// Collective. Marks the directories that no host holds.
+void mark_lost_directories(storage::RankGroup& group, const HolderState& own_state, HolderState& merged) {
+  std::vector<std::uint64_t> tokens;
+  for (const auto& [token, held] : own_state.held_directories) tokens.push_back(token);
+  tokens = group.all_gather<std::uint64_t>(tokens);
+  std::ranges::sort(tokens);
+  for (auto& [loop_id, loop] : merged.loops) {
+    for (OutputDirectory& directory : loop.directories) {
+      directory.is_lost = !std::ranges::binary_search(tokens, directory.token);
+    }
   }
-  return hash_text(fmt::format("{} {}", manifest->directory_id, sum));
 }
 
-// Returns 0 if the directory is unreadable, or blocks for longer than io_timeout.
-std::uint64_t read_directory_token(const OutputOptions& output) try {
-  const auto token = std::make_shared<std::uint64_t>();
-  storage::run_directory_task(output.directory, output.io_timeout,
-                              [token](const storage::Directory& directory) { *token = hash_directory(directory); });
-  return *token;
-} catch (const std::runtime_error&) {
-  return 0;
+// Returns a RevokedDirectory for each directory whose disk this host has lost, and a new HeldDirectory for each that
+// such a loss has not affected.
+std::vector<HolderEntry> verify_held_directories(const HolderState& state, const DirectoryProbe& probe) {
+  std::vector<HolderEntry> entries;
+  for (const std::string& path : state.running_paths) {
+    if (!probe.has_manifest(path)) entries.emplace_back(RunningDirectory{path, false});
+  }
+  const bool is_running_directory_missing = !entries.empty();
+  std::map<Mount, bool> is_replaced;
+  for (const auto& [token, held] : state.held_directories) {
+    if (!is_replaced.contains(held.mount)) is_replaced[held.mount] = probe.is_replaced(held.mount);
+    if (!is_running_directory_missing && !is_replaced[held.mount]) continue;
+    HeldDirectory found = probe.read_directory(held.path);
+    found.is_shared = held.is_shared;
+    entries.push_back(found.token == token ? HolderEntry(std::move(found)) : RevokedDirectory{token});
+  }
+  return entries;
 }
 
-// Equal whenever the program calls the loop again.
-std::uint64_t get_loop_id(const storage::SurveyResult& survey) {
-  return hash_text(fmt::format("{} {}", survey.run_start.run_id, survey.run_start.origin_id));
+// A host may have returned with its disk, or may share the file system of one that has left. If the hosts had
+// paths of their own, none of those is this host's: it could be a mount of the disk of a host that is about to stop.
+std::vector<HolderEntry> find_lost_directories(const std::vector<LoopOutput>& loops, const DirectoryProbe& probe) {
+  std::map<std::string, std::set<std::uint64_t>> tokens_by_path;
+  for (const LoopOutput& loop : loops) {
+    if (std::ranges::adjacent_find(loop.directories, std::not_equal_to(), &OutputDirectory::path) !=
+        loop.directories.end())
+      continue;
+    for (const OutputDirectory& directory : loop.directories) {
+      if (directory.is_lost) tokens_by_path[directory.path].insert(directory.token);
+    }
+  }
+  std::vector<HolderEntry> entries;
+  for (const auto& [path, tokens] : tokens_by_path) {
+    if (HeldDirectory found = probe.read_directory(path); tokens.contains(found.token)) {
+      entries.emplace_back(std::move(found));
+    }
+  }
+  return entries;
 }
 
-// Collective.
-bool is_first_on_host(storage::RankGroup& group) { return group.scan_last(get_host_token()) != get_host_token(); }
+std::vector<LoopOutput> list_lost_loops(const HolderState& state) {
+  std::vector<LoopOutput> loops;
+  for (const auto& [loop_id, loop] : state.loops) {
+    if (loop.find_lost_directory() != nullptr) loops.push_back(loop);
+  }
+  return loops;
+}
 
-// Returns OutputHolder::first_rank of a directory that has none of `tokens`.
-std::optional<std::uint64_t> find_lost_directory(std::span<const OutputHolder> holders,
-                                                 const std::set<std::uint64_t>& tokens) {
-  std::map<std::uint64_t, bool> is_held;
-  for (const OutputHolder& holder : holders) is_held[holder.first_rank] |= tokens.contains(holder.token);
-  for (const auto& [first_rank, has_holder] : is_held) {
-    if (!has_holder) return first_rank;
+std::chrono::nanoseconds get_max_io_timeout(const HolderState& state) {
+  std::chrono::nanoseconds timeout = std::chrono::milliseconds(1);
+  for (const auto& [loop_id, loop] : state.loops) {
+    timeout = std::max(timeout, std::chrono::nanoseconds(loop.io_timeout_ns));
+  }
+  return timeout;
+}
+
+std::optional<std::uint64_t> find_loop_index(const ResultLog& log, std::uint64_t output_id) {
+  for (std::uint64_t index = log.get_first_index(); index < log.get_end_index(); ++index) {
+    if (log.get_record(index).output_id == output_id) return index;
   }
   return std::nullopt;
 }
 
-[[noreturn]] void throw_lost_output(const std::string& loop_name, std::uint64_t first_rank) {
-  throw Error(StatusCode::kUnavailable,
-              fmt::format("the output of {} is incomplete on the remaining hosts, because the host with the output "
-                          "directory of rank {} has left the job or lost its disk; run the job again with "
-                          "output.resume, and without omitting that loop, to recompute it",
-                          loop_name, first_rank));
-}
-
-std::vector<OutputHolder> gather_holders(storage::RankGroup& group, const storage::SurveyResult& survey,
-                                         const OutputOptions& output) {
-  const auto [first_rank, end_rank] = survey.rank_ranges.front();
-  if (end_rank - first_rank == group.get_rank_count()) return {};
-  std::vector<OutputHolder> holders;
-  const std::uint64_t holder_hash = hash_text(fmt::format("{} {}", first_rank, get_host_token()));
-  if (group.scan_last(holder_hash) != holder_hash) holders.push_back({first_rank, get_host_token()});
-  if (const std::uint64_t token = group.get_rank() == first_rank ? read_directory_token(output) : 0; token != 0) {
-    holders.push_back({first_rank, token});
-  }
-  return group.all_gather<OutputHolder>(holders);
+// A loop that has lost all its directories starts a new run, with another id.
+bool is_recomputed_by(const LoopOutput& lost, const LoopOutput& loop, const OutputOptions& output) {
+  return lost.run_id == loop.run_id && lost.owner_rank == loop.owner_rank &&
+         std::ranges::all_of(lost.directories, &OutputDirectory::is_lost) &&
+         (!output.identity.empty() || lost.directories.front().path == get_absolute_path(output));
 }
 
 }  // namespace
 
-std::vector<OutputHolder> record_output_holders(Communicator& communicator, const storage::SurveyResult& survey,
-                                                const OutputOptions& output) {
-  const std::unique_ptr<storage::RankGroup> group = storage::make_rank_group(communicator);
-  std::vector<OutputHolder> holders = gather_holders(*group, survey, output);
-  if (!detail::get_loop_state(communicator).is_subgroup && is_first_on_host(*group)) {
-    store_holders(get_loop_id(survey), communicator.get_recovery_count(), holders);
-  }
-  return holders;
+std::uint64_t get_output_id(const storage::SurveyResult& survey) {
+  return storage::hash_text(fmt::format("{} {}", survey.run_start.run_id, survey.run_start.origin_id));
 }
 
-void inspect_replayed_output(ResultLog& log, const LoopRecord& record, const OutputOptions& output) {
-  if (record.output_holders.empty()) return;
-  const std::uint64_t token = read_directory_token(output);
-  if (token != 0 && std::ranges::count(record.output_holders, token, &OutputHolder::token) > 0)
-    log.add_directory_token(token);
+OutputHolders& get_output_holders(Communicator& communicator) {
+  return dynamic_cast<OutputHolders&>(*detail::get_loop_state(communicator).output_tracker);
 }
 
-void revoke_lost_disks(Communicator& communicator, ResultLog& log, const storage::SurveyResult& survey) {
-  if (communicator.get_recovery_count() == 0 || log.get_end_index() == 0) return;
-  const std::uint64_t own_token = get_host_token();
-  for (const std::uint64_t token :
-       storage::make_rank_group(communicator)
-           ->all_gather<std::uint64_t>({&own_token, survey.was_directory_missing ? 1U : 0U})) {
-    log.revoke_holder(token, communicator.get_recovery_count());
-    if (token == own_token) log.clear_directory_tokens();
+OutputHolders::Summary OutputHolders::get_summary() const {
+  const std::scoped_lock lock(mutex_);
+  return summary_;
+}
+
+void OutputHolders::append_entries(std::span<const HolderEntry> entries, std::chrono::nanoseconds io_timeout) {
+  file_.append_entries(entries);
+  const std::scoped_lock lock(mutex_);
+  summary_.io_timeout = std::max(summary_.io_timeout, io_timeout);
+  for (const HolderEntry& entry : entries) {
+    if (const auto* const held = std::get_if<HeldDirectory>(&entry)) summary_.mounts.insert(held->mount);
   }
 }
 
-void check_earlier_output(Communicator& communicator, const ResultLog& log, const storage::SurveyResult* survey) {
-  // Only a recovery changes the hosts.
-  if (communicator.get_recovery_count() == 0 || (log.get_end_index() == 0 && survey == nullptr)) return;
+// Collective. True for at least one rank of each file.
+bool OutputHolders::is_file_writer(Communicator& communicator) const {
+  const std::uint64_t key = file_.is_shared() ? communicator.get_host_index() + 1 : 0;
+  return storage::make_rank_group(communicator)->scan_last(key) != key || key == 0;
+}
+
+void OutputHolders::begin_epoch(Communicator& job, bool has_any_host_records) {
+  {
+    const std::scoped_lock lock(mutex_);
+    summary_.recovery_count = job.get_recovery_count();
+    summary_.lost_loops.clear();
+  }
+  if (has_any_host_records) merge_records(job);
+}
+
+void OutputHolders::merge_records(Communicator& job) {
+  const std::unique_ptr<storage::RankGroup> group = storage::make_rank_group(job);
+  const bool is_writer = is_file_writer(job);
+  const auto load_own_state = [&] { return is_writer ? file_.load_state() : HolderState(); };
+  HolderState state = load_own_state();
+  HolderState merged = gather_loops(*group, state);
+  const std::chrono::nanoseconds io_timeout = get_max_io_timeout(merged);
+  const auto update_holders = [&](const ProbeTask& task) {
+    append_entries(run_probe_task(&job, io_timeout, is_writer ? task : nullptr), io_timeout);
+    state = load_own_state();
+    mark_lost_directories(*group, state, merged);
+  };
+  update_holders(std::bind_front(&verify_held_directories, state));
+  if (std::vector<LoopOutput> lost_loops = list_lost_loops(merged); !lost_loops.empty()) {
+    update_holders(std::bind_front(&find_lost_directories, std::move(lost_loops)));
+  }
+
+  std::vector<HolderEntry> changes;
+  for (const auto& [loop_id, loop] : merged.loops) {
+    if (is_writer && state.loops[loop_id] != loop) changes.emplace_back(loop);
+  }
+  file_.append_entries(changes);
+  // Any rank may read the file next, for a declaration.
+  job.barrier().throw_if_failed();
+  const std::scoped_lock lock(mutex_);
+  summary_.lost_loops = list_lost_loops(merged);
+  summary_.mounts.clear();
+  for (const auto& [token, held] : state.held_directories) summary_.mounts.insert(held.mount);
+}
+
+void OutputHolders::record_running_directory(const OutputOptions& output, bool is_open) try {
+  if (has_records()) file_.append_entries({{RunningDirectory{get_absolute_path(output), is_open}}});
+} catch (const std::exception&) {
+  // The loop's outcome is agreed already. A directory that stays open can only cause a needless failure.
+  if (is_open) throw;
+}
+
+void OutputHolders::record_output(Communicator& communicator, const storage::SurveyResult& survey,
+                                  const OutputOptions& output) {
   const std::unique_ptr<storage::RankGroup> group = storage::make_rank_group(communicator);
-  const bool is_first = is_first_on_host(*group);
-  std::vector<std::uint64_t> own_tokens = log.get_directory_tokens();
-  if (is_first) own_tokens.push_back(get_host_token());
-  const std::vector<std::uint64_t> all_tokens = group->all_gather<std::uint64_t>(own_tokens);
-  const std::set<std::uint64_t> tokens(all_tokens.begin(), all_tokens.end());
-  for (std::uint64_t index = log.get_first_index(); index < log.get_end_index(); ++index) {
-    if (const auto first_rank = find_lost_directory(log.get_record(index).output_holders, tokens)) {
-      throw_lost_output(fmt::format("step loop {}", index + 1), *first_rank);
+  const Summary summary = get_summary();
+  LoopOutput loop{.loop_id = get_output_id(survey),
+                  .run_id = survey.run_start.run_id,
+                  .recovery_count = summary.recovery_count,
+                  .owner_rank = detail::get_loop_state(communicator).first_job_rank,
+                  .io_timeout_ns = output.io_timeout.count()};
+  std::vector<HolderEntry> entries;
+  for (LoopOutput lost : summary.lost_loops) {
+    if (is_recomputed_by(lost, loop, output) && !find_loop_index(get_result_log(communicator), lost.loop_id)) {
+      lost.recovery_count = loop.recovery_count;
+      lost.directories.clear();
+      entries.emplace_back(std::move(lost));
     }
   }
-  // The log lacks the loops that ended before all ranks restarted, and that the program has omitted since.
-  if (survey == nullptr || detail::get_loop_state(communicator).is_subgroup) return;
-  // If the running loop has ended before, the program may yet repeat the others too.
-  constexpr std::uint64_t kIsRepeated = UINT64_MAX;
-  std::uint64_t rank_end = 0;
-  if (is_first) {
-    for (const auto& [loop_id, holders] : load_holders()) {
-      if (loop_id == get_loop_id(*survey)) rank_end = kIsRepeated;
-      if (const auto first_rank = find_lost_directory(holders, tokens)) rank_end = std::max(rank_end, *first_rank + 1);
-    }
+  const auto [first_rank, end_rank] = survey.rank_ranges.front();
+  // A directory that all of several hosts use does not leave with one of them.
+  if (survey.is_shared && end_rank - first_rank == group->get_rank_count()) {
+    entries.emplace_back(std::move(loop));
+    if (is_file_writer(communicator) && has_records()) file_.append_entries(entries);
+    return;
   }
-  rank_end = group->reduce_max(rank_end);
-  if (rank_end != 0 && rank_end != kIsRepeated) throw_lost_output("an earlier step loop", rank_end - 1);
+  const std::string path = get_absolute_path(output);
+  const std::uint64_t holder_key = storage::hash_text(fmt::format("{} {}", first_rank, group->get_host_index()));
+  const bool is_holder = group->scan_last(holder_key) != holder_key;
+  const ProbeTask task = [path](const DirectoryProbe& probe) {
+    return std::vector<HolderEntry>{probe.read_directory(path)};
+  };
+  const std::vector<HolderEntry> found = run_probe_task(&communicator, output.io_timeout, is_holder ? task : nullptr);
+  HeldDirectory held = found.empty() ? HeldDirectory{.path = path} : std::get<HeldDirectory>(found.front());
+  if (group->get_rank() == first_rank) {
+    loop.directories.push_back({held.token != 0 ? held.token : storage::generate_unique_id(), first_rank, path});
+  }
+  loop.directories = gather_values(*group, loop.directories);
+  if (!is_holder) return;
+  held.token = std::ranges::find(loop.directories, first_rank, &OutputDirectory::first_rank)->token;
+  held.is_shared = survey.is_shared;
+  entries.insert(entries.end(), {loop, held, RunningDirectory{path, false}});
+  append_entries(entries, output.io_timeout);
 }
 
-}  // namespace rankscan::loop
+void OutputHolders::discard_lost_output(std::uint64_t output_id) {
+  const Summary summary = get_summary();
+  if (std::ranges::count(summary.lost_loops, output_id, &LoopOutput::loop_id) == 0) return;
+  file_.append_entries({{LoopOutput{.loop_id = output_id, .recovery_count = summary.recovery_count}}});
+}
+
+void OutputHolders::inspect_replayed_output(std::uint64_t output_id, const OutputOptions& output) {
+  std::vector<LoopOutput> loops = get_summary().lost_loops;
+  std::erase_if(loops, [&](const LoopOutput& loop) { return loop.loop_id != output_id; });
+  if (loops.empty()) return;
+  for (OutputDirectory& directory : loops.front().directories) directory.path = get_absolute_path(output);
+  append_entries(run_probe_task(nullptr, output.io_timeout, std::bind_front(&find_lost_directories, loops)),
+                 output.io_timeout);
+}
+
+// Collective.
+bool OutputHolders::is_any_mount_replaced(Communicator& job) const {
+  const Summary summary = get_summary();
+  const ProbeTask task = [mounts = summary.mounts](const DirectoryProbe& probe) {
+    std::vector<HolderEntry> entries;
+    for (const Mount& mount : mounts) {
+      if (probe.is_replaced(mount)) entries.emplace_back(DiskLoss{mount.path});
+    }
+    return entries;
+  };
+  const bool is_replaced = !run_probe_task(&job, summary.io_timeout, summary.mounts.empty() ? nullptr : task).empty();
+  return storage::make_rank_group(job)->reduce_max(is_replaced ? 1 : 0) != 0;
+}
+
+void OutputHolders::check_earlier_output(Communicator& communicator, std::uint64_t output_id) {
+  // A subgroup's hosts never change.
+  if (detail::get_loop_state(communicator).is_subgroup) return;
+  const ResultLog& log = get_result_log(communicator);
+  if (log.get_end_index() == 0) return;
+  if (get_summary().lost_loops.empty() && (output_id == 0 || !is_any_mount_replaced(communicator))) return;
+  merge_records(communicator);
+  // The program may yet repeat a loop that is not in the log.
+  std::map<std::uint64_t, OutputDirectory> directories;  // By the loop's index.
+  for (const LoopOutput& loop : get_summary().lost_loops) {
+    const std::optional<std::uint64_t> index = find_loop_index(log, loop.loop_id);
+    if (index && loop.loop_id != output_id) directories[*index] = *loop.find_lost_directory();
+  }
+  if (directories.empty()) return;
+  const auto& [index, directory] = *directories.begin();
+  throw Error(StatusCode::kUnavailable, describe_lost_output(fmt::format("step loop {}", index + 1), directory));
+}
+
+// Another host may still have a shared directory, and there is no further call to ask it.
+HolderState OutputHolders::record_disk_loss() {
+  HolderState state = file_.load_state();
+  HolderState required;
+  for (const auto& [loop_id, loop] : state.loops) {
+    for (const OutputDirectory& directory : loop.directories) {
+      const auto held = state.held_directories.find(directory.token);
+      if (held != state.held_directories.end() && !held->second.is_shared) required.held_directories.insert(*held);
+    }
+  }
+  for (const HolderEntry& entry :
+       run_probe_task(nullptr, get_max_io_timeout(state), std::bind_front(&verify_held_directories, required))) {
+    if (const auto* const revoked = std::get_if<RevokedDirectory>(&entry)) {
+      state.disk_loss = DiskLoss{required.held_directories.at(revoked->token).path};
+    }
+  }
+  if (state.disk_loss) file_.append_entries({{*state.disk_loss}});
+  return state;
+}
+
+void OutputHolders::check_disks() noexcept try {
+  if (get_summary().mounts.empty()) return;
+  const HolderState state = record_disk_loss();
+  // No agent reads this process's own entries.
+  if (const auto message = file_.is_shared() ? std::nullopt : find_lost_output(state, {})) {
+    print_diagnostic("error: " + *message);
+  }
+} catch (const std::exception& error) {
+  print_diagnostic(fmt::format("warning: cannot check the output of the finished step loops: {}", error.what()));
+}
+
+// Without a declaration the hosts' results decide. They are exact for a subgroup's loop too, which may have run again.
+bool OutputHolders::can_declare_completion() noexcept try {
+  if (!has_records()) return true;
+  const HolderState state = record_disk_loss();
+  return !state.disk_loss && list_lost_loops(state).empty();
+} catch (const std::exception&) {
+  return false;
+}
+
+}  // namespace loop
+
+std::shared_ptr<detail::OutputTracker> detail::make_output_tracker() {
+  const char* const path = std::getenv("RANKSCAN_HOLDER_FILE");
+  return std::make_shared<loop::OutputHolders>(path != nullptr ? path : "");
+}
+
+}  // namespace rankscan

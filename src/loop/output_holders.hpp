@@ -1,30 +1,68 @@
-// A loop audits only its own output, and the functions of an earlier loop are gone. So the job can only notice that a
-// host has left with the output of an earlier loop, and must then fail. See journal/loop-earlier-output.md.
+// A loop audits only its own output, and the functions of a finished loop are gone. So the job can only notice that a
+// host has left with the output of a finished loop, and must then fail. See journal/loop-finished-output.md.
+//
+// Each host keeps a HolderFile. In each new epoch of the job the hosts merge their lists of directories, and mark those
+// that none of them holds. A loop that runs again replaces its entry. A mark that remains fails the host's result.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
+#include <mutex>
+#include <set>
 #include <vector>
 
-#include "loop/result_log.hpp"
+#include "base/output_tracker.hpp"
 #include "loop/storage/directory_survey.hpp"
+#include "system/holder_file.hpp"
 
 namespace rankscan::loop {
 
-// Collective, once the output in each rank's directory is complete. The result is empty if all ranks share one.
-// Each launcher gets a copy.
-[[nodiscard]] std::vector<OutputHolder> record_output_holders(Communicator& communicator,
-                                                              const storage::SurveyResult& survey,
-                                                              const OutputOptions& output);
+// Equal whenever the program calls the loop again, while one of its directories remains.
+[[nodiscard]] std::uint64_t get_output_id(const storage::SurveyResult& survey);
 
-// For a restarted process that has got `record` from the log. Notes whether its directory is one of that loop's.
-void inspect_replayed_output(ResultLog& log, const LoopRecord& record, const OutputOptions& output);
+// One for a job's communicator and its subgroups, whose loops may run on several threads.
+class OutputHolders final : public detail::OutputTracker {
+ public:
+  explicit OutputHolders(std::string holder_file_path) : file_(std::move(holder_file_path)) {}
 
-// Collective, after the running loop has opened its directories. A host on which that loop's directory has disappeared
-// no longer counts for the directories of earlier loops.
-void revoke_lost_disks(Communicator& communicator, ResultLog& log, const storage::SurveyResult& survey);
+  [[nodiscard]] bool has_records() const override { return file_.has_entries(); }
+  void begin_epoch(Communicator& job, bool has_any_host_records) override;
+  void check_disks() noexcept override;
+  [[nodiscard]] bool can_declare_completion() noexcept override;
 
-// Collective. Throws Error on all ranks if no rank has access to some directory of an earlier loop. `survey` is
-// that of the running loop, or null if it has no output.
-void check_earlier_output(Communicator& communicator, const ResultLog& log, const storage::SurveyResult* survey);
+  // One rank of a local directory calls it when a loop has opened that directory, and when the loop ends.
+  void record_running_directory(const OutputOptions& output, bool is_open);
+  // Collective, once the output in each rank's directory is complete.
+  void record_output(Communicator& communicator, const storage::SurveyResult& survey, const OutputOptions& output);
+  // For a loop that stops. The job that resumes it recomputes what it has lost.
+  void discard_lost_output(std::uint64_t output_id);
+  // For a restarted process that has got a loop's result from the log. Its own path may have a lost directory.
+  void inspect_replayed_output(std::uint64_t output_id, const OutputOptions& output);
+  // Collective. Throws Error on all ranks if a loop in the communicator's log has a lost directory. `output_id` is
+  // that of the running loop, or 0 if it has no output.
+  void check_earlier_output(Communicator& communicator, std::uint64_t output_id);
+
+ private:
+  // What this process knows without reading the file.
+  struct Summary {
+    std::uint64_t recovery_count = 0;    // Of the job.
+    std::vector<LoopOutput> lost_loops;  // After the latest merge, and equal on all ranks.
+    std::set<Mount> mounts;              // Of the directories that this process has recorded as held.
+    std::chrono::nanoseconds io_timeout{};
+  };
+
+  [[nodiscard]] Summary get_summary() const;
+  void append_entries(std::span<const HolderEntry> entries, std::chrono::nanoseconds io_timeout);
+  [[nodiscard]] bool is_file_writer(Communicator& communicator) const;
+  [[nodiscard]] bool is_any_mount_replaced(Communicator& job) const;
+  HolderState record_disk_loss();
+  void merge_records(Communicator& job);
+
+  HolderFile file_;
+  mutable std::mutex mutex_;
+  Summary summary_;
+};
+
+[[nodiscard]] OutputHolders& get_output_holders(Communicator& communicator);
 
 }  // namespace rankscan::loop

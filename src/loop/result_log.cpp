@@ -15,8 +15,7 @@ constexpr std::size_t kLargeRecordCount = 4;
 
 std::size_t count_bytes(const LoopRecord& record) {
   return sizeof(record) + record.message.size() + record.failed_ranks.size() * sizeof(int) + record.carry.size() +
-         record.key.initial.size() + record.key.signatures.size() * sizeof(RankSignature) +
-         record.output_holders.size() * sizeof(OutputHolder);
+         record.key.initial.size() + record.key.signatures.size() * sizeof(RankSignature);
 }
 
 bool have_same_result(const LoopRecord& first, const LoopRecord& second) {
@@ -62,14 +61,6 @@ void ResultLog::add_received_records(std::vector<LoopRecord> records, LoopKey ru
   is_catching_up_ = true;
   running_key_ = std::move(running_key);
   for (LoopRecord& record : records) append_record(std::move(record));
-}
-
-void ResultLog::revoke_holder(std::uint64_t token, std::uint64_t recovery_count) {
-  for (LoopRecord& record : records_) {
-    for (OutputHolder& holder : record.output_holders) {
-      if (holder.token == token && record.recovery_count < recovery_count) holder.token = 0;
-    }
-  }
 }
 
 std::uint64_t ResultLog::allocate_directory_key(const std::filesystem::path& directory) {

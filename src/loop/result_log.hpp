@@ -18,14 +18,6 @@
 
 namespace rankscan::loop {
 
-// Evidence of access to one of a loop's output directories.
-struct OutputHolder {
-  std::uint64_t first_rank = 0;  // The lowest rank that used the directory.
-  std::uint64_t token = 0;       // Identifies a host that used the directory, or the directory's files. 0 if revoked.
-
-  static auto get_fields(auto& self) { return std::tie(self.first_rank, self.token); }
-};
-
 struct LoopRecord {
   LoopKey key{};
   std::uint64_t recovery_count = 0;  // Of the communicator, when the loop ended.
@@ -36,7 +28,7 @@ struct LoopRecord {
   std::vector<int> failed_ranks{};
   StepLoopSummary summary{};
   std::vector<std::byte> carry{};
-  std::vector<OutputHolder> output_holders{};  // Empty unless the loop has completed its output in several directories.
+  std::uint64_t output_id = 0;  // See get_output_id(). 0 unless the loop has returned, and has an output directory.
 
   Status get_status() const;
   void set_status(const Status& status);
@@ -44,7 +36,7 @@ struct LoopRecord {
   static auto get_fields(auto& self) {
     return std::tie(self.key, self.recovery_count, self.code, self.message, self.sequence, self.failed_ranks,
                     self.summary.step_count, self.summary.is_stopped, self.summary.digest, self.summary.statistics,
-                    self.carry, self.output_holders);
+                    self.carry, self.output_id);
   }
 };
 
@@ -79,12 +71,6 @@ class ResultLog {
 
   [[nodiscard]] const LoopRecord& get_record(std::uint64_t index) const { return records_.at(index - first_index_); }
 
-  // The tokens of earlier loops' directories that this restarted process has found.
-  void add_directory_token(std::uint64_t token) { directory_tokens_.push_back(token); }
-  [[nodiscard]] const std::vector<std::uint64_t>& get_directory_tokens() const noexcept { return directory_tokens_; }
-  void clear_directory_tokens() noexcept { directory_tokens_.clear(); }
-  // Invalidates `token` in the records of loops that ended before the recovery with `recovery_count`.
-  void revoke_holder(std::uint64_t token, std::uint64_t recovery_count);
   // Returns a number that is different for each path, and for each of this process's calls with that path.
   [[nodiscard]] std::uint64_t allocate_directory_key(const std::filesystem::path& directory);
 
@@ -107,7 +93,6 @@ class ResultLog {
   std::uint64_t failure_count_ = 0;
   std::size_t total_bytes_ = 0;
   std::size_t max_record_bytes_ = 0;
-  std::vector<std::uint64_t> directory_tokens_;
   std::map<std::uint64_t, std::uint64_t> directory_use_counts_;  // By the hash of the path.
   LoopKey running_key_;
   bool is_catching_up_ = false;  // The last record is a received one, and running_key_ belongs to get_end_index().

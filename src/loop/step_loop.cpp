@@ -5,6 +5,7 @@
 #include <array>
 #include <optional>
 #include <stdexcept>
+#include <utility>
 
 #include "base/assert.hpp"
 #include "base/loop_state.hpp"
@@ -67,10 +68,7 @@ class LoopRunner {
   Snapshot restore_state(std::uint64_t max_step);
   Snapshot run_steps(Snapshot start, std::uint64_t end_step);
   [[nodiscard]] VectorDescription describe_vectors() const;
-  // Null without an output directory.
-  [[nodiscard]] const storage::SurveyResult* find_survey() const {
-    return context_.store ? &context_.store->get_auditor().get_survey() : nullptr;
-  }
+  [[nodiscard]] const storage::SurveyResult& get_survey() const { return context_.store->get_auditor().get_survey(); }
   bool complete_output();
   bool repeat_steps(storage::StepRange steps);
   JobRequest agree_on_halt_request();
@@ -89,7 +87,8 @@ class LoopRunner {
   bool has_passed_entry_ = false;
   Snapshot result_;
   StepLoopSummary summary_;
-  std::vector<OutputHolder> output_holders_;
+  OutputHolders& output_holders_ = get_output_holders(context_.communicator);
+  std::uint64_t output_id_ = 0;
   std::optional<ScopedLoopSignal> disk_failure_signal_;
   std::uint64_t failed_repair_count_ = 0;
 };
@@ -105,21 +104,17 @@ void LoopRunner::run_attempt() {
     }
     replayed_record_ = enter_loop(communicator, configuration_, call_, key_, entry_recovery_count_);
     if (replayed_record_ != nullptr) {
-      inspect_replayed_output(get_result_log(communicator), *replayed_record_, context_.options.output);
+      output_holders_.inspect_replayed_output(replayed_record_->output_id, context_.options.output);
       return;
     }
     if (detail::get_loop_state(communicator).is_subgroup)
       check_subgroup_sequence(communicator, key_, call_, !context_.options.output.directory.empty());
     has_passed_entry_ = true;
     const bool is_complete = run_epoch();
-    output_holders_.clear();
     if (is_complete) {
       // This loop has saved its own output first, so a resume repeats none of its steps.
-      const storage::SurveyResult* const survey = find_survey();
-      check_earlier_output(communicator, get_result_log(communicator), survey);
-      if (survey != nullptr) {
-        output_holders_ = record_output_holders(communicator, *survey, context_.options.output);
-      }
+      output_holders_.check_earlier_output(communicator, output_id_);
+      if (context_.store) output_holders_.record_output(communicator, get_survey(), context_.options.output);
     }
     if (is_complete || agree_on_halt_request() == JobRequest::kStop) {
       deliver_result(!is_complete);
@@ -175,8 +170,9 @@ bool LoopRunner::run_and_save_steps() {
   }
   Snapshot start = restore_state(context_.store ? context_.store->open().begin : options.step_count);
   if (context_.store) {
-    revoke_lost_disks(context_.communicator, get_result_log(context_.communicator),
-                      context_.store->get_auditor().get_survey());
+    output_id_ = get_output_id(get_survey());
+    if (!get_survey().is_shared && std::cmp_equal(get_survey().rank_ranges.front().first, context_.communicator.rank()))
+      output_holders_.record_running_directory(options.output, true);
   }
   context_.progress.step_count = start.step;
   recovery_policy_.record_start(start.step);
@@ -208,7 +204,8 @@ JobRequest LoopRunner::agree_on_halt_request() {
   RANKSCAN_ASSERT(request != JobRequest::kNone);
   // The job that resumes may omit the earlier loops, and then knows nothing of their output.
   if (request == JobRequest::kStop) {
-    check_earlier_output(context_.communicator, get_result_log(context_.communicator), find_survey());
+    output_holders_.check_earlier_output(context_.communicator, output_id_);
+    output_holders_.discard_lost_output(output_id_);
   }
   // A program that never requests a stop has no reason to read is_stopped, and would take the carry for the final one.
   if (request == JobRequest::kStop && values[1] == 0) {
@@ -228,6 +225,11 @@ void LoopRunner::deliver_result(bool is_stopped) {
 }
 
 const LoopRecord& LoopRunner::record_outcome(const Status& status) {
+  // The program may now move or delete the directory. A loop that has completed its output has closed it already.
+  const OutputOptions& output = context_.options.output;
+  if (!output.directory.empty() && (replayed_record_ != nullptr || !status.ok() || summary_.is_stopped)) {
+    output_holders_.record_running_directory(output, false);
+  }
   if (replayed_record_ != nullptr) {
     return *replayed_record_;
   }
@@ -237,7 +239,7 @@ const LoopRecord& LoopRunner::record_outcome(const Status& status) {
   if (status.ok()) {
     record.summary = summary_;
     record.carry = std::move(result_.carry);
-    record.output_holders = std::move(output_holders_);
+    record.output_id = output_id_;
   } else {
     record.set_status(recovery_policy_.explain_failure(status));
   }

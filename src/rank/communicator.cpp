@@ -28,6 +28,15 @@ plan::CallShape make_batch_shape(const protocol::SharedRegion& region, const Bat
                                    region.get_settings().lane_entry_scale);
 }
 
+// A transient failure is like a fault just after the epoch began: the program's next call returns it.
+Status begin_job_epoch(Communicator& job, runtime::CommunicatorState& state) try {
+  state.get_loop_state().output_tracker->begin_epoch(job,
+                                                     state.get_epoch().get_region().get_settings().has_output_records);
+  return {};
+} catch (const Error& error) {
+  return error.status().is_transient() ? Status() : error.status();
+}
+
 }  // namespace
 
 Communicator::Communicator(std::shared_ptr<runtime::CommunicatorState> state) noexcept : state_(std::move(state)) {}
@@ -37,8 +46,10 @@ detail::LoopState& detail::get_loop_state(Communicator& communicator) noexcept {
 }
 
 Communicator Communicator::connect(const ConnectOptions& options) {
-  return Communicator(std::make_shared<runtime::CommunicatorState>(runtime::Session::connect(options),
-                                                                   runtime::CommunicatorSpec{}, options));
+  Communicator job(std::make_shared<runtime::CommunicatorState>(
+      runtime::Session::connect(options), runtime::CommunicatorSpec{}, options, detail::make_output_tracker()));
+  begin_job_epoch(job, *job.state_).throw_if_failed();
+  return job;
 }
 
 [[gnu::hot]] int Communicator::rank() const noexcept { return state_->get_rank(); }
@@ -83,7 +94,10 @@ std::string Communicator::get_algorithm_name() const {
 
 void Communicator::declare_job_complete() noexcept { state_->declare_job_complete(); }
 
-Status Communicator::recover() { return state_->recover(); }
+Status Communicator::recover() {
+  const Status status = state_->recover();
+  return status.ok() && !state_->get_loop_state().is_subgroup ? begin_job_epoch(*this, *state_) : status;
+}
 
 [[gnu::hot]] Status Communicator::run(const Call& call) {
   protocol::PendingCall& pending = state_->start(call);

@@ -13,25 +13,31 @@
 
 namespace rankscan::runtime {
 
-CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options)
+CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options,
+                                     std::shared_ptr<detail::OutputTracker> output_tracker)
     : session_(std::move(session)), spec_(std::move(spec)), options_(std::move(options)) {
   trace_ = job::TraceWriter::open(session_->get_job_rank(), spec_.id);
+  loop_state_.output_tracker = std::move(output_tracker);
   attach();
   rank_ = epoch_->get_rank();
   rank_count_ = epoch_->get_region().get_topology().get_rank_count();
   loop_state_.is_subgroup = spec_.id != 0;
+  if (loop_state_.is_subgroup) loop_state_.first_job_rank = spec_.job_ranks.front();
   loop_state_.first_recovery_count = epoch_->get_region().get_settings().recovery_count;
   loop_state_.subgroup_loops->is_restarted = loop_state_.first_recovery_count > 0;
 }
 
 CommunicatorState::~CommunicatorState() {
   loop_state_.reporter->set_shared_counts(nullptr);  // A blocked I/O thread may outlive the shared memory.
+  if (!loop_state_.is_subgroup) loop_state_.output_tracker->check_disks();
   session_->close(spec_.id);
 }
 
 void CommunicatorState::attach() {
   // Without the members, a recovery cannot create a subgroup again that the agent has disposed of.
-  Attachment attachment = session_->attach(epoch_ ? CommunicatorSpec{.id = spec_.id} : spec_);
+  CommunicatorSpec spec = epoch_ ? CommunicatorSpec{.id = spec_.id} : spec_;
+  spec.has_output_records = spec_.id == 0 && loop_state_.output_tracker->has_records();
+  Attachment attachment = session_->attach(spec);
   try {
     auto epoch =
         std::make_unique<RankEpoch>(std::move(attachment), *session_, spec_.id, options_, statistics_, trace_.get());
@@ -173,7 +179,7 @@ std::shared_ptr<CommunicatorState> CommunicatorState::create_child(std::span<con
   const std::array<std::uint64_t, 2> origin = {spec_.id, tag};
   CommunicatorSpec spec{.id = XXH3_64bits(origin.data(), sizeof origin) | 1U};  // 0 is the job's communicator.
   for (const int member : members) spec.job_ranks.push_back(spec_.job_ranks.empty() ? member : spec_.job_ranks[member]);
-  auto child = std::make_shared<CommunicatorState>(session_, std::move(spec), options_);
+  auto child = std::make_shared<CommunicatorState>(session_, std::move(spec), options_, loop_state_.output_tracker);
   child->loop_state_.subgroup_loops = loop_state_.subgroup_loops;
   return child;
 }

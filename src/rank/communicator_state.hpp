@@ -15,7 +15,8 @@ namespace rankscan::runtime {
 class CommunicatorState {
  public:
   // Blocks until all members have attached. Throws Error.
-  CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options);
+  CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options,
+                    std::shared_ptr<detail::OutputTracker> output_tracker);
   CommunicatorState(const CommunicatorState&) = delete;
   CommunicatorState& operator=(const CommunicatorState&) = delete;
   ~CommunicatorState();
@@ -45,7 +46,9 @@ class CommunicatorState {
   void end_group();
 
   Status recover();
-  void declare_job_complete() noexcept { session_->declare_job_complete(); }
+  void declare_job_complete() noexcept {
+    if (loop_state_.output_tracker->can_declare_completion()) session_->declare_job_complete();
+  }
 
   // Attaches to a new communicator of `members`, which are ranks of this one. It reads no mutable state.
   [[nodiscard]] std::shared_ptr<CommunicatorState> create_child(std::span<const int> members, std::uint64_t tag) const;

@@ -5,10 +5,16 @@
 #include <cstdint>
 #include <functional>
 #include <span>
+#include <string_view>
 
 namespace rankscan::storage {
 
 [[nodiscard]] std::uint64_t compute_checksum(std::span<const std::byte> bytes, std::uint64_t seed = 0) noexcept;
+
+// Never 0.
+[[nodiscard]] inline std::uint64_t hash_text(std::string_view text) noexcept {
+  return compute_checksum(std::as_bytes(std::span(text))) | 1U;
+}
 
 // Defined on x86-64 only. compute_checksum selects it.
 [[nodiscard]] std::uint64_t compute_checksum_avx2(const std::byte* bytes, std::size_t byte_count,

@@ -89,9 +89,6 @@ SurveyResult DirectorySurvey::open_directories() {
   const bool is_new_run = run_start_.run_id == 0 && std::ranges::none_of(findings.reports, &LeaderReport::has_run);
   std::vector<LeaderReport>& reports = findings.reports;
   if (std::ranges::count(reports, 0U, &LeaderReport::directory_key) > 0) {
-    was_directory_missing_ |= !is_new_run && std::ranges::any_of(reports, [&](const LeaderReport& report) {
-      return report.rank == io_.group.get_rank() && report.directory_key == 0;
-    });
     // A concurrent job may create a manifest first. Both jobs take the run's start from the first directory, so that
     // they do not give different ones to the others.
     if (is_resumed_ && !findings.run_start && reports.size() > 1) {
@@ -112,7 +109,6 @@ SurveyResult DirectorySurvey::open_directories() {
   SurveyResult result = summarize_reports(reports);
   result.run_start = run_start_;
   result.is_new_run = is_new_run;
-  result.was_directory_missing = was_directory_missing_;
   const std::vector<std::uint64_t> generations = io_.group.all_gather<std::uint64_t>(findings.own_generations);
   const std::set<std::uint64_t> distinct_generations(generations.begin(), generations.end());
   result.generations = {{distinct_generations.begin(), distinct_generations.end()},

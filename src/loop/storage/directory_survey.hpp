@@ -21,8 +21,7 @@ struct Launch {
 struct SurveyResult {
   RunStart run_start;
   PartGenerations generations;
-  bool is_new_run = false;             // No directory held a run, and this process knows of none.
-  bool was_directory_missing = false;  // This rank has had to create its directory for a run that had begun.
+  bool is_new_run = false;  // No directory held a run, and this process knows of none.
 
   // Maxima over all directories of the job.
   std::uint64_t checkpoint_step = 0;  // Including snapshots.
@@ -77,7 +76,6 @@ class DirectorySurvey {
   bool is_resumed_;
   bool may_have_created_directory_;
   bool has_opened_directory_ = false;
-  bool was_directory_missing_ = false;
   std::set<std::uint64_t> known_creator_ids_;  // Of the directories that this process has seen the job accept.
   RunStart run_start_;                         // Zero until the job is committed to a run.
 };

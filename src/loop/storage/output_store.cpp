@@ -26,6 +26,10 @@ Launch read_launch(const Communicator& communicator, std::uint64_t directory_key
 
 }  // namespace
 
+std::chrono::nanoseconds get_max_blocking_time(std::chrono::nanoseconds timeout) {
+  return std::min(timeout / kBlockingTimeDivisor, kMaxBlockingTime);
+}
+
 std::optional<std::uint64_t> read_launch_id() {
   const char* const id = std::getenv("RANKSCAN_LAUNCH_ID");
   return id != nullptr ? std::optional<std::uint64_t>(std::strtoull(id, nullptr, 16)) : std::nullopt;
@@ -35,7 +39,7 @@ OutputStore::OutputStore(Communicator& communicator, const OutputOptions& option
                          bool can_log_states, std::uint64_t directory_key)
     : OutputStore({.group = make_rank_group(communicator),
                    .launch = read_launch(communicator, directory_key),
-                   .max_blocking_time = std::min(communicator.get_timeout() / kBlockingTimeDivisor, kMaxBlockingTime),
+                   .max_blocking_time = get_max_blocking_time(communicator.get_timeout()),
                    .can_log_states = can_log_states,
                    .reporter = detail::get_loop_state(communicator).reporter},
                   options, step_count) {}

@@ -38,6 +38,9 @@
 
 namespace rankscan::storage {
 
+// How long a rank may wait for its disk between two calls with `timeout`.
+[[nodiscard]] std::chrono::nanoseconds get_max_blocking_time(std::chrono::nanoseconds timeout);
+
 // Of the launcher that has started this process, if it has an id.
 [[nodiscard]] std::optional<std::uint64_t> read_launch_id();
 

@@ -61,6 +61,7 @@ struct HostCondition {
   bool has_timed_out = false;     // A call timed out in that epoch.
   std::optional<std::vector<UnreachablePeer>> unreachable_peers;  // Absent until a directed probe is complete.
   bool has_failed_disk = false;
+  bool has_output_records = false;  // See EpochSettings.
   SpeedReport speed;
 
   [[nodiscard]] bool is_terminating() const { return is_draining || is_stop_requested; }
@@ -68,7 +69,8 @@ struct HostCondition {
   bool operator==(const HostCondition&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running,
-                    self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.speed);
+                    self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.has_output_records,
+                    self.speed);
   }
 };
 

@@ -78,7 +78,10 @@ PolicyDecision PlacementPolicy::make_decision(Nanoseconds now, const HostSurvey&
     }
   }
   RANKSCAN_ASSERT(!decision.placement || (has_quorum && !survey.is_terminated));
-  if (!is_epoch_deferred && !decision.placement && survey.silent_hosts.empty()) decision.epoch_state = state_;
+  if (!is_epoch_deferred && !decision.placement && survey.silent_hosts.empty()) {
+    decision.epoch_state.emplace(state_).has_output_records = std::ranges::any_of(
+        survey.hosts, [](const HostResponse* host) { return host->state.condition.has_output_records; });
+  }
   return decision;
 }
 

@@ -1,0 +1,30 @@
+// How a rank's communicators report the job's epochs and its end to loop::OutputHolders.
+#pragma once
+
+#include <memory>
+
+namespace rankscan {
+
+class Communicator;
+
+namespace detail {
+
+class OutputTracker {
+ public:
+  virtual ~OutputTracker() = default;
+
+  // True if this host knows of a finished loop whose output can be lost with a host.
+  [[nodiscard]] virtual bool has_records() const = 0;
+  // Collective on the job's communicator if `has_any_host_records`. Throws Error.
+  virtual void begin_epoch(Communicator& job, bool has_any_host_records) = 0;
+  // Before this rank closes the job's communicator. It records a loss for the agent.
+  virtual void check_disks() noexcept = 0;
+  // The same before a declaration. Returns false if the job's output may be incomplete.
+  [[nodiscard]] virtual bool can_declare_completion() noexcept = 0;
+};
+
+// The loop layer defines it.
+std::shared_ptr<OutputTracker> make_output_tracker();
+
+}  // namespace detail
+}  // namespace rankscan
