@@ -1,6 +1,7 @@
-// A host leaves during the second loop of a program, and another host takes over its rank.
+// A host leaves, or loses its disk, after a loop of the program has returned.
 #include <fmt/core.h>
 #include <gtest/gtest-spi.h>
+#include <sys/mount.h>
 #include <unistd.h>
 
 #include "loop/deposit_loop.hpp"
@@ -25,11 +26,34 @@ class EarlierOutput : public DepositLoopTest {
     print_record(fmt::format("{}: {}", get_code_name(status.code()), status.message()));
   }
 
+  // Like run_on_ranks, but the job may fail. See expect_job_success and expect_job_failure.
+  Records run_job(const std::string& launch, const std::function<void(Communicator&)>& body,
+                  std::vector<std::string> wrapper = {}) {
+    wrapper.insert(wrapper.end(), {"sh", "-c", R"("$@" 2>"$0/errors"; printf $? >"$0/exit_status")", directory});
+    const auto connect_and_run = [&] {
+      Communicator job = Communicator::connect();
+      body(job);
+    };
+    return run_processes(launch, connect_and_run, wrapper);
+  }
+
+  void expect_job_success() const {
+    if (is_rank_process()) return;
+    EXPECT_EQ(read_file(directory / "exit_status"), "0") << read_file(directory / "errors");
+  }
+
+  void expect_job_failure() const {
+    if (is_rank_process()) return;
+    EXPECT_THAT(read_file(directory / "exit_status") + " " + read_file(directory / "errors"),
+                testing::AllOf(testing::StartsWith("1 "),
+                               testing::HasSubstr("the job failed: the output of a finished step loop is incomplete")));
+  }
+
   // `get_disk` names the calling process's disk. Returns each rank's status of the second loop.
   Records run_two_days(const std::function<std::string(const Communicator&)>& get_disk, int host_count = 3) {
     const std::string launch = fmt::format("-n {} --virtual-nodes {} --takeover-after 0 --max-restarts 3 --timeout 3s",
                                            kRankCount, host_count);
-    return run_on_ranks(launch, [&](Communicator& communicator) {
+    return run_job(launch, [&](Communicator& communicator) {
       make_loop(1, get_disk(communicator)).run_and_check(communicator);
       DepositLoop second = make_loop(2, get_disk(communicator));
       second.on_apply = [&](std::uint64_t step) {
@@ -40,7 +64,9 @@ class EarlierOutput : public DepositLoopTest {
     });
   }
 
-  static void expect_status(const Records& records, const std::string& prefix) {
+  // The job must fail if the loop has, although the ranks exit with 0.
+  void expect_status(const Records& records, const std::string& prefix) const {
+    prefix == "ok" ? expect_job_success() : expect_job_failure();
     if (is_rank_process()) return;
     ASSERT_NO_FATAL_FAILURE(expect_equal_records(records, kRankCount));
     EXPECT_THAT(records.begin()->second, testing::ElementsAre(testing::StartsWith(prefix)));
@@ -63,7 +89,7 @@ TEST_F(EarlierOutput, OnALostLocalDiskFailsTheJobAndAResumeRecomputesIt) {
 }
 
 TEST_F(EarlierOutput, OnALostLocalDiskFailsAJobThatStopsInTheNextLoop) {
-  const Records records = run_on_ranks(
+  const Records records = run_job(
       "-n 3 --virtual-nodes 3 --takeover-after 0 --max-restarts 3 --timeout 3s", [&](Communicator& communicator) {
         make_loop(1, get_local_disk(communicator)).run_and_check(communicator);
         DepositLoop second = make_loop(2, get_local_disk(communicator));
@@ -91,7 +117,7 @@ TEST_F(EarlierOutput, InADirectoryThatMovesWithItsRankSurvivesTheHost) {
 
 TEST_F(EarlierOutput, OnADiskThatItsHostOutlivesFailsTheJob) {
   const Records records =
-      run_on_ranks("-n 3 --virtual-nodes 3 --max-restarts 3 --timeout 30s", [&](Communicator& communicator) {
+      run_job("-n 3 --virtual-nodes 3 --max-restarts 3 --timeout 30s", [&](Communicator& communicator) {
         make_loop(1, get_local_disk(communicator)).run_and_check(communicator);
         DepositLoop second = make_loop(2, get_local_disk(communicator));
         second.on_apply = [&](std::uint64_t step) {
@@ -106,7 +132,7 @@ TEST_F(EarlierOutput, OnADiskThatItsHostOutlivesFailsTheJob) {
 
 TEST_F(EarlierOutput, ThatTheProgramHasArchivedSurvivesARestart) {
   const Records records =
-      run_on_ranks("-n 3 --virtual-nodes 3 --max-restarts 3 --timeout 30s", [&](Communicator& communicator) {
+      run_job("-n 3 --virtual-nodes 3 --max-restarts 3 --timeout 30s", [&](Communicator& communicator) {
         const std::string disk = get_local_disk(communicator);
         make_loop(1, disk).run_and_check(communicator);
         if (claim_event("archive" + disk))
@@ -120,34 +146,38 @@ TEST_F(EarlierOutput, ThatTheProgramHasArchivedSurvivesARestart) {
 
 class OmittedOutput : public EarlierOutput {
  protected:
+  // It makes no call, which the first rank that dies would fail.
+  void wait_for_all_ranks(const Communicator& job) const {
+    std::ignore = claim_event(fmt::format("second{}", job.rank()));
+    for (const char* name : {"second0", "second1", "second2"}) {
+      EXPECT_TRUE(wait_until([&] { return exists(directory / name); }));
+    }
+  }
+
   // In the last loop all ranks die, so none has the records of the two before it. Rank 2 dies with `signal`.
   Records restart_all_ranks(int signal, bool omits_earlier_loops, bool has_output = true) {
-    return run_on_ranks("-n 3 --virtual-nodes 3 --takeover-after 3s --max-restarts 9 --timeout 3s",
-                        [&](Communicator& job) {
-                          const bool is_first_process = claim_event(fmt::format("start{}", job.rank()));
-                          if (is_first_process || !omits_earlier_loops) {
-                            for (const std::uint64_t day : {3, 1})
-                              make_loop(day, get_local_disk(job)).run_and_check(job);
-                          }
-                          DepositLoop second = make_loop(2, get_local_disk(job));
-                          if (!has_output) second.options.output.directory.clear();
-                          second.options.on_start = [&](std::uint64_t /*first_step*/) {
-                            if (!is_first_process) return;
-                            std::ignore = claim_event(fmt::format("second{}", job.rank()));
-                            for (const char* name : {"second0", "second1", "second2"}) {
-                              EXPECT_TRUE(wait_until([&] { return exists(directory / name); }));
-                            }
-                            // The launcher gives each virtual node its own process group.
-                            if (job.rank() == 2 && signal == SIGSTOP) ::kill(-::getpgrp(), SIGSTOP);
-                            std::raise(SIGKILL);
-                          };
-                          print_status(second, job);
-                        });
+    return run_job("-n 3 --virtual-nodes 3 --takeover-after 3s --max-restarts 9 --timeout 3s", [&](Communicator& job) {
+      const bool is_first_process = claim_event(fmt::format("start{}", job.rank()));
+      if (is_first_process || !omits_earlier_loops) {
+        for (const std::uint64_t day : {3, 1}) make_loop(day, get_local_disk(job)).run_and_check(job);
+      }
+      DepositLoop second = make_loop(2, get_local_disk(job));
+      if (!has_output) second.options.output.directory.clear();
+      second.options.on_start = [&](std::uint64_t /*first_step*/) {
+        if (!is_first_process) return;
+        wait_for_all_ranks(job);
+        // The launcher gives each virtual node its own process group.
+        if (job.rank() == 2 && signal == SIGSTOP) ::kill(-::getpgrp(), SIGSTOP);
+        std::raise(SIGKILL);
+      };
+      print_status(second, job);
+    });
   }
 };
 
 TEST_F(OmittedOutput, OnALostHostFailsTheJobAlthoughAllRanksHaveRestarted) {
-  expect_status(restart_all_ranks(SIGSTOP, true), "unavailable: the output of an earlier step loop is incomplete");
+  expect_equal_records(restart_all_ranks(SIGSTOP, true), kRankCount);
+  expect_job_failure();
 }
 
 TEST_F(OmittedOutput, OnTheRemainingHostsSurvivesARestartOfAllRanks) {
@@ -158,44 +188,77 @@ TEST_F(OmittedOutput, IsRecomputedIfTheRestartedRanksCallItsLoops) {
   expect_status(restart_all_ranks(SIGSTOP, false), "ok");
 }
 
-using KnownIssueOmittedOutput = OmittedOutput;
-
-TEST_F(KnownIssueOmittedOutput, OnALostHostFailsALaterLoopWithoutOutput) {
-  const Records records = restart_all_ranks(SIGSTOP, true, false);
-  ASSERT_NO_FATAL_FAILURE(expect_equal_records(records, kRankCount));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(records.at(0).at(0), "ok: "), "ok");
+TEST_F(OmittedOutput, OnALostHostFailsAJobWhoseNextLoopHasNoOutput) {
+  expect_equal_records(restart_all_ranks(SIGSTOP, true, false), kRankCount);
+  expect_job_failure();
 }
 
-using KnownIssueEarlierOutput = EarlierOutput;
+class ReplacedDisk : public EarlierOutput {
+ protected:
+  void SetUp() override {
+    EarlierOutput::SetUp();
+    setup_ = fmt::format("mkdir -p {0} && mount -t tmpfs tmpfs {0}", (directory / "2").string());
+    if (!is_rank_process() && !can_isolate(setup_)) GTEST_SKIP() << "cannot mount a tmpfs in a user namespace";
+  }
 
-// The loop cannot tell this from a program that has archived its output.
-TEST_F(KnownIssueEarlierOutput, OnADiskThatIsReplacedBetweenTwoLoopsFailsTheJob) {
-  const Records records = run_on_ranks("-n 3 --virtual-nodes 3 --timeout 30s", [&](Communicator& job) {
-    make_loop(1, get_local_disk(job)).run_and_check(job);
-    if (job.rank() == 2) std::filesystem::rename(directory / get_local_disk(job), directory / "unmounted");
+  // Host 2 has a file system of its own.
+  Records run_after_first_loop(const std::function<void(Communicator&)>& body) {
+    const auto run_program = [&](Communicator& job) {
+      make_loop(1, get_local_disk(job)).run_and_check(job);
+      body(job);
+    };
+    return run_job("-n 3 --virtual-nodes 3 --timeout 30s", run_program, make_isolated_command(setup_, {}));
+  }
+
+  void replace_disk(const Communicator& job) const {
+    if (job.rank() != 2) return;
+    ASSERT_EQ(::umount2((directory / "2").c_str(), MNT_DETACH), 0);
+    ASSERT_EQ(::mount("tmpfs", (directory / "2").c_str(), "tmpfs", 0, nullptr), 0);
+  }
+
+ private:
+  std::string setup_;
+};
+
+TEST_F(ReplacedDisk, BetweenTwoLoopsFailsTheJob) {
+  const Records records = run_after_first_loop([&](Communicator& job) {
+    replace_disk(job);
     print_status(make_loop(2, get_local_disk(job)), job);
   });
-  ASSERT_NO_FATAL_FAILURE(expect_equal_records(records, kRankCount));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(records.at(0).at(0), "ok: "), "ok");
+  expect_status(records, "unavailable: the output of step loop 1 is incomplete");
 }
 
-using KnownIssueLastLoop = EarlierOutput;
+class LastLoop : public EarlierOutput {
+ protected:
+  static constexpr const char* kLaunch = "-n 3 --virtual-nodes 3 --takeover-after 0 --max-restarts 3 --timeout 3s";
 
-// The moved rank omits the finished loop, and no later loop checks its output.
-TEST_F(KnownIssueLastLoop, TheLossOfItsLocalOutputDuringLaterCallsFailsTheJob) {
-  const Records records =
-      run_on_ranks("-n 3 --virtual-nodes 3 --takeover-after 0 --max-restarts 3 --timeout 3s", [&](Communicator& job) {
-        if (!exists(directory / "stop")) make_loop(1, get_local_disk(job)).run_and_check(job);
-        const Status status = run_with_recovery(job, [&] {
-          job.barrier().throw_if_failed();
-          if (job.rank() == 2 && claim_event("stop")) ::kill(-::getpgrp(), SIGSTOP);
-          job.barrier().throw_if_failed();
-        });
-        EXPECT_GT(job.get_recovery_count(), 0U);
-        print_record(std::string(get_code_name(status.code())));
-      });
-  ASSERT_NO_FATAL_FAILURE(expect_equal_records(records, kRankCount));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(records.at(0).at(0), "ok"), "ok");
+  [[nodiscard]] bool has_host_left() const { return exists(directory / "stop"); }
+
+  Status lose_last_host(Communicator& job) const {
+    if (Status status = job.barrier(); !status.ok()) return status;
+    if (job.rank() == 2 && claim_event("stop")) ::kill(-::getpgrp(), SIGSTOP);
+    return job.barrier();
+  }
+
+  void lose_last_host_and_recover(Communicator& job) const {
+    EXPECT_TRUE(run_with_recovery(job, [&] { lose_last_host(job).throw_if_failed(); }).ok());
+    EXPECT_GT(job.get_recovery_count(), 0U);
+  }
+
+  // The ranks from `first_rank` on form the subgroup.
+  void run_subgroup_loop(Communicator& job, int first_rank, const std::string& disk) const {
+    Communicator group = *job.split(job.rank() >= first_rank ? 1 : 0);
+    if (job.rank() >= first_rank) make_loop(1, disk).run_and_check(group);
+  }
+};
+
+// The moved rank omits the finished loop.
+TEST_F(LastLoop, TheLossOfItsLocalOutputDuringLaterCallsFailsTheJob) {
+  run_job(kLaunch, [&](Communicator& job) {
+    if (!has_host_left()) make_loop(1, get_local_disk(job)).run_and_check(job);
+    lose_last_host_and_recover(job);
+  });
+  expect_job_failure();
 }
 
 }  // namespace

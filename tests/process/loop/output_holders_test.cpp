@@ -1,5 +1,3 @@
-#include "loop/output_holders.hpp"
-
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
@@ -8,6 +6,7 @@
 #include <future>
 
 #include "harness/subprocess.hpp"
+#include "loop/directory_probe.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -17,16 +16,15 @@ TEST(OutputHolders, AnEarlierLoopsDirectoryThatBlocksIsAbandonedAfterTheIoTimeou
   const test::TemporaryDirectory directory;
   const std::filesystem::path manifest_path = directory.get_path() / "manifest.json";
   ASSERT_EQ(::mkfifo(manifest_path.c_str(), 0600), 0);
-  ResultLog log(0);
-  LoopRecord record;
-  record.output_holders.push_back({0, 1});
-  const OutputOptions output{.directory = directory.get_path(), .io_timeout = std::chrono::milliseconds(50)};
-  auto inspection = std::async(std::launch::async, [&] { inspect_replayed_output(log, record, output); });
+  const ProbeTask task = [path = directory.get_path()](const DirectoryProbe& probe) {
+    return std::vector<HolderEntry>{probe.read_directory(path)};
+  };
+  auto inspection =
+      std::async(std::launch::async, [&] { return run_probe_task(nullptr, std::chrono::milliseconds(50), task); });
   EXPECT_EQ(inspection.wait_for(std::chrono::seconds(20)), std::future_status::ready);
   const int descriptor = ::open(manifest_path.c_str(), O_RDWR | O_CLOEXEC);
-  inspection.get();
+  EXPECT_TRUE(inspection.get().empty());
   ::close(descriptor);
-  EXPECT_TRUE(log.get_directory_tokens().empty());
 }
 
 }  // namespace
