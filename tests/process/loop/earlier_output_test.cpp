@@ -261,5 +261,151 @@ TEST_F(LastLoop, TheLossOfItsLocalOutputDuringLaterCallsFailsTheJob) {
   expect_job_failure();
 }
 
+TEST_F(LastLoop, TheLossFailsAProgramThatRecoversByItselfAndDeclaresTheJobComplete) {
+  run_job(kLaunch, [&](Communicator& job) {
+    if (!has_host_left()) make_loop(1, get_local_disk(job)).run_and_check(job);
+    while (!lose_last_host(job).ok()) job.recover().throw_if_failed();
+    job.declare_job_complete();
+  });
+  expect_job_failure();
+}
+
+// The job that resumes could omit the loop.
+TEST_F(LastLoop, TheLossFailsAJobThatIsStopped) {
+  run_job(kLaunch, [&](Communicator& job) {
+    if (!has_host_left()) make_loop(1, get_local_disk(job)).run_and_check(job);
+    lose_last_host_and_recover(job);
+    // The path is /proc/LAUNCHER/fd/N.
+    const std::filesystem::path holder_file = std::getenv("RANKSCAN_HOLDER_FILE");
+    if (job.rank() == 0) ::kill(std::stoi(holder_file.parent_path().parent_path().filename()), SIGTERM);
+    ::pause();
+  });
+  expect_job_failure();
+}
+
+TEST_F(LastLoop, ASharedDirectoryThatOneHostHasUsedSurvivesThatHost) {
+  run_job(kLaunch, [&](Communicator& job) {
+    if (!has_host_left()) {
+      run_subgroup_loop(job, 2, "shared");
+      job.barrier().throw_if_failed();
+      job.recover().throw_if_failed();  // The other hosts learn of the loop.
+    }
+    lose_last_host_and_recover(job);
+  });
+  expect_job_success();
+}
+
+TEST_F(LastLoop, OnASubgroupFailsTheJobIfOneOfItsHostsLeaves) {
+  run_job(kLaunch, [&](Communicator& job) {
+    if (!has_host_left()) run_subgroup_loop(job, 1, get_local_disk(job));
+    lose_last_host_and_recover(job);
+  });
+  expect_job_failure();
+}
+
+TEST_F(LastLoop, OnASubgroupThatRunsItAgainRecomputesItsOutput) {
+  run_job(kLaunch, [&](Communicator& job) {
+    const Status status = run_with_recovery(job, [&] {
+      run_subgroup_loop(job, 1, get_local_disk(job));
+      lose_last_host(job).throw_if_failed();
+    });
+    EXPECT_TRUE(status.ok());
+    job.declare_job_complete();
+  });
+  expect_job_success();
+}
+
+using KnownIssueLastLoop = LastLoop;
+
+// No other host has learned of the loop.
+TEST_F(KnownIssueLastLoop, OnASubgroupOfOneHostFailsTheJobIfThatHostLeaves) {
+  run_job(kLaunch, [&](Communicator& job) {
+    if (!has_host_left()) run_subgroup_loop(job, 2, get_local_disk(job));
+    lose_last_host_and_recover(job);
+  });
+  EXPECT_NONFATAL_FAILURE(expect_job_failure(), "Actual: \"0 ");
+}
+
+TEST_F(ReplacedDisk, AfterTheLastLoopFailsTheJob) {
+  run_after_first_loop([&](Communicator& job) { replace_disk(job); });
+  expect_job_failure();
+}
+
+TEST_F(ReplacedDisk, FailsItsLauncherAlthoughAnotherHostHasDeclaredTheJobComplete) {
+  run_after_first_loop([&](Communicator& job) {
+    replace_disk(job);
+    job.barrier().throw_if_failed();
+    if (job.rank() == 0) job.declare_job_complete();
+  });
+  expect_job_failure();
+}
+
+TEST_F(ReplacedDisk, DiffersFromAProgramThatDeletesAllItsOutput) {
+  const Records records = run_after_first_loop([&](Communicator& job) {
+    const std::string disk = get_local_disk(job);
+    std::filesystem::remove_all(directory / disk / "1");
+    print_status(make_loop(2, disk + "/scratch"), job);
+    std::filesystem::remove_all(directory / disk / "scratch");
+  });
+  expect_status(records, "ok");
+}
+
+TEST_F(OmittedOutput, OnADiskThatItsHostOutlivesFailsTheJob) {
+  run_job("-n 3 --virtual-nodes 3 --max-restarts 9 --timeout 30s", [&](Communicator& job) {
+    const bool is_first_process = claim_event(fmt::format("start{}", job.rank()));
+    if (is_first_process) make_loop(1, get_local_disk(job)).run_and_check(job);
+    DepositLoop second = make_loop(2, get_local_disk(job));
+    second.options.on_start = [&](std::uint64_t /*first_step*/) {
+      if (!is_first_process) return;
+      wait_for_all_ranks(job);
+      if (job.rank() == 2) std::filesystem::rename(directory / get_local_disk(job), directory / "unmounted");
+      std::raise(SIGKILL);
+    };
+    second.run_and_check(job);
+  });
+  expect_job_failure();
+}
+
+TEST_F(OmittedOutput, OnALostHostFailsAJobThatRepeatsOnlyALaterLoop) {
+  run_job("-n 3 --virtual-nodes 3 --takeover-after 3s --max-restarts 9 --timeout 3s", [&](Communicator& job) {
+    const bool is_first_process = claim_event(fmt::format("start{}", job.rank()));
+    if (is_first_process) make_loop(1, get_local_disk(job)).run_and_check(job);
+    make_loop(2, get_local_disk(job)).run_and_check(job);
+    if (!is_first_process) return;
+    wait_for_all_ranks(job);
+    if (job.rank() == 2) ::kill(-::getpgrp(), SIGSTOP);
+    std::raise(SIGKILL);
+  });
+  expect_job_failure();
+}
+
+class NewDirectory : public EarlierOutput {
+ protected:
+  // An earlier job has run the second loop on two hosts, so the third host creates a directory for an existing run.
+  Records resume_on_three_hosts(const std::function<void(Communicator&, DepositLoop&)>& prepare_fault) {
+    run_job("-n 3 --virtual-nodes 2", [&](Communicator& job) { make_loop(2, get_local_disk(job)).run_and_check(job); });
+    return run_job("-n 3 --virtual-nodes 3 --max-restarts 3 --timeout 30s", [&](Communicator& job) {
+      const std::string disk = get_local_disk(job);
+      make_loop(1, disk).run_and_check(job);
+      if (claim_event("archive" + disk)) std::filesystem::rename(directory / disk / "1", directory / disk / "archive");
+      DepositLoop second = make_loop(2, disk);
+      prepare_fault(job, second);
+      print_status(second, job);
+      EXPECT_GT(job.get_recovery_count(), 0U);
+    });
+  }
+};
+
+TEST_F(NewDirectory, AfterARecoveryIsNoLostDisk) {
+  expect_status(resume_on_three_hosts([&](Communicator& job, DepositLoop& /*loop*/) { kill_once(job, 0); }), "ok");
+}
+
+TEST_F(NewDirectory, BeforeARecoveryIsNoLostDisk) {
+  const auto kill_in_loop = [&](Communicator& job, DepositLoop& loop) {
+    loop.options.on_start = [&](std::uint64_t /*first_step*/) { kill_once(job, 0); };
+  };
+  expect_status(resume_on_three_hosts(kill_in_loop), "ok");
+}
+
 }  // namespace
 }  // namespace rankscan::test

@@ -27,5 +27,18 @@ TEST(OutputHolders, AnEarlierLoopsDirectoryThatBlocksIsAbandonedAfterTheIoTimeou
   ::close(descriptor);
 }
 
+TEST(HolderFile, SkipsTheEntryOfAProcessThatWasKilledInItsWrite) {
+  const FileDescriptor descriptor = HolderFile::create_file();
+  const std::string path = HolderFile::get_path(::getpid(), descriptor);
+  HolderFile writer(path);
+  HolderFile reader(path);
+  writer.append_entries({{RunningDirectory{"first", true}}});
+  writer.append_entries({{RunningDirectory{std::string(5000, 'x'), true}}});
+  ASSERT_EQ(::ftruncate(descriptor.get(), 4096), 0);
+  EXPECT_EQ(reader.load_state().running_paths, std::set<std::string>{"first"});
+  writer.append_entries({{RunningDirectory{"third", true}}});
+  EXPECT_EQ(reader.load_state().running_paths, (std::set<std::string>{"first", "third"}));
+}
+
 }  // namespace
 }  // namespace rankscan::loop
