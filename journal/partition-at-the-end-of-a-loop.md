@@ -11,5 +11,21 @@ recovered inside the loop. In the manual's pattern for subgroups, all ranks then
 
 **Test.** `RecoveryPolicy.TheJobMayRecoverFromASubgroupThatTheOtherMembersHaveClosed`. The tester's script with real partitions passes too.
 
-**Open: a plain call after the last loop.** The rank cannot just return its result. If the barrier has failed on the others, they repeat the end of the loop, and the same mismatch
-follows. Left to try: let `recover()` report how many calls the failed epoch has committed.
+## Open: a plain call after the last loop
+
+The rank with `kNoQuorum` recovers and repeats the loop's entry, an all-reduce. The others have left the loop, recover from the failure of their next call, and repeat that call.
+All ranks get `kMismatch`. No result is wrong. `KnownIssueClusterOutcome.ACallAfterTheLastLoopSurvivesAPartitionInItsFinalBarrier` shows it with a one-way partition.
+
+The rank must learn whether the barrier has succeeded elsewhere, and nothing tells it. These options were examined by reading the code; none was built.
+
+| Option | Why it was not taken |
+|---|---|
+| Return the result after `kNoQuorum` | If the barrier has failed on the others, they repeat the end of the loop, and the same mismatch follows. |
+| Add a second barrier | That one has the same uncertainty. |
+| Let `recover()` make the loop's entry call on a rank whose last successful call was a loop's final barrier | It moves the mismatch to a `kNoQuorum` in the first call after the loop, from which a program can recover today. |
+| Let `recover()` report the greatest number of successful calls in the failed epoch | It should work, but changes the attach request, the host's offer, the stored membership and the epoch's settings. It is also unsafe alone; see below. |
+| Flag the entry call of such a rank, and decide its mismatch as a transient failure | It should work, but changes the hosts' reports and the view change's choice of a cause. It must not hide the mismatch of a restarted rank that makes a call before its loop. |
+
+A rank that learns the outcome in `recover()` must not return with a working communicator. The other ranks have seen their next call fail, and may first run recovery code, such as
+an all-reduce of their steps. That could pair with this rank's next call, and give a wrong result instead of `kMismatch`. So its next call must fail too, and all ranks must recover
+once more. The last option does that by itself.

@@ -93,6 +93,15 @@ void ClusterTest::block_links(const std::vector<int>& first_group, const std::ve
   for (const auto& [machine, peer] : blocked_links_) change_neighbor("replace", machine, peer);
 }
 
+void ClusterTest::block_direction(const std::vector<int>& senders, const std::vector<int>& receivers) {
+  for (const int sender : senders) {
+    for (const int receiver : receivers) {
+      blocked_links_.emplace(sender, receiver);
+      change_neighbor("replace", sender, receiver);
+    }
+  }
+}
+
 void ClusterTest::heal_links(const std::set<int>& group) {
   for (const int machine : group) {
     for (const int peer : group) {

@@ -44,6 +44,8 @@ class ClusterTest : public testing::Test {
   void crash_machine(int machine);
   // Drops all datagrams between the two groups.
   void block_links(const std::vector<int>& first_group, const std::vector<int>& second_group);
+  // Drops the datagrams in one direction only.
+  void block_direction(const std::vector<int>& senders, const std::vector<int>& receivers);
   // Of the blocked links, restores those within `group`.
   void heal_links(const std::set<int>& group = {0, 1, 2, 3, 4});
   // Runs `rankscan SUBCOMMAND` on the machine, for the agent there.

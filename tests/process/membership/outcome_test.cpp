@@ -1,6 +1,8 @@
 // Every launcher of a job exits with its outcome, and a later fault does not change that.
 #include <gtest/gtest-spi.h>
 
+#include <thread>
+
 #include "membership/cluster_fixture.hpp"
 
 namespace rankscan::test {
@@ -121,6 +123,23 @@ TEST_F(KnownIssueClusterOutcome, AHostThatStaysPartitionedSucceedsWithTheComplet
   const int exit_status = wait_for_exit(2).exit_status;
   ASSERT_THAT(exit_status, testing::AnyOf(0, 1));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, 0), "Which is: 1");
+}
+
+// See journal/partition-at-the-end-of-a-loop.md.
+TEST_F(KnownIssueClusterOutcome, ACallAfterTheLastLoopSurvivesAPartitionInItsFinalBarrier) {
+  define_program(3, "--timeout 6s", "loop_end_rank");
+  for (const int machine : {0, 1, 2}) start_machine(machine);
+  for (const int machine : {0, 1, 2}) ASSERT_TRUE(wait_for_log(machine, "entered on_finish", 2));
+  // No output shows that host 2 has received the other hosts' first messages of the barrier.
+  std::this_thread::sleep_for(std::chrono::milliseconds(500));
+  block_direction({0, 1}, {2});
+  open_gate();
+  for (const int machine : {0, 1}) ASSERT_TRUE(wait_for_log(machine, "the loop has returned", 2));
+  ASSERT_TRUE(wait_for_log(2, "did not reach a majority"));
+  heal_links();
+  const ProcessResult result = wait_for_exit(0);
+  // The ranks that the message names depend on which hosts report first.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "mismatched calls: collective is barrier");
 }
 
 }  // namespace

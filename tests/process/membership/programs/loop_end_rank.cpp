@@ -1,0 +1,42 @@
+// Runs a step loop and then one barrier, which it repeats after each transient failure. On the last host, on_finish
+// waits until the file GATE exists.
+//
+// Usage: loop_end_rank GATE
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <filesystem>
+#include <rankscan/rankscan.hpp>
+
+namespace {
+
+void run_loop(rankscan::Communicator& world, const std::filesystem::path& gate) {
+  constexpr useconds_t kPollIntervalUs = 5000;
+  rankscan::StepLoopOptions options{.step_count = 10};
+  options.on_finish = [&](const auto& /*summary*/, auto /*carry*/) {
+    fmt::print("entered on_finish\n");
+    if (world.get_host_index() != world.get_host_count() - 1) return;
+    while (!std::filesystem::exists(gate)) ::usleep(kPollIntervalUs);
+  };
+  rankscan::StepLoop loop(world, rankscan::make_sum_operator<int>(), options);
+  loop.run(
+      std::vector{0}, [](std::uint64_t /*step*/, std::span<const int> /*carry*/) { return 0; },
+      [](std::uint64_t /*step*/, int /*parameters*/, std::span<int> input) { input[0] = 1; },
+      [](std::uint64_t /*step*/, int /*parameters*/, std::span<int> /*state*/, rankscan::StepOutput& /*output*/) {});
+}
+
+}  // namespace
+
+int main(int /*argc*/, char** argv) {
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  try {
+    rankscan::Communicator world = rankscan::Communicator::connect();
+    run_loop(world, argv[1]);
+    fmt::print("the loop has returned\n");
+    rankscan::run_with_recovery(world, [&] { world.barrier().throw_if_failed(); }).throw_if_failed();
+  } catch (const std::exception& error) {
+    fmt::print("the program failed: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+}
