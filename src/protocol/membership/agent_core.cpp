@@ -11,7 +11,10 @@ namespace rankscan::protocol {
 namespace {
 
 constexpr int kSplitChecksPerTimeout = 32;
-constexpr int kQuietCheckCount = 4;  // After a host's message, so many checks send it no ping.
+constexpr int kQuietCheckCount = 4;                 // After a host's message, so many checks send it no ping.
+constexpr std::size_t kMaxDepartureQueryCount = 8;  // For each subgroup in each check.
+
+using CommunicatorMap = std::map<std::uint64_t, std::unique_ptr<HostedCommunicator>>;
 
 // Members wait for the first epoch of a sub-communicator.
 bool is_forming(const HostedCommunicator& communicator) {
@@ -29,13 +32,41 @@ std::vector<Peer> list_neighbor_peers(const Formation& formation) {
   return peers;
 }
 
-// The ranks outside a sub-communicator may close the job's communicator and exit.
-bool ends_formation(const Decision& job_decision, const HostedCommunicator& communicator) {
-  if (!Status(job_decision.code, "").is_transient()) return false;
-  return job_decision.message.find(kClosedText) == std::string::npos ||
-         std::ranges::any_of(communicator.get_job_ranks(), [&](int job_rank) {
-           return std::ranges::binary_search(job_decision.failed_ranks, job_rank);
-         });
+bool has_possible_parent_subgroup(const CommunicatorMap& communicators, const HostedCommunicator& child) {
+  const std::set<int> child_ranks(child.get_job_ranks().begin(), child.get_job_ranks().end());
+  return std::ranges::any_of(communicators, [&](const auto& entry) {
+    const HostedCommunicator& parent = *entry.second;
+    const auto is_child_rank = [&](int job_rank) { return child_ranks.contains(job_rank); };
+    return parent.get_epoch() != nullptr && parent.has_open_members() &&
+           std::ranges::count_if(parent.get_job_ranks(), is_child_rank) == std::ssize(child_ranks);
+  });
+}
+
+// The ranks outside `child` may close the job's communicator, and so may its members if they split a subgroup.
+bool ends_formation(const Decision& job_decision, const CommunicatorMap& communicators,
+                    const HostedCommunicator& child) {
+  if (!Status(job_decision.code, "").is_transient() || child.get_epoch() != nullptr) return false;
+  if (job_decision.message.find(kClosedText) == std::string::npos) return true;
+  const auto has_closed = [&](int job_rank) { return std::ranges::binary_search(job_decision.failed_ranks, job_rank); };
+  return std::ranges::any_of(child.get_job_ranks(), has_closed) && !has_possible_parent_subgroup(communicators, child);
+}
+
+// Successive values of `check_index` cover all hosts of `child`, including this one.
+Outbox make_departure_queries(const HostedCommunicator& child, std::size_t check_index) {
+  const Membership& membership = *child.get_formation().get_membership();
+  Outbox queries;
+  for (std::size_t count = 0; count < std::min(kMaxDepartureQueryCount, membership.hosts.size()); ++count) {
+    const Peer& peer = membership.hosts[(check_index * kMaxDepartureQueryCount + count) % membership.hosts.size()];
+    DepartureQuery query;
+    for (const int rank : membership.list_ranks(peer.host_id)) query.job_ranks.push_back(child.get_job_ranks()[rank]);
+    queries.emplace_back(peer, std::move(query));
+  }
+  return queries;
+}
+
+Nanoseconds get_split_check_interval(const JobSettings& settings) {
+  constexpr Nanoseconds kIntervalWithoutTimeoutNs = 100'000'000;
+  return settings.timeout_ns == kNever ? kIntervalWithoutTimeoutNs : settings.timeout_ns / kSplitChecksPerTimeout;
 }
 
 }  // namespace
@@ -145,6 +176,10 @@ void AgentCore::on_message(Nanoseconds now, const Address& source, const Formati
   const Peer sender{message.sender_host_id, message.sender_incarnation, source};
   const bool is_addressed = message.receiver_incarnation == job_options_.self.incarnation;
   if (is_addressed) silent_check_counts_.erase(sender.incarnation);
+  if (const auto* const query = std::get_if<DepartureQuery>(&message.body)) {
+    if (is_addressed) on_departure_query(now, message.communicator_id, sender, *query);
+    return;
+  }
   if (receiver == nullptr) {
     // The sender has missed the release of the sub-communicator, and would wait for this host forever.
     if (is_addressed && message.view && message.view->phase != JobPhase::kRunning) {
@@ -175,6 +210,29 @@ void AgentCore::on_message(Nanoseconds now, const Address& source, const Formati
   }
 }
 
+void AgentCore::on_departure_query(Nanoseconds now, std::uint64_t communicator_id, const Peer& sender,
+                                   const DepartureQuery& query) {
+  HostedCommunicator* const subgroup = find_communicator(communicator_id);
+  // A member that has had the subgroup's epoch may leave before that reaches the sender.
+  if (disposed_generations_.contains(communicator_id) ||
+      (subgroup != nullptr && subgroup->get_formation().has_had_epoch())) {
+    return;
+  }
+  if (query.is_reply) {
+    if (subgroup == nullptr || communicator_id == 0) return;
+    subgroup->abort_first_formation(
+        now, StatusCode::kRankFailed,
+        fmt::format("{} of the job {}", format_index_list("rank", query.job_ranks), kClosedText));
+    return;
+  }
+  const auto departed_rank = std::ranges::find_if(query.job_ranks, [this](int job_rank) {
+    return std::ranges::none_of(communicators_,
+                                [job_rank](const auto& entry) { return entry.second->is_open(job_rank); });
+  });
+  if (departed_rank == query.job_ranks.end()) return;
+  context_.platform.send_message(make_message(communicator_id, sender, DepartureQuery{{*departed_rank}, true}));
+}
+
 void AgentCore::on_tick(Nanoseconds now) {
   if (now >= split_check_time_) detect_loss_during_split(now);
   apply_policy(now);
@@ -184,11 +242,11 @@ void AgentCore::on_tick(Nanoseconds now) {
     communicator->on_tick(now);
     is_split_pending |= id != 0 && is_forming(*communicator);
   }
-  if (!is_split_pending || context_.settings.value().timeout_ns == kNever) {
+  if (!is_split_pending) {
     split_check_time_ = kNever;
     silent_check_counts_.clear();
   } else if (split_check_time_ == kNever) {
-    split_check_time_ = now + context_.settings->timeout_ns / kSplitChecksPerTimeout;
+    split_check_time_ = now + get_split_check_interval(context_.settings.value());
   }
   dispose_sub_communicators(now);
   apply_policy(now);
@@ -219,7 +277,7 @@ void AgentCore::update_sub_communicator(Nanoseconds now, HostedCommunicator& com
   // A restarted member knows nothing of a split in progress; it waits in connect() for the others to recover the job.
   if (const EpochDriver* const epoch = job.get_epoch()) {
     const std::optional<Decision>& decision = epoch->get_decision();
-    if (decision && ends_formation(*decision, communicator)) {
+    if (decision && ends_formation(*decision, communicators_, communicator)) {
       communicator.abort_first_formation(now, decision->code, decision->message);
     } else if ((!epoch->is_frozen() || (decision && Status(decision->code, "").is_transient())) &&
                job.get_formation().is_any_host_waiting()) {
@@ -248,9 +306,17 @@ void AgentCore::dispose_sub_communicators(Nanoseconds now) {
 // ping even if the host's ranks are late. Checks are counted instead of time, so a pause of this agent loses no host.
 void AgentCore::detect_loss_during_split(Nanoseconds now) {
   split_check_time_ = kNever;
+  const JobSettings& settings = context_.settings.value();
   const std::map<std::uint64_t, int> earlier_counts = std::exchange(silent_check_counts_, {});
   for (const auto& [id, communicator] : communicators_) {
     if (id == 0 || !is_forming(*communicator)) continue;
+    // The job's decision names only the first rank that has left.
+    if (const EpochDriver* const epoch = get_job().get_epoch(); epoch != nullptr && epoch->get_decision()) {
+      for (auto& [peer, query] : make_departure_queries(*communicator, now / get_split_check_interval(settings))) {
+        context_.platform.send_message(make_message(id, peer, std::move(query)));
+      }
+    }
+    if (settings.timeout_ns == kNever) continue;
     for (const Peer& peer : list_neighbor_peers(communicator->get_formation())) {
       const int count = 1 + (earlier_counts.contains(peer.incarnation) ? earlier_counts.at(peer.incarnation) : 0);
       if (silent_check_counts_.emplace(peer.incarnation, count).second && count > kQuietCheckCount) {

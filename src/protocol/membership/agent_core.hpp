@@ -69,6 +69,8 @@ class AgentCore {
                                               const std::vector<int>& job_ranks);
   void update_sub_communicator(Nanoseconds now, HostedCommunicator& communicator) const;
   void dispose_sub_communicators(Nanoseconds now);
+  void on_departure_query(Nanoseconds now, std::uint64_t communicator_id, const Peer& sender,
+                          const DepartureQuery& query);
   void detect_loss_during_split(Nanoseconds now);
   [[nodiscard]] AddressedMessage make_message(std::uint64_t communicator_id, const Peer& receiver,
                                               FormationBody body) const;

@@ -206,9 +206,19 @@ struct JobEnd {
   static auto get_fields(auto& self) { return std::tie(self.job, self.needs_ack); }
 };
 
+// While a subgroup forms after the job's epoch has failed: asks which of the receiver's `job_ranks` have no open
+// communicator left, and so will never create the subgroup. The reply has the first of those, and is omitted if there
+// is none.
+struct DepartureQuery {
+  std::vector<int> job_ranks;
+  bool is_reply = false;
+
+  static auto get_fields(auto& self) { return std::tie(self.job_ranks, self.is_reply); }
+};
+
 using FormationBody =
     std::variant<Join, Challenge, Progress, Query, QueryAck, Poll, ResponseBatch, ResponseAck, MembershipRequest,
-                 Membership, MembershipUpdate, TreeAck, Start, Ping, Pong, JobEnd, Refusal>;
+                 Membership, MembershipUpdate, TreeAck, Start, Ping, Pong, JobEnd, Refusal, DepartureQuery>;
 
 enum class JobPhase : std::uint8_t {
   kRunning,

@@ -46,6 +46,14 @@ void HostedCommunicator::follow_job(Nanoseconds now, const Membership& job) {
   on_hosts_lost(now, is_lost);
   if (epoch_membership_) record_removed_voters(*driver_, job);
   if (epoch_membership_ && std::ranges::any_of(epoch_membership_->hosts, is_lost)) stop_awaiting_release(now);
+  if (epoch_membership_) {
+    const std::vector<int> job_hosts = job.list_rank_hosts();
+    const std::vector<int> epoch_hosts = epoch_membership_->list_rank_hosts();
+    for (std::size_t rank = 0; rank < job_ranks_.size() && !termination_; ++rank) {
+      if (job_hosts[job_ranks_[rank]] == epoch_hosts[rank]) continue;
+      record_termination({fmt::format("{}rank {} of the job has moved", kLostMemberText, job_ranks_[rank])});
+    }
+  }
   formation_.follow_job(now, job, job_ranks_);
   adopt_membership(now);
 }
@@ -118,6 +126,9 @@ void HostedCommunicator::on_hosts_lost(Nanoseconds now, const std::function<bool
     append_range(cause.ranks, {endpoint.first_rank, endpoint.rank_count});
   }
   if (host_ids.empty()) return;
+  // The new processes of those ranks join only the job's communicator, so no recovery of a subgroup can complete.
+  if (!is_job_communicator())
+    record_termination({fmt::format("{}host {} was lost", kLostMemberText, *host_ids.begin())});
   // A restarted agent has no vote in this epoch, so a quorum may never form.
   driver_->enable_view_change_timeout(compute_quorum_deadline(now, context_.recover_timeout_ns));
   if (driver_->is_frozen()) return;

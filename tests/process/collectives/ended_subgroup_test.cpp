@@ -1,6 +1,9 @@
 // A subgroup that a member has closed stays ended.
 #include <gmock/gmock.h>
 
+#include <csignal>
+#include <thread>
+
 #include "collectives/rank_job.hpp"
 
 namespace rankscan::test {
@@ -31,6 +34,61 @@ TEST(EndedSubgroup, ASubgroupSplitsAfterTheOtherRanksHaveClosedTheJob) {
     ASSERT_THAT(world->barrier().message(), testing::HasSubstr("rank 3 closed"));
     EXPECT_TRUE(subgroup->split(0).value().barrier().ok());
   });
+}
+
+// Returns a subgroup of all ranks, once the closure of the job's communicator has failed that one's epoch.
+Communicator split_and_close_job() {
+  Communicator subgroup = Communicator::connect().split(0).value();
+  std::this_thread::sleep_for(std::chrono::milliseconds(1500));
+  return subgroup;
+}
+
+TEST(EndedSubgroup, ASubgroupSplitsAfterItsOwnRanksHaveClosedTheJob) {
+  run_processes("-n 3 --virtual-nodes 3 --timeout 20s",
+                [] { EXPECT_TRUE(split_and_close_job().split(0).value().barrier().ok()); });
+}
+
+TEST(EndedSubgroup, AMemberThatClosesTheParentFailsTheFormationOfItsChild) {
+  run_processes("-n 3 --virtual-nodes 3 --timeout 20s --recover-timeout 30s", [] {
+    const Communicator parent = split_and_close_job();
+    if (parent.rank() == 2) return;
+    const Status status = catch_error([&] { static_cast<void>(parent.create_subgroup(std::array{0, 1, 2}, 1)); });
+    EXPECT_EQ(status.code(), StatusCode::kRankFailed);
+    EXPECT_THAT(status.message(), testing::HasSubstr("rank 2 of the job closed"));
+  });
+}
+
+TEST(EndedSubgroup, AMemberThatExitsAfterAnUnrelatedRankFailsTheFormation) {
+  // With two hosts, rank 2 shares its host with rank 3. With one, it shares it with the waiting ranks.
+  for (const char* options : {"--virtual-nodes 4 --timeout 20s", "--virtual-nodes 2 --timeout none", "--timeout 20s"}) {
+    run_on_ranks(std::string("-n 4 --recover-timeout 30s ") + options, [](Communicator& world) {
+      if (world.rank() == 3) return;
+      ASSERT_THAT(world.barrier().message(), testing::HasSubstr("rank 3 closed"));
+      if (world.rank() == 2) return;
+      const Status status = catch_error([&] { static_cast<void>(world.create_subgroup(std::array{0, 1, 2}, 1)); });
+      EXPECT_EQ(status.code(), StatusCode::kRankFailed);
+      EXPECT_THAT(status.message(), testing::HasSubstr("rank 2 of the job closed"));
+    });
+  }
+}
+
+// SIGKILL restarts the agent of rank 2, and SIGTERM drains its host.
+TEST(EndedSubgroup, ARecoveryDoesNotWaitForTheNewProcessOfAMember) {
+  for (const int signal : {SIGKILL, SIGTERM}) {
+    const std::string launch = "-n 3 --virtual-nodes 3 --max-restarts 1 --timeout 20s --recover-timeout 30s";
+    run_on_ranks(launch + (signal == SIGTERM ? " --takeover-after 20s" : ""), [signal](Communicator& world) {
+      if (world.get_recovery_count() > 0) return world.barrier().throw_if_failed();
+      Communicator subgroup = world.split(0).value();
+      if (world.rank() == 2) {
+        ASSERT_FALSE(subgroup.barrier().ok());  // The others are in recover().
+        ::kill(::getppid(), signal);
+        while (true) ::pause();
+      }
+      EXPECT_THAT(subgroup.recover().message(), testing::HasSubstr("the subgroup has lost a process"));
+      world.recover().throw_if_failed();
+      world.barrier().throw_if_failed();
+    });
+  }
 }
 
 }  // namespace
