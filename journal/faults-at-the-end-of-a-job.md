@@ -14,7 +14,7 @@ be quicker, but would cost a job of two hosts its majority.
 `declare_job_complete()` returned once the message was in the agent's socket. It now returns when a poll shows that a majority has the
 declaration; every later coordinator hears from one of those hosts. Waiting for the outcome instead would take 3.75 s, or forever,
 because the coordinator first waits for ranks to exit. The cost is one election and three polls. Without a majority the call returns
-after `--recover-timeout`. The majority keeps the declaration in memory only.
+after `--recover-timeout`. [A later fix](declaration-lost-in-a-reboot.md) stores the declaration.
 
 ## The status was that of a secondary failure
 

@@ -37,6 +37,7 @@ void DurableRecord::set_membership(const Membership& membership) {
     state_.promise = {};
     state_.accepted.reset();
   }
+  if (previous == nullptr) state_.declared_outcome.reset();
   state_.was_voter &= previous != nullptr;
   state_.was_launcher_listed &= previous != nullptr && state_.launcher_id == options_.launcher_id;
   state_.job_id = membership.job_id;
@@ -86,6 +87,10 @@ void DurableRecord::accept_proposal(const MembershipUpdate& proposal) {
   has_changed_ = true;
 }
 
+void DurableRecord::add_declaration(const std::optional<JobOutcome>& outcome) {
+  has_changed_ |= state_.membership && merge_declaration(state_.declared_outcome, outcome);
+}
+
 void DurableRecord::add_ended_job(const EndedJob& job) {
   if (state_.find_ended_job(job.job_id) != nullptr) return;
   append_bounded(state_.ended_jobs, job);
@@ -95,6 +100,7 @@ void DurableRecord::add_ended_job(const EndedJob& job) {
   remove_incarnations([&](const StoredIncarnation& entry) { return entry.job_id == job.job_id; });
   state_.membership.reset();
   state_.accepted.reset();
+  state_.declared_outcome.reset();
   has_vote_ = false;
 }
 
@@ -154,11 +160,14 @@ void DurableRecord::record_result(std::optional<bool> result) {
 
 Votes DurableRecord::get_votes() const {
   if (!state_.membership) return {};
-  return {state_.membership->version, state_.promise, state_.accepted ? state_.accepted->ballot : Ballot{}};
+  return {state_.membership->version, state_.promise, state_.accepted ? state_.accepted->ballot : Ballot{},
+          state_.declared_outcome ? std::optional(state_.declared_outcome->kind) : std::nullopt};
 }
 
 bool DurableRecord::is_promise_stored() const {
-  return stored_votes_.version == get_votes().version && stored_votes_.promise == state_.promise;
+  const Votes votes = get_votes();
+  return stored_votes_.version == votes.version && stored_votes_.promise == votes.promise &&
+         stored_votes_.declared_kind == votes.declared_kind;
 }
 
 bool DurableRecord::is_own_agent(const Peer& peer) const {

@@ -13,6 +13,7 @@ struct Votes {
   MembershipVersion version;
   Ballot promise;
   Ballot accepted_ballot;
+  std::optional<OutcomeKind> declared_kind;
 
   bool operator==(const Votes&) const = default;
 };
@@ -27,6 +28,8 @@ class DurableRecord {
   void set_promise(const Ballot& ballot);
   // Under the promised ballot.
   void accept_proposal(const MembershipUpdate& proposal);
+  // For the job of the membership.
+  void add_declaration(const std::optional<JobOutcome>& outcome);
   void add_ended_job(const EndedJob& job);
   // For a host without a membership, at the request of the rendezvous host.
   void add_retirement(const Retirement& retirement);
@@ -39,6 +42,7 @@ class DurableRecord {
   [[nodiscard]] const DurableState& get_state() const { return state_; }
   [[nodiscard]] Votes get_votes() const;
   [[nodiscard]] const Votes& get_stored_votes() const { return stored_votes_; }
+  // With the declaration, which a response reports to the coordinator together with the promise.
   [[nodiscard]] bool is_promise_stored() const;
   // The latest change has been stored, or has failed to be.
   [[nodiscard]] bool is_flushed() const { return !has_changed_ && !pending_votes_; }

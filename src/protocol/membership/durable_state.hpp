@@ -19,6 +19,7 @@ struct DurableState {
   std::optional<Membership> membership;  // The newest. Absent once the job has ended.
   Ballot promise;                        // For the successor of `membership`, as is `accepted`.
   std::optional<AcceptedMembership> accepted;
+  std::optional<JobOutcome> declared_outcome;  // Absent once the job has ended.
 
   // The host has overwritten its votes in a job that may be running, and no membership has listed it since.
   bool has_abandoned_job = false;
@@ -39,7 +40,8 @@ struct DurableState {
     return std::tuple_cat(
         std::tie(self.incarnations, self.job_id, self.host_id, self.launcher_id, self.was_launcher_listed,
                  self.was_voter, self.membership, self.promise, self.accepted, self.ended_jobs, self.retirements),
-        std::tuple(mark_added_in<2>(self.has_abandoned_job), mark_added_in<2>(self.former_incarnations)));
+        std::tuple(mark_added_in<2>(self.has_abandoned_job), mark_added_in<2>(self.former_incarnations),
+                   mark_added_in<3>(self.declared_outcome)));
   }
 };
 

@@ -56,7 +56,7 @@ void Formation::set_state(Nanoseconds now, HostState state) {
   }
   if (options_.host_count > 0) join_client_.start_timer(now);
   state_ = std::move(state);
-  merge_declaration(summary_.declared_outcome, state_.declared_outcome);
+  add_declaration(state_.declared_outcome);
   merge_termination(summary_.termination, state_.termination);
   check_settings();
 }
@@ -107,7 +107,13 @@ void Formation::merge_summary(const ResponseSummary& summary) {
   summary_.is_declaration_replicated |= summary.is_declaration_replicated;
   summary_.is_released |= summary.is_released && state_.is_finished;
   merge_termination(summary_.termination, summary.termination);
-  merge_declaration(summary_.declared_outcome, summary.declared_outcome);
+  add_declaration(summary.declared_outcome);
+}
+
+// A restarted host is the same voter, so its vote must not outlive the declaration that it has reported.
+void Formation::add_declaration(const std::optional<JobOutcome>& outcome) {
+  merge_declaration(summary_.declared_outcome, outcome);
+  if (membership_) record_.add_declaration(summary_.declared_outcome);
 }
 
 void Formation::apply_update(Nanoseconds now, const Peer& sender, const MembershipUpdate& update) {
@@ -157,6 +163,7 @@ void Formation::set_membership(Nanoseconds now, Membership membership) {
   membership_ = options_.store_membership(std::move(membership));
   epoch_count_ = std::max(epoch_count_, membership_->epoch_count);
   record_.set_membership(*membership_);
+  add_declaration(record_.get_state().declared_outcome);
   if (!placement_ || placement_->get_placement_version() != membership_->get_placement_version()) {
     placement_ = membership_;
     warm_hosts_.clear();

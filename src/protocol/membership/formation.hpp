@@ -127,6 +127,7 @@ class Formation {
   void end_job(Nanoseconds now, const EndedJob& job);
   void notify_spares();
   void merge_summary(const ResponseSummary& summary);
+  void add_declaration(const std::optional<JobOutcome>& outcome);
   [[nodiscard]] std::optional<std::string> find_settings_difference(const Membership& membership) const;
   void check_settings();
   HostResponse make_response();

@@ -487,6 +487,30 @@ TEST(Outcome, DeclarationOverridesLaterFaults) {
   job.expect_completion({2, 3, 4, 5});
 }
 
+// The hosts that had the declaration still vote as a majority after their reboot.
+TEST(Outcome, ReplicatedDeclarationSurvivesTheRebootOfAllItsHosts) {
+  for (const auto& [host_count, side] : std::map<int, Ports>{{2, {1}}, {3, {1, 2}}}) {
+    for (const Nanoseconds store_duration_ns : {Nanoseconds{0}, 300 * kMillisecondNs}) {
+      SCOPED_TRACE(testing::PrintToString(std::pair(host_count, store_duration_ns)));
+      RunningJob job(host_count);
+      for (const std::uint16_t port : side)
+        job.get_command(port).draw_store_duration = [=] { return store_duration_ns; };
+      job.restart_launchers(side);
+      ASSERT_TRUE(job.run_until_step());
+      for (const auto& [port, host] : job.get_hosts()) host->pause_ranks();
+      job.isolate_hosts(side);
+      job.get_host(1).declare_outcome(make_complete());
+      ASSERT_TRUE(job.run_until([&] { return job.get_formation(1).is_declaration_replicated(); }));
+      job.restart_launchers(side);
+      job.set_partition(nullptr);
+      job.run_for(2 * kSecondNs);
+      const auto last_port = static_cast<std::uint16_t>(host_count);
+      job.get_host(last_port).end_ranks(make_complete());
+      job.expect_completion({1, 2, last_port});
+    }
+  }
+}
+
 TEST(Outcome, ReachesAHostWhosePartitionHealsJustAfterTheEnd) {
   RunningJob job(3);
   job.isolate_hosts({3});
