@@ -7,9 +7,15 @@
 namespace rankscan::agent {
 namespace {
 
-constexpr int kMaxBatchSize = 256;
+// About what the socket holds, so that a vote does not wait there behind the messages of subgroups.
+constexpr int kMaxBatchSize = 16'384;
 // Fits the least MTU of IPv6. Recovery then works even where the routing table overstates the path MTU.
 constexpr std::uint32_t kSafePayloadBytes = 1232;
+
+const protocol::FormationMessage* find_subgroup_message(const ControlMessage& message) {
+  const auto* const formation = std::get_if<protocol::FormationMessage>(&message);
+  return formation != nullptr && formation->communicator_id != 0 ? formation : nullptr;
+}
 
 }  // namespace
 
@@ -25,11 +31,22 @@ AgentSocket::AgentSocket(const AgentOptions& options, Handlers handlers)
     : socket_(options.network.socket.get()),
       handlers_(std::move(handlers)),
       channel_(socket_, options.key, options.job.link),
-      buffer_(transport::kMaxUdpPayloadBytes) {
+      buffer_(transport::kMaxUdpPayloadBytes),
+      receive_backlog_(handlers_.on_message),
+      send_backlog_([this](const protocol::Address& destination, protocol::FormationMessage message) {
+        send_fragments(destination, std::move(message));
+      }) {
   transport::prioritize_socket(socket_);
 }
 
+Nanoseconds AgentSocket::get_next_deadline() const {
+  if (!receive_backlog_.is_empty() || !send_backlog_.is_empty()) return 0;
+  return delayed_.empty() ? kNever : delayed_.begin()->first;
+}
+
 void AgentSocket::receive() {
+  send_backlog_.begin_turn();
+  receive_backlog_.begin_turn();
   for (int count = 0; count < kMaxBatchSize; ++count) {
     const std::optional<transport::RawDatagram> sealed = transport::receive_datagram(socket_, buffer_);
     if (!sealed) break;
@@ -43,7 +60,7 @@ void AgentSocket::receive() {
                        DelayedDatagram{epoch_id, sealed->source, {datagram->bytes.begin(), datagram->bytes.end()}});
     }
   }
-  while (get_next_deadline() <= get_monotonic_time()) {
+  while (!delayed_.empty() && delayed_.begin()->first <= get_monotonic_time()) {
     const auto node = delayed_.extract(delayed_.begin());
     deliver(node.mapped().epoch_id, node.mapped().source, node.mapped().plaintext);
   }
@@ -61,7 +78,11 @@ void AgentSocket::deliver(std::optional<std::uint64_t> epoch_id, const protocol:
     EpochReceiver* const epoch = handlers_.find_receiver(*epoch_id);
     if (epoch != nullptr) epoch->on_datagram(get_monotonic_time(), plaintext);
   } else if (const auto bytes = reassembler_.add_fragment(plaintext)) {
-    if (const auto message = decode_fields<ControlMessage>(*bytes)) {
+    const std::optional<ControlMessage> message = decode_fields<ControlMessage>(*bytes);
+    if (!message) return;
+    if (const protocol::FormationMessage* const subgroup_message = find_subgroup_message(*message)) {
+      receive_backlog_.add_message(source, *subgroup_message);
+    } else {
       handlers_.on_message(source, *message);
     }
   }
@@ -70,6 +91,14 @@ void AgentSocket::deliver(std::optional<std::uint64_t> epoch_id, const protocol:
 void AgentSocket::send(const protocol::Address& destination, const ControlMessage& message) {
   // A host that was missing at the start has no address. The error would be reported as a network problem.
   if (destination.port == 0) return;
+  if (const protocol::FormationMessage* const subgroup_message = find_subgroup_message(message)) {
+    send_backlog_.add_message(destination, *subgroup_message);
+  } else {
+    send_fragments(destination, message);
+  }
+}
+
+void AgentSocket::send_fragments(const protocol::Address& destination, const ControlMessage& message) {
   const auto* const formation = std::get_if<protocol::FormationMessage>(&message);
   std::uint32_t payload_bytes = kSafePayloadBytes;
   // A large ping measures the datagrams that calls will use.

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "agent/agent_options.hpp"
+#include "agent/subgroup_backlog.hpp"
 #include "base/fragments.hpp"
 #include "protocol/membership/formation_messages.hpp"
 #include "protocol/status/status_messages.hpp"
@@ -29,12 +30,15 @@ class AgentSocket {
   };
 
   AgentSocket(const AgentOptions& options, Handlers handlers);
+  AgentSocket(const AgentSocket&) = delete;
+  AgentSocket& operator=(const AgentSocket&) = delete;
 
-  // Delivers a bounded number of received datagrams, and those whose emulated delay has ended.
+  // Begins a turn of the agent. Delivers a bounded number of received datagrams, and those whose emulated delay has
+  // ended. In both directions, other datagrams overtake a SubgroupBacklog.
   void receive();
   void send(const protocol::Address& destination, const ControlMessage& message);
 
-  [[nodiscard]] Nanoseconds get_next_deadline() const { return delayed_.empty() ? kNever : delayed_.begin()->first; }
+  [[nodiscard]] Nanoseconds get_next_deadline() const;
   [[nodiscard]] std::optional<std::string> describe_mismatch() const { return channel_.describe_mismatch(); }
   [[nodiscard]] bool is_rejected() const { return channel_.is_rejected(); }
 
@@ -47,6 +51,7 @@ class AgentSocket {
 
   std::optional<protocol::Datagram> open(std::optional<std::uint64_t> epoch_id, const transport::RawDatagram& sealed);
   void deliver(std::optional<std::uint64_t> epoch_id, const protocol::Address& source, Bytes plaintext);
+  void send_fragments(const protocol::Address& destination, const ControlMessage& message);
 
   int socket_;
   Handlers handlers_;
@@ -54,6 +59,8 @@ class AgentSocket {
   Reassembler reassembler_;
   std::vector<std::byte> buffer_;
   std::multimap<Nanoseconds, DelayedDatagram> delayed_;
+  SubgroupBacklog receive_backlog_;
+  SubgroupBacklog send_backlog_;
 };
 
 }  // namespace rankscan::agent
