@@ -134,7 +134,10 @@ void HostEpoch::change_overlay(Nanoseconds now) {
 
 std::optional<protocol::Decision> HostEpoch::on_tick(Nanoseconds now) {
   if (!get_decision()) change_overlay(now);
-  if (now >= view_change_.get_next_deadline()) view_change_.on_tick(now);
+  if (now >= view_change_.get_next_deadline()) {
+    view_change_.on_tick(now);
+    get_region().set_timeout_extension(view_change_.get_timeout_extension());
+  }
   control_.on_tick(now);
   const std::optional<protocol::Decision>& decision = view_change_.get_decision();
   if (!decision || std::exchange(is_published_, true)) return std::nullopt;

@@ -74,8 +74,8 @@ Nanoseconds FailureTracker::run_view_change_timer(Nanoseconds now) {
     view_change_tick_time_ = now;
     raise_cause({.code = StatusCode::kTimeout});
   }
-  const Nanoseconds timeout_ns = region_.get_settings().view_change_timeout_ns;
-  const Nanoseconds interval_ns = timeout_ns / kViewChangeTickCount;
+  const Nanoseconds timeout_ns = region_.get_settings().view_change_timeout_ns + region_.get_timeout_extension();
+  const Nanoseconds interval_ns = region_.get_settings().view_change_timeout_ns / kViewChangeTickCount;
   view_change_elapsed_ns_ += std::min(now - view_change_tick_time_, 2 * interval_ns);
   view_change_tick_time_ = now;
   if (view_change_elapsed_ns_ < timeout_ns) return now + std::min(interval_ns, timeout_ns - view_change_elapsed_ns_);

@@ -119,6 +119,7 @@ struct SharedRegion::Header {
   alignas(kCacheLineBytes) JobRequestWord job_request;
   std::atomic<int> cause_rank_end;  // One more than the rank whose record has the cause, or 0.
   std::atomic<bool> has_timeout;
+  std::atomic<Nanoseconds> timeout_extension_ns;
   ExecutionIndex commit_index;
   std::uint64_t commit_hash;
   int repair_host;
@@ -385,6 +386,12 @@ void SharedRegion::write_cause(int rank, const Cause& cause) const {
 }
 
 bool SharedRegion::has_timeout() const { return header_->has_timeout.load(); }
+
+void SharedRegion::set_timeout_extension(Nanoseconds extension_ns) const {
+  header_->timeout_extension_ns.store(extension_ns);
+}
+
+Nanoseconds SharedRegion::get_timeout_extension() const { return header_->timeout_extension_ns.load(); }
 
 Cause SharedRegion::read_cause() const {
   const int cause_rank_end = header_->cause_rank_end.load();

@@ -119,6 +119,9 @@ class SharedRegion {
   [[nodiscard]] Cause read_cause() const;
   // Whether a rank has written a kTimeout.
   [[nodiscard]] bool has_timeout() const;
+  // What the ranks add to the view change timeout, because their agent works on many view changes.
+  void set_timeout_extension(Nanoseconds extension_ns) const;
+  [[nodiscard]] Nanoseconds get_timeout_extension() const;
 
   // The writer sets LaneControl::kDecided afterwards, and a reader has seen it.
   void write_decision(const Decision& decision) const;

@@ -118,7 +118,12 @@ bool OverlayNode::on_datagram(Nanoseconds now, Bytes datagram) {
 
 std::vector<OutgoingDatagram> OverlayNode::on_tick(Nanoseconds now) {
   std::vector<OutgoingDatagram> datagrams;
-  for (auto& [epoch_id, voter] : voters_) voter.on_tick(now);
+  int view_change_count = 0;
+  for (auto& [epoch_id, voter] : voters_) {
+    voter.on_tick(now);
+    if (voter.get_next_deadline() != kNever) ++view_change_count;
+  }
+  timeout_extension_ns_ = compute_timeout_extension(view_change_count, static_cast<int>(neighbors_.size()));
   if (now >= send_time_) send_queued_states(now, datagrams);
   for (const int host : take_heartbeat_receivers(now)) send_message(now, host, true, datagrams);
   return datagrams;
@@ -140,10 +145,15 @@ void OverlayNode::send_queued_states(Nanoseconds now, std::vector<OutgoingDatagr
       if (std::ranges::count(send_queue_, host) == 0) send_queue_.push_back(host);
     }
   }
+  // The states of many communicators fill many datagrams, which need not wait for a round trip each.
+  const Nanoseconds datagram_spacing_ns = std::min(compute_datagram_spacing(settings_), send_spacing_ns_);
+  send_time_ = now;
   for (; !send_queue_.empty() && datagrams.size() < kSendBatchSize; send_queue_.pop_front()) {
+    const auto earlier_count = std::ssize(datagrams);
     send_message(now, send_queue_.front(), false, datagrams);
+    const auto datagram_count = std::ssize(datagrams) - earlier_count;
+    if (datagram_count > 0) send_time_ += std::max(send_spacing_ns_, datagram_count * datagram_spacing_ns);
   }
-  send_time_ = now + std::ssize(datagrams) * send_spacing_ns_;
 }
 
 // Several states share a datagram if they fit, so the loss of a datagram loses no state that it does not hold.
@@ -156,8 +166,10 @@ void OverlayNode::send_message(Nanoseconds now, int host, bool is_heartbeat, std
                          [this](std::uint64_t epoch_id) { return !is_decided(epoch_id); });
     for (auto& [epoch_id, voter] : voters_) voter.on_heartbeat_due(host);
   }
-  const std::vector<std::byte> header = encode_fields(fields);
+  // The list of a heartbeat can exceed a datagram, so only the first message has it.
   std::vector<std::vector<std::byte>> messages;
+  if (is_heartbeat) messages.push_back(encode_fields(fields));
+  const std::vector<std::byte> header = encode_fields(OverlayHeader{settings_.host, is_silent});
   for (auto& [epoch_id, voter] : voters_) {
     const ConsensusState* const state = voter.take_state(now, host, is_silent);
     if (state == nullptr) continue;
@@ -167,7 +179,6 @@ void OverlayNode::send_message(Nanoseconds now, int host, bool is_heartbeat, std
     }
     messages.back().insert(messages.back().end(), entry.begin(), entry.end());
   }
-  if (messages.empty() && is_heartbeat) messages.push_back(header);
   for (const std::vector<std::byte>& message : messages) {
     for (std::vector<std::byte>& fragment : split_into_fragments(message, kBaseDatagramBytes)) {
       datagrams.push_back({host, std::move(fragment)});

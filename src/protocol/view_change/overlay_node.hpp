@@ -48,6 +48,8 @@ class OverlayNode {
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   [[nodiscard]] const EpochSettings& get_settings() const { return settings_; }
   [[nodiscard]] int get_voter_count() const { return voter_count_; }
+  // For the view changes that had a retransmission pending in the latest on_tick.
+  [[nodiscard]] Nanoseconds get_timeout_extension() const { return timeout_extension_ns_; }
   [[nodiscard]] const std::vector<int>& get_neighbors() const { return neighbors_; }
   [[nodiscard]] const FailureDetector& get_detector() const { return detector_; }
 
@@ -69,6 +71,7 @@ class OverlayNode {
   std::map<std::uint64_t, Voter> voters_;                  // By epoch identifier.
   std::map<std::uint64_t, std::vector<int>> extra_peers_;  // Of attached voters: the peers that are not neighbors.
   std::set<std::uint64_t> attached_epoch_ids_;
+  Nanoseconds timeout_extension_ns_ = 0;
   Nanoseconds keepalive_time_ = 0;
   Nanoseconds adoption_query_time_ = kNever;
   int adoption_query_host_ = 0;  // The last host that was queried.

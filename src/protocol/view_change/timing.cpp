@@ -26,6 +26,12 @@ Nanoseconds compute_view_change_timeout(Nanoseconds timeout_ns, Nanoseconds late
   return std::min(std::max(required_ns, preferred_ns), timeout_ns / 2);
 }
 
+Nanoseconds compute_timeout_extension(int view_change_count, int neighbor_count) {
+  constexpr int kIncludedViewChangeCount = 32;
+  constexpr Nanoseconds kCostPerNeighborNs = 500'000;
+  return std::max(view_change_count - kIncludedViewChangeCount, 0) * kCostPerNeighborNs * std::max(neighbor_count, 2);
+}
+
 Nanoseconds compute_timer_interval(const EpochSettings& settings) {
   return std::max(settings.view_change_timeout_ns / kIntervalsPerViewChange, kHopsPerInterval * get_latency(settings));
 }
@@ -33,9 +39,12 @@ Nanoseconds compute_timer_interval(const EpochSettings& settings) {
 // A neighbor gets at most one message for each round trip, and the messages leave a part of the core idle.
 Nanoseconds compute_send_spacing(const EpochSettings& settings, int neighbor_count) {
   const Nanoseconds degree = std::max(neighbor_count, 1);
-  const auto overhead_ns = static_cast<Nanoseconds>(settings.costs.message_overhead_ns * settings.costs.lanes_per_core);
-  return std::min(std::max(2 * get_latency(settings) / degree, 2 * overhead_ns),
+  return std::min(std::max(2 * get_latency(settings) / degree, compute_datagram_spacing(settings)),
                   compute_timer_interval(settings) / 2 / degree);
+}
+
+Nanoseconds compute_datagram_spacing(const EpochSettings& settings) {
+  return 2 * static_cast<Nanoseconds>(settings.costs.message_overhead_ns * settings.costs.lanes_per_core);
 }
 
 Nanoseconds compute_heartbeat_period(const EpochSettings& settings, int neighbor_count) {

@@ -11,12 +11,19 @@ inline constexpr int kIntervalsPerViewChange = 32;
 // `latency_ns` is one hop between hosts.
 Nanoseconds compute_view_change_timeout(Nanoseconds timeout_ns, Nanoseconds latency_ns);
 
+// What a host adds to the view change timeout if its agent works on `view_change_count` view changes at once. It is 0
+// for a few.
+Nanoseconds compute_timeout_extension(int view_change_count, int neighbor_count);
+
 // The unit of the view change's timers: 1/32 of its timeout, but at least two round trips.
 Nanoseconds compute_timer_interval(const EpochSettings& settings);
 
-// The mean time between two datagrams that a host sends in a view change. What arrives meanwhile is merged, so this
-// bounds the host's traffic, however many hosts and communicators take part.
+// The mean time between two messages that a host sends in a view change. What arrives meanwhile is merged, so this
+// bounds the host's traffic, however many hosts take part.
 Nanoseconds compute_send_spacing(const EpochSettings& settings, int neighbor_count);
+
+// The least mean time between two datagrams, which leaves a part of the core idle.
+Nanoseconds compute_datagram_spacing(const EpochSettings& settings);
 
 // The time between two heartbeats to the same neighbor.
 Nanoseconds compute_heartbeat_period(const EpochSettings& settings, int neighbor_count);

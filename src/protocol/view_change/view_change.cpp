@@ -13,6 +13,7 @@
 #include "protocol/view_change/view_change.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -107,6 +108,7 @@ void ViewChange::on_tick(Nanoseconds now) {
   advance_clock(now);
   const HostReport& report = freeze();
   if (!host_.has_call_timed_out()) timeout_start_time_ = clock_;
+  timeout_extension_ns_ = std::max(timeout_extension_ns_, overlay_->get_timeout_extension());
   if (!submitted_report_) {
     submitted_report_ = summarize_report(epoch_.settings.host, report);
     update_state({.reports = submitted_report_});
@@ -127,11 +129,19 @@ Nanoseconds ViewChange::get_next_deadline() const {
   if (decision_ || !has_begun()) return kNever;
   if (!is_frozen() || voter_->get_version() != observed_version_) return 0;
   const Nanoseconds next_time = std::min({periodic_time_, get_ballot_time(), get_expiry_time()});
-  return last_now_ + std::max<Nanoseconds>(next_time - clock_, 0);
+  const auto remaining_ns = static_cast<double>(std::max<Nanoseconds>(next_time - clock_, 0));
+  return last_now_ + static_cast<Nanoseconds>(std::ceil(remaining_ns * get_clock_slowdown()));
+}
+
+// Other view changes lengthen each hop. If only the timeout grew, every ballot would be replaced before its answers.
+double ViewChange::get_clock_slowdown() const {
+  const auto timeout_ns = static_cast<double>(std::max<Nanoseconds>(epoch_.settings.view_change_timeout_ns, 1));
+  return 1 + static_cast<double>(timeout_extension_ns_) / timeout_ns;
 }
 
 void ViewChange::advance_clock(Nanoseconds now) {
-  if (is_frozen()) clock_ += std::clamp<Nanoseconds>(now - last_now_, 0, kMaxCreditedIntervalCount * interval_ns_);
+  const Nanoseconds elapsed_ns = std::llround(static_cast<double>(now - last_now_) / get_clock_slowdown());
+  if (is_frozen()) clock_ += std::clamp<Nanoseconds>(elapsed_ns, 0, kMaxCreditedIntervalCount * interval_ns_);
   last_now_ = now;
 }
 

@@ -49,12 +49,15 @@ class ViewChange {
   // The host still votes afterwards.
   [[nodiscard]] const std::optional<Decision>& get_decision() const { return decision_; }
   [[nodiscard]] const ConsensusState& get_state() const { return voter_->get_state(); }
+  // What this host adds to the view change timeout for the load of other view changes. It never decreases.
+  [[nodiscard]] Nanoseconds get_timeout_extension() const { return timeout_extension_ns_; }
   // `voters` are indexes of the current overlay.
   [[nodiscard]] bool is_quorum(const IndexSet& voters) const;
 
  private:
   void attach_to_overlay();
   [[nodiscard]] bool has_begun() const;
+  [[nodiscard]] double get_clock_slowdown() const;
   void advance_clock(Nanoseconds now);
   HostReport& freeze();
   void update_state(const ConsensusState& change);
@@ -76,10 +79,11 @@ class ViewChange {
   Nanoseconds interval_ns_;
   std::minstd_rand random_;
 
-  // The time since the freeze in which the agent ran. All timers are on this clock.
+  // The time since the freeze in which the agent ran, divided by get_clock_slowdown(). All timers are on this clock.
   Nanoseconds clock_ = 0;
   Nanoseconds last_now_ = 0;
   Nanoseconds timeout_start_time_ = 0;  // The last time at which no call had timed out.
+  Nanoseconds timeout_extension_ns_ = 0;
   Nanoseconds periodic_time_ = 0;
   Nanoseconds change_time_ = 0;  // Of the last change of the state.
   Nanoseconds report_time_ = 0;  // Of the arrival of the last new report.

@@ -297,6 +297,31 @@ TEST(SubgroupViewChange, HostsThatAllAnswerNeedNoOtherHostAndNoIdlePath) {
   EXPECT_EQ(cluster.get_decision(3, subgroup), cluster.get_decision(14, subgroup));
 }
 
+// The states alone take longer than the view change timeout, and a heartbeat's header exceeds a datagram.
+TEST(SubgroupViewChange, NoHostGivesUpWhileItsAgentWorksOnManyViewChanges) {
+  constexpr int kSubgroupCount = 1000;
+  ViewChangeCluster cluster(8);
+  for (int index = 0; index < kSubgroupCount; ++index) cluster.add_subgroup({0, 1, 2, 3, 4, 5, 6, 7});
+  cluster.hosts[7].paused_until = kNever;
+  for (int communicator = 0; communicator <= kSubgroupCount; ++communicator) cluster.start_all_hosts(communicator);
+  cluster.run_for(4 * cluster.get_view_change_timeout());
+  for (int host = 0; host < 7; ++host) {
+    for (int communicator = 0; communicator <= kSubgroupCount; ++communicator) {
+      ASSERT_EQ(cluster.get_decision(host, communicator).code, StatusCode::kTimeout)
+          << "host " << host << ", communicator " << communicator;
+    }
+  }
+}
+
+TEST(SubgroupViewChange, HostWithoutMajorityGivesUpManyViewChanges) {
+  constexpr int kSubgroupCount = 200;
+  ViewChangeCluster cluster(3);
+  cluster.hosts[1].paused_until = cluster.hosts[2].paused_until = kNever;
+  for (int index = 0; index < kSubgroupCount; ++index) cluster.start_all_hosts(cluster.add_subgroup({0, 1, 2}));
+  cluster.run_for(2 * cluster.get_view_change_timeout());
+  EXPECT_EQ(cluster.get_decision(0, kSubgroupCount).code, StatusCode::kNoQuorum);
+}
+
 TEST(SubgroupViewChange, ManySubgroupsDecideAtOnceBesideTheJob) {
   ViewChangeCluster cluster(64);
   for (int host = 1; host < 33; ++host) cluster.add_subgroup({0, host});
