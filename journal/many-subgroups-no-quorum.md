@@ -25,7 +25,8 @@ Simulated with 8 hosts, one of them down, and 1.5 ms a hop, the table gives the 
 | With slower timers and the new spacing | none | none | none | none |
 | With the list sent once too | all, 322 ms | all, 625 ms | all, 899 ms | all, 2,626 ms |
 
-**Wrong guesses.** The walks over all communicators were the first suspect, but the profile with 600 subgroups was flat, so they remain. A bound
+**Wrong guesses.** The walks over all communicators were the first suspect, but the profile with 600 subgroups was flat, so they remain, except for one
+for each datagram of an overlay, which took 20% of the agent's time with 3,000. A bound
 on received messages alone left 1.3 s with 1,500 subgroups, and `kNoQuorum` with 3,000. With the bound on sent messages, 1,500 took 0.3 to
 0.5 s. These are single runs on a busy machine. Restarting the timeout at each change of the state would not help, because the ranks' own timers expire.
 

@@ -348,8 +348,9 @@ bool Agent::have_foreign_ranks_exited() const {
 bool Agent::is_done() const { return core_.get_job().is_disposable(get_monotonic_time()); }
 
 EpochReceiver* Agent::find_receiver(std::uint64_t epoch_id) const {
-  EpochReceiver* const epoch = find_epoch(epoch_id);
-  return epoch != nullptr ? epoch : resources_.overlays.find_receiver(epoch_id);
+  // The overlays come first: they get most datagrams, and find_epoch visits every communicator.
+  EpochReceiver* const overlay = resources_.overlays.find_receiver(epoch_id);
+  return overlay != nullptr ? overlay : find_epoch(epoch_id);
 }
 
 HostEpoch* Agent::find_epoch(std::uint64_t epoch_id) const {
