@@ -13,7 +13,7 @@
 4. The timers ignored this load. Ballots were replaced before their answers arrived, and the host then gave up.
 
 **Fix.** A turn of the agent empties the socket, but receives and sends at most 256 formation messages of subgroups; all other datagrams
-overtake the rest. Only a heartbeat's first message has the list. Further datagrams of a message are spaced by their CPU cost. Beyond 32
+overtake the rest, and so do the messages of subgroups that still run. Only a heartbeat's first message has the list. Further datagrams of a message are spaced by their CPU cost. Beyond 32
 concurrent view changes the timeout grows with their number, all timers of a view change slow down in proportion, and the ranks read the
 extension from shared memory. None of this touches a vote.
 
@@ -31,7 +31,8 @@ on received messages alone left 1.3 s with 1,500 subgroups, and `kNoQuorum` with
 0.5 s. These are single runs on a busy machine. Restarting the timeout at each change of the state would not help, because the ranks' own timers expire.
 
 **Cost.** A host without a majority and with more than 32 view changes returns `kNoQuorum` after the timeout. While the dead rank's subgroups
-stay open, they keep polling, and a new `split` waits behind their messages: 0.7 s instead of 0.3 s with 600 of them, and 4.3 s with 1,500.
+stay open, they keep polling, and the first `split` after the recovery took 0.2 s with 600 of them, and 1.4 and 4.5 s with 1,500. With one queue for all
+subgroups, later splits took 2.7 to 5.5 s instead of 0.3 s, and ranks once left a split so far apart that their next call timed out.
 
 **Tests.** `AgentSocketTest.ViewChangesAndTheJobOvertakeABacklogOfSubgroupMessages`,
 `SubgroupViewChange.NoHostGivesUpWhileItsAgentWorksOnManyViewChanges` and `HostEpoch.RanksWaitLongerForAnAgentWithManyViewChanges`.

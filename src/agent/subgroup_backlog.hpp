@@ -26,27 +26,33 @@ class SubgroupBacklog {
 
   // Handles `message` at once if the turn has budget left. A full backlog drops it, as the network may.
   void add_message(const protocol::Address& peer, protocol::FormationMessage message) {
-    if (messages_.size() < kMaxMessageCount) messages_.emplace_back(peer, std::move(message));
+    const bool is_ending = message.view && message.view->phase != protocol::JobPhase::kRunning;
+    Queue& queue = is_ending ? ending_messages_ : running_messages_;
+    if (queue.size() < kMaxMessageCount) queue.emplace_back(peer, std::move(message));
     handle_messages();
   }
 
-  [[nodiscard]] bool is_empty() const { return messages_.empty(); }
+  [[nodiscard]] bool is_empty() const { return running_messages_.empty() && ending_messages_.empty(); }
 
  private:
+  using Queue = std::deque<std::pair<protocol::Address, protocol::FormationMessage>>;
+
   static constexpr int kMessagesPerTurn = 256;
   static constexpr std::size_t kMaxMessageCount = 8192;
 
   void handle_messages() {
-    while (!messages_.empty() && handled_count_ < kMessagesPerTurn) {
-      auto [peer, message] = std::move(messages_.front());
-      messages_.pop_front();
+    while (!is_empty() && handled_count_ < kMessagesPerTurn) {
+      Queue& queue = running_messages_.empty() ? ending_messages_ : running_messages_;
+      auto [peer, message] = std::move(queue.front());
+      queue.pop_front();
       ++handled_count_;
       handler_(peer, std::move(message));
     }
   }
 
   Handler handler_;
-  std::deque<std::pair<protocol::Address, protocol::FormationMessage>> messages_;
+  Queue running_messages_;  // They come first, because ranks may wait for the epochs that they form.
+  Queue ending_messages_;
   int handled_count_ = 0;  // In the current turn.
 };
 

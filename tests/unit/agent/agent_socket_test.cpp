@@ -69,5 +69,22 @@ TEST_F(AgentSocketTest, ViewChangesAndTheJobOvertakeABacklogOfSubgroupMessages) 
   EXPECT_EQ(socket_.get_next_deadline(), kNever);
 }
 
+TEST(SubgroupBacklog, ARunningSubgroupOvertakesThoseThatEnd) {
+  std::vector<std::uint64_t> handled_ids;
+  SubgroupBacklog backlog([&](const protocol::Address& /*peer*/, const protocol::FormationMessage& message) {
+    handled_ids.push_back(message.communicator_id);
+  });
+  const auto add_message = [&](std::uint64_t id, protocol::JobPhase phase) {
+    backlog.add_message({}, {.communicator_id = id, .view = protocol::SenderView{.phase = phase}});
+  };
+  for (std::uint64_t id = 1; id <= kSubgroupCount; ++id) add_message(id, protocol::JobPhase::kAborting);
+  add_message(kSubgroupCount + 1, protocol::JobPhase::kRunning);
+  handled_ids.clear();
+  backlog.begin_turn();
+  ASSERT_GT(handled_ids.size(), 1U);
+  EXPECT_EQ(handled_ids.front(), kSubgroupCount + 1);
+  EXPECT_TRUE(backlog.is_empty());
+}
+
 }  // namespace
 }  // namespace rankscan::agent
