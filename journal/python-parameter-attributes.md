@@ -16,6 +16,8 @@ as values, or the contents of a dataclass that is also a `set`, still compared e
 **Fix.** Every attribute that either value has is read from both, which evaluates a cached property. One that is no field and has no `__eq__` is compared by the state that `copy.deepcopy`
 uses, and cycles end the recursion. A hand-written `__eq__` must agree as well. The fill value of a masked array and the factory of a `defaultdict` count too.
 
+The same tester found that both attempts inspected a value's class in every comparison, so that 30,000 named tuples timed out. That is now done once for each class.
+
 **Cost.** A derived attribute that is a new function in each call, such as a lambda, makes all parameters differ, so such a loop cannot speculate. No time was measured.
 
 **Tests.** `test_attributes_of_parameters_are_compared` and `test_cached_properties_of_parameters_are_ignored`.

@@ -3,9 +3,10 @@
 import collections
 import dataclasses
 import decimal
+import functools
 import math
 import types
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
@@ -28,22 +29,30 @@ def _are_arrays_equal(first: NDArray[Any], second: NDArray[Any]) -> bool:
     return first.tobytes() == second.tobytes()
 
 
-def _list_attribute_names(value: Any) -> set[str]:
-    """Returns the names in __dict__ and in all __slots__."""
-    slot_names = {name for base in type(value).__mro__ if "__slots__" in vars(base)
-                  for name, member in vars(base).items() if isinstance(member, types.MemberDescriptorType)}
-    return slot_names.union(getattr(value, "__dict__", ()))
+@dataclasses.dataclass(frozen=True)
+class _TypeInfo:
+    has_contents: bool  # It is one of _CONTENT_TYPES, or a subclass.
+    has_only_contents: bool
+    field_names: frozenset[str] | None  # None unless it is a dataclass.
+    member_names: frozenset[str]  # The fields and the slots.
+    own_equality: Callable[[Any, Any], Any] | None  # A hand-written __eq__. A generated one has no source file.
 
 
-def _is_refuted_by_own_method(first: Any, second: Any) -> bool:
-    """Whether a hand-written __eq__ returns False. The one that dataclasses generate has no source file."""
-    method = type(first).__eq__
-    if not isinstance(method, types.FunctionType) or method.__code__.co_filename == "<string>":
-        return False
-    try:
-        return not method(first, second)
-    except ValueError:  # An array has no truth value.
-        return False
+@functools.lru_cache(maxsize=1024)
+def _inspect_type(value_type: Any) -> _TypeInfo:
+    has_contents = issubclass(value_type, _CONTENT_TYPES)
+    field_names = None
+    if dataclasses.is_dataclass(value_type):
+        field_names = frozenset(field.name for field in dataclasses.fields(value_type))
+    member_names = (field_names or frozenset()).union(
+        name for base in value_type.__mro__ if "__slots__" in vars(base)
+        for name, member in vars(base).items() if isinstance(member, types.MemberDescriptorType))
+    method = value_type.__eq__
+    is_hand_written = isinstance(method, types.FunctionType) and method.__code__.co_filename != "<string>"
+    has_own_state = value_type.__dictoffset__ != 0 or bool(member_names) or is_hand_written
+    is_library_type = value_type.__module__.partition(".")[0] in _LIBRARY_MODULES
+    return _TypeInfo(has_contents, has_contents and (is_library_type or not has_own_state), field_names, member_names,
+                     method if is_hand_written else None)
 
 
 def _get_copied_state(value: Any) -> Any:
@@ -55,40 +64,51 @@ def _get_copied_state(value: Any) -> Any:
     return None if isinstance(parts, str) else [list(part) if isinstance(part, Iterator) else part for part in parts]
 
 
-@dataclasses.dataclass(frozen=True)
 class _Comparison:
-    # The pairs of objects that enclose the current one, so that a reference back to them ends the recursion.
-    ancestors: frozenset[tuple[int, int]] = frozenset()
-    is_in_derived_attribute: bool = False  # One that is no field of a dataclass. It needs no __eq__.
+    def __init__(self, is_in_derived_attribute: bool = False) -> None:
+        # One that is no field of a dataclass. It needs no __eq__.
+        self._is_in_derived_attribute = is_in_derived_attribute
+        # The pairs of objects that enclose the current one, so that a reference back to them ends the recursion.
+        self._ancestors: set[tuple[int, int]] = set()
 
     def are_equal(self, first: Any, second: Any) -> bool:
         if first is second:
             return True
         if type(first) is not type(second) or isinstance(first, type):
             return False
-        if isinstance(first, _CONTENT_TYPES) and type(first).__module__.partition(".")[0] in _LIBRARY_MODULES:
+        value_type: Any = type(first)
+        info = _inspect_type(value_type)
+        if info.has_only_contents:
             return self._are_contents_equal(first, second)
-        if (id(first), id(second)) in self.ancestors:
+        pair = (id(first), id(second))
+        if pair in self._ancestors:
             return True
-        inner = dataclasses.replace(self, ancestors=self.ancestors | {(id(first), id(second))})
-        if isinstance(first, _CONTENT_TYPES) or dataclasses.is_dataclass(first):
-            return inner._are_instances_equal(first, second)
-        if self.is_in_derived_attribute and type(first).__eq__ is object.__eq__:
-            state = _get_copied_state(first)
-            return state is not None and inner.are_equal(state, _get_copied_state(second))
-        return bool(first == second)
+        self._ancestors.add(pair)
+        is_equal = self._are_objects_equal(first, second, info)
+        self._ancestors.remove(pair)
+        return is_equal
 
-    def _are_instances_equal(self, first: Any, second: Any) -> bool:
-        """Both have one type: a dataclass, or a subclass of one of _CONTENT_TYPES."""
-        if isinstance(first, _CONTENT_TYPES) and not self._are_contents_equal(first, second):
+    def _are_derived_values_equal(self, first: Any, second: Any) -> bool:
+        comparison = _Comparison(is_in_derived_attribute=True)
+        comparison._ancestors = self._ancestors
+        return comparison.are_equal(first, second)
+
+    def _are_objects_equal(self, first: Any, second: Any, info: _TypeInfo) -> bool:
+        if not info.has_contents and info.field_names is None:
+            if self._is_in_derived_attribute and type(first).__eq__ is object.__eq__:
+                state = _get_copied_state(first)
+                return state is not None and self.are_equal(state, _get_copied_state(second))
+            return bool(first == second)
+        if info.has_contents and not self._are_contents_equal(first, second):
             return False
-        field_names = {field.name for field in dataclasses.fields(first)} if dataclasses.is_dataclass(first) else set()
-        derived = dataclasses.replace(self, is_in_derived_attribute=True)
-        for name in field_names | _list_attribute_names(first) | _list_attribute_names(second):
-            comparison = self if name in field_names else derived
-            if not comparison.are_equal(getattr(first, name, _MISSING), getattr(second, name, _MISSING)):
+        for name in info.member_names.union(getattr(first, "__dict__", ()), getattr(second, "__dict__", ())):
+            compare_values = self.are_equal if name in (info.field_names or ()) else self._are_derived_values_equal
+            if not compare_values(getattr(first, name, _MISSING), getattr(second, name, _MISSING)):
                 return False
-        return not _is_refuted_by_own_method(first, second)
+        try:
+            return info.own_equality is None or bool(info.own_equality(first, second))
+        except ValueError:  # An array has no truth value.
+            return True
 
     def _are_contents_equal(self, first: Any, second: Any) -> bool:
         """Both have one type, which is among _CONTENT_TYPES."""
@@ -105,8 +125,7 @@ class _Comparison:
         if isinstance(first, (tuple, list)):
             return len(first) == len(second) and all(map(self.are_equal, first, second))
         if isinstance(first, collections.defaultdict):
-            factories = dataclasses.replace(self, is_in_derived_attribute=True)
-            if not factories.are_equal(first.default_factory, second.default_factory):
+            if not self._are_derived_values_equal(first.default_factory, second.default_factory):
                 return False
         if isinstance(first, dict):
             return self.are_equal(list(first.items()), list(second.items()))
