@@ -45,5 +45,8 @@ with one of those factors, so associativity extends the equation to it. A violat
 | Fall back to whole vectors | `apply` leaves an untouched element unchanged, so the check of `is_in_place` would fail there |
 | Check each state after `apply` | A state has the elements of all ranks of its core, so the cost would be quadratic in their number |
 
-It costs one application for each touched element of a checked step, and one for each run of equal elements of the initial carry in each epoch. Built-in operators and those
+It costs one application for each touched element of a checked step, and one for each run of equal elements of the initial carry in each epoch. Operators
 with `has_exact_identity` pay nothing. Test: `SparseViews.AnIdentityThatIsNotNeutralFailsOnAllRanks`.
+
+Built-in operators were exempt at first. A later independent model tester showed that the logical ones turn 5 into 1, so a sparse loop returned 5 where the sequential
+program has 1. They are now checked like any other. Test: `SparseViews.AValueThatALogicalOperatorNormalisesFailsOnAllRanks`.

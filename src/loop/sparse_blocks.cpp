@@ -171,7 +171,7 @@ void BlockOperator::advance_sparse_carry(std::byte* carry, const std::byte* tota
 }
 
 std::optional<std::size_t> BlockOperator::find_identity_change(const std::byte* elements, std::size_t count) const {
-  if (!is_sparse() || operation_.has_exact_identity || operation_.is_builtin) return std::nullopt;
+  if (!is_sparse() || operation_.has_exact_identity) return std::nullopt;
   const OperatorView& operation = rounding_guard_.get_unguarded_view();
   const std::size_t element_bytes = operation.element_bytes;
   // Most initial carries repeat one value.

@@ -157,6 +157,23 @@ TEST_P(SparseViews, AnIdentityThatIsNotNeutralFailsOnAllRanks) {
   expect_equal_records(records, kRankCount);
 }
 
+// The sequential program turns 5 into 1, also if no rank touches it.
+TEST_P(SparseViews, AValueThatALogicalOperatorNormalisesFailsOnAllRanks) {
+  const Records records = run_job([&](Communicator& communicator) {
+    StepLoop loop(communicator, make_logical_or_operator<std::int32_t>(), {.step_count = 5});
+    const Status status = catch_error([&] {
+      std::ignore = loop.run(
+          {1, 5, 0}, [](auto&&...) { return 0; },
+          [](std::uint64_t /*step*/, int /*parameters*/, SparseView<std::int32_t> /*input*/) {},
+          [](std::uint64_t /*step*/, int /*parameters*/, SparseView<std::int32_t> /*state*/, StepOutput& /*output*/) {
+          });
+    });
+    EXPECT_THAT(status.message(), HasSubstr("element 1 of the initial carry changes"));
+    print_record(describe_status(status));
+  });
+  expect_equal_records(records, kRankCount);
+}
+
 INSTANTIATE_TEST_SUITE_P(Layouts, SparseViews, testing::ValuesIn(list_layouts()), make_layout_name);
 
 TEST(SparseViewLimits, VectorThatExceedsALaneBatchGivesTheSameResult) {
