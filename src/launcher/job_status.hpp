@@ -34,6 +34,8 @@ class JobStatus {
   void record_agreed_outcome(const protocol::JobOutcome& outcome);
   // A signal, or a stop of the job, is ending all agents of this machine. Later failures are not printed.
   void record_termination_signal(int signal);
+  // With --nodes: the job has agreed to continue without this host.
+  void record_drain() { is_drained_ = true; }
 
   void record_agent_activity(int agent_index, AgentActivity activity) { agent_activities_.at(agent_index) = activity; }
   // Resets kRunning, so that the next call shows whether the agent has run since this one.
@@ -49,6 +51,7 @@ class JobStatus {
 
   [[nodiscard]] bool has_failure() const { return failure_status_ != 0; }
   [[nodiscard]] bool has_agreed_outcome() const { return agreed_status_ != kNoOutcome; }
+  [[nodiscard]] bool is_drained() const { return is_drained_; }
   // The first that was recorded, or 0.
   [[nodiscard]] int get_termination_signal() const { return termination_signal_; }
   // It is 0 only if the hosts have agreed that the job is complete.
@@ -65,6 +68,7 @@ class JobStatus {
   std::atomic<int> failure_status_ = 0;
   std::atomic<int> termination_signal_ = 0;
   std::atomic<bool> is_output_lost_ = false;
+  std::atomic<bool> is_drained_ = false;
 };
 
 }  // namespace rankscan::launcher

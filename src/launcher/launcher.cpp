@@ -119,6 +119,7 @@ class Launcher {
   };
 
   void bind_networks();
+  [[nodiscard]] bool report_unreleased_output() const;
   void start_agent(std::size_t index);
   void run_agent(std::size_t index, pid_t launcher);
   void reap_agents();
@@ -228,10 +229,26 @@ int Launcher::run() {
     if (loss) job_status_->record_output_loss(describe_disk_loss(*loss));
   }
   const int exit_status = job_status_->get_exit_status();
+  if (exit_status == kSignalStatusOffset + SIGTERM && report_unreleased_output()) return EXIT_FAILURE;
   if (exit_status == EXIT_SUCCESS && job_status_->has_failure()) {
     print_diagnostic("the hosts have agreed that the job is complete despite that failure");
   }
   return exit_status;
+}
+
+// Returns true if the job may have completed with output that only this host has. Status 143 would let an operator
+// discard its disk. A loop records its directory before its last call.
+bool Launcher::report_unreleased_output() const {
+  if (options_.node_count == 0 || job_status_->has_agreed_outcome() || job_status_->is_drained()) return false;
+  const HolderState state = HolderFile(HolderFile::get_path(::getpid(), holder_files_.front())).load_state();
+  const auto held =
+      std::ranges::find_if(state.held_directories, [](const auto& entry) { return !entry.second.is_shared; });
+  if (held == state.held_directories.end()) return false;
+  print_diagnostic(fmt::format(
+      "error: this host has neither drained nor learned the job's outcome. The job may be complete, so {} may have the "
+      "only copy of a part of its output",
+      held->second.path));
+  return true;
 }
 
 void Launcher::start_agent(std::size_t index) {

@@ -300,7 +300,9 @@ protocol::JobOutcome Supervisor::make_local_result() const {
 void Supervisor::record_exit_reason() {
   if (agent_.is_drained() && !agent_.get_outcome()) {
     print_diagnostic(fmt::format("host {} has drained, and has left the job", agent_.get_host_id()));
-    if (job_.virtual_node_count == 0) job_status_.record_termination_signal(SIGTERM);
+    if (job_.virtual_node_count != 0) return;
+    job_status_.record_drain();
+    job_status_.record_termination_signal(SIGTERM);
     return;
   }
   const protocol::JobOutcome outcome = agent_.get_exit_outcome();

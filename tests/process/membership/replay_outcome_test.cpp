@@ -169,6 +169,19 @@ TEST_F(ReplayOutcome, OutputThatIsLostDuringTheLastTasksIsRecomputed) {
   EXPECT_THAT(check.standard_output, HasSubstr("20 of 20 steps"));
 }
 
+// The launcher cannot tell this from the loss of its agent after the job's last call, which no repair follows.
+TEST_F(ReplayOutcome, AHostThatLosesItsAgentInADrainAtTheEndDoesNotReportThatItHasDrained) {
+  start_blocked_job("--takeover-after 100ms");
+  const pid_t agent = ::getpgid(find_rank_process(get_launcher(2), 4));
+  ASSERT_TRUE(agent > 1 && agent != ::getpgrp());
+  ::kill(agent, SIGSTOP);
+  // The launcher reads SIGTERM before SIGCHLD, so it does not restart the agent.
+  ::kill(get_launcher(2).get_pid(), SIGTERM);
+  ::kill(agent, SIGKILL);
+  expect_exit_status({2}, 1);
+  EXPECT_THAT(get_launcher(2).read_standard_error(), HasSubstr("may have the only copy"));
+}
+
 TEST_F(ReplayOutcome, ADrainDuringTheLastTasksMovesTheRanks) {
   start_blocked_job();
   ::kill(get_launcher(2).get_pid(), SIGTERM);
