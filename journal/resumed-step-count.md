@@ -19,3 +19,10 @@ A host without `--resume` takes the count too.
 **Cost.** One all-reduce of 8 bytes in each recovery of a replay with `--nodes`. If the job is stopped, a host that joined without `--resume` still names its own default as the total in its last message.
 
 **Tests.** `ResumedStepCount.*` and `*/ReplacementStepCount.*`.
+
+## With a position limit
+Another independent model tester showed that a host did not take the stored count under `--position-limit`. The books then depend on the count, and a spare that recomputes them for
+`--closing` did not know it. The job's outcome now carries the count, so the exception is gone. Test: `AnEmptyDirectoryAndASpareTakeTheStoredStepCountOfARunWithAPositionLimit`.
+
+**Open.** If an earlier release's directory has lost its manifest, its launcher needs the step count to restore that, and does so before the ranks agree. A resume without `--steps` is then
+refused unless the default is right, and nothing is lost. The ranks would have to restore it. Test, expected to fail: `KnownIssueChangedInput.AnEarlierRunWithoutItsManifestOnOneHostResumesWithoutTheStepCount`.

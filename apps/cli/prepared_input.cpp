@@ -141,7 +141,7 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
   if (config.step_count == 0) {
     // With a surcharge the result depends on the step count, so its default must not depend on the rank count.
     const std::optional<std::uint64_t> stored_count = replay::read_resumed_step_count(config);
-    config.may_adopt_step_count = !stored_count && launch.node_count > 0 && !config.surcharge.is_enabled();
+    config.may_adopt_step_count = !stored_count && launch.node_count > 0;
     config.step_count = stored_count.value_or(
         source.choose_step_count(config.surcharge.is_enabled() ? std::nullopt : std::optional(launch.rank_count)));
   }

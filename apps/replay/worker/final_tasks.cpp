@@ -150,7 +150,7 @@ bool FinalTasks::wait_for_all_hosts(const std::function<bool()>& is_local_task_c
 }
 
 ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified) {
-  return {result.digest, hash_text(format_books_file(list_named_books(result, source))), is_verified};
+  return {result.digest, hash_text(format_books_file(list_named_books(result, source))), is_verified, result.step};
 }
 
 void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed) {
@@ -160,7 +160,7 @@ void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& ag
   const char* const option = needs_closing_file ? "--closing" : "--verify";
   EventSource source(config.input);
   try {
-    source.select_rank(config.step_count, 1, 0);
+    source.select_rank(agreed.step_count, 1, 0);
   } catch (const InputError& error) {
     throw InputError(
         fmt::format("the job is complete, but this host had no ranks at its end and lacks the events to recompute the "
@@ -168,7 +168,8 @@ void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& ag
                     option, error.what()));
   }
   print_diagnostic(fmt::format("recomputing the books with a sequential replay, for {}", option));
-  const Snapshot result = replay_sequentially(config.input, config.surcharge, config.step_count);
+  Snapshot result = replay_sequentially(config.input, config.surcharge, agreed.step_count);
+  result.step = agreed.step_count;
   if (summarize_result(result, source, agreed.is_verified) != agreed) {
     throw std::runtime_error(fmt::format(
         "{}: the sequential replay on this host has the digest {:016x} or other books than the job, whose digest is "

@@ -14,13 +14,14 @@ constexpr std::size_t kMaxResultBytes = std::size_t{48} << 20U;
 }  // namespace
 
 std::string format_result_summary(const ResultSummary& summary) {
-  return fmt::format("{:016x} {:016x} {:d}", summary.digest, summary.books_hash, summary.is_verified);
+  return fmt::format("{:016x} {:016x} {:d} {:x}", summary.digest, summary.books_hash, summary.is_verified,
+                     summary.step_count);
 }
 
 std::optional<ResultSummary> parse_result_summary(const std::string& text) {
   ResultSummary summary;
   std::istringstream fields(text);
-  fields >> std::hex >> summary.digest >> summary.books_hash >> summary.is_verified;
+  fields >> std::hex >> summary.digest >> summary.books_hash >> summary.is_verified >> summary.step_count;
   return fields ? std::optional(summary) : std::nullopt;
 }
 
@@ -57,12 +58,14 @@ void ReplayMonitor::write_summary(const ResultSummary& summary) noexcept {
   progress_.summary_digest = summary.digest;
   progress_.summary_books_hash = summary.books_hash;
   progress_.is_summary_verified = summary.is_verified;
+  progress_.summary_step_count = summary.step_count;
   progress_.has_summary = true;
 }
 
 std::optional<ResultSummary> ReplayMonitor::read_summary() const noexcept {
   if (!progress_.has_summary) return std::nullopt;
-  return ResultSummary{progress_.summary_digest, progress_.summary_books_hash, progress_.is_summary_verified};
+  return ResultSummary{progress_.summary_digest, progress_.summary_books_hash, progress_.is_summary_verified,
+                       progress_.summary_step_count};
 }
 
 void ReplayMonitor::on_verification(bool is_equal, double seconds) noexcept {

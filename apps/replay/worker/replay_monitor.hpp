@@ -25,6 +25,7 @@ struct ResultSummary {
   std::uint64_t digest = 0;
   std::uint64_t books_hash = 0;  // Of the text of the closing file.
   bool is_verified = false;      // On any host.
+  std::uint64_t step_count = 0;  // The ranks may have taken it from another host's output directory.
 
   friend bool operator==(const ResultSummary&, const ResultSummary&) = default;
 };
@@ -60,6 +61,7 @@ struct ReplayProgress {
   std::atomic<bool> has_summary;
   std::atomic<std::uint64_t> summary_digest;
   std::atomic<std::uint64_t> summary_books_hash;
+  std::atomic<std::uint64_t> summary_step_count;
   std::atomic<bool> is_summary_verified;
   std::atomic<StatusCode> error_code;
   std::atomic<std::size_t> error_bytes;

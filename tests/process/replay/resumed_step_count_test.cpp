@@ -59,5 +59,25 @@ TEST_P(ReplacementStepCount, AReplacementWithAnEmptyDirectoryTakesTheStoredStepC
   }
 }
 
+// With a position limit the books depend on the step count, and the spare has to recompute them for its closing file.
+TEST_F(ResumedStepCount, AnEmptyDirectoryAndASpareTakeTheStoredStepCountOfARunWithAPositionLimit) {
+  const std::string limit = "--position-limit 500 --surcharge-bps 1 ";
+  const std::filesystem::path path = directory.get_path();
+  run_replay(limit + "-n 2 --generate 200000 --steps 50", {"--output", path / "0", "--closing", path / "expected"});
+  // Until the test reads the closing file of host 0, the job waits at its end.
+  ASSERT_EQ(::mkfifo((path / "fifo").c_str(), 0600), 0);
+  const std::string options = limit + "--resume --io-timeout 50s --closing " + path.string();
+  Subprocess first_host(make_command(options + "/fifo --node-rank 0", "0"));
+  Subprocess second_host(make_command(options + "/second --node-rank 1", "1"));
+  Subprocess spare(make_command(options + "/spare --spare", "2"));
+  ASSERT_TRUE(wait_until([&] { return spare.read_standard_error().find("waits as a spare") != std::string::npos; }));
+  const Subprocess reader({"sh", "-c", R"(while cat "$0"; do :; done)", path / "fifo"});
+  for (Subprocess* host : {&first_host, &second_host, &spare}) {
+    const ProcessResult result = host->wait();
+    ASSERT_EQ(result.exit_status, 0) << result;
+  }
+  for (const char* const name : {"second", "spare"}) EXPECT_EQ(read_file(path / name), read_file(path / "expected"));
+}
+
 }  // namespace
 }  // namespace rankscan::test
