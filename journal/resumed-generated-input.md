@@ -15,7 +15,7 @@ comparing records were wrong: shards need no seed, because they hold the events,
 
 The launcher now compares the books of the first 256 events of each part file with those of its input. Over all pairs of the 4,096
 possible counts, and 2,000 events of one seed, the largest share of events with equal books was 0.68, for 1 and 2 books. With fewer than
-256 events in the directory, it replays the steps before the latest checkpoint on one core, and compares the books and the digest.
+256 events in the directory, and [now also with more](state-logs-of-another-division.md), it replays the steps before the latest checkpoint on one core, and compares the books and the digest.
 It still refuses a directory with fewer events and no checkpoint, where nothing was saved, and one whose events this host lacks.
 
 Tests: `ChangedInput.OpeningBooksDoNotHideAnotherCountOfGeneratedBooks` and `ChangedInput.AnEarlierRunWithOpeningBooks*`.

@@ -17,6 +17,11 @@ same events. All hosts exited with 0, `--verify` included, and 156,672 of 404,74
 The same tester let 0.2.0 recompute one part file with the other division. This version stopped at the first file that proved a division, and resumed with status 0. It now
 examines every part file. Test: `ChangedInput.AnEarlierRunWithPartFilesOfBothDivisionsIsRefused`.
 
-**Open.** A directory in which the previous release has mixed two counts of generated books is still accepted if 256 sampled records match, because the checkpoint is then not
-replayed. That replay takes as long as the sequential night. `rankscan records --check` finds the damage. Left to try: compare the records with the digest in the job's final
-read-back, which checks only block checksums. There was no time for it, nor for a test, which needs a directory that the previous release has damaged.
+## Two counts of generated books
+The previous release could recompute all part files with another `--books` than that of the checkpoint. This version accepted the directory if 256 sampled records matched, and exited
+with 0 and the other count's digest. It now also compares the latest checkpoint with a sequential replay. Test: `ChangedInput.AnEarlierRunThatMixesTwoCountsOfGeneratedBooksIsRefused`.
+
+**Cost.** Each resume of an earlier release's directory of generated events, whose `--opening` names those books, replays the saved steps on one core of each host. Not timed.
+
+**Limit.** A host that has only its share of the shards cannot replay them, and still accepts 256 matching records. Nor are the amounts of stored records compared. `rankscan records --check`
+finds both. Left to try: compare the records with the digest in the job's final read-back. Neither case has a test.

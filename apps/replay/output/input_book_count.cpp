@@ -69,7 +69,8 @@ void check_stored_input_book_count(const storage::Directory& directory, const st
       cause = fmt::format("this host cannot compare its records with their events: {}", error.what());
     }
   }
-  if (matching_events.size() == kSampleEventCount || (!has_records && !checkpoint)) return;
+  if (!has_records && !checkpoint) return;
+  // An earlier release may have recomputed the records with another book count than that of the checkpoint.
   try {
     if (checkpoint) {
       const Snapshot expected =
@@ -82,6 +83,7 @@ void check_stored_input_book_count(const storage::Directory& directory, const st
   } catch (const InputError& error) {
     cause = fmt::format("this host cannot compare its checkpoint with the events: {}", error.what());
   }
+  if (matching_events.size() == kSampleEventCount) return;
   throw std::runtime_error(fmt::format("{} may belong to another run: its {} is not stored, and {}",
                                        directory.get_path(), kInputBookCountName, cause));
 }

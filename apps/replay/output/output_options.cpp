@@ -51,9 +51,13 @@ bool inspect_output_directory(const ReplayConfig& config, std::optional<std::chr
                                      std::move(task), timeout);
 }
 
-// True if a block carries the id that releases before manifest version 3 gave to the run of `manifest`.
-bool has_blocks_with_identity_id(const storage::Directory& directory, const storage::Manifest& manifest) {
+// True if a block or a checkpoint carries the id that releases before manifest version 3 gave to the run of `manifest`.
+bool has_files_with_identity_id(const storage::Directory& directory, const storage::Manifest& manifest) {
   return std::ranges::any_of(directory.list_files(), [&](const std::string& name) {
+    if (storage::parse_checkpoint_name(name, storage::CheckpointKind::kSnapshot)) {
+      const std::optional<storage::CheckpointFile> file = storage::read_checkpoint_file(directory, name);
+      return file && file->run_id == manifest.identity_id;
+    }
     if (!storage::parse_part_name(name)) return false;
     const std::optional<storage::StoredBlock> block = storage::PartReader(directory, name).read_next_block();
     return block && block->header.run_id == manifest.identity_id;
@@ -65,7 +69,7 @@ bool has_blocks_with_identity_id(const storage::Directory& directory, const stor
 std::optional<storage::Manifest> restore_manifest(const storage::Directory& directory, const OutputOptions& options,
                                                   std::uint64_t step_count) {
   storage::Manifest manifest = storage::make_manifest(options, step_count, 0);
-  if (!has_blocks_with_identity_id(directory, manifest)) return std::nullopt;
+  if (!has_files_with_identity_id(directory, manifest)) return std::nullopt;
   manifest.run_id = manifest.identity_id;
   storage::check_files_belong_to_run(directory, directory.list_files(), manifest);
   return manifest;

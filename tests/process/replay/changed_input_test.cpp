@@ -1,6 +1,7 @@
 // A replay never combines two inputs, or two divisions of one input among the ranks.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <csignal>
 #include <fstream>
@@ -45,6 +46,19 @@ class ChangedInput : public testing::Test {
               1);
     output.remove_file(storage::kManifestName);
     storage::publish_manifest(output, manifest);
+  }
+
+  // Host 0 uses the directory "output".
+  [[nodiscard]] std::array<ProcessResult, 2> resume_on_two_hosts(const std::string& options,
+                                                                 const std::string& other_directory_name) const {
+    const std::string key_file = create_key_file(directory_);
+    const auto start_host = [&](int host, const std::string& name) {
+      return Subprocess(make_rankscan_command(
+          fmt::format("replay --resume --nodes 2 --node-rank {} --rendezvous {} {}", host, make_rendezvous(), options),
+          {"--key-file", key_file, "--state-directory", get_path("state"), "--output", get_path(name)}));
+    };
+    std::array hosts{start_host(0, "output"), start_host(1, other_directory_name)};
+    return {hosts[0].wait(), hosts[1].wait()};
   }
 
   // With its link delay the job takes minutes, so it ends only by the error.
@@ -183,6 +197,14 @@ TEST_F(ChangedInput, AnEarlierRunWithOpeningBooksResumesOnlyWithItsOwnCountOfGen
   }
 }
 
+// Its records are those of 4 books, and its checkpoint is that of 3.
+TEST_F(ChangedInput, AnEarlierRunThatMixesTwoCountsOfGeneratedBooksIsRefused) {
+  std::filesystem::copy(get_stored_path("0.3.0/mixed-run"), get_path("output"));
+  const std::string job = "-n 1 --generate 280 --steps 1 --opening " + get_path("output/opening.csv");
+  expect_refusal(job + " --books 3", "its content shows that it is not 3");
+  expect_refusal(job + " --books 4", "its content shows that it is not 4");
+}
+
 TEST_F(ChangedInput, AnEarlierRunWithoutItsManifestKeepsItsOutput) {
   const std::string generated = "-n 2 --steps 70 --generate 280 --seed 7 --books 3";
   run_replay(generated, {"--output", get_path("expected")});
@@ -193,6 +215,32 @@ TEST_F(ChangedInput, AnEarlierRunWithoutItsManifestKeepsItsOutput) {
   expect_refusal("-n 2 --fee-bps 2.5 --trades " + get_stored_path("0.2.0/shards"));
   EXPECT_EQ(run_replay(generated + " --resume", {"--output", get_path("output")})["first_step"], saved_step);
   EXPECT_EQ(describe_records(get_path("output")), describe_records(get_path("expected")));
+}
+
+TEST_F(ChangedInput, AnEarlierRunWithOnlyCheckpointsResumes) {
+  const std::string generated = "-n 2 --steps 70 --generate 280 --seed 7 --books 3";
+  run_replay(generated, {"--output", get_path("expected")});
+  std::filesystem::copy(get_stored_path("0.2.0/generated-run"), get_path("output"));
+  // Host 0 has the whole directory, so the job continues the run with the earlier release's id.
+  std::filesystem::create_directory(get_path("checkpoints"));
+  for (const auto& entry : std::filesystem::directory_iterator(get_path("output"))) {
+    if (entry.path().filename().string().starts_with("checkpoint")) copy(entry.path(), get_path("checkpoints"));
+  }
+  for (const ProcessResult& result : resume_on_two_hosts(generated, "checkpoints"))
+    ASSERT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_rankscan("records", {get_path("output"), get_path("checkpoints")}).standard_output,
+            run_rankscan("records", {get_path("expected")}).standard_output);
+}
+
+using KnownIssueChangedInput = ChangedInput;
+
+// See journal/resumed-step-count.md.
+TEST_F(KnownIssueChangedInput, AnEarlierRunWithoutItsManifestOnOneHostResumesWithoutTheStepCount) {
+  for (const char* const name : {"output", "other"})
+    std::filesystem::copy(get_stored_path("0.2.0/generated-run"), get_path(name));
+  std::filesystem::remove(get_path("other/manifest.json"));
+  const ProcessResult result = resume_on_two_hosts("-n 2 --generate 280 --seed 7 --books 3", "other").back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "Copy that file from another directory");
 }
 
 // Each rank's output is on a disk of its own. With so few events, some of them fit both divisions.
