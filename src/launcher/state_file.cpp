@@ -4,15 +4,20 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <xxhash.h>
 
+#include <csignal>
 #include <fstream>
 #include <sstream>
 #include <thread>
 
+#include "base/duration.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 #include "system/file_io.hpp"
+#include "system/polling.hpp"
+#include "system/system_error.hpp"
 #include "transport/sodium_support.hpp"
 
 namespace rankscan::launcher {
@@ -75,6 +80,38 @@ void create_durable_directory(const fs::path& path) {
   create_durable_directory(path.parent_path());
   if (::mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) check_result(-errno, "create", path);
   sync_directory(path.parent_path());
+}
+
+// Throws Error if creating `directory`, or a file in it, blocks for `timeout_ns`. A child process tries that, because a
+// process cannot exit while one of its threads is blocked on a disk. The caller's own attempt reports other errors.
+void check_directory_responds(const fs::path& directory, Nanoseconds timeout_ns) {
+  std::array<int, 2> descriptors{};
+  check_system_call(::pipe2(descriptors.data(), O_CLOEXEC), "create a pipe");
+  const FileDescriptor read_end(descriptors[0]);
+  FileDescriptor write_end(descriptors[1]);
+  const pid_t process = check_system_call(::fork(), "start a process that checks the state directory");
+  if (process == 0) {
+    // A reader of the launcher's output would otherwise wait for this process too.
+    for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+      if (descriptor != write_end.get()) ::close(descriptor);
+    }
+    try {
+      create_durable_directory(directory);
+      open_file(directory, O_TMPFILE | O_WRONLY);
+    } catch (const std::exception&) {
+      ::_exit(EXIT_FAILURE);
+    }
+    ::_exit(EXIT_SUCCESS);
+  }
+  write_end = {};
+  const Nanoseconds deadline = add_duration(get_monotonic_time(), timeout_ns);
+  while (!wait_until_readable(read_end.get(), deadline)) {
+    if (get_monotonic_time() < deadline) continue;
+    ::kill(process, SIGKILL);
+    throw Error(StatusCode::kUnavailable, fmt::format("the state directory '{}' has blocked for {} (--recover-timeout)",
+                                                      directory.string(), format_duration(timeout_ns)));
+  }
+  ::waitpid(process, nullptr, 0);
 }
 
 FileIdentity read_identity(const FileDescriptor& file, const fs::path& path) {
@@ -198,6 +235,7 @@ StateFile::StateFile(const fs::path& directory, const job::LaunchOptions& option
   }
   // On a shared file system, hosts then neither list nor contend for the entries of the others.
   const fs::path role_directory = directory / (options.is_spare ? "spare" : fmt::format("node-{}", options.node_rank));
+  check_directory_responds(role_directory, job::get_recover_timeout(options, true));
   try {
     create_durable_directory(role_directory);
     directory_ = open_file(role_directory, O_RDONLY | O_DIRECTORY);

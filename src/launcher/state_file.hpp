@@ -16,7 +16,7 @@ class StateFile {
  public:
   // Locks the file of this job and host until the object and all its forked copies are gone. If another launcher has
   // it, the next free one is used. An unusable `directory` is a warning. Removes this node rank's expired files.
-  // Throws Error if another launcher with this node rank uses the same --state-directory.
+  // Throws Error if another launcher with this node rank uses the same --state-directory, or if `directory` blocks.
   StateFile(const std::filesystem::path& directory, const job::LaunchOptions& options, const protocol::Key& key);
 
   // A missing or damaged file gives an empty state. A copy of a file, or a file that could not be locked, may lack

@@ -62,5 +62,20 @@ TEST(BlockedProcess, AHostWhoseStateFileBlocksStillCompletesTheJob) {
   expect_finished(second.wait(), 1);
 }
 
+TEST(BlockedProcess, ALauncherWhoseStateDirectoryBlocksAtItsStartFails) {
+  const TemporaryDirectory directory;
+  std::vector<std::string> command = {get_program_path("fail_fsync"), "0", directory.get_path(), "true"};
+  if (Subprocess(command).wait().exit_status != 0) GTEST_SKIP() << "cannot intercept system calls";
+  command.pop_back();
+  std::ranges::copy(
+      make_run_command(fmt::format(
+          "-n 1 --nodes 1 --node-rank 0 --rendezvous {} --key-file {} --state-directory {} --recover-timeout 1s",
+          make_rendezvous(), create_key_file(directory), (directory.get_path() / "state").string())),
+      std::back_inserter(command));
+  const ProcessResult result = Subprocess(command).wait();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("state/node-0' has blocked for 1s (--recover-timeout)"));
+}
+
 }  // namespace
 }  // namespace rankscan::test
