@@ -15,3 +15,6 @@ the other ranks survive that signal and wait in `recover()`.
 
 **Test.** `ClusterEnd.AStopSavesACheckpointWithASpareInPlaceOfALostHost`. Its first draft failed with and without the fix: it called
 `rankscan stop` synchronously, which returns only when the job has ended, so the host was killed too late.
+
+**A second trigger.** An independent model tester of the operator's tools froze a host's disk during a stop, with an idle spare, and the stop saved nothing. With this fix
+the same script saved a snapshot in 3 of 3 runs. Test: `LocalDisks.ASpareReplacesAHostWhoseFsyncFailsInAStopAndTheJobSavesACheckpoint`.

@@ -17,15 +17,17 @@ using Command = std::vector<std::string>;
 
 constexpr int kHostCount = 4;
 constexpr int kFaultyHost = 2;
+constexpr int kSpare = kHostCount;
 
 class LocalDisks : public testing::Test {
  protected:
   [[nodiscard]] std::string get_output_path(int host) const { return directory.get_path() / std::to_string(host); }
 
   void start_host(int host, const std::string& options, Command command = {}) {
+    const std::string role = host == kSpare ? "--spare" : fmt::format("--node-rank {}", host);
     std::ranges::copy(
-        make_rankscan_command(fmt::format("replay --json -n {} --nodes {} --node-rank {} --rendezvous {} {} {}",
-                                          2 * kHostCount, kHostCount, host, make_rendezvous(), workload, options),
+        make_rankscan_command(fmt::format("replay --json -n {} --nodes {} {} --rendezvous {} {} {}", 2 * kHostCount,
+                                          kHostCount, role, make_rendezvous(), workload, options),
                               {"--key-file", key_file, "--output", get_output_path(host), "--state-directory",
                                directory.get_path() / "state"}),
         std::back_inserter(command));
@@ -145,6 +147,29 @@ TEST_F(LocalDisks, AHostWhoseFsyncFailsInAStopIsEvictedAndTheOthersSaveACheckpoi
   }
   EXPECT_THAT(errors, HasSubstr("Input/output error"));
   EXPECT_THAT(errors,
+              testing::ContainsRegex("stopped the replay after [1-9][0-9]* of 16000000 steps, which are saved"));
+}
+
+TEST_F(LocalDisks, ASpareReplacesAHostWhoseFsyncFailsInAStopAndTheJobSavesACheckpoint) {
+  const Command wrapper = make_fsync_wrapper(kFaultyHost, EIO);
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
+  workload = "--generate 100000 --steps 16000000";
+  const std::string options = "--window 1 --checkpoint-interval 1000s";
+  start_hosts(options, wrapper);
+  start_host(kSpare, options);
+  ASSERT_TRUE(
+      wait_until([&] { return hosts[kSpare]->read_standard_error().find("waits as a spare") != std::string::npos; }));
+  ASSERT_TRUE(wait_until([&] {
+    const ProcessResult status =
+        run_rankscan("status --json --rendezvous " + make_rendezvous(), {"--key-file", key_file});
+    return nlohmann::json::parse(status.standard_output).at("completed_step_count") > 0;
+  }));
+  ASSERT_EQ(run_rankscan("stop --rendezvous " + make_rendezvous(), {"--key-file", key_file}).exit_status, 0);
+  for (const auto& [host, process] : hosts) {
+    const ProcessResult result = process->wait();
+    EXPECT_EQ(result.exit_status, 143) << result;
+  }
+  EXPECT_THAT(hosts[kSpare]->read_standard_error(),
               testing::ContainsRegex("stopped the replay after [1-9][0-9]* of 16000000 steps, which are saved"));
 }
 
