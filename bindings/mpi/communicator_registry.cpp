@@ -1,5 +1,7 @@
 #include "communicator_registry.hpp"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <array>
 #include <cstdio>
@@ -58,6 +60,13 @@ std::array<std::int64_t, kCount> reduce_to_minimum(MPI_Comm handle, std::array<s
   return values;
 }
 
+// Collective. An attachment maps gigabytes, which under `ulimit -v` the program may need for itself.
+bool has_address_space_limit_on_any_rank() {
+  rlimit limit{};
+  const bool is_unlimited = ::getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur == RLIM_INFINITY;
+  return reduce_to_minimum<1>(get_private_world(), {is_unlimited ? 1 : 0})[0] == 0;
+}
+
 }  // namespace
 
 CommunicatorRegistry::CommunicatorRegistry(Communicator world)
@@ -66,7 +75,8 @@ CommunicatorRegistry::CommunicatorRegistry(Communicator world)
   world_state_->communicator = world_;
   RANKSCAN_CALL_MPI(MPI_Comm_create_keyval, MPI_COMM_NULL_COPY_FN, &on_attribute_deleted, &key_, this);
   // Most programs and libraries compute on copies of MPI_COMM_WORLD, which then find an attachment to reuse.
-  std::vector<Subgroup*> spares(world_->size() > 1 ? kInitialSubgroupCount : 0);
+  std::vector<Subgroup*> spares(world_->size() > 1 && !has_address_space_limit_on_any_rank() ? kInitialSubgroupCount
+                                                                                             : 0);
   try {
     for (Subgroup*& spare : spares) spare = bind_subgroup(get_private_world());
   } catch (const Error& error) {

@@ -29,8 +29,8 @@ function(add_fortran_tests implementation)
 endfunction()
 
 foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
-  foreach(name IN ITEMS arguments_test defaults_test interposition_test known_issue_test late_rank_test
-                            lost_agent_test nonblocking_test progress_test route_test)
+  foreach(name IN ITEMS address_space_test arguments_test defaults_test interposition_test known_issue_test
+                        late_rank_test lost_agent_test nonblocking_test progress_test route_test)
     set(program ${name}_${implementation})
     add_executable(${program} ${name}.c)
     set_target_properties(${program} PROPERTIES ENABLE_EXPORTS ON)
@@ -54,6 +54,8 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   add_binding_test(${prefix}.address_space_limit EXPECT "forwards the calls .* cannot map"
                    COMMAND ${launcher} sh -c [[ulimit -v 4194304 && exec "$@"]] sh ${preload}
                    $<TARGET_FILE:time_mpi_${implementation}> dup:sum:1:1)
+  add_binding_test(${prefix}.address_space_of_program
+                   COMMAND ${launcher} sh -c [[ulimit -v 67108864 && exec "$@"]] sh ${preload} ${address_space_test})
   foreach(cause IN ITEMS capacity unsupported)
     add_binding_test(${prefix}.known_issue_${cause} EXPECT "expected failure: a call was forwarded"
                      COMMAND ${launcher} ${preload} ${known_issue_test} ${cause})
