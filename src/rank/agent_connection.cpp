@@ -19,14 +19,32 @@
 namespace rankscan::runtime {
 namespace {
 
+// Guards the reservations of rendezvous ports.
+std::mutex reservation_mutex;
+// The rank count of an open communicator of a Bootstrap that has the configured rendezvous.
+std::weak_ptr<const int> bootstrap_rank_count;
+
+// The rendezvous stays reserved until the returned function is destroyed.
+std::function<void()> reserve_bootstrap_rendezvous(const job::ForeignJob& job) {
+  if (job.options.rendezvous != job::read_launch_options(job::get_process_variable).rendezvous) return {};
+  const auto reservation = std::make_shared<const int>(job.options.rank_count);
+  const std::lock_guard lock(reservation_mutex);
+  if (bootstrap_rank_count.expired()) bootstrap_rank_count = reservation;
+  return [reservation] {};
+}
+
 // Gives `job` the next rendezvous that no open communicator of this process has. The returned function records the
 // success of the connect(), and the rendezvous stays reserved until that function is destroyed. Throws Error.
 std::function<void()> reserve_rendezvous(job::ForeignJob& job) {
-  static std::mutex mutex;
   static std::atomic<std::uint64_t> next_index = 0;
   static std::array<std::weak_ptr<const std::uint64_t>, job::kShiftedRendezvousCount> reservations;
-  const std::lock_guard lock(mutex);
+  const std::lock_guard lock(reservation_mutex);
   std::uint64_t index = next_index;
+  // All ranks must choose the same index, so only a Bootstrap of all ranks counts, such as that of the MPI library.
+  if (const auto rank_count = bootstrap_rank_count.lock();
+      index == 0 && rank_count && *rank_count == job.options.rank_count) {
+    index = 1;
+  }
   const auto get_reservation = [&]() -> auto& { return reservations[index % reservations.size()]; };
   for (std::size_t skipped_count = 0; !get_reservation().expired(); ++index) {
     if (++skipped_count == reservations.size()) {
@@ -77,7 +95,9 @@ AgentConnection join_foreign_job(const ConnectOptions& options) {
   AgentConnection connection{.job_rank = job.rank,
                              .recover_timeout_ns = job::get_recover_timeout(job.options, job.spans_machines()),
                              .is_agent_unsupervised = true};
-  if (!options.bootstrap && job.spans_machines()) connection.on_success = reserve_rendezvous(job);
+  if (job.spans_machines()) {
+    connection.on_success = options.bootstrap ? reserve_bootstrap_rendezvous(job) : reserve_rendezvous(job);
+  }
   if (job.is_first_local_rank) {
     const FileDescriptor listener =
         wait_for_socket([&] { return try_listen_on_unix_socket(socket_name); },

@@ -60,6 +60,10 @@ TEST(RepeatedConnect, TheSecondCommunicatorStaysOpenDuringMoreCallsThanThereAreR
   expect_success(2, R"("$0" 36 second)");
 }
 
+TEST(RepeatedConnect, ACommunicatorOfABootstrapKeepsTheFirstRendezvousPort) {
+  expect_success(2, R"(RANKSCAN_HOST=$GROUP_RANK "$0" 3 beside)");
+}
+
 TEST(RepeatedConnect, MoreOpenCommunicatorsThanRendezvousPortsAreRefused) {
   const TemporaryDirectory directory;
   for (const auto& rank : start_ranks(directory, 2, R"("$0" 34 keep)")) {
