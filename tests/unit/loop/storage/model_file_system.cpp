@@ -83,10 +83,21 @@ void ModelDisk::edit_file(const std::string& path, const std::function<void(std:
   const std::scoped_lock lock(mutex_);
   if (!names_.contains(path)) return;
   Inode& inode = *names_.at(path);
-  is_damaged = true;
+  const std::size_t byte_count = inode.cached_bytes.size();
   edit(inode.cached_bytes);
+  if (inode.cached_bytes.size() < byte_count) truncated_paths_.insert(path);
   inode.durable_bytes = inode.cached_bytes;
   inode.dirty_pages.clear();
+}
+
+bool ModelDisk::was_truncated(const std::string& path) {
+  const std::scoped_lock lock(mutex_);
+  return truncated_paths_.contains(path);
+}
+
+void ModelDisk::clear_truncated_paths() {
+  const std::scoped_lock lock(mutex_);
+  truncated_paths_.clear();
 }
 
 void ModelDisk::corrupt_device(const std::string& path, std::size_t offset) {
@@ -108,13 +119,11 @@ void ModelDisk::fail_reads(const std::string& path, int error) {
 
 void ModelDisk::fail_lookups(const std::string& path, int error) {
   const std::scoped_lock lock(mutex_);
-  is_damaged = true;
   names_.at(path)->lookup_error = error;
 }
 
 void ModelDisk::remove_file(const std::string& path) {
   const std::scoped_lock lock(mutex_);
-  is_damaged = true;
   names_.erase(path);
   durable_names_.erase(path);
 }

@@ -27,6 +27,9 @@ class ModelDisk {
   [[nodiscard]] std::vector<std::string> list_paths(std::string_view prefix);
   // Changes a file durably, as another program or a defect would.
   void edit_file(const std::string& path, const std::function<void(std::vector<std::byte>&)>& edit);
+  // True if edit_file() has shortened the file since clear_truncated_paths().
+  [[nodiscard]] bool was_truncated(const std::string& path);
+  void clear_truncated_paths();
   // Inverts a durable byte, and leaves the page cache unchanged.
   void corrupt_device(const std::string& path, std::size_t offset);
   // Lets every read of the file, or every operation that looks it up, fail with `error`.
@@ -36,7 +39,6 @@ class ModelDisk {
   // The kernel's write-back of the file's dirty page at `offset` fails, and the next fsync reports that.
   void fail_writeback(const std::string& path, std::size_t offset);
 
-  std::atomic<bool> is_damaged = false;  // Set by edit_file(), fail_lookups() and remove_file().
   bool has_directory_sync = true;  // Otherwise an fsync of a directory gives EINVAL, and names are durable at once.
 
  private:
@@ -61,6 +63,7 @@ class ModelDisk {
   std::uint64_t inode_count_ = 0;
   Names names_;
   Names durable_names_;
+  std::set<std::string> truncated_paths_;
 };
 
 // One process's view of a disk. It fails the test if the process removes or renames a file of another.

@@ -52,6 +52,36 @@ storage::Checkpoint make_checkpoint(const ModelJobConfig& config, std::uint64_t 
   return {step, std::vector(1500, static_cast<std::byte>(config.seed * 16 + step))};
 }
 
+// The number of leading steps for which the disks of the hosts with ranks have an intact, durable extent of each rank.
+// It uses neither the audit nor any state of the job.
+std::uint64_t count_durable_steps(const ModelJobConfig& config) {
+  std::map<std::pair<std::uint64_t, std::uint32_t>, std::set<std::uint32_t>> ranks;  // By step and rank count.
+  std::set<std::uint64_t> complete_steps;
+  for (const int host : std::set(config.hosts.begin(), config.hosts.end())) {
+    ModelFileSystem file_system(config.disks[host]->copy_after_power_loss(nullptr));
+    const storage::Directory directory(file_system, kModelDirectory);
+    for (const std::string& name : directory.list_files()) {
+      const std::optional<storage::PartName> part = storage::parse_part_name(name);
+      if (!part || part->kind == storage::PartKind::kStateLog) continue;
+      // A job uses nothing of a file that another program truncates while it runs.
+      if (config.disks[host]->was_truncated(directory.get_path(name))) continue;
+      storage::PartReader reader(directory, name);
+      while (const std::optional<storage::StoredBlock> block = reader.read_next_block()) {
+        const std::vector<storage::Extent> extents = reader.read_index(*block);
+        for (std::size_t index = 0; index < extents.size(); ++index) {
+          const std::uint64_t step = block->header.first_step + index;
+          std::set<std::uint32_t>& present_ranks = ranks[{step, block->header.rank_count}];
+          if (reader.verify_extent(*block, extents[index])) present_ranks.insert(block->header.rank);
+          if (present_ranks.size() == block->header.rank_count) complete_steps.insert(step);
+        }
+      }
+    }
+  }
+  std::uint64_t step_count = 0;
+  while (complete_steps.contains(step_count)) ++step_count;
+  return step_count;
+}
+
 }  // namespace
 
 std::vector<std::byte> make_expected_output(const ModelJobConfig& config, std::uint64_t step_count) {
@@ -149,7 +179,7 @@ void ModelJob::start_process(std::uint32_t rank) {
 }
 
 Status ModelJob::run() {
-  for (const auto& disk : config.disks) disk->is_damaged = false;
+  for (const auto& disk : config.disks) disk->clear_truncated_paths();
   while (true) {
     std::unique_lock lock(mutex_);
     for (const auto& action : std::exchange(restart_actions_, {})) action();
@@ -185,9 +215,9 @@ void ModelJob::run_attempt(Process& process) {
     steps.begin = std::max(snapshot_step, checkpoint ? checkpoint->step : 0);
     if (!is_repair) first_step = steps.begin;
     if (!is_repair && config.recomputes_on_all_ranks) recompute_output(process, steps.begin);
-    if (!is_repair) process.has_gap = store.get_auditor().find_gaps(steps.begin).extent_count > 0;
+    if (!is_repair) store.get_auditor().find_gaps(steps.begin);
     if (const std::uint64_t end_step = run_steps(process, steps); end_step < steps.end) {
-      if (store.save(make_checkpoint(config, end_step)).extent_count > 0) return expect_missing_output(process);
+      if (store.save(make_checkpoint(config, end_step)).extent_count > 0) return expect_missing_output(end_step);
       saved_step = end_step;
       return;
     }
@@ -225,6 +255,7 @@ std::uint64_t ModelJob::run_steps(Process& process, storage::StepRange steps) {
   store.begin_steps(steps.begin);
   std::uint64_t delayed_signals = 0;
   bool is_checkpointing = false;
+  std::uint64_t checkpoint_step = 0;
   for (std::uint64_t step = steps.begin; step < steps.end;) {
     const std::uint64_t committed_step = step;
     if (step >= stop_step.value_or(UINT64_MAX)) return step;
@@ -246,18 +277,17 @@ std::uint64_t ModelJob::run_steps(Process& process, storage::StepRange steps) {
       std::this_thread::sleep_for(std::chrono::microseconds(20));
       actions = exchange_signals(process, delayed_signals);
     }
-    if (is_checkpointing && !actions.saved_step) expect_missing_output(process);
+    if (is_checkpointing && !actions.saved_step) expect_missing_output(checkpoint_step);
     if (actions.saved_step) saved_step = std::max<std::uint64_t>(saved_step, *actions.saved_step);
     is_checkpointing = actions.must_checkpoint;
+    checkpoint_step = committed_step;
     if (is_checkpointing) store.start_checkpoint(make_checkpoint(config, committed_step));
   }
   return steps.end;
 }
 
-void ModelJob::expect_missing_output(const Process& process) const {
-  EXPECT_TRUE(process.has_gap ||
-              std::ranges::any_of(config.disks, [](const auto& disk) { return disk->is_damaged.load(); }))
-      << "the job wrote a snapshot, although the audit found no gap and no file was damaged";
+void ModelJob::expect_missing_output(std::uint64_t end_step) const {
+  EXPECT_LT(count_durable_steps(config), end_step) << "the job wrote a snapshot, although its disks have all output";
 }
 
 // Each term enters a sum one exchange late, as with batches in flight.
