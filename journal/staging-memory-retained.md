@@ -11,3 +11,7 @@
 **Cost.** Each such call faults its pages in again. Not timed.
 
 **Test.** `Memory.ACommunicatorKeepsNoCopyOfALongVector` fails without the fix.
+
+## Many calls in flight
+Another independent model tester found that the limit applied to each buffer, and not to their number. After 100 concurrent `MPI_Iallreduce` of 4 MiB, a rank kept 403 MiB. A communicator now
+keeps at most 16 MiB in total. A program with more than that in flight allocates the rest again for each call, which was not timed. Test: `Memory.ACommunicatorKeepsNoCopiesOfManyCallsThatWereInFlight`.

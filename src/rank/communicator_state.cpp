@@ -67,6 +67,7 @@ void CommunicatorState::attach() {
   }
   protocol::PendingCall& pending = *free_calls_.back();
   free_calls_.pop_back();
+  retained_bytes_ -= pending.staging.get_capacity();
   pending.argument_error_code = argument_error_code;
   if (trace_) pending.start_time = get_monotonic_time();
   return pending;

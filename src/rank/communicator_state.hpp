@@ -36,7 +36,12 @@ class CommunicatorState {
   // Requires an outcome.
   void release(protocol::PendingCall& pending) noexcept {
     pending.group.reset();
-    pending.staging.release_if_large();
+    const std::uint64_t staging_bytes = pending.staging.get_capacity();
+    if (staging_bytes > kMaxRetainedBytesPerCall || retained_bytes_ + staging_bytes > kMaxRetainedBytes) {
+      pending.staging = {};
+    } else {
+      retained_bytes_ += staging_bytes;
+    }
     free_calls_.push_back(&pending);
   }
 
@@ -56,6 +61,10 @@ class CommunicatorState {
   [[nodiscard]] std::uint64_t make_split_tag(int color) const;
 
  private:
+  // Of the staging memory that free calls keep for reuse. A program can have many communicators.
+  static constexpr std::uint64_t kMaxRetainedBytesPerCall = std::uint64_t{4} << 20U;
+  static constexpr std::uint64_t kMaxRetainedBytes = std::uint64_t{16} << 20U;
+
   void attach();
   protocol::PendingCall& allocate_call(StatusCode argument_error_code);
   void add_to_group(protocol::PendingCall& pending, const Call& call);
@@ -67,6 +76,7 @@ class CommunicatorState {
   std::unique_ptr<RankEpoch> epoch_;
   protocol::PublishedProgress* progress_ = nullptr;  // Null unless this is the host's first rank.
   std::vector<protocol::PendingCall*> free_calls_;   // Its capacity covers calls_, so release() cannot throw.
+  std::uint64_t retained_bytes_ = 0;                 // The staging memory of free_calls_.
   int recovered_group_count_ = 0;  // The groups that recover() has ended. The program may still end each of them.
   Statistics statistics_;
   std::shared_ptr<protocol::CallGroup> open_group_;  // Null if it would be empty.

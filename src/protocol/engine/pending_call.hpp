@@ -22,11 +22,7 @@ class StagingBuffer {
  public:
   // Discards the contents. Throws Error(kResourceExhausted).
   std::byte* reserve(std::uint64_t byte_count);
-  // Each communicator reuses its buffers, and a program can have many communicators.
-  void release_if_large() noexcept {
-    constexpr std::uint64_t kMaxRetainedBytes = std::uint64_t{4} << 20U;
-    if (capacity_ > kMaxRetainedBytes) *this = {};
-  }
+  [[nodiscard]] std::uint64_t get_capacity() const noexcept { return capacity_; }
 
  private:
   AlignedBuffer memory_;

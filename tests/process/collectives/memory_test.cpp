@@ -66,6 +66,24 @@ TEST(Memory, ACommunicatorKeepsNoCopyOfALongVector) {
   });
 }
 
+TEST(Memory, ACommunicatorKeepsNoCopiesOfManyCallsThatWereInFlight) {
+#ifdef RANKSCAN_HAS_SANITIZERS
+  GTEST_SKIP() << "not applicable: the sanitizer has an allocator of its own";
+#endif
+  run_on_ranks("-n 2 --timeout 50s", [](Communicator& communicator) {
+    const auto count_allocated_bytes = [] { return ::mallinfo2().uordblks + ::mallinfo2().hblkhd; };
+    std::vector vectors(32, std::vector<std::uint64_t>(3 * kMebibyte / sizeof(std::uint64_t), 1));
+    const auto sum = make_sum_operator<std::uint64_t>();
+    const std::size_t initial_bytes = count_allocated_bytes();
+    std::vector<Request> requests;
+    requests.reserve(vectors.size());
+    for (auto& values : vectors) requests.push_back(communicator.start_all_reduce(values, values, sum));
+    for (Request& request : requests) request.wait().throw_if_failed();
+    requests.clear();
+    EXPECT_LT(count_allocated_bytes(), initial_bytes + 32 * kMebibyte);
+  });
+}
+
 class MemoryLimit : public ::testing::Test {
  protected:
   void SetUp() override {
