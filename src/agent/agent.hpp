@@ -71,6 +71,7 @@ class Agent final : private protocol::AgentPlatform {
   [[nodiscard]] bool is_blocking_recovery(int job_rank) const;
   [[nodiscard]] bool is_blocking_subgroup(int job_rank) const { return core_.is_blocking_subgroup(job_rank); }
   [[nodiscard]] bool has_rank_closed(int job_rank) const { return core_.get_job().has_closed(job_rank); }
+  [[nodiscard]] bool has_left_failed_subgroup(int job_rank) const { return core_.has_left_failed_subgroup(job_rank); }
   [[nodiscard]] bool has_left_running_epoch(int job_rank) const {
     return core_.get_job().has_left_running_epoch(job_rank);
   }

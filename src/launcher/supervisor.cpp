@@ -143,7 +143,8 @@ void Supervisor::resolve_rank_exit(const RankExit& rank_exit, const agent::Agent
   } else if (const std::string reason = explain_no_restart(rank_exit, state); !reason.empty()) {
     record_termination({.message = fmt::format("{}, and is not restarted because {}", message, reason),
                         .exit_status = exit.exit_status,
-                        .is_root_cause = !is_signalled && agent_.has_left_running_epoch(rank)});
+                        .is_root_cause = !is_signalled && agent_.has_left_running_epoch(rank),
+                        .has_left_failed_subgroup = agent_.has_left_failed_subgroup(rank)});
   } else {
     ranks_.restart_rank(rank, true);
     agent_.record_crash(rank);

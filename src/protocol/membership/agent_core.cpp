@@ -112,6 +112,7 @@ void AgentCore::on_attach(Nanoseconds now, int job_rank, std::uint64_t request_i
                                         fmt::format("rank {} is not a member of the communicator", job_rank));
     return;
   }
+  failed_subgroup_ranks_.erase(job_rank);
   communicator->on_attach(now, job_rank, request_id);
 }
 
@@ -147,6 +148,7 @@ void AgentCore::on_close(Nanoseconds now, int job_rank, std::uint64_t communicat
   if (communicator == nullptr || !communicator->has_member(job_rank)) return;
   communicator->on_close(now, job_rank);
   if (communicator_id == 0) return;
+  record_subgroup_departure(job_rank, *communicator);
   communicator->record_termination({fmt::format("rank {} of the job {}", job_rank, kClosedMemberText)});
 }
 
@@ -157,10 +159,15 @@ void AgentCore::on_rank_lost(Nanoseconds now, int job_rank, const std::string& d
     // split().
     if (id != 0 && communicator->get_epoch() != nullptr && communicator->has_member(job_rank) &&
         !communicator->has_closed(job_rank)) {
+      record_subgroup_departure(job_rank, *communicator);
       communicator->record_termination(
           {fmt::format("{}rank {} of the job {}", kLostMemberText, job_rank, description)});
     }
   }
+}
+
+void AgentCore::record_subgroup_departure(int job_rank, const HostedCommunicator& subgroup) {
+  if (!subgroup.has_left_running_epoch(job_rank)) failed_subgroup_ranks_.insert(job_rank);
 }
 
 bool AgentCore::is_blocking_subgroup(int job_rank) const {

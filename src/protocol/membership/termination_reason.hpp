@@ -4,7 +4,6 @@
 #include <optional>
 #include <string>
 #include <tuple>
-#include <utility>
 
 namespace rankscan::protocol {
 
@@ -14,20 +13,24 @@ struct TerminationReason {
   bool is_stop = false;  // The member left because the job was asked to stop.
   // The member left a running epoch. The failures of other members follow from that, but may be reported sooner.
   bool is_root_cause = false;
+  // The member also left a failed subgroup, so its failure may follow from that of another member after all.
+  bool has_left_failed_subgroup = false;
 
   bool operator==(const TerminationReason&) const = default;
   static auto get_fields(auto& self) {
-    return std::tie(self.message, self.exit_status, self.is_stop, self.is_root_cause);
+    return std::tie(self.message, self.exit_status, self.is_stop, self.is_root_cause, self.has_left_failed_subgroup);
   }
 };
 
 inline bool is_failure(const std::optional<TerminationReason>& reason) { return reason && reason->exit_status != 0; }
 
-// Keeps the first reason, unless only the later one is a failure, or a root cause. Returns true if `current` changed.
+// Keeps the first reason, unless only the later one is a failure, or more likely the root cause. Returns true if
+// `current` changed.
 inline bool merge_termination(std::optional<TerminationReason>& current,
                               const std::optional<TerminationReason>& candidate) {
   const auto get_priority = [](const TerminationReason& reason) {
-    return std::pair(reason.exit_status != 0, reason.exit_status != 0 && reason.is_root_cause);
+    const bool is_root_cause = reason.exit_status != 0 && reason.is_root_cause;
+    return std::tuple(reason.exit_status != 0, is_root_cause, is_root_cause && !reason.has_left_failed_subgroup);
   };
   if (!candidate || (current && get_priority(*candidate) <= get_priority(*current))) return false;
   current = candidate;

@@ -85,6 +85,12 @@ TEST_F(JobEnd, TheStatusIsThatOfTheRootCauseEvenIfItIsReportedLast) {
   expect_exit_status({0, 1, 2}, 128 + SIGKILL);
 }
 
+TEST_F(JobEnd, TheStatusIsThatOfTheRootCauseIfTheOtherRanksFailOnASubgroup) {
+  start_job("", {"sh", "-c", R"("$0" subgroup gate; status=$?; [ $status = 7 ] || sleep 0.3; exit $status)",
+                 get_program_path("ending_rank")});
+  expect_exit_status({0, 1, 2}, 3);
+}
+
 TEST_F(JobEnd, ADeclarationThatHasReturnedSurvivesItsHost) {
   start_program("--recover-timeout 20s", "declare");
   // Until they continue, no other host can learn anything.

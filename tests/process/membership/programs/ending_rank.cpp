@@ -4,6 +4,8 @@
 //   late     The last rank exits once the file GATE exists. The others exit at once.
 //   declare  Once GATE exists, rank 0 declares the job complete and then kills its launcher and its agent.
 //   crash    The last rank kills itself. The others exit with status 7 when their next barrier fails.
+//   subgroup Like crash, but that barrier is on a subgroup, and the last rank closes both communicators and exits
+//   with 3.
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -15,6 +17,7 @@
 
 namespace {
 
+constexpr int kRootCauseStatus = 3;
 constexpr int kSecondaryFailureStatus = 7;
 
 void print_line(const char* line) {
@@ -42,6 +45,15 @@ int run_rank(const std::string& ending, const std::filesystem::path& gate) {
   if (ending == "crash") {
     if (is_last) std::raise(SIGKILL);
     return world.barrier().ok() ? EXIT_SUCCESS : kSecondaryFailureStatus;
+  }
+  if (ending == "subgroup") {
+    std::optional<rankscan::Communicator> subgroup = world.split(0);
+    subgroup.value().barrier().throw_if_failed();
+    if (is_last) {
+      const rankscan::Communicator closed_first = std::move(world);
+      return kRootCauseStatus;
+    }
+    return subgroup.value().barrier().ok() ? EXIT_SUCCESS : kSecondaryFailureStatus;
   }
   if (is_last || ending == "declare") wait_for_file(gate);
   if (ending == "declare" && world.rank() == 0) {
