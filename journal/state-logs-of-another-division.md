@@ -9,6 +9,8 @@ same events. All hosts exited with 0, `--verify` included, and 156,672 of 404,74
 
 **Fix.** If the records do not prove the division, the launcher removes the state logs. Refusing such a directory would also have refused the correct resume.
 
+My first version removed them in a check that `rankscan records` calls too, so a reader deleted files of a running job. A new tester found that (`ChangedInput.AReaderKeepsTheStateLogs*`).
+
 **Cost.** A repair of such a directory repeats the steps on all ranks.
 
 **Test.** `ChangedInput.StateLogsOfTheOtherDivisionAreNotUsedForARepair`.

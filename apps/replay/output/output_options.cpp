@@ -179,8 +179,9 @@ void prepare_resumed_output(const ReplayConfig& config, const EventSource& sourc
         if (old_run && old_run->checkpoint) state = decode_version_1_checkpoint(*old_run->checkpoint);
         check_stored_input_book_count(directory, state, config);
       }
-      if (!has_name(describe_step_division(false).first))
-        check_stored_step_division(directory, partition, &config.input);
+      if (!has_name(describe_step_division(false).first) &&
+          !check_stored_step_division(directory, partition, &config.input))
+        remove_state_logs(directory);
     }
     if (old_run) migrate_directory(directory, *old_run, options, config.step_count);
     if (restored) storage::publish_manifest(directory, *restored);

@@ -100,7 +100,7 @@ RunIdentity::value_type describe_step_division(bool is_uneven) {
   return {"division of a step among the ranks", is_uneven ? "uneven (--generate)" : "even (--trades)"};
 }
 
-void check_stored_step_division(const storage::Directory& directory, Partition partition, const InputConfig* input) {
+bool check_stored_step_division(const storage::Directory& directory, Partition partition, const InputConfig* input) {
   Evidence evidence = examine_directory(directory, partition);
   if (evidence == Evidence::kAmbiguous && input != nullptr) {
     EventSource source(*input);
@@ -116,8 +116,10 @@ void check_stored_step_division(const storage::Directory& directory, Partition p
         "directory to recompute it",
         directory.get_path(), expected.first, expected.second));
   }
-  if (evidence == Evidence::kSameDivision) return;
-  // A repair would start from the logged states, which the other division may have written.
+  return evidence == Evidence::kSameDivision;
+}
+
+void remove_state_logs(const storage::Directory& directory) {
   for (const std::string& name : directory.list_files()) {
     const std::optional<storage::PartName> part = storage::parse_part_name(name);
     if (part && part->kind == storage::PartKind::kStateLog) directory.remove_file(name);

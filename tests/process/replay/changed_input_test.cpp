@@ -157,6 +157,16 @@ TEST_F(ChangedInput, StateLogsOfTheOtherDivisionAreNotUsedForARepair) {
   EXPECT_TRUE(run_hosts("-n 4 --fee-bps 2.5 --trades " + convert_events("shards", generated)) == expected);
 }
 
+TEST_F(ChangedInput, AReaderKeepsTheStateLogsOfADirectoryWithoutRecords) {
+  run_replay("-n 2 --steps 20 --generate 400", {"--output", get_path("output")});
+  remove_stored_parameter("division");
+  std::filesystem::create_directory(get_path("other-host"));
+  std::filesystem::copy(get_path("output/manifest.json"), get_path("other-host"));
+  std::ofstream(get_path("other-host/states2-00001")).flush();
+  EXPECT_EQ(run_rankscan("records", {get_path("output"), get_path("other-host")}).exit_status, 0);
+  EXPECT_TRUE(std::filesystem::exists(get_path("other-host/states2-00001")));
+}
+
 TEST_F(ChangedInput, AnEarlierRunWithPartFilesOfBothDivisionsIsRefused) {
   const std::string generated = "-n 2 --steps 70 --generate 280 --seed 7 --books 3";
   std::filesystem::copy(get_stored_path("0.2.0/generated-run"), get_path("output"));
