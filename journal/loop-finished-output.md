@@ -52,3 +52,8 @@ membership. But without the record the job could tell neither a shared directory
 record itself through the agents is left to try. `KnownIssueLastLoop.OnASubgroupOfOneHostFailsTheJobIfThatHostLeaves` shows the bug.
 
 A disk that is replaced after the last loop is known only to its host. If another host declares the job complete first, only the launcher with that disk exits with 1.
+
+## Upgraded loops shared one entry
+An independent model tester of this fix let the previous release start two loops without an identity. Their manifests have no origin, and their run ids are equal, so the second loop replaced the
+first one's entry, and the job exited with 0 without a lost host's output of day 1. The id of such a loop now includes rank 0's path. If that rank moves to a host with another path and the loop is
+repeated, the job can fail although the output is whole. Test: `OutputHolders.OnlyUpgradedLoops*`.

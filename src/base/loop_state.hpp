@@ -7,7 +7,6 @@
 
 #include "base/loop_reporter.hpp"
 #include "base/output_tracker.hpp"
-#include "base/subgroup_loop_history.hpp"
 
 namespace rankscan::detail {
 
@@ -15,8 +14,7 @@ struct LoopState {
   bool is_subgroup = false;
   int group_depth = 0;                     // The open call groups.
   std::uint64_t first_recovery_count = 0;  // Of the epoch in which this process joined the communicator.
-  std::shared_ptr<SubgroupLoopHistory> subgroup_loops = std::make_shared<SubgroupLoopHistory>();  // The job's.
-  std::shared_ptr<void> result_log{};  // A loop::ResultLog, or null before the first loop.
+  std::shared_ptr<void> result_log{};      // A loop::ResultLog, or null before the first loop.
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
   std::shared_ptr<OutputTracker> output_tracker{};  // That of the job's communicator.
   std::optional<int> first_job_rank{};              // Of a subgroup's rank 0.

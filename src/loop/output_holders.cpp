@@ -129,8 +129,9 @@ bool is_recomputed_by(const LoopOutput& lost, const LoopOutput& loop, const Outp
 
 }  // namespace
 
-std::uint64_t get_output_id(const storage::SurveyResult& survey) {
-  return storage::hash_text(fmt::format("{} {}", survey.run_start.run_id, survey.run_start.origin_id));
+std::uint64_t get_output_id(const storage::RunStart& start, const RunIdentity& identity, std::uint64_t path_hash) {
+  const std::uint64_t origin_id = start.origin_id == 0 && identity.empty() ? path_hash : start.origin_id;
+  return storage::hash_text(fmt::format("{} {}", start.run_id, origin_id));
 }
 
 OutputHolders& get_output_holders(Communicator& communicator) {
@@ -203,11 +204,11 @@ void OutputHolders::record_running_directory(const OutputOptions& output, bool i
   if (is_open) throw;
 }
 
-void OutputHolders::record_output(Communicator& communicator, const storage::SurveyResult& survey,
-                                  const OutputOptions& output) {
+void OutputHolders::record_output(Communicator& communicator, std::uint64_t output_id,
+                                  const storage::SurveyResult& survey, const OutputOptions& output) {
   const std::unique_ptr<storage::RankGroup> group = storage::make_rank_group(communicator);
   const Summary summary = get_summary();
-  LoopOutput loop{.loop_id = get_output_id(survey),
+  LoopOutput loop{.loop_id = output_id,
                   .run_id = survey.run_start.run_id,
                   .recovery_count = summary.recovery_count,
                   .owner_rank = detail::get_loop_state(communicator).first_job_rank,

@@ -17,8 +17,10 @@
 
 namespace rankscan::loop {
 
-// Equal whenever the program calls the loop again, while one of its directories remains.
-[[nodiscard]] std::uint64_t get_output_id(const storage::SurveyResult& survey);
+// Equal whenever the program calls the loop again, while one of its directories remains. `path_hash` is that of
+// rank 0's path. Only it tells apart the loops without an identity that an earlier release has started.
+[[nodiscard]] std::uint64_t get_output_id(const storage::RunStart& start, const RunIdentity& identity,
+                                          std::uint64_t path_hash);
 
 // One for a job's communicator and its subgroups, whose loops may run on several threads.
 class OutputHolders final : public detail::OutputTracker {
@@ -33,7 +35,8 @@ class OutputHolders final : public detail::OutputTracker {
   // One rank of a local directory calls it when a loop has opened that directory, and when the loop ends.
   void record_running_directory(const OutputOptions& output, bool is_open);
   // Collective, once the output in each rank's directory is complete.
-  void record_output(Communicator& communicator, const storage::SurveyResult& survey, const OutputOptions& output);
+  void record_output(Communicator& communicator, std::uint64_t output_id, const storage::SurveyResult& survey,
+                     const OutputOptions& output);
   // For a loop that stops. The job that resumes it recomputes what it has lost.
   void discard_lost_output(std::uint64_t output_id);
   // For a restarted process that has got a loop's result from the log. Its own path may have a lost directory.

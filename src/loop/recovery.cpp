@@ -5,6 +5,7 @@
 
 #include "base/failure_text.hpp"
 #include "base/loop_state.hpp"
+#include "base/subgroup_loop_history.hpp"
 #include "loop/attempts.hpp"
 #include "loop/exception_status.hpp"
 #include "loop/loop_entry.hpp"
@@ -48,9 +49,8 @@ Status run_with_recovery(Communicator& communicator, const std::function<void()>
   // Any other Error can come from another communicator or from a local check, so the other ranks may not have it.
   Status status = loop::run_attempts(communicator, attempt, on_failure,
                                      std::bind_front(&is_outcome_of_loop, std::ref(communicator)));
-  if (const detail::LoopState& state = detail::get_loop_state(communicator);
-      !state.is_subgroup && !status.is_transient())
-    ++state.subgroup_loops->block_count;
+  if (!detail::get_loop_state(communicator).is_subgroup && !status.is_transient())
+    detail::SubgroupLoopHistory::get_instance().record_block_end();
   return status;
 }
 

@@ -50,10 +50,10 @@ bool RecoveryPolicy::should_recover(const Status& failure, std::uint64_t step) {
                   has_other_cause ? "" : "; raise --timeout, or use more and shorter steps", failure.message()));
 }
 
-Status RecoveryPolicy::explain_failure(const Status& failure) const {
+Status RecoveryPolicy::explain_failure(const Status& failure, bool has_run_all_steps) const {
   if (!is_subgroup_ || !(is_process_lost(failure) || failure.code() == StatusCode::kUnavailable)) return failure;
   // This rank was cut off at the end of a loop that has returned on the others. They wait on the job's communicator.
-  if (failure.code() == StatusCode::kUnavailable && has_text(failure, kClosedMemberText))
+  if (has_run_all_steps && failure.code() == StatusCode::kUnavailable && has_text(failure, kClosedMemberText))
     return {StatusCode::kRankFailed, failure.message()};
   // The rank was lost while the others recovered from a timeout. The job's communicator can replace it all the same.
   const bool is_lost_in_recovery = failure.code() == StatusCode::kUnavailable && has_text(failure, kLostMemberText);

@@ -21,7 +21,7 @@ class RecoveryPolicy {
   // ranks, after too many timeouts without progress.
   [[nodiscard]] bool should_recover(const Status& failure, std::uint64_t step);
   // Returns the `failure` that has ended the loop, with the reason why no recovery was possible.
-  Status explain_failure(const Status& failure) const;
+  Status explain_failure(const Status& failure, bool has_run_all_steps) const;
 
  private:
   bool is_subgroup_;

@@ -114,7 +114,8 @@ void LoopRunner::run_attempt() {
     if (is_complete) {
       // This loop has saved its own output first, so a resume repeats none of its steps.
       output_holders_.check_earlier_output(communicator, output_id_);
-      if (context_.store) output_holders_.record_output(communicator, get_survey(), context_.options.output);
+      if (context_.store)
+        output_holders_.record_output(communicator, output_id_, get_survey(), context_.options.output);
     }
     if (is_complete || agree_on_halt_request() == JobRequest::kStop) {
       deliver_result(!is_complete);
@@ -170,7 +171,7 @@ bool LoopRunner::run_and_save_steps() {
   }
   Snapshot start = restore_state(context_.store ? context_.store->open().begin : options.step_count);
   if (context_.store) {
-    output_id_ = get_output_id(get_survey());
+    output_id_ = get_output_id(get_survey().run_start, options.output.identity, key_.signatures.at(0).input);
     if (!get_survey().is_shared && std::cmp_equal(get_survey().rank_ranges.front().first, context_.communicator.rank()))
       output_holders_.record_running_directory(options.output, true);
   }
@@ -241,7 +242,7 @@ const LoopRecord& LoopRunner::record_outcome(const Status& status) {
     record.carry = std::move(result_.carry);
     record.output_id = output_id_;
   } else {
-    record.set_status(recovery_policy_.explain_failure(status));
+    record.set_status(recovery_policy_.explain_failure(status, record.key.is_finishing));
   }
   return get_result_log(context_.communicator).add_own_record(std::move(record));
 }

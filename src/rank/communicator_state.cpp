@@ -8,6 +8,7 @@
 #include <set>
 #include <utility>
 
+#include "base/subgroup_loop_history.hpp"
 #include "protocol/engine/call_group.hpp"
 #include "system/clock.hpp"
 
@@ -24,7 +25,6 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
   loop_state_.is_subgroup = spec_.id != 0;
   if (loop_state_.is_subgroup) loop_state_.first_job_rank = spec_.job_ranks.front();
   loop_state_.first_recovery_count = epoch_->get_region().get_settings().recovery_count;
-  loop_state_.subgroup_loops->is_restarted = loop_state_.first_recovery_count > 0;
 }
 
 CommunicatorState::~CommunicatorState() {
@@ -48,6 +48,8 @@ void CommunicatorState::attach() {
     session_->cancel_attachment(spec_.id, error.what());
     throw;
   }
+  if (spec_.id == 0)
+    detail::SubgroupLoopHistory::get_instance().record_job_epoch(epoch_->get_region().get_settings().recovery_count);
   const protocol::LaneView first_lane = epoch_->get_region().list_local_lanes().front();
   progress_ = first_lane.first_rank == epoch_->get_rank() ? &first_lane.control->progress : nullptr;
 }
@@ -180,9 +182,7 @@ std::shared_ptr<CommunicatorState> CommunicatorState::create_child(std::span<con
   const std::array<std::uint64_t, 2> origin = {spec_.id, tag};
   CommunicatorSpec spec{.id = XXH3_64bits(origin.data(), sizeof origin) | 1U};  // 0 is the job's communicator.
   for (const int member : members) spec.job_ranks.push_back(spec_.job_ranks.empty() ? member : spec_.job_ranks[member]);
-  auto child = std::make_shared<CommunicatorState>(session_, std::move(spec), options_, loop_state_.output_tracker);
-  child->loop_state_.subgroup_loops = loop_state_.subgroup_loops;
-  return child;
+  return std::make_shared<CommunicatorState>(session_, std::move(spec), options_, loop_state_.output_tracker);
 }
 
 }  // namespace rankscan::runtime

@@ -7,6 +7,7 @@
 
 #include "harness/subprocess.hpp"
 #include "loop/directory_probe.hpp"
+#include "loop/output_holders.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -25,6 +26,13 @@ TEST(OutputHolders, AnEarlierLoopsDirectoryThatBlocksIsAbandonedAfterTheIoTimeou
   const int descriptor = ::open(manifest_path.c_str(), O_RDWR | O_CLOEXEC);
   EXPECT_TRUE(inspection.get().empty());
   ::close(descriptor);
+}
+
+// A run that an earlier release has started has no origin_id, and equal settings give equal run ids.
+TEST(OutputHolders, OnlyUpgradedLoopsWithoutAnIdentityAreToldApartByTheirPaths) {
+  EXPECT_NE(get_output_id({7, 0}, {}, 1), get_output_id({7, 0}, {}, 2));
+  EXPECT_EQ(get_output_id({7, 5}, {}, 1), get_output_id({7, 5}, {}, 2));
+  EXPECT_EQ(get_output_id({7, 0}, {{"day", "1"}}, 1), get_output_id({7, 0}, {{"day", "1"}}, 2));
 }
 
 TEST(HolderFile, SkipsTheEntryOfAProcessThatWasKilledInItsWrite) {

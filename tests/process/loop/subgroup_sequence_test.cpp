@@ -85,7 +85,61 @@ TEST_F(SubgroupSequence, BothDaysOfOneAttemptAreRetried) {
   });
 }
 
+TEST_F(SubgroupSequence, ARestartedRankDoesNotContributeTheDayOfAnEarlierConnection) {
+  run_processes(kOptions, [&] {
+    Status status;
+    for (std::uint64_t day = 1; day <= 2 && status.ok(); ++day) {
+      Communicator job = Communicator::connect();
+      status = run_day(job, {.deposit = day, .on_apply = make_killer(job, day == 2 ? 2 : -1)});
+    }
+    EXPECT_THAT(status.message(), HasSubstr("rank 2 of the subgroup was restarted"));
+  });
+}
+
+// Rank 2 runs no loop on day 1.
+TEST_F(SubgroupSequence, ARankThatRestartedBeforeTheFirstDayMayJoinTheSecond) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    run_with_recovery(job, [&] {
+      kill_once(job, 2);
+      job.barrier().throw_if_failed();
+    }).throw_if_failed();
+    if (std::optional<Communicator> group = job.split(job.rank() == 2 ? -1 : 0)) DepositLoop{}.run_and_check(*group);
+    run_day(job, {.deposit = 2}).throw_if_failed();
+  });
+}
+
+TEST_F(SubgroupSequence, AMemberThatOmitsTheLoopFailsTheJob) {
+  run_on_ranks("-n 2 --timeout 1s", [&](Communicator& job) {
+    const auto run_attempt = [&] {
+      std::optional<Communicator> group = job.split(0);
+      if (group && job.rank() == 0) DepositLoop{}.run_steps(*group);
+      job.barrier().throw_if_failed();
+    };
+    const Status status =
+        run_with_recovery(job, run_attempt, [&](const Status&) { return job.get_recovery_count() < 3; });
+    EXPECT_FALSE(status.ok() || status.is_transient()) << status.message();
+  });
+}
+
 using KnownIssueSubgroupSequence = SubgroupSequence;
+
+// See journal/subgroup-loops-of-two-days.md. Rank 2 is a subgroup of its own, and prints each day that it completes.
+TEST_F(KnownIssueSubgroupSequence, ASubgroupWhoseRanksAllRestartDoesNotRepeatAnEarlierDay) {
+  const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
+    const std::uint64_t last_day = job.get_recovery_count() == 0 ? 2 : 1;
+    for (std::uint64_t day = 1; day <= last_day; ++day) {
+      DepositLoop loop{.deposit = day, .on_apply = make_killer(job, day == 2 ? 2 : -1)};
+      loop.options.output.identity = {{"day", std::to_string(day)}};
+      const Status status = run_with_recovery(job, [&] {
+        if (std::optional<Communicator> group = job.split(job.rank() / 2)) loop.run_and_check(*group);
+        job.barrier().throw_if_failed();
+      });
+      if (status.ok()) print_record("day " + std::to_string(day));
+    }
+  });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(records.at(2), testing::Not(testing::ElementsAre("day 1", "day 1"))), "day 1");
+}
 
 // See journal/subgroup-loops-of-two-days.md. With on_start, the loop does not compare the inputs of step 0.
 TEST_F(KnownIssueSubgroupSequence, DaysThatBeginAlikeAreToldApartWithoutRunWithRecovery) {
