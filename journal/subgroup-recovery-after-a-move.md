@@ -14,3 +14,14 @@ A second launcher with the node rank of a member's host ends the subgroup, even 
 
 ## Test
 `EndedSubgroup.ARecoveryDoesNotWaitForTheNewProcessOfAMember` fails without the fix. No test moves a member between two running hosts.
+
+## The restarted agent was no neighbor
+A second model ran the first fix on 8 hosts, with a subgroup of hosts 3 and 6. After the restart of host 6's agent or launcher, host 3 still waited. Only a
+message of the new agent reveals a replacement, and the job's messages need not connect these two hosts. The new agent ignored the subgroup's polls, because it
+has no such communicator.
+
+It now answers them with a challenge on the job's communicator, as it answers the job's own messages to its predecessor. That costs three small messages for
+each poll. It needs the predecessor's address, so a host that returns at another address is still noticed only through the job's messages.
+
+`EndedSubgroup.ARecoveryLearnsOfARestartedAgentThatIsNoNeighbor` shows it. The new agent contacts three random hosts, so the test sometimes passes
+without the fix. Its first version always passed: the launcher killed the waiting rank as hung, and the job recovered.

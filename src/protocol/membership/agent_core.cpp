@@ -192,6 +192,12 @@ void AgentCore::on_message(Nanoseconds now, const Address& source, const Formati
     if (is_addressed && message.view && message.view->phase != JobPhase::kRunning) {
       context_.platform.send_message(make_message(message.communicator_id, sender, Refusal{}));
     }
+    // The sender waits for this agent's predecessor, and the job's messages may never connect the two hosts. It answers
+    // a challenge with a query on the job's communicator, whose reply reveals the replacement.
+    const Membership* const job = get_job().get_formation().get_membership().get();
+    if (!is_addressed && job != nullptr && message.view && message.view->job_id == job->job_id) {
+      context_.platform.send_message(make_message(0, sender, Challenge{}));
+    }
     return;
   }
   if (message.communicator_id != 0 && std::holds_alternative<Refusal>(message.body)) {

@@ -91,5 +91,26 @@ TEST(EndedSubgroup, ARecoveryDoesNotWaitForTheNewProcessOfAMember) {
   }
 }
 
+// Hosts 3 and 6 are not neighbors on the overlay, and neither is the job's coordinator.
+TEST(EndedSubgroup, ARecoveryLearnsOfARestartedAgentThatIsNoNeighbor) {
+  const std::string launch = "-n 16 --virtual-nodes 16 --max-restarts 1 --timeout 60s --recover-timeout 40s";
+  const Records records = run_on_ranks(launch, [](Communicator& world) {
+    if (world.get_recovery_count() > 0) return world.barrier().throw_if_failed();
+    std::optional<Communicator> subgroup = world.split(world.rank() == 3 || world.rank() == 6 ? 0 : -1);
+    if (world.rank() == 6) {
+      ASSERT_FALSE(subgroup.value().barrier().ok());  // Rank 3 is in recover().
+      ::kill(::getppid(), SIGKILL);
+      while (true) ::pause();
+    }
+    print_record((subgroup ? subgroup->recover() : world.barrier()).message());
+    world.recover().throw_if_failed();
+    world.barrier().throw_if_failed();
+  });
+  if (is_rank_process()) return;
+  // Rank 3 has no record if it was killed as hung.
+  ASSERT_TRUE(records.contains(3));
+  EXPECT_THAT(records.at(3), testing::ElementsAre(testing::HasSubstr("the subgroup has lost a process")));
+}
+
 }  // namespace
 }  // namespace rankscan::test
