@@ -16,6 +16,7 @@ a member that never calls the loop then made the job retry forever. It now appli
 
 The rank with `kNoQuorum` recovers and repeats the loop's entry, an all-reduce. The others have left the loop, recover from the failure of their next call, and repeat that call.
 All ranks get `kMismatch`. No result is wrong. `KnownIssueClusterOutcome.ACallAfterTheLastLoopSurvivesAPartitionInItsFinalBarrier` shows it with a one-way partition.
+Without a later call the job fails too, unless the program calls `declare_job_complete()`. With the call in `on_finish` and that declaration, the tester's script exits with 0 on all hosts.
 
 The rank must learn whether the barrier has succeeded elsewhere, and nothing tells it. These options were examined by reading the code; none was built.
 
