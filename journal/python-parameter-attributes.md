@@ -18,6 +18,9 @@ uses, and cycles end the recursion. A hand-written `__eq__` must agree as well. 
 
 The same tester found that both attempts inspected a value's class in every comparison, so that 30,000 named tuples timed out. That is now done once for each class.
 
+A third tester found that bound methods and containers of arrays still failed as derived attributes, and that twelve objects which refer to each other took factorial time. Such an attribute is now compared
+by its state whenever `==` does not say yes, and each pair of objects is visited once.
+
 **Cost.** A derived attribute that is a new function in each call, such as a lambda, makes all parameters differ, so such a loop cannot speculate. No time was measured.
 
 **Tests.** `test_attributes_of_parameters_are_compared` and `test_cached_properties_of_parameters_are_ignored`.

@@ -1,6 +1,7 @@
 """Compares the values that a step loop's get_parameters returns."""
 
 import collections
+import contextlib
 import dataclasses
 import decimal
 import functools
@@ -68,8 +69,9 @@ class _Comparison:
     def __init__(self, is_in_derived_attribute: bool = False) -> None:
         # One that is no field of a dataclass. It needs no __eq__.
         self._is_in_derived_attribute = is_in_derived_attribute
-        # The pairs of objects that enclose the current one, so that a reference back to them ends the recursion.
-        self._ancestors: set[tuple[int, int]] = set()
+        # By their ids, which the references keep unique. A pair counts as equal when it is met again, because any
+        # difference ends the whole comparison.
+        self._visited_pairs: dict[tuple[int, int], tuple[Any, Any]] = {}
 
     def are_equal(self, first: Any, second: Any) -> bool:
         if first is second:
@@ -80,25 +82,25 @@ class _Comparison:
         info = _inspect_type(value_type)
         if info.has_only_contents:
             return self._are_contents_equal(first, second)
-        pair = (id(first), id(second))
-        if pair in self._ancestors:
+        if (id(first), id(second)) in self._visited_pairs:
             return True
-        self._ancestors.add(pair)
-        is_equal = self._are_objects_equal(first, second, info)
-        self._ancestors.remove(pair)
-        return is_equal
+        self._visited_pairs[id(first), id(second)] = (first, second)
+        return self._are_objects_equal(first, second, info)
 
     def _are_derived_values_equal(self, first: Any, second: Any) -> bool:
         comparison = _Comparison(is_in_derived_attribute=True)
-        comparison._ancestors = self._ancestors
+        comparison._visited_pairs = self._visited_pairs
         return comparison.are_equal(first, second)
 
     def _are_objects_equal(self, first: Any, second: Any, info: _TypeInfo) -> bool:
         if not info.has_contents and info.field_names is None:
-            if self._is_in_derived_attribute and type(first).__eq__ is object.__eq__:
-                state = _get_copied_state(first)
-                return state is not None and self.are_equal(state, _get_copied_state(second))
-            return bool(first == second)
+            if not self._is_in_derived_attribute or isinstance(first, bytes):
+                return bool(first == second)
+            with contextlib.suppress(ValueError):  # An array has no truth value.
+                if first == second:
+                    return True
+            state = _get_copied_state(first)
+            return state is not None and self.are_equal(state, _get_copied_state(second))
         if info.has_contents and not self._are_contents_equal(first, second):
             return False
         for name in info.member_names.union(getattr(first, "__dict__", ()), getattr(second, "__dict__", ())):

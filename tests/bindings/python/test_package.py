@@ -12,6 +12,7 @@ import pickle
 import shutil
 import subprocess
 import sys
+import types
 from pathlib import Path
 
 import numpy as np
@@ -144,6 +145,11 @@ class DerivedObjects:
         self.seeds = np.random.SeedSequence(7)
         self.terms = Terms(np.ones(2))
         self.terms.owner = self
+        self.callback = self.__repr__
+        self.history = collections.deque([types.SimpleNamespace(rates=np.ones(2))])
+        self.accounts = [Terms(np.ones(2)) for _ in range(14)]
+        for account in self.accounts:
+            account.counterparties = self.accounts
 
 
 class RateSet(Terms, set):
@@ -157,6 +163,8 @@ class RateSet(Terms, set):
 
 @pytest.mark.parametrize("make_value", [DerivedRate, SlottedRate, add_rate(Terms, np.ones(2)), DerivedObjects,
                                         lambda rate: FieldOverCachedProperty(0, rate), assign_cached_property,
+                                        lambda rate: DerivedRate(bytes([rate])), lambda rate: DerivedRate({rate}),
+                                        lambda rate: DerivedRate(collections.deque([np.full(2, rate)])),
                                         lambda rate: RateSet([rate]), lambda rate: Terms if rate == 1 else SlottedTerms,
                                         lambda rate: np.ma.array([0], mask=True, fill_value=rate),
                                         lambda rate: collections.defaultdict(functools.partial(int, rate)),
